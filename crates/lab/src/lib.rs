@@ -1,0 +1,1 @@
+//! Scenarios, the simulator, the real-socket runner, checkers and reports.

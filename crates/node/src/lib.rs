@@ -1,0 +1,1 @@
+//! Drivers that run the protocol on real sockets and disks.

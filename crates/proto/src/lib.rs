@@ -1,0 +1,22 @@
+//! The Swarmcast protocol, with no I/O, no clock and no ambient randomness.
+//!
+//! There are three [`Role`]s: the [`Origin`], the [`Viewer`] and the [`Tracker`]. A role is told
+//! the time and what arrived, and speaks through a [`Net`]. Real sockets and the simulator drive
+//! the same code.
+
+mod generation;
+mod keys;
+mod origin;
+mod role;
+mod tracker;
+mod units;
+mod viewer;
+pub mod wire;
+
+pub use generation::{Epoch, Generation, GenerationId, Manifest};
+pub use keys::{Fidelity, Signature, Signatures, SigningKey, StreamKey};
+pub use origin::{Origin, OriginConfig, OriginStats};
+pub use role::{Contact, LINK_OVERHEAD, LinkId, LinkKey, MAX_MESSAGE, Net, Role, UDP_OVERHEAD};
+pub use tracker::{Tracker, TrackerConfig, TrackerStats};
+pub use units::{Instant, Rate, Span};
+pub use viewer::{Event, Intake, Refusal, SkipReason, State, Viewer, ViewerConfig, ViewerStats};

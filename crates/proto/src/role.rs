@@ -1,0 +1,89 @@
+//! The seam between the protocol and whatever carries its messages.
+
+use std::net::SocketAddr;
+
+use crate::Instant;
+
+/// The bytes that IPv4 and UDP add to a datagram.
+pub const UDP_OVERHEAD: usize = 28;
+/// The bytes that a link adds to a message: its header and authentication tag.
+pub const LINK_OVERHEAD: usize = 22;
+/// The longest message. With its headers it fills 1,280 IP bytes.
+pub const MAX_MESSAGE: usize = 1280 - UDP_OVERHEAD - LINK_OVERHEAD;
+
+/// Names one link of a node. Ids are small, so they can index a table, and are reused once closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkId(pub u16);
+
+/// The public key by which a node proves itself to those who dial it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkKey(pub [u8; 32]);
+
+/// What it takes to dial a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contact {
+    /// Where it was last seen.
+    pub address: SocketAddr,
+    /// Who must answer.
+    pub key: LinkKey,
+}
+
+/// What a role can do to the network.
+///
+/// A *link* is authenticated and encrypted, and may lose or reorder messages but never repeats one.
+/// It runs from the viewer that dials to the supplier that answers. A *postcard* is a single
+/// datagram in the clear, for talking to trackers; its sender's address may be forged.
+pub trait Net {
+    /// This node's own key.
+    fn key(&self) -> LinkKey;
+
+    /// IP bytes sent so far, handshakes and omitted bytes included.
+    fn sent(&self) -> u64;
+
+    /// Starts a link, which ends in [`Role::on_dialled`] or [`Role::on_closed`]. `None` if there
+    /// are too many.
+    fn dial(&mut self, contact: Contact) -> Option<LinkId>;
+
+    /// Opens our NAT to a viewer that is about to dial us, and shows it the address to use.
+    fn punch(&mut self, viewer: SocketAddr);
+
+    /// Ends a link or a dial, and tells the other end. [`Role::on_closed`] is not called for it.
+    fn close(&mut self, link: LinkId);
+
+    /// Where the other end of a link is now.
+    fn address(&self, link: LinkId) -> SocketAddr;
+
+    /// Sends on a link. `omitted` more bytes are charged but not carried; it is zero unless
+    /// [`Fidelity`](crate::Fidelity) shortens payloads.
+    fn send(&mut self, link: LinkId, message: &[u8], omitted: usize);
+
+    /// Sends a postcard, which costs one byte more than UDP does.
+    fn post(&mut self, to: SocketAddr, postcard: &[u8]);
+}
+
+/// One of the protocol's state machines. Roles time out their own silent links.
+pub trait Role {
+    /// Whether to answer a dial from this address.
+    fn would_answer(&self, from: SocketAddr) -> bool;
+
+    /// A viewer has dialled us and proved its address. Its first message follows at once.
+    fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net);
+
+    /// Our dial went through. The supplier saw it come from `seen_as`.
+    fn on_dialled(&mut self, now: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net);
+
+    /// A dial failed, or the other end closed the link.
+    fn on_closed(&mut self, now: Instant, link: LinkId, net: &mut impl Net);
+
+    /// A message arrived on a link.
+    fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net);
+
+    /// A postcard arrived.
+    fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net);
+
+    /// The time named by [`Self::next_timer`] has come. Calling it early or late is harmless.
+    fn on_timer(&mut self, now: Instant, net: &mut impl Net);
+
+    /// When [`Self::on_timer`] should next be called. Any `&mut` call may change it.
+    fn next_timer(&self) -> Instant;
+}

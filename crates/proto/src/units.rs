@@ -1,0 +1,177 @@
+//! Time and rates. Plain microseconds, because the simulator does this arithmetic billions of times.
+
+use std::ops::{Add, AddAssign, Div, Mul, Sub};
+
+/// A moment on a node's own monotonic clock, which must keep counting while the machine sleeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Instant(i64);
+
+impl Instant {
+    /// The clock's arbitrary zero.
+    pub const ZERO: Self = Self(0);
+    /// Later than anything that will happen, with room left to add to it.
+    pub const NEVER: Self = Self(i64::MAX / 4);
+    /// Earlier than anything that has happened, with room left to subtract from it.
+    pub const LONG_AGO: Self = Self(i64::MIN / 4);
+
+    /// The moment this many microseconds after [`Self::ZERO`].
+    pub const fn from_micros(micros: i64) -> Self {
+        Self(micros)
+    }
+
+    /// Microseconds since [`Self::ZERO`].
+    pub const fn as_micros(self) -> i64 {
+        self.0
+    }
+}
+
+/// A signed length of time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Span(i64);
+
+impl Span {
+    /// No time at all.
+    pub const ZERO: Self = Self(0);
+
+    /// This many microseconds.
+    pub const fn micros(micros: i64) -> Self {
+        Self(micros)
+    }
+
+    /// This many milliseconds.
+    pub const fn millis(millis: i64) -> Self {
+        Self(millis * 1_000)
+    }
+
+    /// This many seconds.
+    pub const fn secs(secs: i64) -> Self {
+        Self(secs * 1_000_000)
+    }
+
+    /// This many seconds, rounded towards zero.
+    pub fn from_secs_f64(secs: f64) -> Self {
+        Self((secs * 1e6) as i64)
+    }
+
+    /// The length in microseconds.
+    pub const fn as_micros(self) -> i64 {
+        self.0
+    }
+
+    /// The length in whole milliseconds.
+    pub const fn as_millis(self) -> i64 {
+        self.0 / 1_000
+    }
+
+    /// The length in seconds.
+    pub fn as_secs_f64(self) -> f64 {
+        self.0 as f64 * 1e-6
+    }
+
+    /// This span times `factor`.
+    pub fn scaled(self, factor: f64) -> Self {
+        Self((self.0 as f64 * factor) as i64)
+    }
+}
+
+macro_rules! operator {
+    ($trait:ident::$method:ident, $left:ty, $right:ty => $out:ident) => {
+        impl $trait<$right> for $left {
+            type Output = $out;
+            #[inline]
+            fn $method(self, other: $right) -> $out {
+                $out(self.0.$method(other.0))
+            }
+        }
+    };
+}
+
+operator!(Add::add, Instant, Span => Instant);
+operator!(Sub::sub, Instant, Span => Instant);
+operator!(Sub::sub, Instant, Instant => Span);
+operator!(Add::add, Span, Span => Span);
+operator!(Sub::sub, Span, Span => Span);
+
+impl AddAssign<Span> for Instant {
+    #[inline]
+    fn add_assign(&mut self, span: Span) {
+        self.0 += span.0;
+    }
+}
+
+impl AddAssign for Span {
+    #[inline]
+    fn add_assign(&mut self, span: Span) {
+        self.0 += span.0;
+    }
+}
+
+impl Mul<i64> for Span {
+    type Output = Span;
+    #[inline]
+    fn mul(self, factor: i64) -> Span {
+        Span(self.0 * factor)
+    }
+}
+
+impl Div<i64> for Span {
+    type Output = Span;
+    #[inline]
+    fn div(self, divisor: i64) -> Span {
+        Span(self.0 / divisor)
+    }
+}
+
+/// Bytes a second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rate(u64);
+
+impl Rate {
+    /// Nothing at all.
+    pub const ZERO: Self = Self(0);
+
+    /// This many thousand bits a second.
+    pub const fn kbps(kbps: u64) -> Self {
+        Self(kbps * 125)
+    }
+
+    /// This many bytes a second.
+    pub const fn bytes_per_sec(bytes: u64) -> Self {
+        Self(bytes)
+    }
+
+    /// The rate at which `bytes` take `span`.
+    pub fn of(bytes: u64, span: Span) -> Self {
+        Self((bytes as f64 / span.max(Span::micros(1)).as_secs_f64()) as u64)
+    }
+
+    /// The rate in bytes a second.
+    pub const fn as_bytes_per_sec(self) -> u64 {
+        self.0
+    }
+
+    /// The rate in thousands of bits a second.
+    pub const fn as_kbps(self) -> u64 {
+        self.0 / 125
+    }
+
+    /// This rate times `factor`.
+    pub fn scaled(self, factor: f64) -> Self {
+        Self((self.0 as f64 * factor) as u64)
+    }
+
+    /// How many times `other` fits in this rate.
+    pub fn ratio(self, other: Self) -> f64 {
+        self.0 as f64 / other.0.max(1) as f64
+    }
+
+    /// How long `bytes` take, rounded up.
+    pub fn time_for(self, bytes: u64) -> Span {
+        Span(bytes.saturating_mul(1_000_000).div_ceil(self.0.max(1)).min(1 << 60) as i64)
+    }
+
+    /// How many bytes pass in `span`.
+    pub fn bytes_in(self, span: Span) -> u64 {
+        (self.0 as f64 * span.as_secs_f64()) as u64
+    }
+}
