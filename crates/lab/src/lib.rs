@@ -1,1 +1,8 @@
 //! Scenarios, the simulator, the real-socket runner, checkers and reports.
+
+pub mod histogram;
+pub mod observation;
+pub mod report;
+pub mod scenario;
+pub mod source;
+pub mod tally;

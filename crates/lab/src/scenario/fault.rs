@@ -1,0 +1,105 @@
+//! What goes wrong during a run.
+
+use swarmcast_proto::{Instant, Span};
+
+use super::Between;
+
+/// One entry of the fault plan.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fault {
+    /// What happens, and to whom.
+    pub kind: FaultKind,
+    /// Viewers are hit throughout this window; everything else when it opens.
+    pub during: Between<Instant>,
+    /// How long it lasts; for good if `None`.
+    pub back_after: Option<Between<Span>>,
+}
+
+/// What a fault does, and to whom.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FaultKind {
+    /// Single viewers are hit.
+    Viewers {
+        /// What happens to each.
+        harm: Harm,
+        /// Which ones.
+        victims: Victims,
+    },
+    /// A region is cut from the others.
+    Partition {
+        /// Which one.
+        region: usize,
+    },
+    /// The origin dies and loses unsynced writes.
+    OriginCrash {
+        /// What it finds when it restarts.
+        disk: Disk,
+    },
+    /// Separate trackers die.
+    TrackerCrash {
+        /// The share of them that does.
+        share: f64,
+    },
+}
+
+/// What happens to a viewer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    /// It quits and may say goodbye. A new viewer comes back.
+    Leave,
+    /// It vanishes. A new viewer comes back.
+    Crash,
+    /// It is frozen while its clock runs on.
+    Pause,
+    /// All its packets are dropped.
+    Cut,
+    /// Its uplink shrinks. It stays connected.
+    Throttle {
+        /// What the uplink is multiplied by.
+        factor: f64,
+    },
+}
+
+/// Which viewers a fault hits.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Victims {
+    /// How many.
+    pub quota: Quota,
+    /// How they are chosen. Always [`Pick::Random`] with [`Quota::PerMinute`].
+    pub pick: Pick,
+    /// Only this group.
+    pub group: Option<usize>,
+    /// Only this region.
+    pub region: Option<usize>,
+}
+
+/// How many of the matching connected viewers are hit.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Quota {
+    /// This share of those connected when the window opens.
+    Share(f64),
+    /// This share each minute, newcomers included.
+    PerMinute(f64),
+}
+
+/// How victims are chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pick {
+    /// By lot.
+    Random,
+    /// Those that sent the most bytes in the last 10 s.
+    TopUploaders,
+    /// By lot among those that the origin sent stream data to in the last 10 s.
+    OriginNeighbours,
+}
+
+/// The disk with which a crashed origin restarts. It always keeps its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    /// Everything that was synced.
+    Kept,
+    /// As it was 30 s before the crash.
+    Old,
+    /// Nothing.
+    Empty,
+}

@@ -1,0 +1,157 @@
+//! A scenario: an audience, a network and what goes wrong. `docs/scenarios.md` describes the file.
+//!
+//! Moments are on the lab's clock, on which the run starts at [`Instant::ZERO`]. Regions and groups
+//! are indices into [`Network::regions`] and [`Scenario::groups`].
+
+mod fault;
+
+pub use fault::{Disk, Fault, FaultKind, Harm, Pick, Quota, Victims};
+use swarmcast_proto::{Instant, Rate, Span};
+
+/// A checked scenario, with every default filled in. Parse one with [`str::parse`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scenario {
+    /// Decides every random draw.
+    pub seed: u64,
+    /// How long the run lasts.
+    pub duration: Span,
+    /// What is broadcast.
+    pub stream: Stream,
+    /// The origin's host.
+    pub origin: OriginHost,
+    /// What lies between the hosts.
+    pub network: Network,
+    /// The audience.
+    pub groups: Vec<Group>,
+    /// What goes wrong, in the file's order.
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    /// When the run ends.
+    pub fn end(&self) -> Instant {
+        Instant::ZERO + self.duration
+    }
+}
+
+/// A range to draw from. `low <= high`, and both belong to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Between<T> {
+    /// The least value.
+    pub low: T,
+    /// The greatest value.
+    pub high: T,
+}
+
+/// What is broadcast.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Stream {
+    /// The mean rate of the bytes that are played.
+    pub bitrate: Rate,
+    /// The time between keyframes.
+    pub keyframe_every: Span,
+    /// The share of the bytes that arrives with the keyframes.
+    pub keyframe_share: f64,
+    /// How far behind the origin a generation may be played.
+    pub max_delay: Span,
+}
+
+/// The origin's host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OriginHost {
+    /// The most IP bytes that it may send in any second.
+    pub cap: Rate,
+    /// Where it is.
+    pub region: usize,
+    /// Separate trackers, beside the built-in one.
+    pub trackers: usize,
+}
+
+/// What lies between the hosts.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Network {
+    /// The chance that a packet is lost, one way.
+    pub loss: f64,
+    /// The mean length of a sender's runs of losses; 1 means independent losses.
+    pub loss_burst: f64,
+    /// The most extra delay, one way.
+    pub jitter: Span,
+    /// The regions' names.
+    pub regions: Vec<String>,
+    /// The round trip between each pair of regions.
+    pub rtt: Vec<Vec<Span>>,
+}
+
+/// Viewers whose links are drawn from the same ranges: rates log-uniformly, the rest uniformly.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Group {
+    /// Its key in the report.
+    pub name: String,
+    /// How many viewers.
+    pub count: usize,
+    /// When each asks to watch.
+    pub join: Between<Instant>,
+    /// The uplink, before cross traffic.
+    pub upload: Between<Rate>,
+    /// The downlink.
+    pub download: Between<Rate>,
+    /// The length of each link's drop-tail queue.
+    pub buffer: Between<Span>,
+    /// Delay added one way at this end.
+    pub access: Between<Span>,
+    /// The greatest share of the uplink that other traffic takes.
+    pub cross_traffic: f64,
+    /// Loss on this link, each way.
+    pub extra_loss: f64,
+    /// The share of the group in each of the network's regions. They add up to 1.
+    pub regions: Vec<f64>,
+    /// What stands between a viewer and the network.
+    pub nat: Nat,
+    /// The error of a viewer's wall clock.
+    pub clock_error: Between<Span>,
+    /// What these viewers do.
+    pub behaviour: Behaviour,
+}
+
+/// A kind of address translation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Nat {
+    /// A public address.
+    None,
+    /// One mapping, open only to addresses already sent to.
+    Cone,
+    /// A mapping for each destination.
+    Symmetric,
+}
+
+/// What a viewer does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behaviour {
+    /// Runs the shipped code.
+    Honest,
+    /// Uploads no stream data, and says so.
+    Freeload,
+    /// Promises everything and sends nothing.
+    Blackhole,
+    /// Corrupts every payload.
+    Pollute,
+    /// Earns trust, then corrupts a few payloads, and returns under a new key when shunned.
+    PolluteSly,
+    /// Asks for everything and uploads nothing.
+    Hog,
+}
+
+impl Behaviour {
+    /// Whether the report's figures cover such a viewer.
+    pub fn is_counted(self) -> bool {
+        matches!(self, Self::Honest | Self::Freeload)
+    }
+}
+
+impl std::str::FromStr for Scenario {
+    type Err = std::io::Error;
+
+    fn from_str(_text: &str) -> Result<Self, Self::Err> {
+        todo!()
+    }
+}

@@ -1,0 +1,119 @@
+//! The lab's camera: a transport stream whose every byte can be worked out from its position.
+
+use std::ops::Range;
+
+use swarmcast_proto::{Instant, Span};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::scenario::{Scenario, Stream};
+
+/// Frames a second.
+pub const FRAME_RATE: u32 = 25;
+/// The time between frames.
+pub const FRAME_INTERVAL: Span = Span::micros(1_000_000 / FRAME_RATE as i64);
+/// The length of a transport packet.
+pub const PACKET_LEN: usize = 188;
+
+/// The frames of one run, numbered from 0. Frame 0 is a keyframe, produced as the run begins.
+#[derive(Clone, Debug)]
+pub struct Source {
+    seed: u64,
+    frames_per_keyframe: u32,
+    /// The packet with which each frame starts, and then the total.
+    starts: Vec<u64>,
+}
+
+impl Source {
+    /// The stream that `scenario` describes.
+    pub fn new(scenario: &Scenario) -> Self {
+        let Stream { bitrate, keyframe_every, keyframe_share, .. } = scenario.stream;
+        let period = (keyframe_every.as_secs_f64() * f64::from(FRAME_RATE)).round().max(1.0) as u32;
+        let packets_per_period = bitrate.as_bytes_per_sec() as f64 * f64::from(period)
+            / f64::from(FRAME_RATE)
+            / PACKET_LEN as f64;
+        let mut starts = vec![0];
+        for frame in 1..=Self::frame_from(scenario.end()) {
+            let within = match frame % period {
+                0 => 0.0,
+                place => {
+                    let rest = f64::from(place - 1) / f64::from(period - 1);
+                    keyframe_share + (1.0 - keyframe_share) * rest
+                }
+            };
+            // Rounding the running total, not each frame, keeps the mean rate exact.
+            let start = ((f64::from(frame / period) + within) * packets_per_period).round() as u64;
+            starts.push(start.max(starts[frame as usize - 1] + 1));
+        }
+        Self { seed: scenario.seed, frames_per_keyframe: period, starts }
+    }
+
+    /// How many frames the run has.
+    pub fn frames(&self) -> u32 {
+        self.starts.len() as u32 - 1
+    }
+
+    /// When `frame` is produced.
+    pub fn time_of(frame: u32) -> Instant {
+        Instant::ZERO + FRAME_INTERVAL * i64::from(frame)
+    }
+
+    /// The first frame produced at or after `at`.
+    pub fn frame_from(at: Instant) -> u32 {
+        (at.as_micros().max(0) as u64).div_ceil(FRAME_INTERVAL.as_micros() as u64) as u32
+    }
+
+    /// Whether a player can start at `frame`.
+    pub fn is_keyframe(&self, frame: u32) -> bool {
+        frame.is_multiple_of(self.frames_per_keyframe)
+    }
+
+    /// The first keyframe at or after `frame`.
+    pub fn keyframe_from(&self, frame: u32) -> u32 {
+        frame.next_multiple_of(self.frames_per_keyframe)
+    }
+
+    /// The transport packets of `frame`, which must be less than [`Self::frames`].
+    pub fn frame(&self, frame: u32) -> Vec<u8> {
+        self.bytes(self.offset_of(frame)..self.offset_of(frame + 1))
+    }
+
+    /// Where `frame` starts in the stream; the stream's length for any frame after the last.
+    pub fn offset_of(&self, frame: u32) -> u64 {
+        self.starts[frame.min(self.frames()) as usize] * PACKET_LEN as u64
+    }
+
+    /// The frame that holds the byte at `offset`; [`Self::frames`] beyond the end.
+    pub fn frame_at(&self, offset: u64) -> u32 {
+        self.starts.partition_point(|&start| start <= offset / PACKET_LEN as u64) as u32 - 1
+    }
+
+    /// Any part of the stream.
+    pub fn bytes(&self, range: Range<u64>) -> Vec<u8> {
+        let packets = range.start / PACKET_LEN as u64..range.end.div_ceil(PACKET_LEN as u64);
+        packets
+            .flat_map(|index| self.packet(index))
+            .skip((range.start % PACKET_LEN as u64) as usize)
+            .take((range.end - range.start) as usize)
+            .collect()
+    }
+
+    /// Noise under a true header, so that any few bytes tell one part of the stream from another.
+    fn packet(&self, index: u64) -> [u8; PACKET_LEN] {
+        let mut packet = [0; PACKET_LEN];
+        for (word, place) in packet.chunks_mut(8).zip(index << 8..) {
+            let noise = xxh3_64_with_seed(&place.to_le_bytes(), self.seed).to_le_bytes();
+            word.copy_from_slice(&noise[..word.len()]);
+        }
+        let continuity = (index % 16) as u8;
+        let header: &[u8] = match self.starts.binary_search(&index) {
+            // A unit starts here, and an adaptation field marks it for random access.
+            Ok(frame) if self.is_keyframe(frame as u32) => {
+                &[0x47, 0x41, 0, 0x30 | continuity, 1, 0x40]
+            }
+            Ok(_) => &[0x47, 0x41, 0, 0x10 | continuity],
+            Err(_) => &[0x47, 0x01, 0, 0x10 | continuity],
+        };
+        packet[..header.len()].copy_from_slice(header);
+        packet
+    }
+}
