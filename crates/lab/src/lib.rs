@@ -6,3 +6,5 @@ pub mod report;
 pub mod scenario;
 pub mod source;
 pub mod tally;
+
+pub mod stand_in;

@@ -6,11 +6,13 @@
 
 mod generation;
 mod keys;
+pub mod link;
 mod origin;
 mod role;
 mod tracker;
 mod units;
 mod viewer;
+mod watch_link;
 pub mod wire;
 
 pub use generation::{Epoch, Generation, GenerationId, Manifest};
@@ -20,3 +22,4 @@ pub use role::{Contact, LINK_OVERHEAD, LinkId, LinkKey, MAX_MESSAGE, Net, Role, 
 pub use tracker::{Tracker, TrackerConfig, TrackerStats};
 pub use units::{Instant, Rate, Span};
 pub use viewer::{Event, Intake, Refusal, SkipReason, State, Viewer, ViewerConfig, ViewerStats};
+pub use watch_link::{WatchLink, WatchLinkError};

@@ -1,0 +1,62 @@
+//! The one way out of a node, where every IP byte is counted and the cap is kept.
+
+use std::net::SocketAddr;
+
+use super::bucket::Bucket;
+use super::outbox::{Outbox, ip_len};
+use crate::{Instant, Rate};
+
+/// A second's refill plus the burst, as a share of the cap. The rest is slack for the time between
+/// this gate and the wire.
+const PEAK_PERCENT: u64 = 98;
+const BURST_PERCENT: u64 = 2;
+/// Two full IPv6 packets.
+const LEAST_BURST_BYTES: u64 = 2_600;
+
+pub(super) struct Meter {
+    sent: u64,
+    gate: Option<Box<Bucket>>,
+}
+
+impl Meter {
+    /// The gate starts empty, because a run that has just died may have spent its burst.
+    pub fn new(cap: Option<Rate>, now: Instant) -> Self {
+        let gate = cap.map(|cap| {
+            let share = |percent| cap.as_bytes_per_sec().saturating_mul(percent) / 100;
+            let peak = share(PEAK_PERCENT);
+            let burst = share(BURST_PERCENT).max(LEAST_BURST_BYTES).min(peak / 2);
+            Box::new(Bucket::empty(peak - burst, burst, now))
+        });
+        Self { sent: 0, gate }
+    }
+
+    #[inline]
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+}
+
+/// What it takes to send, for the length of one call into the node.
+pub(super) struct Egress<'a> {
+    pub now: Instant,
+    pub meter: &'a mut Meter,
+    pub out: &'a mut Outbox,
+}
+
+impl Egress<'_> {
+    /// Queues the datagram made of `parts` and returns it, unless it would break the cap.
+    #[inline]
+    pub fn send<const N: usize>(
+        &mut self,
+        to: SocketAddr,
+        parts: [&[u8]; N],
+        omitted: usize,
+    ) -> Option<&mut [u8]> {
+        let cost = ip_len(to, parts.iter().map(|part| part.len()).sum::<usize>() + omitted);
+        if self.meter.gate.as_mut().is_some_and(|gate| !gate.take(self.now, cost)) {
+            return None;
+        }
+        self.meter.sent += cost as u64;
+        Some(self.out.push(to, parts, omitted))
+    }
+}

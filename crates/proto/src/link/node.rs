@@ -1,0 +1,106 @@
+//! What a driver holds: a role together with its links.
+
+use std::net::SocketAddr;
+
+use super::egress::{Egress, Meter};
+use super::endpoint::{Endpoint, Links};
+use super::packet::Packet;
+use super::{Cipher, Noise, Outbox};
+use crate::{Instant, LinkKey, Rate, Role, StreamKey};
+
+/// How to set up a [`Node`]. It holds a secret, so it cannot be printed.
+#[derive(Clone)]
+pub struct NodeConfig {
+    /// Links form only between nodes of the same stream.
+    pub stream: StreamKey,
+    /// The source of the node's key and of all its randomness. On a real network it must be secret,
+    /// and new at every start.
+    pub seed: [u8; 32],
+    /// No sliding second holds more IP bytes than this allows. What would exceed it is dropped.
+    pub cap: Option<Rate>,
+    /// The most links, dials and half-open links together. Every link's id is below it.
+    pub max_links: usize,
+}
+
+/// A role on a UDP port.
+pub struct Node<R: Role, C: Cipher = Noise> {
+    links: Links<C>,
+    meter: Meter,
+    role: R,
+}
+
+impl<R: Role, C: Cipher> Node<R, C> {
+    /// A node with no links yet.
+    pub fn new(role: R, config: NodeConfig, now: Instant) -> Self {
+        Self { links: Links::new(&config), meter: Meter::new(config.cap, now), role }
+    }
+
+    /// Takes in a datagram, decrypting it in place. Anything that is not valid is ignored.
+    #[inline]
+    pub fn handle_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        out: &mut Outbox,
+    ) {
+        let (role, mut net) = self.split(now, out);
+        match Packet::parse(datagram, C::CARRIED_TAG_LEN) {
+            Some(Packet::Sealed(packet)) => net.on_sealed(from, packet, role),
+            Some(Packet::Postcard(postcard)) => role.on_postcard(now, from, postcard, &mut net),
+            Some(Packet::Handshake(packet)) => net.on_handshake(from, packet, role),
+            None => {}
+        }
+    }
+
+    /// Does whatever is due. Calling it early or late is harmless.
+    #[inline]
+    pub fn handle_timer(&mut self, now: Instant, out: &mut Outbox) {
+        let (role, mut net) = self.split(now, out);
+        if net.links.due <= now {
+            net.on_timer(role);
+        }
+        role.on_timer(now, &mut net);
+    }
+
+    /// When [`Self::handle_timer`] should next be called. Any `&mut` call may change it.
+    #[inline]
+    pub fn next_timer(&self) -> Instant {
+        self.links.due.min(self.role.next_timer())
+    }
+
+    /// Says goodbye on every link, without telling the role. Drop the node afterwards.
+    pub fn shut_down(&mut self, now: Instant, out: &mut Outbox) {
+        self.split(now, out).1.close_all();
+    }
+
+    /// The role.
+    pub fn role(&self) -> &R {
+        &self.role
+    }
+
+    /// The role, to feed it or take its events.
+    pub fn role_mut(&mut self) -> &mut R {
+        &mut self.role
+    }
+
+    /// The key by which others dial this node.
+    pub fn key(&self) -> LinkKey {
+        self.links.key()
+    }
+
+    /// IP bytes sent so far, handshakes and omitted bytes included.
+    pub fn sent(&self) -> u64 {
+        self.meter.sent()
+    }
+
+    #[inline]
+    pub(super) fn split<'a>(
+        &'a mut self,
+        now: Instant,
+        out: &'a mut Outbox,
+    ) -> (&'a mut R, Endpoint<'a, C>) {
+        let egress = Egress { now, meter: &mut self.meter, out };
+        (&mut self.role, Endpoint { links: &mut self.links, egress })
+    }
+}

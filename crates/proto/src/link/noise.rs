@@ -1,0 +1,148 @@
+//! The real [`Cipher`]: a Noise NK handshake, then ChaCha20-Poly1305.
+
+use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit, Nonce};
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver};
+use snow::{Builder, HandshakeState, types};
+
+use super::cipher::{AnswerBox, AnswerText, Cipher, HelloBox, HelloText, TAG_LEN};
+use crate::{LinkKey, StreamKey};
+
+const PATTERN: &str = "Noise_NK_25519_ChaChaPoly_BLAKE2s";
+const PROLOGUE_PREFIX: &[u8] = b"swarmcast link 1";
+
+/// `Noise_NK_25519_ChaChaPoly_BLAKE2s`: the supplier proves its key, and the dialler has none.
+pub struct Noise {
+    secret: [u8; 32],
+    key: LinkKey,
+    prologue: Vec<u8>,
+}
+
+/// A link's two keys. They are taken out of `snow` because its transport can neither work in place
+/// nor authenticate a header.
+pub struct Keys {
+    sending: ChaCha20Poly1305,
+    receiving: ChaCha20Poly1305,
+}
+
+impl Keys {
+    fn of(handshake: &mut HandshakeState) -> Self {
+        let (up, down) = handshake.dangerously_get_raw_split();
+        let (sending, receiving) = if handshake.is_initiator() { (up, down) } else { (down, up) };
+        let cipher = |key: [u8; 32]| ChaCha20Poly1305::new(&key.into());
+        Self { sending: cipher(sending), receiving: cipher(receiving) }
+    }
+}
+
+impl Noise {
+    fn builder(&self, entropy: [u8; 32]) -> Option<Builder<'_>> {
+        let resolver = Box::new(SeededResolver(entropy));
+        Builder::with_resolver(PATTERN.parse().ok()?, resolver).prologue(&self.prologue).ok()
+    }
+}
+
+impl Cipher for Noise {
+    type Dial = Box<HandshakeState>;
+    type Session = Keys;
+
+    const CARRIED_TAG_LEN: usize = TAG_LEN;
+
+    fn new(secret: [u8; 32], stream: StreamKey) -> Self {
+        let mut pair =
+            DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("X25519 is built in");
+        pair.set(&secret);
+        let key = LinkKey(pair.pubkey().try_into().expect("X25519 keys have 32 bytes"));
+        Self { secret, key, prologue: [PROLOGUE_PREFIX, &stream.0].concat() }
+    }
+
+    fn key(&self) -> LinkKey {
+        self.key
+    }
+
+    fn dial(
+        &self,
+        entropy: [u8; 32],
+        to: LinkKey,
+        text: HelloText,
+    ) -> Option<(Self::Dial, HelloBox)> {
+        let builder = self.builder(entropy)?.remote_public_key(&to.0).ok()?;
+        let mut handshake = Box::new(builder.build_initiator().ok()?);
+        let hello = write(&mut handshake, &text)?;
+        Some((handshake, hello))
+    }
+
+    fn answer(
+        &self,
+        entropy: [u8; 32],
+        hello: &HelloBox,
+        text: AnswerText,
+    ) -> Option<(Keys, HelloText, AnswerBox)> {
+        let builder = self.builder(entropy)?.local_private_key(&self.secret).ok()?;
+        let mut handshake = builder.build_responder().ok()?;
+        let heard = read(&mut handshake, hello)?;
+        let answer = write(&mut handshake, &text)?;
+        Some((Keys::of(&mut handshake), heard, answer))
+    }
+
+    fn finish(handshake: &mut Self::Dial, answer: &AnswerBox) -> Option<(Keys, AnswerText)> {
+        let heard = read(handshake, answer)?;
+        Some((Keys::of(handshake), heard))
+    }
+
+    fn seal(keys: &Keys, counter: u64, header: &[u8], body: &mut [u8], tag: &mut [u8]) {
+        let sealed = keys.sending.encrypt_in_place_detached(&nonce(counter), header, body);
+        tag.copy_from_slice(&sealed.expect("a datagram is far below ChaCha20's length limit"));
+    }
+
+    fn open(keys: &Keys, counter: u64, header: &[u8], body: &mut [u8], tag: &[u8]) -> bool {
+        keys.receiving.decrypt_in_place_detached(&nonce(counter), header, body, tag.into()).is_ok()
+    }
+}
+
+fn write<const N: usize>(handshake: &mut HandshakeState, text: &[u8]) -> Option<[u8; N]> {
+    let mut message = [0; N];
+    (handshake.write_message(text, &mut message).ok()? == N).then_some(message)
+}
+
+fn read<const N: usize>(handshake: &mut HandshakeState, message: &[u8]) -> Option<[u8; N]> {
+    let mut text = [0; N];
+    (handshake.read_message(message, &mut text).ok()? == N).then_some(text)
+}
+
+fn nonce(counter: u64) -> Nonce {
+    let mut nonce = Nonce::default();
+    nonce[4..].copy_from_slice(&counter.to_le_bytes());
+    nonce
+}
+
+/// Gives `snow` its usual primitives, but our randomness in place of the system's.
+struct SeededResolver([u8; 32]);
+
+struct SeededRandom(ChaCha20Rng);
+
+impl types::Random for SeededRandom {
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), snow::Error> {
+        self.0.fill_bytes(bytes);
+        Ok(())
+    }
+}
+
+impl CryptoResolver for SeededResolver {
+    fn resolve_rng(&self) -> Option<Box<dyn types::Random>> {
+        Some(Box::new(SeededRandom(ChaCha20Rng::from_seed(self.0))))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn types::Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn types::Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn types::Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}

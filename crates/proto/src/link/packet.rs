@@ -1,0 +1,168 @@
+//! The layout of every datagram. Integers are big-endian.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use super::cipher::{AnswerBox, AnswerText, HEADER_LEN, HelloBox};
+use super::egress::Egress;
+use crate::{LINK_OVERHEAD, LinkId, LinkKey, MAX_MESSAGE};
+
+// RFC 7983 leaves first bytes 4 to 15 free, so WebRTC can share our port.
+const POSTCARD: u8 = 4;
+const PUNCH: u8 = 5;
+const HELLO: u8 = 6;
+const RETRY: u8 = 7;
+const ANSWER: u8 = 8;
+const MESSAGE: u8 = 9;
+const CLOSE: u8 = 10;
+const CHALLENGE: u8 = 11;
+const RESPONSE: u8 = 12;
+
+/// A dialler's random name for one address that it tries. Whoever echoes it receives there.
+pub(super) type Token = [u8; 8];
+/// A keyed hash of an address. Whoever returns it receives there.
+pub(super) type Cookie = [u8; 8];
+
+const HELLO_LEN: usize = 1 + size_of::<(Token, Cookie, HelloBox)>();
+pub(super) const RETRY_LEN: usize = 1 + size_of::<(Token, Cookie)>();
+pub(super) const ANSWER_LEN: usize = 1 + size_of::<(Token, AnswerBox)>();
+const PUNCH_PADDING: [u8; 12] = [0; 12];
+const PUNCH_LEN: usize = 1 + size_of::<LinkKey>() + PUNCH_PADDING.len();
+
+/// The most bytes that an unproven address gets for each one that it sent.
+const AMPLIFICATION: usize = 3;
+/// A punch is padded until it pays for two.
+pub(super) const HELLOS_PER_PUNCH: u8 = (AMPLIFICATION * PUNCH_LEN / HELLO_LEN) as u8;
+const _: () = assert!(HELLOS_PER_PUNCH == 2 && ANSWER_LEN <= AMPLIFICATION * HELLO_LEN);
+
+/// How many low bits of a packet's counter travel.
+pub(super) const COUNTER_BITS: u32 = 24;
+
+pub(super) enum Packet<'a> {
+    Sealed(Sealed<'a>),
+    Postcard(&'a [u8]),
+    Handshake(Handshake<'a>),
+}
+
+/// A packet on a link, not yet authenticated.
+pub(super) struct Sealed<'a> {
+    pub kind: Kind,
+    pub link: LinkId,
+    pub short_counter: u32,
+    pub header: &'a [u8],
+    pub body: &'a mut [u8],
+    pub tag: &'a [u8],
+}
+
+/// What a sealed packet holds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub(super) enum Kind {
+    Message = MESSAGE,
+    Close = CLOSE,
+    Challenge = CHALLENGE,
+    Response = RESPONSE,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Handshake<'a> {
+    Punch(LinkKey),
+    Hello(Hello<'a>),
+    Retry(Token, Cookie),
+    Answer(Token, &'a AnswerBox),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Hello<'a> {
+    pub token: Token,
+    pub cookie: Cookie,
+    pub boxed: &'a HelloBox,
+}
+
+impl<'a> Packet<'a> {
+    #[inline]
+    pub fn parse(datagram: &'a mut [u8], tag_len: usize) -> Option<Self> {
+        if datagram.len() > MAX_MESSAGE + LINK_OVERHEAD {
+            return None;
+        }
+        let kind = match *datagram.first()? {
+            MESSAGE => Kind::Message,
+            CLOSE => Kind::Close,
+            CHALLENGE => Kind::Challenge,
+            RESPONSE => Kind::Response,
+            POSTCARD => return Some(Self::Postcard(&datagram[1..])),
+            other => return Handshake::parse(other, &datagram[1..]).map(Self::Handshake),
+        };
+        let (header, rest) = datagram.split_first_chunk_mut::<HEADER_LEN>()?;
+        let (body, tag) = rest.split_at_mut(rest.len().checked_sub(tag_len)?);
+        let link = LinkId(u16::from_be_bytes([header[1], header[2]]));
+        let short_counter = u32::from_be_bytes([0, header[3], header[4], header[5]]);
+        Some(Self::Sealed(Sealed { kind, link, short_counter, header, body, tag }))
+    }
+}
+
+impl<'a> Handshake<'a> {
+    fn parse(kind: u8, rest: &'a [u8]) -> Option<Self> {
+        if kind == PUNCH {
+            let (key, padding) = rest.split_first_chunk()?;
+            return (padding == PUNCH_PADDING).then_some(Self::Punch(LinkKey(*key)));
+        }
+        let (&token, rest) = rest.split_first_chunk()?;
+        match kind {
+            HELLO => {
+                let (&cookie, boxed) = rest.split_first_chunk()?;
+                Some(Self::Hello(Hello { token, cookie, boxed: boxed.try_into().ok()? }))
+            }
+            RETRY => Some(Self::Retry(token, rest.try_into().ok()?)),
+            ANSWER => Some(Self::Answer(token, rest.try_into().ok()?)),
+            _ => None,
+        }
+    }
+
+    pub fn send(self, to: SocketAddr, egress: &mut Egress) {
+        match self {
+            Self::Punch(key) => egress.send(to, [&[PUNCH], &key.0, &PUNCH_PADDING], 0),
+            Self::Hello(Hello { token, cookie, boxed }) => {
+                egress.send(to, [&[HELLO], &token, &cookie, boxed], 0)
+            }
+            Self::Retry(token, cookie) => egress.send(to, [&[RETRY], &token, &cookie], 0),
+            Self::Answer(token, boxed) => egress.send(to, [&[ANSWER], &token, boxed], 0),
+        };
+    }
+}
+
+pub(super) fn send_postcard(to: SocketAddr, postcard: &[u8], egress: &mut Egress) {
+    egress.send(to, [&[POSTCARD], postcard], 0);
+}
+
+#[inline]
+pub(super) fn header(kind: Kind, link: LinkId, counter: u64) -> [u8; HEADER_LEN] {
+    let [link_high, link_low] = link.0.to_be_bytes();
+    let [.., high, middle, low] = counter.to_be_bytes();
+    [kind as u8, link_high, link_low, high, middle, low]
+}
+
+/// An address in 18 bytes, with IPv4 mapped into IPv6.
+pub(super) fn address_bytes(address: SocketAddr) -> [u8; 18] {
+    let ip = match address.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    };
+    let mut bytes = [0; 18];
+    bytes[..16].copy_from_slice(&ip.octets());
+    bytes[16..].copy_from_slice(&address.port().to_be_bytes());
+    bytes
+}
+
+pub(super) fn write_answer_text(link: LinkId, seen_as: SocketAddr) -> AnswerText {
+    let mut text = AnswerText::default();
+    text[..2].copy_from_slice(&link.0.to_be_bytes());
+    text[2..].copy_from_slice(&address_bytes(seen_as));
+    text
+}
+
+pub(super) fn read_answer_text(text: AnswerText) -> (LinkId, SocketAddr) {
+    let [link_high, link_low, ip @ .., port_high, port_low] = text;
+    let port = u16::from_be_bytes([port_high, port_low]);
+    let seen_as = SocketAddr::new(Ipv6Addr::from(ip).to_canonical(), port);
+    (LinkId(u16::from_be_bytes([link_high, link_low])), seen_as)
+}

@@ -1,0 +1,115 @@
+//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...`.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use crate::StreamKey;
+
+const SCHEME: &str = "swarmcast://";
+const MAX_TRACKERS: usize = 32;
+
+/// Names a stream and says where to ask for it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct WatchLink {
+    /// The key that signs everything a viewer will play.
+    pub stream: StreamKey,
+    /// The origin, as `host:port`.
+    pub origin: String,
+    /// Trackers besides the origin's own, each as `host:port`.
+    pub trackers: Vec<String>,
+}
+
+/// Why some text is not a [`WatchLink`]. Each message is one line that says how to mend it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WatchLinkError {
+    /// It does not have the outline of a link.
+    #[error("a watch link looks like swarmcast://KEY@HOST:PORT; copy the broadcaster's whole line")]
+    Outline,
+    /// The key is damaged.
+    #[error("the link's key must be 64 hexadecimal digits; copy the link again")]
+    Key,
+    /// This address is damaged.
+    #[error("{0:?} in the link is not HOST:PORT, such as example.org:7000 or [2001:db8::1]:7000")]
+    Address(String),
+    /// It lists more trackers than a viewer will ask.
+    #[error("the link lists more than {MAX_TRACKERS} trackers; remove some")]
+    TooManyTrackers,
+}
+
+impl fmt::Display for WatchLink {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{SCHEME}{}@{}", hex::encode(self.stream.0), self.origin)?;
+        self.trackers.iter().try_for_each(|tracker| write!(f, ",{tracker}"))
+    }
+}
+
+impl FromStr for WatchLink {
+    type Err = WatchLinkError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (key, addresses) = (text.trim().strip_prefix(SCHEME))
+            .and_then(|rest| rest.split_once('@'))
+            .ok_or(WatchLinkError::Outline)?;
+        let stream = StreamKey(hex::FromHex::from_hex(key).map_err(|_| WatchLinkError::Key)?);
+        let mut addresses = addresses.split(',').map(host_and_port);
+        let origin = addresses.next().ok_or(WatchLinkError::Outline)??;
+        let trackers = addresses.collect::<Result<Vec<_>, _>>()?;
+        if trackers.len() > MAX_TRACKERS {
+            return Err(WatchLinkError::TooManyTrackers);
+        }
+        Ok(Self { stream, origin, trackers })
+    }
+}
+
+fn host_and_port(text: &str) -> Result<String, WatchLinkError> {
+    let in_name = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
+    let valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        let named = !host.is_empty() && host.chars().all(in_name);
+        port.parse::<u16>().is_ok_and(|port| port != 0)
+            && (named || text.parse::<SocketAddr>().is_ok())
+    });
+    if valid { Ok(text.to_owned()) } else { Err(WatchLinkError::Address(text.to_owned())) }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn parse(addresses: &str) -> Result<WatchLink, WatchLinkError> {
+        format!("swarmcast://{}@{addresses}", "ab".repeat(32)).parse()
+    }
+
+    #[test]
+    fn a_link_survives_printing_and_a_trailing_newline() {
+        let link = parse("example.org:7000,[2001:db8::1]:1,192.0.2.1:65535\n").unwrap();
+        assert_eq!(link.stream, StreamKey([0xab; 32]));
+        assert_eq!(link.origin, "example.org:7000");
+        assert_eq!(link.trackers, ["[2001:db8::1]:1", "192.0.2.1:65535"]);
+        assert_eq!(link.to_string().parse(), Ok(link));
+    }
+
+    #[test]
+    fn the_damaged_part_of_a_link_is_named() {
+        assert_eq!("https://example.org".parse::<WatchLink>(), Err(WatchLinkError::Outline));
+        assert_eq!("swarmcast://abcd@a:1".parse::<WatchLink>(), Err(WatchLinkError::Key));
+        for bad in ["", "a", "a:", ":1", "a:0", "a:65536", "::1:7", "a b:1", "[a]:1"] {
+            assert_eq!(parse(&format!("a:1,{bad}")), Err(WatchLinkError::Address(bad.into())));
+        }
+        assert_eq!(parse(&["a:1"; 34].join(",")), Err(WatchLinkError::TooManyTrackers));
+    }
+
+    proptest! {
+        #[test]
+        fn any_text_gives_a_link_that_prints_back_or_a_one_line_error(
+            addresses in "([a-c\\[\\]:\né]{0,4}:[0-9]{0,5},?){0,3}",
+        ) {
+            match parse(&addresses) {
+                Ok(link) => prop_assert_eq!(link.to_string().parse(), Ok(link)),
+                Err(error) => prop_assert_eq!(error.to_string().lines().count(), 1),
+            }
+        }
+    }
+}
