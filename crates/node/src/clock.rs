@@ -1,0 +1,29 @@
+//! The clocks that drivers read.
+
+use std::time::{Duration, SystemTime};
+
+use rustix::time::{ClockId, clock_gettime};
+use swarmcast_proto::{Instant, Span};
+
+/// Linux stops its monotonic clock during suspend, so a laptop would wake up and play old video.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const CLOCK: ClockId = ClockId::Boottime;
+/// Every Unix has this one, and on macOS it runs through sleep.
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+/// The monotonic time, which is the same for every thread and process of a host.
+pub fn now() -> Instant {
+    let time = clock_gettime(CLOCK);
+    Instant::ZERO + Span::secs(time.tv_sec) + Span::micros(time.tv_nsec / 1_000)
+}
+
+/// How long it is until `moment`; zero if that has passed.
+pub fn until(moment: Instant) -> Duration {
+    Duration::from_micros((moment - now()).as_micros().max(0) as u64)
+}
+
+/// What the wall clock makes of the time since 1970. Nothing may rely on it being right.
+pub fn wall() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

@@ -1,0 +1,98 @@
+//! The loop that joins a role to a socket and the clock.
+
+use std::io;
+use std::time::Duration;
+
+use swarmcast_proto::link::{Node, NodeConfig, Outbox};
+use swarmcast_proto::{Instant, Role};
+
+use crate::{Socket, clock};
+
+/// Timeouts stand still while the machine sleeps, so the clock is looked at this often regardless.
+const LONGEST_WAIT: Duration = Duration::from_millis(200);
+
+/// Randomness from the operating system, for a key or a role's seed.
+pub fn fresh_seed() -> io::Result<[u8; 32]> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed)?;
+    Ok(seed)
+}
+
+/// Runs one role over one socket.
+///
+/// Call [`Self::turn`] in a loop, on a thread for each driver; or call [`Self::poll`] on many
+/// drivers from one thread, and do the waiting yourself.
+pub struct Driver<R: Role, S> {
+    node: Node<R>,
+    socket: S,
+    outbox: Outbox,
+}
+
+impl<R: Role, S: Socket> Driver<R, S> {
+    /// Nothing is sent before the first turn.
+    pub fn new(role: R, config: NodeConfig, socket: S) -> Self {
+        Self { node: Node::new(role, config, clock::now()), socket, outbox: Outbox::default() }
+    }
+
+    /// Waits for a datagram, the role's timer, a wake-up or `latest`, and then [polls](Self::poll).
+    pub fn turn(&mut self, latest: Instant, drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
+        self.socket.wait(clock::until(self.next_timer().min(latest)).min(LONGEST_WAIT))?;
+        self.poll(drain)
+    }
+
+    /// Handles a batch of datagrams, and the timer if it is due, without blocking.
+    ///
+    /// `drain` follows every call into the role, with that call's time, to collect its events.
+    /// Each call gets a new reading of the clock, since the process can be paused at any point.
+    pub fn poll(&mut self, mut drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
+        let Self { node, socket, outbox } = self;
+        socket.receive(|from, datagram| {
+            let now = clock::now();
+            node.handle_datagram(now, from, datagram, outbox);
+            drain(node.role_mut(), now);
+        })?;
+        let now = clock::now();
+        if node.next_timer() <= now {
+            node.handle_timer(now, outbox);
+            drain(node.role_mut(), now);
+        }
+        self.flush();
+        Ok(())
+    }
+
+    /// Says goodbye to every neighbour, so that none has to wait for a timeout.
+    pub fn shut_down(&mut self) {
+        self.node.shut_down(clock::now(), &mut self.outbox);
+        self.flush();
+    }
+
+    fn flush(&mut self) {
+        self.socket.send(self.outbox.iter());
+        self.outbox.clear();
+    }
+
+    /// When [`Self::poll`] is next needed, if no datagram comes first.
+    pub fn next_timer(&self) -> Instant {
+        self.node.next_timer()
+    }
+
+    /// IP bytes sent so far.
+    pub fn sent(&self) -> u64 {
+        self.node.sent()
+    }
+
+    /// The role.
+    pub fn role(&self) -> &R {
+        self.node.role()
+    }
+
+    /// The role, to feed between turns.
+    pub fn role_mut(&mut self) -> &mut R {
+        self.node.role_mut()
+    }
+
+    /// The socket.
+    pub fn socket_mut(&mut self) -> &mut S {
+        &mut self.socket
+    }
+}

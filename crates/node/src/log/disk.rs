@@ -1,0 +1,100 @@
+//! The file operations that the log rests on, few enough for tests to fail each one.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+/// A folder of numbered segments. No change is durable before the matching sync.
+pub trait Disk {
+    /// Every segment's number and length, in order.
+    fn list(&self) -> io::Result<Vec<(u64, u64)>>;
+    /// A whole segment.
+    fn read(&self, segment: u64) -> io::Result<Vec<u8>>;
+    /// Makes an empty segment, and opens it.
+    fn create(&mut self, segment: u64) -> io::Result<()>;
+    /// Cuts a segment down to `len`, and opens it.
+    fn truncate(&mut self, segment: u64, len: u64) -> io::Result<()>;
+    /// Adds to the open segment.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the open segment's contents durable.
+    fn sync(&mut self) -> io::Result<()>;
+    /// Deletes a segment.
+    fn remove(&mut self, segment: u64) -> io::Result<()>;
+    /// Makes creations and deletions durable.
+    fn sync_names(&mut self) -> io::Result<()>;
+}
+
+/// The real thing.
+pub struct Folder {
+    path: PathBuf,
+    open: Option<File>,
+}
+
+impl Folder {
+    /// The segments in `path`.
+    pub fn new(path: &Path) -> Self {
+        Self { path: path.to_owned(), open: None }
+    }
+
+    /// The file that holds a segment.
+    pub fn path_of(&self, segment: u64) -> PathBuf {
+        self.path.join(format!("{segment:012}.seg"))
+    }
+
+    fn open_file(&mut self) -> &mut File {
+        self.open.as_mut().expect("a segment is opened before it is written")
+    }
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<(u64, u64)>> {
+        let mut segments = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let path = entry?.path();
+            let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
+            if let Some(number) = number.filter(|&number| self.path_of(number) == path) {
+                match path.metadata() {
+                    // A running origin has just retired it.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    metadata => segments.push((number, metadata?.len())),
+                }
+            }
+        }
+        segments.sort_unstable();
+        Ok(segments)
+    }
+
+    fn read(&self, segment: u64) -> io::Result<Vec<u8>> {
+        fs::read(self.path_of(segment))
+    }
+
+    fn create(&mut self, segment: u64) -> io::Result<()> {
+        self.open = Some(File::create_new(self.path_of(segment))?);
+        Ok(())
+    }
+
+    fn truncate(&mut self, segment: u64, len: u64) -> io::Result<()> {
+        self.open = Some(File::options().append(true).open(self.path_of(segment))?);
+        self.open_file().set_len(len)
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.open_file().write_all(bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.open_file().sync_data()
+    }
+
+    fn remove(&mut self, segment: u64) -> io::Result<()> {
+        match fs::remove_file(self.path_of(segment)) {
+            // The operator has made room by hand.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        File::open(&self.path)?.sync_all()
+    }
+}

@@ -1,0 +1,130 @@
+//! The origin's durable log: every generation is here before any of it is sent.
+//!
+//! Journal entry 03 gives the reasons for its shape.
+
+mod disk;
+mod frame;
+mod replay;
+mod segments;
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use swarmcast_proto::{Epoch, Fidelity, Generation, StreamKey};
+
+use disk::{Disk, Folder};
+pub use replay::{Finding, Flaw, replay};
+use segments::Segments;
+
+/// About two hours at 2 Mbit/s.
+pub const DEFAULT_RETENTION_BYTES: u64 = 2_000_000_000;
+/// With less, a segment could not hold the largest generation.
+pub const LEAST_RETENTION_BYTES: u64 = 1_000_000;
+
+/// Why the log cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// Another origin holds the lock.
+    #[error("another origin is using {0}; stop it, or choose another data folder")]
+    InUse(PathBuf),
+    /// The folder cannot be made, read or repaired.
+    #[error("cannot use {0} as a data folder: {1}; check the path and its permissions")]
+    Unusable(PathBuf, io::Error),
+    /// The records are intact, but not this stream's.
+    #[error(
+        "the log in {0} was signed with another key; use that key, or choose another data folder"
+    )]
+    OtherKey(PathBuf),
+    /// A write or a sync failed.
+    #[error(
+        "publishing stopped, because the log in {0} cannot be written: {1}; \
+         free some space or mend the disk, then start again"
+    )]
+    Write(PathBuf, io::Error),
+    /// The thread that wrote the log has gone.
+    #[error("publishing stopped, because the log has closed; start again")]
+    Closed,
+}
+
+/// A data folder that no other origin can use while this exists, or its process lives.
+pub struct DataFolder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl DataFolder {
+    /// Makes the folder if need be, and locks it.
+    pub fn lock(path: &Path) -> Result<Self, LogError> {
+        let unusable = |error| LogError::Unusable(path.to_owned(), error);
+        create_durably(&segments_in(path)).map_err(unusable)?;
+        let lock = File::create(path.join("lock")).map_err(unusable)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self { path: path.to_owned(), _lock: lock }),
+            Err(TryLockError::WouldBlock) => Err(LogError::InUse(path.to_owned())),
+            Err(TryLockError::Error(error)) => Err(unusable(error)),
+        }
+    }
+
+    /// Whether anything has been recorded here.
+    pub fn has_log(&self) -> bool {
+        Folder::new(&segments_in(&self.path)).list().is_ok_and(|segments| !segments.is_empty())
+    }
+}
+
+/// The log, open for writing.
+pub struct Log {
+    segments: Segments<Folder>,
+    folder: DataFolder,
+    last_epoch: Option<Epoch>,
+    discarded_bytes: u64,
+}
+
+impl Log {
+    /// Recovers from however the last run ended. The log will stay within `retention_bytes`.
+    pub fn open(
+        folder: DataFolder,
+        stream: &StreamKey,
+        retention_bytes: u64,
+    ) -> Result<Self, LogError> {
+        let disk = Folder::new(&segments_in(&folder.path));
+        let (segments, found) = Segments::recover(disk, retention_bytes.max(LEAST_RETENTION_BYTES))
+            .map_err(|error| LogError::Unusable(folder.path.clone(), error))?;
+        let epoch_of = |record: Vec<u8>| {
+            Generation::from_record(&record, stream, Fidelity::REAL)
+                .map(|generation| generation.id().epoch)
+                .ok_or_else(|| LogError::OtherKey(folder.path.clone()))
+        };
+        let last_epoch = found.last.map(epoch_of).transpose()?;
+        Ok(Self { segments, folder, last_epoch, discarded_bytes: found.discarded_bytes })
+    }
+
+    /// The highest epoch that the log held when it was opened.
+    pub fn last_epoch(&self) -> Option<Epoch> {
+        self.last_epoch
+    }
+
+    /// The torn or damaged bytes that opening it cut from its end.
+    pub fn discarded_bytes(&self) -> u64 {
+        self.discarded_bytes
+    }
+
+    /// Returns once `generations` are durable. After one failure it always fails.
+    pub fn record(&mut self, generations: &[Generation]) -> Result<(), LogError> {
+        self.segments
+            .commit(generations.iter().map(Generation::to_record))
+            .map_err(|error| LogError::Write(self.folder.path.clone(), error))
+    }
+}
+
+fn segments_in(data: &Path) -> PathBuf {
+    data.join("log")
+}
+
+/// A synced file is still lost in a power cut if the name of a folder above it is not synced.
+fn create_durably(folder: &Path) -> io::Result<()> {
+    let folder = std::path::absolute(folder)?;
+    let missing = folder.ancestors().take_while(|path| !path.exists()).count();
+    fs::create_dir_all(&folder)?;
+    folder.ancestors().skip(1).take(missing).try_for_each(|parent| File::open(parent)?.sync_all())
+}

@@ -1,0 +1,110 @@
+//! Stands between the origin and its log, so that the network thread never waits for the disk.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::task::Waker;
+use std::thread::{self, JoinHandle};
+
+use swarmcast_proto::{Generation, GenerationId, Instant, Origin};
+
+use crate::log::{Log, LogError};
+
+/// Generations that may await the disk at once: 9 MB at most.
+const BACKLOG: usize = 256;
+
+/// A step on a generation's way to being published.
+#[derive(Clone, Copy, Debug)]
+pub enum Progress<'a> {
+    /// It has been signed and handed to the disk.
+    Cut(&'a Generation),
+    /// It is durable, and the origin is about to be told.
+    Durable(&'a Generation),
+}
+
+/// Writes and syncs generations on a thread of its own. Dropping it closes the log.
+pub struct Recorder {
+    to_disk: Option<Sender<Generation>>,
+    from_disk: Receiver<Result<GenerationId, LogError>>,
+    unconfirmed: VecDeque<Generation>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Recorder {
+    /// `waker` is woken whenever [`Self::exchange`] has news for the origin.
+    pub fn start(log: Log, waker: Waker) -> Self {
+        let (to_disk, generations) = mpsc::channel();
+        let (confirm, from_disk) = mpsc::channel();
+        let thread = thread::spawn(move || record(log, &generations, &confirm, &waker));
+        Self {
+            to_disk: Some(to_disk),
+            from_disk,
+            unconfirmed: VecDeque::new(),
+            thread: Some(thread),
+        }
+    }
+
+    /// Takes what `origin` has cut, and tells it what has become durable. Call it after every turn
+    /// and every ingest. After an error, nothing more is ever confirmed.
+    pub fn exchange(
+        &mut self,
+        origin: &mut Origin,
+        now: Instant,
+        mut observe: impl FnMut(Progress<'_>),
+    ) -> Result<(), LogError> {
+        while let Some(id) = self.poll_durable()? {
+            let durable = self.unconfirmed.partition_point(|generation| generation.id() <= id);
+            for generation in self.unconfirmed.drain(..durable) {
+                observe(Progress::Durable(&generation));
+            }
+            origin.recorded(now, id);
+        }
+        while self.has_room()
+            && let Some(generation) = origin.poll_record()
+        {
+            observe(Progress::Cut(&generation));
+            self.unconfirmed.push_back(generation.clone());
+            // If the thread has gone, the next exchange finds the reason.
+            let _ = self.to_disk.as_ref().map(|disk| disk.send(generation));
+        }
+        Ok(())
+    }
+
+    /// Whether the disk is keeping up. While it is not, leave the input unread.
+    pub fn has_room(&self) -> bool {
+        self.unconfirmed.len() < BACKLOG
+    }
+
+    fn poll_durable(&self) -> Result<Option<GenerationId>, LogError> {
+        match self.from_disk.try_recv() {
+            Ok(outcome) => outcome.map(Some),
+            Err(TryRecvError::Empty) => Ok(None),
+            Err(TryRecvError::Disconnected) => Err(LogError::Closed),
+        }
+    }
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        self.to_disk = None;
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Whatever piles up during one sync shares the next, so a slow disk adds delay but keeps pace.
+fn record(
+    mut log: Log,
+    generations: &Receiver<Generation>,
+    confirm: &Sender<Result<GenerationId, LogError>>,
+    waker: &Waker,
+) {
+    while let Ok(first) = generations.recv() {
+        let batch: Vec<_> = [first].into_iter().chain(generations.try_iter()).collect();
+        let outcome = log.record(&batch).map(|()| batch[batch.len() - 1].id());
+        let failed = outcome.is_err();
+        let _ = confirm.send(outcome);
+        waker.wake_by_ref();
+        if failed {
+            return;
+        }
+    }
+}

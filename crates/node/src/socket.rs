@@ -1,0 +1,19 @@
+//! What a driver needs of the network.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use swarmcast_proto::link::Transmit;
+
+/// Carries datagrams. [`Udp`](crate::Udp) is the real thing; the lab wraps it in emulated links.
+pub trait Socket {
+    /// Blocks until there may be something to receive, or for `timeout`. It may return early.
+    fn wait(&mut self, timeout: Duration) -> io::Result<()>;
+
+    /// Hands over a bounded batch of the datagrams that have arrived, without blocking.
+    fn receive(&mut self, deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()>;
+
+    /// Sends without blocking. What cannot be sent is lost, as it might be anywhere on the way.
+    fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>);
+}
