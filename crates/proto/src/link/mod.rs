@@ -16,6 +16,8 @@ mod packet;
 mod replay;
 mod secrets;
 mod table;
+#[cfg(test)]
+mod tests;
 
 pub use cipher::{AnswerBox, AnswerText, Cipher, HEADER_LEN, HelloBox, HelloText, TAG_LEN};
 pub use node::{Node, NodeConfig};

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use super::egress::{Egress, Meter};
 use super::endpoint::{Endpoint, Links};
 use super::packet::Packet;
+use super::table::Slot;
 use super::{Cipher, Noise, Outbox};
 use crate::{Instant, LinkKey, Rate, Role, StreamKey};
 
@@ -30,6 +31,9 @@ pub struct Node<R: Role, C: Cipher = Noise> {
 }
 
 impl<R: Role, C: Cipher> Node<R, C> {
+    /// The memory that an established link takes, which is all that its packets touch.
+    pub const BYTES_PER_LINK: usize = size_of::<Slot<C>>();
+
     /// A node with no links yet.
     pub fn new(role: R, config: NodeConfig, now: Instant) -> Self {
         Self { links: Links::new(&config), meter: Meter::new(config.cap, now), role }

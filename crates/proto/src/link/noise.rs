@@ -1,6 +1,6 @@
 //! The real [`Cipher`]: a Noise NK handshake, then ChaCha20-Poly1305.
 
-use chacha20poly1305::{AeadInPlace, ChaCha20Poly1305, KeyInit, Nonce};
+use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit, Nonce};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
@@ -92,12 +92,13 @@ impl Cipher for Noise {
     }
 
     fn seal(keys: &Keys, counter: u64, header: &[u8], body: &mut [u8], tag: &mut [u8]) {
-        let sealed = keys.sending.encrypt_in_place_detached(&nonce(counter), header, body);
+        let sealed = keys.sending.encrypt_inout_detached(&nonce(counter), header, body.into());
         tag.copy_from_slice(&sealed.expect("a datagram is far below ChaCha20's length limit"));
     }
 
     fn open(keys: &Keys, counter: u64, header: &[u8], body: &mut [u8], tag: &[u8]) -> bool {
-        keys.receiving.decrypt_in_place_detached(&nonce(counter), header, body, tag.into()).is_ok()
+        let Ok(tag) = tag.try_into() else { return false };
+        keys.receiving.decrypt_inout_detached(&nonce(counter), header, body.into(), tag).is_ok()
     }
 }
 

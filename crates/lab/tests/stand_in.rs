@@ -1,0 +1,142 @@
+//! The stand-ins cost what the real cryptography costs, and refuse what it refuses.
+
+use std::net::SocketAddr;
+
+use swarmcast_lab::stand_in::{StandInCipher, StandInSignatures};
+use swarmcast_proto::link::{Cipher, Node, NodeConfig, Noise, Outbox};
+use swarmcast_proto::{
+    Contact, Fidelity, Instant, LinkId, LinkKey, Net, Role, SigningKey, StreamKey,
+};
+
+/// Dials on its timer. Each end answers a message with a shorter one, and closes on an empty one.
+#[derive(Default)]
+struct Countdown {
+    dials: Option<Contact>,
+    heard: Vec<usize>,
+}
+
+impl Role for Countdown {
+    fn would_answer(&self, _: SocketAddr) -> bool {
+        true
+    }
+
+    fn on_answered(&mut self, _: Instant, link: LinkId, net: &mut impl Net) {
+        net.punch(net.address(link));
+    }
+
+    fn on_dialled(&mut self, _: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net) {
+        assert_eq!(seen_as, address(0));
+        net.send(link, &[7; 3], 100);
+    }
+
+    fn on_closed(&mut self, _: Instant, link: LinkId, net: &mut impl Net) {
+        net.post(net.address(link), b"bye");
+    }
+
+    fn on_message(&mut self, _: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
+        self.heard.push(message.len());
+        match message {
+            [7, shorter @ ..] => net.send(link, shorter, 0),
+            _ => net.close(link),
+        }
+    }
+
+    fn on_postcard(&mut self, _: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {}
+
+    fn on_timer(&mut self, _: Instant, net: &mut impl Net) {
+        self.dials.take().and_then(|contact| net.dial(contact));
+    }
+
+    fn next_timer(&self) -> Instant {
+        Instant::NEVER
+    }
+}
+
+fn address(node: usize) -> SocketAddr {
+    ([192, 0, 2, 1], 7000 + node as u16).into()
+}
+
+/// What each datagram of a whole conversation is charged, and what each end heard.
+fn converse<C: Cipher>() -> (Vec<usize>, [Vec<usize>; 2]) {
+    let mut nodes = [1, 2].map(|seed| {
+        let config =
+            NodeConfig { stream: StreamKey([1; 32]), seed: [seed; 32], cap: None, max_links: 8 };
+        Node::<_, C>::new(Countdown::default(), config, Instant::ZERO)
+    });
+    nodes[0].role_mut().dials = Some(Contact { address: address(1), key: nodes[1].key() });
+    let (mut out, mut charges, mut sender) = (Outbox::default(), Vec::new(), 0);
+    nodes[0].handle_timer(Instant::ZERO, &mut out);
+    while !out.is_empty() {
+        for transmit in std::mem::take(&mut out).iter() {
+            charges.push(transmit.ip_len());
+            let mut datagram = transmit.datagram.to_vec();
+            nodes[1 - sender].handle_datagram(
+                Instant::ZERO,
+                address(sender),
+                &mut datagram,
+                &mut out,
+            );
+        }
+        sender = 1 - sender;
+    }
+    assert_eq!(nodes[0].sent() + nodes[1].sent(), charges.iter().sum::<usize>() as u64);
+    (charges, nodes.map(|node| node.role().heard.clone()))
+}
+
+#[test]
+fn a_conversation_is_charged_the_same_with_either_cipher() {
+    let expected = (vec![95, 105, 153, 73, 73, 52, 51, 50, 50, 32], [vec![2, 0], vec![3, 1]]);
+    assert_eq!(converse::<Noise>(), expected);
+    assert_eq!(converse::<StandInCipher>(), expected);
+}
+
+fn refuses_mix_ups<C: Cipher>() {
+    let [viewer, supplier] = [1, 2].map(|seed| C::new([seed; 32], StreamKey([1; 32])));
+    let (_, for_another_key) = viewer.dial([3; 32], LinkKey([9; 32]), [0; 2]).unwrap();
+    assert!(supplier.answer([4; 32], &for_another_key, [0; 20]).is_none());
+
+    let (mut dial, hello) = viewer.dial([3; 32], supplier.key(), [1, 2]).unwrap();
+    assert!(C::new([2; 32], StreamKey([9; 32])).answer([4; 32], &hello, [0; 20]).is_none());
+    let (down, heard, answer) = supplier.answer([4; 32], &hello, [5; 20]).unwrap();
+    let (another_session, ..) = supplier.answer([6; 32], &hello, [5; 20]).unwrap();
+    let (mut another_dial, _) = viewer.dial([7; 32], supplier.key(), [1, 2]).unwrap();
+    assert!(C::finish(&mut another_dial, &answer).is_none());
+    let (up, told) = C::finish(&mut dial, &answer).unwrap();
+    assert_eq!((heard, told), ([1, 2], [5; 20]));
+
+    let mut tag = vec![0; C::CARRIED_TAG_LEN];
+    C::seal(&up, 8, b"", &mut [], &mut tag);
+    let opens = |session, counter| C::open(session, counter, b"", &mut [], &tag);
+    assert!(opens(&down, 8));
+    assert!(!opens(&down, 9) && !opens(&up, 8) && !opens(&another_session, 8));
+}
+
+#[test]
+fn both_ciphers_refuse_another_key_stream_dial_session_direction_or_counter() {
+    refuses_mix_ups::<Noise>();
+    refuses_mix_ups::<StandInCipher>();
+}
+
+#[test]
+fn a_simulated_link_fits_in_a_cache_line() {
+    assert_eq!(Node::<Countdown, StandInCipher>::BYTES_PER_LINK, 64);
+}
+
+#[test]
+fn both_schemes_refuse_a_signature_after_any_change() {
+    let [key, other] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
+    for scheme in [Fidelity::REAL.signatures, &StandInSignatures] {
+        let (message, stream) = ([0; 67], key.stream());
+        let signature = scheme.sign(&key, &message);
+        assert!(scheme.verify(&stream, &message, &signature));
+        assert!(!scheme.verify(&other.stream(), &message, &signature));
+        for place in 0..message.len() {
+            let (mut changed, mut forged) = (message, signature);
+            changed[place] ^= 0x80;
+            forged[place % 64] ^= 1;
+            assert!(!scheme.verify(&stream, &changed, &signature));
+            assert!(!scheme.verify(&stream, &message[..place], &signature));
+            assert!(!scheme.verify(&stream, &message, &forged));
+        }
+    }
+}

@@ -1,0 +1,8 @@
+//! Whole nodes with real cryptography, on a small network in virtual time.
+
+mod cap;
+mod dialling;
+mod established;
+mod punching;
+mod strangers;
+mod world;
