@@ -6,5 +6,6 @@ pub mod report;
 pub mod scenario;
 pub mod source;
 pub mod tally;
+pub mod world;
 
 pub mod stand_in;

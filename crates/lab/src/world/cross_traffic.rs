@@ -1,0 +1,61 @@
+//! The rest of the household's use of an uplink.
+
+use swarmcast_proto::Instant;
+
+use super::Dice;
+
+const MEAN_GAP_S: f64 = 10.0;
+
+/// The share of an uplink that other traffic takes, redrawn at random moments. Its course depends
+/// on the seed alone, not on when or how often it is asked.
+#[derive(Clone, Debug)]
+pub struct CrossTraffic {
+    next_change: Instant,
+    share: f64,
+    most: f64,
+    dice: Dice,
+}
+
+impl CrossTraffic {
+    /// Traffic that takes up to the share `most`.
+    pub fn new(most: f64, dice: Dice) -> Self {
+        let next_change = if most > 0.0 { Instant::ZERO } else { Instant::NEVER };
+        Self { next_change, share: 0.0, most, dice }
+    }
+
+    /// Moves on to `now`, and says whether the share changed.
+    #[inline]
+    pub fn advance(&mut self, now: Instant) -> bool {
+        let changed = self.next_change <= now;
+        while self.next_change <= now {
+            self.share = self.most * self.dice.unit();
+            self.next_change += self.dice.wait(MEAN_GAP_S);
+        }
+        changed
+    }
+
+    /// The share that it takes at present.
+    pub fn share(&self) -> f64 {
+        self.share
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::Span;
+
+    use super::*;
+    use crate::world::Purpose;
+
+    #[test]
+    fn takes_half_its_limit_on_average_and_changes_every_ten_seconds() {
+        let mut traffic = CrossTraffic::new(0.5, Dice::new(1, Purpose::CrossTraffic, 0));
+        let (mut changes, mut total) = (0, 0.0);
+        for tenth in 0..1_000_000 {
+            changes += u32::from(traffic.advance(Instant::ZERO + Span::millis(100 * tenth)));
+            total += traffic.share();
+        }
+        assert!((9_600..10_300).contains(&changes), "{changes}");
+        assert!((total / 1e6 - 0.25).abs() < 0.01, "{total}");
+    }
+}

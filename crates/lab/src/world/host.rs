@@ -1,0 +1,112 @@
+//! The machines of a run, and what is drawn for each.
+
+use swarmcast_proto::{Instant, Rate, Span};
+
+use super::{Dice, Purpose};
+use crate::scenario::{Nat, Scenario};
+
+const TRACKER_LINK: Rate = Rate::kbps(100_000);
+const TRACKER_BUFFER: Span = Span::millis(50);
+
+/// Numbers the hosts: the origin, then the separate trackers, then the viewers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HostId(pub u32);
+
+impl HostId {
+    /// The origin's host.
+    pub const ORIGIN: Self = Self(0);
+
+    /// Its place in a table of all hosts.
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// What runs on a host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HostKind {
+    /// The origin. Its link has no limit, so that it must keep to its cap by itself.
+    Origin,
+    /// A separate tracker.
+    Tracker,
+    /// One viewer at a time.
+    Viewer {
+        /// Its group in the scenario.
+        group: usize,
+    },
+}
+
+/// One machine and its link.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Host {
+    /// What runs on it.
+    pub kind: HostKind,
+    /// Where it is.
+    pub region: usize,
+    /// When its program first starts.
+    pub starts: Instant,
+    /// Its uplink, before cross traffic.
+    pub upload: Rate,
+    /// Its downlink.
+    pub download: Rate,
+    /// The length of the queue in each direction.
+    pub buffer: Span,
+    /// Delay added at this end, each way.
+    pub access: Span,
+    /// The greatest share of the uplink that other traffic takes.
+    pub cross_traffic: f64,
+    /// Loss on its link, each way.
+    pub extra_loss: f64,
+    /// What stands between it and the network.
+    pub nat: Nat,
+    /// How wrong its clock is.
+    pub clock_error: Span,
+}
+
+pub(super) fn draw_all(scenario: &Scenario) -> Vec<Host> {
+    let origin = server(HostKind::Origin, scenario.origin.region);
+    // Trackers go round the regions, starting at the origin's.
+    let trackers = (0..scenario.origin.trackers).map(|tracker| {
+        server(HostKind::Tracker, (origin.region + tracker) % scenario.network.regions.len())
+    });
+    let groups = scenario.groups.iter().enumerate();
+    let viewers =
+        groups.flat_map(|(index, group)| std::iter::repeat_n(index, group.count)).zip(0..).map(
+            |(group, nth)| viewer(scenario, group, Dice::new(scenario.seed, Purpose::Profile, nth)),
+        );
+    [origin].into_iter().chain(trackers).chain(viewers).collect()
+}
+
+fn server(kind: HostKind, region: usize) -> Host {
+    Host {
+        kind,
+        region,
+        starts: Instant::ZERO,
+        upload: TRACKER_LINK,
+        download: TRACKER_LINK,
+        buffer: TRACKER_BUFFER,
+        access: Span::ZERO,
+        cross_traffic: 0.0,
+        extra_loss: 0.0,
+        nat: Nat::None,
+        clock_error: Span::ZERO,
+    }
+}
+
+fn viewer(scenario: &Scenario, group: usize, mut dice: Dice) -> Host {
+    let ranges = &scenario.groups[group];
+    Host {
+        kind: HostKind::Viewer { group },
+        region: dice.weighted(&ranges.regions),
+        starts: dice.moment(ranges.join),
+        upload: dice.rate(ranges.upload),
+        download: dice.rate(ranges.download),
+        buffer: dice.span(ranges.buffer),
+        access: dice.span(ranges.access),
+        cross_traffic: ranges.cross_traffic,
+        extra_loss: ranges.extra_loss,
+        nat: ranges.nat,
+        clock_error: dice.span(ranges.clock_error),
+    }
+}

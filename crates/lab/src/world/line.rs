@@ -1,0 +1,195 @@
+//! One host's connection to the network, and all that befalls a packet at that end.
+//!
+//! Out: NAT, uplink queue, loss, delay. In: loss, downlink queue, NAT.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use swarmcast_proto::{Instant, Rate, Span};
+
+use super::cross_traffic::CrossTraffic;
+use super::loss::Loss;
+use super::nat::{Mappings, any_port};
+use super::queue::Queue;
+use super::{Dice, HostId, HostKind, LEAST_DELAY, Purpose, SERVER_PORT, World};
+use crate::scenario::Nat;
+
+/// One host's link. It outlasts the programs that use it.
+#[derive(Clone, Debug)]
+pub struct Line {
+    id: HostId,
+    region: usize,
+    access: Span,
+    public: Ipv4Addr,
+    local: SocketAddrV4,
+    nat: Option<Box<Mappings>>,
+    is_cut: bool,
+    extra_loss: f64,
+    loss: Loss,
+    dice: Dice,
+    up: Queue,
+    down: Queue,
+    uploaded: u64,
+    cross_traffic: CrossTraffic,
+    /// The uplink after throttling and before cross traffic.
+    upload: Rate,
+    ports: Dice,
+}
+
+/// What became of a packet that a host sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sent {
+    /// Its wait in the uplink's queue, if it got in.
+    pub waited: Option<Span>,
+    /// Where it is going, unless it is lost on the way.
+    pub flight: Option<Flight>,
+}
+
+/// A packet between two hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flight {
+    /// The host that it reaches.
+    pub to: HostId,
+    /// The port to which it is addressed.
+    pub port: u16,
+    /// The address that it seems to come from.
+    pub from: SocketAddrV4,
+    /// When it reaches that host's downlink.
+    pub arrives: Instant,
+}
+
+impl Line {
+    /// The idle line of a host, with a socket open.
+    pub fn new(world: &World, id: HostId) -> Self {
+        let (host, network) = (world.host(id), &world.scenario.network);
+        let queue = |rate| match host.kind {
+            HostKind::Origin => Queue::unlimited(),
+            _ => Queue::new(rate, host.buffer),
+        };
+        let public = world.addresses.nth(id.0);
+        let mut line = Self {
+            id,
+            region: host.region,
+            access: host.access,
+            public,
+            local: SocketAddrV4::new(public, SERVER_PORT),
+            nat: None,
+            is_cut: false,
+            extra_loss: host.extra_loss,
+            loss: Loss::new(network.loss, network.loss_burst),
+            dice: world.dice(Purpose::Path, id),
+            up: queue(host.upload),
+            down: queue(host.download),
+            uploaded: 0,
+            cross_traffic: CrossTraffic::new(
+                host.cross_traffic,
+                world.dice(Purpose::CrossTraffic, id),
+            ),
+            upload: host.upload,
+            ports: world.dice(Purpose::Ports, id),
+        };
+        line.reopen(world);
+        line
+    }
+
+    /// A new program opens its socket. A viewer gets a new port, so packets for the last are dropped.
+    pub fn reopen(&mut self, world: &World) {
+        let host = world.host(self.id);
+        if let HostKind::Viewer { .. } = host.kind {
+            self.local.set_port(any_port(&mut self.ports));
+        }
+        if host.nat != Nat::None {
+            self.local.set_ip(Ipv4Addr::new(192, 168, 1, 2 + self.ports.below(250) as u8));
+            let dice = Dice::new(u64::from_le_bytes(self.ports.bytes()), Purpose::Ports, 0);
+            self.nat = Some(Box::new(Mappings::new(host.nat == Nat::Symmetric, dice)));
+        }
+    }
+
+    /// The socket's address, as its own host sees it.
+    pub fn local(&self) -> SocketAddr {
+        self.local.into()
+    }
+
+    /// Cuts the line, both ways, or mends it.
+    pub fn set_cut(&mut self, is_cut: bool) {
+        self.is_cut = is_cut;
+    }
+
+    /// Sets the uplink to `factor` times what was drawn for it.
+    pub fn throttle(&mut self, world: &World, factor: f64) {
+        self.upload = world.host(self.id).upload.scaled(factor);
+        self.up.set_rate(self.left_over());
+    }
+
+    /// What other traffic leaves of the uplink.
+    #[inline]
+    pub fn uplink(&mut self, now: Instant) -> Rate {
+        self.follow_cross_traffic(now);
+        self.left_over()
+    }
+
+    /// IP bytes that have gone up the line since the run began.
+    pub fn uploaded(&self) -> u64 {
+        self.uploaded
+    }
+
+    /// Takes a packet from this host as far as the downlink of another.
+    #[inline]
+    pub fn send(&mut self, world: &World, now: Instant, to: SocketAddr, ip_len: usize) -> Sent {
+        let SocketAddr::V4(to) = to else { return Sent::default() };
+        if self.is_cut {
+            return Sent::default();
+        }
+        let port = self.nat.as_mut().map_or(self.local.port(), |nat| nat.outbound(now, to));
+        self.follow_cross_traffic(now);
+        let Some(passage) = self.up.offer(now, ip_len) else { return Sent::default() };
+        self.uploaded += ip_len as u64;
+        let flight = self.fly(world, passage.leaves, SocketAddrV4::new(self.public, port), to);
+        Sent { waited: Some(passage.waited), flight }
+    }
+
+    /// Takes a packet down the line, and says when it reaches the NAT. Call it in order of arrival.
+    #[inline]
+    pub fn download(&mut self, arrives: Instant, ip_len: usize) -> Option<Instant> {
+        if self.dice.chance(self.extra_loss) {
+            return None;
+        }
+        self.down.offer(arrives, ip_len).map(|passage| passage.leaves)
+    }
+
+    /// Whether a packet that has come down the line reaches the socket.
+    #[inline]
+    pub fn lets_in(&mut self, now: Instant, from: SocketAddrV4, port: u16) -> bool {
+        let own_port = self.local.port();
+        !self.is_cut
+            && self.nat.as_mut().map_or(port == own_port, |nat| nat.inbound(now, from, port))
+    }
+
+    #[inline]
+    fn fly(
+        &mut self,
+        world: &World,
+        leaves: Instant,
+        from: SocketAddrV4,
+        to: SocketAddrV4,
+    ) -> Option<Flight> {
+        if self.loss.strikes(&mut self.dice) || self.dice.chance(self.extra_loss) {
+            return None;
+        }
+        let host = world.host_at(to)?;
+        let fixed = self.access + world.delay_to(host, self.region, leaves)?;
+        let jitter = world.scenario.network.jitter.scaled(self.dice.unit());
+        let arrives = leaves + fixed.max(LEAST_DELAY) + jitter;
+        Some(Flight { to: host, port: to.port(), from, arrives })
+    }
+
+    #[inline]
+    fn follow_cross_traffic(&mut self, now: Instant) {
+        if self.cross_traffic.advance(now) {
+            self.up.set_rate(self.left_over());
+        }
+    }
+
+    fn left_over(&self) -> Rate {
+        self.upload.scaled(1.0 - self.cross_traffic.share())
+    }
+}

@@ -1,0 +1,141 @@
+//! The world that a scenario describes, drawn from its seed: hosts, the links between them, and
+//! the faults that strike. The simulator and the real-socket runner share it, and no node sees it.
+
+mod addresses;
+mod cross_traffic;
+mod dice;
+mod host;
+mod line;
+mod loss;
+mod nat;
+mod queue;
+mod timeline;
+mod victims;
+
+use std::net::{SocketAddr, SocketAddrV4};
+use std::ops::Range;
+
+pub use addresses::Addresses;
+pub use dice::{Dice, Purpose};
+pub use host::{Host, HostId, HostKind};
+pub use line::{Flight, Line, Sent};
+use swarmcast_proto::{Instant, Span};
+pub use timeline::{Action, Change, Timeline};
+pub use victims::Meters;
+
+use crate::scenario::{FaultKind, Scenario};
+
+/// Where the origin and the trackers listen.
+const SERVER_PORT: u16 = 7400;
+/// No packet is quicker than this, so that simulated time can move on in steps.
+const LEAST_DELAY: Span = Span::micros(250);
+
+/// Everything about a run that is settled before it starts.
+#[derive(Debug)]
+pub struct World {
+    /// What it was drawn from.
+    pub scenario: Scenario,
+    addresses: Addresses,
+    hosts: Vec<Host>,
+    /// All that a sender needs of each host, packed to stay in the cache.
+    places: Vec<Place>,
+    partitions: Vec<Partition>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    region: u32,
+    access_us: u32,
+}
+
+#[derive(Clone, Debug)]
+struct Partition {
+    region: usize,
+    during: Range<Instant>,
+}
+
+impl Partition {
+    fn separates(&self, one: usize, other: usize) -> bool {
+        (one == self.region) != (other == self.region)
+    }
+}
+
+impl World {
+    /// Draws the world.
+    pub fn new(scenario: &Scenario, addresses: Addresses) -> Self {
+        let hosts = host::draw_all(scenario);
+        let place = |host: &Host| Place {
+            region: host.region as u32,
+            access_us: host.access.as_micros() as u32,
+        };
+        let partitions = scenario.faults.iter().zip(0..).filter_map(|(fault, index)| {
+            let FaultKind::Partition { region } = fault.kind else { return None };
+            let mut dice = Dice::new(scenario.seed, Purpose::Fault, index);
+            let opens = fault.during.low;
+            let heals = fault.back_after.map_or(Instant::NEVER, |after| opens + dice.span(after));
+            Some(Partition { region, during: opens..heals })
+        });
+        let (places, partitions) = (hosts.iter().map(place).collect(), partitions.collect());
+        Self { scenario: scenario.clone(), addresses, hosts, places, partitions }
+    }
+
+    /// Every host, in order of [`HostId`].
+    pub fn hosts(&self) -> impl ExactSizeIterator<Item = HostId> + use<> {
+        (0..self.hosts.len() as u32).map(HostId)
+    }
+
+    /// The separate trackers.
+    pub fn trackers(&self) -> impl ExactSizeIterator<Item = HostId> + use<> {
+        (1..self.scenario.origin.trackers as u32 + 1).map(HostId)
+    }
+
+    /// The viewers' hosts, group by group.
+    pub fn viewers(&self) -> impl ExactSizeIterator<Item = HostId> + use<> {
+        self.hosts().skip(1 + self.scenario.origin.trackers)
+    }
+
+    /// What was drawn for a host.
+    pub fn host(&self, id: HostId) -> &Host {
+        &self.hosts[id.index()]
+    }
+
+    /// A host's own stream of randomness for `purpose`.
+    pub fn dice(&self, purpose: Purpose, id: HostId) -> Dice {
+        Dice::new(self.scenario.seed, purpose, id.0)
+    }
+
+    /// Where the origin or a tracker listens.
+    pub fn server_address(&self, id: HostId) -> SocketAddr {
+        SocketAddrV4::new(self.addresses.nth(id.0), SERVER_PORT).into()
+    }
+
+    /// The host, if any, to which packets for this address go.
+    #[inline]
+    pub fn host_at(&self, address: SocketAddrV4) -> Option<HostId> {
+        let index = self.addresses.index_of(*address.ip())?;
+        ((index as usize) < self.hosts.len()).then_some(HostId(index))
+    }
+
+    /// No packet takes less than this from one host to another.
+    pub fn least_delay(&self) -> Span {
+        let least_rtt = self.scenario.network.rtt.iter().flatten().min().copied();
+        // Servers have no access delay, but every packet has a viewer at one end at least.
+        let least_access = self.scenario.groups.iter().map(|group| group.access.low).min();
+        (least_rtt.unwrap_or_default() / 2 + least_access.unwrap_or_default()).max(LEAST_DELAY)
+    }
+
+    /// The fixed part of the delay from a region to a host; `None` across a partition.
+    #[inline]
+    fn delay_to(&self, to: HostId, from_region: usize, at: Instant) -> Option<Span> {
+        let place = self.places[to.index()];
+        let to_region = place.region as usize;
+        let severed = self.partitions.iter().any(|partition| {
+            partition.during.contains(&at) && partition.separates(from_region, to_region)
+        });
+        let rtt = self.scenario.network.rtt[from_region][to_region];
+        (!severed).then(|| rtt / 2 + Span::micros(place.access_us.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,321 @@
+//! Everything that is done to hosts, in order: starts, faults and returns.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use swarmcast_proto::{Instant, Span};
+
+use super::victims::{Candidates, LATELY, Meters, share_of};
+use super::{Dice, HostId, Purpose, World};
+use crate::scenario::{Disk, FaultKind, Harm, Pick, Quota};
+
+/// A victim that another fault has down when its moment comes is tried this often until it is back.
+const RETRY: Span = Span::secs(1);
+
+/// Something to do to a host.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Action {
+    /// When.
+    pub at: Instant,
+    /// To which.
+    pub host: HostId,
+    /// What.
+    pub change: Change,
+}
+
+/// What can be done to a host.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    /// Its program starts afresh: for the first time, or after leaving or crashing.
+    Start,
+    /// The viewer quits, and may say goodbye.
+    Leave,
+    /// The viewer or tracker vanishes.
+    Crash,
+    /// The origin vanishes, and will find this disk at its next start.
+    CrashOrigin(Disk),
+    /// The viewer is frozen.
+    Pause,
+    /// It runs again.
+    Resume,
+    /// Its line is cut.
+    Cut,
+    /// Its line is mended.
+    Mend,
+    /// Its uplink is this multiple of what was drawn, from now on.
+    Throttle(f64),
+    /// A partition separates the viewer from the origin. Only its figures need to know:
+    /// [`Line`](super::Line) drops the packets without being told.
+    Isolate,
+    /// That partition healed.
+    Reunite,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    Start(HostId),
+    Mark {
+        fault: usize,
+    },
+    Open {
+        fault: usize,
+    },
+    /// The next random hit of a fault that strikes at a rate.
+    Tick {
+        fault: usize,
+    },
+    Hit {
+        fault: usize,
+        harm: Harm,
+        host: HostId,
+    },
+    Recover {
+        harm: Harm,
+        host: HostId,
+    },
+    Partition {
+        index: usize,
+        change: Change,
+    },
+}
+
+#[derive(Clone, Debug, Default)]
+struct Condition {
+    running: bool,
+    gone_for_good: bool,
+    /// Pauses, cuts and partitions in force.
+    hindrances: u32,
+    throttles: Vec<f64>,
+}
+
+impl Condition {
+    fn is_connected(&self) -> bool {
+        self.running && self.hindrances == 0
+    }
+}
+
+/// The course of a run's starts and faults.
+#[derive(Debug)]
+pub struct Timeline<'w> {
+    world: &'w World,
+    /// By time, and then in the order of planning.
+    steps: BTreeMap<(Instant, u64), Step>,
+    planned: u64,
+    ready: VecDeque<Action>,
+    conditions: Vec<Condition>,
+    /// The partitions in force.
+    partitions: Vec<usize>,
+    /// These two go by the scenario's faults.
+    dice: Vec<Dice>,
+    candidates: BTreeMap<usize, Candidates>,
+}
+
+impl<'w> Timeline<'w> {
+    /// The timeline of a run that has not begun. The origin and trackers start at its first moment.
+    pub fn new(world: &'w World) -> Self {
+        let scenario = &world.scenario;
+        let dice = |fault| Dice::new(scenario.seed, Purpose::Fault, fault as u32);
+        let mut timeline = Self {
+            world,
+            steps: BTreeMap::new(),
+            planned: 0,
+            ready: VecDeque::new(),
+            conditions: vec![Condition::default(); world.hosts().len()],
+            partitions: Vec::new(),
+            dice: (0..scenario.faults.len()).map(dice).collect(),
+            candidates: BTreeMap::new(),
+        };
+        for host in world.hosts() {
+            timeline.plan(world.host(host).starts, Step::Start(host));
+        }
+        for (index, partition) in world.partitions.iter().enumerate() {
+            timeline
+                .plan(partition.during.start, Step::Partition { index, change: Change::Isolate });
+            timeline.plan(partition.during.end, Step::Partition { index, change: Change::Reunite });
+        }
+        for (fault, entry) in scenario.faults.iter().enumerate() {
+            if let FaultKind::Viewers { victims, .. } = &entry.kind {
+                timeline.candidates.insert(fault, Candidates::new(world, victims));
+                if victims.pick == Pick::TopUploaders {
+                    timeline.plan(entry.during.low - LATELY, Step::Mark { fault });
+                }
+            }
+            timeline.plan(entry.during.low, Step::Open { fault });
+        }
+        timeline
+    }
+
+    /// When [`Self::pop`] may next have something.
+    pub fn next_at(&self) -> Instant {
+        let planned = || self.steps.keys().next().map_or(Instant::NEVER, |(at, _)| *at);
+        self.ready.front().map_or_else(planned, |action| action.at)
+    }
+
+    /// The next action that is due before `until`.
+    pub fn pop(&mut self, until: Instant, meters: &impl Meters) -> Option<Action> {
+        while self.ready.is_empty() && self.next_at() < until {
+            let ((at, _), step) = self.steps.pop_first()?;
+            self.take(at, step, meters);
+        }
+        (self.next_at() < until).then(|| self.ready.pop_front()).flatten()
+    }
+
+    fn plan(&mut self, at: Instant, step: Step) {
+        if at < self.world.scenario.end() {
+            self.planned += 1;
+            self.steps.insert((at, self.planned), step);
+        }
+    }
+
+    fn take(&mut self, now: Instant, step: Step, meters: &impl Meters) {
+        match step {
+            Step::Start(host) => self.start(now, host),
+            Step::Mark { fault } => {
+                self.candidates.entry(fault).and_modify(|candidates| candidates.mark(meters));
+            }
+            Step::Open { fault } => self.open(now, fault, meters),
+            Step::Tick { fault } => self.tick(now, fault),
+            Step::Hit { fault, harm, host } => match &self.conditions[host.index()] {
+                victim if victim.is_connected() => self.hit(now, fault, harm, host),
+                victim if victim.gone_for_good => {}
+                _ => self.plan(now + RETRY, step),
+            },
+            Step::Recover { harm, host } => self.recover(now, harm, host),
+            Step::Partition { index, change } => {
+                self.partitions.retain(|other| *other != index);
+                self.partitions.extend((change == Change::Isolate).then_some(index));
+                for host in self.world.viewers() {
+                    self.apply_partition(now, index, host, change);
+                }
+            }
+        }
+    }
+
+    fn act(&mut self, at: Instant, host: HostId, change: Change) {
+        let condition = &mut self.conditions[host.index()];
+        match change {
+            Change::Start => condition.running = true,
+            Change::Leave | Change::Crash | Change::CrashOrigin(_) => condition.running = false,
+            Change::Pause | Change::Cut | Change::Isolate => condition.hindrances += 1,
+            Change::Resume | Change::Mend | Change::Reunite => condition.hindrances -= 1,
+            Change::Throttle(_) => {}
+        }
+        self.ready.push_back(Action { at, host, change });
+    }
+
+    fn start(&mut self, now: Instant, host: HostId) {
+        self.act(now, host, Change::Start);
+        if host.index() > self.world.trackers().len() {
+            for index in self.partitions.clone() {
+                self.apply_partition(now, index, host, Change::Isolate);
+            }
+        }
+    }
+
+    fn apply_partition(&mut self, now: Instant, index: usize, host: HostId, change: Change) {
+        let (region, origin) = (self.world.host(host).region, self.world.scenario.origin.region);
+        if self.conditions[host.index()].running
+            && self.world.partitions[index].separates(region, origin)
+        {
+            self.act(now, host, change);
+        }
+    }
+
+    fn open(&mut self, now: Instant, fault: usize, meters: &impl Meters) {
+        let entry = self.world.scenario.faults[fault];
+        match entry.kind {
+            FaultKind::Viewers { harm, victims } => {
+                let Quota::Share(share) = victims.quota else { return self.plan_tick(now, fault) };
+                let is_connected = |host: HostId| self.conditions[host.index()].is_connected();
+                let dice = &mut self.dice[fault];
+                for host in self.candidates[&fault].choose(now, share, is_connected, meters, dice) {
+                    let at = self.dice[fault].moment(entry.during);
+                    self.plan(at, Step::Hit { fault, harm, host });
+                }
+            }
+            FaultKind::OriginCrash { disk } => {
+                self.crash_server(now, fault, HostId::ORIGIN, Change::CrashOrigin(disk));
+            }
+            FaultKind::TrackerCrash { share } => {
+                let mut trackers: Vec<_> = self.world.trackers().collect();
+                self.dice[fault].shuffle(&mut trackers);
+                for &host in trackers.iter().take(share_of(trackers.len(), share)) {
+                    self.crash_server(now, fault, host, Change::Crash);
+                }
+            }
+            FaultKind::Partition { .. } => {}
+        }
+    }
+
+    fn crash_server(&mut self, now: Instant, fault: usize, host: HostId, change: Change) {
+        if self.conditions[host.index()].running {
+            self.act(now, host, change);
+            self.plan_return(now, fault, Harm::Crash, host);
+        }
+    }
+
+    /// Lots are drawn among all candidates, and those that fall on one who is not connected are
+    /// wasted. That leaves just the wanted rate on each who is, newcomers included.
+    fn tick(&mut self, now: Instant, fault: usize) {
+        let host = self.candidates[&fault].any(&mut self.dice[fault]);
+        if let FaultKind::Viewers { harm, .. } = self.world.scenario.faults[fault].kind
+            && self.conditions[host.index()].is_connected()
+        {
+            self.hit(now, fault, harm, host);
+        }
+        self.plan_tick(now, fault);
+    }
+
+    fn plan_tick(&mut self, now: Instant, fault: usize) {
+        let entry = self.world.scenario.faults[fault];
+        if let FaultKind::Viewers { victims, .. } = entry.kind
+            && let Quota::PerMinute(share) = victims.quota
+        {
+            let lots_a_minute = share * self.candidates[&fault].len() as f64;
+            let at = now + self.dice[fault].wait(60.0 / lots_a_minute);
+            if at <= entry.during.high {
+                self.plan(at, Step::Tick { fault });
+            }
+        }
+    }
+
+    fn hit(&mut self, now: Instant, fault: usize, harm: Harm, host: HostId) {
+        let throttles = &mut self.conditions[host.index()].throttles;
+        let change = match harm {
+            Harm::Leave => Change::Leave,
+            Harm::Crash => Change::Crash,
+            Harm::Pause => Change::Pause,
+            Harm::Cut => Change::Cut,
+            Harm::Throttle { factor } => {
+                throttles.push(factor);
+                Change::Throttle(throttles.iter().product())
+            }
+        };
+        self.act(now, host, change);
+        self.plan_return(now, fault, harm, host);
+    }
+
+    fn plan_return(&mut self, now: Instant, fault: usize, harm: Harm, host: HostId) {
+        if let Some(after) = self.world.scenario.faults[fault].back_after {
+            let at = now + self.dice[fault].span(after);
+            self.plan(at, Step::Recover { harm, host });
+        } else if !matches!(harm, Harm::Throttle { .. }) {
+            self.conditions[host.index()].gone_for_good = true;
+        }
+    }
+
+    fn recover(&mut self, now: Instant, harm: Harm, host: HostId) {
+        match harm {
+            Harm::Leave | Harm::Crash => self.start(now, host),
+            Harm::Pause => self.act(now, host, Change::Resume),
+            Harm::Cut => self.act(now, host, Change::Mend),
+            Harm::Throttle { factor } => {
+                let throttles = &mut self.conditions[host.index()].throttles;
+                if let Some(ended) = throttles.iter().position(|other| *other == factor) {
+                    throttles.remove(ended);
+                }
+                let change = Change::Throttle(throttles.iter().product());
+                self.act(now, host, change);
+            }
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Whom a fault hits.
+
+use std::cmp::Reverse;
+
+use swarmcast_proto::{Instant, Span};
+
+use super::{Dice, HostId, HostKind, World};
+use crate::scenario::{Pick, Victims};
+
+/// How far back the picks look.
+pub(super) const LATELY: Span = Span::secs(10);
+
+/// What the links have carried so far, for faults that aim.
+pub trait Meters {
+    /// IP bytes that this host has sent since the run began.
+    fn uploaded(&self, host: HostId) -> u64;
+    /// When the origin last sent this host stream data.
+    fn last_fed_by_origin(&self, host: HostId) -> Option<Instant>;
+}
+
+/// The viewers that pass one fault's filters.
+#[derive(Debug)]
+pub(super) struct Candidates {
+    pick: Pick,
+    /// Each with what it had uploaded at the last [`Self::mark`].
+    hosts: Vec<(HostId, u64)>,
+}
+
+impl Candidates {
+    pub fn new(world: &World, victims: &Victims) -> Self {
+        let matches = |id: &HostId| {
+            let host = world.host(*id);
+            victims.group.is_none_or(|group| host.kind == HostKind::Viewer { group })
+                && victims.region.is_none_or(|region| host.region == region)
+        };
+        let hosts = world.viewers().filter(matches).map(|id| (id, 0)).collect();
+        Self { pick: victims.pick, hosts }
+    }
+
+    pub fn len(&self) -> usize {
+        self.hosts.len()
+    }
+
+    pub fn any(&self, dice: &mut Dice) -> HostId {
+        self.hosts[dice.below(self.hosts.len())].0
+    }
+
+    /// Starts the stretch of time over which uploads are compared.
+    pub fn mark(&mut self, meters: &impl Meters) {
+        for (host, uploaded) in &mut self.hosts {
+            *uploaded = meters.uploaded(*host);
+        }
+    }
+
+    /// Picks `share` of those that are connected.
+    pub fn choose(
+        &self,
+        now: Instant,
+        share: f64,
+        is_connected: impl Fn(HostId) -> bool,
+        meters: &impl Meters,
+        dice: &mut Dice,
+    ) -> Vec<HostId> {
+        let mut pool: Vec<_> = self.hosts.iter().filter(|(host, _)| is_connected(*host)).collect();
+        dice.shuffle(&mut pool);
+        match self.pick {
+            Pick::Random => {}
+            Pick::TopUploaders => {
+                pool.sort_by_cached_key(|(host, before)| Reverse(meters.uploaded(*host) - before));
+            }
+            Pick::OriginNeighbours => pool.retain(|(host, _)| {
+                meters.last_fed_by_origin(*host).is_some_and(|fed| now - fed <= LATELY)
+            }),
+        }
+        pool.iter().take(share_of(pool.len(), share)).map(|(host, _)| *host).collect()
+    }
+}
+
+/// The nearest whole number, but a fault that was asked for hits somebody.
+pub(super) fn share_of(count: usize, share: f64) -> usize {
+    ((count as f64 * share).round() as usize).max(usize::from(share > 0.0))
+}
