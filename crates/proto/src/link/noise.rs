@@ -119,7 +119,7 @@ fn nonce(counter: u64) -> Nonce {
 }
 
 /// Gives `snow` its usual primitives, but our randomness in place of the system's.
-struct SeededResolver([u8; 32]);
+pub(super) struct SeededResolver(pub [u8; 32]);
 
 struct SeededRandom(ChaCha20Rng);
 

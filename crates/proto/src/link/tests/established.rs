@@ -158,3 +158,31 @@ fn a_lost_challenge_is_repeated_but_not_for_every_packet() {
     world.run(ONE_WAY * 3);
     assert_eq!(world.act(SUPPLIER, |net| net.address(down)), elsewhere(1));
 }
+
+#[test]
+fn a_straggler_from_an_old_address_is_heard_but_not_challenged() {
+    let mut world = World::new();
+    let (up, down) = world.connect();
+    world.send(VIEWER, up, b"old");
+    let straggler = world.intercept();
+    world.send(VIEWER, up, b"new");
+    world.run(ONE_WAY);
+    world.inject(SUPPLIER, elsewhere(1), &straggler);
+    assert_eq!(world.heard(SUPPLIER), [message(down, b"new"), message(down, b"old")]);
+    assert_eq!(world.in_flight, []);
+}
+
+#[test]
+fn a_link_closed_before_its_first_message_goes_unheard_and_its_id_is_safe_to_reuse() {
+    let mut world = World::new();
+    let up = world.dial();
+    world.run(ONE_WAY * 2);
+    world.act(VIEWER, |net| net.close(up));
+    world.run(ONE_WAY);
+    world.heard(VIEWER);
+    let (up, down) = world.connect();
+    world.run(Span::secs(10));
+    world.send(VIEWER, up, b"alive");
+    world.run(ONE_WAY);
+    assert_eq!((down.0, world.heard(SUPPLIER)), (0, vec![message(down, b"alive")]));
+}

@@ -3,6 +3,8 @@
 mod cap;
 mod dialling;
 mod established;
+mod floods;
+mod format;
 mod punching;
 mod strangers;
 mod world;

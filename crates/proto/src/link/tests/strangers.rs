@@ -1,48 +1,9 @@
-//! Junk, floods and forged sources.
+//! Junk and forged sources.
 
 use proptest::prelude::*;
 
 use super::world::*;
-use crate::link::packet::{ANSWER_LEN, RETRY_LEN};
-use crate::link::{NodeConfig, ORIGIN_LINKS};
-use crate::{Contact, LinkId, Net, Rate, Span};
-
-fn valid_hello(world: &mut World) -> Vec<u8> {
-    let link = world.dial();
-    world.act(VIEWER, |net| net.close(link));
-    world.intercept()
-}
-
-/// Sends the supplier `hello` from `per_ms` new addresses every millisecond.
-fn flood(world: &mut World, hello: &[u8], per_ms: u32, millis: u32) {
-    for _ in 0..millis {
-        let first = (world.now.as_micros() / 1_000) as u32 * per_ms;
-        (first..first + per_ms).for_each(|source| world.inject(SUPPLIER, elsewhere(source), hello));
-        world.run(Span::millis(1));
-    }
-}
-
-fn count_of_len(world: &World, len: usize) -> usize {
-    world.log.iter().filter(|datagram| datagram.bytes.len() == len).count()
-}
-
-fn ids_in_use(world: &mut World) -> usize {
-    world.act(SUPPLIER, |net| {
-        (0..=u16::MAX).filter(|&id| net.address(LinkId(id)).port() != 0).count()
-    })
-}
-
-#[test]
-fn a_hello_from_a_forged_source_gets_one_small_answer_and_then_expires() {
-    let mut world = World::new();
-    let hello = valid_hello(&mut world);
-    world.inject(SUPPLIER, elsewhere(1), &hello);
-    world.send(SUPPLIER, LinkId(0), b"to a half-open link");
-    assert_eq!(ids_in_use(&mut world), 1);
-    world.run(Span::secs(5));
-    assert_eq!((ids_in_use(&mut world), world.heard(SUPPLIER)), (0, vec![]));
-    assert_eq!(world.bytes_to(elsewhere(1)), ANSWER_LEN);
-}
+use crate::{Contact, Net, Span};
 
 #[test]
 fn a_dialler_cannot_prove_a_third_partys_address_with_its_own_answer() {
@@ -90,71 +51,6 @@ fn a_peer_cannot_move_its_link_to_an_address_where_it_does_not_receive() {
     }
     assert!(world.bytes_to(victim) <= 3 * 20 * packet.len());
     assert_eq!(world.heard(VIEWER).len(), 20);
-}
-
-#[test]
-fn an_honest_dial_gets_through_a_flood_of_hellos_by_returning_a_cookie() {
-    let mut world = World::new();
-    let hello = valid_hello(&mut world);
-    for source in 0..200 {
-        world.inject(SUPPLIER, elsewhere(1_000_000 + source), &hello);
-    }
-    let link = world.dial();
-    flood(&mut world, &hello, 1, 80);
-    let replies: Vec<_> =
-        world.sent_to(world.address(VIEWER)).map(|sent| sent.bytes.len()).collect();
-    assert_eq!(replies, [RETRY_LEN, ANSWER_LEN]);
-    world.confirm(link);
-}
-
-#[test]
-fn a_cookie_is_good_only_from_its_own_address_and_only_for_seconds() {
-    let mut world = World::new();
-    let load = valid_hello(&mut world);
-    let supplier = Contact { address: elsewhere(1_000_000), ..world.contact(SUPPLIER) };
-    world.act(VIEWER, |net| net.dial(supplier));
-    let (plain, viewer) = (world.intercept(), elsewhere(1_000_001));
-    let reply_under_load = |world: &mut World, from, hello: &[u8]| {
-        (0..100).for_each(|source| world.inject(SUPPLIER, elsewhere(source), &load));
-        world.inject(SUPPLIER, from, hello);
-        assert_eq!(world.in_flight.back().unwrap().to, from);
-        world.intercept()
-    };
-    let retry = reply_under_load(&mut world, viewer, &plain);
-    world.inject(VIEWER, supplier.address, &retry);
-    let with_cookie = world.intercept();
-    assert_eq!(reply_under_load(&mut world, elsewhere(1_000_002), &with_cookie).len(), RETRY_LEN);
-    assert_eq!(reply_under_load(&mut world, viewer, &with_cookie).len(), ANSWER_LEN);
-    world.run(Span::secs(8));
-    assert_eq!(reply_under_load(&mut world, viewer, &with_cookie).len(), RETRY_LEN);
-}
-
-#[test]
-fn a_flood_costs_a_viewer_bounded_memory_and_work_and_leaves_its_links_alone() {
-    let mut world = World::new();
-    let (up, down) = world.connect();
-    let hello = valid_hello(&mut world);
-    flood(&mut world, &hello, 50, 3_000);
-    assert_eq!(ids_in_use(&mut world), 1 + 128);
-    assert!(count_of_len(&world, ANSWER_LEN) <= 128 * 4);
-    assert!(world.hosts[SUPPLIER].node.sent() < 160_000);
-    world.send(VIEWER, up, b"still here");
-    world.run(Span::secs(5));
-    assert_eq!(world.heard(SUPPLIER), [message(down, b"still here")]);
-    assert_eq!(ids_in_use(&mut world), 1);
-}
-
-#[test]
-fn a_flood_takes_little_of_an_origins_cap() {
-    let cap = Rate::kbps(12_000);
-    let mut world =
-        World::with_supplier(NodeConfig { cap: Some(cap), max_links: ORIGIN_LINKS, ..config(2) });
-    let hello = valid_hello(&mut world);
-    flood(&mut world, &hello, 50, 1_000);
-    let before = world.hosts[SUPPLIER].node.sent();
-    flood(&mut world, &hello, 50, 1_000);
-    let share = Rate::bytes_per_sec(world.hosts[SUPPLIER].node.sent() - before).ratio(cap);
-    assert!((0.05..=0.081).contains(&share), "{share}");
 }
 
 /// Noise with a plausible first byte and link id, or a true datagram with an edit.
