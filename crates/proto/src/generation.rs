@@ -3,7 +3,53 @@
 use std::fmt;
 use std::sync::Arc;
 
-use crate::{Fidelity, Rate, Signature, Span, StreamKey};
+use swarmcast_codec::{MAX_BLOCKS, Shape};
+
+use crate::wire::{Message, Reader, bit};
+use crate::{Fidelity, Rate, Signature, SigningKey, Span, StreamKey};
+
+/// The longest block: what is left of a message after its status, label and coefficients.
+pub(crate) const MAX_BLOCK_LEN: usize = 1175;
+/// The longest generation, which is also 200 transport packets.
+pub(crate) const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN;
+
+/// How many blocks a generation of `len` bytes has.
+#[inline]
+pub(crate) fn blocks_for(len: u16) -> usize {
+    usize::from(len).div_ceil(MAX_BLOCK_LEN)
+}
+
+/// How a generation is divided for coding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Layout {
+    /// Its length in stream bytes.
+    pub len: u16,
+    /// What is coded of it.
+    pub shape: Shape,
+    /// The bytes of each block that [`Fidelity::block_limit`] leaves out.
+    pub omitted: u16,
+}
+
+impl Layout {
+    /// `None` if there are no bytes, or too many.
+    #[inline]
+    pub fn of(len: u16, fidelity: Fidelity) -> Option<Self> {
+        let blocks = blocks_for(len);
+        let block_len = len.div_ceil(blocks.max(1) as u16);
+        let kept = usize::from(block_len).min(fidelity.block_limit);
+        Some(Self { len, shape: Shape::new(blocks, kept)?, omitted: block_len - kept as u16 })
+    }
+
+    /// The payload bytes that one packet is charged for.
+    pub fn block_len(&self) -> usize {
+        self.shape.block_len() + usize::from(self.omitted)
+    }
+
+    /// How many of the coded bytes are hashed and played. The rest are zeros.
+    fn content_len(&self) -> usize {
+        if self.omitted == 0 { self.len.into() } else { self.shape.len() }
+    }
+}
 
 /// One unbroken run of an origin.
 ///
@@ -15,6 +61,21 @@ pub struct Epoch {
     pub count: u64,
     /// Drawn afresh at every start.
     pub nonce: u64,
+}
+
+impl Epoch {
+    /// One byte that tells it from the epochs around it, all but always.
+    pub fn tag(&self) -> u8 {
+        self.nonce as u8
+    }
+
+    pub(crate) fn read(from: &mut Reader) -> Option<Self> {
+        Some(Self { count: from.uint::<5>()?, nonce: from.uint::<8>()? })
+    }
+
+    pub(crate) fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
+        to.uint::<5>(self.count).uint::<8>(self.nonce)
+    }
 }
 
 /// A generation's number. Numbers print at a fixed width, so they sort as text too.
@@ -45,7 +106,7 @@ pub struct Manifest {
     pub bitrate: Rate,
     /// A player can start at its first byte.
     pub keyframe: bool,
-    /// The broadcast ends with it.
+    /// It is empty, and marks the end of the broadcast.
     pub last: bool,
     /// BLAKE3 of its bytes.
     pub hash: [u8; 32],
@@ -53,14 +114,105 @@ pub struct Manifest {
     pub signature: Signature,
 }
 
+impl Manifest {
+    /// Whether the owner of `stream` signed it.
+    pub fn is_signed_by(&self, stream: &StreamKey, fidelity: Fidelity) -> bool {
+        fidelity.signatures.verify(stream, &self.signed_bytes(stream), &self.signature)
+    }
+
+    fn signed_bytes(&self, stream: &StreamKey) -> Message {
+        let mut to = Message::default();
+        self.write_fields(to.bytes(b"swarmcast manifest").bytes(&stream.0));
+        to
+    }
+
+    fn write_fields<'m>(&self, to: &'m mut Message) -> &'m mut Message {
+        self.id
+            .epoch
+            .write(to.u8(u8::from(self.keyframe) | u8::from(self.last) << 1))
+            .u32(self.id.seq)
+            .uint::<6>(self.time.as_micros() as u64)
+            .u16(self.len)
+            .uint::<3>(self.bitrate.as_bytes_per_sec())
+            .bytes(&self.hash)
+    }
+
+    pub(crate) fn write(&self, to: &mut Message) {
+        self.write_fields(to).bytes(&self.signature);
+    }
+
+    pub(crate) fn read(from: &mut Reader) -> Option<Self> {
+        let flags = from.u8().filter(|&flags| flags < 4)?;
+        Some(Self {
+            keyframe: bit(flags, 0),
+            last: bit(flags, 1),
+            id: GenerationId { epoch: Epoch::read(from)?, seq: from.u32()? },
+            time: Span::micros(from.uint::<6>()? as i64),
+            len: from.u16()?,
+            bitrate: Rate::bytes_per_sec(from.uint::<3>()?),
+            hash: from.array()?,
+            signature: from.array()?,
+        })
+    }
+}
+
 /// A generation that matches its signed manifest. Nothing else can be played.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Generation(Arc<(Manifest, Vec<u8>)>);
+pub struct Generation(Arc<Contents>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Contents {
+    layout: Option<Layout>,
+    blocks: Vec<u8>,
+    manifest: Manifest,
+}
+
+impl Contents {
+    fn bytes(&self) -> &[u8] {
+        &self.blocks[..self.layout.map_or(0, |layout| layout.content_len())]
+    }
+}
 
 impl Generation {
+    /// Makes a generation of `bytes`, filling in the manifest's length, hash and signature.
+    pub(crate) fn sign(
+        mut manifest: Manifest,
+        mut bytes: Vec<u8>,
+        key: &SigningKey,
+        fidelity: Fidelity,
+    ) -> Self {
+        assert!(bytes.len() <= MAX_GENERATION_LEN);
+        manifest.len = bytes.len() as u16;
+        let layout = Layout::of(manifest.len, fidelity);
+        if let Some(layout) = layout {
+            bytes.resize(layout.shape.blocks() * layout.block_len(), 0);
+            let kept =
+                bytes.chunks(layout.block_len()).map(|block| &block[..layout.shape.block_len()]);
+            bytes = kept.collect::<Vec<_>>().concat();
+        }
+        let mut contents = Contents { layout, blocks: bytes, manifest };
+        contents.manifest.hash = blake3::hash(contents.bytes()).into();
+        let signed = contents.manifest.signed_bytes(&key.stream());
+        contents.manifest.signature = fidelity.signatures.sign(key, &signed);
+        Self(Arc::new(contents))
+    }
+
+    /// Checks decoded blocks against a manifest whose signature has been checked.
+    pub(crate) fn check(manifest: &Manifest, blocks: Vec<u8>, fidelity: Fidelity) -> Option<Self> {
+        let layout = Layout::of(manifest.len, fidelity);
+        if blocks.len() != layout.map_or(0, |layout| layout.shape.len()) {
+            return None;
+        }
+        let contents = Contents { layout, blocks, manifest: manifest.clone() };
+        // Bad padding would pass the hash, and we would then be convicted for forwarding it.
+        let padded = contents.blocks[contents.bytes().len()..].iter().all(|&byte| byte == 0);
+        (padded && blake3::hash(contents.bytes()) == manifest.hash)
+            .then(|| Self(Arc::new(contents)))
+    }
+
     /// What the origin signed.
     pub fn manifest(&self) -> &Manifest {
-        &self.0.0
+        &self.0.manifest
     }
 
     /// Its number.
@@ -70,16 +222,25 @@ impl Generation {
 
     /// The stream's bytes, or the start of each block if [`Fidelity::block_limit`] applies.
     pub fn bytes(&self) -> &[u8] {
-        &self.0.1
+        self.0.bytes()
+    }
+
+    /// Its layout and padded blocks, unless it is empty.
+    pub(crate) fn blocks(&self) -> Option<(Layout, &[u8])> {
+        Some((self.0.layout?, &self.0.blocks))
     }
 
     /// The manifest and the bytes, as the origin's log stores them.
     pub fn to_record(&self) -> Vec<u8> {
-        todo!()
+        let mut manifest = Message::default();
+        self.manifest().write(&mut manifest);
+        [&manifest[..], &self.0.blocks].concat()
     }
 
     /// Reads a record back, checking its signature and hash.
-    pub fn from_record(_record: &[u8], _stream: &StreamKey, _fidelity: Fidelity) -> Option<Self> {
-        todo!()
+    pub fn from_record(record: &[u8], stream: &StreamKey, fidelity: Fidelity) -> Option<Self> {
+        let mut from = Reader(record);
+        let manifest = Manifest::read(&mut from).filter(|it| it.is_signed_by(stream, fidelity))?;
+        Self::check(&manifest, from.0.to_vec(), fidelity)
     }
 }

@@ -6,10 +6,12 @@
 
 mod generation;
 mod keys;
+mod lanes;
 pub mod link;
 mod origin;
 mod role;
 mod tracker;
+mod tuning;
 mod units;
 mod viewer;
 mod watch_link;
@@ -17,6 +19,7 @@ pub mod wire;
 
 pub use generation::{Epoch, Generation, GenerationId, Manifest};
 pub use keys::{Fidelity, Signature, Signatures, SigningKey, StreamKey};
+pub use lanes::Lanes;
 pub use origin::{Origin, OriginConfig, OriginStats};
 pub use role::{Contact, LINK_OVERHEAD, LinkId, LinkKey, MAX_MESSAGE, Net, Role, UDP_OVERHEAD};
 pub use tracker::{Tracker, TrackerConfig, TrackerStats};

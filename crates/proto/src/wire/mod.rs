@@ -1,1 +1,14 @@
-//! The wire format.
+//! The wire format, as `docs/protocol.md` specifies it. Parsing never panics.
+
+mod bytes;
+mod down;
+mod fields;
+mod postcard;
+mod up;
+
+pub use bytes::Message;
+pub(crate) use bytes::{Reader, bit};
+pub use down::{Coded, Down, DownBody, Label, Status, carries_stream, generation_of};
+pub use fields::{Farewell, Have, Nat, ShortSeq, Stamp, Wants};
+pub use postcard::{Advert, Answer, Caller, Postcard, SignedTime, Verdict};
+pub use up::{Feedback, Probe, Pull, Report, Up};

@@ -1,0 +1,211 @@
+//! Messages from a supplier to a child.
+
+use swarmcast_codec::Digest;
+
+use super::bytes::{Message, Reader, bit};
+use super::fields::{Farewell, Have, Nat, ShortSeq, Stamp, read_contact, write_contact};
+use crate::generation::blocks_for;
+use crate::{Contact, Manifest};
+
+/// How a supplier stands. It heads every message, so it costs no packets of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    /// [`Epoch::tag`](crate::Epoch::tag) of the generations that the message speaks of.
+    pub epoch: u8,
+    /// When it was sent.
+    pub stamp: Stamp,
+    /// Counts this link's messages, so that the child can tell how many were lost.
+    pub counter: u8,
+    /// What can be pulled.
+    pub have: Have,
+    /// How many of the lanes asked for it has leased to this child.
+    pub granted: u8,
+    /// The most lanes that it would lease to this child.
+    pub limit: u8,
+    /// The leased share of its uplink, in percent.
+    pub load: u8,
+    /// How many packets this child could pull now.
+    pub spare: u8,
+    /// How old generations are when it has verified them, in units of 32 ms.
+    pub lag: u8,
+    /// It fears pollution, and pushes nothing.
+    pub wary: bool,
+    /// Its NAT.
+    pub nat: Nat,
+}
+
+/// What a coded packet says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label {
+    /// Its generation.
+    pub seq: ShortSeq,
+    /// That generation's length, which fixes the number and size of its blocks.
+    pub len: u16,
+    /// The sender verified the generation, and so answers for this packet.
+    pub verified: bool,
+    /// The pull that it answers, or 0 for a push.
+    pub ticket: u8,
+    /// How many more packets of this push or pull will follow.
+    pub left: u8,
+}
+
+/// A random linear combination of one generation's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Coded<'a> {
+    /// What it is.
+    pub label: Label,
+    /// One for each block.
+    pub coefficients: &'a [u8],
+    /// The combination.
+    pub payload: &'a [u8],
+}
+
+/// What follows the [`Status`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DownBody<'a> {
+    /// Nothing.
+    Bare,
+    /// Stream data.
+    Coded(Coded<'a>),
+    /// At most [`Down::MAX_MANIFESTS`] manifests.
+    Manifests(Vec<Manifest>),
+    /// The pull with this ticket will not be served.
+    Declined(u8),
+    /// A probe train arrived with this many microseconds between its packets.
+    Measured {
+        /// Which train.
+        train: u8,
+        /// The gap.
+        gap_us: u32,
+    },
+    /// The answer to [`Up::Audit`](super::Up::Audit).
+    Digest(ShortSeq, Box<Digest>),
+    /// Other suppliers with room, who have been told to expect the child.
+    Referrals(Vec<Contact>),
+    /// The link is about to close.
+    Bye(Farewell),
+}
+
+/// A message from a supplier to a child.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Down<'a> {
+    /// How the supplier stands.
+    pub status: Status,
+    /// What it has to say.
+    pub body: DownBody<'a>,
+}
+
+const CODED: u8 = 1;
+
+impl<'a> Down<'a> {
+    /// The most manifests that fit in one message.
+    pub const MAX_MANIFESTS: usize = 9;
+
+    /// Parses a message.
+    #[inline]
+    pub fn parse(message: &'a [u8]) -> Option<Self> {
+        let from = &mut Reader(message);
+        let flags = from.u8()?;
+        let status = Status {
+            wary: bit(flags, 4),
+            nat: Nat::from_bits(flags >> 5)?,
+            epoch: from.u8()?,
+            stamp: Stamp(from.u16()?),
+            counter: from.u8()?,
+            have: Have { newest: ShortSeq(from.u16()?), recent: from.u32()?, run: from.u8()? },
+            granted: from.u8()?,
+            limit: from.u8()?,
+            load: from.u8()?,
+            spare: from.u8()?,
+            lag: from.u8()?,
+        };
+        let body = match flags & 15 {
+            0 => DownBody::Bare,
+            CODED => {
+                let label = Label {
+                    verified: bit(flags, 7),
+                    seq: ShortSeq(from.u16()?),
+                    len: from.u16()?,
+                    ticket: from.u8()?,
+                    left: from.u8()?,
+                };
+                let (coefficients, payload) = from.0.split_at_checked(blocks_for(label.len))?;
+                DownBody::Coded(Coded { label, coefficients, payload })
+            }
+            2 => DownBody::Manifests(from.list(Manifest::read)?),
+            3 => DownBody::Declined(from.u8()?),
+            4 => DownBody::Measured { train: from.u8()?, gap_us: from.u32()? },
+            5 => DownBody::Digest(ShortSeq(from.u16()?), Box::new(Digest(from.array()?))),
+            6 => DownBody::Referrals(from.list(read_contact)?),
+            7 => DownBody::Bye(Farewell::read(from)?),
+            _ => return None,
+        };
+        Some(Self { status, body })
+    }
+
+    /// Writes the message.
+    pub fn write(&self) -> Message {
+        let mut message = Message::default();
+        let (status, to) = (&self.status, &mut message);
+        match &self.body {
+            DownBody::Bare => _ = status.write(0, to),
+            DownBody::Coded(coded) => {
+                status.write_coded(&coded.label, to).bytes(coded.coefficients).bytes(coded.payload);
+            }
+            DownBody::Manifests(manifests) => {
+                status.write(2, to);
+                manifests.iter().for_each(|manifest| manifest.write(to));
+            }
+            DownBody::Declined(ticket) => _ = status.write(3, to).u8(*ticket),
+            DownBody::Measured { train, gap_us } => _ = status.write(4, to).u8(*train).u32(*gap_us),
+            DownBody::Digest(seq, digest) => _ = status.write(5, to).u16(seq.0).bytes(&digest.0),
+            DownBody::Referrals(contacts) => {
+                status.write(6, to);
+                contacts.iter().for_each(|contact| write_contact(contact, to));
+            }
+            DownBody::Bye(why) => _ = status.write(7, to).u8(*why as u8),
+        }
+        message
+    }
+}
+
+impl Status {
+    #[inline]
+    fn write<'m>(&self, kind: u8, to: &'m mut Message) -> &'m mut Message {
+        to.u8(kind | u8::from(self.wary) << 4 | (self.nat as u8) << 5)
+            .u8(self.epoch)
+            .u16(self.stamp.0)
+            .u8(self.counter)
+            .u16(self.have.newest.0)
+            .u32(self.have.recent)
+            .bytes(&[self.have.run, self.granted, self.limit, self.load, self.spare, self.lag])
+    }
+
+    /// Writes all that comes before a coded packet's coefficients, so that it can be coded in place.
+    #[inline]
+    pub(crate) fn write_coded<'m>(&self, label: &Label, to: &'m mut Message) -> &'m mut Message {
+        self.write(CODED | u8::from(label.verified) << 7, to)
+            .u16(label.seq.0)
+            .u16(label.len)
+            .bytes(&[label.ticket, label.left])
+    }
+}
+
+/// Whether a link message holds coded payload.
+pub fn carries_stream(message: &[u8]) -> bool {
+    message.first().is_some_and(|flags| flags & 15 == CODED)
+}
+
+/// The epoch tag and short place of the newest generation whose data or manifest a link message holds.
+pub fn generation_of(message: &[u8]) -> Option<(u8, u16)> {
+    let down = Down::parse(message)?;
+    match down.body {
+        DownBody::Coded(coded) => Some((down.status.epoch, coded.label.seq.0)),
+        DownBody::Manifests(manifests) => manifests
+            .iter()
+            .map(|manifest| manifest.id)
+            .max()
+            .map(|id| (id.epoch.tag(), id.seq as u16)),
+        _ => None,
+    }
+}

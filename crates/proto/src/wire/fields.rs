@@ -1,0 +1,131 @@
+//! Small values that several messages share.
+
+use std::net::SocketAddr;
+
+use super::bytes::{Message, Reader};
+use crate::{Contact, Instant, LinkKey, Span};
+
+/// The low 16 bits of a generation's place in its epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShortSeq(pub u16);
+
+impl ShortSeq {
+    /// Shortens `seq`.
+    pub fn of(seq: u32) -> Self {
+        Self(seq as u16)
+    }
+
+    /// The place with these low bits that lies closest to `near`.
+    pub fn widen(self, near: u32) -> Option<u32> {
+        near.checked_add_signed(i32::from(self.0.wrapping_sub(near as u16) as i16))
+    }
+}
+
+/// The generations that a supplier has verified and will serve.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Have {
+    /// The newest of them.
+    pub newest: ShortSeq,
+    /// Bit `i` stands for `newest - i`. Zero if it has none.
+    pub recent: u32,
+    /// It also has this many before the 32 recent ones, without a gap.
+    pub run: u8,
+}
+
+impl Have {
+    /// Whether `seq` is among them.
+    #[inline]
+    pub fn contains(&self, seq: u32) -> bool {
+        match self.newest.0.wrapping_sub(seq as u16) {
+            back @ 0..32 => self.recent >> back & 1 == 1,
+            back => back - 32 < u16::from(self.run),
+        }
+    }
+}
+
+/// The generations that a child still wants to be sent or told about unasked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Wants {
+    /// Nothing before this one.
+    pub from: ShortSeq,
+    /// Nor `from + i`, if bit `i` is set.
+    pub except: u32,
+}
+
+impl Wants {
+    /// Whether `seq` is among them.
+    #[inline]
+    pub fn contains(&self, seq: u32) -> bool {
+        match (seq as u16).wrapping_sub(self.from.0) as i16 {
+            ..0 => false,
+            ahead @ 0..32 => self.except >> ahead & 1 == 0,
+            _ => true,
+        }
+    }
+}
+
+/// A sender's clock in ticks of 256 µs. It wraps every 16.8 s.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp(pub u16);
+
+impl Stamp {
+    /// The stamp for `now`.
+    pub fn at(now: Instant) -> Self {
+        Self((now.as_micros() >> 8) as u16)
+    }
+
+    /// The time since `earlier`, if it is within 8 s either way.
+    pub fn since(self, earlier: Self) -> Span {
+        Span::micros(i64::from(self.0.wrapping_sub(earlier.0) as i16) << 8)
+    }
+}
+
+/// What stands between a viewer and the internet, as far as it can tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Nat {
+    /// Nothing: anyone can dial it.
+    #[default]
+    Open,
+    /// One public address for everyone, open only to those it has sent to.
+    Cone,
+    /// A different public address for each destination.
+    Symmetric,
+}
+
+impl Nat {
+    /// Every kind, in wire order.
+    pub const ALL: [Self; 3] = [Self::Open, Self::Cone, Self::Symmetric];
+
+    /// Whether hole punching can link the two.
+    pub fn can_reach(self, other: Self) -> bool {
+        self == Self::Open || other == Self::Open || (self, other) == (Self::Cone, Self::Cone)
+    }
+
+    pub(super) fn from_bits(bits: u8) -> Option<Self> {
+        Self::ALL.get(usize::from(bits & 3)).copied()
+    }
+}
+
+/// Why a link is being closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Farewell {
+    /// It is no longer needed, or its place is.
+    Surplus,
+    /// The other end was proved to have sent corrupt data.
+    Shunned,
+}
+
+impl Farewell {
+    pub(super) fn read(from: &mut Reader) -> Option<Self> {
+        [Self::Surplus, Self::Shunned].get(usize::from(from.u8()?)).copied()
+    }
+}
+
+pub(super) fn read_contact(from: &mut Reader) -> Option<Contact> {
+    let address: SocketAddr = from.address()?;
+    Some(Contact { address, key: LinkKey(from.array()?) })
+}
+
+pub(super) fn write_contact(contact: &Contact, to: &mut Message) {
+    to.address(contact.address).bytes(&contact.key.0);
+}

@@ -1,0 +1,253 @@
+//! Datagrams between viewers and trackers, and the origin's signed time.
+
+use std::net::SocketAddr;
+
+use super::bytes::{Message, Reader, bit};
+use super::fields::{Nat, read_contact, write_contact};
+use crate::{Contact, Epoch, LinkKey, Signature, Span, StreamKey};
+
+/// What a viewer says of itself whenever it writes to a tracker.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Caller {
+    /// The tracker's proof that the viewer receives at its address.
+    pub cookie: u64,
+    /// The viewer's secret, which every reply must repeat.
+    pub token: u64,
+    /// Its NAT.
+    pub nat: Nat,
+    /// Its round trip to the origin, in units of 4 ms. Viewers alike in this tend to be near.
+    pub distance: u8,
+    /// Its uplink in lanes, if it has been measured.
+    pub strength: Option<u16>,
+    /// Seconds since it was admitted or, if it has not been, since it first asked.
+    pub age_s: u16,
+    /// It has been admitted.
+    pub admitted: bool,
+    /// The origin already supplies it.
+    pub fed_by_origin: bool,
+    /// It is falling behind the stream.
+    pub starving: bool,
+}
+
+/// A viewer's offer of upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Advert {
+    /// The key that it answers dials with.
+    pub key: LinkKey,
+    /// Lanes that it can still lease.
+    pub room: u16,
+}
+
+/// A tracker's decision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The advert is noted.
+    Noted,
+    /// Lease from these suppliers.
+    Admitted,
+    /// Wait about this many seconds, or an unknown time if 0. A supplier named is only to probe.
+    Queued(u8),
+    /// There is no room and none in sight.
+    Full,
+    /// Upload has run short: stop watching, and queue again.
+    Shed,
+}
+
+/// A tracker's reply.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answer {
+    /// The viewer's token.
+    pub token: u64,
+    /// The decision.
+    pub verdict: Verdict,
+    /// When to advertise, or to ask, again.
+    pub again_in: Span,
+    /// The origin's key, if the viewer should dial it.
+    pub origin: Option<LinkKey>,
+    /// At most [`Answer::MAX_SUPPLIERS`] viewers with room.
+    pub suppliers: Vec<Contact>,
+}
+
+impl Answer {
+    /// The most suppliers in one answer.
+    pub const MAX_SUPPLIERS: usize = 16;
+}
+
+/// The origin's word that its clock read `time` after it had seen each of `nonces`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedTime {
+    /// Its current epoch.
+    pub epoch: Epoch,
+    /// The time since that began.
+    pub time: Span,
+    /// At most [`SignedTime::MAX_NONCES`], so that one signature serves several viewers.
+    pub nonces: Vec<u64>,
+    /// Over [`SignedTime::signed_bytes`].
+    pub signature: Signature,
+}
+
+impl SignedTime {
+    /// The most nonces under one signature.
+    pub const MAX_NONCES: usize = 8;
+
+    /// The bytes that the signature covers.
+    pub fn signed_bytes(&self, stream: &StreamKey) -> Message {
+        let mut to = Message::default();
+        self.write_fields(to.bytes(b"swarmcast time").bytes(&stream.0));
+        to
+    }
+
+    fn write_fields(&self, to: &mut Message) {
+        self.epoch.write(to).uint::<6>(self.time.as_micros() as u64);
+        self.nonces.iter().for_each(|&nonce| _ = to.uint::<8>(nonce));
+    }
+}
+
+/// A datagram outside any link.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Postcard {
+    /// Viewer to origin: sign your time with this nonce.
+    AskTime(u64),
+    /// The reply.
+    Time(SignedTime),
+    /// Viewer to tracker: name this many suppliers.
+    Ask(Caller, u8),
+    /// Viewer to tracker: count me in.
+    Advertise(Caller, Advert),
+    /// Tracker to viewer: say that again with this cookie.
+    Cookie {
+        /// The viewer's token.
+        token: u64,
+        /// The cookie.
+        cookie: u64,
+        /// Where the viewer's postcard came from.
+        seen_as: SocketAddr,
+    },
+    /// Tracker to viewer.
+    Answer(Answer),
+    /// Tracker to a viewer behind a NAT: this viewer is about to dial you.
+    Introduce {
+        /// The token of the viewer behind the NAT.
+        token: u64,
+        /// The one that will dial.
+        viewer: SocketAddr,
+    },
+}
+
+/// Makes a request for the time over a third as long as the longest reply.
+const TIME_PADDING: usize = 32;
+
+impl Postcard {
+    /// Parses a postcard.
+    pub fn parse(postcard: &[u8]) -> Option<Self> {
+        let from = &mut Reader(postcard);
+        Some(match from.u8()? {
+            0 => Self::AskTime(from.uint::<8>().filter(|_| from.0.len() >= TIME_PADDING)?),
+            1 => Self::Time(SignedTime {
+                signature: from.array()?,
+                epoch: Epoch::read(from)?,
+                time: Span::micros(from.uint::<6>()? as i64),
+                nonces: from
+                    .list(Reader::uint::<8>)
+                    .filter(|all| all.len() <= SignedTime::MAX_NONCES)?,
+            }),
+            2 => Self::Ask(Caller::read(from)?, from.u8()?),
+            3 => Self::Advertise(
+                Caller::read(from)?,
+                Advert { key: LinkKey(from.array()?), room: from.u16()? },
+            ),
+            4 => Self::Cookie {
+                token: from.uint::<8>()?,
+                cookie: from.uint::<8>()?,
+                seen_as: from.address()?,
+            },
+            5 => Self::Answer(Answer::read(from)?),
+            6 => Self::Introduce { token: from.uint::<8>()?, viewer: from.address()? },
+            _ => return None,
+        })
+    }
+
+    /// Writes the postcard.
+    pub fn write(&self) -> Message {
+        let mut to = Message::default();
+        match self {
+            Self::AskTime(nonce) => _ = to.u8(0).uint::<8>(*nonce).extend(TIME_PADDING),
+            Self::Time(time) => time.write_fields(to.u8(1).bytes(&time.signature)),
+            Self::Ask(caller, count) => _ = caller.write(to.u8(2)).u8(*count),
+            Self::Advertise(caller, advert) => {
+                _ = caller.write(to.u8(3)).bytes(&advert.key.0).u16(advert.room)
+            }
+            Self::Cookie { token, cookie, seen_as } => {
+                _ = to.u8(4).uint::<8>(*token).uint::<8>(*cookie).address(*seen_as)
+            }
+            Self::Answer(answer) => answer.write(to.u8(5)),
+            Self::Introduce { token, viewer } => _ = to.u8(6).uint::<8>(*token).address(*viewer),
+        }
+        to
+    }
+}
+
+impl Caller {
+    fn read(from: &mut Reader) -> Option<Self> {
+        let flags = from.u8()?;
+        Some(Self {
+            nat: Nat::from_bits(flags)?,
+            admitted: bit(flags, 2),
+            fed_by_origin: bit(flags, 3),
+            starving: bit(flags, 4),
+            cookie: from.uint::<8>()?,
+            token: from.uint::<8>()?,
+            distance: from.u8()?,
+            strength: Some(from.u16()?).filter(|_| bit(flags, 5)),
+            age_s: from.u16()?,
+        })
+    }
+
+    fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
+        let flags = [self.admitted, self.fed_by_origin, self.starving, self.strength.is_some()];
+        to.u8(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)) << 2
+            | self.nat as u8)
+            .uint::<8>(self.cookie)
+            .uint::<8>(self.token)
+            .u8(self.distance)
+            .u16(self.strength.unwrap_or(0))
+            .u16(self.age_s)
+    }
+}
+
+impl Answer {
+    fn read(from: &mut Reader) -> Option<Self> {
+        let flags = from.u8()?;
+        Some(Self {
+            verdict: match flags & 7 {
+                0 => Verdict::Noted,
+                1 => Verdict::Admitted,
+                2 => Verdict::Queued(from.u8()?),
+                3 => Verdict::Full,
+                4 => Verdict::Shed,
+                _ => return None,
+            },
+            token: from.uint::<8>()?,
+            again_in: Span::millis(i64::from(from.u16()?)),
+            origin: if bit(flags, 3) { Some(LinkKey(from.array()?)) } else { None },
+            suppliers: from.list(read_contact).filter(|all| all.len() <= Self::MAX_SUPPLIERS)?,
+        })
+    }
+
+    fn write(&self, to: &mut Message) {
+        let origin = u8::from(self.origin.is_some()) << 3;
+        match self.verdict {
+            Verdict::Noted => to.u8(origin),
+            Verdict::Admitted => to.u8(origin | 1),
+            Verdict::Queued(seconds) => to.u8(origin | 2).u8(seconds),
+            Verdict::Full => to.u8(origin | 3),
+            Verdict::Shed => to.u8(origin | 4),
+        }
+        .uint::<8>(self.token)
+        .u16(self.again_in.as_millis().clamp(0, u16::MAX.into()) as u16);
+        if let Some(key) = self.origin {
+            to.bytes(&key.0);
+        }
+        self.suppliers.iter().for_each(|contact| write_contact(contact, to));
+    }
+}

@@ -1,0 +1,159 @@
+//! Messages from a child to a supplier. Their kinds differ from those sent the other way.
+
+use std::net::SocketAddr;
+
+use super::bytes::{Message, Reader, bit};
+use super::fields::{Farewell, Nat, ShortSeq, Stamp, Wants};
+use crate::{Lanes, Manifest};
+
+/// What a child saw of the supplier's latest messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Feedback {
+    /// The stamp of the latest.
+    pub stamp: Stamp,
+    /// How much longer than the quickest it took, in units of 4 ms.
+    pub excess: u8,
+    /// How many arrived since the last report. If none did, the rest means nothing.
+    pub received: u8,
+    /// How many did not.
+    pub lost: u8,
+}
+
+/// A request for packets of a generation that the supplier has verified. It is served at once or
+/// not at all, so a lost or stale one does no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pull {
+    /// The generation.
+    pub seq: ShortSeq,
+    /// How many packets, below 128.
+    pub count: u8,
+    /// Send the manifest too.
+    pub manifest: bool,
+    /// Names the pull in the answers. Never 0.
+    pub ticket: u8,
+}
+
+/// All that a child wants of a supplier. Each report replaces the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// [`Epoch::tag`](crate::Epoch::tag) of the generations that it speaks of.
+    pub epoch: u8,
+    /// The lanes to lease.
+    pub lanes: Lanes,
+    /// The generations to push.
+    pub wants: Wants,
+    /// It fears pollution: announce generations instead of pushing them.
+    pub wary: bool,
+    /// It is not watching yet, so it may not use the reserve.
+    pub newcomer: bool,
+    /// Its own uplink, in lanes.
+    pub strength: u16,
+    /// For the supplier's rate control.
+    pub feedback: Feedback,
+    /// At most [`Report::MAX_PULLS`] new pulls.
+    pub pulls: Vec<Pull>,
+}
+
+impl Report {
+    /// The most pulls that a supplier reads from one report.
+    pub const MAX_PULLS: usize = 32;
+}
+
+/// One packet of a train sent back to back, to measure the sender's uplink.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Probe {
+    /// Which train.
+    pub train: u8,
+    /// How many packets follow it.
+    pub left: u8,
+    /// How many filler bytes it carries.
+    pub filler: usize,
+}
+
+/// A message from a child to a supplier.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Up {
+    /// Leases, pulls and feedback.
+    Report(Report),
+    /// Measure my uplink.
+    Probe(Probe),
+    /// Send the manifests of the last this many tenths of a second.
+    Tune(u8),
+    /// Send this generation's digest under this secret seed, so that I can find my bad packets.
+    Audit(ShortSeq, [u8; 16]),
+    /// Name other suppliers that a viewer behind this NAT can reach.
+    Refer(Nat),
+    /// A viewer at this address is about to dial you.
+    Introduce(SocketAddr),
+    /// You are behind: the origin has signed this, in a later epoch.
+    Newer(Box<Manifest>),
+    /// The link is about to close.
+    Bye(Farewell),
+}
+
+impl Up {
+    /// Parses a message.
+    pub fn parse(message: &[u8]) -> Option<Self> {
+        let from = &mut Reader(message);
+        let flags = from.u8()?;
+        Some(match flags & 15 {
+            8 => Self::Report(Report {
+                wary: bit(flags, 4),
+                newcomer: bit(flags, 5),
+                epoch: from.u8()?,
+                lanes: Lanes::from_bits(from.uint::<5>()?),
+                wants: Wants { from: ShortSeq(from.u16()?), except: from.u32()? },
+                strength: from.u16()?,
+                feedback: Feedback {
+                    stamp: Stamp(from.u16()?),
+                    excess: from.u8()?,
+                    received: from.u8()?,
+                    lost: from.u8()?,
+                },
+                pulls: from.list(|from| {
+                    let (seq, count, ticket) = (ShortSeq(from.u16()?), from.u8()?, from.u8()?);
+                    Some(Pull { seq, count: count & 127, manifest: bit(count, 7), ticket })
+                })?,
+            }),
+            9 => Self::Probe(Probe { train: from.u8()?, left: from.u8()?, filler: from.0.len() }),
+            10 => Self::Tune(from.u8()?),
+            11 => Self::Audit(ShortSeq(from.u16()?), from.array()?),
+            12 => Self::Refer(Nat::from_bits(from.u8()?)?),
+            13 => Self::Introduce(from.address()?),
+            14 => Self::Newer(Box::new(Manifest::read(from)?)),
+            15 => Self::Bye(Farewell::read(from)?),
+            _ => return None,
+        })
+    }
+
+    /// Writes the message.
+    pub fn write(&self) -> Message {
+        let mut to = Message::default();
+        match self {
+            Self::Report(report) => {
+                let Feedback { stamp, excess, received, lost } = report.feedback;
+                to.u8(8 | u8::from(report.wary) << 4 | u8::from(report.newcomer) << 5)
+                    .u8(report.epoch)
+                    .uint::<5>(report.lanes.bits())
+                    .u16(report.wants.from.0)
+                    .u32(report.wants.except)
+                    .u16(report.strength)
+                    .u16(stamp.0)
+                    .bytes(&[excess, received, lost]);
+                for pull in &report.pulls {
+                    to.u16(pull.seq.0)
+                        .u8(pull.count | u8::from(pull.manifest) << 7)
+                        .u8(pull.ticket);
+                }
+            }
+            Self::Probe(probe) => _ = to.bytes(&[9, probe.train, probe.left]).extend(probe.filler),
+            Self::Tune(tenths) => _ = to.u8(10).u8(*tenths),
+            Self::Audit(seq, seed) => _ = to.u8(11).u16(seq.0).bytes(seed),
+            Self::Refer(nat) => _ = to.u8(12).u8(*nat as u8),
+            Self::Introduce(address) => _ = to.u8(13).address(*address),
+            Self::Newer(manifest) => manifest.write(to.u8(14)),
+            Self::Bye(why) => _ = to.u8(15).u8(*why as u8),
+        }
+        to
+    }
+}
