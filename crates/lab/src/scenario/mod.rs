@@ -3,9 +3,14 @@
 //! Moments are on the lab's clock, on which the run starts at [`Instant::ZERO`]. Regions and groups
 //! are indices into [`Network::regions`] and [`Scenario::groups`].
 
+mod expectation;
 mod fault;
+mod field;
+mod parse;
 
+pub use expectation::{Bound, Expectation};
 pub use fault::{Disk, Fault, FaultKind, Harm, Pick, Quota, Victims};
+pub use field::ScenarioError;
 use swarmcast_proto::{Instant, Rate, Span};
 
 /// A checked scenario, with every default filled in. Parse one with [`str::parse`].
@@ -145,13 +150,5 @@ impl Behaviour {
     /// Whether the report's figures cover such a viewer.
     pub fn is_counted(self) -> bool {
         matches!(self, Self::Honest | Self::Freeload)
-    }
-}
-
-impl std::str::FromStr for Scenario {
-    type Err = std::io::Error;
-
-    fn from_str(_text: &str) -> Result<Self, Self::Err> {
-        todo!()
     }
 }
