@@ -1,6 +1,8 @@
 //! Scenarios, the simulator, the real-socket runner, checkers and reports.
 
+pub mod check;
 pub mod histogram;
+pub mod job;
 pub mod observation;
 pub mod report;
 pub mod scenario;

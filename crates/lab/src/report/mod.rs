@@ -1,42 +1,185 @@
-//! The figures of one run.
+//! The figures of one run, and the ways of showing them. `docs/scenarios.md` defines each one.
+//!
+//! A figure is `None`, and `null` in JSON, when it is infinite or there was nothing to measure.
 
+mod audience;
+mod chart;
+mod page;
+mod run;
+mod series;
+mod table;
+
+use std::collections::BTreeMap;
+
+pub use audience::{AudienceFigures, ViewerCounts};
+pub use chart::{Chart, charts};
+pub use page::page;
+pub use run::Run;
 use serde::Serialize;
+pub use series::{Second, Series};
+use swarmcast_proto::Span;
+pub use table::Table;
 
+use crate::check::Violations;
+use crate::histogram::Histogram;
 use crate::scenario::Scenario;
-use crate::tally::{Ledger, Tally};
+use crate::tally::{Audience, Fraction, Ledger, TICK, Tally};
 
-/// The figures of one run.
-#[derive(Clone, Debug, Serialize)]
+/// The figures of one run. They cover honest and freeloading viewers.
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
+    /// `served`, `on_time` and the other figures that each group has too, for everyone.
+    #[serde(flatten)]
+    pub audience: AudienceFigures,
+    /// The least `on_time` in any ten seconds of generations.
+    pub on_time_worst_10s: Option<f64>,
+    /// From an owed generation's time until it was verified.
+    pub ready_s: Percentiles,
+    /// From a generation's time until it was played.
+    pub delay_s: Percentiles,
+    /// The share of watching time in which the picture was frozen.
+    pub stalled: Option<f64>,
+    /// The share of received payload that was of no use.
+    pub wasted: Option<f64>,
+    /// What `wasted` is made of.
+    pub waste: Waste,
+    /// IP bytes sent for each stream byte verified in time.
+    pub wire_cost: Option<f64>,
+    /// The origin's busiest second, as a share of its cap.
+    pub origin_peak: f64,
+    /// A packet's wait in its sender's uplink queue.
+    pub uplink_queue_ms: Percentiles,
+    /// The upload that existed, over what the audience needed.
+    pub supply: Option<f64>,
+    /// Broken promises.
+    pub violations: Violations,
+    /// What `served` lost, and where.
+    pub diagnosis: Diagnosis,
+    /// Each group's own figures.
+    pub groups: BTreeMap<String, AudienceFigures>,
     /// How the run was made.
     pub run: Run,
+    /// The run, second by second.
+    #[serde(skip)]
+    pub series: Series,
+}
+
+/// Points of a distribution, by nearest rank.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Percentiles {
+    /// The median.
+    pub p50: Option<f64>,
+    /// Nine in ten are no greater.
+    pub p90: Option<f64>,
+    /// 99 in a hundred are no greater.
+    pub p99: Option<f64>,
+    /// 999 in a thousand are no greater.
+    pub p999: Option<f64>,
+    /// The greatest.
+    pub max: Option<f64>,
+}
+
+impl Percentiles {
+    fn of<const BIN_US: u64>(histogram: &Histogram<BIN_US>, unit: Span) -> Self {
+        let at = |per_mille| {
+            Some(histogram.quantile(per_mille)?.as_micros() as f64 / unit.as_micros() as f64)
+        };
+        Self { p50: at(500), p90: at(900), p99: at(990), p999: at(999), max: at(1_000) }
+    }
+}
+
+/// Shares of the received payload, which add up to `wasted`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Waste {
+    /// A combination of what was already held.
+    pub dependent: Option<f64>,
+    /// For a generation that was already complete.
+    pub overshoot: Option<f64>,
+    /// For a generation that had been given up, or was never asked for.
+    pub late: Option<f64>,
+    /// Thrown away as corrupt.
+    pub polluted: Option<f64>,
+    /// Filling for a last block.
+    pub padding: Option<f64>,
+    /// Useful on arrival, but its generation was never played.
+    pub unplayed: Option<f64>,
+}
+
+/// Shares of the wanted frames, which add up to 1 − `served`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Diagnosis {
+    /// Before a viewer's first picture.
+    pub before_first_play: Option<f64>,
+    /// Between a viewer's return from a fault and its next picture.
+    pub after_return: Option<f64>,
+    /// Once it had a picture.
+    pub mid_stream: Option<f64>,
 }
 
 impl Report {
     /// Works the figures out, once every life has been closed into `tally`.
-    pub fn new(_scenario: &Scenario, _ledger: &Ledger, _tally: &Tally, run: Run) -> Self {
-        Self { run }
+    pub fn new(scenario: &Scenario, ledger: &Ledger, tally: &Tally, run: Run) -> Self {
+        let mut everyone = Audience::default();
+        tally.groups.iter().for_each(|group| everyone.merge(group));
+        let ticks = (scenario.duration.as_micros() / TICK.as_micros()) as usize + 1;
+        let nobody = Audience::default();
+        let groups = scenario.groups.iter().enumerate().map(|(index, group)| {
+            let audience = tally.groups.get(index).unwrap_or(&nobody);
+            (group.name.clone(), AudienceFigures::new(audience, ticks))
+        });
+        let mut ready = tally.ready.all.clone();
+        ready.record_infinite(everyone.on_time.whole.saturating_sub(ready.count()));
+        let mut violations = tally.violations;
+        violations.merge(&ledger.violations);
+        let sent = tally.traffic.ip_bytes + ledger.egress_by_second.iter().sum::<u64>();
+        let of_received = |part| Fraction { part, whole: tally.payload.received }.value();
+        let of_wanted = |part| Fraction { part, whole: everyone.served.whole }.value();
+        Self {
+            audience: AudienceFigures::new(&everyone, ticks),
+            on_time_worst_10s: series::worst_on_time(ledger, tally),
+            ready_s: Percentiles::of(&ready, Span::secs(1)),
+            delay_s: Percentiles::of(&tally.delay.all, Span::secs(1)),
+            stalled: tally.stalled.value(),
+            wasted: of_received(tally.payload.wasted()),
+            waste: Waste {
+                dependent: of_received(tally.payload.dependent),
+                overshoot: of_received(tally.payload.overshoot),
+                late: of_received(tally.payload.late),
+                polluted: of_received(tally.payload.polluted),
+                padding: of_received(tally.payload.padding),
+                unplayed: of_received(tally.payload.unplayed),
+            },
+            wire_cost: Fraction { part: sent, whole: tally.verified_in_time_bytes }.value(),
+            origin_peak: ledger.cap.peak(),
+            uplink_queue_ms: Percentiles::of(&tally.traffic.uplink_waits, Span::millis(1)),
+            supply: supply(scenario, tally, ticks),
+            violations,
+            diagnosis: Diagnosis {
+                before_first_play: of_wanted(tally.unserved.before_first_play),
+                after_return: of_wanted(tally.unserved.after_return),
+                mid_stream: of_wanted(tally.unserved.mid_stream),
+            },
+            groups: groups.collect(),
+            run,
+            series: Series::new(scenario, ledger, tally, &everyone),
+        }
+    }
+
+    /// The figure at a dotted key such as `join_s.p99`. The outer `None` means that there is no such key.
+    pub fn figure(&self, key: &str) -> Option<Option<f64>> {
+        let report = serde_json::to_value(self).ok()?;
+        let figure = key.split('.').try_fold(&report, |object, name| object.get(name))?;
+        (figure.is_number() || figure.is_null()).then(|| figure.as_f64())
     }
 }
 
-/// How a run was made, and what it cost.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct Run {
-    /// `"sim"` or `"run"`.
-    pub mode: String,
-    /// `"full"`, or what stood in for payloads and cryptography.
-    pub payloads: String,
-    /// The seed that was used.
-    pub seed: u64,
-    /// Time on the wall.
-    pub wall_s: f64,
-    /// Processor time, over all threads and processes.
-    pub cpu_s: f64,
-    /// The most memory in use.
-    pub peak_rss_mb: f64,
-    /// Reasons to doubt the figures, such as a machine that was too busy. The terminal shows them.
-    pub warnings: Vec<String>,
-    /// Whatever else the mode has to say about itself.
-    #[serde(flatten)]
-    pub details: serde_json::Map<String, serde_json::Value>,
+/// Weighting each moment by its viewers cancels the divisor, and leaves one total over another.
+fn supply(scenario: &Scenario, tally: &Tally, ticks: usize) -> Option<f64> {
+    let connected = tally.timeline.connected_by_tick.values(ticks);
+    let watched = TICK * connected.iter().filter(|&&viewers| viewers > 0).count() as i64;
+    let offered = u128::from(scenario.origin.cap.as_bytes_per_sec()) * watched.as_micros() as u128
+        + tally.uplink_microbytes;
+    let needed =
+        u128::from(scenario.stream.bitrate.as_bytes_per_sec()) * u128::from(tally.connected_us);
+    (needed > 0).then(|| offered as f64 / needed as f64)
 }

@@ -1,0 +1,28 @@
+//! `swarmcast-lab`: rehearses an audience and checks every promise.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+use swarmcast_lab::job;
+
+/// Rehearse a Swarmcast audience in simulated time or over real sockets.
+#[derive(Parser)]
+#[command(
+    name = "swarmcast-lab",
+    version,
+    after_help = "Exit status: 0 every promise kept, 1 a violation, 2 bad input, 3 the lab failed."
+)]
+enum Command {
+    /// Look for mistakes in a scenario, without running it
+    Check {
+        /// The scenario, a TOML file
+        scenario: PathBuf,
+    },
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Check { scenario } => job::check(&scenario).into(),
+    }
+}

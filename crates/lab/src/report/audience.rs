@@ -1,0 +1,71 @@
+//! The figures that are given for each group as well as for everyone.
+
+use serde::Serialize;
+use swarmcast_proto::Span;
+
+use super::Percentiles;
+use crate::tally::{Audience, Fraction};
+
+/// How some viewers fared.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct AudienceFigures {
+    /// The share of wanted frames that were watchable.
+    pub served: Option<f64>,
+    /// The first percentile of the viewers' own `served`.
+    pub served_p1: Option<f64>,
+    /// The share of owed generations that were played.
+    pub on_time: Option<f64>,
+    /// The first percentile of the viewers' own `on_time`.
+    pub on_time_p1: Option<f64>,
+    /// From asking until a steady picture began.
+    pub join_s: Percentiles,
+    /// What became of them.
+    pub viewers: ViewerCounts,
+}
+
+/// What became of the viewers. The four counts after `asked` add up to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct ViewerCounts {
+    /// All who asked. One that returns after leaving or crashing asks anew.
+    pub asked: u64,
+    /// Those that played something.
+    pub admitted: u64,
+    /// Those that never played, and stood refused when the run ended.
+    pub refused: u64,
+    /// Those that never played, and were still waiting when the run ended.
+    pub queued_at_end: u64,
+    /// Those that left or crashed without having played.
+    pub left_unserved: u64,
+    /// Those admitted that were later turned away.
+    pub shed: u64,
+    /// The most that had a moving picture at once.
+    pub peak_playing: u64,
+}
+
+impl AudienceFigures {
+    pub(super) fn new(audience: &Audience, ticks: usize) -> Self {
+        let &Audience { admitted, refused, queued_at_end, left_unserved, shed, .. } = audience;
+        Self {
+            served: audience.served.value(),
+            served_p1: first_percentile(&audience.served_each),
+            on_time: audience.on_time.value(),
+            on_time_p1: first_percentile(&audience.on_time_each),
+            join_s: Percentiles::of(&audience.join, Span::secs(1)),
+            viewers: ViewerCounts {
+                asked: admitted + refused + queued_at_end + left_unserved,
+                admitted,
+                refused,
+                queued_at_end,
+                left_unserved,
+                shed,
+                peak_playing: audience.playing.values(ticks).into_iter().max().unwrap_or(0),
+            },
+        }
+    }
+}
+
+fn first_percentile(each: &[Fraction]) -> Option<f64> {
+    let mut values: Vec<_> = each.iter().filter_map(|fraction| fraction.value()).collect();
+    let rank = values.len().div_ceil(100).checked_sub(1)?;
+    Some(*values.select_nth_unstable_by(rank, f64::total_cmp).1)
+}

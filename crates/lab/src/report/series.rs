@@ -1,0 +1,131 @@
+//! A run, second by second.
+
+use serde::Serialize;
+use swarmcast_proto::Span;
+
+use crate::histogram::Histogram;
+use crate::scenario::Scenario;
+use crate::source::{FRAME_RATE, Source};
+use crate::tally::{Audience, Fraction, Ledger, TICK, Tally};
+
+const TICKS_PER_SECOND: usize = (Span::secs(1).as_micros() / TICK.as_micros()) as usize;
+
+/// One second of a run. Viewers are counted as it begins; the figures of frames and generations
+/// belong to the second in which the source produced them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Second {
+    /// When it begins.
+    pub time_s: usize,
+    /// Viewers that no fault has hit.
+    pub connected: u64,
+    /// Those of them with a moving picture.
+    pub playing: u64,
+    /// Those of them that are connecting, queued or refused.
+    pub queued: u64,
+    /// The share of wanted frames that were watchable.
+    pub served: Option<f64>,
+    /// The share of owed generations that were played.
+    pub on_time: Option<f64>,
+    /// The median time to verify, among the owed generations that were verified.
+    pub ready_p50_s: Option<f64>,
+    /// Its 99th percentile.
+    pub ready_p99_s: Option<f64>,
+    /// The median time to play.
+    pub delay_p50_s: Option<f64>,
+    /// Its 99th percentile.
+    pub delay_p99_s: Option<f64>,
+    /// What the origin's host sent.
+    pub origin_kbps: f64,
+    /// The share of received payload that was of no use.
+    pub wasted: Option<f64>,
+}
+
+/// Every whole second of a run.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Series(pub Vec<Second>);
+
+impl Series {
+    pub(super) fn new(
+        scenario: &Scenario,
+        ledger: &Ledger,
+        tally: &Tally,
+        everyone: &Audience,
+    ) -> Self {
+        let seconds = (scenario.duration.as_millis() / 1_000) as usize;
+        let (ticks, frames) = (seconds * TICKS_PER_SECOND, seconds * FRAME_RATE as usize);
+        let timeline = &tally.timeline;
+        let connected = timeline.connected_by_tick.values(ticks);
+        let queued = timeline.queued_by_tick.values(ticks);
+        let playing = everyone.playing.values(ticks);
+        let served = fractions(
+            timeline.watchable_by_frame.values(frames),
+            timeline.wanted_by_frame.values(frames),
+        );
+        let wasted = fractions(
+            timeline.wasted_by_second.values(seconds),
+            timeline.received_by_second.values(seconds),
+        );
+        let on_time = on_time_by_frame(ledger, tally);
+        let second = |time_s: usize| {
+            let tick = time_s * TICKS_PER_SECOND;
+            let frames = time_s * FRAME_RATE as usize..(time_s + 1) * FRAME_RATE as usize;
+            let quantile = |by_second: &[Histogram<_>], per_mille| {
+                Some(by_second.get(time_s)?.quantile(per_mille)?.as_millis() as f64 / 1e3)
+            };
+            Second {
+                time_s,
+                connected: connected[tick],
+                playing: playing[tick],
+                queued: queued[tick],
+                served: pooled(&served[frames.clone()]),
+                on_time: pooled(&on_time[frames]),
+                ready_p50_s: quantile(&tally.ready.by_second, 500),
+                ready_p99_s: quantile(&tally.ready.by_second, 990),
+                delay_p50_s: quantile(&tally.delay.by_second, 500),
+                delay_p99_s: quantile(&tally.delay.by_second, 990),
+                origin_kbps: ledger.egress_by_second[time_s] as f64 / 125.0,
+                wasted: wasted[time_s].value(),
+            }
+        };
+        Self((0..seconds).map(second).collect())
+    }
+
+    /// Writes a header and a row for each second. What was not measured is left empty.
+    pub fn write_csv(&self, out: impl std::io::Write) -> std::io::Result<()> {
+        let mut csv = csv::Writer::from_writer(out);
+        self.0.iter().try_for_each(|second| csv.serialize(second))?;
+        csv.flush()
+    }
+}
+
+/// The least `on_time` over every ten seconds. A generation's time is always some frame's, so
+/// sliding by frames misses no window.
+pub(super) fn worst_on_time(ledger: &Ledger, tally: &Tally) -> Option<f64> {
+    let mut by_frame = on_time_by_frame(ledger, tally);
+    by_frame.truncate(Source::frame_from(ledger.horizon()) as usize);
+    let window = by_frame.len().clamp(1, 10 * FRAME_RATE as usize);
+    by_frame.windows(window).filter_map(pooled).min_by(f64::total_cmp)
+}
+
+/// Played and owed generations, by the frame in which they start.
+fn on_time_by_frame(ledger: &Ledger, tally: &Tally) -> Vec<Fraction> {
+    let by_generation = fractions(
+        tally.timeline.played_by_generation.values(ledger.entries.len()),
+        tally.timeline.owed_by_generation.values(ledger.entries.len()),
+    );
+    let mut by_frame = vec![Fraction::default(); ledger.source().frames() as usize + 1];
+    for (entry, on_time) in ledger.entries.iter().zip(by_generation) {
+        by_frame[entry.frames.start as usize].merge(on_time);
+    }
+    by_frame
+}
+
+fn fractions(parts: Vec<u64>, wholes: Vec<u64>) -> Vec<Fraction> {
+    parts.into_iter().zip(wholes).map(|(part, whole)| Fraction { part, whole }).collect()
+}
+
+fn pooled(fractions: &[Fraction]) -> Option<f64> {
+    let mut sum = Fraction::default();
+    fractions.iter().for_each(|&fraction| sum.merge(fraction));
+    sum.value()
+}

@@ -1,0 +1,74 @@
+//! What a viewer received, and how much of it came to nothing.
+
+use std::collections::VecDeque;
+
+use swarmcast_proto::{Instant, Intake};
+
+use super::steps::second_of;
+use super::sums::Payload;
+use super::{Ledger, Tally};
+
+/// Bytes of a generation that has been neither played nor due.
+#[derive(Clone, Copy, Debug)]
+pub struct Held {
+    pub index: u32,
+    pub bytes: u32,
+    /// [`Instant::NEVER`] if it was given up.
+    pub verified: Instant,
+}
+
+#[derive(Clone, Debug)]
+pub struct Holdings {
+    held: VecDeque<Held>,
+    intake: Intake,
+    intake_taken: Instant,
+}
+
+impl Holdings {
+    pub fn new(at: Instant) -> Self {
+        Self { held: VecDeque::new(), intake: Intake::default(), intake_taken: at }
+    }
+
+    pub fn hold(&mut self, held: Held) {
+        self.held.push_back(held);
+    }
+
+    /// Generation `index` was played. Returns when it had been verified.
+    pub fn played(&mut self, index: u32) -> Option<Instant> {
+        let verified = |held: &Held| held.index == index && held.verified != Instant::NEVER;
+        let place = self.held.iter().position(verified)?;
+        self.held.remove(place).map(|held| held.verified)
+    }
+
+    /// Takes the oldest holding if it fell due before `at`.
+    pub fn pop_overdue(&mut self, at: Instant, ledger: &Ledger) -> Option<Held> {
+        self.held.front().filter(|held| ledger.entry(held.index).due < at)?;
+        self.held.pop_front()
+    }
+
+    /// Takes everything.
+    pub fn take(&mut self) -> VecDeque<Held> {
+        std::mem::take(&mut self.held)
+    }
+
+    /// Counts what the decoder's totals have gained since they were last taken.
+    pub fn took_in(&mut self, at: Instant, intake: Intake, tally: &mut Tally) {
+        let before = std::mem::replace(&mut self.intake, intake);
+        let gained = Payload {
+            received: intake.received.saturating_sub(before.received),
+            dependent: intake.dependent.saturating_sub(before.dependent),
+            overshoot: intake.overshoot.saturating_sub(before.overshoot),
+            late: intake.late.saturating_sub(before.late),
+            polluted: intake.polluted.saturating_sub(before.polluted),
+            padding: intake.padding.saturating_sub(before.padding),
+            unplayed: 0,
+        };
+        tally.payload.merge(&gained);
+        // Spread evenly, so that the chart does not show how often totals happen to be taken.
+        let first = second_of(std::mem::replace(&mut self.intake_taken, at));
+        let seconds = first..second_of(at).max(first + 1);
+        let each = |bytes| bytes / seconds.len() as u64;
+        tally.timeline.received_by_second.add(seconds.clone(), each(gained.received));
+        tally.timeline.wasted_by_second.add(seconds.clone(), each(gained.wasted()));
+    }
+}

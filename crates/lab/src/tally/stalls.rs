@@ -1,0 +1,57 @@
+//! When a viewer's picture moved, and when it froze.
+
+use swarmcast_proto::{Instant, Span};
+
+use super::Tally;
+
+/// A longer gap between watchable frames is a stall.
+const LONGEST_GAP: Span = Span::millis(500);
+
+/// One connected spell's stalls.
+#[derive(Clone, Debug)]
+pub struct Stalls {
+    /// Time counts from here. It lies ahead while a first play is awaited.
+    counted_from: Instant,
+    /// The first and latest watchable plays since the last stall.
+    moving: Option<(Instant, Instant)>,
+}
+
+impl Stalls {
+    /// Counting starts at the next play, or at `latest` if that is sooner.
+    pub fn starting_by(latest: Instant) -> Self {
+        Self { counted_from: latest, moving: None }
+    }
+
+    /// The viewer played something, which showed a watchable frame or did not.
+    pub fn played(&mut self, at: Instant, showed: bool, group: usize, tally: &mut Tally) {
+        self.counted_from = self.counted_from.min(at);
+        if !showed {
+            return;
+        }
+        match &mut self.moving {
+            Some((_, latest)) if at - *latest <= LONGEST_GAP => *latest = at,
+            _ => {
+                self.end_gap(at, group, tally);
+                self.moving = Some((at, at));
+            }
+        }
+    }
+
+    /// The spell ends.
+    pub fn settle(&self, at: Instant, group: usize, tally: &mut Tally) {
+        if at > self.counted_from {
+            self.end_gap(at, group, tally);
+            tally.stalled.whole += (at - self.counted_from).as_micros() as u64;
+        }
+    }
+
+    fn end_gap(&self, at: Instant, group: usize, tally: &mut Tally) {
+        let gap = at - self.moving.map_or(self.counted_from, |(_, latest)| latest);
+        if gap > LONGEST_GAP {
+            tally.stalled.part += gap.as_micros() as u64;
+        }
+        if let Some((first, latest)) = self.moving {
+            tally.group(group).playing.add_ticks(first..at.min(latest + LONGEST_GAP));
+        }
+    }
+}
