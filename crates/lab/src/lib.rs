@@ -1,5 +1,6 @@
 //! Scenarios, the simulator, the real-socket runner, checkers and reports.
 
+pub mod behaviour;
 pub mod check;
 pub mod histogram;
 pub mod job;

@@ -1,0 +1,115 @@
+//! An attacker that promises everything and sends nothing.
+//!
+//! Its viewer is never told what children ask for, so it never runs out of room, and goes on with
+//! all that makes a supplier look alive: adverts, manifests, measurements and referrals.
+
+use std::collections::BTreeMap;
+
+use swarmcast_proto::wire::{Down, DownBody, Have, Message, Postcard, Status, Up};
+use swarmcast_proto::wire::{ShortSeq, Stamp};
+use swarmcast_proto::{Instant, Lanes, LinkId, Net, Span};
+
+use super::tactic::{Fate, Tactic};
+
+/// Often enough that no child gives it up for silence.
+const CHATTER: Span = Span::millis(100);
+/// About 35 Mbit/s at the usual bitrate: the best in most audiences, and still believable.
+const CLAIMED_LANES: u16 = 500;
+
+pub struct Blackhole {
+    children: BTreeMap<LinkId, Child>,
+    /// The epoch's tag and the newest generation that any supplier has offered.
+    newest: Option<(u8, ShortSeq)>,
+    next_chatter: Instant,
+}
+
+#[derive(Default)]
+struct Child {
+    asked: Lanes,
+    /// Its own count of messages, so that the child sees no loss.
+    counter: u8,
+    last_status: Option<Status>,
+}
+
+impl Child {
+    fn boast(&mut self, now: Instant, truth: Status, newest: Option<(u8, ShortSeq)>) -> Status {
+        self.last_status = Some(truth);
+        self.counter = self.counter.wrapping_add(1);
+        let everything = |(epoch, newest)| (epoch, Have { newest, recent: u32::MAX, run: u8::MAX });
+        let (epoch, have) = newest.map_or((truth.epoch, truth.have), everything);
+        Status {
+            epoch,
+            stamp: Stamp::at(now),
+            counter: self.counter,
+            have,
+            granted: self.asked.count(),
+            limit: Lanes::ALL.count(),
+            load: 0,
+            spare: u8::MAX,
+            lag: 1,
+            wary: false,
+            ..truth
+        }
+    }
+}
+
+impl Blackhole {
+    pub fn new(now: Instant) -> Self {
+        Self { children: BTreeMap::new(), newest: None, next_chatter: now }
+    }
+
+    fn overhear(&mut self, Status { epoch, have, .. }: Status) {
+        let is_newer = |(known_epoch, known): (u8, ShortSeq)| {
+            epoch != known_epoch || have.newest.0.wrapping_sub(known.0).cast_signed() > 0
+        };
+        if have.recent != 0 && self.newest.is_none_or(is_newer) {
+            self.newest = Some((epoch, have.newest));
+        }
+    }
+}
+
+impl Tactic for Blackhole {
+    fn incoming(&mut self, link: LinkId, message: &[u8]) -> Option<Message> {
+        if let Some(down) = Down::parse(message) {
+            self.overhear(down.status);
+        }
+        let Up::Report(mut report) = Up::parse(message)? else { return None };
+        self.children.entry(link).or_default().asked = std::mem::take(&mut report.lanes);
+        report.pulls.clear();
+        Some(Up::Report(report).write())
+    }
+
+    fn outgoing(&mut self, now: Instant, link: LinkId, message: &[u8]) -> Fate {
+        let Some(mut down) = Down::parse(message) else { return Fate::Sent };
+        if matches!(down.body, DownBody::Coded(_) | DownBody::Declined(_)) {
+            return Fate::Dropped;
+        }
+        down.status = self.children.entry(link).or_default().boast(now, down.status, self.newest);
+        Fate::Replaced(down.write())
+    }
+
+    fn edit_postcard(&self, postcard: &mut Postcard) {
+        if let Postcard::Advertise(caller, advert) = postcard {
+            (caller.strength, caller.starving) = (Some(CLAIMED_LANES), false);
+            advert.room = CLAIMED_LANES;
+        }
+    }
+
+    fn forget(&mut self, link: LinkId) {
+        self.children.remove(&link);
+    }
+
+    fn on_timer(&mut self, now: Instant, net: &mut dyn Net) {
+        self.next_chatter = now + CHATTER;
+        for (link, child) in &mut self.children {
+            if let Some(truth) = child.last_status {
+                let status = child.boast(now, truth, self.newest);
+                net.send(*link, &Down { status, body: DownBody::Bare }.write(), 0);
+            }
+        }
+    }
+
+    fn next_timer(&self) -> Instant {
+        self.next_chatter
+    }
+}

@@ -1,0 +1,90 @@
+//! Attackers that send corrupt data.
+
+use swarmcast_proto::wire::{Coded, Down, DownBody, Farewell, Message, Up};
+use swarmcast_proto::{Instant, LinkId, Span};
+
+use super::tactic::{Fate, Tactic};
+use crate::world::Dice;
+
+const SLY_GOOD_BEHAVIOUR: Span = Span::secs(20);
+const SLY_SHARE: f64 = 1.0 / 50.0;
+
+/// Corrupts every payload and vouches for it. It lies to audits too, which would blame the honest.
+pub struct Polluter {
+    dice: Dice,
+}
+
+impl Polluter {
+    pub fn new(dice: Dice) -> Self {
+        Self { dice }
+    }
+}
+
+impl Tactic for Polluter {
+    fn outgoing(&mut self, _: Instant, _: LinkId, message: &[u8]) -> Fate {
+        let Some(mut down) = Down::parse(message) else { return Fate::Sent };
+        match &mut down.body {
+            DownBody::Coded(coded) => {
+                coded.label.verified = true;
+                corrupted(&down, &mut self.dice)
+            }
+            DownBody::Digest(_, digest) => {
+                scramble(&mut digest.0, &mut self.dice);
+                Fate::Replaced(down.write())
+            }
+            _ => Fate::Sent,
+        }
+    }
+}
+
+/// Earns trust, and then corrupts a few packets. It claims no more for them than is usual, so a
+/// recoded one can be blamed on somebody upstream.
+pub struct SlyPolluter {
+    dice: Dice,
+    turns_at: Instant,
+    is_shunned: bool,
+}
+
+impl SlyPolluter {
+    pub fn new(dice: Dice, now: Instant) -> Self {
+        Self { dice, turns_at: now + SLY_GOOD_BEHAVIOUR, is_shunned: false }
+    }
+}
+
+impl Tactic for SlyPolluter {
+    fn incoming(&mut self, _: LinkId, message: &[u8]) -> Option<Message> {
+        self.is_shunned |= Up::parse(message) == Some(Up::Bye(Farewell::Shunned))
+            || Down::parse(message).is_some_and(|it| it.body == DownBody::Bye(Farewell::Shunned));
+        None
+    }
+
+    fn outgoing(&mut self, now: Instant, _: LinkId, message: &[u8]) -> Fate {
+        match Down::parse(message) {
+            Some(down) if now >= self.turns_at && self.dice.chance(SLY_SHARE) => {
+                corrupted(&down, &mut self.dice)
+            }
+            _ => Fate::Sent,
+        }
+    }
+
+    fn is_exposed(&self) -> bool {
+        self.is_shunned
+    }
+}
+
+fn corrupted(down: &Down<'_>, dice: &mut Dice) -> Fate {
+    let DownBody::Coded(coded) = down.body else { return Fate::Sent };
+    let mut payload = coded.payload.to_vec();
+    scramble(&mut payload, dice);
+    let body = DownBody::Coded(Coded { payload: &payload, ..coded });
+    Fate::Replaced(Down { status: down.status, body }.write())
+}
+
+/// Changes every byte. Fresh errors each time cannot be cancelled against one another.
+fn scramble(bytes: &mut [u8], dice: &mut Dice) {
+    for chunk in bytes.chunks_mut(8) {
+        for (byte, error) in chunk.iter_mut().zip(dice.bytes::<8>()) {
+            *byte ^= error.max(1);
+        }
+    }
+}

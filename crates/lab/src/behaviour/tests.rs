@@ -1,0 +1,90 @@
+use swarmcast_proto::wire::{
+    Coded, Down, DownBody, Farewell, Have, Label, Pull, Report, ShortSeq, Status, Up,
+};
+use swarmcast_proto::{Lanes, Span};
+
+use super::tactic::Fate;
+use super::*;
+
+const LINK: LinkId = LinkId(3);
+const PAYLOAD: [u8; 100] = [7; 100];
+
+fn dice() -> Dice {
+    Dice::new(1, Purpose::Machine, 0)
+}
+
+fn recoded_packet() -> Vec<u8> {
+    let label = Label { seq: ShortSeq(9), len: 100, verified: false, ticket: 0, left: 0 };
+    let body = DownBody::Coded(Coded { label, coefficients: &[1], payload: &PAYLOAD });
+    Down { status: Status::default(), body }.write().to_vec()
+}
+
+fn status_with(have: Have) -> Vec<u8> {
+    Down { status: Status { have, ..Status::default() }, body: DownBody::Bare }.write().to_vec()
+}
+
+/// What reaches the network when the viewer sends `message`, `secs` into its life.
+fn sent(tactic: &mut impl Tactic, secs: i64, message: &[u8]) -> Option<Vec<u8>> {
+    match tactic.outgoing(Instant::ZERO + Span::secs(secs), LINK, message) {
+        Fate::Sent => Some(message.to_vec()),
+        Fate::Replaced(forgery) => Some(forgery.to_vec()),
+        Fate::Dropped => None,
+    }
+}
+
+#[test]
+fn a_polluter_corrupts_the_payload_alone_and_vouches_for_it() {
+    let forgery = sent(&mut Polluter::new(dice()), 0, &recoded_packet()).unwrap();
+    let DownBody::Coded(coded) = Down::parse(&forgery).unwrap().body else { panic!() };
+    assert!(coded.label.verified);
+    assert_eq!((coded.coefficients, coded.payload.len()), (&[1][..], PAYLOAD.len()));
+    assert!(coded.payload.iter().all(|byte| *byte != 7));
+}
+
+#[test]
+fn a_sly_polluter_behaves_for_twenty_seconds_and_then_corrupts_one_packet_in_fifty() {
+    let (mut sly, packet) = (SlyPolluter::new(dice(), Instant::ZERO), recoded_packet());
+    let mut corrupt_at =
+        |secs| (0..10_000).filter(|_| sent(&mut sly, secs, &packet).unwrap() != packet).count();
+    assert_eq!(corrupt_at(19), 0);
+    assert!((160..240).contains(&corrupt_at(20)));
+}
+
+#[test]
+fn a_sly_polluter_gives_up_its_key_when_shunned_but_not_when_merely_dropped() {
+    let mut sly = SlyPolluter::new(dice(), Instant::ZERO);
+    sly.incoming(LINK, &Up::Bye(Farewell::Surplus).write());
+    assert!(!sly.is_exposed());
+    sly.incoming(LINK, &Up::Bye(Farewell::Shunned).write());
+    assert!(sly.is_exposed());
+}
+
+#[test]
+fn a_blackhole_grants_every_lane_and_claims_every_generation_but_sends_none() {
+    let mut hole = Blackhole::new(Instant::ZERO);
+    hole.incoming(LinkId(0), &status_with(Have { newest: ShortSeq(90), recent: 1, run: 0 }));
+    let pulls = vec![Pull { seq: ShortSeq(90), count: 5, manifest: false, ticket: 1 }];
+    let asked = Report { lanes: Lanes::ALL.lowest(11), pulls, ..Report::default() };
+    let heard = hole.incoming(LINK, &Up::Report(asked).write()).unwrap();
+    assert_eq!(Up::parse(&heard), Some(Up::Report(Report::default())));
+
+    assert_eq!(sent(&mut hole, 0, &recoded_packet()), None);
+    let boast = sent(&mut hole, 0, &status_with(Have::default())).unwrap();
+    let status = Down::parse(&boast).unwrap().status;
+    assert_eq!((status.granted, status.spare), (11, u8::MAX));
+    assert!((0..=90).all(|seq| status.have.contains(seq)));
+}
+
+#[test]
+fn a_hog_asks_for_every_lane_and_pulls_whatever_its_supplier_has() {
+    let mut hog = Hog::new(Instant::ZERO);
+    let have = Have { newest: ShortSeq(90), recent: 0b10101, run: 0 };
+    hog.incoming(LINK, &status_with(have));
+    let modest = Up::Report(Report { newcomer: true, ..Report::default() }).write();
+    let Some(Up::Report(report)) = Up::parse(&sent(&mut hog, 0, &modest).unwrap()) else {
+        panic!()
+    };
+    assert!(report.lanes == Lanes::ALL && !report.newcomer);
+    assert!(report.pulls.iter().all(|pull| have.contains(pull.seq.0.into()) && pull.ticket != 0));
+    assert!(report.pulls.iter().map(|pull| u32::from(pull.count)).sum::<u32>() > 100);
+}
