@@ -7,8 +7,10 @@ pub mod job;
 pub mod observation;
 pub mod report;
 pub mod scenario;
+pub mod sim;
 pub mod source;
 pub mod tally;
+pub mod wiretap;
 pub mod world;
 
 pub mod stand_in;

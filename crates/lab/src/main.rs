@@ -4,7 +4,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use swarmcast_lab::job;
+use swarmcast_lab::job::{self, Job};
+use swarmcast_lab::sim;
+
+/// It puts the heap on huge pages, without which a big simulation spends its time walking page tables.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Rehearse a Swarmcast audience in simulated time or over real sockets.
 #[derive(Parser)]
@@ -14,6 +19,13 @@ use swarmcast_lab::job;
     after_help = "Exit status: 0 every promise kept, 1 a violation, 2 bad input, 3 the lab failed."
 )]
 enum Command {
+    /// Run a scenario in simulated time
+    Sim {
+        #[command(flatten)]
+        job: Job,
+        #[command(flatten)]
+        options: sim::Options,
+    },
     /// Look for mistakes in a scenario, without running it
     Check {
         /// The scenario, a TOML file
@@ -23,6 +35,9 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
+        Command::Sim { job, options } => {
+            job.execute(|scenario| Ok(sim::run(scenario, &options)?)).into()
+        }
         Command::Check { scenario } => job::check(&scenario).into(),
     }
 }

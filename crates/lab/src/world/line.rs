@@ -114,6 +114,11 @@ impl Line {
         self.is_cut = is_cut;
     }
 
+    /// Whether the line is cut.
+    pub fn is_cut(&self) -> bool {
+        self.is_cut
+    }
+
     /// Sets the uplink to `factor` times what was drawn for it.
     pub fn throttle(&mut self, world: &World, factor: f64) {
         self.upload = world.host(self.id).upload.scaled(factor);

@@ -19,7 +19,7 @@ pub use addresses::Addresses;
 pub use dice::{Dice, Purpose};
 pub use host::{Host, HostId, HostKind};
 pub use line::{Flight, Line, Sent};
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, SigningKey, Span};
 pub use timeline::{Action, Change, Timeline};
 pub use victims::Meters;
 
@@ -102,6 +102,11 @@ impl World {
     /// A host's own stream of randomness for `purpose`.
     pub fn dice(&self, purpose: Purpose, id: HostId) -> Dice {
         Dice::new(self.scenario.seed, purpose, id.0)
+    }
+
+    /// The origin's key, which it keeps through every crash.
+    pub fn origin_key(&self) -> SigningKey {
+        SigningKey::from_bytes(&self.dice(Purpose::Key, HostId::ORIGIN).bytes())
     }
 
     /// Where the origin or a tracker listens.

@@ -1,0 +1,200 @@
+//! Takes a world through its windows: faults are dealt out between them, and shards run within.
+
+use std::ops::ControlFlow;
+
+use crossbeam_utils::CachePadded;
+use parking_lot::{Mutex, RwLock};
+use swarmcast_proto::Instant;
+use swarmcast_proto::link::Outbox;
+
+use super::lockstep;
+use super::post::{Inboxes, Outgoing, Sharding};
+use super::program::{Cast, Outlet};
+use super::shard::{Arrivals, Shard};
+use super::station::{Station, Surroundings};
+use super::trace::Reading;
+use super::windows::Windows;
+use crate::tally::{Ledger, Tally};
+use crate::world::{HostId, Meters, Timeline, World};
+
+/// How to run a world. None of it changes what happens there.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub threads: usize,
+    /// Take readings of every so-many-th host.
+    pub trace_every: Option<usize>,
+}
+
+/// What a run has to show for itself.
+pub struct Outcome {
+    pub ledger: Ledger,
+    pub tally: Tally,
+    /// Datagrams sent.
+    pub packets: u64,
+}
+
+/// How far a run has come.
+#[derive(Default)]
+pub struct Bulletin {
+    pub now: Instant,
+    /// Datagrams sent so far.
+    pub packets: u64,
+    /// Those taken since the last bulletin, in order of host.
+    pub readings: Vec<Reading>,
+}
+
+/// Runs `world` to its end, with a bulletin in each simulated second.
+pub fn run(
+    world: &World,
+    cast: &dyn Cast,
+    ledger: Ledger,
+    settings: Settings,
+    mut publish: impl FnMut(&Bulletin) + Send,
+) -> Outcome {
+    let engine = Engine::new(world, cast, ledger, settings);
+    let mut timeline = Timeline::new(world);
+    let between = |window: u64| {
+        cast.update(&mut engine.ledger.write());
+        if let Some(last) = window.checked_sub(1) {
+            // The first window that is empty closes the viewers' records.
+            if engine.windows.time(last).is_empty() {
+                return ControlFlow::Break(());
+            }
+            if engine.windows.starts_second(last) {
+                let mut bulletin = engine.bulletin.lock();
+                bulletin.now = engine.windows.time(last).start;
+                bulletin.readings.sort_unstable_by_key(|reading| reading.host);
+                publish(&bulletin);
+                bulletin.readings.clear();
+            }
+        }
+        while let Some(action) = timeline.pop(engine.windows.time(window).end, &engine) {
+            let (shard, slot) = engine.sharding.locate(action.host);
+            engine.shards[shard].lock().plan(slot, action);
+        }
+        ControlFlow::Continue(())
+    };
+    lockstep::run(settings.threads, engine.shards.len(), || Worker::new(&engine), between);
+    let packets = engine.bulletin.lock().packets;
+    Outcome {
+        ledger: engine.ledger.into_inner().into_inner(),
+        tally: engine.tally.into_inner(),
+        packets,
+    }
+}
+
+/// What the threads share.
+struct Engine<'w> {
+    world: &'w World,
+    cast: &'w dyn Cast,
+    settings: Settings,
+    windows: Windows,
+    sharding: Sharding,
+    shards: Vec<CachePadded<Mutex<Shard<'w>>>>,
+    inboxes: Inboxes,
+    ledger: CachePadded<RwLock<Ledger>>,
+    tally: Mutex<Tally>,
+    bulletin: CachePadded<Mutex<Bulletin>>,
+}
+
+impl<'w> Engine<'w> {
+    fn new(world: &'w World, cast: &'w dyn Cast, ledger: Ledger, settings: Settings) -> Self {
+        let windows = Windows::new(world.least_delay(), world.scenario.end());
+        let sharding = Sharding::new(world.hosts().len(), settings.threads);
+        let shard = |first| {
+            let hosts = world.hosts().skip(first).step_by(sharding.shards());
+            Mutex::new(Shard::new(hosts.map(|id| Station::new(world, id)).collect(), windows))
+                .into()
+        };
+        Self {
+            world,
+            cast,
+            settings,
+            windows,
+            sharding,
+            shards: (0..sharding.shards()).map(shard).collect(),
+            inboxes: Inboxes::new(sharding),
+            ledger: RwLock::new(ledger).into(),
+            tally: Mutex::default(),
+            bulletin: CachePadded::default(),
+        }
+    }
+}
+
+/// Read between windows, so a fault's aim can be up to one window out of date.
+impl Meters for Engine<'_> {
+    fn uploaded(&self, host: HostId) -> u64 {
+        let (shard, slot) = self.sharding.locate(host);
+        self.shards[shard].lock().stations[slot].line().uploaded()
+    }
+
+    fn last_fed_by_origin(&self, host: HostId) -> Option<Instant> {
+        self.cast.last_fed_by_origin(host)
+    }
+}
+
+/// What one thread keeps to itself.
+struct Worker<'e, 'w> {
+    engine: &'e Engine<'w>,
+    arrivals: Arrivals,
+    outgoing: Outgoing,
+    outbox: Outbox,
+    tally: Tally,
+    packets: u64,
+    readings: Vec<Reading>,
+}
+
+impl<'e, 'w> Worker<'e, 'w> {
+    fn new(engine: &'e Engine<'w>) -> Self {
+        Self {
+            engine,
+            arrivals: Arrivals::default(),
+            outgoing: Outgoing::new(engine.sharding),
+            outbox: Outbox::default(),
+            tally: Tally::default(),
+            packets: 0,
+            readings: Vec::new(),
+        }
+    }
+}
+
+impl lockstep::Worker for Worker<'_, '_> {
+    fn run(&mut self, index: usize, window: u64) {
+        let engine = self.engine;
+        let (mut shard, ledger) = (engine.shards[index].lock(), engine.ledger.read());
+        let around = &mut Surroundings {
+            world: engine.world,
+            cast: engine.cast,
+            outgoing: &mut self.outgoing,
+            outlet: Outlet { outbox: &mut self.outbox, ledger: &ledger, tally: &mut self.tally },
+            packets: &mut self.packets,
+        };
+        let time = engine.windows.time(window);
+        if engine.windows.starts_second(window) {
+            for station in &mut shard.stations {
+                station.sample(time.start, around);
+                if engine.settings.trace_every.is_some_and(|nth| station.id().index() % nth == 0) {
+                    self.readings.extend(station.reading(time.start));
+                }
+            }
+        }
+        if time.is_empty() {
+            shard.stations.iter_mut().for_each(|station| station.stop(time.end, None, around));
+        } else {
+            shard.run(time.end, engine.inboxes.collect(index), &mut self.arrivals, around);
+        }
+    }
+
+    fn flush(&mut self) {
+        self.outgoing.deliver(&self.engine.inboxes);
+        let mut bulletin = self.engine.bulletin.lock();
+        bulletin.packets += std::mem::take(&mut self.packets);
+        bulletin.readings.append(&mut self.readings);
+    }
+}
+
+impl Drop for Worker<'_, '_> {
+    fn drop(&mut self) {
+        self.engine.tally.lock().merge(&self.tally);
+    }
+}

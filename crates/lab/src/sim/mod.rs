@@ -1,0 +1,130 @@
+//! Runs a scenario in simulated time, driving the shipped protocol core packet by packet.
+//!
+//! `engine` takes `shard`s of `station`s through `windows` of time on threads in `lockstep`, with
+//! packets going between them by `post`. What runs on the stations is `shipped`.
+//! `journal/06-simulator.md` says why.
+
+mod bag;
+mod engine;
+mod lockstep;
+mod post;
+mod program;
+mod progress;
+mod shard;
+mod shipped;
+mod station;
+mod trace;
+mod windows;
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use engine::{Bulletin, Outcome, Settings};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
+use program::Cast;
+use progress::Progress;
+use shipped::Shipped;
+use swarmcast_proto::Fidelity;
+use swarmcast_proto::link::Noise;
+
+use crate::report::{Report, Run};
+use crate::scenario::Scenario;
+use crate::stand_in::{StandInCipher, StandInSignatures};
+use crate::tally::Ledger;
+use crate::world::{Addresses, World};
+
+/// Eight bytes of each block are enough for pollution to show, all but once in 2⁶⁴ times.
+const STAND_IN: Fidelity = Fidelity { signatures: &StandInSignatures, block_limit: 8 };
+/// With fewer hosts than this, a thread spends longer waiting for the others than working.
+const LEAST_HOSTS_PER_THREAD: usize = 50;
+
+/// How to simulate. Only `full_payloads` can change the figures.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Options {
+    /// Threads to use [default: every core that the scenario is big enough to keep busy]
+    #[arg(long, value_name = "N")]
+    pub threads: Option<NonZeroUsize>,
+    /// Code, carry, hash and encrypt every byte, as real nodes do
+    #[arg(long)]
+    pub full_payloads: bool,
+    /// Write a line for each viewer in each simulated second: its true uplink and its own figures
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
+    /// Trace only every N-th viewer
+    #[arg(long, value_name = "N", requires = "trace")]
+    pub trace_every: Option<NonZeroUsize>,
+    /// Show no progress
+    #[arg(long)]
+    pub quiet: bool,
+}
+
+/// Simulates `scenario`. It fails only if the trace file cannot be created.
+pub fn run(scenario: &Scenario, options: &Options) -> io::Result<Report> {
+    let started = std::time::Instant::now();
+    let world = World::new(scenario, Addresses::public(scenario.seed));
+    let mut run = Run { mode: "sim".into(), seed: scenario.seed, ..Run::default() };
+    let outcome = if options.full_payloads {
+        run.payloads = "full".into();
+        let cast = Shipped::<Noise>::new(&world, Fidelity::REAL);
+        simulate(&world, &cast, Fidelity::REAL, options, &mut run)?
+    } else {
+        run.payloads = format!(
+            "{} bytes of each block, charged at full size; checksums for signatures and encryption",
+            STAND_IN.block_limit
+        );
+        let cast = Shipped::<StandInCipher>::new(&world, STAND_IN);
+        simulate(&world, &cast, STAND_IN, options, &mut run)?
+    };
+    run.wall_s = started.elapsed().as_secs_f64();
+    if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+        run.cpu_s = (usage.user_time() + usage.system_time()).num_milliseconds() as f64 / 1e3;
+        let unit_bytes = if cfg!(target_vendor = "apple") { 1.0 } else { 1024.0 };
+        run.peak_rss_mb = usage.max_rss() as f64 * unit_bytes / 1e6;
+    }
+    Ok(Report::new(scenario, &outcome.ledger, &outcome.tally, run))
+}
+
+fn simulate(
+    world: &World,
+    cast: &dyn Cast,
+    fidelity: Fidelity,
+    options: &Options,
+    run: &mut Run,
+) -> io::Result<Outcome> {
+    let create = |path: &PathBuf| {
+        let named = |error: io::Error| io::Error::other(format!("{}: {error}", path.display()));
+        File::create(path).map(BufWriter::new).map_err(named)
+    };
+    let mut trace = options.trace.as_ref().map(create).transpose()?;
+    let mut progress = (!options.quiet).then(|| Progress::new(world));
+    let settings = Settings {
+        threads: options.threads.map_or_else(|| useful_threads(world), usize::from),
+        trace_every: trace.is_some().then(|| options.trace_every.map_or(1, usize::from)),
+    };
+    let publish = |bulletin: &Bulletin| {
+        progress.iter_mut().for_each(|progress| progress.show(bulletin));
+        if let Some(file) = &mut trace {
+            let written = bulletin.readings.iter().try_for_each(|line| line.write(world, file));
+            if let Err(error) = written.and_then(|()| file.flush()) {
+                run.warnings.push(format!("the trace is incomplete: {error}"));
+                trace = None;
+            }
+        }
+    };
+    let ledger = Ledger::new(&world.scenario, fidelity.block_limit);
+    let outcome = engine::run(world, cast, ledger, settings, publish);
+    run.details.insert("threads".into(), settings.threads.into());
+    run.details.insert("packets".into(), outcome.packets.into());
+    Ok(outcome)
+}
+
+fn useful_threads(world: &World) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (world.hosts().len() / LEAST_HOSTS_PER_THREAD).clamp(1, cores)
+}
+
+#[cfg(test)]
+mod tests;

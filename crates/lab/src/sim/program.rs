@@ -1,0 +1,68 @@
+//! What runs on a simulated host, as the engine sees it. All times are on the lab's clock.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::link::Outbox;
+use swarmcast_proto::{Instant, Rate, ViewerStats};
+
+use crate::tally::{Ledger, Tally};
+use crate::world::{Change, Dice, HostId};
+
+/// Where a program puts what it sends and what it is seen to do.
+pub struct Outlet<'a> {
+    pub outbox: &'a mut Outbox,
+    pub ledger: &'a Ledger,
+    pub tally: &'a mut Tally,
+}
+
+/// One process, from its start until it leaves or crashes.
+pub trait Program: Send {
+    /// Handles a datagram, and says when [`Self::on_timer`] is next due.
+    fn on_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        outlet: &mut Outlet<'_>,
+    ) -> Instant;
+
+    /// Does what is due, and says when to call it next. It is first called as the program starts.
+    fn on_timer(&mut self, now: Instant, outlet: &mut Outlet<'_>) -> Instant;
+
+    /// Something was done to its host. This is for the record: the node must not find out.
+    fn on_change(&mut self, _now: Instant, _change: Change, _outlet: &mut Outlet<'_>) {}
+
+    /// Takes the readings that are due once a second.
+    fn sample(&mut self, _now: Instant, _uplink: Rate, _outlet: &mut Outlet<'_>) {}
+
+    /// A viewer's opinion of itself, for the trace.
+    fn stats(&self) -> Option<ViewerStats> {
+        None
+    }
+
+    /// It is stopped by `cause`, or by the end of the run.
+    fn end(self: Box<Self>, _now: Instant, _cause: Option<Change>, _outlet: &mut Outlet<'_>) {}
+}
+
+/// What a program starts with.
+pub struct Launch<'a> {
+    pub now: Instant,
+    pub host: HostId,
+    /// Its socket's address, as its own host sees it.
+    pub local: SocketAddr,
+    /// The host's source of randomness.
+    pub dice: &'a mut Dice,
+    pub ledger: &'a Ledger,
+}
+
+/// Decides what runs on each host.
+pub trait Cast: Sync {
+    /// Starts a host's program.
+    fn launch(&self, launch: Launch<'_>) -> Box<dyn Program + '_>;
+
+    /// Called between windows, to enter what the origin did in the last.
+    fn update(&self, ledger: &mut Ledger);
+
+    /// When the origin last sent this host stream data.
+    fn last_fed_by_origin(&self, host: HostId) -> Option<Instant>;
+}

@@ -1,0 +1,91 @@
+//! A node on a clock of its own, woken as the real driver would wake it.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::link::{Cipher, Node, NodeConfig, Outbox};
+use swarmcast_proto::{Instant, Role, Span};
+
+use crate::sim::program::{Outlet, Program};
+use crate::world::Dice;
+
+/// The real driver sleeps in whole milliseconds, so a timer is up to this late.
+const TICK_US: i64 = 1000;
+const LONGEST_UPTIME: Span = Span::secs(30 * 24 * 3600);
+
+/// A host's monotonic clock: the lab's, from a different zero.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    ahead: Span,
+}
+
+impl Clock {
+    /// The core has no wall clock to get wrong, so `error` can only move this one's zero further.
+    pub fn new(error: Span, dice: &mut Dice) -> Self {
+        Self { ahead: error + LONGEST_UPTIME.scaled(dice.unit()) }
+    }
+
+    /// What it shows at `now` on the lab's clock.
+    #[inline]
+    pub fn read(self, now: Instant) -> Instant {
+        now + self.ahead
+    }
+}
+
+/// Takes and gives times on the lab's clock.
+pub struct Clocked<R: Role, C: Cipher> {
+    pub clock: Clock,
+    pub node: Node<R, C>,
+}
+
+impl<R: Role, C: Cipher> Clocked<R, C> {
+    pub fn new(role: R, config: NodeConfig, clock: Clock, now: Instant) -> Self {
+        Self { clock, node: Node::new(role, config, clock.read(now)) }
+    }
+
+    #[inline]
+    pub fn receive(&mut self, now: Instant, from: SocketAddr, bytes: &mut [u8], out: &mut Outbox) {
+        self.node.handle_datagram(self.clock.read(now), from, bytes, out);
+    }
+
+    /// Runs the timer if it is due, as the real driver does whenever it is awake, and says when
+    /// to wake it next. `drain` follows each call into the role, and precedes the first.
+    #[inline]
+    pub fn settle(
+        &mut self,
+        now: Instant,
+        out: &mut Outbox,
+        mut drain: impl FnMut(&mut R),
+    ) -> Instant {
+        let own_now = self.clock.read(now);
+        drain(self.node.role_mut());
+        let mut due = self.node.next_timer();
+        if due <= own_now {
+            self.node.handle_timer(own_now, out);
+            drain(self.node.role_mut());
+            due = self.node.next_timer().max(own_now + Span::micros(1));
+        }
+        let tick = (due.as_micros() + TICK_US - 1).div_euclid(TICK_US);
+        Instant::from_micros(tick * TICK_US) - self.clock.ahead
+    }
+}
+
+/// A role that has nothing to report, such as a tracker, is a program as it stands.
+impl<R: Role, C: Cipher> Program for Clocked<R, C>
+where
+    Self: Send,
+{
+    fn on_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        outlet: &mut Outlet<'_>,
+    ) -> Instant {
+        self.receive(now, from, datagram, outlet.outbox);
+        self.on_timer(now, outlet)
+    }
+
+    fn on_timer(&mut self, now: Instant, outlet: &mut Outlet<'_>) -> Instant {
+        self.settle(now, outlet.outbox, |_| {})
+    }
+}

@@ -1,0 +1,114 @@
+//! The origin's process: the shipped origin between the lab's source and a simulated disk.
+
+use std::net::SocketAddr;
+
+use parking_lot::Mutex;
+use swarmcast_proto::link::Cipher;
+use swarmcast_proto::{Instant, Origin};
+
+use super::clocked::Clocked;
+use super::disk::Log;
+use crate::observation::OriginObservation;
+use crate::sim::program::{Outlet, Program};
+use crate::source::Source;
+use crate::wiretap::{Overheard, Wiretap};
+use crate::world::{Change, HostId, Purpose, World};
+
+/// What outlives the origin's process.
+pub struct Site {
+    pub log: Log,
+    /// What the ledger has yet to hear.
+    pub seen: Vec<(Instant, OriginObservation)>,
+    /// When each host was last sent stream data.
+    pub last_fed: Vec<Option<Instant>>,
+    pub has_crashed: bool,
+}
+
+impl Site {
+    pub fn new(world: &World) -> Self {
+        Self {
+            log: Log::new(world.dice(Purpose::Disk, HostId::ORIGIN)),
+            seen: Vec::new(),
+            last_fed: vec![None; world.hosts().len()],
+            has_crashed: false,
+        }
+    }
+
+    fn drain(&mut self, now: Instant, origin: &mut Wiretap<Origin>, world: &World) {
+        while let Some(generation) = origin.role.poll_record() {
+            self.seen.push((now, OriginObservation::issued(&generation)));
+            self.log.write(now, generation.id());
+        }
+        for overheard in origin.drain() {
+            match overheard {
+                Overheard::Released(released) => self.seen.push((now, released)),
+                Overheard::Fed(SocketAddr::V4(address)) => {
+                    if let Some(host) = world.host_at(address) {
+                        self.last_fed[host.index()] = Some(now);
+                    }
+                }
+                Overheard::Fed(SocketAddr::V6(_)) => {}
+            }
+        }
+    }
+}
+
+pub struct OriginProgram<'w, C: Cipher> {
+    pub origin: Clocked<Wiretap<Origin>, C>,
+    pub next_frame: u32,
+    pub site: &'w Mutex<Site>,
+    pub world: &'w World,
+}
+
+impl<C: Cipher> OriginProgram<'_, C> {
+    fn settle(&mut self, now: Instant, site: &mut Site, outlet: &mut Outlet<'_>) -> Instant {
+        let timer =
+            self.origin.settle(now, outlet.outbox, |role| site.drain(now, role, self.world));
+        let ip_bytes = outlet.outbox.iter().map(|transmit| transmit.ip_len() as u32).sum();
+        if ip_bytes > 0 {
+            site.seen.push((now, OriginObservation::Sent { ip_bytes }));
+        }
+        timer.min(site.log.next_sync()).min(Source::time_of(self.next_frame))
+    }
+}
+
+impl<C: Cipher> Program for OriginProgram<'_, C>
+where
+    Self: Send,
+{
+    fn on_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        outlet: &mut Outlet<'_>,
+    ) -> Instant {
+        self.origin.receive(now, from, datagram, outlet.outbox);
+        self.settle(now, &mut self.site.lock(), outlet)
+    }
+
+    fn on_timer(&mut self, now: Instant, outlet: &mut Outlet<'_>) -> Instant {
+        let (mut site, source) = (self.site.lock(), outlet.ledger.source());
+        let (own_now, origin) =
+            (self.origin.clock.read(now), &mut self.origin.node.role_mut().role);
+        if let Some(id) = site.log.poll_synced(now) {
+            site.seen.push((now, OriginObservation::Durable { id }));
+            origin.recorded(own_now, id);
+        }
+        if Source::time_of(self.next_frame) <= now {
+            let frame = self.next_frame;
+            origin.ingest(own_now, &source.frame(frame), source.is_keyframe(frame));
+            self.next_frame += 1;
+        }
+        self.settle(now, &mut site, outlet)
+    }
+
+    fn end(self: Box<Self>, now: Instant, cause: Option<Change>, _: &mut Outlet<'_>) {
+        if let Some(Change::CrashOrigin(disk)) = cause {
+            let mut site = self.site.lock();
+            site.log.crash(now, disk);
+            site.seen.push((now, OriginObservation::Crashed));
+            site.has_crashed = true;
+        }
+    }
+}

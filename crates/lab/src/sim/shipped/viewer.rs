@@ -1,0 +1,83 @@
+//! A viewer's process, and the record of what it puts out.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::link::Cipher;
+use swarmcast_proto::{Instant, Rate, Viewer, ViewerStats};
+
+use super::clocked::Clocked;
+use crate::observation::ViewerObservation;
+use crate::sim::program::{Outlet, Program};
+use crate::tally::Life;
+use crate::world::Change;
+
+pub struct ViewerProgram<C: Cipher> {
+    pub viewer: Clocked<Viewer, C>,
+    pub life: Life,
+}
+
+impl<C: Cipher> ViewerProgram<C> {
+    fn observe(&mut self, now: Instant, seen: ViewerObservation, outlet: &mut Outlet<'_>) {
+        self.life.observe(now, seen, outlet.ledger, outlet.tally);
+    }
+
+    fn read_intake(&mut self, now: Instant, outlet: &mut Outlet<'_>) {
+        let intake = self.viewer.node.role().stats().intake;
+        self.observe(now, ViewerObservation::Intake(intake), outlet);
+    }
+}
+
+impl<C: Cipher> Program for ViewerProgram<C>
+where
+    Self: Send,
+{
+    fn on_datagram(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        outlet: &mut Outlet<'_>,
+    ) -> Instant {
+        self.viewer.receive(now, from, datagram, outlet.outbox);
+        self.on_timer(now, outlet)
+    }
+
+    #[inline]
+    fn on_timer(&mut self, now: Instant, outlet: &mut Outlet<'_>) -> Instant {
+        self.viewer.settle(now, outlet.outbox, |viewer| {
+            while let Some(event) = viewer.poll_event() {
+                if let Some(seen) = ViewerObservation::of(&event) {
+                    self.life.observe(now, seen, outlet.ledger, outlet.tally);
+                }
+            }
+        })
+    }
+
+    fn on_change(&mut self, now: Instant, change: Change, outlet: &mut Outlet<'_>) {
+        let seen = match change {
+            Change::Pause => ViewerObservation::Paused,
+            Change::Cut | Change::Isolate => ViewerObservation::Cut,
+            Change::Resume | Change::Mend | Change::Reunite => ViewerObservation::Back,
+            _ => return,
+        };
+        self.observe(now, seen, outlet);
+    }
+
+    fn sample(&mut self, now: Instant, uplink: Rate, outlet: &mut Outlet<'_>) {
+        let bytes_per_sec = uplink.as_bytes_per_sec();
+        self.observe(now, ViewerObservation::Uplink { bytes_per_sec }, outlet);
+        self.read_intake(now, outlet);
+    }
+
+    fn stats(&self) -> Option<ViewerStats> {
+        Some(self.viewer.node.role().stats())
+    }
+
+    fn end(mut self: Box<Self>, now: Instant, cause: Option<Change>, outlet: &mut Outlet<'_>) {
+        if cause == Some(Change::Leave) {
+            self.viewer.node.shut_down(self.viewer.clock.read(now), outlet.outbox);
+        }
+        self.read_intake(now, outlet);
+        self.life.close(now, outlet.ledger, outlet.tally);
+    }
+}
