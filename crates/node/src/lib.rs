@@ -1,16 +1,26 @@
 //! Drivers that run the protocol on real sockets and disks.
 //!
 //! A [`Driver`] runs any role over any [`Socket`] on one thread, and that thread waits for nothing
-//! but the network. Whatever can block has a thread of its own, behind a bounded queue.
+//! but the network. Whatever can block has a thread of its own, behind a bounded queue:
+//!
+//! ```text
+//! origin:  input → Ingest → Driver<Origin> ⇄ Recorder → log
+//! viewer:                   Driver<Viewer> → player::Queue → pipe, file or HTTP
+//! ```
 
 pub mod clock;
 mod driver;
+mod ingest;
+pub mod key_file;
 pub mod log;
+pub mod player;
 mod recorder;
 mod socket;
+pub mod ts;
 mod udp;
 
 pub use driver::{Driver, fresh_seed};
+pub use ingest::{Ingest, IngestError, Input};
 pub use recorder::{Progress, Recorder};
 pub use socket::Socket;
-pub use udp::{Udp, local_ip_towards};
+pub use udp::{Udp, any_port_like, local_ip_towards};

@@ -1,7 +1,7 @@
 //! A UDP socket that moves datagrams in batches.
 
 use std::io::{self, ErrorKind, IoSliceMut};
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::task::{Wake, Waker};
@@ -173,9 +173,17 @@ fn is_passing(error: &io::Error) -> bool {
     )
 }
 
+/// The address to bind for any port, on every interface, in the family of `remote`.
+pub fn any_port_like(remote: SocketAddr) -> SocketAddr {
+    match remote {
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+    }
+}
+
 /// This host's own address on the route to `remote`. Nothing is sent to find it.
 pub fn local_ip_towards(remote: SocketAddr) -> io::Result<IpAddr> {
-    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
+    let probe = UdpSocket::bind(any_port_like(remote))?;
     probe.connect(remote)?;
     Ok(probe.local_addr()?.ip())
 }

@@ -2,6 +2,8 @@
 //!
 //! Journal entry 03 gives the reasons for its shape.
 
+#[cfg(test)]
+mod crash_tests;
 mod disk;
 mod frame;
 mod replay;

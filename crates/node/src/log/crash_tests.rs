@@ -1,0 +1,258 @@
+//! Fails the disk at every step, in every way, and checks what the next run finds.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::rc::Rc;
+
+use super::disk::Disk;
+use super::frame::{Piece, frame, pieces};
+use super::segments::Segments;
+
+const AMPLE: u64 = 4_000;
+/// Holds a third of sixty records, so retention has to act.
+const TIGHT: u64 = 800;
+
+/// A disk that knows what has been synced. Clones share it.
+#[derive(Clone, Default)]
+struct Model(Rc<RefCell<State>>);
+
+#[derive(Clone, Default)]
+struct State {
+    /// Each file's contents, and how much of them is durable.
+    files: BTreeMap<u64, (Vec<u8>, usize)>,
+    durable_names: BTreeSet<u64>,
+    open: u64,
+    /// The step after this many fails, once. A failed append writes half its bytes.
+    steps_left: Option<usize>,
+}
+
+/// What happens to bytes that were not synced.
+#[derive(Clone, Copy, Debug)]
+enum Fate {
+    /// Only the process died.
+    Kept,
+    /// They are gone, and so are files whose names were not synced.
+    Lost,
+    Torn,
+    Zeroed,
+    /// Later pages reached the platter, and the first did not.
+    Holed,
+}
+
+const FATES: [Fate; 5] = [Fate::Kept, Fate::Lost, Fate::Torn, Fate::Zeroed, Fate::Holed];
+
+impl Model {
+    fn step(&self, change: impl FnOnce(&mut State)) -> io::Result<()> {
+        let state = &mut *self.0.borrow_mut();
+        let fails = state.steps_left == Some(0);
+        state.steps_left = state.steps_left.and_then(|steps| steps.checked_sub(1));
+        if fails {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        change(state);
+        Ok(())
+    }
+
+    fn failing_after(self, steps: usize) -> Self {
+        self.0.borrow_mut().steps_left = Some(steps);
+        self
+    }
+
+    fn has_failed(&self) -> bool {
+        self.0.borrow().steps_left.is_none()
+    }
+
+    fn after_crash(&self, fate: Fate) -> Self {
+        let mut state = State { steps_left: None, ..self.0.borrow().clone() };
+        if let Fate::Lost = fate {
+            state.files.retain(|name, _| state.durable_names.contains(name));
+        }
+        for (bytes, synced) in state.files.values_mut() {
+            let middle = (*synced).midpoint(bytes.len());
+            match fate {
+                Fate::Kept => continue,
+                Fate::Lost => bytes.truncate(*synced),
+                Fate::Torn => bytes.truncate(middle),
+                Fate::Zeroed => bytes[*synced..].fill(0),
+                Fate::Holed => bytes[*synced..middle].fill(0),
+            }
+            *synced = bytes.len();
+        }
+        Self(Rc::new(RefCell::new(state)))
+    }
+
+    /// The numbers of the intact records, and how many other pieces there are.
+    fn contents(&self) -> (Vec<u8>, usize) {
+        let (mut numbers, mut flaws) = (Vec::new(), 0);
+        for piece in self.0.borrow().files.values().flat_map(|(bytes, _)| pieces(bytes)) {
+            match piece {
+                Piece::Record(bytes) => {
+                    assert_eq!(bytes, record(bytes[0]), "a record that was never written");
+                    numbers.push(bytes[0]);
+                }
+                _ => flaws += 1,
+            }
+        }
+        (numbers, flaws)
+    }
+}
+
+impl State {
+    fn open_file(&mut self) -> &mut (Vec<u8>, usize) {
+        self.files.get_mut(&self.open).unwrap()
+    }
+}
+
+impl Disk for Model {
+    fn list(&self) -> io::Result<Vec<(u64, u64)>> {
+        Ok(self.0.borrow().files.iter().map(|(name, file)| (*name, file.0.len() as u64)).collect())
+    }
+
+    fn read(&self, segment: u64) -> io::Result<Vec<u8>> {
+        Ok(self.0.borrow().files[&segment].0.clone())
+    }
+
+    fn create(&mut self, segment: u64) -> io::Result<()> {
+        self.step(|state| {
+            assert!(state.files.insert(segment, Default::default()).is_none());
+            state.open = segment;
+        })
+    }
+
+    fn truncate(&mut self, segment: u64, len: u64) -> io::Result<()> {
+        self.step(|state| {
+            state.open = segment;
+            let (bytes, synced) = state.open_file();
+            bytes.truncate(len as usize);
+            *synced = bytes.len().min(*synced);
+        })
+    }
+
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (first, second) = bytes.split_at(bytes.len() / 2);
+        self.0.borrow_mut().open_file().0.extend(first);
+        self.step(|state| state.open_file().0.extend(second))
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.step(|state| state.open_file().1 = state.open_file().0.len())
+    }
+
+    fn remove(&mut self, segment: u64) -> io::Result<()> {
+        self.step(|state| drop(state.files.remove(&segment)))
+    }
+
+    fn sync_names(&mut self) -> io::Result<()> {
+        self.step(|state| state.durable_names = state.files.keys().copied().collect())
+    }
+}
+
+fn record(number: u8) -> Vec<u8> {
+    vec![number; 10 + usize::from(number) % 7 * 5]
+}
+
+/// One run of an origin: commits `numbers` in batches, and returns those that were confirmed.
+fn run(disk: &Model, retention: u64, numbers: std::ops::Range<u8>) -> Vec<u8> {
+    let Ok((mut log, _)) = Segments::recover(disk.clone(), retention) else { return Vec::new() };
+    let numbers: Vec<_> = numbers.collect();
+    let confirmed = |batch: &&[u8]| log.commit(batch.iter().copied().map(record)).is_ok();
+    numbers.chunks(3).filter(confirmed).flatten().copied().collect()
+}
+
+/// Shows `check` the disk after a run that failed at each step in turn, and what was confirmed.
+fn each_crash(
+    before: &Model,
+    run: impl Fn(&Model) -> Vec<u8>,
+    mut check: impl FnMut(Model, &[u8]),
+) {
+    for steps in 0.. {
+        let disk = before.after_crash(Fate::Kept).failing_after(steps);
+        let confirmed = run(&disk);
+        FATES.into_iter().for_each(|fate| check(disk.after_crash(fate), &confirmed));
+        if !disk.has_failed() {
+            return assert!(!confirmed.is_empty());
+        }
+    }
+}
+
+#[test]
+fn what_was_confirmed_survives_two_crashes_in_a_row_at_any_steps() {
+    let first = |disk: &Model| run(disk, AMPLE, 0..20);
+    let second = |disk: &Model| run(disk, AMPLE, 100..115);
+    each_crash(&Model::default(), first, |disk, earlier| {
+        each_crash(&disk, second, |disk, later| {
+            let (_, recovered) = Segments::recover(disk.clone(), AMPLE).unwrap();
+            let (numbers, _) = disk.contents();
+            assert!(earlier.iter().chain(later).all(|number| numbers.contains(number)));
+            assert!(numbers.is_sorted_by(|a, b| a < b), "{numbers:?}");
+            assert_eq!(recovered.last, numbers.last().copied().map(record));
+        });
+    });
+}
+
+#[test]
+fn the_newest_confirmed_record_survives_a_crash_while_retention_deletes() {
+    each_crash(
+        &Model::default(),
+        |disk| run(disk, TIGHT, 0..60),
+        |disk, confirmed| {
+            let (_, recovered) = Segments::recover(disk, TIGHT).unwrap();
+            assert!(recovered.last.map(|record| record[0]) >= confirmed.last().copied());
+        },
+    );
+}
+
+#[test]
+fn after_one_failure_nothing_is_confirmed_though_the_disk_works_again() {
+    for steps in 1..25 {
+        let confirmed = run(&Model::default().failing_after(steps), AMPLE, 0..60);
+        assert!(confirmed.len() < 60);
+        assert!(confirmed.iter().copied().eq(0..confirmed.len() as u8), "{confirmed:?}");
+    }
+}
+
+#[test]
+fn a_last_record_torn_at_any_byte_is_cut_off() {
+    let whole = Model::default();
+    run(&whole, AMPLE, 0..3);
+    let last_len = frame(&record(2)).len();
+    for lost in 1..last_len {
+        let mut disk = whole.after_crash(Fate::Kept);
+        disk.truncate(0, whole.list().unwrap()[0].1 - lost as u64).unwrap();
+        let (_, recovered) = Segments::recover(disk.clone(), AMPLE).unwrap();
+        assert_eq!(recovered.discarded_bytes, (last_len - lost) as u64);
+        run(&disk, AMPLE, 9..10);
+        assert_eq!(disk.contents(), (vec![0, 1, 9], 0));
+    }
+}
+
+#[test]
+fn any_flipped_bit_is_noticed_and_costs_only_its_own_record() {
+    let whole = Model::default();
+    run(&whole, AMPLE, 0..3);
+    let owners = (0..3).flat_map(|number| vec![number; frame(&record(number)).len() * 8]);
+    for (bit, owner) in owners.enumerate() {
+        let disk = whole.after_crash(Fate::Kept);
+        disk.0.borrow_mut().open_file().0[bit / 8] ^= 1 << (bit % 8);
+        assert!(pieces(&disk.read(0).unwrap()).any(|piece| matches!(piece, Piece::Damaged(_))));
+        run(&disk, AMPLE, 9..10);
+        let others = [0, 1, 2, 9].into_iter().filter(|&number| number != owner).collect();
+        assert_eq!(disk.contents(), (others, usize::from(owner != 2)), "bit {bit}");
+    }
+}
+
+#[test]
+fn the_log_keeps_the_newest_records_and_stays_within_its_retention() {
+    let disk = Model::default();
+    for start in (0..250).step_by(10) {
+        let (mut log, _) = Segments::recover(disk.clone(), TIGHT).unwrap();
+        for number in start..start + 10 {
+            log.commit([record(number)].into_iter()).unwrap();
+            let size: u64 = disk.list().unwrap().iter().map(|&(_, len)| len).sum();
+            assert!(size <= TIGHT && (number < 20 || size > TIGHT * 3 / 4), "{size} bytes");
+            let (numbers, _) = disk.contents();
+            assert!(numbers.iter().copied().eq(numbers[0]..=number));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! One player's queue, and the rule for what it is given after falling behind.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use swarmcast_proto::{GenerationId, Instant, Span};
+
+use super::{Cause, Cue, Outcome, Sink};
+use crate::clock;
+
+/// Cues that may wait for one player: 9 MB at most, and shared with the other players.
+const BACKLOG: usize = 256;
+/// A player that has missed something rejoins at a keyframe no older than this, and so at the live
+/// edge. From the head of its queue it would run along the deadline, and soon miss again.
+const REJOIN_WITHIN: Span = Span::millis(1_000);
+
+/// A new player's two ends.
+pub fn queue() -> (Queue, Feed) {
+    let (sender, receiver) = mpsc::channel();
+    (Queue { sender, tickets: Arc::default(), overflow: None }, Feed(receiver))
+}
+
+/// The network thread's end. Dropping it lets the feed finish.
+pub struct Queue {
+    sender: Sender<Entry>,
+    /// Every waiting entry holds a clone, so the count of references is the queue's length.
+    tickets: Arc<()>,
+    overflow: Option<Range<GenerationId>>,
+}
+
+struct Entry {
+    cue: Cue,
+    queued: Instant,
+    _ticket: Arc<()>,
+}
+
+impl Queue {
+    /// Never blocks. Returns `false` once the feed has ended.
+    pub fn push(&mut self, cue: Cue) -> bool {
+        if Arc::strong_count(&self.tickets) > BACKLOG {
+            let missed = cue.generations();
+            self.overflow.get_or_insert(missed.clone()).end = missed.end;
+            return true;
+        }
+        self.own_up();
+        self.send(cue)
+    }
+
+    fn own_up(&mut self) {
+        if let Some(missed) = self.overflow.take() {
+            self.send(Cue::Skip(missed, Cause::SlowPlayer));
+        }
+    }
+
+    fn send(&self, cue: Cue) -> bool {
+        self.sender.send(Entry { cue, queued: clock::now(), _ticket: self.tickets.clone() }).is_ok()
+    }
+}
+
+impl Drop for Queue {
+    fn drop(&mut self) {
+        self.own_up();
+    }
+}
+
+/// The player's end.
+pub struct Feed(Receiver<Entry>);
+
+impl Feed {
+    /// Plays from the first keyframe until the queue is dropped or the player goes away.
+    pub fn run(self, sink: &mut impl Sink, mut report: impl FnMut(Outcome)) -> io::Result<()> {
+        let (mut needs_keyframe, mut fell_behind) = (true, false);
+        for Entry { cue, queued, .. } in self.0 {
+            let outcome = match cue {
+                Cue::Skip(range, cause) => Outcome::Skipped(range, cause),
+                Cue::Play { generation, born, deadline } => {
+                    let deadline =
+                        if fell_behind { deadline.min(queued + REJOIN_WITHIN) } else { deadline };
+                    let wanted = !needs_keyframe || generation.manifest().keyframe;
+                    if wanted && sink.offer(generation.bytes(), deadline)? {
+                        Outcome::Played(generation, clock::now() - born)
+                    } else {
+                        Outcome::Dropped(generation)
+                    }
+                }
+            };
+            match outcome {
+                Outcome::Played(..) => (needs_keyframe, fell_behind) = (false, false),
+                Outcome::Skipped(_, Cause::Swarm(_)) => {}
+                _ => (needs_keyframe, fell_behind) = (true, true),
+            }
+            report(outcome);
+        }
+        Ok(())
+    }
+}

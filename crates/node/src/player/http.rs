@@ -1,0 +1,210 @@
+//! Serves the stream to media players, as one endless HTTP response each.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use socket2::SockRef;
+use swarmcast_proto::Instant;
+
+use super::sink::wait_for_room;
+use super::{Cause, Cue, Outcome, Queue, Sink, queue};
+
+const MOST_CONNECTIONS: usize = 32;
+const LONGEST_REQUEST_BYTES: usize = 8 << 10;
+const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
+/// Left alone, the kernel would store megabytes of ageing video for a player that has stopped.
+const SEND_BUFFER_BYTES: usize = 128 << 10;
+/// The longest run since a keyframe that is kept for newcomers. It must fit in their queues.
+const MOST_RECENT: usize = 128;
+
+/// A running server.
+pub struct HttpServer(Arc<Shared>);
+
+struct Shared {
+    audience: Mutex<Audience>,
+    connections: AtomicUsize,
+    report: Box<dyn Fn(SocketAddr, Outcome) + Send + Sync>,
+}
+
+#[derive(Default)]
+struct Audience {
+    players: Vec<Queue>,
+    /// Everything since the last keyframe, so that a newcomer has a picture at once.
+    recent: Vec<Cue>,
+    closed: bool,
+}
+
+impl HttpServer {
+    /// Starts serving. `report` hears what each player misses through its own slowness.
+    pub fn start(
+        listener: TcpListener,
+        report: impl Fn(SocketAddr, Outcome) + Send + Sync + 'static,
+    ) -> Self {
+        let shared = Arc::new(Shared {
+            audience: Mutex::default(),
+            connections: AtomicUsize::new(0),
+            report: Box::new(report),
+        });
+        let server = Self(shared.clone());
+        thread::spawn(move || accept(&listener, &shared));
+        server
+    }
+
+    /// Passes a cue to every player, without blocking.
+    pub fn push(&self, cue: &Cue) {
+        let Cue::Play { generation, .. } = cue else { return };
+        let Audience { players, recent, .. } = &mut *self.0.audience();
+        let keyframe = generation.manifest().keyframe;
+        if keyframe || recent.len() == MOST_RECENT {
+            recent.clear();
+        }
+        if keyframe || !recent.is_empty() {
+            recent.push(cue.clone());
+        }
+        players.retain_mut(|player| player.push(cue.clone()));
+    }
+
+    /// Ends each response once its player has had what is queued.
+    pub fn close(&self) {
+        *self.0.audience() = Audience { closed: true, ..Audience::default() };
+    }
+
+    /// The connections being served.
+    pub fn connections(&self) -> usize {
+        self.0.connections.load(Ordering::Relaxed)
+    }
+}
+
+impl Shared {
+    fn audience(&self) -> MutexGuard<'_, Audience> {
+        self.audience.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn accept(listener: &TcpListener, shared: &Arc<Shared>) {
+    loop {
+        let Ok((mut stream, peer)) = listener.accept() else {
+            // Out of descriptors, most likely; that passes.
+            thread::sleep(Duration::from_millis(100));
+            continue;
+        };
+        if shared.connections.load(Ordering::Relaxed) >= MOST_CONNECTIONS {
+            let _ = refuse(&mut stream, "503 Service Unavailable");
+            continue;
+        }
+        shared.connections.fetch_add(1, Ordering::Relaxed);
+        let shared = shared.clone();
+        thread::spawn(move || {
+            // Players come and go as they please; no error here concerns anyone else.
+            let _ = serve(stream, peer, &shared);
+            shared.connections.fetch_sub(1, Ordering::Relaxed);
+        });
+    }
+}
+
+fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result<()> {
+    stream.set_read_timeout(Some(SOCKET_TIMEOUT))?;
+    stream.set_write_timeout(Some(SOCKET_TIMEOUT))?;
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
+    let request = match read_request(&mut stream)? {
+        Ok(request) => request,
+        Err(status) => return refuse(&mut stream, status),
+    };
+    let mut response = Response { stream, chunked: request.knows_chunks };
+    if !request.wants_body {
+        return response.begin();
+    }
+
+    let (mut player, feed) = queue();
+    let mut audience = shared.audience();
+    audience.recent.iter().for_each(|cue| _ = player.push(cue.clone()));
+    let player = (!audience.closed).then_some(player);
+    audience.players.extend(player);
+    drop(audience);
+
+    response.begin()?;
+    let mut started = false;
+    feed.run(&mut response, |outcome| match outcome {
+        Outcome::Played(..) => started = true,
+        Outcome::Dropped(_) if !started => {}
+        Outcome::Skipped(_, Cause::Swarm(_)) => {}
+        missed => (shared.report)(peer, missed),
+    })?;
+    response.send(&[])
+}
+
+struct Request {
+    wants_body: bool,
+    knows_chunks: bool,
+}
+
+/// The request, or the status with which to refuse it.
+fn read_request(stream: &mut TcpStream) -> io::Result<Result<Request, &'static str>> {
+    let (mut bytes, mut len) = (vec![0; LONGEST_REQUEST_BYTES], 0);
+    loop {
+        let more = stream.read(&mut bytes[len..])?;
+        len += more;
+        let mut headers = [httparse::EMPTY_HEADER; 64];
+        let mut request = httparse::Request::new(&mut headers);
+        match request.parse(&bytes[..len]) {
+            Ok(httparse::Status::Complete(_)) => {}
+            Ok(httparse::Status::Partial) if more > 0 => continue,
+            _ => return Ok(Err("400 Bad Request")),
+        }
+        let path = request.path.and_then(|target| target.split('?').next());
+        return Ok(match (request.method, path) {
+            (Some(method @ ("GET" | "HEAD")), Some("/" | "/stream.ts")) => {
+                Ok(Request { wants_body: method == "GET", knows_chunks: request.version > Some(0) })
+            }
+            (Some("GET" | "HEAD"), _) => Err("404 Not Found"),
+            _ => Err("501 Not Implemented"),
+        });
+    }
+}
+
+fn refuse(stream: &mut TcpStream, status: &str) -> io::Result<()> {
+    let response = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+    stream.write_all(response.as_bytes())
+}
+
+/// Chunks let a player tell the end of the broadcast from a broken connection.
+struct Response {
+    stream: TcpStream,
+    chunked: bool,
+}
+
+impl Response {
+    fn begin(&mut self) -> io::Result<()> {
+        let framing = if self.chunked { "Transfer-Encoding: chunked\r\n" } else { "" };
+        let head = format!(
+            "HTTP/1.1 200 OK\r\nContent-Type: video/mp2t\r\nCache-Control: no-store\r\n\
+             Connection: close\r\n{framing}\r\n"
+        );
+        self.stream.write_all(head.as_bytes())
+    }
+
+    /// Sending nothing ends the response.
+    fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if !self.chunked {
+            return self.stream.write_all(bytes);
+        }
+        let size = format!("{:x}\r\n", bytes.len());
+        self.stream.write_all(&[size.as_bytes(), bytes, b"\r\n"].concat())
+    }
+}
+
+impl Sink for Response {
+    fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool> {
+        let room = wait_for_room(self.stream.as_fd(), bytes.len(), deadline)?;
+        if room && !bytes.is_empty() {
+            self.send(bytes)?;
+        }
+        Ok(room)
+    }
+}

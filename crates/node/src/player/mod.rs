@@ -1,0 +1,76 @@
+//! Hands video to players, none of which can hold up the network thread or each other.
+//!
+//! Each player has a [`Queue`] and a thread that runs its [`Feed`]. A generation reaches the player
+//! whole and before its deadline, or is reported as skipped.
+
+mod feed;
+mod http;
+mod sink;
+
+use std::ops::Range;
+
+pub use feed::{Feed, Queue, queue};
+pub use http::HttpServer;
+pub use sink::Sink;
+use swarmcast_proto::{Event, Generation, GenerationId, Instant, SkipReason, Span};
+
+/// What a viewer wants of its players.
+#[derive(Clone, Debug)]
+pub enum Cue {
+    /// Play this.
+    Play {
+        /// The verified bytes.
+        generation: Generation,
+        /// When its first byte reached the origin, on our clock and erring early.
+        born: Instant,
+        /// After this it must not be played.
+        deadline: Instant,
+    },
+    /// These will not come.
+    Skip(Range<GenerationId>, Cause),
+}
+
+/// What became of a cue.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The player has it, this long after the origin did.
+    Played(Generation, Span),
+    /// It was ready, and the player was not.
+    Dropped(Generation),
+    /// These never reached the player's queue.
+    Skipped(Range<GenerationId>, Cause),
+}
+
+/// Why generations were skipped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// The viewer never had them.
+    Swarm(SkipReason),
+    /// The player had stopped reading.
+    SlowPlayer,
+}
+
+impl Cue {
+    /// The cue, if any, in an event that happened at `now`.
+    pub fn of(event: Event, now: Instant) -> Option<Self> {
+        match event {
+            Event::Play { generation, delay, deadline } => {
+                Some(Self::Play { generation, born: now - delay, deadline })
+            }
+            Event::Skip { from, until, reason } => {
+                Some(Self::Skip(from..until, Cause::Swarm(reason)))
+            }
+            _ => None,
+        }
+    }
+
+    fn generations(&self) -> Range<GenerationId> {
+        match self {
+            Self::Play { generation, .. } => {
+                let id = generation.id();
+                id..GenerationId { seq: id.seq.saturating_add(1), ..id }
+            }
+            Self::Skip(range, _) => range.clone(),
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Writing that keeps a deadline. A write that blocked would finish whenever the player woke, with
+//! old video; so room is awaited first, and the write itself is immediate.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::thread;
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use swarmcast_proto::Instant;
+
+use crate::clock;
+
+/// How often a full pipe is looked at. The kernel tells when it has some room, but not enough.
+const RECHECK: Duration = Duration::from_millis(10);
+
+/// The way to a player.
+pub trait Sink {
+    /// Writes all of `bytes` by `deadline` and returns `true`, or writes none of them.
+    fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool>;
+}
+
+impl Sink for File {
+    fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool> {
+        let room = wait_for_room(self.as_fd(), bytes.len(), deadline)?;
+        if room {
+            self.write_all(bytes)?;
+        }
+        Ok(room)
+    }
+}
+
+/// Whether, before `deadline`, `fd` could take `len` bytes at once or had an error to report.
+pub fn wait_for_room(fd: BorrowedFd<'_>, len: usize, deadline: Instant) -> io::Result<bool> {
+    loop {
+        let mut state = [PollFd::new(&fd, PollFlags::OUT)];
+        match poll(&mut state, Some(&Timespec::default())) {
+            Ok(_) | Err(Errno::INTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let state = state[0].revents();
+        let ready = if state == PollFlags::OUT { pipe_fits(fd, len) } else { !state.is_empty() };
+        if clock::now() > deadline {
+            return Ok(false);
+        } else if ready {
+            return Ok(true);
+        }
+        thread::sleep(RECHECK);
+    }
+}
+
+/// A pipe calls itself writable with a single page free. Sockets keep a third of their buffer.
+#[cfg(target_os = "linux")]
+fn pipe_fits(fd: BorrowedFd<'_>, len: usize) -> bool {
+    let Ok(capacity) = rustix::pipe::fcntl_getpipe_size(fd) else { return true };
+    let unread = rustix::io::ioctl_fionread(fd).unwrap_or(0) as usize;
+    // Earlier writes may have left their pages half empty, and a page is partly used at each end.
+    unread == 0 || 2 * unread + len + 3 * rustix::param::page_size() <= capacity
+}
+
+/// Elsewhere a pipe's capacity is not told, so it must be empty.
+#[cfg(not(target_os = "linux"))]
+fn pipe_fits(fd: BorrowedFd<'_>, _len: usize) -> bool {
+    use rustix::fs::{FileType, fstat};
+    let is_pipe = fstat(fd).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_fifo());
+    !is_pipe || rustix::io::ioctl_fionread(fd).unwrap_or(0) == 0
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::fd::OwnedFd;
+    use std::os::unix::net::UnixStream;
+
+    use swarmcast_proto::Span;
+
+    use super::*;
+
+    /// Offers until one is refused, which never happens if a write blocks. Returns the bytes taken.
+    fn fill(sink: &mut File, len: usize) -> usize {
+        let soon = || clock::now() + Span::millis(30);
+        assert!(sink.offer(&vec![1; len], Instant::NEVER).unwrap());
+        len * (1..).find(|_| !sink.offer(&vec![1; len], soon()).unwrap()).unwrap()
+    }
+
+    fn assert_whole_or_nothing(mut reader: impl Read, writer: OwnedFd, len: usize) {
+        let taken = fill(&mut File::from(writer), len);
+        assert_eq!(reader.read_to_end(&mut Vec::new()).unwrap(), taken);
+    }
+
+    #[test]
+    fn a_player_that_does_not_read_gets_whole_generations_or_nothing() {
+        for len in [188, 2_068, 4_136, 20_116, 36_848] {
+            let (reader, writer) = io::pipe().unwrap();
+            assert_whole_or_nothing(reader, writer.into(), len);
+            let (reader, writer) = UnixStream::pair().unwrap();
+            assert_whole_or_nothing(reader, writer.into(), len);
+        }
+    }
+
+    #[test]
+    fn nothing_is_written_after_its_deadline_even_if_there_is_room() {
+        let mut file = tempfile::tempfile().unwrap();
+        assert!(!file.offer(b"old", clock::now() - Span::micros(1)).unwrap());
+        assert_eq!(file.metadata().unwrap().len(), 0);
+    }
+
+    #[test]
+    fn a_player_that_quits_with_its_pipe_full_is_noticed() {
+        let (reader, writer) = io::pipe().unwrap();
+        let mut sink = File::from(OwnedFd::from(writer));
+        fill(&mut sink, 36_848);
+        drop(reader);
+        let error = sink.offer(&[1; 36_848], clock::now() + Span::secs(60)).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::BrokenPipe);
+    }
+}

@@ -1,0 +1,104 @@
+//! Finds packet boundaries in a stream of bytes, and finds them again after damage.
+
+use super::packet::{PACKET_BYTES, Packet, SYNC};
+use super::{Damage, TsError};
+
+/// Packets in a row that prove a boundary. Random bytes pass once in 13 billion tries.
+const PROOF_PACKETS: usize = 4;
+const PROOF_BYTES: usize = PROOF_PACKETS * PACKET_BYTES;
+/// Input with no boundary this near its beginning is some other format.
+const SEARCH_BYTES: u64 = 64 << 10;
+
+#[derive(Default)]
+pub(super) struct Framer {
+    pending: Vec<u8>,
+    state: State,
+    pub damage: Damage,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum State {
+    #[default]
+    NeverAligned,
+    Aligned,
+    Lost,
+}
+
+enum Step {
+    Emit,
+    Discard(usize),
+    Wait,
+}
+
+impl Framer {
+    pub fn push(&mut self, bytes: &[u8], emit: impl FnMut(Packet<'_>)) -> Result<(), TsError> {
+        self.pending.extend_from_slice(bytes);
+        self.scan(false, emit)
+    }
+
+    pub fn finish(&mut self, emit: impl FnMut(Packet<'_>)) -> Result<(), TsError> {
+        self.scan(true, emit)?;
+        match (self.state, self.damage.bytes) {
+            (State::NeverAligned, 0) => Err(TsError::Empty),
+            (State::NeverAligned, _) => Err(TsError::NotTs),
+            _ => Ok(()),
+        }
+    }
+
+    fn scan(&mut self, ended: bool, mut emit: impl FnMut(Packet<'_>)) -> Result<(), TsError> {
+        let mut at = 0;
+        while at < self.pending.len() {
+            let rest = &self.pending[at..];
+            match next_step(rest, self.state == State::Aligned, ended) {
+                Step::Wait => break,
+                Step::Emit => {
+                    emit(Packet(rest.first_chunk().expect("only whole packets are emitted")));
+                    self.state = State::Aligned;
+                    at += PACKET_BYTES;
+                }
+                Step::Discard(bytes) => {
+                    self.discard(bytes)?;
+                    at += bytes;
+                }
+            }
+        }
+        self.pending.drain(..at);
+        Ok(())
+    }
+
+    fn discard(&mut self, bytes: usize) -> Result<(), TsError> {
+        self.damage.places += u64::from(self.state == State::Aligned || self.damage.bytes == 0);
+        self.damage.bytes += bytes as u64;
+        match self.state {
+            State::NeverAligned if self.damage.bytes > SEARCH_BYTES => return Err(TsError::NotTs),
+            State::NeverAligned => {}
+            State::Aligned | State::Lost => self.state = State::Lost,
+        }
+        Ok(())
+    }
+}
+
+fn next_step(bytes: &[u8], aligned: bool, ended: bool) -> Step {
+    if bytes.len() < PACKET_BYTES {
+        return if ended { Step::Discard(bytes.len()) } else { Step::Wait };
+    }
+    // A live writer pauses between packets, so the last one must not wait for a successor.
+    if aligned && bytes[0] == SYNC && bytes.get(PACKET_BYTES).is_none_or(|&next| next == SYNC) {
+        return Step::Emit;
+    }
+    if !ended && bytes.len() < PACKET_BYTES + PROOF_BYTES {
+        return Step::Wait;
+    }
+    if aligned && bytes[0] == SYNC {
+        // Either this packet was cut short by the next, or it is whole and rubbish follows it.
+        let next = (1..PACKET_BYTES).find(|&at| is_boundary(&bytes[at..]));
+        return next.map_or(Step::Emit, Step::Discard);
+    }
+    if is_boundary(bytes) { Step::Emit } else { Step::Discard(1) }
+}
+
+/// Near the end of the input fewer packets will do, provided that they reach it exactly.
+fn is_boundary(bytes: &[u8]) -> bool {
+    let (packets, rest) = bytes[..bytes.len().min(PROOF_BYTES)].as_chunks();
+    rest.is_empty() && packets.iter().all(|packet| Packet(packet).is_plausible())
+}

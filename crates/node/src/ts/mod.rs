@@ -1,0 +1,75 @@
+//! Reads MPEG-TS just far enough to find its packets and the places where a player can start.
+//! It never alters a byte.
+
+mod framer;
+mod packet;
+#[cfg(test)]
+pub(crate) mod samples;
+mod starts;
+#[cfg(test)]
+mod tests;
+
+use framer::Framer;
+pub use packet::{PACKET_BYTES, Packet};
+use starts::Starts;
+
+/// Whole packets, in the order in which they came.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chunk {
+    /// The packets.
+    pub packets: Vec<u8>,
+    /// They begin with the program tables, and a keyframe follows.
+    pub keyframe: bool,
+}
+
+/// What had to be left out of the input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Damage {
+    /// Places where the run of packets broke.
+    pub places: u64,
+    /// Bytes that belonged to no whole packet.
+    pub bytes: u64,
+}
+
+/// Why the input cannot be broadcast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TsError {
+    /// It ended before its first byte.
+    #[error("the input is empty; check the program that should be writing MPEG-TS to it")]
+    Empty,
+    /// No run of packets was found near its beginning.
+    #[error("the input is not MPEG-TS; convert it with: ffmpeg -re -i INPUT -c copy -f mpegts -")]
+    NotTs,
+    /// It ended without a place to start.
+    #[error(
+        "the input ended with no program tables and keyframe for a player to start at; \
+         remux it with: ffmpeg -re -i INPUT -c copy -f mpegts -"
+    )]
+    NoStart,
+}
+
+/// Turns bytes into [`Chunk`]s, in bounded memory whatever it is fed.
+#[derive(Default)]
+pub struct Reader {
+    framer: Framer,
+    starts: Starts,
+}
+
+impl Reader {
+    /// Takes any number of bytes, and returns the packets that are ready.
+    pub fn push(&mut self, bytes: &[u8]) -> Result<Vec<Chunk>, TsError> {
+        self.framer.push(bytes, |packet| self.starts.push(packet))?;
+        Ok(self.starts.take())
+    }
+
+    /// The input has ended: returns the packets that were still held.
+    pub fn finish(&mut self) -> Result<Vec<Chunk>, TsError> {
+        self.framer.finish(|packet| self.starts.push(packet))?;
+        self.starts.finish().ok_or(TsError::NoStart)
+    }
+
+    /// The damage so far.
+    pub fn damage(&self) -> Damage {
+        self.framer.damage
+    }
+}

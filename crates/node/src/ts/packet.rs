@@ -1,0 +1,137 @@
+//! The few fields of a transport packet (ISO/IEC 13818-1) that matter here.
+
+use std::time::Duration;
+
+/// The length of every transport packet.
+pub const PACKET_BYTES: usize = 188;
+pub(super) const SYNC: u8 = 0x47;
+
+const HAS_ADAPTATION: u8 = 0x20;
+const HAS_PAYLOAD: u8 = 0x10;
+const RANDOM_ACCESS: u8 = 0x40;
+const HAS_PCR: u8 = 0x10;
+
+/// One transport packet, whose fields may hold anything.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet<'a>(pub &'a [u8; PACKET_BYTES]);
+
+/// The elementary stream whose frames decide where a player can start.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Track {
+    pub pid: u16,
+    codec: Codec,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Codec {
+    Mpeg2,
+    H264,
+    H265,
+    /// MPEG audio, AAC or AC-3, which can be joined at any frame.
+    Audio,
+    /// Video whose keyframes only the muxer's flag can tell.
+    OtherVideo,
+    Unknown,
+}
+
+impl<'a> Packet<'a> {
+    /// The stream that it belongs to.
+    pub fn pid(self) -> u16 {
+        pid_at(&self.0[1..])
+    }
+
+    /// The program clock, if it carries a reading.
+    pub fn clock(self) -> Option<Duration> {
+        let &[flags, a, b, c, d, e, ..] = self.adaptation() else { return None };
+        let ticks_90khz = u64::from_be_bytes([0, 0, 0, a, b, c, d, e]) >> 7;
+        (flags & HAS_PCR != 0).then(|| Duration::from_micros(ticks_90khz * 100 / 9))
+    }
+
+    /// Whether it looks like a packet. The second test turns away text full of `G`s.
+    pub(super) fn is_plausible(self) -> bool {
+        self.0[0] == SYNC && self.0[3] & (HAS_ADAPTATION | HAS_PAYLOAD) != 0
+    }
+
+    /// Whether a frame or a table begins in it.
+    pub(super) fn starts_unit(self) -> bool {
+        self.0[1] & 0x40 != 0
+    }
+
+    /// For a program association table: where the first program's map is.
+    pub(super) fn program_map_pid(self) -> Option<u16> {
+        let (programs, _) = self.table(0x00)?.as_chunks::<4>();
+        // Program 0 is not a program, but a pointer to the network's table.
+        programs.iter().find(|program| program[..2] != [0, 0]).map(|program| pid_at(&program[2..]))
+    }
+
+    /// For a program map table: its video, or else its audio, or else its first stream.
+    pub(super) fn leading_track(self) -> Option<Track> {
+        let table = self.table(0x02)?;
+        let mut rest = table.get(4 + length_at(table.get(2..4)?)..)?;
+        let tracks = std::iter::from_fn(|| {
+            let entry = rest.get(..5)?;
+            rest = rest.get(5 + length_at(&entry[3..])..).unwrap_or_default();
+            Some(Track { pid: pid_at(&entry[1..]), codec: Codec::of_stream_type(entry[0]) })
+        });
+        tracks.min_by_key(|track| (track.codec == Codec::Unknown, track.codec == Codec::Audio))
+    }
+
+    /// For the first packet of a frame: whether decoding can begin with it.
+    pub(super) fn starts_keyframe(self, track: Track) -> bool {
+        let flagged = self.adaptation().first().is_some_and(|flags| flags & RANDOM_ACCESS != 0);
+        // Not every muxer sets the flag, so look for the headers that open a keyframe too.
+        let pes = self.payload();
+        let frame = pes.get(8).and_then(|&header| pes.get(9 + usize::from(header)..));
+        let mut units = frame.unwrap_or_default().windows(4).filter(|unit| unit[..3] == [0, 0, 1]);
+        flagged || track.codec == Codec::Audio || units.any(|unit| track.codec.opens_key(unit[3]))
+    }
+
+    fn adaptation(self) -> &'a [u8] {
+        let len = if self.0[3] & HAS_ADAPTATION == 0 { 0 } else { usize::from(self.0[4]) };
+        self.0.get(5..5 + len).unwrap_or_default()
+    }
+
+    fn payload(self) -> &'a [u8] {
+        let start = if self.0[3] & HAS_ADAPTATION == 0 { 4 } else { 5 + usize::from(self.0[4]) };
+        self.0.get(start..).filter(|_| self.0[3] & HAS_PAYLOAD != 0).unwrap_or_default()
+    }
+
+    /// The body of the table that begins here, or as much of it as this packet holds.
+    fn table(self, table_id: u8) -> Option<&'a [u8]> {
+        let (&pointer, rest) = self.payload().split_first().filter(|_| self.starts_unit())?;
+        let section = rest.get(usize::from(pointer)..)?;
+        let end_before_crc = (3 + length_at(section.get(1..3)?)).checked_sub(4)?;
+        section.get(8..end_before_crc.min(section.len())).filter(|_| section[0] == table_id)
+    }
+}
+
+impl Codec {
+    fn of_stream_type(stream_type: u8) -> Self {
+        match stream_type {
+            0x01 | 0x02 => Self::Mpeg2,
+            0x1b => Self::H264,
+            0x24 => Self::H265,
+            0x10 | 0x33 => Self::OtherVideo,
+            0x03 | 0x04 | 0x0f | 0x11 | 0x81 | 0x87 => Self::Audio,
+            _ => Self::Unknown,
+        }
+    }
+
+    /// Whether this byte after a start code announces a sequence header or an intra picture.
+    fn opens_key(self, unit: u8) -> bool {
+        match self {
+            Self::Mpeg2 => unit == 0xb3,
+            Self::H264 => matches!(unit & 0x1f, 5 | 7),
+            Self::H265 => matches!(unit >> 1, 16..=21 | 32 | 33),
+            Self::OtherVideo | Self::Audio | Self::Unknown => false,
+        }
+    }
+}
+
+fn pid_at(bytes: &[u8]) -> u16 {
+    u16::from_be_bytes([bytes[0], bytes[1]]) & 0x1fff
+}
+
+fn length_at(bytes: &[u8]) -> usize {
+    usize::from(pid_at(bytes) & 0x0fff)
+}

@@ -1,0 +1,47 @@
+//! Hand-made transport packets.
+
+use super::PACKET_BYTES;
+
+const MAP_PID: u16 = 0x1000;
+pub const VIDEO_PID: u16 = 0x100;
+pub const AUDIO_PID: u16 = 0x101;
+pub const H264: u8 = 0x1b;
+pub const AAC: u8 = 0x0f;
+
+fn packet(pid: u16, starts_unit: bool, adaptation: &[u8], payload: &[u8]) -> Vec<u8> {
+    let [high, low] = pid.to_be_bytes();
+    let mut packet = vec![0x47, high | u8::from(starts_unit) << 6, low, 0x10];
+    if !adaptation.is_empty() {
+        packet[3] |= 0x20;
+        packet.push(adaptation.len() as u8);
+    }
+    packet.extend(adaptation.iter().chain(payload));
+    packet.resize(PACKET_BYTES, 0xff);
+    packet
+}
+
+fn table(pid: u16, table_id: u8, body: &[u8]) -> Vec<u8> {
+    let header = [0, table_id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1, 0, 0];
+    packet(pid, true, &[], &[&header, body, &[0; 4]].concat())
+}
+
+/// A PAT that lists the network's table first, and a PMT with these streams.
+pub fn tables(streams: &[(u8, u16)]) -> Vec<u8> {
+    let mut map = vec![0xe1, 0x00, 0xf0, 2, 0xaa, 0];
+    for (stream_type, pid) in streams {
+        map.extend([*stream_type, 0xe0 | (pid >> 8) as u8, *pid as u8, 0xf0, 2, 0xbb, 0]);
+    }
+    [table(0, 0x00, &[0, 0, 0xe0, 0x10, 0, 1, 0xf0, 0x00]), table(MAP_PID, 0x02, &map)].concat()
+}
+
+/// Five packets, of which the first has `unit` after a start code.
+pub fn frame(pid: u16, random_access: bool, unit: u8) -> Vec<u8> {
+    let pes = [0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0, 0, 0, 0, 1, unit];
+    let first = packet(pid, true, &[u8::from(random_access) << 6], &pes);
+    first.into_iter().chain((0..4).flat_map(|i| packet(pid, false, &[], &[i; 184]))).collect()
+}
+
+/// A packet that carries only a reading of the program clock.
+pub fn clock_reading(ticks_90khz: u64) -> Vec<u8> {
+    packet(VIDEO_PID, false, &[&[0x10], &(ticks_90khz << 15).to_be_bytes()[2..]].concat(), &[])
+}
