@@ -1,3 +1,75 @@
 //! The `swarmcast` command.
 
-fn main() {}
+mod address;
+mod events;
+mod link_file;
+mod origin;
+mod players;
+mod quantity;
+mod recording;
+mod signals;
+mod status;
+mod tracker;
+mod watch;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::Parser;
+use clap::error::ErrorKind;
+use swarmcast_proto::Span;
+
+/// No generation is played further behind the origin than this.
+const MAX_DELAY: Span = Span::secs(8);
+
+/// Live video that viewers forward to each other.
+#[derive(Parser)]
+#[command(name = "swarmcast", version)]
+enum Command {
+    /// Broadcast live MPEG-TS
+    #[command(after_help = origin::EXAMPLE)]
+    Origin(origin::Args),
+    /// Watch a broadcast, and help to carry it
+    #[command(after_help = watch::EXAMPLE)]
+    Watch(watch::Args),
+    /// Introduce a broadcast's viewers to each other, to spare its origin the work
+    Tracker(tracker::Args),
+    /// Check every checksum, signature and number in an origin's log
+    Verify(recording::VerifyArgs),
+    /// Write out what an origin's log holds, as playable MPEG-TS
+    Export(recording::ExportArgs),
+}
+
+fn main() -> ExitCode {
+    let command = match Command::try_parse() {
+        Ok(command) => command,
+        Err(error) => return bad_usage(&error),
+    };
+    let outcome = match command {
+        Command::Origin(args) => origin::run(&args),
+        Command::Watch(args) => watch::run(&args),
+        Command::Tracker(args) => tracker::run(&args),
+        Command::Verify(args) => recording::verify(&args),
+        Command::Export(args) => recording::export(&args),
+    };
+    outcome.map_or_else(|error| fail(&format!("{error:#}"), 1), |()| ExitCode::SUCCESS)
+}
+
+/// Folds clap's paragraphs into the one line that every other error is.
+fn bad_usage(error: &clap::Error) -> ExitCode {
+    if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
+        error.exit();
+    }
+    let text = error.to_string();
+    let paragraphs = text.trim_start_matches("error: ").split("\n\n");
+    let said: Vec<_> = paragraphs
+        .take_while(|text| !text.starts_with("Usage:") && !text.starts_with("For more"))
+        .map(|text| text.split_whitespace().collect::<Vec<_>>().join(" "))
+        .collect();
+    fail(&format!("{}; see --help", said.join("; ")), 2)
+}
+
+fn fail(message: &str, code: u8) -> ExitCode {
+    let _ = writeln!(io::stderr(), "error: {message}");
+    ExitCode::from(code)
+}

@@ -1,0 +1,52 @@
+//! Listening on addresses, and finding the ones that others can use.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+
+use anyhow::{Result, anyhow};
+use swarmcast_node::{Udp, local_ip_towards};
+
+/// Documentation addresses, which follow the default route. Nothing is sent to them.
+const FAR_AWAY_V4: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
+const FAR_AWAY_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
+
+/// Reads a flag's `IP:PORT`.
+pub fn parse(text: &str) -> Result<SocketAddr, &'static str> {
+    text.parse().map_err(|_| "write IP:PORT, such as 0.0.0.0:7350 or 127.0.0.1:0")
+}
+
+/// Opens the swarm's socket.
+pub fn listen(address: SocketAddr) -> Result<Udp> {
+    Udp::bind(address).map_err(|error| cannot_listen(address, "--listen", &error))
+}
+
+/// Explains a failure to bind the address that `flag` sets.
+pub fn cannot_listen(address: SocketAddr, flag: &str, error: &io::Error) -> anyhow::Error {
+    let remedy = match error.kind() {
+        ErrorKind::AddrInUse => "stop what is using the port, or choose another",
+        ErrorKind::PermissionDenied => "choose a port above 1023",
+        _ => "choose an address that this machine has",
+    };
+    anyhow!("cannot listen on {address}: {error}; {remedy} with {flag}")
+}
+
+/// Where others can reach a socket bound to `bound`, as far as this host can tell.
+pub fn reachable(bound: SocketAddr) -> SocketAddr {
+    let (far_away, loopback): (IpAddr, IpAddr) = match bound.ip() {
+        ip if !ip.is_unspecified() => return bound,
+        IpAddr::V4(_) => (FAR_AWAY_V4.into(), Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(_) => (FAR_AWAY_V6.into(), Ipv6Addr::LOCALHOST.into()),
+    };
+    (local_ip_towards((far_away, bound.port()).into()).unwrap_or(loopback), bound.port()).into()
+}
+
+/// Looks up `host:port`, in the family of `like` if given, and else preferring IPv4.
+pub fn resolve(name: &str, like: Option<SocketAddr>) -> Result<SocketAddr> {
+    let found = name
+        .to_socket_addrs()
+        .map_err(|error| anyhow!("cannot find {name}: {error}; check the link and the network"))?;
+    found
+        .filter(|address| like.is_none_or(|like| like.is_ipv4() == address.is_ipv4()))
+        .min_by_key(SocketAddr::is_ipv6)
+        .ok_or_else(|| anyhow!("{name} uses another version of IP; check the link and --listen"))
+}

@@ -1,0 +1,177 @@
+//! `--events`: a line of JSON for each generation, in the order of the stream.
+//!
+//! | Field | Meaning |
+//! |---|---|
+//! | `event` | `played` or `skipped`; `http_skipped` if just one HTTP player missed it |
+//! | `generation` | Its number. Numbers sort as text |
+//! | `until` | Only for a gap whose generations cannot be listed: the first number after it |
+//! | `hash`, `bytes`, `keyframe` | From its signed manifest; `null` if it never arrived |
+//! | `origin_ms` | When it reached the origin, since that origin started; likewise |
+//! | `delay_ms` | How far behind the origin it was played |
+//! | `unix_ms` | When this happened, by this machine's wall clock |
+//! | `reason` | `late`, `corrupt`, `outage`, `origin_restart` or `slow_player` |
+//! | `player` | Only for `http_skipped`: that player's address |
+
+use std::fmt;
+use std::fs::File;
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, PoisonError};
+
+use serde::Serialize;
+use swarmcast_node::clock;
+use swarmcast_node::player::{Cause, Outcome};
+use swarmcast_proto::{Generation, GenerationId, SkipReason};
+
+/// A longer gap, such as a night asleep, takes one line instead of one for each generation.
+const LONGEST_LISTED_GAP: u32 = 10_000;
+
+/// Counts what players got, and writes it down if asked to.
+pub struct Events {
+    file: Mutex<Option<File>>,
+    played: AtomicU64,
+    skipped: AtomicU64,
+    http_skipped: AtomicU64,
+}
+
+/// The counts so far.
+pub struct Tally {
+    played: u64,
+    skipped: u64,
+    http_skipped: u64,
+}
+
+#[derive(Default, Serialize)]
+struct Line {
+    event: &'static str,
+    generation: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    until: Option<String>,
+    hash: Option<String>,
+    bytes: Option<u16>,
+    keyframe: Option<bool>,
+    origin_ms: Option<i64>,
+    delay_ms: Option<i64>,
+    unix_ms: u128,
+    reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    player: Option<SocketAddr>,
+}
+
+impl Events {
+    pub fn new(file: Option<File>) -> Self {
+        let (played, skipped, http_skipped) = Default::default();
+        Self { file: Mutex::new(file), played, skipped, http_skipped }
+    }
+
+    /// Notes what happened at the output, or at the HTTP player with this address. It may block.
+    pub fn record(&self, outcome: &Outcome, player: Option<SocketAddr>) {
+        let (event, count) = match (outcome, player) {
+            (Outcome::Played(..), _) => ("played", &self.played),
+            (_, None) => ("skipped", &self.skipped),
+            (_, Some(_)) => ("http_skipped", &self.http_skipped),
+        };
+        let lines = lines(outcome);
+        count.fetch_add(lines.len() as u64, Ordering::Relaxed);
+
+        let mut file = self.file.lock().unwrap_or_else(PoisonError::into_inner);
+        let Some(open) = file.as_mut() else { return };
+        let unix_ms = clock::wall().as_millis();
+        let written = lines.into_iter().try_for_each(|line| {
+            let json = serde_json::to_string(&Line { event, unix_ms, player, ..line })?;
+            open.write_all((json + "\n").as_bytes())
+        });
+        // The picture matters more than the record of it.
+        if let Err(error) = written {
+            *file = None;
+            let _ = writeln!(io::stderr(), "No more events will be written: {error}");
+        }
+    }
+
+    pub fn tally(&self) -> Tally {
+        let [played, skipped, http_skipped] = [&self.played, &self.skipped, &self.http_skipped]
+            .map(|count| count.load(Ordering::Relaxed));
+        Tally { played, skipped, http_skipped }
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} played, {} skipped", self.played, self.skipped)?;
+        if self.http_skipped > 0 {
+            write!(f, ", {} missed by slow HTTP players", self.http_skipped)?;
+        }
+        Ok(())
+    }
+}
+
+fn lines(outcome: &Outcome) -> Vec<Line> {
+    match outcome {
+        Outcome::Played(generation, delay) => {
+            vec![Line { delay_ms: Some(delay.as_millis()), ..describe(generation) }]
+        }
+        Outcome::Dropped(generation) => {
+            vec![Line { reason: Some(name(Cause::SlowPlayer)), ..describe(generation) }]
+        }
+        Outcome::Skipped(gap, cause) => {
+            let (from, until, reason) = (gap.start, gap.end, Some(name(*cause)));
+            let line = |seq| {
+                let generation = GenerationId { seq, ..from }.to_string();
+                Line { generation, reason, ..Line::default() }
+            };
+            if from.epoch == until.epoch && until.seq.saturating_sub(from.seq) <= LONGEST_LISTED_GAP
+            {
+                (from.seq..until.seq).map(line).collect()
+            } else {
+                vec![Line { until: Some(until.to_string()), ..line(from.seq) }]
+            }
+        }
+    }
+}
+
+fn describe(generation: &Generation) -> Line {
+    let manifest = generation.manifest();
+    Line {
+        generation: manifest.id.to_string(),
+        hash: Some(hex::encode(manifest.hash)),
+        bytes: Some(manifest.len),
+        keyframe: Some(manifest.keyframe),
+        origin_ms: Some(manifest.time.as_millis()),
+        ..Line::default()
+    }
+}
+
+fn name(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Swarm(SkipReason::Late) => "late",
+        Cause::Swarm(SkipReason::Corrupt) => "corrupt",
+        Cause::Swarm(SkipReason::Outage) => "outage",
+        Cause::Swarm(SkipReason::OriginRestart) => "origin_restart",
+        Cause::SlowPlayer => "slow_player",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::Epoch;
+
+    use super::*;
+
+    fn id(count: u64, seq: u32) -> GenerationId {
+        GenerationId { epoch: Epoch { count, nonce: 0 }, seq }
+    }
+
+    fn listed(gap: std::ops::Range<GenerationId>) -> Vec<(String, Option<String>)> {
+        let lines = lines(&Outcome::Skipped(gap, Cause::Swarm(SkipReason::Late)));
+        lines.into_iter().map(|line| (line.generation, line.until)).collect()
+    }
+
+    #[test]
+    fn a_gap_takes_a_line_for_each_generation_if_they_can_be_listed() {
+        assert_eq!(listed(id(1, 7)..id(1, 9)), [7, 8].map(|seq| (id(1, seq).to_string(), None)));
+        for until in [id(2, 9), id(1, u32::MAX)] {
+            assert_eq!(listed(id(1, 7)..until), [(id(1, 7).to_string(), Some(until.to_string()))]);
+        }
+    }
+}

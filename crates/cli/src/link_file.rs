@@ -1,0 +1,43 @@
+//! `DIR/link`, the one line that a broadcaster hands out.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use anyhow::{Result, anyhow};
+use swarmcast_proto::WatchLink;
+
+const NAME: &str = "link";
+
+/// Reads a command's `LINK`: the link itself, or a file that holds it.
+pub fn parse(text: &str) -> Result<WatchLink, String> {
+    let from_file = Path::new(text).is_file().then(|| fs::read_to_string(text).ok()).flatten();
+    from_file.as_deref().unwrap_or(text).parse().map_err(|error| format!("{error}"))
+}
+
+/// The link in an origin's data folder.
+pub fn read(data: &Path) -> Result<WatchLink> {
+    let path = data.join(NAME);
+    let text = fs::read_to_string(&path).map_err(|error| {
+        anyhow!("cannot read {}: {error}; name an origin's --data folder", path.display())
+    })?;
+    text.parse().map_err(|error| anyhow!("{} is damaged: {error}", path.display()))
+}
+
+/// Replaces the link in one step, so that a script waiting for it never reads half.
+pub fn write(data: &Path, link: &WatchLink) -> Result<()> {
+    let (path, draft) = (data.join(NAME), data.join("link.new"));
+    let replace = || -> io::Result<()> {
+        let mut file = File::create(&draft)?;
+        writeln!(file, "{link}")?;
+        file.sync_all()?;
+        fs::rename(&draft, &path)?;
+        File::open(data)?.sync_all()
+    };
+    replace().map_err(|error| {
+        anyhow!(
+            "cannot write {}: {error}; check the folder's space and permissions",
+            path.display()
+        )
+    })
+}

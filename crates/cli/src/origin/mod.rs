@@ -1,0 +1,135 @@
+//! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
+
+mod broadcast;
+
+use std::fs::File;
+use std::io::{self, IsTerminal};
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
+use swarmcast_node::{Driver, Ingest, Recorder, Udp, clock, fresh_seed, key_file};
+use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS};
+use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKey, WatchLink};
+
+use crate::quantity::{parse_rate, parse_retention};
+use crate::signals::Stop;
+use crate::status::Status;
+use crate::{MAX_DELAY, address, link_file};
+use broadcast::Broadcast;
+
+pub const EXAMPLE: &str = "\
+Example:
+  ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
+
+The broadcast ends when the input does. After a signal or a crash, viewers wait for a restart.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder for the key, the watch link and the log. It is made if missing
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The UDP address to listen on. Port 0 picks a free one, and keeps it across restarts
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7350")]
+    #[arg(value_parser = address::parse)]
+    listen: SocketAddr,
+    /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    cap: Rate,
+    /// MPEG-TS: - for standard input, a named pipe, or a file to play in real time
+    #[arg(long, value_name = "FILE", default_value = "-")]
+    input: PathBuf,
+    /// The secret key, which is made if missing [default: DIR/key]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// The address to put in the link, if viewers cannot reach the one listened on
+    #[arg(long, value_name = "HOST[:PORT]")]
+    advertise: Option<String>,
+    /// A separate tracker to list in the link; repeat it for more
+    #[arg(long = "tracker", value_name = "HOST:PORT")]
+    trackers: Vec<String>,
+    /// The most disk that the log may take, in MB, GB or TB; the oldest goes first [default: 2GB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_retention)]
+    retain: Option<u64>,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let folder = DataFolder::lock(&args.data)?;
+    let key = obtain_key(args, &folder)?;
+    let stream = key.stream();
+    let log = Log::open(folder, &stream, args.retain.unwrap_or(DEFAULT_RETENTION_BYTES))?;
+    let socket = listen(args)?;
+    let link = make_link(args, stream, socket.local_addr()?)?;
+    link_file::write(&args.data, &link)?;
+    let input = open_input(&args.input)?;
+
+    let stop = Stop::on_signals()?;
+    let config = OriginConfig {
+        key,
+        cap: args.cap,
+        max_delay: MAX_DELAY,
+        last_epoch: log.last_epoch(),
+        wall_clock: clock::wall().as_secs(),
+        seed: fresh_seed()?,
+        fidelity: Fidelity::REAL,
+    };
+    let node =
+        NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_links: ORIGIN_LINKS };
+    let status = Status::start();
+    if let bytes @ 1.. = log.discarded_bytes() {
+        status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));
+    }
+    status.note(format!("Watch with: swarmcast watch {link}"));
+    let ingest = Ingest::start(input, socket.waker());
+    let recorder = Recorder::start(log, socket.waker());
+    let driver = Driver::new(Origin::new(config, clock::now()), node, socket);
+    Broadcast::new(driver, ingest, recorder, args.cap).run(&stop, status)
+}
+
+/// A key is made only for a new stream: beside a log, a missing key is a mistake.
+fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
+    let path = args.key.clone().unwrap_or_else(|| args.data.join("key"));
+    match key_file::load(&path)? {
+        Some(key) => Ok(key),
+        None if folder.has_log() => bail!(
+            "{} has a log, but there is no key at {}; name it with --key, or choose another --data",
+            args.data.display(),
+            path.display()
+        ),
+        None => Ok(key_file::create(&path)?),
+    }
+}
+
+/// Asked for any port, it takes the one in the old link if it can, so that the link stays good.
+fn listen(args: &Args) -> Result<Udp> {
+    let reclaim = || {
+        let port = link_file::read(&args.data).ok()?.origin.rsplit_once(':')?.1.parse().ok()?;
+        Udp::bind(SocketAddr::new(args.listen.ip(), port)).ok()
+    };
+    let reclaimed = if args.listen.port() == 0 { reclaim() } else { None };
+    reclaimed.map_or_else(|| address::listen(args.listen), Ok)
+}
+
+fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<WatchLink> {
+    let origin = match args.advertise.as_deref().map(|host| (host, host.parse::<IpAddr>())) {
+        None => address::reachable(bound).to_string(),
+        Some((_, Ok(ip))) => SocketAddr::new(ip, bound.port()).to_string(),
+        Some((host_and_port, _)) if host_and_port.contains(':') => host_and_port.to_owned(),
+        Some((host, _)) => format!("{host}:{}", bound.port()),
+    };
+    let text = WatchLink { stream, origin, trackers: args.trackers.clone() }.to_string();
+    text.parse().map_err(|error| anyhow!("check --advertise and --tracker: {error}"))
+}
+
+fn open_input(path: &Path) -> Result<File> {
+    let input = match path.to_str() {
+        Some("-") => io::stdin().as_fd().try_clone_to_owned().map(File::from),
+        _ => File::open(path),
+    };
+    let input =
+        input.map_err(|error| anyhow!("cannot open {}: {error}; check --input", path.display()))?;
+    ensure!(!input.is_terminal(), "the input is a terminal; pipe MPEG-TS in, as --help shows");
+    Ok(input)
+}

@@ -1,0 +1,124 @@
+//! Everywhere that a viewer's video goes: `--output`, HTTP, and the record of both.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IsTerminal};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail, ensure};
+use swarmcast_node::clock;
+use swarmcast_node::player::{self, Cue, HttpServer, Queue};
+use swarmcast_proto::Span;
+
+use crate::address;
+use crate::events::{Events, Tally};
+use crate::signals::Stop;
+
+const USUAL_HTTP_PORT: u16 = 7380;
+
+#[derive(clap::Args)]
+#[group(id = "players")]
+pub struct Args {
+    /// Also write the stream here; - is standard output
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Write a line of JSON here for each generation played or skipped
+    #[arg(long, value_name = "FILE")]
+    events: Option<PathBuf>,
+    /// Where players can fetch the stream [default: 127.0.0.1:7380, or any free port]
+    #[arg(long, value_name = "IP:PORT", value_parser = address::parse)]
+    http: Option<SocketAddr>,
+}
+
+pub struct Players {
+    output: Queue,
+    output_thread: JoinHandle<io::Result<()>>,
+    http: HttpServer,
+    http_address: SocketAddr,
+    events: Arc<Events>,
+}
+
+impl Players {
+    pub fn start(args: &Args) -> Result<Self> {
+        let listener = listen(args.http)?;
+        let http_address = listener.local_addr()?;
+        // With no `--output`, generations are still played, so that they are reported alike.
+        let mut sink = open_output(args.output.as_deref().unwrap_or("/dev/null".as_ref()))?;
+        let file = args.events.as_deref().map(|path| create(path, "--events")).transpose()?;
+        let events = Arc::new(Events::new(file));
+
+        let (for_output, for_http) = (events.clone(), events.clone());
+        let (output, feed) = player::queue();
+        let output_thread =
+            thread::spawn(move || feed.run(&mut sink, |outcome| for_output.record(&outcome, None)));
+        let http =
+            HttpServer::start(listener, move |peer, missed| for_http.record(&missed, Some(peer)));
+        Ok(Self { output, output_thread, http, http_address, events })
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}/stream.ts", address::reachable(self.http_address))
+    }
+
+    /// Never blocks.
+    pub fn push(&mut self, cue: Cue) {
+        self.http.push(&cue);
+        self.output.push(cue);
+    }
+
+    /// Whether `--output` can still be written.
+    pub fn is_open(&self) -> bool {
+        !self.output_thread.is_finished()
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.events.tally()
+    }
+
+    /// Gives players up to `grace` to take what is queued. A signal cuts the wait short.
+    pub fn finish(self, grace: Span, stop: &Stop) -> Result<Tally> {
+        drop(self.output);
+        self.http.close();
+        let (give_up, already_asked) = (clock::now() + grace, stop.is_asked());
+        while (!self.output_thread.is_finished() || self.http.connections() > 0)
+            && clock::now() < give_up
+            && stop.is_asked() == already_asked
+        {
+            thread::sleep(Duration::from_millis(10));
+        }
+        match self.output_thread.is_finished().then(|| self.output_thread.join()) {
+            // A broken pipe is only the player being closed.
+            Some(Ok(Err(error))) if error.kind() != ErrorKind::BrokenPipe => {
+                bail!("cannot write the stream: {error}; free some space, or change --output")
+            }
+            Some(Err(panic)) => std::panic::resume_unwind(panic),
+            _ => Ok(self.events.tally()),
+        }
+    }
+}
+
+fn listen(asked: Option<SocketAddr>) -> Result<TcpListener> {
+    let address = asked.unwrap_or((Ipv4Addr::LOCALHOST, USUAL_HTTP_PORT).into());
+    TcpListener::bind(address)
+        .or_else(|error| asked.map_or_else(|| TcpListener::bind((address.ip(), 0)), |_| Err(error)))
+        .map_err(|error| address::cannot_listen(address, "--http", &error))
+}
+
+/// Opens an `--output`, which must not be a screen.
+pub fn open_output(path: &Path) -> Result<File> {
+    let file = match path.to_str() {
+        Some("-") => io::stdout().as_fd().try_clone_to_owned()?.into(),
+        _ => create(path, "--output")?,
+    };
+    ensure!(!file.is_terminal(), "the output is a terminal; add `| ffplay -` or `> FILE.ts`");
+    Ok(file)
+}
+
+fn create(path: &Path, flag: &str) -> Result<File> {
+    File::create(path)
+        .map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
+}

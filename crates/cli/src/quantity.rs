@@ -1,0 +1,62 @@
+//! Rates and sizes as people write them.
+
+use swarmcast_node::log::LEAST_RETENTION_BYTES;
+use swarmcast_proto::Rate;
+
+/// Reads a rate such as `12Mbit`.
+pub fn parse_rate(text: &str) -> Result<Rate, String> {
+    let bits = parse(text, &[("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9)])
+        .ok_or("write a number and kbit, Mbit or Gbit, such as 12Mbit")?;
+    if !(1e3..=1e13).contains(&bits) {
+        return Err("choose a rate from 1kbit to 10000Gbit".into());
+    }
+    Ok(Rate::bytes_per_sec(bits.round() as u64 / 8))
+}
+
+/// Reads a size for the log, such as `2GB`.
+pub fn parse_retention(text: &str) -> Result<u64, String> {
+    let bytes = parse(text, &[("mb", 1e6), ("gb", 1e9), ("tb", 1e12)])
+        .ok_or("write a number and MB, GB or TB, such as 2GB")?;
+    if bytes < LEAST_RETENTION_BYTES as f64 {
+        return Err(format!("keep at least {}", megabytes(LEAST_RETENTION_BYTES)));
+    }
+    Ok(bytes.round() as u64)
+}
+
+fn parse(text: &str, units: &[(&str, f64)]) -> Option<f64> {
+    let text = text.to_ascii_lowercase();
+    let (number, scale) =
+        units.iter().find_map(|(unit, scale)| Some((text.strip_suffix(unit)?, scale)))?;
+    Some(number.trim().parse::<f64>().ok()? * scale).filter(|value| value.is_finite())
+}
+
+/// A rate, for reading.
+pub fn megabits(rate: Rate) -> String {
+    format!("{:.1} Mbit/s", rate.as_kbps() as f64 / 1e3)
+}
+
+/// A size, for reading.
+pub fn megabytes(bytes: u64) -> String {
+    format!("{:.1} MB", bytes as f64 / 1e6)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rates_are_decimal_bits_and_need_their_unit() {
+        for text in ["12000kbit", "12Mbit", "0.012Gbit", "12 mbit"] {
+            assert_eq!(parse_rate(text), Ok(Rate::kbps(12_000)));
+        }
+        for text in ["12", "12MB", "Mbit", "0kbit", "-1Mbit", "NaNMbit", "infGbit", "1e30Gbit"] {
+            assert!(parse_rate(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn retention_is_decimal_bytes_and_not_too_few() {
+        assert_eq!(parse_retention("1.5GB"), Ok(1_500_000_000));
+        assert!(parse_retention("0.5MB").is_err() && parse_retention("500").is_err());
+    }
+}

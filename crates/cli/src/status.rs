@@ -1,0 +1,92 @@
+//! What a running command says on standard error. A thread does the writing, so a terminal on hold
+//! or a pipe that nobody reads cannot stall the network.
+
+use std::io::{self, IsTerminal, Write};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread;
+use std::time::Duration;
+
+use swarmcast_node::clock;
+use swarmcast_proto::{Instant, Rate, Span};
+
+const TERMINAL_INTERVAL: Span = Span::secs(1);
+const LOG_INTERVAL: Span = Span::secs(5);
+/// How long an exit waits for the last lines to be written.
+const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A status line, redrawn on a terminal and repeated in a log, with notes above it.
+pub struct Status {
+    lines: Option<SyncSender<Line>>,
+    /// Disconnects when the thread ends.
+    flushed: Receiver<()>,
+    interval: Span,
+    shown: Instant,
+}
+
+enum Line {
+    Note(String),
+    Status(String),
+}
+
+impl Status {
+    pub fn start() -> Self {
+        let terminal = io::stderr().is_terminal();
+        let (lines, receiver) = mpsc::sync_channel(64);
+        let (running, flushed) = mpsc::channel();
+        thread::spawn(move || {
+            let _ = print(receiver, terminal);
+            drop(running);
+        });
+        let interval = if terminal { TERMINAL_INTERVAL } else { LOG_INTERVAL };
+        Self { lines: Some(lines), flushed, interval, shown: clock::now() }
+    }
+
+    /// Says something that stays on the screen.
+    pub fn note(&self, text: impl Into<String>) {
+        self.send(Line::Note(text.into()));
+    }
+
+    /// Shows a new status line if one is due. `describe` is told how old the last one is.
+    pub fn update(&mut self, describe: impl FnOnce(Span) -> String) {
+        let now = clock::now();
+        if now - self.shown >= self.interval {
+            self.send(Line::Status(describe(now - self.shown)));
+            self.shown = now;
+        }
+    }
+
+    fn send(&self, line: Line) {
+        let _ = self.lines.as_ref().map(|lines| lines.try_send(line));
+    }
+}
+
+impl Drop for Status {
+    fn drop(&mut self) {
+        self.lines = None;
+        let _ = self.flushed.recv_timeout(FLUSH_PATIENCE);
+    }
+}
+
+fn print(lines: Receiver<Line>, terminal: bool) -> io::Result<()> {
+    let erase = if terminal { "\r\x1b[K" } else { "" };
+    for line in lines {
+        let text = match line {
+            // Wrapping is turned off for it, because a wrapped line cannot be redrawn.
+            Line::Status(text) if terminal => format!("{erase}\x1b[?7l{text}\x1b[?7h"),
+            Line::Status(text) | Line::Note(text) => format!("{erase}{text}\n"),
+        };
+        io::stderr().write_all(text.as_bytes())?;
+    }
+    io::stderr().write_all(erase.as_bytes())
+}
+
+/// Turns a growing count of bytes into a rate.
+#[derive(Default)]
+pub struct Meter(u64);
+
+impl Meter {
+    /// The rate since the last reading, which was `elapsed` ago.
+    pub fn read(&mut self, total_bytes: u64, elapsed: Span) -> Rate {
+        Rate::of(total_bytes - std::mem::replace(&mut self.0, total_bytes), elapsed)
+    }
+}
