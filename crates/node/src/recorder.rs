@@ -9,7 +9,7 @@ use swarmcast_proto::{Generation, GenerationId, Instant, Origin};
 
 use crate::log::{Log, LogError};
 
-/// Generations that may await the disk at once: 9 MB at most.
+/// Generations that may await the disk at once: 10 MB at most.
 const BACKLOG: usize = 256;
 
 /// A step on a generation's way to being published.

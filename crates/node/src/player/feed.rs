@@ -10,7 +10,7 @@ use swarmcast_proto::{GenerationId, Instant, Span};
 use super::{Cause, Cue, Outcome, Sink};
 use crate::clock;
 
-/// Cues that may wait for one player: 9 MB at most, and shared with the other players.
+/// Cues that may wait for one player: 10 MB at most, and shared with the other players.
 const BACKLOG: usize = 256;
 /// A player that has missed something rejoins at a keyframe no older than this, and so at the live
 /// edge. From the head of its queue it would run along the deadline, and soon miss again.

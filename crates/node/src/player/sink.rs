@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn a_player_that_does_not_read_gets_whole_generations_or_nothing() {
-        for len in [188, 2_068, 4_136, 20_116, 36_848] {
+        for len in [188, 2_068, 4_136, 20_116, 37_600] {
             let (reader, writer) = io::pipe().unwrap();
             assert_whole_or_nothing(reader, writer.into(), len);
             let (reader, writer) = UnixStream::pair().unwrap();
@@ -111,9 +111,9 @@ mod tests {
     fn a_player_that_quits_with_its_pipe_full_is_noticed() {
         let (reader, writer) = io::pipe().unwrap();
         let mut sink = File::from(OwnedFd::from(writer));
-        fill(&mut sink, 36_848);
+        fill(&mut sink, 37_600);
         drop(reader);
-        let error = sink.offer(&[1; 36_848], clock::now() + Span::secs(60)).unwrap_err();
+        let error = sink.offer(&[1; 37_600], clock::now() + Span::secs(60)).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::BrokenPipe);
     }
 }
