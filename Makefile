@@ -1,0 +1,28 @@
+# Every target first installs what it lacks, and says so before it does.
+
+# A Rust that setup has only just installed is not on the caller's PATH yet.
+CARGO := . scripts/rust-path.sh && cargo
+
+.PHONY: build demo test bench
+
+build:
+	@scripts/setup.sh
+	@$(CARGO) build --release --locked
+
+# make demo [INPUT=match.mp4] [VIEWERS=30] [DURATION=seconds]
+demo:
+	@scripts/setup.sh ffmpeg
+	@$(CARGO) build --release --locked --package swarmcast
+	@exec scripts/demo.sh
+
+test:
+	@scripts/setup.sh ffmpeg linters
+	$(CARGO) fmt --all --check
+	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
+	$(CARGO) test --workspace --locked --no-fail-fast
+
+bench:
+	@scripts/setup.sh ffmpeg
+	$(CARGO) bench --workspace --locked --bench '*'
+	$(CARGO) build --release --locked --package swarmcast
+	scripts/footprint.sh

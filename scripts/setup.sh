@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Installs whatever is missing of a C compiler, Rust, and the extras named: ffmpeg, linters, make.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+. scripts/rust-path.sh
+
+oldest_rust=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+extras=" $* "
+
+has() { command -v "$1" >/dev/null; }
+wants() { [[ $extras == *" $1 "* ]]; }
+new_enough() { [[ -n $1 ]] && printf '%s\n' "$oldest_rust" "$1" | sort -CV; }
+has_rust() { has cargo && new_enough "$(rustc --version 2>/dev/null | cut -d' ' -f2)"; }
+has_linters() { cargo fmt --version &>/dev/null && cargo clippy --version &>/dev/null; }
+
+apt_install() {
+    if ! has apt-get; then
+        echo "error: install these with your package manager, then try again: $*" >&2
+        exit 1
+    fi
+    echo "Installing with apt-get: $*"
+    local as_root=(env DEBIAN_FRONTEND=noninteractive)
+    ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
+    "${as_root[@]}" apt-get -qq update
+    "${as_root[@]}" apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "$@"
+}
+
+# Debian keeps a recent Rust for building its browsers. Elsewhere it takes rustup.
+install_rust() {
+    if has rustup; then
+        echo "Installing the latest stable Rust with rustup, for this folder."
+        rustup toolchain install stable --profile minimal --component clippy,rustfmt
+        rustup override set stable
+    elif ! has rustc &&
+        new_enough "$(apt-cache show rustc-web 2>/dev/null | sed -n 's/^Version: //p' | head -1)"; then
+        apt_install rustc-web cargo-web rustfmt-web rust-web-clippy ca-certificates
+    else
+        has curl || apt_install curl ca-certificates
+        echo "Installing Rust with rustup, in ${CARGO_HOME:-$HOME/.cargo}."
+        curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs |
+            sh -s -- -y --no-modify-path --profile minimal --component clippy,rustfmt
+    fi
+}
+
+packages=()
+has cc || packages+=(gcc libc6-dev)
+if wants make && ! has make; then packages+=(make); fi
+if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
+((${#packages[@]} == 0)) || apt_install "${packages[@]}"
+
+if ! has_rust; then
+    install_rust
+elif wants linters && ! has_linters; then
+    if has rustup; then
+        echo "Installing clippy and rustfmt with rustup."
+        rustup component add clippy rustfmt
+    else
+        echo "error: install the clippy and rustfmt that match your Rust, then try again" >&2
+        exit 1
+    fi
+fi
