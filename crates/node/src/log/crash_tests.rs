@@ -187,20 +187,27 @@ fn what_was_confirmed_survives_two_crashes_in_a_row_at_any_steps() {
             assert!(earlier.iter().chain(later).all(|number| numbers.contains(number)));
             assert!(numbers.is_sorted_by(|a, b| a < b), "{numbers:?}");
             assert_eq!(recovered.last, numbers.last().copied().map(record));
+            assert_eq!(
+                disk.after_crash(Fate::Lost).contents().0,
+                numbers,
+                "found, but not durable"
+            );
         });
     });
 }
 
 #[test]
 fn the_newest_confirmed_record_survives_a_crash_while_retention_deletes() {
-    each_crash(
-        &Model::default(),
-        |disk| run(disk, TIGHT, 0..60),
-        |disk, confirmed| {
-            let (_, recovered) = Segments::recover(disk, TIGHT).unwrap();
-            assert!(recovered.last.map(|record| record[0]) >= confirmed.last().copied());
-        },
-    );
+    let before = Model::default();
+    run(&before, AMPLE, 0..10);
+    // The second retention has been lowered to less than the old segment alone.
+    for retention in [TIGHT, 400] {
+        let next = |disk: &Model| run(disk, retention, 10..60);
+        each_crash(&before, next, |disk, confirmed| {
+            let (_, recovered) = Segments::recover(disk, retention).unwrap();
+            assert!(recovered.last.unwrap()[0] >= *confirmed.last().unwrap_or(&9));
+        });
+    }
 }
 
 #[test]

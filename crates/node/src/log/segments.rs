@@ -58,7 +58,6 @@ impl<D: Disk> Segments<D> {
             recovered.last = Some(record.to_vec());
             break;
         }
-        disk.sync_names()?;
         Ok((Self { disk, retention_bytes, held, state: State::Fresh }, recovered))
     }
 
