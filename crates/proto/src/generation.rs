@@ -64,9 +64,9 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// One byte that tells it from the epochs around it, all but always.
+    /// One byte that tells it from the epochs around it, all but always. 0 stands for none yet.
     pub fn tag(&self) -> u8 {
-        self.nonce as u8
+        (self.nonce as u8).max(u8::from(self.count > 0))
     }
 
     pub(crate) fn read(from: &mut Reader) -> Option<Self> {
@@ -115,6 +115,9 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// The highest rate that its field can hold.
+    pub(crate) const MAX_BITRATE: Rate = Rate::bytes_per_sec((1 << 24) - 1);
+
     /// Whether the owner of `stream` signed it.
     pub fn is_signed_by(&self, stream: &StreamKey, fidelity: Fidelity) -> bool {
         fidelity.signatures.verify(stream, &self.signed_bytes(stream), &self.signature)

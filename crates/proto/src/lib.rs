@@ -4,17 +4,20 @@
 //! the time and what arrived, and speaks through a [`Net`]. Real sockets and the simulator drive
 //! the same code.
 
+mod bucket;
 mod generation;
 mod keys;
 mod lanes;
 pub mod link;
 mod origin;
 mod role;
+mod supply;
 mod tracker;
 mod tuning;
 mod units;
 mod viewer;
 mod watch_link;
+mod window;
 pub mod wire;
 
 pub use generation::{Epoch, Generation, GenerationId, Manifest};

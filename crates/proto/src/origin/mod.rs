@@ -1,10 +1,36 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
+mod cutter;
+mod timekeeper;
+
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::cutter::{Cut, Cutter};
+use self::timekeeper::Timekeeper;
+use crate::generation::blocks_for;
+use crate::supply::Supply;
+use crate::tracker::Seat;
+use crate::tuning::{STRONG, THIN_LEASE, UPKEEP, VIEWER_LOAD};
+use crate::window::Window;
+use crate::wire::{Postcard, Up};
 use crate::{
-    Epoch, Fidelity, Generation, GenerationId, Instant, LinkId, Net, Rate, Role, SigningKey, Span,
+    Epoch, Fidelity, Generation, GenerationId, Instant, Lanes, LinkId, Manifest, Net, Rate, Role,
+    SigningKey, Span, Tracker, TrackerConfig,
 };
+
+/// The share of the cap that the origin paces itself to, just inside the link layer's hard gate.
+const PACED_SHARE: f64 = 0.94;
+/// The most of the cap that the tracker and the time may take from the stream.
+const TRACKER_SHARE: f64 = 0.35;
+/// Only this soon after starting does the origin step past a later epoch, so that two origins with
+/// one key cannot leapfrog for ever.
+const CATCH_UP_PERIOD: Span = Span::secs(60);
+/// How long after the end the origin goes on serving, at least.
+const LINGER: Span = Span::secs(1);
 
 /// What an origin is told.
 #[derive(Clone, Debug)]
@@ -35,57 +61,257 @@ pub struct OriginStats {
 }
 
 /// The source of a stream, with a tracker built in.
-pub struct Origin;
+pub struct Origin {
+    config: OriginConfig,
+    started: Instant,
+    /// The number of the next generation.
+    next: GenerationId,
+    epoch_began: Instant,
+    cutter: Cutter,
+    /// Signed, but not yet handed to the log.
+    unrecorded: VecDeque<Generation>,
+    /// Handed to the log. Only [`Self::recorded`] moves them on.
+    recording: VecDeque<Generation>,
+    /// Durable, and to be sent at the next timer.
+    durable: Vec<Generation>,
+    window: Window,
+    supply: Supply,
+    tracker: Tracker,
+    timekeeper: Timekeeper,
+    ended: Option<Instant>,
+    published: u64,
+    next_upkeep: Instant,
+    rng: ChaCha8Rng,
+}
 
 impl Origin {
     /// Starts a new epoch.
-    pub fn new(_config: OriginConfig, _now: Instant) -> Self {
-        todo!()
+    pub fn new(config: OriginConfig, now: Instant) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(config.seed);
+        let count = config.wall_clock.max(config.last_epoch.map_or(1, |last| last.count + 1));
+        let budget = config.cap.scaled(TRACKER_SHARE);
+        Self {
+            started: now,
+            next: GenerationId { epoch: Epoch { count, nonce: rng.random() }, seq: 0 },
+            epoch_began: now,
+            cutter: Cutter::default(),
+            unrecorded: VecDeque::new(),
+            recording: VecDeque::new(),
+            durable: Vec::new(),
+            window: Window::new(config.max_delay),
+            supply: Supply::new(rng.random(), now),
+            tracker: Tracker::new(
+                TrackerConfig { stream: config.key.stream(), budget, seed: rng.random() },
+                now,
+            ),
+            timekeeper: Timekeeper::new(),
+            ended: None,
+            published: 0,
+            next_upkeep: now,
+            config,
+            rng,
+        }
     }
 
     /// Takes whole transport packets. `keyframe` says that a player can start at the first of them.
     /// Input before the first keyframe is dropped.
-    pub fn ingest(&mut self, _now: Instant, _packets: &[u8], _keyframe: bool) {
-        todo!()
+    pub fn ingest(&mut self, now: Instant, packets: &[u8], keyframe: bool) {
+        if self.ended.is_none() {
+            self.cutter.push(now, packets, keyframe);
+            self.sign_cuts(now);
+        }
     }
 
     /// The input has ended: tells viewers so.
-    pub fn finish(&mut self, _now: Instant) {
-        todo!()
+    pub fn finish(&mut self, now: Instant) {
+        if self.ended.is_none() {
+            self.ended = Some(now);
+            self.cutter.close();
+            self.sign_cuts(now);
+            self.sign(now, Cut { began: now, keyframe: false, bytes: Vec::new() });
+        }
     }
 
     /// Whether the broadcast has ended and viewers have had time to fetch all of it.
-    pub fn is_done(&self, _now: Instant) -> bool {
-        todo!()
+    pub fn is_done(&self, now: Instant) -> bool {
+        let linger = if self.supply.children() == 0 { LINGER } else { self.config.max_delay };
+        self.unrecorded.is_empty()
+            && self.recording.is_empty()
+            && self.ended.is_some_and(|ended| now - ended >= linger)
     }
 
     /// The next generation to record. Call it after [`Self::ingest`], [`Self::finish`] and every timer.
     pub fn poll_record(&mut self) -> Option<Generation> {
-        todo!()
+        self.unrecorded
+            .pop_front()
+            .inspect(|generation| self.recording.push_back(generation.clone()))
     }
 
     /// Every generation up to `id` is durable, and may now be sent.
-    pub fn recorded(&mut self, _now: Instant, _id: GenerationId) {
-        todo!()
+    pub fn recorded(&mut self, _now: Instant, id: GenerationId) {
+        let count = self.recording.iter().take_while(|generation| generation.id() <= id).count();
+        self.durable.extend(self.recording.drain(..count));
     }
 
     /// A snapshot.
     pub fn stats(&self) -> OriginStats {
-        todo!()
+        OriginStats { published: self.published, children: self.supply.children() }
+    }
+
+    fn sign_cuts(&mut self, now: Instant) {
+        while let Some(cut) = self.cutter.pop() {
+            self.sign(now, cut);
+        }
+    }
+
+    fn sign(&mut self, now: Instant, cut: Cut) {
+        let manifest = Manifest {
+            id: self.next,
+            time: cut.began - self.epoch_began,
+            bitrate: self.cutter.bitrate(now).min(Manifest::MAX_BITRATE),
+            keyframe: cut.keyframe,
+            last: cut.bytes.is_empty(),
+            len: 0,
+            hash: [0; 32],
+            signature: [0; 64],
+        };
+        self.next.seq += 1;
+        self.unrecorded.push_back(Generation::sign(
+            manifest,
+            cut.bytes,
+            &self.config.key,
+            self.config.fidelity,
+        ));
+    }
+
+    fn publish(&mut self, now: Instant, generation: Generation, net: &mut impl Net) {
+        let manifest = generation.manifest().clone();
+        if manifest.id.epoch == self.window.epoch() {
+            self.supply.pass_on(now, &manifest, Lanes::ALL, net);
+        } else {
+            self.supply.begin_epoch(now, &manifest, net);
+        }
+        let seq = manifest.id.seq;
+        self.supply.start_wave(now, seq, blocks_for(manifest.len));
+        self.window.add_manifest(manifest);
+        self.window.add_generation(generation);
+        self.supply.on_verified(now, seq, &self.window, net);
+        self.published += 1;
+    }
+
+    /// A viewer holds a later epoch than ours, so our disk and clock were both behind. Viewers
+    /// would ignore us for ever unless we step past it.
+    fn catch_up(&mut self, now: Instant, later: &Manifest) {
+        if later.id.epoch > self.next.epoch
+            && now - self.started < CATCH_UP_PERIOD
+            && self.ended.is_none()
+            && later.is_signed_by(&self.config.key.stream(), self.config.fidelity)
+        {
+            let epoch = Epoch { count: later.id.epoch.count + 1, nonce: self.rng.random() };
+            (self.next, self.epoch_began) = (GenerationId { epoch, seq: 0 }, now);
+            self.cutter = Cutter::default();
+        }
+    }
+
+    /// Thin leases to many viewers spread a generation fastest.
+    fn seats(&self) -> usize {
+        ((self.supply.capacity() * VIEWER_LOAD) as usize / usize::from(THIN_LEASE)).max(1)
+    }
+
+    fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
+        self.next_upkeep = now + UPKEEP;
+        let pace = self.config.cap.scaled(PACED_SHARE);
+        let capacity = pace.scaled(1.0 - self.tracker.egress().ratio(pace));
+        self.supply.set_uplink(capacity, pace, self.window.bitrate());
+        self.supply.upkeep(now, net);
+        // Seats come and go with the tracker's traffic; a little slack saves evictions.
+        while self.supply.children() > self.seats() + self.seats() / 8
+            && let Some((weakest, _)) = self.supply.weakest()
+        {
+            self.supply.dismiss(now, weakest, net);
+        }
+        self.tracker.offer(Seat {
+            key: net.key(),
+            capacity: self.supply.capacity() as u32,
+            seats: self.seats(),
+            vacant: self.seats().saturating_sub(self.supply.children()),
+            weakest: self.supply.weakest().map_or(STRONG, |(_, strength)| strength),
+        });
+    }
+
+    fn tell_time(&mut self, now: Instant, net: &mut impl Net) {
+        if now >= self.timekeeper.due() {
+            let OriginConfig { key, fidelity, .. } = &self.config;
+            let (time, askers) =
+                self.timekeeper.answer(self.next.epoch, now - self.epoch_began, key, *fidelity);
+            askers.into_iter().for_each(|to| self.tracker.post(to, &time, net));
+        }
     }
 }
 
 impl Role for Origin {
     fn would_answer(&self, _: SocketAddr) -> bool {
-        todo!()
+        self.supply.children() < 2 * self.seats() + 16
     }
-    fn on_answered(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {}
-    fn on_dialled(&mut self, _: Instant, _: LinkId, _: SocketAddr, _: &mut impl Net) {}
-    fn on_closed(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {}
-    fn on_message(&mut self, _: Instant, _: LinkId, _: &[u8], _: &mut impl Net) {}
-    fn on_postcard(&mut self, _: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {}
-    fn on_timer(&mut self, _: Instant, _: &mut impl Net) {}
+
+    fn on_answered(&mut self, now: Instant, link: LinkId, _: &mut impl Net) {
+        self.supply.add(now, link);
+    }
+
+    fn on_dialled(&mut self, _: Instant, _: LinkId, _: SocketAddr, _: &mut impl Net) {
+        unreachable!("the origin never dials");
+    }
+
+    fn on_closed(&mut self, _: Instant, link: LinkId, _: &mut impl Net) {
+        self.supply.remove(link);
+    }
+
+    fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
+        let Some(up) = Up::parse(message) else { return };
+        self.supply.on_message(now, link, &up, &self.window, net);
+        if let Up::Newer(manifest) = up {
+            self.catch_up(now, &manifest);
+        }
+        self.supply.pump(now, &self.window, net);
+    }
+
+    fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
+        match Postcard::parse(postcard) {
+            Some(Postcard::AskTime(nonce)) if self.tracker.can_reply(now) => {
+                self.timekeeper.ask(now, from, nonce);
+                self.tell_time(now, net);
+            }
+            Some(postcard) => self.tracker.handle(now, from, postcard, net),
+            None => {}
+        }
+    }
+
+    fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        if now >= self.cutter.deadline() {
+            self.cutter.close();
+            self.sign_cuts(now);
+        }
+        if now >= self.next_upkeep {
+            self.upkeep(now, net);
+        }
+        for generation in std::mem::take(&mut self.durable) {
+            self.publish(now, generation, net);
+        }
+        self.tracker.on_timer(now, net);
+        self.tell_time(now, net);
+        self.supply.pump(now, &self.window, net);
+    }
+
     fn next_timer(&self) -> Instant {
-        todo!()
+        let publish = if self.durable.is_empty() { Instant::NEVER } else { self.started };
+        [
+            publish,
+            self.cutter.deadline(),
+            self.supply.next_timer(),
+            self.tracker.next_timer(),
+            self.timekeeper.due(),
+        ]
+        .into_iter()
+        .fold(self.next_upkeep, Instant::min)
     }
 }

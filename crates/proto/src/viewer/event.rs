@@ -118,4 +118,12 @@ pub struct ViewerStats {
     pub children: usize,
     /// What it believes its uplink can carry.
     pub uplink: Rate,
+    /// Lanes leased from its suppliers.
+    pub lanes_in: u8,
+    /// Lanes leased to its children.
+    pub lanes_out: u32,
+    /// How old a generation usually is when it has been verified.
+    pub lag: Span,
+    /// It fears pollution, and takes only verified data.
+    pub wary: bool,
 }

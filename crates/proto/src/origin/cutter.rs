@@ -1,0 +1,77 @@
+//! Cutting the input into generations.
+
+use std::collections::VecDeque;
+
+use crate::generation::{MAX_BLOCK_LEN, MAX_GENERATION_LEN};
+use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
+use crate::{Instant, Rate, Span};
+
+/// The stream's rate is averaged over this long, which spans several keyframes.
+const RATE_WINDOW: Span = Span::secs(8);
+
+/// A generation's bytes, before it has a number.
+pub(super) struct Cut {
+    /// When its first byte came.
+    pub began: Instant,
+    pub keyframe: bool,
+    pub bytes: Vec<u8>,
+}
+
+/// Cuts at every keyframe, at the size limit, and by age.
+#[derive(Default)]
+pub(super) struct Cutter {
+    open: Option<Cut>,
+    closed: VecDeque<Cut>,
+    /// When each recent cut began, and its length.
+    recent: VecDeque<(Instant, usize)>,
+    /// A keyframe has come, so there is somewhere to start playing.
+    started: bool,
+}
+
+impl Cutter {
+    pub fn push(&mut self, now: Instant, mut packets: &[u8], mut keyframe: bool) {
+        if keyframe || now >= self.deadline() {
+            self.close();
+        }
+        self.started |= keyframe;
+        while self.started && !packets.is_empty() {
+            let keyframe = std::mem::take(&mut keyframe);
+            let open =
+                self.open.get_or_insert_with(|| Cut { began: now, keyframe, bytes: Vec::new() });
+            let (taken, rest) =
+                packets.split_at(packets.len().min(MAX_GENERATION_LEN - open.bytes.len()));
+            open.bytes.extend_from_slice(taken);
+            packets = rest;
+            if open.bytes.len() == MAX_GENERATION_LEN {
+                self.close();
+            }
+        }
+    }
+
+    /// When the open generation must be closed.
+    pub fn deadline(&self) -> Instant {
+        self.open.as_ref().map_or(Instant::NEVER, |open| {
+            let enough = open.bytes.len() >= FEW_BLOCKS * MAX_BLOCK_LEN;
+            open.began + if enough { GENERATION_TIME } else { LONGEST_GENERATION_TIME }
+        })
+    }
+
+    pub fn close(&mut self) {
+        let Some(cut) = self.open.take() else { return };
+        self.recent.push_back((cut.began, cut.bytes.len()));
+        while self.recent.front().is_some_and(|&(began, _)| cut.began - began >= RATE_WINDOW) {
+            self.recent.pop_front();
+        }
+        self.closed.push_back(cut);
+    }
+
+    pub fn pop(&mut self) -> Option<Cut> {
+        self.closed.pop_front()
+    }
+
+    /// The input's recent rate. The first keyframe alone would make it seem far too high.
+    pub fn bitrate(&self, now: Instant) -> Rate {
+        let span = self.recent.front().map_or(Span::ZERO, |&(began, _)| now - began);
+        Rate::of(self.recent.iter().map(|&(_, len)| len as u64).sum(), span.max(Span::millis(700)))
+    }
+}

@@ -1,0 +1,414 @@
+//! The sending half of a node, the same for the origin and for viewers.
+//!
+//! Children lease lanes, on which each generation is pushed as it comes in, and pull what they
+//! still lack once it is verified. Repairs go first, then pushes, then large pulls.
+
+mod children;
+mod pacer;
+mod pulls;
+mod stock;
+mod train;
+mod waves;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use swarmcast_codec::Digest;
+
+use self::children::{Child, Children};
+use self::pacer::Pacer;
+use self::pulls::Pulls;
+pub(crate) use self::stock::{Mix, Stock};
+use self::train::Train;
+use self::waves::{Due, Waves};
+use crate::generation::MAX_BLOCK_LEN;
+use crate::tuning::*;
+use crate::window::Window;
+use crate::wire::{Down, DownBody, Farewell, Message, Nat, Probe, Pull, Report, Status, Up};
+use crate::{Instant, Lanes, LinkId, Manifest, Net, Rate, Span};
+
+/// What a digest or a list of referrals costs a child's allowance, in packets.
+const FAVOUR: f32 = 2.0;
+/// The most messages of manifests that one child is sent on tuning in.
+const MAX_TUNING_MESSAGES: usize = 16;
+
+/// Payload bytes sent so far.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Output {
+    pub forwarded: u64,
+    pub recoded: u64,
+}
+
+pub(crate) struct Supply {
+    children: Children,
+    waves: Waves,
+    repairs: Pulls,
+    bulk: Pulls,
+    trains: Vec<(LinkId, Train)>,
+    pacer: Pacer,
+    /// When the pacer lets the next packet go, if one is waiting.
+    wake: Instant,
+    /// What every child is told alike.
+    status: Status,
+    /// Packets a second of one stream.
+    stream_pps: f32,
+    /// How many packets of large pulls may wait.
+    bulk_depth: u32,
+    pub output: Output,
+    rng: ChaCha8Rng,
+}
+
+impl Supply {
+    pub fn new(seed: [u8; 32], now: Instant) -> Self {
+        Self {
+            children: Children::default(),
+            waves: Waves::default(),
+            repairs: Pulls::default(),
+            bulk: Pulls::default(),
+            trains: Vec::new(),
+            pacer: Pacer::new(now),
+            wake: Instant::NEVER,
+            status: Status::default(),
+            stream_pps: 0.0,
+            bulk_depth: 0,
+            output: Output::default(),
+            rng: ChaCha8Rng::from_seed(seed),
+        }
+    }
+
+    pub fn children(&self) -> usize {
+        self.children.ledger.children as usize
+    }
+
+    /// The uplink, in lanes.
+    pub fn capacity(&self) -> f32 {
+        self.children.ledger.capacity
+    }
+
+    pub fn leased(&self) -> u32 {
+        self.children.ledger.leased
+    }
+
+    /// Lanes that a newcomer could lease.
+    pub fn room(&self) -> u32 {
+        self.children.ledger.room(NEWCOMER_LOAD)
+    }
+
+    /// The child with the poorest uplink, and that uplink in lanes.
+    pub fn weakest(&self) -> Option<(LinkId, u16)> {
+        self.children
+            .iter()
+            .map(|child| (child.link, child.strength))
+            .min_by_key(|&(_, strength)| strength)
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.trains.iter().map(|(_, train)| train.ends()).fold(self.wake, Instant::min)
+    }
+
+    /// Sets what may be leased, and how fast it is sent.
+    pub fn set_uplink(&mut self, capacity: Rate, pace: Rate, bitrate: Rate) {
+        self.children.ledger.capacity = capacity.ratio(Lanes::price(bitrate)) as f32;
+        self.stream_pps = bitrate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
+        self.pacer.set_rate(pace);
+    }
+
+    /// Sets what children are told of a viewer. While `wary` it pushes nothing.
+    pub fn describe(&mut self, nat: Nat, lag: Span, wary: bool) {
+        self.status.nat = nat;
+        self.status.lag = (lag.as_millis() / 32).clamp(0, 255) as u8;
+        self.status.wary = wary;
+    }
+
+    pub fn add(&mut self, now: Instant, link: LinkId) {
+        self.children.add(now, link);
+    }
+
+    /// Forgets a child whose link has closed.
+    pub fn remove(&mut self, link: LinkId) {
+        self.children.remove(link);
+        self.trains.retain(|(owner, _)| *owner != link);
+    }
+
+    pub fn dismiss(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        self.say(now, link, DownBody::Bye(Farewell::Surplus), net);
+        self.remove(link);
+        net.close(link);
+    }
+
+    pub fn dismiss_all(&mut self, now: Instant, net: &mut impl Net) {
+        self.children.select(|_| true).into_iter().for_each(|link| self.dismiss(now, link, net));
+    }
+
+    /// Drops what belonged to the last epoch, and tells every child of the new one.
+    pub fn begin_epoch(&mut self, now: Instant, first: &Manifest, net: &mut impl Net) {
+        (self.waves, self.repairs, self.bulk) = Default::default();
+        self.status.epoch = first.id.epoch.tag();
+        self.status.have = Default::default();
+        self.pass_on(now, first, Lanes::ALL, net);
+    }
+
+    /// Sends a new manifest to the children that lease any of `lanes`.
+    pub fn pass_on(&mut self, now: Instant, manifest: &Manifest, lanes: Lanes, net: &mut impl Net) {
+        for link in self
+            .children
+            .select(|child| child.lanes & lanes != Lanes::NONE && now - child.heard < QUIET)
+        {
+            self.say(now, link, DownBody::Manifests(vec![manifest.clone()]), net);
+        }
+    }
+
+    /// Starts to push a generation, of which something has just arrived.
+    pub fn start_wave(&mut self, now: Instant, seq: u32, blocks: usize) {
+        if !self.status.wary {
+            self.waves.start(now, seq, blocks);
+        }
+    }
+
+    /// A generation's rank has changed.
+    #[inline]
+    pub fn on_progress(&mut self, now: Instant, seq: u32, stock: &impl Stock) {
+        if self.waves.release(seq, stock) && self.wake == Instant::NEVER {
+            self.wake = now;
+        }
+    }
+
+    /// A generation has been verified. Children that get no pushes to learn it from are told.
+    pub fn on_verified(&mut self, now: Instant, seq: u32, stock: &impl Stock, net: &mut impl Net) {
+        self.on_progress(now, seq, stock);
+        self.refresh_have(stock.window());
+        let Status { wary, epoch, .. } = self.status;
+        for link in
+            self.children.select(|child| (wary || child.wary) && child.awaits(now, epoch, seq))
+        {
+            self.say(now, link, DownBody::Bare, net);
+        }
+    }
+
+    /// A child takes "I have it" to mean that no more pushes of it will come.
+    fn refresh_have(&mut self, window: &Window) {
+        self.status.have = window.have(|seq| self.waves.carries(seq));
+        self.waves.ended = false;
+    }
+
+    /// Handles the messages that any supplier treats alike. `false` if `link` is not a child's.
+    pub fn on_message(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        up: &Up,
+        window: &Window,
+        net: &mut impl Net,
+    ) -> bool {
+        let Some(child) = self.children.get_mut(link) else { return false };
+        child.heard = now;
+        match up {
+            Up::Report(report) => self.on_report(now, link, report, window, net),
+            Up::Probe(probe) => self.on_probe(now, link, *probe),
+            Up::Tune(tenths) => {
+                self.on_tune(now, link, Span::millis(100) * i64::from(*tenths), window, net)
+            }
+            Up::Audit(seq, seed) => {
+                let blocks = window.widen(*seq).and_then(|seq| window.generation(seq)?.blocks());
+                if let Some((layout, blocks)) = blocks
+                    && self.grant_favour(link)
+                {
+                    let digest = Box::new(Digest::of(layout.shape, blocks, seed));
+                    self.say(now, link, DownBody::Digest(*seq, digest), net);
+                }
+            }
+            Up::Bye(_) => {
+                self.remove(link);
+                net.close(link);
+            }
+            Up::Refer(_) | Up::Introduce(_) | Up::Newer(_) => {}
+        }
+        true
+    }
+
+    /// Charges a child for a small service, if it can pay.
+    pub fn grant_favour(&mut self, link: LinkId) -> bool {
+        let child = self.children.get_mut(link).filter(|child| child.allowance.level() >= FAVOUR);
+        child.map(|child| child.allowance.take(FAVOUR)).is_some()
+    }
+
+    fn on_report(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        report: &Report,
+        window: &Window,
+        net: &mut impl Net,
+    ) {
+        let renegotiated = self.children.update(link, report);
+        if report.epoch != self.status.epoch
+            && let Some(newest) = window.newest()
+        {
+            return self.say(now, link, DownBody::Manifests(vec![newest.clone()]), net);
+        }
+        if renegotiated {
+            self.say(now, link, DownBody::Bare, net);
+        }
+        let mut manifests = Vec::new();
+        for pull in report.pulls.iter().take(Report::MAX_PULLS) {
+            let seq = window.widen(pull.seq);
+            if pull.manifest && manifests.len() < Down::MAX_MANIFESTS {
+                manifests.extend(seq.and_then(|seq| window.manifest(seq)).cloned());
+            }
+            let held = seq.filter(|&seq| window.generation(seq).is_some());
+            if pull.count > 0 && !held.is_some_and(|seq| self.accept(now, link, seq, pull)) {
+                self.say(now, link, DownBody::Declined(pull.ticket), net);
+            }
+        }
+        if !manifests.is_empty() && self.grant_favour(link) {
+            self.say(now, link, DownBody::Manifests(manifests), net);
+        }
+    }
+
+    /// Queues as much of a pull as can go soon. A child that has run down its allowance loses
+    /// the right to go ahead of pushes, so that a hog only gets what nobody has leased.
+    fn accept(&mut self, now: Instant, link: LinkId, seq: u32, pull: &Pull) -> bool {
+        let repair_depth = (self.capacity() / 2.0) as u32 + u32::from(REPAIR);
+        let Some(child) = self.children.get_mut(link) else { return false };
+        let allowance = child.allowance.level();
+        let (queue, room) = if pull.count <= REPAIR && allowance > PULL_BURST / 4.0 {
+            let room = repair_depth.saturating_sub(self.repairs.packets());
+            (&mut self.repairs, room)
+        } else {
+            let room = self.bulk_depth.saturating_sub(self.bulk.packets());
+            (&mut self.bulk, room)
+        };
+        let count = u32::from(pull.count).min(room).min(allowance as u32) as u8;
+        if count > 0 {
+            child.allowance.take(count.into());
+            queue.push(link, seq, pull.ticket, count, now + PULL_LIFE);
+            if self.wake == Instant::NEVER {
+                self.wake = now;
+            }
+        }
+        count > 0
+    }
+
+    fn on_probe(&mut self, now: Instant, link: LinkId, probe: Probe) {
+        let index = self.trains.iter().position(|(owner, _)| *owner == link).unwrap_or_else(|| {
+            self.trains.push((link, Train::new(probe.train, now)));
+            self.trains.len() - 1
+        });
+        let train = &mut self.trains[index].1;
+        if train.id != probe.train {
+            *train = Train::new(probe.train, now);
+        }
+        train.add(now, probe);
+    }
+
+    fn on_tune(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        back: Span,
+        window: &Window,
+        net: &mut impl Net,
+    ) {
+        let Some(since) = window.newest().map(|newest| newest.time - back) else { return };
+        let recent: Vec<_> = window
+            .manifests()
+            .rev()
+            .take_while(|manifest| manifest.time >= since)
+            .cloned()
+            .collect();
+        for manifests in recent.chunks(Down::MAX_MANIFESTS).take(MAX_TUNING_MESSAGES) {
+            if self.grant_favour(link) {
+                self.say(now, link, DownBody::Manifests(manifests.to_vec()), net);
+            }
+        }
+    }
+
+    /// Drops dead children, takes back what the uplink cannot carry, and keeps links alive.
+    pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
+        let mut pushed_lanes = 0.0;
+        for child in self.children.slots.iter_mut().flatten() {
+            let lanes = f32::from(child.lanes.count());
+            child.allowance.fill(now, self.stream_pps * (0.25 + lanes / 16.0), PULL_BURST);
+            if !child.wary && !self.status.wary {
+                pushed_lanes += lanes;
+            }
+        }
+        let idle_pps = (self.capacity() - pushed_lanes) * self.stream_pps / 32.0;
+        self.bulk_depth = (idle_pps * PULL_HORIZON.as_secs_f64() as f32).ceil() as u32;
+        self.waves.expire(now);
+
+        for link in self.children.select(|child| now - child.heard > DEAD) {
+            self.remove(link);
+            net.close(link);
+        }
+        for link in self.children.trim() {
+            self.say(now, link, DownBody::Bare, net);
+        }
+        for link in self.children.select(|child| now - child.spoke >= KEEPALIVE) {
+            self.say(now, link, DownBody::Bare, net);
+        }
+    }
+
+    /// Sends what is due and the pacer allows.
+    #[inline]
+    pub fn pump(&mut self, now: Instant, stock: &impl Stock, net: &mut impl Net) {
+        while let Some(index) = self.trains.iter().position(|(_, train)| train.ends() <= now) {
+            let (link, train) = self.trains.swap_remove(index);
+            if let Some(gap_us) = train.gap_us() {
+                self.say(now, link, DownBody::Measured { train: train.id, gap_us }, net);
+            }
+        }
+        while self.wake <= now {
+            if self.repairs.packets() + self.bulk.packets() == 0 && !self.waves.has_work() {
+                self.wake = Instant::NEVER;
+            } else if let Err(wake) = self.pacer.permit(now, net.sent()) {
+                self.wake = wake;
+            } else {
+                let due = (self.repairs.next(now))
+                    .or_else(|| self.waves.next(now, self.status.epoch, &self.children))
+                    .or_else(|| self.bulk.next(now));
+                if self.waves.ended {
+                    self.refresh_have(stock.window());
+                }
+                due.inspect(|due| self.send(now, due, stock, net));
+            }
+        }
+    }
+
+    fn send(&mut self, now: Instant, due: &Due, stock: &impl Stock, net: &mut impl Net) {
+        let Some(status) = self.status_for(now, due.link) else { return };
+        let mut message = Message::default();
+        if let Some((layout, verified)) =
+            stock::code(due, &status, stock, &mut self.rng, &mut message)
+        {
+            net.send(due.link, &message, layout.omitted.into());
+            self.output.forwarded += layout.block_len() as u64;
+            self.output.recoded += if verified { 0 } else { layout.block_len() as u64 };
+        }
+    }
+
+    /// Sends a control message to a child, unpaced.
+    pub fn say(&mut self, now: Instant, link: LinkId, body: DownBody, net: &mut impl Net) {
+        if let Some(status) = self.status_for(now, link) {
+            net.send(link, &Down { status, body }.write(), 0);
+        }
+    }
+
+    /// The head of the next message to a child.
+    #[inline]
+    fn status_for(&mut self, now: Instant, link: LinkId) -> Option<Status> {
+        let ledger = self.children.ledger;
+        let child: &mut Child = self.children.get_mut(link)?;
+        child.spoke = now;
+        child.counter = child.counter.wrapping_add(1);
+        Some(Status {
+            stamp: crate::wire::Stamp::at(now),
+            counter: child.counter,
+            granted: child.lanes.count(),
+            limit: ledger.limit(child),
+            load: (ledger.load() * 100.0) as u8,
+            spare: (self.bulk_depth.saturating_sub(self.bulk.packets()) as f32)
+                .min(child.allowance.level()) as u8,
+            ..self.status
+        })
+    }
+}

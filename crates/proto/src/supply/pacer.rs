@@ -1,0 +1,39 @@
+//! One pacer for the whole uplink.
+
+use crate::bucket::Bucket;
+use crate::{Instant, Rate, Span};
+
+/// The longest burst. Waking for less would cost a timer for every packet.
+const BURST: Span = Span::millis(10);
+
+/// Spaces out stream data. It is charged for everything that the node sends, so control traffic
+/// comes first without ever waiting.
+pub(super) struct Pacer {
+    bytes_per_sec: f32,
+    bytes: Bucket,
+    charged: u64,
+}
+
+impl Pacer {
+    pub fn new(now: Instant) -> Self {
+        Self { bytes_per_sec: 1.0, bytes: Bucket::new(0.0, now), charged: 0 }
+    }
+
+    pub fn set_rate(&mut self, rate: Rate) {
+        self.bytes_per_sec = rate.as_bytes_per_sec().max(1) as f32;
+    }
+
+    /// `Ok` if a packet may go now, given the node's `sent` bytes so far, or else when to ask again.
+    #[inline]
+    pub fn permit(&mut self, now: Instant, sent: u64) -> Result<(), Instant> {
+        let burst = self.bytes_per_sec * BURST.as_secs_f64() as f32;
+        self.bytes.take((sent - self.charged) as f32);
+        self.charged = sent;
+        match self.bytes.fill(now, self.bytes_per_sec, burst) {
+            0.0.. => Ok(()),
+            level => {
+                Err(now + Span::from_secs_f64(f64::from(-level / self.bytes_per_sec)) + BURST / 2)
+            }
+        }
+    }
+}

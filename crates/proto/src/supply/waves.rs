@@ -1,0 +1,101 @@
+//! Pushing: each generation goes round the children in a wave, one packet to each in every round.
+
+use super::Stock;
+use super::children::Children;
+use crate::tuning::released;
+use crate::{Instant, Lanes, LinkId, Span};
+
+/// By now the children have pulled what a wave has not brought.
+const WAVE_LIFE: Span = Span::millis(2_000);
+
+struct Wave {
+    seq: u32,
+    carrying: Lanes,
+    expires: Instant,
+    /// Rounds that the generation's rank allows so far.
+    released: u8,
+    round: u8,
+    /// The next slot of this round.
+    cursor: usize,
+    /// Some child is due a packet in the next round.
+    more: bool,
+}
+
+/// A packet that is due.
+pub(super) struct Due {
+    pub link: LinkId,
+    pub seq: u32,
+    /// The pull's ticket, or 0 for a push.
+    pub ticket: u8,
+    /// How many more will follow it.
+    pub left: u8,
+}
+
+/// The waves under way, oldest first. They hold no packets: each is coded as it is sent.
+#[derive(Default)]
+pub(super) struct Waves {
+    waves: Vec<Wave>,
+    /// A wave has ended since this was last cleared.
+    pub ended: bool,
+}
+
+impl Waves {
+    pub fn start(&mut self, now: Instant, seq: u32, blocks: usize) {
+        let Err(at) = self.waves.binary_search_by_key(&seq, |wave| wave.seq) else { return };
+        let carrying = Lanes::carrying(seq, blocks);
+        let expires = now + WAVE_LIFE;
+        self.waves.insert(
+            at,
+            Wave { seq, carrying, expires, released: 0, round: 0, cursor: 0, more: false },
+        );
+    }
+
+    /// Lets a wave go as far as its generation's rank allows. Returns whether that is further.
+    #[inline]
+    pub fn release(&mut self, seq: u32, stock: &impl Stock) -> bool {
+        let Some(wave) = self.waves.iter_mut().find(|wave| wave.seq == seq) else { return false };
+        wave.released = match stock.partial(seq) {
+            Some(mix) => released(mix.rows.count_ones() as u8),
+            None if stock.window().generation(seq).is_some() => u8::MAX,
+            None => 0,
+        };
+        wave.round < wave.released
+    }
+
+    pub fn carries(&self, seq: u32) -> bool {
+        self.waves.iter().any(|wave| wave.seq == seq)
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.waves.iter().any(|wave| wave.round < wave.released)
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        let before = self.waves.len();
+        self.waves.retain(|wave| wave.expires > now);
+        self.ended |= self.waves.len() < before;
+    }
+
+    pub fn next(&mut self, now: Instant, epoch: u8, children: &Children) -> Option<Due> {
+        loop {
+            let index = self.waves.iter().position(|wave| wave.round < wave.released)?;
+            let wave = &mut self.waves[index];
+            while let Some(slot) = children.slots.get(wave.cursor) {
+                wave.cursor += 1;
+                let Some(child) = slot else { continue };
+                let quota = (child.lanes & wave.carrying).count();
+                if quota > wave.round && !child.wary && child.awaits(now, epoch, wave.seq) {
+                    let left = quota - wave.round - 1;
+                    wave.more |= left > 0;
+                    return Some(Due { link: child.link, seq: wave.seq, ticket: 0, left });
+                }
+            }
+            if std::mem::take(&mut wave.more) {
+                (wave.round, wave.cursor) = (wave.round + 1, 0);
+            } else {
+                self.waves.remove(index);
+                self.ended = true;
+            }
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! The viewers that a tracker knows of, and drawing suppliers from among them.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+use rand::Rng;
+
+use crate::tuning::LANES;
+use crate::wire::{Advert, Caller, Nat};
+use crate::{Contact, Instant, LinkKey, Span};
+
+/// Bounds the pool. Beyond it, it is a sample.
+const MAX_VIEWERS: usize = 1 << 20;
+/// No one advert counts for more lanes than this, so that a few liars cannot open the gates.
+const MAX_CLAIM: u16 = 16 * LANES as u16;
+/// Viewers are grouped by their round trip to the origin, in this many bands...
+const BANDS: usize = 8;
+/// ...of this many 4 ms units.
+const BAND_WIDTH: u8 = 13;
+const SHELVES: usize = BANDS * Nat::ALL.len();
+/// A draw takes the best of this many at random, which evens out load without a pile-on.
+const CHOICES: usize = 3;
+/// Each time that an advert is handed out, it is taken to lose this many lanes.
+const DEBIT: u16 = 3;
+/// An admitted viewer that has not advertised in this time is taken to have gone.
+const RESERVATION: Span = Span::secs(3);
+
+/// Totals over the pool.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Census {
+    /// Viewers that have advertised.
+    pub viewers: usize,
+    /// Viewers that were admitted and have yet to.
+    pub expected: usize,
+    pub starving: usize,
+    /// The sum of their uplinks, in lanes.
+    pub capacity: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub contact: Contact,
+    pub token: u64,
+    pub nat: Nat,
+    band: u8,
+    advertised: bool,
+    starving: bool,
+    capacity: u16,
+    room: u16,
+    /// Its place on its shelf, while it has room.
+    shelved: Option<u32>,
+    /// After this it is likelier to be dead than the others, and is not handed out.
+    stale: Instant,
+    expires: Instant,
+}
+
+impl Entry {
+    fn shelf(&self) -> usize {
+        self.nat as usize * BANDS + usize::from(self.band)
+    }
+
+    /// Large and idle uplinks first.
+    fn appeal(&self) -> f32 {
+        f32::from(self.room).powi(3) / f32::from(self.capacity.max(1)).powi(2)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Pool {
+    entries: Vec<Entry>,
+    index: HashMap<SocketAddr, u32>,
+    /// The entries with room, by NAT and band.
+    shelves: [Vec<u32>; SHELVES],
+    census: Census,
+    swept: usize,
+}
+
+fn band_of(caller: &Caller) -> u8 {
+    (caller.distance / BAND_WIDTH).min(BANDS as u8 - 1)
+}
+
+/// How much a caller is to be matched with each viewer on a shelf. Open viewers are the only ones
+/// that those behind a symmetric NAT can reach, so the two are kept for each other.
+fn affinity(caller: &Caller, shelf: usize) -> f32 {
+    let reach = match (caller.nat, Nat::ALL[shelf / BANDS]) {
+        (ours, theirs) if !ours.can_reach(theirs) => 0.0,
+        (Nat::Open, Nat::Symmetric) => 4.0,
+        (Nat::Open | Nat::Cone, Nat::Open) => 0.4,
+        _ => 1.0,
+    };
+    let nearness = match usize::from(band_of(caller)).abs_diff(shelf % BANDS) {
+        0 => 6.0,
+        1 => 3.0,
+        _ => 1.0,
+    };
+    reach * nearness
+}
+
+impl Pool {
+    pub fn census(&self) -> Census {
+        self.census
+    }
+
+    pub fn contains(&self, address: SocketAddr) -> bool {
+        self.index.contains_key(&address)
+    }
+
+    /// Counts a viewer from the moment that it is admitted.
+    pub fn reserve(&mut self, now: Instant, address: SocketAddr) {
+        if !self.contains(address) {
+            self.insert(Entry {
+                contact: Contact { address, key: LinkKey([0; 32]) },
+                token: 0,
+                nat: Nat::Open,
+                band: 0,
+                advertised: false,
+                starving: false,
+                capacity: 0,
+                room: 0,
+                shelved: None,
+                stale: now,
+                expires: now + RESERVATION,
+            });
+        }
+    }
+
+    pub fn advertise(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        caller: &Caller,
+        advert: Advert,
+        interval: Span,
+    ) {
+        self.remove(address);
+        let capacity = caller.strength.unwrap_or(0).min(MAX_CLAIM);
+        self.insert(Entry {
+            contact: Contact { address, key: advert.key },
+            token: caller.token,
+            nat: caller.nat,
+            band: band_of(caller),
+            advertised: true,
+            starving: caller.starving,
+            capacity,
+            room: advert.room.min(capacity),
+            shelved: None,
+            stale: now + interval + Span::millis(500),
+            expires: now + interval + Span::secs(3),
+        });
+    }
+
+    fn insert(&mut self, mut entry: Entry) {
+        if self.entries.len() == MAX_VIEWERS {
+            return;
+        }
+        let id = self.entries.len() as u32;
+        if entry.room >= 2 {
+            let shelf = &mut self.shelves[entry.shelf()];
+            entry.shelved = Some(shelf.len() as u32);
+            shelf.push(id);
+        }
+        self.census.viewers += usize::from(entry.advertised);
+        self.census.expected += usize::from(!entry.advertised);
+        self.census.starving += usize::from(entry.starving);
+        self.census.capacity += u64::from(entry.capacity);
+        self.index.insert(entry.contact.address, id);
+        self.entries.push(entry);
+    }
+
+    pub fn remove(&mut self, address: SocketAddr) {
+        let Some(id) = self.index.remove(&address) else { return };
+        self.unshelve(id);
+        let entry = self.entries.swap_remove(id as usize);
+        self.census.viewers -= usize::from(entry.advertised);
+        self.census.expected -= usize::from(!entry.advertised);
+        self.census.starving -= usize::from(entry.starving);
+        self.census.capacity -= u64::from(entry.capacity);
+        if let Some(moved) = self.entries.get(id as usize) {
+            self.index.insert(moved.contact.address, id);
+            if let Some(place) = moved.shelved {
+                self.shelves[moved.shelf()][place as usize] = id;
+            }
+        }
+    }
+
+    fn unshelve(&mut self, id: u32) {
+        let entry = &mut self.entries[id as usize];
+        let Some(place) = entry.shelved.take() else { return };
+        let shelf = &mut self.shelves[entry.shelf()];
+        shelf.swap_remove(place as usize);
+        if let Some(&moved) = shelf.get(place as usize) {
+            self.entries[moved as usize].shelved = Some(place);
+        }
+    }
+
+    /// Looks through a tenth of the pool for viewers that have gone silent.
+    pub fn sweep(&mut self, now: Instant) {
+        for _ in 0..self.entries.len().div_ceil(10) {
+            self.swept = if self.swept == 0 {
+                self.entries.len()
+            } else {
+                self.swept.min(self.entries.len())
+            } - 1;
+            let entry = &self.entries[self.swept];
+            if entry.expires <= now {
+                self.remove(entry.contact.address);
+            }
+        }
+    }
+
+    /// Up to `count` suppliers for a caller, each one's room debited if the caller is to `lease`.
+    pub fn draw(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        caller: &Caller,
+        count: usize,
+        lease: bool,
+        rng: &mut impl Rng,
+    ) -> Vec<Entry> {
+        let mut drawn: Vec<Entry> = Vec::with_capacity(count);
+        let mut weights: [f32; SHELVES] =
+            std::array::from_fn(|shelf| self.shelves[shelf].len() as f32 * affinity(caller, shelf));
+        // A new viewer behind a NAT learns which kind it is from an open supplier.
+        let mut open_only = weights;
+        open_only[BANDS..].fill(0.0);
+        let opens =
+            if caller.admitted || open_only.iter().all(|&weight| weight == 0.0) { 0 } else { 2 };
+        for weights in [&mut weights, &mut open_only] {
+            (1..SHELVES).for_each(|shelf| weights[shelf] += weights[shelf - 1]);
+        }
+
+        for attempt in 0..2 * count {
+            let weights = if attempt < opens { &open_only } else { &weights };
+            let fresh = |entry: &Entry| {
+                entry.contact.address != address && drawn.iter().all(|it| it.token != entry.token)
+            };
+            let mut best: Option<u32> = None;
+            for _ in 0..CHOICES {
+                let Some(id) = self.sample(weights, rng) else { continue };
+                let entry = &self.entries[id as usize];
+                if entry.stale <= now {
+                    self.unshelve(id);
+                } else if fresh(entry)
+                    && best.is_none_or(|best| entry.appeal() > self.entries[best as usize].appeal())
+                {
+                    best = Some(id);
+                }
+            }
+            let Some(id) = best else { continue };
+            let entry = &mut self.entries[id as usize];
+            drawn.push(*entry);
+            entry.room = entry.room.saturating_sub(if lease { DEBIT } else { 0 });
+            if entry.room < 2 {
+                self.unshelve(id);
+            }
+            if drawn.len() == count {
+                break;
+            }
+        }
+        drawn
+    }
+
+    fn sample(&self, cumulative: &[f32; SHELVES], rng: &mut impl Rng) -> Option<u32> {
+        let point = rng.random::<f32>() * cumulative[SHELVES - 1];
+        let shelf = self.shelves.get(cumulative.partition_point(|&sum| sum <= point))?;
+        (!shelf.is_empty()).then(|| shelf[rng.random_range(0..shelf.len() as u32) as usize])
+    }
+}

@@ -1,0 +1,181 @@
+//! One generation being received: its packets, who sent each, and mending it if they do not verify.
+
+use swarmcast_codec::{Decoder, Digest, MAX_BLOCKS, encode};
+
+use super::suppliers::{Mask, slots};
+use crate::generation::Layout;
+use crate::supply::Mix;
+use crate::wire::Coded;
+use crate::{Fidelity, Generation, Manifest};
+
+/// Stands for the sender of a row that no one supplier answers for.
+const NOBODY: u8 = u8::MAX;
+/// After this many failures nothing held is worth keeping.
+const MAX_FAILURES: u8 = 4;
+
+/// A packet that a digest called bad, kept until the true generation can prove it.
+struct Exhibit {
+    sender: u8,
+    coefficients: Vec<u8>,
+    payload: Vec<u8>,
+}
+
+pub(super) struct Assembly {
+    layout: Layout,
+    decoder: Decoder,
+    /// The supplier's slot for each row.
+    senders: [u8; MAX_BLOCKS],
+    /// Rows whose senders said that they had verified the generation.
+    vouched: u32,
+    /// Rows that may be passed on.
+    mixable: u32,
+    /// How often it has failed its hash.
+    failures: u8,
+    exhibits: Vec<Exhibit>,
+}
+
+/// What a digest showed.
+pub(super) struct Finding {
+    /// The suppliers that vouched for a bad packet, if the digest is honest.
+    pub accused: Mask,
+    /// Bad data came by way of a trusted supplier's recoding, so it is spreading through the mesh.
+    pub spreading: bool,
+}
+
+impl Assembly {
+    /// An empty assembly, in the memory of a `spare` one if there is one.
+    pub fn new(layout: Layout, spare: Option<Self>) -> Self {
+        let decoder = spare.map_or_else(
+            || Decoder::new(layout.shape),
+            |Self { mut decoder, .. }| {
+                decoder.reset(layout.shape);
+                decoder
+            },
+        );
+        Self { layout, decoder, senders: [NOBODY; MAX_BLOCKS], vouched: 0, mixable: 0, failures: 0, exhibits: Vec::new() }
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
+    }
+
+    /// How many more packets it takes.
+    #[inline]
+    pub fn missing(&self) -> usize {
+        self.layout.shape.blocks() - self.decoder.rank()
+    }
+
+    /// The payload bytes that it holds.
+    pub fn held(&self) -> u64 {
+        (self.decoder.rank() * self.layout.block_len()) as u64
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failures > 0
+    }
+
+    /// What may be passed on: nothing, once it is known to be polluted.
+    #[inline]
+    pub fn mix(&self) -> Mix<'_> {
+        Mix { layout: self.layout, decoder: &self.decoder, rows: if self.has_failed() { 0 } else { self.mixable } }
+    }
+
+    /// Returns whether the packet raised the rank.
+    #[inline]
+    pub fn absorb(&mut self, coded: &Coded, sender: usize, trusted: bool) -> bool {
+        let row = self.decoder.rank();
+        let raised = self.decoder.absorb(coded.coefficients, coded.payload);
+        if raised {
+            self.senders[row] = sender as u8;
+            self.vouched |= u32::from(coded.label.verified) << row;
+            self.mixable |= u32::from(trusted) << row;
+        }
+        raised
+    }
+
+    /// The suppliers of these rows.
+    fn senders_of(&self, rows: u32) -> Mask {
+        slots(rows).map(|row| self.senders[row]).filter(|&sender| sender != NOBODY).fold(0, |mask, it| mask | 1 << it)
+    }
+
+    fn rows(&self) -> u32 {
+        ((1u64 << self.decoder.rank()) - 1) as u32
+    }
+
+    pub fn senders(&self) -> Mask {
+        self.senders_of(self.rows())
+    }
+
+    /// A supplier has gone, and another may take its slot.
+    pub fn forget(&mut self, slot: usize) {
+        self.senders.iter_mut().filter(|sender| usize::from(**sender) == slot).for_each(|it| *it = NOBODY);
+        self.exhibits.retain(|exhibit| usize::from(exhibit.sender) != slot);
+    }
+
+    /// Decodes a full assembly and checks it.
+    pub fn verify(&mut self, manifest: &Manifest, fidelity: Fidelity) -> Option<Generation> {
+        let mut blocks = vec![0; self.layout.shape.len()];
+        self.decoder.decode(&mut blocks);
+        let generation = Generation::check(manifest, blocks, fidelity);
+        if generation.is_none() {
+            self.count_failure();
+        }
+        generation
+    }
+
+    pub fn count_failure(&mut self) {
+        self.failures = self.failures % MAX_FAILURES + 1;
+    }
+
+    /// The supplier that vouched for every row of a failed assembly, which proves it a polluter.
+    pub fn sole_culprit(&self) -> Option<usize> {
+        let sender = self.senders[0];
+        let alone = slots(self.rows()).all(|row| self.senders[row] == sender);
+        (alone && sender != NOBODY && self.vouched == self.rows()).then_some(sender.into())
+    }
+
+    /// Whether digests have failed to mend it so often that it is best to start again.
+    pub fn is_hopeless(&self) -> bool {
+        self.failures == MAX_FAILURES
+    }
+
+    /// Drops every row.
+    pub fn wipe(&mut self) {
+        self.decoder.retain(0);
+        (self.vouched, self.mixable) = (0, 0);
+    }
+
+    /// Removes the errors that a digest shows. A lying digest costs packets, and convicts nobody.
+    pub fn cleanse(&mut self, seed: &[u8; 16], digest: &Digest) -> Finding {
+        let bad = self.decoder.failing(seed, digest);
+        let finding =
+            Finding { accused: self.senders_of(bad & self.vouched), spreading: bad & !self.vouched & self.mixable != 0 };
+        for row in slots(bad & self.vouched).filter(|&row| self.senders[row] != NOBODY) {
+            let (coefficients, payload) = self.decoder.row(row);
+            let sender = self.senders[row];
+            if self.exhibits.len() < MAX_BLOCKS && self.exhibits.iter().all(|exhibit| exhibit.sender != sender) {
+                self.exhibits.push(Exhibit { sender, coefficients: coefficients.to_vec(), payload: payload.to_vec() });
+            }
+        }
+
+        let (senders, vouched, good) = (self.senders, self.vouched, self.rows() & !bad);
+        self.decoder.cleanse(seed, digest);
+        (self.senders, self.vouched, self.mixable) = ([NOBODY; MAX_BLOCKS], 0, 0);
+        for (new, old) in slots(good).enumerate() {
+            self.senders[new] = senders[old];
+            self.vouched |= (vouched >> old & 1) << new;
+        }
+        finding
+    }
+
+    /// The suppliers that vouched for a packet which the true generation contradicts.
+    pub fn convict(&self, truth: &Generation) -> Mask {
+        let Some((layout, blocks)) = truth.blocks() else { return 0 };
+        let lied = |exhibit: &&Exhibit| {
+            let mut payload = vec![0; layout.shape.block_len()];
+            encode(layout.shape, blocks, &exhibit.coefficients, &mut payload);
+            payload != exhibit.payload
+        };
+        self.exhibits.iter().filter(lied).fold(0, |mask, exhibit| mask | 1 << exhibit.sender)
+    }
+}

@@ -1,0 +1,303 @@
+//! Getting the rest of one generation: what is still on its way, and whom to pull the remainder from.
+//!
+//! The receiver owns the budget. It asks for exactly what neither pushes nor earlier pulls will
+//! bring, so that little is sent that it turns out not to need.
+
+use rand::Rng;
+
+use super::assembly::Assembly;
+use super::suppliers::{MAX_SUPPLIERS, Mask, Supplier, Suppliers, slots};
+use crate::bucket::Bucket;
+use crate::tuning::{PULL_LIFE, PUSH_PATIENCE, REPAIR};
+use crate::wire::{Label, Pull, ShortSeq, Up};
+use crate::{Instant, Lanes, Net, Span};
+
+/// How soon to try again when nobody could be asked.
+const RETRY: Span = Span::millis(40);
+/// Beyond the round trip, how long a repair, a manifest or a digest may take.
+const SERVICE: Span = Span::millis(60);
+
+/// What one supplier has pushed.
+#[derive(Clone, Copy, Default)]
+struct Pushed {
+    useful: u8,
+    /// How many it last said would follow.
+    left: Option<u8>,
+}
+
+struct Pending {
+    slot: u8,
+    ticket: u8,
+    /// Packets that may still come.
+    coming: u8,
+    answered: bool,
+    sent: Instant,
+    due: Instant,
+}
+
+/// The search for an honest digest of a generation that has failed its hash.
+pub(super) struct Audit {
+    pub seed: [u8; 16],
+    pub asked: Mask,
+    due: Instant,
+}
+
+/// What a review may spend, and how pressed it is.
+pub(super) struct Means<'a, R> {
+    pub suppliers: &'a mut Suppliers,
+    /// Packets of large pulls that our downlink can take now.
+    pub intake: &'a mut Bucket,
+    /// We take no pushes.
+    pub wary: bool,
+    /// Generations before this one are about to be played.
+    pub urgent_before: u32,
+    pub rng: &'a mut R,
+}
+
+pub(super) struct Chase {
+    pub seq: u32,
+    /// There is one as soon as the generation's length is known.
+    pub assembly: Option<Assembly>,
+    pub carrying: Lanes,
+    /// Suppliers that say they have verified it.
+    pub holders: Mask,
+    /// Holders that have failed us over it, and those that seem to have polluted it.
+    pub tried: Mask,
+    pub accused: Mask,
+    /// We no longer count on pushes, and have asked that they stop.
+    pub written_off: bool,
+    pub audit: Option<Audit>,
+    /// When a packet last came or, if later, when a trusted holder was first known.
+    pub progress: Instant,
+    pub next_review: Instant,
+    next_manifest_request: Instant,
+    pushed: [Pushed; MAX_SUPPLIERS],
+    pulls: Vec<Pending>,
+}
+
+impl Chase {
+    pub fn new(seq: u32, now: Instant) -> Self {
+        Self {
+            seq,
+            assembly: None,
+            carrying: Lanes::NONE,
+            holders: 0,
+            tried: 0,
+            accused: 0,
+            written_off: false,
+            audit: None,
+            progress: now,
+            next_review: Instant::NEVER,
+            next_manifest_request: now,
+            pushed: Default::default(),
+            pulls: Vec::new(),
+        }
+    }
+
+    /// Notes that a packet came, `useful` or not.
+    #[inline]
+    pub fn on_packet(&mut self, now: Instant, slot: usize, label: &Label, useful: bool, suppliers: &mut Suppliers) {
+        let grace = suppliers.jitter.grace();
+        self.progress = now;
+        if self.holders != 0 {
+            self.next_review = now + grace;
+        }
+        if label.ticket == 0 {
+            let pushed = &mut self.pushed[slot];
+            pushed.useful = pushed.useful.saturating_add(useful.into());
+            pushed.left = Some(pushed.left.map_or(label.left, |left| left.min(label.left)));
+        } else if let Some(pull) = self.pending(slot, label.ticket) {
+            if !std::mem::replace(&mut pull.answered, true)
+                && let Some(supplier) = suppliers.get_mut(slot)
+            {
+                let taken = now - pull.sent;
+                supplier.round_trip += (taken - supplier.round_trip) / if taken < supplier.round_trip { 2 } else { 16 };
+                supplier.strikes = 0;
+                supplier.judge(if useful { 1.0 } else { 0.0 });
+            }
+            pull.coming = pull.coming.min(label.left);
+            if pull.coming <= REPAIR {
+                pull.due = pull.due.min(now + grace + SERVICE);
+            }
+        }
+    }
+
+    fn pending(&mut self, slot: usize, ticket: u8) -> Option<&mut Pending> {
+        self.pulls.iter_mut().find(|pull| (usize::from(pull.slot), pull.ticket) == (slot, ticket))
+    }
+
+    pub fn on_declined(&mut self, now: Instant, slot: usize, ticket: u8) {
+        if let Some(pull) = self.pending(slot, ticket) {
+            (pull.coming, pull.answered) = (0, true);
+            self.tried |= 1 << slot;
+            self.next_review = now;
+        }
+    }
+
+    /// A supplier has gone, and another may take its slot.
+    pub fn forget(&mut self, now: Instant, slot: usize) {
+        for mask in [&mut self.holders, &mut self.tried, &mut self.accused] {
+            *mask &= !(1 << slot);
+        }
+        self.pushed[slot] = Pushed::default();
+        self.pulls.retain(|pull| usize::from(pull.slot) != slot);
+        self.assembly.iter_mut().for_each(|assembly| assembly.forget(slot));
+        self.next_review = self.next_review.min(now + RETRY);
+    }
+
+    /// Scores each supplier on the pushes that it owed, once the generation is complete.
+    pub fn judge_pushes(&self, suppliers: &mut Suppliers) {
+        for (slot, supplier) in suppliers.iter_mut() {
+            let quota = supplier.quota(self.seq, self.carrying);
+            if quota > 0 {
+                supplier.judge(f32::from(self.pushed[slot].useful) / f32::from(quota));
+            }
+        }
+    }
+
+    /// Begins to look for a digest.
+    pub fn start_audit(&mut self, now: Instant, seed: [u8; 16]) {
+        self.audit = Some(Audit { seed, asked: 0, due: now });
+        self.next_review = now;
+    }
+
+    /// Asks for whatever is missing and not on its way, and sets the time of the next review.
+    pub fn review(&mut self, now: Instant, has_manifest: bool, means: &mut Means<impl Rng>, net: &mut impl Net) {
+        self.next_review = Instant::NEVER;
+        let holders = slots(self.holders).filter(|&slot| means.suppliers.get(slot).is_some_and(|it| it.is_live(now)));
+        let mut holders = holders.fold(0, |mask, slot| mask | 1 << slot);
+        if holders & !self.accused != 0 {
+            holders &= !self.accused;
+        } else if holders == 0 {
+            if self.holders != 0 {
+                self.next_review = now + PUSH_PATIENCE;
+            }
+            return;
+        }
+        if !has_manifest {
+            self.request_manifest(now, holders, means);
+        }
+        if self.audit.is_some() {
+            return self.request_digest(now, holders, means, net);
+        }
+        let Some(missing) = self.assembly.as_ref().map(Assembly::missing) else { return };
+        let pulled = self.pulls_coming(now, means.suppliers);
+        let pushed = if means.wary || missing <= pulled { 0 } else { self.pushes_coming(now, holders, means.suppliers) };
+        if missing > pulled + pushed {
+            self.pull(now, (missing - pulled - pushed) as u8, holders, means);
+        }
+    }
+
+    fn wake_by(&mut self, time: Instant) {
+        self.next_review = self.next_review.min(time);
+    }
+
+    fn pulls_coming(&mut self, now: Instant, suppliers: &mut Suppliers) -> usize {
+        for pull in self.pulls.extract_if(.., |pull| pull.coming == 0 || pull.due <= now) {
+            if let Some(supplier) = suppliers.get_mut(pull.slot.into()).filter(|_| !pull.answered) {
+                supplier.strikes = supplier.strikes.saturating_add(1);
+                supplier.judge(0.0);
+                self.tried |= 1 << pull.slot;
+            }
+        }
+        self.next_review = self.pulls.iter().map(|pull| pull.due).fold(self.next_review, Instant::min);
+        self.pulls.iter().map(|pull| usize::from(pull.coming)).sum()
+    }
+
+    /// A holder has pushed all that it will. The others are waited for while packets keep coming.
+    fn pushes_coming(&mut self, now: Instant, holders: Mask, suppliers: &mut Suppliers) -> usize {
+        if self.written_off {
+            return 0;
+        }
+        let (mut coming, mut owing) = (0, 0);
+        for (slot, supplier) in suppliers.iter().filter(|(slot, it)| self.holders >> slot & 1 == 0 && it.is_live(now)) {
+            let left = self.pushed[slot].left.unwrap_or_else(|| supplier.quota(self.seq, self.carrying));
+            coming += usize::from(left);
+            owing |= Mask::from(left > 0) << slot;
+        }
+        // A lone holder is likely the origin, or a liar: either way the rest have yet to get going.
+        let patience = if holders.count_ones() > 1 { PUSH_PATIENCE } else { PUSH_PATIENCE * 2 };
+        let believed = slots(holders).any(|slot| suppliers.get(slot).is_some_and(|it| it.trusted));
+        let deadline = self.progress + if believed { patience } else { patience * 3 };
+        if coming > 0 && now >= deadline {
+            self.written_off = true;
+            suppliers.due |= owing;
+            return 0;
+        }
+        if coming > 0 {
+            self.wake_by(deadline);
+        }
+        coming
+    }
+
+    /// The holder that is likely to send `count` packets soonest.
+    fn best(&self, count: u8, holders: Mask, means: &mut Means<impl Rng>) -> Option<usize> {
+        let mut expected_ms = |slot: usize, supplier: &Supplier| {
+            let status = supplier.status.filter(|status| count <= REPAIR || status.spare > 0)?;
+            let shortfall = f32::from(count.saturating_sub(status.spare)) / f32::from(count.max(1));
+            Some(
+                supplier.round_trip.as_millis() as f32
+                    + 300.0 * (1.0 - supplier.delivery)
+                    + 100.0 * f32::from(supplier.strikes)
+                    + 150.0 * (shortfall + (self.tried >> slot & 1) as f32)
+                    + 0.6 * f32::from(status.load)
+                    + 30.0 * means.rng.random::<f32>(),
+            )
+        };
+        let scored = slots(holders).filter_map(|slot| Some((slot, expected_ms(slot, means.suppliers.get(slot)?)?)));
+        scored.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
+    }
+
+    fn pull(&mut self, now: Instant, deficit: u8, mut holders: Mask, means: &mut Means<impl Rng>) {
+        // A loss costs a round trip, which is worth a spare packet only in bulk or near the deadline.
+        let mut count = deficit + deficit / 20 + u8::from(self.seq < means.urgent_before && deficit != REPAIR);
+        if count > REPAIR && means.intake.level() <= 0.0 {
+            return self.wake_by(now + RETRY);
+        }
+        let grace = means.suppliers.jitter.grace();
+        while count > 0 {
+            let Some(slot) = self.best(count, holders, means) else { return self.wake_by(now + RETRY) };
+            let Some(supplier) = means.suppliers.get_mut(slot) else { return };
+            let Some(status) = &mut supplier.status else { return };
+            let asked = if count <= REPAIR { count } else { count.min(status.spare) };
+            status.spare = status.spare.saturating_sub(asked);
+            supplier.ticket = supplier.ticket % u8::MAX + 1;
+            let ticket = supplier.ticket;
+            supplier.pulls.push(Pull { seq: ShortSeq::of(self.seq), count: asked, manifest: false, ticket });
+            let due = now + supplier.round_trip + grace + if asked <= REPAIR { SERVICE } else { PULL_LIFE };
+            self.pulls.push(Pending { slot: slot as u8, ticket, coming: asked, answered: false, sent: now, due });
+            self.wake_by(due);
+            means.suppliers.due |= 1 << slot;
+            means.intake.take(asked.into());
+            holders &= !(1 << slot);
+            count -= asked;
+        }
+    }
+
+    fn request_manifest(&mut self, now: Instant, holders: Mask, means: &mut Means<impl Rng>) {
+        if now >= self.next_manifest_request
+            && let Some(slot) = self.best(1, holders, means)
+            && let Some(supplier) = means.suppliers.get_mut(slot)
+        {
+            supplier.pulls.push(Pull { seq: ShortSeq::of(self.seq), count: 0, manifest: true, ticket: 1 });
+            self.next_manifest_request = now + supplier.round_trip + SERVICE;
+            self.tried ^= 1 << slot;
+            means.suppliers.due |= 1 << slot;
+        }
+        self.wake_by(self.next_manifest_request.max(now + RETRY));
+    }
+
+    fn request_digest(&mut self, now: Instant, holders: Mask, means: &mut Means<impl Rng>, net: &mut impl Net) {
+        let Some((asked, due)) = self.audit.as_ref().map(|audit| (audit.asked, audit.due)) else { return };
+        let fresh = if holders & !asked == 0 { holders } else { holders & !asked };
+        if now >= due
+            && let Some(slot) = self.best(1, fresh, means)
+            && let Some((supplier, audit)) = means.suppliers.get(slot).zip(self.audit.as_mut())
+        {
+            net.send(supplier.link, &Up::Audit(ShortSeq::of(self.seq), audit.seed).write(), 0);
+            audit.asked |= 1 << slot;
+            audit.due = now + supplier.round_trip + SERVICE;
+        }
+        self.wake_by(self.audit.as_ref().map_or(due, |audit| audit.due).max(now + RETRY));
+    }
+}

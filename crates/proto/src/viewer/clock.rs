@@ -1,0 +1,77 @@
+//! The origin's clock, as a viewer follows it.
+//!
+//! The origin signs its time together with a nonce of ours, so it read its clock after we sent the
+//! nonce. Counting from the moment of sending can therefore only make generations seem older than
+//! they are.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+
+use crate::wire::{Postcard, SignedTime};
+use crate::{Epoch, Fidelity, Instant, Span, StreamKey};
+
+/// How often the time is asked for again, against drift.
+const REFRESH: Span = Span::secs(600);
+/// Two clocks are taken to drift apart by no more than one part in this many.
+const DRIFT: i64 = 5_000;
+/// How many unanswered requests are remembered.
+const MAX_NONCES: usize = 8;
+
+#[derive(Clone, Copy)]
+struct Reading {
+    epoch: Epoch,
+    /// When the epoch began, at the earliest.
+    began: Instant,
+    taken: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Clock {
+    reading: Option<Reading>,
+    nonces: VecDeque<(u64, Instant)>,
+    next_request: Option<Instant>,
+    round_trip: Span,
+}
+
+impl Clock {
+    /// When `epoch` began, at the earliest, if that is known.
+    pub fn began(&self, epoch: Epoch, now: Instant) -> Option<Instant> {
+        let reading = self.reading.filter(|reading| reading.epoch == epoch)?;
+        Some(reading.began - (now - reading.taken) / DRIFT)
+    }
+
+    /// The round trip to the origin, or zero until it is known.
+    pub fn round_trip(&self) -> Span {
+        self.round_trip
+    }
+
+    /// A request to send to the origin, if the time of `epoch` is unknown or stale.
+    pub fn poll(&mut self, now: Instant, epoch: Epoch, rng: &mut impl Rng) -> Option<Postcard> {
+        let good = self.reading.is_some_and(|reading| reading.epoch >= epoch && now - reading.taken < REFRESH);
+        if good || self.next_request.is_some_and(|next| now < next) {
+            return None;
+        }
+        // After a restart the whole swarm asks at once, so retries are spread out and slow down.
+        let pause = Span::millis(250 + 100 * self.nonces.len() as i64);
+        self.next_request = Some(now + pause.scaled(rng.random_range(1.0..1.5)));
+        if self.nonces.len() == MAX_NONCES {
+            self.nonces.pop_front();
+        }
+        let nonce = rng.random();
+        self.nonces.push_back((nonce, now));
+        Some(Postcard::AskTime(nonce))
+    }
+
+    pub fn on_time(&mut self, now: Instant, signed: &SignedTime, stream: &StreamKey, fidelity: Fidelity) {
+        let Some(&(_, sent)) = self.nonces.iter().find(|(nonce, _)| signed.nonces.contains(nonce)) else { return };
+        if self.reading.is_none_or(|reading| reading.epoch <= signed.epoch)
+            && fidelity.signatures.verify(stream, &signed.signed_bytes(stream), &signed.signature)
+        {
+            self.reading = Some(Reading { epoch: signed.epoch, began: sent - signed.time, taken: sent });
+            self.round_trip = now - sent;
+            self.nonces.clear();
+            self.next_request = None;
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! How far behind the origin to play: steadily, and just behind the slowest recent generation.
+
+use crate::tuning::{DELAY_DECAY, PLAYOUT_MARGIN};
+use crate::{Instant, Span};
+
+/// The slowest generation is remembered for one to two of these.
+const MEMORY: Span = Span::secs(5);
+/// Until it has its own figures, a viewer expects to be this much later than its suppliers usually are.
+const HEADROOM: Span = Span::millis(500);
+/// The delay grows by at most this share of the time that passes, unless play stalls.
+const GROWTH: f64 = 0.25;
+
+pub(super) struct Delay {
+    current: Span,
+    ceiling: Span,
+    adjusted: Instant,
+    /// The usual age of a generation when it is verified, once one has been.
+    usual: Option<Span>,
+    /// The greatest age in the last period and in this one, and when this one began.
+    slowest: [Span; 2],
+    period_began: Instant,
+}
+
+impl Delay {
+    pub fn new(ceiling: Span, now: Instant) -> Self {
+        let slowest = [Span::secs(2), Span::ZERO];
+        Self { current: ceiling, ceiling, adjusted: now, usual: None, slowest, period_began: now }
+    }
+
+    pub fn current(&self) -> Span {
+        self.current
+    }
+
+    pub fn target(&self) -> Span {
+        (self.slowest[0].max(self.slowest[1]) + PLAYOUT_MARGIN).min(self.ceiling)
+    }
+
+    pub fn usual_age(&self) -> Span {
+        self.usual.unwrap_or(self.slowest[0] - HEADROOM)
+    }
+
+    /// Forgets our own figures, and goes by how old generations usually are for our suppliers.
+    pub fn expect(&mut self, now: Instant, suppliers_age: Span) {
+        (self.usual, self.slowest, self.period_began) = (None, [suppliers_age + HEADROOM, Span::ZERO], now);
+    }
+
+    /// Nothing is playing, so the delay can jump to its target.
+    pub fn restart(&mut self, now: Instant) {
+        (self.current, self.adjusted) = (self.target(), now);
+    }
+
+    /// A generation that we followed from its birth has been verified at this age.
+    pub fn on_verified(&mut self, now: Instant, age: Span) {
+        if now - self.period_began > MEMORY {
+            (self.slowest, self.period_began) = ([self.slowest[1], Span::ZERO], now);
+        }
+        self.slowest[1] = self.slowest[1].max(age);
+        let usual = self.usual_age();
+        self.usual = Some(usual + (age - usual) / 16);
+    }
+
+    /// A generation has been played at this age, which is more than the delay after a stall.
+    pub fn on_play(&mut self, now: Instant, age: Span) {
+        if age > self.current + Span::millis(20) {
+            self.current = age.min(self.ceiling);
+        }
+        let elapsed = (now - std::mem::replace(&mut self.adjusted, now)).min(Span::millis(300));
+        self.current = self.target().clamp(self.current - elapsed.scaled(DELAY_DECAY), self.current + elapsed.scaled(GROWTH));
+    }
+}

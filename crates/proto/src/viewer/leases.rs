@@ -1,0 +1,117 @@
+//! Which supplier carries each of a viewer's lanes, and which suppliers are worth keeping.
+
+use super::suppliers::{MAX_SUPPLIERS, Supplier, Suppliers};
+use crate::tuning::{LANES, POOR_DELIVERY, SUPPLIERS, THIN_LEASE};
+use crate::{Instant, Lanes, Span};
+
+/// Asked of a supplier before it has said what it can give.
+const OPENING_BID: u8 = 3;
+/// A lane moves only for a gain of more than this, in the units of [`cost`].
+const HYSTERESIS: f32 = 0.9;
+/// A new supplier has this long to give something.
+const TRIAL: Span = Span::millis(1_200);
+/// A supplier that ignores this many pulls in a row is replaced.
+const MAX_STRIKES: u8 = 4;
+
+/// How bad it is for a supplier's `nth` lane to be with it. One unit is one more lane there.
+fn cost(supplier: &Supplier, nth: u8) -> f32 {
+    let Some(status) = supplier.status else { return f32::from(nth) + 2.0 };
+    if supplier.is_origin {
+        return -1.0;
+    }
+    let thick = if nth > THIN_LEASE { 2.0 } else { 0.0 };
+    f32::from(nth) + thick + 0.03 * f32::from(status.load) + 6.0 * (1.0 - supplier.delivery)
+}
+
+fn limit(supplier: &Supplier, now: Instant, dialling: bool) -> u8 {
+    match supplier.status {
+        None if supplier.linked && now - supplier.since < TRIAL / 2 => OPENING_BID,
+        Some(status) if supplier.is_live(now) && dialling && !supplier.is_origin => {
+            status.limit.min(THIN_LEASE.max(supplier.lanes.count()))
+        }
+        Some(status) if supplier.is_live(now) => status.limit,
+        _ => 0,
+    }
+}
+
+/// Gives back what suppliers will not grant, finds homes for free lanes, and moves a few to better ones.
+pub(super) fn assign(suppliers: &mut Suppliers, now: Instant) {
+    let dialling = suppliers.iter().any(|(_, it)| !it.linked && now - it.since < TRIAL / 3);
+    let mut limits = [0; MAX_SUPPLIERS];
+    let (mut free, mut changed) = (Lanes::ALL, 0);
+    for (slot, supplier) in suppliers.iter_mut() {
+        limits[slot] = limit(supplier, now, dialling);
+        if supplier.lanes.count() > limits[slot] {
+            supplier.lanes = supplier.lanes.lowest(limits[slot]);
+            changed |= 1 << slot;
+        }
+        free = free - supplier.lanes;
+    }
+
+    for _ in 0..free.count() + THIN_LEASE {
+        let open = suppliers.iter().filter(|(slot, it)| it.lanes.count() < limits[*slot]);
+        let offers = open.map(|(slot, it)| (slot, cost(it, it.lanes.count() + 1)));
+        let Some((best, best_cost)) = offers.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
+        if free == Lanes::NONE {
+            let held = suppliers.iter_mut().filter(|(_, it)| it.lanes != Lanes::NONE);
+            let costs = held.map(|(slot, it)| (slot, cost(it, it.lanes.count()), it));
+            let worst = costs.max_by(|a, b| a.1.total_cmp(&b.1));
+            let Some((slot, _, worst)) = worst.filter(|it| it.1 > best_cost + HYSTERESIS) else { break };
+            free = worst.lanes - worst.lanes.lowest(worst.lanes.count() - 1);
+            worst.lanes = worst.lanes - free;
+            changed |= 1 << slot;
+        }
+        if let Some(supplier) = suppliers.get_mut(best) {
+            if supplier.lanes == Lanes::NONE {
+                supplier.push_from = None;
+            }
+            supplier.lanes = supplier.lanes | free.lowest(1);
+            free = free - free.lowest(1);
+            changed |= 1 << best;
+        }
+    }
+    suppliers.due |= changed;
+}
+
+/// What a viewer lacks.
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    /// How many more suppliers to look for.
+    pub suppliers: usize,
+    /// Some lanes have no supplier.
+    pub urgent: bool,
+}
+
+/// How many suppliers to keep: fewer if the origin gives much.
+fn target(suppliers: &Suppliers) -> usize {
+    let direct: u8 = suppliers.iter().filter(|(_, it)| it.is_origin).map(|(_, it)| it.lanes.count()).sum();
+    (SUPPLIERS * usize::from(LANES - direct)).div_ceil(LANES.into()).max(3)
+}
+
+pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
+    let (mut counted, mut leased, mut thin) = (0, 0, 0);
+    for (_, supplier) in suppliers.iter() {
+        let hopeful = supplier.status.is_none() && now - supplier.since < TRIAL / 2;
+        let lanes = if hopeful { OPENING_BID } else { supplier.lanes.count() };
+        counted += usize::from(hopeful || supplier.is_live(now));
+        leased += lanes;
+        thin += if supplier.is_origin { lanes } else { lanes.min(THIN_LEASE) };
+    }
+    let short = usize::from(LANES.saturating_sub(thin)).div_ceil(OPENING_BID.into());
+    let wanted = target(suppliers).saturating_sub(counted).max(short);
+    Need { suppliers: wanted.min(MAX_SUPPLIERS - suppliers.iter().count()), urgent: leased < LANES }
+}
+
+/// A supplier that is better let go: one that cheats or lags far behind the rest, or is idle and
+/// either has nothing to give or is not needed.
+pub(super) fn dispensable(suppliers: &Suppliers, now: Instant) -> Option<usize> {
+    let tried = suppliers.iter().filter(|(_, it)| it.linked && !it.is_origin && now - it.since > TRIAL);
+    let count = suppliers.iter().count();
+    let mean = suppliers.iter().map(|(_, it)| it.delivery).sum::<f32>() / count as f32;
+    let bad = |it: &Supplier| it.strikes >= MAX_STRIKES || it.delivery < POOR_DELIVERY.min(mean - 0.2);
+    let idle = |it: &Supplier| {
+        it.lanes == Lanes::NONE && (count > target(suppliers) || it.status.is_some_and(|status| status.limit == 0))
+    };
+    let worst = tried.filter(|(_, it)| bad(it) || idle(it)).min_by(|a, b| a.1.delivery.total_cmp(&b.1.delivery));
+    worst.map(|(slot, _)| slot)
+}

@@ -1,0 +1,196 @@
+//! A viewer's dealings with trackers: asking to be let in, asking for suppliers, and advertising.
+
+use std::net::SocketAddr;
+
+use rand::Rng;
+
+use super::event::{Refusal, State};
+use super::leases::Need;
+use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Verdict};
+use crate::{Instant, Net, Span};
+
+/// Besides the origin's, a viewer uses this many trackers, drawn from those in the link.
+const SEPARATE_TRACKERS: usize = 2;
+/// The least time between requests for suppliers: when lanes have none, and otherwise.
+const ASK_PAUSE: (Span, Span) = (Span::millis(350), Span::millis(1_500));
+/// The least time between adverts, however much has changed.
+const ADVERT_PAUSE: Span = Span::millis(500);
+/// How long to wait for a tracker whose round trip is not known, and beyond it for one whose is.
+const REPLY_TIME: (Span, Span) = (Span::millis(300), Span::millis(80));
+
+struct Line {
+    address: SocketAddr,
+    cookie: u64,
+    /// When to advertise there next, and when that was last done.
+    next_advert: Instant,
+    advertised: Instant,
+    interval: Span,
+    /// The room last advertised there.
+    room: u16,
+}
+
+pub(super) struct Membership {
+    /// The separate trackers, then the origin's.
+    lines: Vec<Line>,
+    /// The line that is asked next.
+    current: usize,
+    token: u64,
+    local: SocketAddr,
+    /// Our public address, as a tracker sees it.
+    public: Option<SocketAddr>,
+    nat: Nat,
+    admitted: bool,
+    shed: bool,
+    /// When we were admitted or, if we have not been, when we first asked.
+    since: Instant,
+    next_ask: Instant,
+    asked: Instant,
+    /// Requests in a row that went unanswered, and that were needed again straight after.
+    unanswered: u8,
+    repeats: u8,
+}
+
+impl Membership {
+    pub fn new(origin: SocketAddr, trackers: &[SocketAddr], local: SocketAddr, now: Instant, rng: &mut impl Rng) -> Self {
+        let first = rng.random_range(0..trackers.len().max(1) as u32) as usize;
+        let chosen = trackers.iter().cycle().skip(first).take(trackers.len().min(SEPARATE_TRACKERS));
+        let line = |&address| Line { address, cookie: 0, next_advert: now, advertised: Instant::LONG_AGO, interval: Span::secs(2), room: 0 };
+        Self {
+            lines: chosen.chain([&origin]).map(line).collect(),
+            current: 0,
+            token: rng.random(),
+            local,
+            public: None,
+            nat: Nat::Open,
+            admitted: false,
+            shed: false,
+            since: now,
+            next_ask: now,
+            asked: Instant::LONG_AGO,
+            unanswered: 0,
+            repeats: 0,
+        }
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.admitted
+    }
+
+    pub fn nat(&self) -> Nat {
+        self.nat
+    }
+
+    /// Whether a postcard that carries `token` comes from one of our trackers.
+    pub fn is_genuine(&self, token: u64) -> bool {
+        token == self.token
+    }
+
+    /// Whether trackers have stopped answering, or are not finding what we need.
+    pub fn is_stuck(&self) -> bool {
+        self.unanswered >= 2 || self.repeats >= 3
+    }
+
+    /// What only this type knows of the [`Caller`].
+    pub fn caller(&self, now: Instant) -> Caller {
+        let age_s = ((now - self.since).as_millis() / 1_000).min(u16::MAX.into()) as u16;
+        Caller { token: self.token, nat: self.nat, admitted: self.admitted, age_s, ..Caller::default() }
+    }
+
+    /// A supplier other than the origin saw us at `seen_as`.
+    pub fn on_seen(&mut self, seen_as: SocketAddr) {
+        if self.nat != Nat::Open {
+            self.nat = if self.public == Some(seen_as) { Nat::Cone } else { Nat::Symmetric };
+        }
+    }
+
+    /// Something has changed that a tracker would want to know before our turn comes.
+    pub fn ask_soon(&mut self, now: Instant) {
+        self.next_ask = self.next_ask.min(now);
+    }
+
+    pub fn on_cookie(&mut self, now: Instant, from: SocketAddr, cookie: u64, seen_as: SocketAddr) {
+        let Some(index) = self.lines.iter().position(|line| line.address == from) else { return };
+        if std::mem::replace(&mut self.lines[index].cookie, cookie) == cookie {
+            return;
+        }
+        (self.lines[index].next_advert, self.lines[index].advertised) = (now, Instant::LONG_AGO);
+        if self.unanswered > 0 {
+            (self.current, self.next_ask, self.unanswered) = (index, now, 0);
+        }
+        if self.public.replace(seen_as).is_none() && seen_as != self.local {
+            self.nat = Nat::Cone;
+        }
+    }
+
+    /// Takes in a tracker's verdict. Returns the state that it puts us in, if it says.
+    pub fn on_answer(&mut self, now: Instant, from: SocketAddr, answer: &Answer) -> Option<State> {
+        let again_in = answer.again_in.clamp(Span::millis(200), Span::secs(60));
+        if let Verdict::Noted | Verdict::Shed = answer.verdict {
+            let line = self.lines.iter_mut().find(|line| line.address == from)?;
+            (line.interval, line.next_advert) = (again_in, line.advertised + again_in);
+        } else {
+            self.unanswered = 0;
+            self.next_ask = now + ASK_PAUSE.0 * (1 + i64::from(self.repeats.min(8)) / 2);
+        }
+        if answer.verdict != Verdict::Noted && answer.suppliers.len() < 2 {
+            self.current = (self.current + 1) % self.lines.len();
+        }
+        match answer.verdict {
+            Verdict::Admitted if !self.admitted => {
+                (self.admitted, self.shed, self.since, self.repeats) = (true, false, now, 0);
+                Some(State::Connecting)
+            }
+            Verdict::Shed if self.admitted => {
+                (self.admitted, self.shed, self.since, self.next_ask) = (false, true, now, now + again_in);
+                Some(State::Refused(Refusal::Shed))
+            }
+            Verdict::Queued(_) | Verdict::Full if !self.admitted => {
+                self.next_ask = now + again_in;
+                self.current = (self.current + 1) % self.lines.len();
+                Some(match answer.verdict {
+                    _ if self.shed => State::Refused(Refusal::Shed),
+                    Verdict::Queued(wait_s) => State::Queued { estimate: (wait_s > 0).then(|| Span::secs(wait_s.into())) },
+                    _ => State::Refused(Refusal::Full),
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// Asks to be let in, or for the suppliers that we `need`, if it is time to.
+    pub fn ask(&mut self, now: Instant, need: Need, caller: Caller, round_trip: Span, net: &mut impl Net) {
+        let pressing = !self.admitted || need.urgent;
+        if !pressing && need.suppliers < 2 {
+            (self.unanswered, self.repeats) = (0, 0);
+            return;
+        }
+        if now < self.next_ask || (!pressing && now - self.asked < ASK_PAUSE.1 * (1 + i64::from(self.repeats))) {
+            return;
+        }
+        if self.unanswered > 0 {
+            self.current = (self.current + 1) % self.lines.len();
+        } else {
+            self.repeats = (self.repeats + 1).min(10);
+        }
+        self.unanswered = self.unanswered.saturating_add(1);
+        let timeout = if round_trip == Span::ZERO { REPLY_TIME.0 } else { round_trip + REPLY_TIME.1 };
+        (self.asked, self.next_ask) = (now, now + timeout.max(Span::millis(100) * i64::from(self.unanswered.min(5))));
+        let line = &self.lines[self.current];
+        // Some will be gone, full or out of reach.
+        let count = (need.suppliers + need.suppliers / 6 + usize::from(need.urgent)) as u8;
+        net.post(line.address, &Postcard::Ask(Caller { cookie: line.cookie, ..caller }, count).write());
+    }
+
+    /// Advertises to each tracker whose turn has come, or whose idea of our room is far out.
+    pub fn advertise(&mut self, now: Instant, caller: Caller, room: u16, net: &mut impl Net) {
+        for line in &mut self.lines {
+            let outdated = room.abs_diff(line.room) > (caller.strength.unwrap_or(0) / 3).max(8) && room > line.room;
+            if now >= line.next_advert || (outdated && now - line.advertised > ADVERT_PAUSE) {
+                // The answer puts the next one off; without one, this is tried again soon.
+                (line.advertised, line.next_advert, line.room) = (now, now + (line.interval / 4).max(ADVERT_PAUSE), room);
+                let caller = Caller { cookie: line.cookie, ..caller };
+                net.post(line.address, &Postcard::Advertise(caller, Advert { key: net.key(), room }).write());
+            }
+        }
+    }
+}

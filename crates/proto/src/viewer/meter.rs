@@ -1,0 +1,79 @@
+//! The delay and loss of what one supplier sends us, for its rate control.
+
+use crate::wire::{Feedback, Stamp, Status};
+use crate::{Instant, Span};
+
+/// The quickest delay seen is let rise by one tick this often, to follow clock drift.
+const DRIFT_PERIOD: Span = Span::secs(1);
+
+/// How much packets' delays vary by chance. It is much the same on all of a viewer's links.
+#[derive(Clone, Copy)]
+pub(super) struct Jitter {
+    /// The mean difference between the delays of two packets sent close together.
+    step: Span,
+}
+
+impl Jitter {
+    pub fn new() -> Self {
+        Self { step: Span::millis(4) }
+    }
+
+    /// How long after a packet one sent before it may still arrive.
+    pub fn grace(self) -> Span {
+        self.step * 3 + Span::millis(3)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Meter {
+    /// Arrival less sending stamp for the quickest packet, and when that last drifted.
+    base: Option<(Stamp, Instant)>,
+    latest: Stamp,
+    excess: Span,
+    counter: u8,
+    received: u8,
+    expected: u8,
+}
+
+impl Meter {
+    /// Notes a message. Returns whether it is the latest sent so far.
+    #[inline]
+    pub fn note(&mut self, now: Instant, status: &Status, jitter: &mut Jitter) -> bool {
+        let delay = Stamp(Stamp::at(now).0.wrapping_sub(status.stamp.0));
+        let first = self.base.is_none();
+        let (base, drifted) = self.base.get_or_insert((delay, now));
+        if now - *drifted > DRIFT_PERIOD {
+            (*base, *drifted) = (Stamp(base.0.wrapping_add(1)), now);
+        }
+        let excess = delay.since(*base);
+        if excess < Span::ZERO {
+            *base = delay;
+        }
+        let gap = status.stamp.since(self.latest);
+        if !first && gap.as_millis().abs() < 40 {
+            let step = Span::micros((excess - self.excess).as_micros().abs()).min(jitter.step * 4 + Span::millis(2));
+            jitter.step += (step - jitter.step) / 64;
+        }
+
+        self.received = self.received.saturating_add(1);
+        let ahead = status.counter.wrapping_sub(self.counter);
+        let latest = first || gap > Span::ZERO || (gap == Span::ZERO && ahead < 128);
+        if latest {
+            self.expected = self.expected.saturating_add(ahead);
+            (self.counter, self.latest, self.excess) = (status.counter, status.stamp, excess.max(Span::ZERO));
+        }
+        latest
+    }
+
+    /// The queue that the latest message met.
+    pub fn queue(&self, jitter: Jitter) -> Span {
+        (self.excess - jitter.step).max(Span::ZERO)
+    }
+
+    /// What has been seen since the last call.
+    pub fn take_feedback(&mut self, jitter: Jitter) -> Feedback {
+        let (received, expected) = (std::mem::take(&mut self.received), std::mem::take(&mut self.expected));
+        let excess = (self.queue(jitter).as_millis() / 4).min(255) as u8;
+        Feedback { stamp: self.latest, excess, received, lost: expected.saturating_sub(received) }
+    }
+}

@@ -1,0 +1,251 @@
+//! Playing verified generations in order, from a keyframe, at a steady delay and never too late.
+
+use std::collections::VecDeque;
+
+use super::delay::Delay;
+use super::event::{Event, SkipReason, State};
+use crate::tuning::DEADLINE_MARGIN;
+use crate::window::Window;
+use crate::{Generation, GenerationId, Instant, Manifest, Span};
+
+/// A missing generation is skipped this long before its deadline, to let the next one meet its own.
+const SKIP_LEAD: Span = Span::millis(60);
+/// How many generations must be ready before play starts, unless that takes over a second.
+const PREROLL: u32 = 3;
+/// A keyframe this close before the viewer asked may really have come after: our clock errs early.
+const CLOCK_SLACK: Span = Span::millis(400);
+/// About how long it takes to fetch the first generations.
+const FETCH_TIME: Span = Span::millis(900);
+/// A keyframe from before the viewer asked is used if it is at most this much older than the delay.
+const HEAD_START: Span = Span::millis(1_500);
+
+/// The window, and when its epoch began.
+#[derive(Clone, Copy)]
+pub(super) struct Timeline<'a> {
+    pub window: &'a Window,
+    pub began: Instant,
+}
+
+impl Timeline<'_> {
+    fn born(&self, manifest: &Manifest) -> Instant {
+        self.began + manifest.time
+    }
+
+    fn id(&self, seq: u32) -> GenerationId {
+        GenerationId { epoch: self.window.epoch(), seq }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Looking for the keyframe to start at. The viewer has wanted the stream since `asked`.
+    Tuning { asked: Instant },
+    /// Fetching from the keyframe `head`.
+    Starting { asked: Instant, head: u32 },
+    /// `head` is the next to play.
+    Playing { head: u32 },
+    Ended,
+}
+
+pub(super) struct Playout {
+    phase: Phase,
+    /// The first generation neither played nor reported skipped, once any has been played.
+    expected: Option<GenerationId>,
+    /// The last epoch's verified generations that are still to be played, with their times.
+    leftovers: VecDeque<(Generation, Instant)>,
+    pub delay: Delay,
+    /// The most that a generation's age may be when it is handed over.
+    limit: Span,
+    wake: Instant,
+}
+
+impl Playout {
+    pub fn new(max_delay: Span, now: Instant) -> Self {
+        let limit = max_delay - DEADLINE_MARGIN;
+        Self {
+            phase: Phase::Tuning { asked: now },
+            expected: None,
+            leftovers: VecDeque::new(),
+            delay: Delay::new(limit - SKIP_LEAD * 2, now),
+            limit,
+            wake: Instant::NEVER,
+        }
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.wake
+    }
+
+    /// The next generation to play, once a start has been chosen.
+    pub fn head(&self) -> Option<u32> {
+        match self.phase {
+            Phase::Starting { head, .. } | Phase::Playing { head } => Some(head),
+            Phase::Tuning { .. } | Phase::Ended => None,
+        }
+    }
+
+    pub fn is_playing(&self) -> bool {
+        matches!(self.phase, Phase::Playing { .. })
+    }
+
+    /// Since when the viewer has been waiting for a keyframe to start at, if it is.
+    pub fn tuning_since(&self) -> Option<Instant> {
+        match self.phase {
+            Phase::Tuning { asked } => Some(asked),
+            _ => None,
+        }
+    }
+
+    /// The first generation that will not be due for a while.
+    pub fn urgent_before(&self, now: Instant, timeline: Timeline) -> u32 {
+        let Some(head) = self.head() else { return 0 };
+        let due = |manifest: &Manifest| timeline.born(manifest) + self.delay.current() < now + Span::millis(300);
+        (head..timeline.window.seqs().end).find(|&seq| !timeline.window.manifest(seq).is_none_or(due)).unwrap_or(head)
+    }
+
+    /// Looks for a new place to start, since the viewer has been away until `back`.
+    pub fn retune(&mut self, back: Instant) {
+        if self.phase != Phase::Ended {
+            self.phase = Phase::Tuning { asked: back };
+        }
+    }
+
+    /// The origin has restarted. What is ready of its last epoch is still played.
+    pub fn end_epoch(&mut self, now: Instant, timeline: Option<Timeline>) {
+        if let (Phase::Playing { head }, Some(timeline)) = (self.phase, timeline) {
+            let ready = (head..timeline.window.seqs().end).filter_map(|seq| timeline.window.generation(seq));
+            self.leftovers.extend(ready.map(|generation| (generation.clone(), timeline.born(generation.manifest()))));
+        }
+        self.retune(self.tuning_since().unwrap_or(now - self.limit));
+    }
+
+    /// Chooses where to start, if it can yet. Manifests may still be on their way, so unless it is
+    /// `impatient` it waits for an unbroken run of them that reaches back far enough.
+    pub fn tune(&mut self, now: Instant, timeline: Timeline, impatient: bool) -> Option<u32> {
+        let asked = self.tuning_since()?;
+        let window = timeline.window;
+        let age = |manifest: &Manifest| now - timeline.born(manifest);
+        let fetchable = |manifest: &&Manifest| age(manifest) < self.limit.scaled(0.7);
+        let resume = self.expected.filter(|id| id.epoch == window.epoch()).map(|id| id.seq);
+        if let Some(head) = resume.filter(|&seq| window.manifest(seq).is_some_and(|it| fetchable(&it))) {
+            self.phase = Phase::Playing { head };
+            return Some(head);
+        }
+
+        let (mut wanted, mut earlier, mut complete) = (None, None, true);
+        for seq in (resume.unwrap_or(0)..window.seqs().end).rev() {
+            let Some(manifest) = window.manifest(seq) else {
+                complete = false;
+                if impatient && seq >= window.seqs().start { continue } else { break }
+            };
+            if !fetchable(&manifest) {
+                break;
+            } else if manifest.keyframe && timeline.born(manifest) >= asked - CLOCK_SLACK {
+                wanted = Some(manifest);
+            } else if manifest.keyframe {
+                earlier = Some(manifest);
+                break;
+            }
+        }
+        if !complete && !impatient {
+            return None;
+        }
+        let delay = self.delay.target();
+        let start = (wanted.filter(|it| age(it) + FETCH_TIME >= delay))
+            .or(earlier.filter(|it| age(it) <= delay + HEAD_START))
+            .or(wanted)
+            .or(window.newest().filter(|it| it.last))?;
+        self.phase = Phase::Starting { asked, head: start.id.seq };
+        self.delay.restart(now);
+        Some(start.id.seq)
+    }
+
+    /// Plays what is due and skips what is too late.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        timeline: Option<Timeline>,
+        is_corrupt: impl Fn(u32) -> bool,
+        events: &mut VecDeque<Event>,
+    ) {
+        self.wake = Instant::NEVER;
+        while let Some((generation, born)) = self.leftovers.front().cloned() {
+            if !self.offer(now, generation, born, SkipReason::OriginRestart, events) {
+                return;
+            }
+            self.leftovers.pop_front();
+        }
+        let Some(timeline) = timeline else { return };
+        if let Phase::Starting { asked, head } = self.phase {
+            self.start(now, asked, head, timeline);
+        }
+        while let Phase::Playing { head } = self.phase {
+            let id = timeline.id(head);
+            let gap = match self.expected {
+                Some(expected) if expected.epoch != id.epoch => SkipReason::OriginRestart,
+                _ => SkipReason::Outage,
+            };
+            let mut next = head + 1;
+            if let Some(generation) = timeline.window.generation(head) {
+                if !self.offer(now, generation.clone(), timeline.born(generation.manifest()), gap, events) {
+                    return;
+                }
+            } else {
+                // Without its manifest, it is no younger than the next that has one.
+                let seqs = timeline.window.seqs();
+                let Some(known) = (head.max(seqs.start)..seqs.end).find_map(|seq| timeline.window.manifest(seq)) else { return };
+                let expiry = timeline.born(known) + self.limit - SKIP_LEAD;
+                if now < expiry && head >= seqs.start {
+                    self.wake = expiry;
+                    return;
+                }
+                next = next.max(seqs.start);
+                self.skip_to(timeline.id(next), if is_corrupt(head) { SkipReason::Corrupt } else { SkipReason::Late }, events);
+            }
+            if self.phase != Phase::Ended {
+                self.phase = Phase::Playing { head: next };
+            }
+        }
+    }
+
+    fn start(&mut self, now: Instant, asked: Instant, head: u32, timeline: Timeline) {
+        let window = timeline.window;
+        let age = window.manifest(head).map_or(self.limit, |manifest| now - timeline.born(manifest));
+        let hurry = age > (self.delay.current() + Span::secs(1)).min(self.limit - Span::secs(1));
+        let needed = head..if hurry { head + 1 } else { head + PREROLL };
+        if age >= self.limit - SKIP_LEAD {
+            self.phase = Phase::Tuning { asked };
+        } else if needed.into_iter().all(|seq| window.generation(seq).is_some()) {
+            self.phase = Phase::Playing { head };
+        }
+    }
+
+    /// Plays a generation if it is due, or skips it if it is too late. `false` if it must wait.
+    fn offer(&mut self, now: Instant, generation: Generation, born: Instant, gap: SkipReason, events: &mut VecDeque<Event>) -> bool {
+        if now < born + self.delay.current() {
+            self.wake = born + self.delay.current();
+            return false;
+        }
+        let id = generation.id();
+        let next = GenerationId { seq: id.seq + 1, ..id };
+        self.skip_to(id, gap, events);
+        if generation.manifest().last {
+            self.phase = Phase::Ended;
+            events.push_back(Event::State(State::Ended));
+        } else if now > born + self.limit {
+            self.skip_to(next, SkipReason::Late, events);
+        } else {
+            self.delay.on_play(now, now - born);
+            self.expected = Some(next);
+            events.push_back(Event::Play { generation, delay: now - born, deadline: born + self.limit + DEADLINE_MARGIN / 2 });
+        }
+        true
+    }
+
+    fn skip_to(&mut self, until: GenerationId, reason: SkipReason, events: &mut VecDeque<Event>) {
+        if let Some(from) = self.expected.filter(|&from| from < until) {
+            events.push_back(Event::Skip { from, until, reason });
+            self.expected = Some(until);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! A first measure of the uplink, by trains of packets sent back to back to a supplier.
+//!
+//! Ramping up on useful data would need new children at every doubling, which takes seconds; and
+//! in a join storm the wait is set by how soon newcomers upload.
+
+use crate::wire::{Probe, Up};
+use crate::{Fidelity, Instant, LinkId, Net, Rate, Span};
+
+const FILLER: usize = 1_200;
+/// A probe's size on the wire.
+const PACKET: u64 = FILLER as u64 + 53;
+/// The first train must fit in the smallest queue.
+const SHORT_TRAIN: u8 = 5;
+/// Packets closer together than this are lost in jitter, and need a longer train...
+const RESOLVED_GAP: Span = Span::millis(7);
+/// ...that lasts about this long, within these lengths.
+const LONG_TRAIN: (Span, u8, u8) = (Span::millis(100), 14, 36);
+/// Even that cannot resolve a shorter gap.
+const LEAST_GAP: Span = Span::micros(200);
+const TIMEOUT: Span = Span::millis(700);
+
+pub(super) struct Prober {
+    /// The length of the next train, until the uplink has been measured.
+    length: Option<u8>,
+    train: u8,
+    /// The link that a train is on, and when to give up on it.
+    pending: Option<(LinkId, Instant)>,
+}
+
+impl Prober {
+    pub fn new(uploads: bool) -> Self {
+        Self { length: uploads.then_some(SHORT_TRAIN), train: 0, pending: None }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.length.is_none()
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        !self.is_done() && self.pending.is_none_or(|(_, timeout)| now >= timeout)
+    }
+
+    pub fn send(&mut self, now: Instant, link: LinkId, fidelity: Fidelity, net: &mut impl Net) {
+        self.train = self.train.wrapping_add(1);
+        self.pending = Some((link, now + TIMEOUT));
+        let filler = FILLER.min(fidelity.block_limit);
+        for left in (0..self.length.unwrap_or(0)).rev() {
+            net.send(link, &Up::Probe(Probe { train: self.train, left, filler }).write(), FILLER - filler);
+        }
+    }
+
+    /// The uplink's rate, if this answers our latest train.
+    pub fn on_measured(&mut self, link: LinkId, train: u8, gap: Span) -> Option<Rate> {
+        self.pending.take_if(|(asked, _)| *asked == link && train == self.train)?;
+        let gap = gap.max(LEAST_GAP);
+        let again = self.length == Some(SHORT_TRAIN) && gap < RESOLVED_GAP;
+        let (lasting, least, most) = LONG_TRAIN;
+        self.length = again.then(|| (lasting.as_micros() / gap.as_micros()).clamp(least.into(), most.into()) as u8);
+        Some(Rate::of(PACKET, if again { gap.max(RESOLVED_GAP / 2) } else { gap }))
+    }
+}

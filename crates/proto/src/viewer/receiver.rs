@@ -1,0 +1,339 @@
+//! The receiving half of a viewer: packets in, verified generations out.
+
+use rand::Rng;
+use swarmcast_codec::Digest;
+
+use super::assembly::Assembly;
+use super::chase::{Chase, Means};
+use super::event::{Event, Intake};
+use super::suppliers::{Mask, Suppliers, slots};
+use super::wariness::Wariness;
+use crate::bucket::Bucket;
+use crate::generation::{Layout, MAX_BLOCK_LEN};
+use crate::supply::{Mix, Stock};
+use crate::tuning::CATCH_UP;
+use crate::window::Window;
+use crate::wire::{Coded, Have, ShortSeq, Wants};
+use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, Span};
+
+/// The most generations chased at once.
+const MAX_CHASES: usize = 512;
+/// The most packets pulled in one burst.
+const INTAKE_BURST: f32 = 40.0;
+
+/// What came of a packet, a manifest or a digest.
+#[derive(Default)]
+pub(super) struct Outcome {
+    /// This was the generation's first packet, and it has this many blocks.
+    pub began: Option<usize>,
+    pub verified: bool,
+    /// Suppliers proved to be polluters.
+    pub convicted: Mask,
+}
+
+pub(super) struct Receiver {
+    pub window: Window,
+    /// The unverified generations, oldest first. Their places are kept beside them for searching.
+    chases: Vec<(u32, Box<Chase>)>,
+    /// Everything wanted before this one is chased or verified. `None` until we are tuned in.
+    opened: Option<u32>,
+    spare: Option<Assembly>,
+    /// When a chase next needs a review, at the earliest.
+    next_review: Instant,
+    bulk_intake: Bucket,
+    pub wariness: Wariness,
+    pub intake: Intake,
+    fidelity: Fidelity,
+}
+
+impl Stock for Receiver {
+    fn window(&self) -> &Window {
+        &self.window
+    }
+
+    #[inline]
+    fn partial(&self, seq: u32) -> Option<Mix<'_>> {
+        Some(self.chases[self.find(seq)?].1.assembly.as_ref()?.mix())
+    }
+}
+
+impl Receiver {
+    pub fn new(keep: Span, fidelity: Fidelity, now: Instant) -> Self {
+        Self {
+            window: Window::new(keep),
+            chases: Vec::new(),
+            opened: None,
+            spare: None,
+            next_review: Instant::NEVER,
+            bulk_intake: Bucket::new(INTAKE_BURST, now),
+            wariness: Wariness::new(),
+            intake: Intake::default(),
+            fidelity,
+        }
+    }
+
+    pub fn is_tuned(&self) -> bool {
+        self.opened.is_some()
+    }
+
+    pub fn next_review(&self) -> Instant {
+        self.next_review
+    }
+
+    #[inline]
+    fn find(&self, seq: u32) -> Option<usize> {
+        self.chases.iter().rposition(|(it, _)| *it == seq)
+    }
+
+    /// Whether a generation has failed its hash and not been mended.
+    pub fn is_corrupt(&self, seq: u32) -> bool {
+        self.find(seq).and_then(|index| self.chases[index].1.assembly.as_ref()).is_some_and(Assembly::has_failed)
+    }
+
+    /// The generations from `from` on that we want pushed, or announced.
+    pub fn wants(&self, from: u32) -> Wants {
+        let opened = self.opened.unwrap_or(from);
+        let wanted = self.chases.iter().filter(|(seq, chase)| *seq >= from && !chase.written_off).map(|(seq, _)| *seq);
+        let from = wanted.clone().next().unwrap_or(opened.max(from));
+        let settled = 1u32.checked_shl(opened.saturating_sub(from)).map_or(u32::MAX, |bit| bit - 1);
+        let except = wanted.filter_map(|seq| 1u32.checked_shl(seq - from)).fold(settled, |bits, bit| bits & !bit);
+        Wants { from: ShortSeq::of(from), except }
+    }
+
+    /// Starts to chase whichever of `seqs` are missing.
+    fn open(&mut self, now: Instant, seqs: std::ops::Range<u32>, suppliers: &Suppliers) {
+        for seq in seqs.start.max(seqs.end.saturating_sub(MAX_CHASES as u32))..seqs.end {
+            let Err(at) = self.chases.binary_search_by_key(&seq, |(seq, _)| *seq) else { continue };
+            if self.window.generation(seq).is_some() || self.chases.len() == MAX_CHASES {
+                continue;
+            }
+            let mut chase = Box::new(Chase::new(seq, now));
+            let epoch = self.window.epoch().tag();
+            chase.holders = suppliers.select(|it| it.status.is_some_and(|it| it.epoch == epoch && it.have.contains(seq)));
+            if chase.holders != 0 {
+                (chase.next_review, self.next_review) = (now, now);
+            }
+            self.chases.insert(at, (seq, chase));
+            if let Some(len) = self.window.manifest(seq).map(|manifest| manifest.len) {
+                self.set_len(at, len);
+            }
+        }
+    }
+
+    /// Chases everything up to and including `seq`.
+    #[inline]
+    fn open_through(&mut self, now: Instant, seq: u32, suppliers: &Suppliers) {
+        if let Some(opened) = self.opened.filter(|&opened| opened <= seq) {
+            self.opened = Some(seq + 1);
+            self.open(now, opened..seq + 1, suppliers);
+        }
+    }
+
+    /// Chases everything from `seq` on, older or newer than what is chased now.
+    pub fn tune_to(&mut self, now: Instant, seq: u32, suppliers: &Suppliers) {
+        let opened = *self.opened.get_or_insert(seq);
+        self.open(now, seq..opened, suppliers);
+        self.open_through(now, self.window.seqs().end.saturating_sub(1), suppliers);
+    }
+
+    /// Gives up the generations before `seq`.
+    pub fn abandon_before(&mut self, seq: u32, events: &mut impl Extend<Event>) {
+        let count = self.chases.iter().take_while(|(it, _)| *it < seq).count();
+        for (seq, chase) in self.chases.drain(..count) {
+            let held = chase.assembly.map_or(0, |assembly| assembly.held()) as u32;
+            let id = GenerationId { epoch: self.window.epoch(), seq };
+            events.extend((held > 0).then_some(Event::Abandoned { id, held }));
+        }
+    }
+
+    /// Gives up everything, until [`Self::tune_to`].
+    pub fn tune_out(&mut self, events: &mut impl Extend<Event>) {
+        self.abandon_before(u32::MAX, events);
+        self.opened = None;
+    }
+
+    pub fn forget(&mut self, now: Instant, slot: usize) {
+        for (_, chase) in &mut self.chases {
+            chase.forget(now, slot);
+            self.next_review = self.next_review.min(chase.next_review);
+        }
+    }
+
+    /// Fixes a generation's length. Packets that gave another were lies.
+    fn set_len(&mut self, index: usize, len: u16) {
+        let (seq, chase) = &mut self.chases[index];
+        if chase.assembly.as_ref().is_none_or(|assembly| assembly.layout().len != len) {
+            self.intake.polluted += chase.assembly.as_ref().map_or(0, Assembly::held);
+            let layout = Layout::of(len, self.fidelity);
+            chase.carrying = Lanes::carrying(*seq, layout.map_or(0, |layout| layout.shape.blocks()));
+            chase.assembly = layout.map(|layout| Assembly::new(layout, self.spare.take()));
+        }
+    }
+
+    /// A supplier has verified more.
+    pub fn on_have(&mut self, now: Instant, slot: usize, have: &Have, suppliers: &Suppliers) {
+        if let Some(newest) = self.window.widen(have.newest).filter(|_| have.recent != 0) {
+            self.open_through(now, newest, suppliers);
+        }
+        let Some(supplier) = suppliers.get(slot) else { return };
+        // Its last pushes may have been overtaken by this news.
+        let review = if self.wariness.is_wary(now) { now } else { now + suppliers.jitter.grace() };
+        for (_, chase) in self.chases.iter_mut().filter(|(seq, _)| have.contains(*seq)) {
+            if chase.holders >> slot & 1 == 0 {
+                if supplier.trusted && chase.holders == 0 {
+                    chase.progress = now;
+                }
+                chase.holders |= 1 << slot;
+                chase.next_review = chase.next_review.min(review);
+                self.next_review = self.next_review.min(review);
+            }
+        }
+    }
+
+    /// The window has a new manifest for `seq`.
+    pub fn on_manifest(&mut self, now: Instant, seq: u32, suppliers: &mut Suppliers, rng: &mut impl Rng) -> Outcome {
+        self.open_through(now, seq, suppliers);
+        let Some((index, len)) = self.find(seq).zip(self.window.manifest(seq).map(|it| it.len)) else {
+            return Outcome::default();
+        };
+        self.set_len(index, len);
+        if self.chases[index].1.holders != 0 {
+            (self.chases[index].1.next_review, self.next_review) = (now, now);
+        }
+        self.conclude(now, index, suppliers, rng)
+    }
+
+    /// Takes in a packet. Returns its generation's place, if it was of any use.
+    #[inline]
+    pub fn on_coded(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        coded: &Coded,
+        same_epoch: bool,
+        suppliers: &mut Suppliers,
+        rng: &mut impl Rng,
+    ) -> Option<(u32, Outcome)> {
+        let layout = Layout::of(coded.label.len, self.fidelity).filter(|it| it.shape.block_len() == coded.payload.len())?;
+        let size = layout.block_len() as u64;
+        self.intake.received += size;
+        let seq = self.window.widen(coded.label.seq).filter(|_| same_epoch);
+        seq.inspect(|&seq| self.open_through(now, seq, suppliers));
+        let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.find(seq)?))) else {
+            let complete = seq.is_some_and(|seq| self.window.generation(seq).is_some());
+            *(if complete { &mut self.intake.overshoot } else { &mut self.intake.late }) += size;
+            return None;
+        };
+        if self.chases[index].1.assembly.is_none() && self.window.manifest(seq).is_none() {
+            self.set_len(index, layout.len);
+        }
+
+        let chase = &mut self.chases[index].1;
+        let acceptable = |assembly: &&mut Assembly| {
+            assembly.layout() == layout && (coded.label.verified || !(assembly.has_failed() || self.wariness.is_wary(now)))
+        };
+        let Some(assembly) = chase.assembly.as_mut().filter(acceptable) else {
+            self.intake.polluted += size;
+            return None;
+        };
+        let (first, full) = (assembly.held() == 0 && !assembly.has_failed(), assembly.missing() == 0);
+        let useful = !full && assembly.absorb(coded, slot, suppliers.get(slot)?.trusted);
+        chase.on_packet(now, slot, &coded.label, useful, suppliers);
+        self.next_review = self.next_review.min(chase.next_review);
+        if !useful {
+            *(if full { &mut self.intake.overshoot } else { &mut self.intake.dependent }) += size;
+            return None;
+        }
+        let outcome = self.conclude(now, index, suppliers, rng);
+        Some((seq, Outcome { began: first.then_some(layout.shape.blocks()), ..outcome }))
+    }
+
+    /// Verifies a generation, if it is complete and its manifest is here.
+    #[inline]
+    fn conclude(&mut self, now: Instant, index: usize, suppliers: &mut Suppliers, rng: &mut impl Rng) -> Outcome {
+        let (seq, chase) = &mut self.chases[index];
+        if chase.assembly.as_ref().is_some_and(|assembly| assembly.missing() > 0) {
+            return Outcome::default();
+        }
+        let Some(manifest) = self.window.manifest(*seq) else { return Outcome::default() };
+        let generation = match &mut chase.assembly {
+            Some(assembly) => assembly.verify(manifest, self.fidelity),
+            None => Generation::check(manifest, Vec::new(), self.fidelity),
+        };
+        let Some(generation) = generation else { return self.on_bad_hash(now, index, rng) };
+
+        let (_, chase) = self.chases.remove(index);
+        let mut convicted = 0;
+        if let Some(assembly) = &chase.assembly {
+            convicted = assembly.convict(&generation);
+            self.intake.padding += assembly.held() - u64::from(generation.manifest().len);
+            if !assembly.has_failed() {
+                slots(assembly.senders()).for_each(|slot| suppliers.get_mut(slot).into_iter().for_each(|it| it.trusted = true));
+            }
+            if !self.wariness.is_wary(now) {
+                chase.judge_pushes(suppliers);
+            }
+        }
+        self.spare = chase.assembly;
+        self.window.add_generation(generation);
+        Outcome { began: None, verified: true, convicted }
+    }
+
+    fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Outcome {
+        let chase = &mut self.chases[index].1;
+        let Some(assembly) = &mut chase.assembly else { return Outcome::default() };
+        let culprit = assembly.sole_culprit();
+        chase.written_off = true;
+        if culprit.is_some() || assembly.is_hopeless() {
+            self.intake.polluted += assembly.held();
+            chase.tried |= assembly.senders();
+            assembly.wipe();
+        } else {
+            chase.start_audit(now, rng.random());
+        }
+        (chase.next_review, self.next_review) = (now, now);
+        Outcome { convicted: culprit.map_or(0, |slot| 1 << slot), ..Outcome::default() }
+    }
+
+    pub fn on_digest(&mut self, now: Instant, slot: usize, seq: ShortSeq, digest: &Digest, rng: &mut impl Rng) -> Outcome {
+        let Some(index) = self.window.widen(seq).and_then(|seq| self.find(seq)) else { return Outcome::default() };
+        let chase = &mut self.chases[index].1;
+        let audit = chase.audit.take_if(|audit| audit.asked >> slot & 1 == 1);
+        let Some((audit, assembly)) = audit.zip(chase.assembly.as_mut()) else { return Outcome::default() };
+        let before = assembly.held();
+        let finding = assembly.cleanse(&audit.seed, digest);
+        self.intake.polluted += before - assembly.held();
+        chase.accused |= finding.accused;
+        if finding.spreading {
+            self.wariness.on_spreading(now);
+        }
+        if assembly.missing() == 0 {
+            // It found nothing wrong with packets that failed their hash, so it is no true digest.
+            chase.accused |= 1 << slot;
+            assembly.count_failure();
+            return self.on_bad_hash(now, index, rng);
+        }
+        (chase.next_review, self.next_review) = (now, now);
+        Outcome::default()
+    }
+
+    pub fn on_declined(&mut self, now: Instant, slot: usize, ticket: u8) {
+        self.chases.iter_mut().for_each(|(_, chase)| chase.on_declined(now, slot, ticket));
+        self.next_review = now;
+    }
+
+    /// Pulls what the generations that are due for a review lack, oldest first.
+    pub fn review(&mut self, now: Instant, urgent_before: u32, suppliers: &mut Suppliers, rng: &mut impl Rng, net: &mut impl Net) {
+        let packets_per_sec = self.window.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
+        self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
+        let wary = self.wariness.is_wary(now);
+        let mut means = Means { suppliers, intake: &mut self.bulk_intake, wary, urgent_before, rng };
+        self.next_review = Instant::NEVER;
+        for (seq, chase) in &mut self.chases {
+            if chase.next_review <= now {
+                chase.review(now, self.window.manifest(*seq).is_some(), &mut means, net);
+            }
+            self.next_review = self.next_review.min(chase.next_review);
+        }
+    }
+}

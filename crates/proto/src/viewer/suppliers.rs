@@ -1,0 +1,227 @@
+//! The neighbours that a viewer receives from, and what it has learnt of each.
+
+use std::collections::VecDeque;
+use std::net::IpAddr;
+
+use super::meter::{Jitter, Meter};
+use crate::tuning::{OWN_QUEUE, QUIET};
+use crate::wire::{Farewell, Pull, Status, Up};
+use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Span};
+
+/// The most suppliers, dials included. Sets of them fit in a [`Mask`].
+pub(super) const MAX_SUPPLIERS: usize = 24;
+/// How many former suppliers are remembered, so as not to dial them again.
+const MAX_AVOIDED: usize = 64;
+/// The most suppliers from one address range, so that whoever owns it cannot surround a viewer.
+const MAX_FROM_ONE_RANGE: usize = 3;
+
+/// A set of suppliers, one bit for each slot.
+pub(super) type Mask = u32;
+
+/// The slots in a set.
+pub(super) fn slots(mut mask: Mask) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let slot = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        slot
+    })
+}
+
+pub(super) struct Supplier {
+    pub link: LinkId,
+    pub contact: Contact,
+    pub is_origin: bool,
+    /// The dial has gone through.
+    pub linked: bool,
+    /// When it was dialled or, once linked, when that happened.
+    pub since: Instant,
+    pub heard: Instant,
+    pub reported: Instant,
+    /// The latest that it has said of itself.
+    pub status: Option<Status>,
+    /// The lanes asked of it.
+    pub lanes: Lanes,
+    /// The first generation that it was asked to push.
+    pub push_from: Option<u32>,
+    pub round_trip: Span,
+    /// The share of what it should have sent lately that came, in time and of use.
+    pub delivery: f32,
+    /// Pulls in a row that it has ignored.
+    pub strikes: u8,
+    /// Its packets have been part of a verified generation, so they may be passed on unverified.
+    pub trusted: bool,
+    /// Pulls for the next report.
+    pub pulls: Vec<Pull>,
+    pub ticket: u8,
+    pub meter: Meter,
+}
+
+impl Supplier {
+    /// Whether it can be counted on.
+    #[inline]
+    pub fn is_live(&self, now: Instant) -> bool {
+        self.status.is_some() && now - self.heard < QUIET
+    }
+
+    /// The lanes that it has agreed to.
+    pub fn granted(&self) -> Lanes {
+        self.status.map_or(Lanes::NONE, |status| self.lanes.lowest(status.granted))
+    }
+
+    /// How many packets it is to push of generation `seq`, which these lanes are `carrying`.
+    #[inline]
+    pub fn quota(&self, seq: u32, carrying: Lanes) -> u8 {
+        let pushes = self.push_from.is_some_and(|from| seq >= from) && self.status.is_some_and(|it| !it.wary);
+        if pushes { (self.granted() & carrying).count() } else { 0 }
+    }
+
+    /// Moves [`Self::delivery`] towards the outcome of one push or pull.
+    pub fn judge(&mut self, delivered: f32) {
+        self.delivery += 0.1 * (delivered.min(1.0) - self.delivery);
+    }
+}
+
+pub(super) struct Suppliers {
+    /// Which link is in each slot, kept apart because it is searched for every packet.
+    links: [Option<LinkId>; MAX_SUPPLIERS],
+    slots: Vec<Option<Supplier>>,
+    /// Those that are to be sent a report now.
+    pub due: Mask,
+    pub jitter: Jitter,
+    avoided: VecDeque<(LinkKey, Instant)>,
+}
+
+/// The /24 or /48 of a public address. Hosts on our own network are not rationed.
+fn public_range(ip: IpAddr) -> Option<u64> {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) if ip.is_private() || ip.is_loopback() || ip.is_link_local() => None,
+        IpAddr::V4(ip) => Some(u64::from(ip.to_bits() >> 8)),
+        IpAddr::V6(ip) if ip.is_unique_local() || ip.is_loopback() || ip.is_unicast_link_local() => None,
+        IpAddr::V6(ip) => Some((ip.to_bits() >> 80) as u64 | 1 << 63),
+    }
+}
+
+/// Whether a stranger may send us to `ip`: into a private network only if the origin is in one too.
+pub(super) fn may_contact(ip: IpAddr, origin: IpAddr) -> bool {
+    let ip = ip.to_canonical();
+    let one_host = !ip.is_unspecified() && !ip.is_multicast() && ip != IpAddr::from([255; 4]);
+    one_host && (public_range(ip).is_some() || public_range(origin).is_none())
+}
+
+impl Suppliers {
+    pub fn new() -> Self {
+        Self { links: [None; MAX_SUPPLIERS], slots: Vec::new(), due: 0, jitter: Jitter::new(), avoided: VecDeque::new() }
+    }
+
+    #[inline]
+    pub fn slot_of(&self, link: LinkId) -> Option<usize> {
+        self.links.iter().position(|&it| it == Some(link))
+    }
+
+    #[inline]
+    pub fn get(&self, slot: usize) -> Option<&Supplier> {
+        self.slots.get(slot)?.as_ref()
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, slot: usize) -> Option<&mut Supplier> {
+        self.slots.get_mut(slot)?.as_mut()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (usize, &Supplier)> + Clone {
+        self.slots.iter().enumerate().filter_map(|(slot, it)| Some((slot, it.as_ref()?)))
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut Supplier)> {
+        self.slots.iter_mut().enumerate().filter_map(|(slot, it)| Some((slot, it.as_mut()?)))
+    }
+
+    /// Those that pass `test`.
+    pub fn select(&self, test: impl Fn(&Supplier) -> bool) -> Mask {
+        self.iter().fold(0, |mask, (slot, supplier)| mask | Mask::from(test(supplier)) << slot)
+    }
+
+    /// Dials a supplier, unless it is one already or is best avoided.
+    pub fn dial(&mut self, now: Instant, contact: Contact, is_origin: bool, net: &mut impl Net) {
+        let range = public_range(contact.address.ip());
+        let neighbours = self.select(|it| range.is_some() && public_range(it.contact.address.ip()) == range);
+        if contact.key == net.key()
+            || self.iter().any(|(_, it)| it.contact.key == contact.key)
+            || self.avoided.iter().any(|&(key, until)| key == contact.key && now < until)
+            || (!is_origin && neighbours.count_ones() as usize >= MAX_FROM_ONE_RANGE)
+        {
+            return;
+        }
+        let Some(slot) = self.links.iter().position(Option::is_none) else { return };
+        let Some(link) = net.dial(contact) else { return };
+        if slot == self.slots.len() {
+            self.slots.push(None);
+        }
+        self.links[slot] = Some(link);
+        self.slots[slot] = Some(Supplier {
+            link,
+            contact,
+            is_origin,
+            linked: false,
+            since: now,
+            heard: now,
+            reported: now,
+            status: None,
+            lanes: Lanes::NONE,
+            push_from: None,
+            round_trip: Span::ZERO,
+            delivery: 0.9,
+            strikes: 0,
+            trusted: is_origin,
+            pulls: Vec::new(),
+            ticket: 0,
+            meter: Meter::default(),
+        });
+    }
+
+    pub fn on_dialled(&mut self, now: Instant, slot: usize) {
+        if let Some(supplier) = self.get_mut(slot) {
+            supplier.round_trip = (now - supplier.since).min(Span::millis(400));
+            (supplier.linked, supplier.since, supplier.heard) = (true, now, now);
+            self.due |= 1 << slot;
+        }
+    }
+
+    /// Notes the head of a message. Returns the status that it replaces, unless it is out of date.
+    #[inline]
+    pub fn on_status(&mut self, now: Instant, slot: usize, status: &Status) -> Option<Option<Status>> {
+        let supplier = self.slots.get_mut(slot)?.as_mut()?;
+        supplier.heard = now;
+        if !supplier.meter.note(now, status, &mut self.jitter) {
+            return None;
+        }
+        // A queue at the supplier is news that should not wait for the next routine report.
+        if supplier.meter.queue(self.jitter) > OWN_QUEUE * 2 && now - supplier.reported > Span::millis(120) {
+            self.due |= 1 << slot;
+        }
+        Some(supplier.status.replace(*status))
+    }
+
+    /// Forgets a supplier, and does not dial it again before `until`.
+    pub fn remove(&mut self, slot: usize, until: Instant) -> Option<Supplier> {
+        let supplier = self.slots.get_mut(slot)?.take()?;
+        self.links[slot] = None;
+        self.due &= !(1 << slot);
+        if self.avoided.len() == MAX_AVOIDED {
+            let soonest = (0..MAX_AVOIDED).min_by_key(|&index| self.avoided[index].1);
+            self.avoided.remove(soonest.unwrap_or(0));
+        }
+        self.avoided.push_back((supplier.contact.key, until));
+        Some(supplier)
+    }
+
+    /// Says goodbye to a supplier and [removes](Self::remove) it.
+    pub fn dismiss(&mut self, slot: usize, why: Farewell, until: Instant, net: &mut impl Net) {
+        if let Some(supplier) = self.remove(slot, until) {
+            if supplier.linked && why == Farewell::Shunned {
+                net.send(supplier.link, &Up::Bye(why).write(), 0);
+            }
+            net.close(supplier.link);
+        }
+    }
+}

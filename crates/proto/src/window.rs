@@ -1,0 +1,164 @@
+//! The last few seconds of one epoch: its signed manifests and verified generations.
+
+use std::collections::VecDeque;
+
+use crate::tuning::{ASSUMED_BITRATE, UNSIGNED_LEAD};
+use crate::wire::{Have, ShortSeq};
+use crate::{Epoch, Generation, Manifest, Rate, Span};
+
+/// Bounds the window whatever the bitrate.
+const MAX_SLOTS: u32 = 4_096;
+
+#[derive(Default)]
+enum Slot {
+    #[default]
+    Unknown,
+    Signed(Box<Manifest>),
+    Verified(Generation),
+}
+
+impl Slot {
+    fn manifest(&self) -> Option<&Manifest> {
+        match self {
+            Self::Unknown => None,
+            Self::Signed(manifest) => Some(manifest),
+            Self::Verified(generation) => Some(generation.manifest()),
+        }
+    }
+}
+
+/// Manifests and generations by their place in the epoch. The last slot always has a manifest.
+pub(crate) struct Window {
+    epoch: Epoch,
+    first: u32,
+    slots: VecDeque<Slot>,
+    keep: Span,
+    bitrate: Rate,
+}
+
+impl Window {
+    /// An empty window that keeps `keep` of the stream. Its epoch precedes every real one.
+    pub fn new(keep: Span) -> Self {
+        Self {
+            epoch: Epoch::default(),
+            first: 0,
+            slots: VecDeque::new(),
+            keep,
+            bitrate: ASSUMED_BITRATE,
+        }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The stream's rate, by the newest manifest.
+    pub fn bitrate(&self) -> Rate {
+        self.bitrate
+    }
+
+    /// The places that it covers.
+    pub fn seqs(&self) -> std::ops::Range<u32> {
+        self.first..self.first + self.slots.len() as u32
+    }
+
+    pub fn newest(&self) -> Option<&Manifest> {
+        self.slots.back()?.manifest()
+    }
+
+    /// The place that a neighbour means, unless it is further ahead than the origin can have got.
+    #[inline]
+    pub fn widen(&self, seq: ShortSeq) -> Option<u32> {
+        let end = self.seqs().end;
+        seq.widen(end).filter(|&seq| !self.slots.is_empty() && seq < end + UNSIGNED_LEAD)
+    }
+
+    #[inline]
+    fn slot(&self, seq: u32) -> Option<&Slot> {
+        self.slots.get(seq.checked_sub(self.first)? as usize)
+    }
+
+    pub fn manifest(&self, seq: u32) -> Option<&Manifest> {
+        self.slot(seq)?.manifest()
+    }
+
+    #[inline]
+    pub fn generation(&self, seq: u32) -> Option<&Generation> {
+        match self.slot(seq)? {
+            Slot::Verified(generation) => Some(generation),
+            _ => None,
+        }
+    }
+
+    /// Oldest first.
+    pub fn manifests(&self) -> impl DoubleEndedIterator<Item = &Manifest> {
+        self.slots.iter().filter_map(Slot::manifest)
+    }
+
+    /// Whether [`Self::add_manifest`] would keep it. Cheaper than checking its signature.
+    pub fn lacks(&self, manifest: &Manifest) -> bool {
+        let id = manifest.id;
+        let recent = |newest: &Manifest| {
+            manifest.time >= newest.time - self.keep
+                && newest.id.seq.saturating_sub(id.seq) < MAX_SLOTS
+        };
+        id.epoch > self.epoch
+            || (id.epoch == self.epoch
+                && self.manifest(id.seq).is_none()
+                && self.newest().is_none_or(recent))
+    }
+
+    /// Adds a manifest whose signature has been checked. One of a later epoch empties the window first.
+    pub fn add_manifest(&mut self, manifest: Manifest) {
+        if !self.lacks(&manifest) {
+            return;
+        }
+        let id = manifest.id;
+        if id.epoch > self.epoch || id.seq.saturating_sub(self.seqs().end) > MAX_SLOTS {
+            self.slots.clear();
+            (self.epoch, self.first) = (id.epoch, id.seq);
+        }
+        while id.seq < self.first {
+            self.slots.push_front(Slot::Unknown);
+            self.first -= 1;
+        }
+        let index = (id.seq - self.first) as usize;
+        if index >= self.slots.len() {
+            self.slots.resize_with(index + 1, Slot::default);
+            self.bitrate = manifest.bitrate;
+        }
+        let horizon = manifest.time - self.keep;
+        self.slots[index] = Slot::Signed(Box::new(manifest));
+        self.forget_before(horizon);
+    }
+
+    fn forget_before(&mut self, horizon: Span) {
+        let expired = self.manifests().take_while(|manifest| manifest.time < horizon).last();
+        let first = expired.map_or(self.first, |manifest| manifest.id.seq + 1);
+        let first = first.max(self.seqs().end.saturating_sub(MAX_SLOTS));
+        self.slots.drain(..(first - self.first) as usize);
+        self.first = first;
+    }
+
+    /// Adds a generation whose manifest it holds.
+    pub fn add_generation(&mut self, generation: Generation) {
+        let index = generation.id().seq.wrapping_sub(self.first) as usize;
+        if let Some(slot) = self.slots.get_mut(index) {
+            *slot = Slot::Verified(generation);
+        }
+    }
+
+    /// Its verified generations, less the `withheld` ones.
+    pub fn have(&self, withheld: impl Fn(u32) -> bool) -> Have {
+        let has = |seq: u32| self.generation(seq).is_some() && !withheld(seq);
+        let Some(newest) = self.seqs().rev().find(|&seq| has(seq)) else { return Have::default() };
+        let mut older = (self.first..=newest).rev().map(has);
+        let recent = older
+            .by_ref()
+            .take(32)
+            .enumerate()
+            .fold(0, |bits, (i, has)| bits | u32::from(has) << i);
+        let run = older.take(u8::MAX.into()).take_while(|&has| has).count() as u8;
+        Have { newest: ShortSeq::of(newest), recent, run }
+    }
+}
