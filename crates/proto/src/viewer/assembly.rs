@@ -52,7 +52,15 @@ impl Assembly {
                 decoder
             },
         );
-        Self { layout, decoder, senders: [NOBODY; MAX_BLOCKS], vouched: 0, mixable: 0, failures: 0, exhibits: Vec::new() }
+        Self {
+            layout,
+            decoder,
+            senders: [NOBODY; MAX_BLOCKS],
+            vouched: 0,
+            mixable: 0,
+            failures: 0,
+            exhibits: Vec::new(),
+        }
     }
 
     pub fn layout(&self) -> Layout {
@@ -77,7 +85,11 @@ impl Assembly {
     /// What may be passed on: nothing, once it is known to be polluted.
     #[inline]
     pub fn mix(&self) -> Mix<'_> {
-        Mix { layout: self.layout, decoder: &self.decoder, rows: if self.has_failed() { 0 } else { self.mixable } }
+        Mix {
+            layout: self.layout,
+            decoder: &self.decoder,
+            rows: if self.has_failed() { 0 } else { self.mixable },
+        }
     }
 
     /// Returns whether the packet raised the rank.
@@ -95,7 +107,10 @@ impl Assembly {
 
     /// The suppliers of these rows.
     fn senders_of(&self, rows: u32) -> Mask {
-        slots(rows).map(|row| self.senders[row]).filter(|&sender| sender != NOBODY).fold(0, |mask, it| mask | 1 << it)
+        slots(rows)
+            .map(|row| self.senders[row])
+            .filter(|&sender| sender != NOBODY)
+            .fold(0, |mask, it| mask | 1 << it)
     }
 
     fn rows(&self) -> u32 {
@@ -108,7 +123,10 @@ impl Assembly {
 
     /// A supplier has gone, and another may take its slot.
     pub fn forget(&mut self, slot: usize) {
-        self.senders.iter_mut().filter(|sender| usize::from(**sender) == slot).for_each(|it| *it = NOBODY);
+        self.senders
+            .iter_mut()
+            .filter(|sender| usize::from(**sender) == slot)
+            .for_each(|it| *it = NOBODY);
         self.exhibits.retain(|exhibit| usize::from(exhibit.sender) != slot);
     }
 
@@ -148,13 +166,21 @@ impl Assembly {
     /// Removes the errors that a digest shows. A lying digest costs packets, and convicts nobody.
     pub fn cleanse(&mut self, seed: &[u8; 16], digest: &Digest) -> Finding {
         let bad = self.decoder.failing(seed, digest);
-        let finding =
-            Finding { accused: self.senders_of(bad & self.vouched), spreading: bad & !self.vouched & self.mixable != 0 };
+        let finding = Finding {
+            accused: self.senders_of(bad & self.vouched),
+            spreading: bad & !self.vouched & self.mixable != 0,
+        };
         for row in slots(bad & self.vouched).filter(|&row| self.senders[row] != NOBODY) {
             let (coefficients, payload) = self.decoder.row(row);
             let sender = self.senders[row];
-            if self.exhibits.len() < MAX_BLOCKS && self.exhibits.iter().all(|exhibit| exhibit.sender != sender) {
-                self.exhibits.push(Exhibit { sender, coefficients: coefficients.to_vec(), payload: payload.to_vec() });
+            if self.exhibits.len() < MAX_BLOCKS
+                && self.exhibits.iter().all(|exhibit| exhibit.sender != sender)
+            {
+                self.exhibits.push(Exhibit {
+                    sender,
+                    coefficients: coefficients.to_vec(),
+                    payload: payload.to_vec(),
+                });
             }
         }
 

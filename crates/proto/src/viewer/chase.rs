@@ -96,7 +96,14 @@ impl Chase {
 
     /// Notes that a packet came, `useful` or not.
     #[inline]
-    pub fn on_packet(&mut self, now: Instant, slot: usize, label: &Label, useful: bool, suppliers: &mut Suppliers) {
+    pub fn on_packet(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        label: &Label,
+        useful: bool,
+        suppliers: &mut Suppliers,
+    ) {
         let grace = suppliers.jitter.grace();
         self.progress = now;
         if self.holders != 0 {
@@ -111,7 +118,8 @@ impl Chase {
                 && let Some(supplier) = suppliers.get_mut(slot)
             {
                 let taken = now - pull.sent;
-                supplier.round_trip += (taken - supplier.round_trip) / if taken < supplier.round_trip { 2 } else { 16 };
+                supplier.round_trip += (taken - supplier.round_trip)
+                    / if taken < supplier.round_trip { 2 } else { 16 };
                 supplier.strikes = 0;
                 supplier.judge(if useful { 1.0 } else { 0.0 });
             }
@@ -162,9 +170,16 @@ impl Chase {
     }
 
     /// Asks for whatever is missing and not on its way, and sets the time of the next review.
-    pub fn review(&mut self, now: Instant, has_manifest: bool, means: &mut Means<impl Rng>, net: &mut impl Net) {
+    pub fn review(
+        &mut self,
+        now: Instant,
+        has_manifest: bool,
+        means: &mut Means<impl Rng>,
+        net: &mut impl Net,
+    ) {
         self.next_review = Instant::NEVER;
-        let holders = slots(self.holders).filter(|&slot| means.suppliers.get(slot).is_some_and(|it| it.is_live(now)));
+        let holders = slots(self.holders)
+            .filter(|&slot| means.suppliers.get(slot).is_some_and(|it| it.is_live(now)));
         let mut holders = holders.fold(0, |mask, slot| mask | 1 << slot);
         if holders & !self.accused != 0 {
             holders &= !self.accused;
@@ -182,7 +197,11 @@ impl Chase {
         }
         let Some(missing) = self.assembly.as_ref().map(Assembly::missing) else { return };
         let pulled = self.pulls_coming(now, means.suppliers);
-        let pushed = if means.wary || missing <= pulled { 0 } else { self.pushes_coming(now, holders, means.suppliers) };
+        let pushed = if means.wary || missing <= pulled {
+            0
+        } else {
+            self.pushes_coming(now, holders, means.suppliers)
+        };
         if missing > pulled + pushed {
             self.pull(now, (missing - pulled - pushed) as u8, holders, means);
         }
@@ -200,7 +219,8 @@ impl Chase {
                 self.tried |= 1 << pull.slot;
             }
         }
-        self.next_review = self.pulls.iter().map(|pull| pull.due).fold(self.next_review, Instant::min);
+        self.next_review =
+            self.pulls.iter().map(|pull| pull.due).fold(self.next_review, Instant::min);
         self.pulls.iter().map(|pull| usize::from(pull.coming)).sum()
     }
 
@@ -210,8 +230,11 @@ impl Chase {
             return 0;
         }
         let (mut coming, mut owing) = (0, 0);
-        for (slot, supplier) in suppliers.iter().filter(|(slot, it)| self.holders >> slot & 1 == 0 && it.is_live(now)) {
-            let left = self.pushed[slot].left.unwrap_or_else(|| supplier.quota(self.seq, self.carrying));
+        for (slot, supplier) in
+            suppliers.iter().filter(|(slot, it)| self.holders >> slot & 1 == 0 && it.is_live(now))
+        {
+            let left =
+                self.pushed[slot].left.unwrap_or_else(|| supplier.quota(self.seq, self.carrying));
             coming += usize::from(left);
             owing |= Mask::from(left > 0) << slot;
         }
@@ -244,28 +267,47 @@ impl Chase {
                     + 30.0 * means.rng.random::<f32>(),
             )
         };
-        let scored = slots(holders).filter_map(|slot| Some((slot, expected_ms(slot, means.suppliers.get(slot)?)?)));
+        let scored = slots(holders)
+            .filter_map(|slot| Some((slot, expected_ms(slot, means.suppliers.get(slot)?)?)));
         scored.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
 
     fn pull(&mut self, now: Instant, deficit: u8, mut holders: Mask, means: &mut Means<impl Rng>) {
         // A loss costs a round trip, which is worth a spare packet only in bulk or near the deadline.
-        let mut count = deficit + deficit / 20 + u8::from(self.seq < means.urgent_before && deficit != REPAIR);
+        let mut count =
+            deficit + deficit / 20 + u8::from(self.seq < means.urgent_before && deficit != REPAIR);
         if count > REPAIR && means.intake.level() <= 0.0 {
             return self.wake_by(now + RETRY);
         }
         let grace = means.suppliers.jitter.grace();
         while count > 0 {
-            let Some(slot) = self.best(count, holders, means) else { return self.wake_by(now + RETRY) };
+            let Some(slot) = self.best(count, holders, means) else {
+                return self.wake_by(now + RETRY);
+            };
             let Some(supplier) = means.suppliers.get_mut(slot) else { return };
             let Some(status) = &mut supplier.status else { return };
             let asked = if count <= REPAIR { count } else { count.min(status.spare) };
             status.spare = status.spare.saturating_sub(asked);
             supplier.ticket = supplier.ticket % u8::MAX + 1;
             let ticket = supplier.ticket;
-            supplier.pulls.push(Pull { seq: ShortSeq::of(self.seq), count: asked, manifest: false, ticket });
-            let due = now + supplier.round_trip + grace + if asked <= REPAIR { SERVICE } else { PULL_LIFE };
-            self.pulls.push(Pending { slot: slot as u8, ticket, coming: asked, answered: false, sent: now, due });
+            supplier.pulls.push(Pull {
+                seq: ShortSeq::of(self.seq),
+                count: asked,
+                manifest: false,
+                ticket,
+            });
+            let due = now
+                + supplier.round_trip
+                + grace
+                + if asked <= REPAIR { SERVICE } else { PULL_LIFE };
+            self.pulls.push(Pending {
+                slot: slot as u8,
+                ticket,
+                coming: asked,
+                answered: false,
+                sent: now,
+                due,
+            });
             self.wake_by(due);
             means.suppliers.due |= 1 << slot;
             means.intake.take(asked.into());
@@ -279,7 +321,12 @@ impl Chase {
             && let Some(slot) = self.best(1, holders, means)
             && let Some(supplier) = means.suppliers.get_mut(slot)
         {
-            supplier.pulls.push(Pull { seq: ShortSeq::of(self.seq), count: 0, manifest: true, ticket: 1 });
+            supplier.pulls.push(Pull {
+                seq: ShortSeq::of(self.seq),
+                count: 0,
+                manifest: true,
+                ticket: 1,
+            });
             self.next_manifest_request = now + supplier.round_trip + SERVICE;
             self.tried ^= 1 << slot;
             means.suppliers.due |= 1 << slot;
@@ -287,8 +334,16 @@ impl Chase {
         self.wake_by(self.next_manifest_request.max(now + RETRY));
     }
 
-    fn request_digest(&mut self, now: Instant, holders: Mask, means: &mut Means<impl Rng>, net: &mut impl Net) {
-        let Some((asked, due)) = self.audit.as_ref().map(|audit| (audit.asked, audit.due)) else { return };
+    fn request_digest(
+        &mut self,
+        now: Instant,
+        holders: Mask,
+        means: &mut Means<impl Rng>,
+        net: &mut impl Net,
+    ) {
+        let Some((asked, due)) = self.audit.as_ref().map(|audit| (audit.asked, audit.due)) else {
+            return;
+        };
         let fresh = if holders & !asked == 0 { holders } else { holders & !asked };
         if now >= due
             && let Some(slot) = self.best(1, fresh, means)

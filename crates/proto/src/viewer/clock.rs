@@ -48,7 +48,9 @@ impl Clock {
 
     /// A request to send to the origin, if the time of `epoch` is unknown or stale.
     pub fn poll(&mut self, now: Instant, epoch: Epoch, rng: &mut impl Rng) -> Option<Postcard> {
-        let good = self.reading.is_some_and(|reading| reading.epoch >= epoch && now - reading.taken < REFRESH);
+        let good = self
+            .reading
+            .is_some_and(|reading| reading.epoch >= epoch && now - reading.taken < REFRESH);
         if good || self.next_request.is_some_and(|next| now < next) {
             return None;
         }
@@ -63,12 +65,22 @@ impl Clock {
         Some(Postcard::AskTime(nonce))
     }
 
-    pub fn on_time(&mut self, now: Instant, signed: &SignedTime, stream: &StreamKey, fidelity: Fidelity) {
-        let Some(&(_, sent)) = self.nonces.iter().find(|(nonce, _)| signed.nonces.contains(nonce)) else { return };
+    pub fn on_time(
+        &mut self,
+        now: Instant,
+        signed: &SignedTime,
+        stream: &StreamKey,
+        fidelity: Fidelity,
+    ) {
+        let Some(&(_, sent)) = self.nonces.iter().find(|(nonce, _)| signed.nonces.contains(nonce))
+        else {
+            return;
+        };
         if self.reading.is_none_or(|reading| reading.epoch <= signed.epoch)
             && fidelity.signatures.verify(stream, &signed.signed_bytes(stream), &signed.signature)
         {
-            self.reading = Some(Reading { epoch: signed.epoch, began: sent - signed.time, taken: sent });
+            self.reading =
+                Some(Reading { epoch: signed.epoch, began: sent - signed.time, taken: sent });
             self.round_trip = now - sent;
             self.nonces.clear();
             self.next_request = None;

@@ -41,7 +41,8 @@ impl Delay {
 
     /// Forgets our own figures, and goes by how old generations usually are for our suppliers.
     pub fn expect(&mut self, now: Instant, suppliers_age: Span) {
-        (self.usual, self.slowest, self.period_began) = (None, [suppliers_age + HEADROOM, Span::ZERO], now);
+        (self.usual, self.slowest, self.period_began) =
+            (None, [suppliers_age + HEADROOM, Span::ZERO], now);
     }
 
     /// Nothing is playing, so the delay can jump to its target.
@@ -65,6 +66,9 @@ impl Delay {
             self.current = age.min(self.ceiling);
         }
         let elapsed = (now - std::mem::replace(&mut self.adjusted, now)).min(Span::millis(300));
-        self.current = self.target().clamp(self.current - elapsed.scaled(DELAY_DECAY), self.current + elapsed.scaled(GROWTH));
+        self.current = self.target().clamp(
+            self.current - elapsed.scaled(DELAY_DECAY),
+            self.current + elapsed.scaled(GROWTH),
+        );
     }
 }

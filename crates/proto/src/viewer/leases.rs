@@ -56,7 +56,9 @@ pub(super) fn assign(suppliers: &mut Suppliers, now: Instant) {
             let held = suppliers.iter_mut().filter(|(_, it)| it.lanes != Lanes::NONE);
             let costs = held.map(|(slot, it)| (slot, cost(it, it.lanes.count()), it));
             let worst = costs.max_by(|a, b| a.1.total_cmp(&b.1));
-            let Some((slot, _, worst)) = worst.filter(|it| it.1 > best_cost + HYSTERESIS) else { break };
+            let Some((slot, _, worst)) = worst.filter(|it| it.1 > best_cost + HYSTERESIS) else {
+                break;
+            };
             free = worst.lanes - worst.lanes.lowest(worst.lanes.count() - 1);
             worst.lanes = worst.lanes - free;
             changed |= 1 << slot;
@@ -84,7 +86,8 @@ pub(super) struct Need {
 
 /// How many suppliers to keep: fewer if the origin gives much.
 fn target(suppliers: &Suppliers) -> usize {
-    let direct: u8 = suppliers.iter().filter(|(_, it)| it.is_origin).map(|(_, it)| it.lanes.count()).sum();
+    let direct: u8 =
+        suppliers.iter().filter(|(_, it)| it.is_origin).map(|(_, it)| it.lanes.count()).sum();
     (SUPPLIERS * usize::from(LANES - direct)).div_ceil(LANES.into()).max(3)
 }
 
@@ -105,13 +108,18 @@ pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
 /// A supplier that is better let go: one that cheats or lags far behind the rest, or is idle and
 /// either has nothing to give or is not needed.
 pub(super) fn dispensable(suppliers: &Suppliers, now: Instant) -> Option<usize> {
-    let tried = suppliers.iter().filter(|(_, it)| it.linked && !it.is_origin && now - it.since > TRIAL);
+    let tried =
+        suppliers.iter().filter(|(_, it)| it.linked && !it.is_origin && now - it.since > TRIAL);
     let count = suppliers.iter().count();
     let mean = suppliers.iter().map(|(_, it)| it.delivery).sum::<f32>() / count as f32;
-    let bad = |it: &Supplier| it.strikes >= MAX_STRIKES || it.delivery < POOR_DELIVERY.min(mean - 0.2);
+    let bad =
+        |it: &Supplier| it.strikes >= MAX_STRIKES || it.delivery < POOR_DELIVERY.min(mean - 0.2);
     let idle = |it: &Supplier| {
-        it.lanes == Lanes::NONE && (count > target(suppliers) || it.status.is_some_and(|status| status.limit == 0))
+        it.lanes == Lanes::NONE
+            && (count > target(suppliers) || it.status.is_some_and(|status| status.limit == 0))
     };
-    let worst = tried.filter(|(_, it)| bad(it) || idle(it)).min_by(|a, b| a.1.delivery.total_cmp(&b.1.delivery));
+    let worst = tried
+        .filter(|(_, it)| bad(it) || idle(it))
+        .min_by(|a, b| a.1.delivery.total_cmp(&b.1.delivery));
     worst.map(|(slot, _)| slot)
 }

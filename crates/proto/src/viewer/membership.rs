@@ -51,10 +51,24 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    pub fn new(origin: SocketAddr, trackers: &[SocketAddr], local: SocketAddr, now: Instant, rng: &mut impl Rng) -> Self {
+    pub fn new(
+        origin: SocketAddr,
+        trackers: &[SocketAddr],
+        local: SocketAddr,
+        now: Instant,
+        rng: &mut impl Rng,
+    ) -> Self {
         let first = rng.random_range(0..trackers.len().max(1) as u32) as usize;
-        let chosen = trackers.iter().cycle().skip(first).take(trackers.len().min(SEPARATE_TRACKERS));
-        let line = |&address| Line { address, cookie: 0, next_advert: now, advertised: Instant::LONG_AGO, interval: Span::secs(2), room: 0 };
+        let chosen =
+            trackers.iter().cycle().skip(first).take(trackers.len().min(SEPARATE_TRACKERS));
+        let line = |&address| Line {
+            address,
+            cookie: 0,
+            next_advert: now,
+            advertised: Instant::LONG_AGO,
+            interval: Span::secs(2),
+            room: 0,
+        };
         Self {
             lines: chosen.chain([&origin]).map(line).collect(),
             current: 0,
@@ -93,7 +107,13 @@ impl Membership {
     /// What only this type knows of the [`Caller`].
     pub fn caller(&self, now: Instant) -> Caller {
         let age_s = ((now - self.since).as_millis() / 1_000).min(u16::MAX.into()) as u16;
-        Caller { token: self.token, nat: self.nat, admitted: self.admitted, age_s, ..Caller::default() }
+        Caller {
+            token: self.token,
+            nat: self.nat,
+            admitted: self.admitted,
+            age_s,
+            ..Caller::default()
+        }
     }
 
     /// A supplier other than the origin saw us at `seen_as`.
@@ -141,7 +161,8 @@ impl Membership {
                 Some(State::Connecting)
             }
             Verdict::Shed if self.admitted => {
-                (self.admitted, self.shed, self.since, self.next_ask) = (false, true, now, now + again_in);
+                (self.admitted, self.shed, self.since, self.next_ask) =
+                    (false, true, now, now + again_in);
                 Some(State::Refused(Refusal::Shed))
             }
             Verdict::Queued(_) | Verdict::Full if !self.admitted => {
@@ -149,7 +170,9 @@ impl Membership {
                 self.current = (self.current + 1) % self.lines.len();
                 Some(match answer.verdict {
                     _ if self.shed => State::Refused(Refusal::Shed),
-                    Verdict::Queued(wait_s) => State::Queued { estimate: (wait_s > 0).then(|| Span::secs(wait_s.into())) },
+                    Verdict::Queued(wait_s) => {
+                        State::Queued { estimate: (wait_s > 0).then(|| Span::secs(wait_s.into())) }
+                    }
                     _ => State::Refused(Refusal::Full),
                 })
             }
@@ -158,13 +181,22 @@ impl Membership {
     }
 
     /// Asks to be let in, or for the suppliers that we `need`, if it is time to.
-    pub fn ask(&mut self, now: Instant, need: Need, caller: Caller, round_trip: Span, net: &mut impl Net) {
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        need: Need,
+        caller: Caller,
+        round_trip: Span,
+        net: &mut impl Net,
+    ) {
         let pressing = !self.admitted || need.urgent;
         if !pressing && need.suppliers < 2 {
             (self.unanswered, self.repeats) = (0, 0);
             return;
         }
-        if now < self.next_ask || (!pressing && now - self.asked < ASK_PAUSE.1 * (1 + i64::from(self.repeats))) {
+        if now < self.next_ask
+            || (!pressing && now - self.asked < ASK_PAUSE.1 * (1 + i64::from(self.repeats)))
+        {
             return;
         }
         if self.unanswered > 0 {
@@ -173,23 +205,33 @@ impl Membership {
             self.repeats = (self.repeats + 1).min(10);
         }
         self.unanswered = self.unanswered.saturating_add(1);
-        let timeout = if round_trip == Span::ZERO { REPLY_TIME.0 } else { round_trip + REPLY_TIME.1 };
-        (self.asked, self.next_ask) = (now, now + timeout.max(Span::millis(100) * i64::from(self.unanswered.min(5))));
+        let timeout =
+            if round_trip == Span::ZERO { REPLY_TIME.0 } else { round_trip + REPLY_TIME.1 };
+        (self.asked, self.next_ask) =
+            (now, now + timeout.max(Span::millis(100) * i64::from(self.unanswered.min(5))));
         let line = &self.lines[self.current];
         // Some will be gone, full or out of reach.
         let count = (need.suppliers + need.suppliers / 6 + usize::from(need.urgent)) as u8;
-        net.post(line.address, &Postcard::Ask(Caller { cookie: line.cookie, ..caller }, count).write());
+        net.post(
+            line.address,
+            &Postcard::Ask(Caller { cookie: line.cookie, ..caller }, count).write(),
+        );
     }
 
     /// Advertises to each tracker whose turn has come, or whose idea of our room is far out.
     pub fn advertise(&mut self, now: Instant, caller: Caller, room: u16, net: &mut impl Net) {
         for line in &mut self.lines {
-            let outdated = room.abs_diff(line.room) > (caller.strength.unwrap_or(0) / 3).max(8) && room > line.room;
+            let outdated = room.abs_diff(line.room) > (caller.strength.unwrap_or(0) / 3).max(8)
+                && room > line.room;
             if now >= line.next_advert || (outdated && now - line.advertised > ADVERT_PAUSE) {
                 // The answer puts the next one off; without one, this is tried again soon.
-                (line.advertised, line.next_advert, line.room) = (now, now + (line.interval / 4).max(ADVERT_PAUSE), room);
+                (line.advertised, line.next_advert, line.room) =
+                    (now, now + (line.interval / 4).max(ADVERT_PAUSE), room);
                 let caller = Caller { cookie: line.cookie, ..caller };
-                net.post(line.address, &Postcard::Advertise(caller, Advert { key: net.key(), room }).write());
+                net.post(
+                    line.address,
+                    &Postcard::Advertise(caller, Advert { key: net.key(), room }).write(),
+                );
             }
         }
     }

@@ -51,7 +51,8 @@ impl Meter {
         }
         let gap = status.stamp.since(self.latest);
         if !first && gap.as_millis().abs() < 40 {
-            let step = Span::micros((excess - self.excess).as_micros().abs()).min(jitter.step * 4 + Span::millis(2));
+            let step = Span::micros((excess - self.excess).as_micros().abs())
+                .min(jitter.step * 4 + Span::millis(2));
             jitter.step += (step - jitter.step) / 64;
         }
 
@@ -60,7 +61,8 @@ impl Meter {
         let latest = first || gap > Span::ZERO || (gap == Span::ZERO && ahead < 128);
         if latest {
             self.expected = self.expected.saturating_add(ahead);
-            (self.counter, self.latest, self.excess) = (status.counter, status.stamp, excess.max(Span::ZERO));
+            (self.counter, self.latest, self.excess) =
+                (status.counter, status.stamp, excess.max(Span::ZERO));
         }
         latest
     }
@@ -72,7 +74,8 @@ impl Meter {
 
     /// What has been seen since the last call.
     pub fn take_feedback(&mut self, jitter: Jitter) -> Feedback {
-        let (received, expected) = (std::mem::take(&mut self.received), std::mem::take(&mut self.expected));
+        let (received, expected) =
+            (std::mem::take(&mut self.received), std::mem::take(&mut self.expected));
         let excess = (self.queue(jitter).as_millis() / 4).min(255) as u8;
         Feedback { stamp: self.latest, excess, received, lost: expected.saturating_sub(received) }
     }

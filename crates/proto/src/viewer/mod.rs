@@ -35,7 +35,10 @@ use self::uplink::Uplink;
 use crate::supply::Supply;
 use crate::tuning::{DEAD, KEEPALIVE, UPKEEP};
 use crate::wire::{Answer, Caller, Down, DownBody, Farewell, Nat, Postcard, Report, Up, Verdict};
-use crate::{Contact, Fidelity, GenerationId, Instant, Lanes, LinkId, Manifest, Net, Rate, Role, Span, StreamKey};
+use crate::{
+    Contact, Fidelity, GenerationId, Instant, Lanes, LinkId, Manifest, Net, Rate, Role, Span,
+    StreamKey,
+};
 
 /// How long a supplier that was let go, or could not be reached, is left alone.
 const COOLING_OFF: Span = Span::secs(4);
@@ -94,7 +97,13 @@ impl Viewer {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         Self {
             state: State::Connecting,
-            membership: Membership::new(config.origin, &config.trackers, config.local, now, &mut rng),
+            membership: Membership::new(
+                config.origin,
+                &config.trackers,
+                config.local,
+                now,
+                &mut rng,
+            ),
             clock: Clock::default(),
             suppliers: Suppliers::new(),
             receiver: Receiver::new(config.max_delay, config.fidelity, now),
@@ -146,7 +155,10 @@ impl Viewer {
 
     /// Tells the sending half what the uplink can take.
     fn apply_uplink(&mut self) {
-        let limit = self.config.max_upload.map_or(Rate::bytes_per_sec(u64::MAX), |limit| limit.scaled(0.95));
+        let limit = self
+            .config
+            .max_upload
+            .map_or(Rate::bytes_per_sec(u64::MAX), |limit| limit.scaled(0.95));
         let (capacity, pace) = (self.uplink.estimate().min(limit), self.uplink.pace().min(limit));
         self.supply.set_uplink(capacity, pace, self.receiver.window.bitrate());
     }
@@ -165,8 +177,14 @@ impl Viewer {
         self.receiver.forget(now, slot);
     }
 
-    fn drop_suppliers(&mut self, now: Instant, test: impl Fn(&Supplier) -> bool, net: &mut impl Net) {
-        slots(self.suppliers.select(test)).for_each(|slot| self.drop_supplier(now, slot, Farewell::Surplus, net));
+    fn drop_suppliers(
+        &mut self,
+        now: Instant,
+        test: impl Fn(&Supplier) -> bool,
+        net: &mut impl Net,
+    ) {
+        slots(self.suppliers.select(test))
+            .for_each(|slot| self.drop_supplier(now, slot, Farewell::Surplus, net));
     }
 
     /// Lets go of every neighbour, and of all that is half received.
@@ -178,7 +196,9 @@ impl Viewer {
     }
 
     fn dial(&mut self, now: Instant, contacts: &[Contact], net: &mut impl Net) {
-        for &contact in contacts.iter().filter(|it| may_contact(it.address.ip(), self.config.origin.ip())) {
+        for &contact in
+            contacts.iter().filter(|it| may_contact(it.address.ip(), self.config.origin.ip()))
+        {
             self.suppliers.dial(now, contact, false, net);
         }
     }
@@ -187,7 +207,9 @@ impl Viewer {
         if let Some(state) = self.membership.on_answer(now, from, answer) {
             self.set_state(state);
         }
-        if answer.verdict == Verdict::Shed || (!self.membership.is_admitted() && self.prober.is_done()) {
+        if answer.verdict == Verdict::Shed
+            || (!self.membership.is_admitted() && self.prober.is_done())
+        {
             return self.withdraw(now, net);
         }
         if let Some(key) = answer.origin {
@@ -214,11 +236,22 @@ impl Viewer {
         match down.body {
             DownBody::Bare => {}
             DownBody::Coded(coded) => {
-                let outcome = self.receiver.on_coded(now, slot, &coded, same_epoch, &mut self.suppliers, &mut self.rng);
-                outcome.into_iter().for_each(|(seq, outcome)| self.on_outcome(now, seq, outcome, net));
+                let outcome = self.receiver.on_coded(
+                    now,
+                    slot,
+                    &coded,
+                    same_epoch,
+                    &mut self.suppliers,
+                    &mut self.rng,
+                );
+                outcome
+                    .into_iter()
+                    .for_each(|(seq, outcome)| self.on_outcome(now, seq, outcome, net));
             }
             DownBody::Manifests(manifests) => {
-                manifests.into_iter().for_each(|manifest| self.on_manifest(now, slot, manifest, net));
+                manifests
+                    .into_iter()
+                    .for_each(|manifest| self.on_manifest(now, slot, manifest, net));
                 self.tune(now);
             }
             DownBody::Declined(ticket) => self.receiver.on_declined(now, slot, ticket),
@@ -226,8 +259,12 @@ impl Viewer {
                 let outcome = self.receiver.on_digest(now, slot, seq, &digest, &mut self.rng);
                 self.on_outcome(now, 0, outcome, net);
             }
-            DownBody::Measured { train, gap_us } => self.on_measured(now, slot, train, Span::micros(gap_us.into()), net),
-            DownBody::Referrals(contacts) if now < self.next_referral => self.dial(now, &contacts[..contacts.len().min(4)], net),
+            DownBody::Measured { train, gap_us } => {
+                self.on_measured(now, slot, train, Span::micros(gap_us.into()), net)
+            }
+            DownBody::Referrals(contacts) if now < self.next_referral => {
+                self.dial(now, &contacts[..contacts.len().min(4)], net)
+            }
             DownBody::Referrals(_) => {}
             DownBody::Bye(_) => self.drop_supplier(now, slot, Farewell::Surplus, net),
         }
@@ -250,11 +287,13 @@ impl Viewer {
 
         let restarted = epoch > window.epoch() && self.receiver.is_tuned();
         if epoch > window.epoch() {
-            let timeline = self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
+            let timeline =
+                self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
             self.playout.end_epoch(now, timeline);
             self.receiver.tune_out(&mut self.events);
             self.supply.begin_epoch(now, &manifest, net);
-        } else if window.newest().is_some_and(|newest| newest.time - manifest.time < Span::secs(1)) {
+        } else if window.newest().is_some_and(|newest| newest.time - manifest.time < Span::secs(1))
+        {
             self.supply.pass_on(now, &manifest, Lanes::announcing(seq), net);
         }
         self.receiver.window.add_manifest(manifest);
@@ -275,12 +314,15 @@ impl Viewer {
         } else {
             self.supply.on_progress(now, seq, &self.receiver);
         }
-        slots(outcome.convicted).for_each(|slot| self.drop_supplier(now, slot, Farewell::Shunned, net));
+        slots(outcome.convicted)
+            .for_each(|slot| self.drop_supplier(now, slot, Farewell::Shunned, net));
     }
 
     fn on_verified(&mut self, now: Instant, seq: u32, net: &mut impl Net) {
         self.supply.on_verified(now, seq, &self.receiver, net);
-        let Some(&Manifest { id, len, time, .. }) = self.receiver.window.manifest(seq) else { return };
+        let Some(&Manifest { id, len, time, .. }) = self.receiver.window.manifest(seq) else {
+            return;
+        };
         self.events.push_back(Event::Verified { id, len: len.into() });
         if let Some(began) = self.clock.began(id.epoch, now).filter(|_| seq >= self.live_from) {
             self.playout.delay.on_verified(now, now - (began + time));
@@ -313,7 +355,8 @@ impl Viewer {
             }
             Up::Refer(nat) if self.supply.grant_favour(link) => self.refer(now, link, nat, net),
             Up::Introduce(viewer)
-                if may_contact(viewer.ip(), self.config.origin.ip()) && self.supply.grant_favour(link) =>
+                if may_contact(viewer.ip(), self.config.origin.ip())
+                    && self.supply.grant_favour(link) =>
             {
                 net.punch(viewer);
             }
@@ -323,10 +366,19 @@ impl Viewer {
 
     /// Introduces a child to those of our own suppliers that have room.
     fn refer(&mut self, now: Instant, child: LinkId, nat: Nat, net: &mut impl Net) {
-        let has_room = |it: &Supplier| it.status.is_some_and(|it| it.limit > it.granted && nat.can_reach(it.nat));
-        let candidates = self.suppliers.select(|it| it.is_live(now) && it.trusted && !it.is_origin && has_room(it));
+        let has_room = |it: &Supplier| {
+            it.status.is_some_and(|it| it.limit > it.granted && nat.can_reach(it.nat))
+        };
+        let candidates = self
+            .suppliers
+            .select(|it| it.is_live(now) && it.trusted && !it.is_origin && has_room(it));
         let mut contacts = Vec::new();
-        for slot in slots(candidates).skip(self.rng.random_range(0..candidates.count_ones().saturating_sub(2).max(1)) as usize).take(3) {
+        for slot in slots(candidates)
+            .skip(
+                self.rng.random_range(0..candidates.count_ones().saturating_sub(2).max(1)) as usize
+            )
+            .take(3)
+        {
             let Some(supplier) = self.suppliers.get(slot) else { continue };
             if supplier.status.is_some_and(|status| status.nat != Nat::Open) {
                 net.send(supplier.link, &Up::Introduce(net.address(child)).write(), 0);
@@ -352,11 +404,17 @@ impl Viewer {
             return;
         }
         let Some(began) = self.clock.began(window.epoch(), now) else { return };
-        let mut lags: Vec<u8> = self.suppliers.iter().filter_map(|(_, it)| Some(it.status?.lag)).collect();
+        let mut lags: Vec<u8> =
+            self.suppliers.iter().filter_map(|(_, it)| Some(it.status?.lag)).collect();
         lags.sort_unstable();
-        let lag = lags.get(lags.len() / 2).map_or(Span::ZERO, |&lag| Span::millis(32) * i64::from(lag));
+        let lag =
+            lags.get(lags.len() / 2).map_or(Span::ZERO, |&lag| Span::millis(32) * i64::from(lag));
         self.playout.delay.expect(now, lag);
-        if let Some(start) = self.playout.tune(now, Timeline { window, began }, self.tuning_requests >= TUNING_REQUESTS) {
+        if let Some(start) = self.playout.tune(
+            now,
+            Timeline { window, began },
+            self.tuning_requests >= TUNING_REQUESTS,
+        ) {
             self.receiver.tune_to(now, start, &self.suppliers);
             self.play(now);
         }
@@ -364,7 +422,11 @@ impl Viewer {
 
     /// Asks a supplier for the manifests among which a keyframe to start at will be.
     fn request_manifests(&mut self, now: Instant, net: &mut impl Net) {
-        let Some(asked) = self.playout.tuning_since().filter(|_| self.tuning_requests < TUNING_REQUESTS) else { return };
+        let Some(asked) =
+            self.playout.tuning_since().filter(|_| self.tuning_requests < TUNING_REQUESTS)
+        else {
+            return;
+        };
         if let Some(link) = self.any_supplier(now) {
             let back = (now - asked + Span::secs(3)).min(self.config.max_delay);
             net.send(link, &Up::Tune((back.as_millis() / 100).min(255) as u8).write(), 0);
@@ -374,13 +436,15 @@ impl Viewer {
 
     fn any_supplier(&mut self, now: Instant) -> Option<LinkId> {
         let linked = self.suppliers.select(|it| it.linked && now - it.heard < KEEPALIVE * 2);
-        let slot = slots(linked).nth(self.rng.random_range(0..linked.count_ones().max(1)) as usize)?;
+        let slot =
+            slots(linked).nth(self.rng.random_range(0..linked.count_ones().max(1)) as usize)?;
         Some(self.suppliers.get(slot)?.link)
     }
 
     fn play(&mut self, now: Instant) {
         let window = &self.receiver.window;
-        let timeline = self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
+        let timeline =
+            self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
         self.playout.advance(now, timeline, |seq| self.receiver.is_corrupt(seq), &mut self.events);
         // Generations that were pushed before our start are finished for the children's sake.
         let expired = window.seqs().start;
@@ -407,7 +471,11 @@ impl Viewer {
         self.membership.ask(now, need, caller, round_trip, net);
         if self.membership.is_admitted() && self.heard != Instant::NEVER && self.prober.is_done() {
             // Until it has verified a generation, a viewer has nothing that it may pass on.
-            let room = if self.state == State::Live { self.supply.room().min(u16::MAX.into()) as u16 } else { 0 };
+            let room = if self.state == State::Live {
+                self.supply.room().min(u16::MAX.into()) as u16
+            } else {
+                0
+            };
             self.membership.advertise(now, caller, room, net);
         }
         if self.membership.is_admitted()
@@ -431,9 +499,13 @@ impl Viewer {
             self.request_manifests(now, net);
         }
         // A lease that has not been confirmed in a round trip was probably lost on the way.
-        let unconfirmed = |it: &Supplier| it.status.is_none_or(|status| status.granted != it.lanes.count());
-        let patience = |it: &Supplier| if unconfirmed(it) { (it.round_trip + UPKEEP / 2).min(KEEPALIVE) } else { KEEPALIVE };
-        self.suppliers.due |= self.suppliers.select(|it| it.linked && now - it.reported >= patience(it));
+        let unconfirmed =
+            |it: &Supplier| it.status.is_none_or(|status| status.granted != it.lanes.count());
+        let patience = |it: &Supplier| {
+            if unconfirmed(it) { (it.round_trip + UPKEEP / 2).min(KEEPALIVE) } else { KEEPALIVE }
+        };
+        self.suppliers.due |=
+            self.suppliers.select(|it| it.linked && now - it.reported >= patience(it));
 
         if self.prober.is_due(now)
             && let Some(link) = self.any_supplier(now)
@@ -444,7 +516,11 @@ impl Viewer {
             self.uplink.idle();
         }
         self.apply_uplink();
-        self.supply.describe(self.membership.nat(), self.playout.delay.usual_age(), self.receiver.wariness.is_wary(now));
+        self.supply.describe(
+            self.membership.nat(),
+            self.playout.delay.usual_age(),
+            self.receiver.wariness.is_wary(now),
+        );
         self.supply.upkeep(now, net);
         self.ask_time(now, net);
         self.visit_trackers(now, net);
@@ -468,8 +544,10 @@ impl Viewer {
     fn settle(&mut self, now: Instant, net: &mut impl Net) {
         if now >= self.receiver.next_review() {
             let window = &self.receiver.window;
-            let timeline = self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
-            let urgent_before = timeline.map_or(0, |timeline| self.playout.urgent_before(now, timeline));
+            let timeline =
+                self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
+            let urgent_before =
+                timeline.map_or(0, |timeline| self.playout.urgent_before(now, timeline));
             self.receiver.review(now, urgent_before, &mut self.suppliers, &mut self.rng, net);
         }
         for slot in slots(std::mem::take(&mut self.suppliers.due)) {
@@ -479,7 +557,8 @@ impl Viewer {
     }
 
     fn report(&mut self, now: Instant, slot: usize, net: &mut impl Net) {
-        let (strength, jitter, window) = (self.strength(), self.suppliers.jitter, &self.receiver.window);
+        let (strength, jitter, window) =
+            (self.strength(), self.suppliers.jitter, &self.receiver.window);
         let Some(supplier) = self.suppliers.get_mut(slot).filter(|it| it.linked) else { return };
         let wary = self.receiver.wariness.is_wary(now);
         if self.receiver.is_tuned() {
@@ -493,7 +572,11 @@ impl Viewer {
             wants: self.receiver.wants(supplier.push_from.filter(|_| !announces).unwrap_or(0)),
             wary,
             newcomer: self.state != State::Live,
-            strength: if self.prober.is_done() { strength } else { strength.max(Lanes::ALL.count().into()) },
+            strength: if self.prober.is_done() {
+                strength
+            } else {
+                strength.max(Lanes::ALL.count().into())
+            },
             feedback: supplier.meter.take_feedback(jitter),
             pulls: supplier.pulls.drain(..).take(Report::MAX_PULLS).collect(),
         };
@@ -504,7 +587,9 @@ impl Viewer {
 
 impl Role for Viewer {
     fn would_answer(&self, _: SocketAddr) -> bool {
-        self.membership.is_admitted() && self.supply.capacity() >= 1.0 && self.supply.children() < self.strength() as usize / 2 + 6
+        self.membership.is_admitted()
+            && self.supply.capacity() >= 1.0
+            && self.supply.children() < self.strength() as usize / 2 + 6
     }
 
     fn on_answered(&mut self, now: Instant, link: LinkId, _: &mut impl Net) {
@@ -563,14 +648,18 @@ impl Role for Viewer {
                 self.clock.on_time(now, &time, &self.config.stream, self.config.fidelity);
                 self.tune(now);
             }
-            Some(Postcard::Cookie { token, cookie, seen_as }) if self.membership.is_genuine(token) => {
+            Some(Postcard::Cookie { token, cookie, seen_as })
+                if self.membership.is_genuine(token) =>
+            {
                 self.membership.on_cookie(now, from, cookie, seen_as);
                 self.visit_trackers(now, net);
             }
             Some(Postcard::Answer(answer)) if self.membership.is_genuine(answer.token) => {
                 self.on_answer(now, from, &answer, net);
             }
-            Some(Postcard::Introduce { token, viewer }) if self.membership.is_genuine(token) => net.punch(viewer),
+            Some(Postcard::Introduce { token, viewer }) if self.membership.is_genuine(token) => {
+                net.punch(viewer)
+            }
             _ => {}
         }
         self.settle(now, net);
@@ -587,6 +676,9 @@ impl Role for Viewer {
     }
 
     fn next_timer(&self) -> Instant {
-        self.next_upkeep.min(self.playout.next_timer()).min(self.receiver.next_review()).min(self.supply.next_timer())
+        self.next_upkeep
+            .min(self.playout.next_timer())
+            .min(self.receiver.next_review())
+            .min(self.supply.next_timer())
     }
 }

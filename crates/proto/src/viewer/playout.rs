@@ -39,11 +39,18 @@ impl Timeline<'_> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// Looking for the keyframe to start at. The viewer has wanted the stream since `asked`.
-    Tuning { asked: Instant },
+    Tuning {
+        asked: Instant,
+    },
     /// Fetching from the keyframe `head`.
-    Starting { asked: Instant, head: u32 },
+    Starting {
+        asked: Instant,
+        head: u32,
+    },
     /// `head` is the next to play.
-    Playing { head: u32 },
+    Playing {
+        head: u32,
+    },
     Ended,
 }
 
@@ -99,8 +106,12 @@ impl Playout {
     /// The first generation that will not be due for a while.
     pub fn urgent_before(&self, now: Instant, timeline: Timeline) -> u32 {
         let Some(head) = self.head() else { return 0 };
-        let due = |manifest: &Manifest| timeline.born(manifest) + self.delay.current() < now + Span::millis(300);
-        (head..timeline.window.seqs().end).find(|&seq| !timeline.window.manifest(seq).is_none_or(due)).unwrap_or(head)
+        let due = |manifest: &Manifest| {
+            timeline.born(manifest) + self.delay.current() < now + Span::millis(300)
+        };
+        (head..timeline.window.seqs().end)
+            .find(|&seq| !timeline.window.manifest(seq).is_none_or(due))
+            .unwrap_or(head)
     }
 
     /// Looks for a new place to start, since the viewer has been away until `back`.
@@ -113,8 +124,11 @@ impl Playout {
     /// The origin has restarted. What is ready of its last epoch is still played.
     pub fn end_epoch(&mut self, now: Instant, timeline: Option<Timeline>) {
         if let (Phase::Playing { head }, Some(timeline)) = (self.phase, timeline) {
-            let ready = (head..timeline.window.seqs().end).filter_map(|seq| timeline.window.generation(seq));
-            self.leftovers.extend(ready.map(|generation| (generation.clone(), timeline.born(generation.manifest()))));
+            let ready = (head..timeline.window.seqs().end)
+                .filter_map(|seq| timeline.window.generation(seq));
+            self.leftovers.extend(
+                ready.map(|generation| (generation.clone(), timeline.born(generation.manifest()))),
+            );
         }
         self.retune(self.tuning_since().unwrap_or(now - self.limit));
     }
@@ -127,7 +141,9 @@ impl Playout {
         let age = |manifest: &Manifest| now - timeline.born(manifest);
         let fetchable = |manifest: &&Manifest| age(manifest) < self.limit.scaled(0.7);
         let resume = self.expected.filter(|id| id.epoch == window.epoch()).map(|id| id.seq);
-        if let Some(head) = resume.filter(|&seq| window.manifest(seq).is_some_and(|it| fetchable(&it))) {
+        if let Some(head) =
+            resume.filter(|&seq| window.manifest(seq).is_some_and(|it| fetchable(&it)))
+        {
             self.phase = Phase::Playing { head };
             return Some(head);
         }
@@ -187,20 +203,34 @@ impl Playout {
             };
             let mut next = head + 1;
             if let Some(generation) = timeline.window.generation(head) {
-                if !self.offer(now, generation.clone(), timeline.born(generation.manifest()), gap, events) {
+                if !self.offer(
+                    now,
+                    generation.clone(),
+                    timeline.born(generation.manifest()),
+                    gap,
+                    events,
+                ) {
                     return;
                 }
             } else {
                 // Without its manifest, it is no younger than the next that has one.
                 let seqs = timeline.window.seqs();
-                let Some(known) = (head.max(seqs.start)..seqs.end).find_map(|seq| timeline.window.manifest(seq)) else { return };
+                let Some(known) =
+                    (head.max(seqs.start)..seqs.end).find_map(|seq| timeline.window.manifest(seq))
+                else {
+                    return;
+                };
                 let expiry = timeline.born(known) + self.limit - SKIP_LEAD;
                 if now < expiry && head >= seqs.start {
                     self.wake = expiry;
                     return;
                 }
                 next = next.max(seqs.start);
-                self.skip_to(timeline.id(next), if is_corrupt(head) { SkipReason::Corrupt } else { SkipReason::Late }, events);
+                self.skip_to(
+                    timeline.id(next),
+                    if is_corrupt(head) { SkipReason::Corrupt } else { SkipReason::Late },
+                    events,
+                );
             }
             if self.phase != Phase::Ended {
                 self.phase = Phase::Playing { head: next };
@@ -210,7 +240,8 @@ impl Playout {
 
     fn start(&mut self, now: Instant, asked: Instant, head: u32, timeline: Timeline) {
         let window = timeline.window;
-        let age = window.manifest(head).map_or(self.limit, |manifest| now - timeline.born(manifest));
+        let age =
+            window.manifest(head).map_or(self.limit, |manifest| now - timeline.born(manifest));
         let hurry = age > (self.delay.current() + Span::secs(1)).min(self.limit - Span::secs(1));
         let needed = head..if hurry { head + 1 } else { head + PREROLL };
         if age >= self.limit - SKIP_LEAD {
@@ -221,7 +252,14 @@ impl Playout {
     }
 
     /// Plays a generation if it is due, or skips it if it is too late. `false` if it must wait.
-    fn offer(&mut self, now: Instant, generation: Generation, born: Instant, gap: SkipReason, events: &mut VecDeque<Event>) -> bool {
+    fn offer(
+        &mut self,
+        now: Instant,
+        generation: Generation,
+        born: Instant,
+        gap: SkipReason,
+        events: &mut VecDeque<Event>,
+    ) -> bool {
         if now < born + self.delay.current() {
             self.wake = born + self.delay.current();
             return false;
@@ -237,7 +275,11 @@ impl Playout {
         } else {
             self.delay.on_play(now, now - born);
             self.expected = Some(next);
-            events.push_back(Event::Play { generation, delay: now - born, deadline: born + self.limit + DEADLINE_MARGIN / 2 });
+            events.push_back(Event::Play {
+                generation,
+                delay: now - born,
+                deadline: born + self.limit + DEADLINE_MARGIN / 2,
+            });
         }
         true
     }

@@ -45,7 +45,11 @@ impl Prober {
         self.pending = Some((link, now + TIMEOUT));
         let filler = FILLER.min(fidelity.block_limit);
         for left in (0..self.length.unwrap_or(0)).rev() {
-            net.send(link, &Up::Probe(Probe { train: self.train, left, filler }).write(), FILLER - filler);
+            net.send(
+                link,
+                &Up::Probe(Probe { train: self.train, left, filler }).write(),
+                FILLER - filler,
+            );
         }
     }
 
@@ -55,7 +59,9 @@ impl Prober {
         let gap = gap.max(LEAST_GAP);
         let again = self.length == Some(SHORT_TRAIN) && gap < RESOLVED_GAP;
         let (lasting, least, most) = LONG_TRAIN;
-        self.length = again.then(|| (lasting.as_micros() / gap.as_micros()).clamp(least.into(), most.into()) as u8);
+        self.length = again.then(|| {
+            (lasting.as_micros() / gap.as_micros()).clamp(least.into(), most.into()) as u8
+        });
         Some(Rate::of(PACKET, if again { gap.max(RESOLVED_GAP / 2) } else { gap }))
     }
 }

@@ -87,16 +87,24 @@ impl Receiver {
 
     /// Whether a generation has failed its hash and not been mended.
     pub fn is_corrupt(&self, seq: u32) -> bool {
-        self.find(seq).and_then(|index| self.chases[index].1.assembly.as_ref()).is_some_and(Assembly::has_failed)
+        self.find(seq)
+            .and_then(|index| self.chases[index].1.assembly.as_ref())
+            .is_some_and(Assembly::has_failed)
     }
 
     /// The generations from `from` on that we want pushed, or announced.
     pub fn wants(&self, from: u32) -> Wants {
         let opened = self.opened.unwrap_or(from);
-        let wanted = self.chases.iter().filter(|(seq, chase)| *seq >= from && !chase.written_off).map(|(seq, _)| *seq);
+        let wanted = self
+            .chases
+            .iter()
+            .filter(|(seq, chase)| *seq >= from && !chase.written_off)
+            .map(|(seq, _)| *seq);
         let from = wanted.clone().next().unwrap_or(opened.max(from));
         let settled = 1u32.checked_shl(opened.saturating_sub(from)).map_or(u32::MAX, |bit| bit - 1);
-        let except = wanted.filter_map(|seq| 1u32.checked_shl(seq - from)).fold(settled, |bits, bit| bits & !bit);
+        let except = wanted
+            .filter_map(|seq| 1u32.checked_shl(seq - from))
+            .fold(settled, |bits, bit| bits & !bit);
         Wants { from: ShortSeq::of(from), except }
     }
 
@@ -109,7 +117,9 @@ impl Receiver {
             }
             let mut chase = Box::new(Chase::new(seq, now));
             let epoch = self.window.epoch().tag();
-            chase.holders = suppliers.select(|it| it.status.is_some_and(|it| it.epoch == epoch && it.have.contains(seq)));
+            chase.holders = suppliers.select(|it| {
+                it.status.is_some_and(|it| it.epoch == epoch && it.have.contains(seq))
+            });
             if chase.holders != 0 {
                 (chase.next_review, self.next_review) = (now, now);
             }
@@ -165,7 +175,8 @@ impl Receiver {
         if chase.assembly.as_ref().is_none_or(|assembly| assembly.layout().len != len) {
             self.intake.polluted += chase.assembly.as_ref().map_or(0, Assembly::held);
             let layout = Layout::of(len, self.fidelity);
-            chase.carrying = Lanes::carrying(*seq, layout.map_or(0, |layout| layout.shape.blocks()));
+            chase.carrying =
+                Lanes::carrying(*seq, layout.map_or(0, |layout| layout.shape.blocks()));
             chase.assembly = layout.map(|layout| Assembly::new(layout, self.spare.take()));
         }
     }
@@ -191,9 +202,16 @@ impl Receiver {
     }
 
     /// The window has a new manifest for `seq`.
-    pub fn on_manifest(&mut self, now: Instant, seq: u32, suppliers: &mut Suppliers, rng: &mut impl Rng) -> Outcome {
+    pub fn on_manifest(
+        &mut self,
+        now: Instant,
+        seq: u32,
+        suppliers: &mut Suppliers,
+        rng: &mut impl Rng,
+    ) -> Outcome {
         self.open_through(now, seq, suppliers);
-        let Some((index, len)) = self.find(seq).zip(self.window.manifest(seq).map(|it| it.len)) else {
+        let Some((index, len)) = self.find(seq).zip(self.window.manifest(seq).map(|it| it.len))
+        else {
             return Outcome::default();
         };
         self.set_len(index, len);
@@ -214,7 +232,8 @@ impl Receiver {
         suppliers: &mut Suppliers,
         rng: &mut impl Rng,
     ) -> Option<(u32, Outcome)> {
-        let layout = Layout::of(coded.label.len, self.fidelity).filter(|it| it.shape.block_len() == coded.payload.len())?;
+        let layout = Layout::of(coded.label.len, self.fidelity)
+            .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
         self.intake.received += size;
         let seq = self.window.widen(coded.label.seq).filter(|_| same_epoch);
@@ -230,13 +249,15 @@ impl Receiver {
 
         let chase = &mut self.chases[index].1;
         let acceptable = |assembly: &&mut Assembly| {
-            assembly.layout() == layout && (coded.label.verified || !(assembly.has_failed() || self.wariness.is_wary(now)))
+            assembly.layout() == layout
+                && (coded.label.verified || !(assembly.has_failed() || self.wariness.is_wary(now)))
         };
         let Some(assembly) = chase.assembly.as_mut().filter(acceptable) else {
             self.intake.polluted += size;
             return None;
         };
-        let (first, full) = (assembly.held() == 0 && !assembly.has_failed(), assembly.missing() == 0);
+        let (first, full) =
+            (assembly.held() == 0 && !assembly.has_failed(), assembly.missing() == 0);
         let useful = !full && assembly.absorb(coded, slot, suppliers.get(slot)?.trusted);
         chase.on_packet(now, slot, &coded.label, useful, suppliers);
         self.next_review = self.next_review.min(chase.next_review);
@@ -250,7 +271,13 @@ impl Receiver {
 
     /// Verifies a generation, if it is complete and its manifest is here.
     #[inline]
-    fn conclude(&mut self, now: Instant, index: usize, suppliers: &mut Suppliers, rng: &mut impl Rng) -> Outcome {
+    fn conclude(
+        &mut self,
+        now: Instant,
+        index: usize,
+        suppliers: &mut Suppliers,
+        rng: &mut impl Rng,
+    ) -> Outcome {
         let (seq, chase) = &mut self.chases[index];
         if chase.assembly.as_ref().is_some_and(|assembly| assembly.missing() > 0) {
             return Outcome::default();
@@ -268,7 +295,9 @@ impl Receiver {
             convicted = assembly.convict(&generation);
             self.intake.padding += assembly.held() - u64::from(generation.manifest().len);
             if !assembly.has_failed() {
-                slots(assembly.senders()).for_each(|slot| suppliers.get_mut(slot).into_iter().for_each(|it| it.trusted = true));
+                slots(assembly.senders()).for_each(|slot| {
+                    suppliers.get_mut(slot).into_iter().for_each(|it| it.trusted = true)
+                });
             }
             if !self.wariness.is_wary(now) {
                 chase.judge_pushes(suppliers);
@@ -295,11 +324,22 @@ impl Receiver {
         Outcome { convicted: culprit.map_or(0, |slot| 1 << slot), ..Outcome::default() }
     }
 
-    pub fn on_digest(&mut self, now: Instant, slot: usize, seq: ShortSeq, digest: &Digest, rng: &mut impl Rng) -> Outcome {
-        let Some(index) = self.window.widen(seq).and_then(|seq| self.find(seq)) else { return Outcome::default() };
+    pub fn on_digest(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        seq: ShortSeq,
+        digest: &Digest,
+        rng: &mut impl Rng,
+    ) -> Outcome {
+        let Some(index) = self.window.widen(seq).and_then(|seq| self.find(seq)) else {
+            return Outcome::default();
+        };
         let chase = &mut self.chases[index].1;
         let audit = chase.audit.take_if(|audit| audit.asked >> slot & 1 == 1);
-        let Some((audit, assembly)) = audit.zip(chase.assembly.as_mut()) else { return Outcome::default() };
+        let Some((audit, assembly)) = audit.zip(chase.assembly.as_mut()) else {
+            return Outcome::default();
+        };
         let before = assembly.held();
         let finding = assembly.cleanse(&audit.seed, digest);
         self.intake.polluted += before - assembly.held();
@@ -323,11 +363,20 @@ impl Receiver {
     }
 
     /// Pulls what the generations that are due for a review lack, oldest first.
-    pub fn review(&mut self, now: Instant, urgent_before: u32, suppliers: &mut Suppliers, rng: &mut impl Rng, net: &mut impl Net) {
-        let packets_per_sec = self.window.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
+    pub fn review(
+        &mut self,
+        now: Instant,
+        urgent_before: u32,
+        suppliers: &mut Suppliers,
+        rng: &mut impl Rng,
+        net: &mut impl Net,
+    ) {
+        let packets_per_sec =
+            self.window.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
         let wary = self.wariness.is_wary(now);
-        let mut means = Means { suppliers, intake: &mut self.bulk_intake, wary, urgent_before, rng };
+        let mut means =
+            Means { suppliers, intake: &mut self.bulk_intake, wary, urgent_before, rng };
         self.next_review = Instant::NEVER;
         for (seq, chase) in &mut self.chases {
             if chase.next_review <= now {

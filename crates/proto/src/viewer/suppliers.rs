@@ -71,7 +71,8 @@ impl Supplier {
     /// How many packets it is to push of generation `seq`, which these lanes are `carrying`.
     #[inline]
     pub fn quota(&self, seq: u32, carrying: Lanes) -> u8 {
-        let pushes = self.push_from.is_some_and(|from| seq >= from) && self.status.is_some_and(|it| !it.wary);
+        let pushes = self.push_from.is_some_and(|from| seq >= from)
+            && self.status.is_some_and(|it| !it.wary);
         if pushes { (self.granted() & carrying).count() } else { 0 }
     }
 
@@ -96,7 +97,11 @@ fn public_range(ip: IpAddr) -> Option<u64> {
     match ip.to_canonical() {
         IpAddr::V4(ip) if ip.is_private() || ip.is_loopback() || ip.is_link_local() => None,
         IpAddr::V4(ip) => Some(u64::from(ip.to_bits() >> 8)),
-        IpAddr::V6(ip) if ip.is_unique_local() || ip.is_loopback() || ip.is_unicast_link_local() => None,
+        IpAddr::V6(ip)
+            if ip.is_unique_local() || ip.is_loopback() || ip.is_unicast_link_local() =>
+        {
+            None
+        }
         IpAddr::V6(ip) => Some((ip.to_bits() >> 80) as u64 | 1 << 63),
     }
 }
@@ -110,7 +115,13 @@ pub(super) fn may_contact(ip: IpAddr, origin: IpAddr) -> bool {
 
 impl Suppliers {
     pub fn new() -> Self {
-        Self { links: [None; MAX_SUPPLIERS], slots: Vec::new(), due: 0, jitter: Jitter::new(), avoided: VecDeque::new() }
+        Self {
+            links: [None; MAX_SUPPLIERS],
+            slots: Vec::new(),
+            due: 0,
+            jitter: Jitter::new(),
+            avoided: VecDeque::new(),
+        }
     }
 
     #[inline]
@@ -144,7 +155,8 @@ impl Suppliers {
     /// Dials a supplier, unless it is one already or is best avoided.
     pub fn dial(&mut self, now: Instant, contact: Contact, is_origin: bool, net: &mut impl Net) {
         let range = public_range(contact.address.ip());
-        let neighbours = self.select(|it| range.is_some() && public_range(it.contact.address.ip()) == range);
+        let neighbours =
+            self.select(|it| range.is_some() && public_range(it.contact.address.ip()) == range);
         if contact.key == net.key()
             || self.iter().any(|(_, it)| it.contact.key == contact.key)
             || self.avoided.iter().any(|&(key, until)| key == contact.key && now < until)
@@ -189,14 +201,21 @@ impl Suppliers {
 
     /// Notes the head of a message. Returns the status that it replaces, unless it is out of date.
     #[inline]
-    pub fn on_status(&mut self, now: Instant, slot: usize, status: &Status) -> Option<Option<Status>> {
+    pub fn on_status(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        status: &Status,
+    ) -> Option<Option<Status>> {
         let supplier = self.slots.get_mut(slot)?.as_mut()?;
         supplier.heard = now;
         if !supplier.meter.note(now, status, &mut self.jitter) {
             return None;
         }
         // A queue at the supplier is news that should not wait for the next routine report.
-        if supplier.meter.queue(self.jitter) > OWN_QUEUE * 2 && now - supplier.reported > Span::millis(120) {
+        if supplier.meter.queue(self.jitter) > OWN_QUEUE * 2
+            && now - supplier.reported > Span::millis(120)
+        {
             self.due |= 1 << slot;
         }
         Some(supplier.status.replace(*status))

@@ -96,11 +96,13 @@ impl Uplink {
 
     /// The rate at which the link carried what was sent between two samples.
     fn carried(&self, from: Sample, to: Sample) -> Rate {
-        let (first, last) = (mark_at(from.sent + MARK / 2), mark_at(to.sent + MARK / 2).min(self.mark));
+        let (first, last) =
+            (mark_at(from.sent + MARK / 2), mark_at(to.sent + MARK / 2).min(self.mark));
         if first >= last || self.mark - first >= MARKS as i64 {
             return Rate::ZERO;
         }
-        let bytes = self.sent_by[last as usize % MARKS].wrapping_sub(self.sent_by[first as usize % MARKS]);
+        let bytes =
+            self.sent_by[last as usize % MARKS].wrapping_sub(self.sent_by[first as usize % MARKS]);
         let sending = MARK * (last - first);
         Rate::of(bytes.into(), (sending + to.queue - from.queue).max(sending / 2))
     }
@@ -108,7 +110,10 @@ impl Uplink {
     /// The best rate over stretches of these lengths, in ms, that end with `sample`.
     fn carried_before(&self, sample: Sample, stretches: [i64; 3]) -> Rate {
         let start = |millis| Sample { sent: sample.sent - Span::millis(millis), queue: Span::ZERO };
-        stretches.into_iter().map(|millis| self.carried(start(millis), sample)).fold(Rate::ZERO, Rate::max)
+        stretches
+            .into_iter()
+            .map(|millis| self.carried(start(millis), sample))
+            .fold(Rate::ZERO, Rate::max)
     }
 
     pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback, children: usize) {
@@ -116,7 +121,10 @@ impl Uplink {
             sent: now - Stamp::at(now).since(feedback.stamp),
             queue: Span::millis(4) * i64::from(feedback.excess),
         };
-        if feedback.received == 0 || sample.sent > now || now - sample.sent > MARK * (MARKS as i64 * 3 / 4) {
+        if feedback.received == 0
+            || sample.sent > now
+            || now - sample.sent > MARK * (MARKS as i64 * 3 / 4)
+        {
             return;
         }
         let round = &mut self.round;
@@ -152,8 +160,12 @@ impl Uplink {
         };
         // Once the queue is ours, loss far above the usual is that queue overflowing.
         let carried = carried.scaled((delivered / 0.8).min(1.0));
-        let halfway = Rate::bytes_per_sec((carried.as_bytes_per_sec() + self.estimate.as_bytes_per_sec()) / 2);
-        self.estimate = carried.clamp(self.estimate.scaled(0.6), halfway.max(self.estimate.scaled(0.6))).max(FLOOR);
+        let halfway = Rate::bytes_per_sec(
+            (carried.as_bytes_per_sec() + self.estimate.as_bytes_per_sec()) / 2,
+        );
+        self.estimate = carried
+            .clamp(self.estimate.scaled(0.6), halfway.max(self.estimate.scaled(0.6)))
+            .max(FLOOR);
         self.congested = Some(sample);
     }
 }
