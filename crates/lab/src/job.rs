@@ -142,7 +142,8 @@ fn about<E: Error>(path: &Path) -> impl FnOnce(E) -> String {
     move |error| format!("{}: {error}", path.display())
 }
 
-fn complain(error: &dyn Error, outcome: Outcome) -> Outcome {
+/// Says what went wrong, and passes `outcome` on.
+pub fn complain(error: &dyn Error, outcome: Outcome) -> Outcome {
     eprintln!("error: {error}");
     outcome
 }

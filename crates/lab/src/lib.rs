@@ -2,10 +2,12 @@
 
 pub mod behaviour;
 pub mod check;
+pub mod configs;
 pub mod histogram;
 pub mod job;
 pub mod observation;
 pub mod report;
+pub mod run;
 pub mod scenario;
 pub mod sim;
 pub mod source;

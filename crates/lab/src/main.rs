@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use swarmcast_lab::job::{self, Job};
-use swarmcast_lab::sim;
+use swarmcast_lab::{run, sim};
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page tables.
 #[global_allocator]
@@ -26,6 +26,15 @@ enum Command {
         #[command(flatten)]
         options: sim::Options,
     },
+    /// Run a scenario in real time, with a process and a UDP socket for each node
+    Run {
+        #[command(flatten)]
+        job: Job,
+        #[command(flatten)]
+        options: run::Options,
+    },
+    #[command(name = run::stage::COMMAND, hide = true)]
+    Stage,
     /// Look for mistakes in a scenario, without running it
     Check {
         /// The scenario, a TOML file
@@ -38,6 +47,14 @@ fn main() -> ExitCode {
         Command::Sim { job, options } => {
             job.execute(|scenario| Ok(sim::run(scenario, &options)?)).into()
         }
+        Command::Run { job, options } => {
+            let text = || std::fs::read_to_string(&job.scenario);
+            job.execute(|scenario| Ok(run::run(scenario, &text()?, &options)?)).into()
+        }
+        Command::Stage => match run::stage::perform() {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
+        },
         Command::Check { scenario } => job::check(&scenario).into(),
     }
 }

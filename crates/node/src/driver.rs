@@ -66,6 +66,11 @@ impl<R: Role, S: Socket> Driver<R, S> {
         self.flush();
     }
 
+    /// Starts afresh on the same socket, with a new role and a new key.
+    pub fn restart(&mut self, role: R, config: NodeConfig) {
+        self.node = Node::new(role, config, clock::now());
+    }
+
     fn flush(&mut self) {
         self.socket.send(self.outbox.iter());
         self.outbox.clear();

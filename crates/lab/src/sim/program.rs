@@ -40,6 +40,11 @@ pub trait Program: Send {
         None
     }
 
+    /// Whether it asks to be stopped and started again, as a shunned attacker does.
+    fn wants_new_identity(&self) -> bool {
+        false
+    }
+
     /// It is stopped by `cause`, or by the end of the run.
     fn end(self: Box<Self>, _now: Instant, _cause: Option<Change>, _outlet: &mut Outlet<'_>) {}
 }

@@ -124,6 +124,19 @@ impl<'w> Station<'w> {
     pub fn sample(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
         if let Some(program) = &mut self.program {
             program.sample(now, self.line.uplink(now), &mut around.outlet);
+            if program.wants_new_identity() {
+                self.plan_rejoin();
+            }
+        }
+    }
+
+    /// It happens at the next timer, for which the station is woken anyway, unless a fault is sooner.
+    fn plan_rejoin(&mut self) {
+        let (at, host) = (self.timer, self.id);
+        if at < self.actions.front().map_or(Instant::NEVER, |action| action.at) {
+            for change in [Change::Start, Change::Leave] {
+                self.actions.push_front(Action { at, host, change });
+            }
         }
     }
 

@@ -3,16 +3,17 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::link::Cipher;
-use swarmcast_proto::{Instant, Rate, Viewer, ViewerStats};
+use swarmcast_proto::{Instant, Rate, ViewerStats};
 
 use super::clocked::Clocked;
+use crate::behaviour::Actor;
 use crate::observation::ViewerObservation;
 use crate::sim::program::{Outlet, Program};
 use crate::tally::Life;
 use crate::world::Change;
 
 pub struct ViewerProgram<C: Cipher> {
-    pub viewer: Clocked<Viewer, C>,
+    pub viewer: Clocked<Actor, C>,
     pub life: Life,
 }
 
@@ -71,6 +72,10 @@ where
 
     fn stats(&self) -> Option<ViewerStats> {
         Some(self.viewer.node.role().stats())
+    }
+
+    fn wants_new_identity(&self) -> bool {
+        self.viewer.node.role().wants_new_identity()
     }
 
     fn end(mut self: Box<Self>, now: Instant, cause: Option<Change>, outlet: &mut Outlet<'_>) {

@@ -1,0 +1,81 @@
+//! All that nodes are told of a scenario. The simulator and the runner tell them the same.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS, VIEWER_LINKS};
+use swarmcast_proto::{
+    Epoch, Fidelity, OriginConfig, Rate, SigningKey, StreamKey, TrackerConfig, ViewerConfig,
+};
+
+use crate::world::{HostId, HostKind, World};
+
+/// The default of `swarmcast tracker`.
+const TRACKER_CAP: Rate = Rate::kbps(100_000);
+
+/// Makes the configuration of each node of a world.
+pub struct Configs<'w> {
+    world: &'w World,
+    fidelity: Fidelity,
+    key: SigningKey,
+}
+
+impl<'w> Configs<'w> {
+    /// For nodes that work with this fidelity.
+    pub fn new(world: &'w World, fidelity: Fidelity) -> Self {
+        Self { world, fidelity, key: world.origin_key() }
+    }
+
+    /// The stream that they all serve.
+    pub fn stream(&self) -> StreamKey {
+        self.key.stream()
+    }
+
+    /// The links of whatever runs on `host`.
+    pub fn node(&self, host: HostId, seed: [u8; 32]) -> NodeConfig {
+        let (cap, max_links) = match self.world.host(host).kind {
+            HostKind::Origin => (Some(self.world.scenario.origin.cap), ORIGIN_LINKS),
+            HostKind::Tracker => (Some(TRACKER_CAP), 0),
+            HostKind::Viewer { .. } => (None, VIEWER_LINKS),
+        };
+        NodeConfig { stream: self.stream(), seed, cap, max_links }
+    }
+
+    /// The origin, which found `last_epoch` on its disk and starts at `wall_clock` Unix seconds.
+    pub fn origin(
+        &self,
+        last_epoch: Option<Epoch>,
+        wall_clock: u64,
+        seed: [u8; 32],
+    ) -> OriginConfig {
+        let scenario = &self.world.scenario;
+        OriginConfig {
+            key: self.key.clone(),
+            cap: scenario.origin.cap,
+            max_delay: scenario.stream.max_delay,
+            last_epoch,
+            wall_clock,
+            seed,
+            fidelity: self.fidelity,
+        }
+    }
+
+    /// A separate tracker.
+    pub fn tracker(&self, seed: [u8; 32]) -> TrackerConfig {
+        TrackerConfig { stream: self.stream(), budget: TRACKER_CAP, seed }
+    }
+
+    /// A viewer whose socket is at `local`.
+    pub fn viewer(&self, local: SocketAddr, seed: [u8; 32]) -> ViewerConfig {
+        let world = self.world;
+        ViewerConfig {
+            stream: self.stream(),
+            origin: world.server_address(HostId::ORIGIN),
+            trackers: world.trackers().map(|id| world.server_address(id)).collect(),
+            local,
+            max_delay: world.scenario.stream.max_delay,
+            max_upload: None,
+            seed,
+            fidelity: self.fidelity,
+        }
+    }
+}

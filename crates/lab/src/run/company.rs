@@ -1,0 +1,148 @@
+//! The processes of a run: which one has which host, and how a deed reaches it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use rustix::process::Signal;
+
+use super::RunError;
+use super::load::{Cost, Usage};
+use super::message::{Brief, Deed, Note, Order};
+use super::process::{Mail, Process};
+use crate::world::{HostId, World};
+
+/// Dropping it kills every process.
+pub struct Company {
+    brief: Brief,
+    servers: u32,
+    viewers_per_process: usize,
+    /// How many processes the viewers are dealt out to, like cards, so that all are equally busy.
+    packs: u32,
+    /// By the first of their hosts.
+    members: BTreeMap<HostId, Member>,
+    /// For every process that was ever started, by serial number.
+    accounts: Vec<Account>,
+    peak_resident_bytes: u64,
+    resident_bytes: u64,
+    post: Sender<Mail>,
+    mail: Receiver<Mail>,
+}
+
+struct Member {
+    process: Process,
+    serial: usize,
+    is_stopped: bool,
+}
+
+struct Account {
+    first_host: HostId,
+    usage: Usage,
+    may_end: bool,
+    has_ended: bool,
+}
+
+impl Company {
+    pub fn new(world: &World, brief: Brief, viewers_per_process: NonZeroUsize) -> Self {
+        let (post, mail) = mpsc::channel();
+        Self {
+            brief,
+            servers: 1 + world.trackers().len() as u32,
+            viewers_per_process: viewers_per_process.get(),
+            packs: world.viewers().len().div_ceil(viewers_per_process.get()) as u32,
+            members: BTreeMap::new(),
+            accounts: Vec::new(),
+            peak_resident_bytes: 0,
+            resident_bytes: 0,
+            post,
+            mail,
+        }
+    }
+
+    /// Does it with a signal if the host has a process to itself and a signal can do it.
+    /// Such a crash has happened, and all the victim's notes are in the mail, when this returns.
+    pub fn carry_out(&mut self, host: HostId, deed: Deed) -> io::Result<()> {
+        let nth_viewer = host.0.checked_sub(self.servers);
+        let first = nth_viewer.map_or(host, |nth| HostId(self.servers + nth % self.packs));
+        let is_alone = nth_viewer.is_none() || self.viewers_per_process == 1;
+        if matches!(deed, Deed::Start(_)) && (is_alone || !self.members.contains_key(&first)) {
+            self.spawn(first)?;
+        }
+        // A throttle can end while its host has no program.
+        let Some(member) = self.members.get_mut(&first) else { return Ok(()) };
+        let may_end = &mut self.accounts[member.serial].may_end;
+        match deed {
+            _ if *may_end => Ok(()),
+            Deed::Crash if is_alone => {
+                *may_end = true;
+                self.members.remove(&first);
+                Ok(())
+            }
+            Deed::Leave if is_alone => {
+                *may_end = true;
+                member.process.signal(Signal::TERM)
+            }
+            Deed::Pause | Deed::Resume if is_alone => {
+                member.is_stopped = matches!(deed, Deed::Pause);
+                member.process.signal(if member.is_stopped { Signal::STOP } else { Signal::CONT })
+            }
+            _ => member.process.order(Order { host: host.0, deed }),
+        }
+    }
+
+    fn spawn(&mut self, first_host: HostId) -> io::Result<()> {
+        // A viewer that is still saying goodbye would hold on to the host's socket.
+        self.members.remove(&first_host);
+        let (serial, usage) = (self.accounts.len(), Usage::default());
+        self.accounts.push(Account { first_host, usage, may_end: false, has_ended: false });
+        let process = Process::spawn(serial, &self.brief, self.post.clone())?;
+        self.members.insert(first_host, Member { process, serial, is_stopped: false });
+        Ok(())
+    }
+
+    /// The next note that has come, if any.
+    pub fn next_note(&mut self) -> Result<Option<Note>, RunError> {
+        while let Ok((serial, note)) = self.mail.try_recv() {
+            let account = &mut self.accounts[serial];
+            match note {
+                Some(Note::Usage(usage)) => self.account_for(serial, usage),
+                Some(Note::Done) => account.may_end = true,
+                Some(note) => return Ok(Some(note)),
+                None if account.may_end => {
+                    account.has_ended = true;
+                    let usage = Usage { resident_bytes: 0, ..account.usage };
+                    self.account_for(serial, usage);
+                }
+                None => return Err(RunError::NodeFailed(account.first_host.0)),
+            }
+        }
+        Ok(None)
+    }
+
+    fn account_for(&mut self, serial: usize, usage: Usage) {
+        let before = std::mem::replace(&mut self.accounts[serial].usage, usage);
+        self.resident_bytes = self.resident_bytes + usage.resident_bytes - before.resident_bytes;
+        self.peak_resident_bytes = self.peak_resident_bytes.max(self.resident_bytes);
+    }
+
+    /// Every process stops by itself at the end of the run, but a frozen one has to be woken first.
+    pub fn dismiss(&self) -> io::Result<()> {
+        let mut frozen = self.members.values().filter(|member| member.is_stopped);
+        frozen.try_for_each(|member| member.process.signal(Signal::CONT))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.accounts.iter().all(|account| account.has_ended)
+    }
+
+    pub fn cost(&self) -> Cost {
+        let own = Usage::of_this_process();
+        Cost {
+            processes: self.accounts.len(),
+            viewers_per_process: self.viewers_per_process,
+            cpu_s: own.cpu_s + self.accounts.iter().map(|account| account.usage.cpu_s).sum::<f64>(),
+            peak_resident_bytes: own.resident_bytes + self.peak_resident_bytes,
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Runs a scenario for real: processes, UDP sockets, cryptography, a disk and signals.
+//!
+//! The *conductor* follows the world's timeline, starting and signalling processes. Each process
+//! is a [`stage`] for one node, or for several viewers, behind a socket that emulates the host's
+//! line. Packets go straight from process to process; only orders and notes pass the conductor,
+//! which keeps them in a record and works the report out from that alone.
+
+mod company;
+mod conductor;
+mod lab_clock;
+mod load;
+mod message;
+mod origin_disk;
+mod process;
+mod record;
+pub mod stage;
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use conductor::Conductor;
+
+use crate::report::Report;
+use crate::scenario::Scenario;
+use crate::world::{Addresses, World};
+
+/// How to run a scenario over real sockets.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "run")]
+pub struct Options {
+    /// Viewers that share a process. With more than one, faults are orders instead of signals
+    #[arg(long, value_name = "N", default_value = "1")]
+    pub viewers_per_process: NonZeroUsize,
+    /// Where to keep the origin's log while the run lasts [default: the temporary folder]
+    #[arg(long, value_name = "DIR")]
+    pub disk: Option<PathBuf>,
+}
+
+/// Why a run has no report. Its processes and files are gone in every case.
+#[derive(Debug, thiserror::Error)]
+pub enum RunError {
+    /// The user asked for it to stop.
+    #[error("interrupted; every process has been stopped")]
+    Interrupted,
+    /// A node failed, and has said why on standard error.
+    #[error("the process of host {0} ended by itself, which no fault of the scenario explains")]
+    NodeFailed(u32),
+    /// The machine would not start or signal a process.
+    #[error("cannot control a node's process: {0}; --viewers-per-process needs fewer of them")]
+    Process(io::Error),
+    /// The origin's folder cannot be made or changed.
+    #[error("cannot prepare the origin's disk: {0}; choose another folder with --disk")]
+    Disk(io::Error),
+    /// The machine would not give the run a port, or let it hear Ctrl-C.
+    #[error("cannot set the run up: {0}")]
+    Setup(io::Error),
+}
+
+/// Runs `scenario`, which was parsed from `text`. The nodes' processes are copies of this program,
+/// which must answer the argument [`stage::COMMAND`] by calling [`stage::perform`].
+pub fn run(scenario: &Scenario, text: &str, options: &Options) -> Result<Report, RunError> {
+    let world = world_of(scenario);
+    let record = Conductor::new(&world, text, options)?.conduct()?;
+    Ok(record.into_report(scenario))
+}
+
+/// Nodes see the same addresses as in the simulator. Only their sockets know about loopback.
+fn world_of(scenario: &Scenario) -> World {
+    World::new(scenario, Addresses::public(scenario.seed))
+}

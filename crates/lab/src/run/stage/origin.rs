@@ -1,0 +1,131 @@
+//! The origin, between the lab's source and a real disk.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::Wake;
+use std::thread::{self, Thread};
+
+use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
+use swarmcast_node::{Progress, Recorder, clock, fresh_seed};
+use swarmcast_proto::{Instant, Origin};
+
+use super::Fallible;
+use super::program::{Driven, Notes, Program, Setting, next_due};
+use super::socket::EmulatedSocket;
+use crate::observation::{OriginObservation, Stamped};
+use crate::run::message::{Entrance, Note};
+use crate::run::origin_disk::LogEnd;
+use crate::source::Source;
+use crate::wiretap::{Overheard, Wiretap};
+
+pub struct OriginProgram<'w> {
+    setting: &'w Setting<'w>,
+    driver: Driven<'w, Wiretap<Origin>>,
+    recorder: Recorder,
+    source: Source,
+    next_frame: u32,
+    /// When it came back from a crash, until that has been noted.
+    restarted: Option<Instant>,
+    /// The hosts that it has sent stream data to since the last sample, and when.
+    fed: BTreeMap<u32, Instant>,
+}
+
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+impl<'w> OriginProgram<'w> {
+    /// Recovering the log is part of the outage: frames are fed only from when it is ready.
+    pub fn start(
+        setting: &'w Setting<'w>,
+        socket: EmulatedSocket<'w>,
+        entrance: Entrance,
+    ) -> Fallible<Self> {
+        let folder = DataFolder::lock(&setting.brief.data)?;
+        let log = Log::open(folder, &setting.configs.stream(), DEFAULT_RETENTION_BYTES)?;
+        let wall_clock = clock::wall().as_secs();
+        let config = setting.configs.origin(log.last_epoch(), wall_clock, fresh_seed()?);
+        let driver = setting.driver(Wiretap::new(Origin::new(config, clock::now())), socket)?;
+        let recorder = Recorder::start(log, Arc::new(Unpark(thread::current())).into());
+        let source = Source::new(&setting.world.scenario);
+        let restarted = (entrance.predecessors > 0).then(|| setting.clock.now());
+        let next_frame = restarted.map_or(0, Source::frame_from);
+        Ok(Self { setting, driver, recorder, source, next_frame, restarted, fed: BTreeMap::new() })
+    }
+
+    fn feed(&mut self) {
+        let due = Source::frame_from(self.setting.clock.now()).min(self.source.frames());
+        while self.next_frame < due && self.recorder.has_room() {
+            let (frame, origin) = (self.next_frame, &mut self.driver.role_mut().role);
+            origin.ingest(clock::now(), &self.source.frame(frame), self.source.is_keyframe(frame));
+            self.next_frame += 1;
+        }
+    }
+
+    /// Flushes its notes, so that no kill can hide a generation that viewers go on to play.
+    fn exchange_with_disk(&mut self, notes: &mut Notes) -> Fallible {
+        let (lab_clock, mut has_synced) = (self.setting.clock, false);
+        self.recorder.exchange(&mut self.driver.role_mut().role, clock::now(), |progress| {
+            has_synced |= matches!(progress, Progress::Durable(_));
+            let seen = match progress {
+                Progress::Cut(generation) => OriginObservation::issued(generation),
+                Progress::Durable(generation) => OriginObservation::Durable { id: generation.id() },
+            };
+            notes.add(&Note::Origin(Stamped::new(lab_clock.now(), seen)));
+        })?;
+        if has_synced {
+            let end = LogEnd::of(&self.setting.brief.data)?;
+            notes.add(&Note::Synced(Stamped::new(lab_clock.now(), end)));
+        }
+        Ok(notes.flush()?)
+    }
+
+    fn note_what_it_sent(&mut self, notes: &mut Notes) {
+        let Some((at, ip_bytes)) = self.driver.socket_mut().take_burst() else { return };
+        notes.add(&Note::Origin(Stamped::new(at, OriginObservation::Sent { ip_bytes })));
+        for overheard in self.driver.role_mut().drain() {
+            match overheard {
+                Overheard::Released(seen) => notes.add(&Note::Origin(Stamped::new(at, seen))),
+                Overheard::Fed(SocketAddr::V4(address)) => {
+                    self.fed.extend(self.setting.world.host_at(address).map(|host| (host.0, at)));
+                }
+                Overheard::Fed(SocketAddr::V6(_)) => {}
+            }
+        }
+    }
+}
+
+impl<'w> Program<'w> for OriginProgram<'w> {
+    fn poll(&mut self, notes: &mut Notes) -> Fallible<Instant> {
+        if let Some(at) = self.restarted.take() {
+            notes.add(&Note::Origin(Stamped::new(at, OriginObservation::Restarted)));
+        }
+        self.feed();
+        self.driver.poll(|_, _| {})?;
+        self.note_what_it_sent(notes);
+        self.exchange_with_disk(notes)?;
+        let is_fed = self.recorder.has_room() && self.next_frame < self.source.frames();
+        let next_frame = if is_fed { Source::time_of(self.next_frame) } else { Instant::NEVER };
+        Ok(next_due(&mut self.driver).min(next_frame))
+    }
+
+    fn socket(&mut self) -> &mut EmulatedSocket<'w> {
+        self.driver.socket_mut()
+    }
+
+    fn may_be_woken(&self) -> bool {
+        true
+    }
+
+    fn sample(&mut self, notes: &mut Notes) {
+        for (host, at) in std::mem::take(&mut self.fed) {
+            notes.add(&Note::Fed(Stamped::new(at, host)));
+        }
+        notes.add(&Note::Reading(self.socket().take_reading()));
+    }
+}

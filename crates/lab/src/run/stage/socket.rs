@@ -1,0 +1,262 @@
+//! A real UDP socket behind an emulated line, of which the node knows nothing.
+//!
+//! The sender works out a packet's whole way to the other host's downlink, and sends it at once in
+//! an envelope that says when it arrives. The receiver keeps it until then. So nothing stands in
+//! the middle, and what a node has sent still arrives after it is killed or frozen.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::ops::Range;
+use std::time::Duration;
+
+use swarmcast_node::{Socket, Udp};
+use swarmcast_proto::link::Transmit;
+use swarmcast_proto::{Instant, Span, UDP_OVERHEAD};
+
+use crate::run::lab_clock::LabClock;
+use crate::run::message::{Entrance, Reading};
+use crate::world::{Flight, HostId, HostKind, Line, World};
+
+/// Host `n` really listens at the `n`-th address from this one.
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
+/// The longest that the real socket goes unread, however slow the emulated network.
+const LONGEST_GAP: Span = Span::millis(20);
+/// Bounds one reading of the real socket, so that a flood cannot starve the node's timers.
+const MOST_BATCHES: usize = 1024;
+
+/// A packet on its way. They sort by arrival.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Parcel {
+    arrives: Instant,
+    from: SocketAddrV4,
+    port: u16,
+    datagram: Vec<u8>,
+}
+
+impl Parcel {
+    fn wrap(flight: &Flight, datagram: &[u8], out: &mut Vec<u8>) {
+        out.extend(flight.arrives.as_micros().to_be_bytes());
+        out.extend(flight.from.ip().octets());
+        out.extend(flight.from.port().to_be_bytes());
+        out.extend(flight.port.to_be_bytes());
+        out.extend(datagram);
+    }
+
+    fn unwrap(bytes: &[u8]) -> Option<Self> {
+        let (arrives, bytes) = bytes.split_first_chunk()?;
+        let (ip, bytes) = bytes.split_first_chunk::<4>()?;
+        let (from_port, bytes) = bytes.split_first_chunk()?;
+        let (port, datagram) = bytes.split_first_chunk()?;
+        Some(Self {
+            arrives: Instant::from_micros(i64::from_be_bytes(*arrives)),
+            from: SocketAddrV4::new((*ip).into(), u16::from_be_bytes(*from_port)),
+            port: u16::from_be_bytes(*port),
+            datagram: datagram.into(),
+        })
+    }
+}
+
+pub struct EmulatedSocket<'w> {
+    pub line: Line,
+    pub clock: LabClock,
+    world: &'w World,
+    udp: Udp,
+    port: u16,
+    counts_waits: bool,
+    next_read: Instant,
+    /// Packets that others may yet overtake.
+    flying: BinaryHeap<Reverse<Parcel>>,
+    /// Packets that have a place on the downlink, and the times at which they come off it.
+    landing: VecDeque<(Instant, Parcel)>,
+    wrapped: Vec<u8>,
+    bounds: Vec<(SocketAddr, Range<usize>)>,
+    last_burst: Option<(Instant, u32)>,
+    reading: Reading,
+}
+
+impl<'w> EmulatedSocket<'w> {
+    pub fn open(
+        world: &'w World,
+        clock: LabClock,
+        port: u16,
+        host: HostId,
+        entrance: Entrance,
+    ) -> io::Result<Self> {
+        let mut line = Line::new(world, host);
+        (0..=entrance.predecessors).for_each(|_| line.reopen(world));
+        let counts_waits = match world.host(host).kind {
+            HostKind::Viewer { group } => {
+                line.throttle(world, entrance.throttle);
+                world.scenario.groups[group].behaviour.is_counted()
+            }
+            HostKind::Origin | HostKind::Tracker => false,
+        };
+        Ok(Self {
+            line,
+            world,
+            clock,
+            udp: Udp::bind(real_address(host, port))?,
+            port,
+            counts_waits,
+            next_read: clock.now(),
+            flying: BinaryHeap::new(),
+            landing: VecDeque::new(),
+            wrapped: Vec::new(),
+            bounds: Vec::new(),
+            last_burst: None,
+            reading: Reading::blank(host, clock.now()),
+        })
+    }
+
+    pub fn host(&self) -> HostId {
+        HostId(self.reading.host)
+    }
+
+    /// When, on the lab's clock, [`Socket::receive`] next has work to do.
+    pub fn next_due(&self) -> Instant {
+        self.landing.front().map_or(self.next_read, |(lands, _)| self.next_read.min(*lands))
+    }
+
+    /// When the node last sent, and how many IP bytes, if it has since the last call.
+    pub fn take_burst(&mut self) -> Option<(Instant, u32)> {
+        self.last_burst.take()
+    }
+
+    /// What has been measured since the last call.
+    pub fn take_reading(&mut self) -> Reading {
+        let blank = Reading::blank(self.host(), self.clock.now());
+        std::mem::replace(&mut self.reading, blank)
+    }
+
+    /// No packet arrives sooner than the world's least delay after it was sent. So the real socket
+    /// can be read in batches, and the order of arrival is settled that far ahead.
+    fn read(&mut self, now: Instant) -> io::Result<()> {
+        for _ in 0..MOST_BATCHES {
+            let before = self.flying.len();
+            self.udp.receive(|_, bytes| self.flying.extend(Parcel::unwrap(bytes).map(Reverse)))?;
+            if self.flying.len() == before {
+                break;
+            }
+        }
+        let settled = self.world.least_delay().min(LONGEST_GAP * 2);
+        self.next_read = now + settled / 2;
+        while self.flying.peek().is_some_and(|Reverse(parcel)| parcel.arrives <= now + settled) {
+            let Reverse(parcel) = self.flying.pop().expect("it was just seen");
+            let lands = self.line.download(parcel.arrives, UDP_OVERHEAD + parcel.datagram.len());
+            self.landing.extend(lands.map(|lands| (lands, parcel)));
+        }
+        Ok(())
+    }
+}
+
+impl Socket for EmulatedSocket<'_> {
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        std::thread::sleep(timeout.min(self.clock.until(self.next_due())));
+        Ok(())
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
+        let now = self.clock.now();
+        if self.next_read <= now {
+            self.read(now)?;
+        }
+        let landed = self.landing.iter().take_while(|(lands, _)| *lands <= now).count();
+        for (lands, mut parcel) in self.landing.drain(..landed) {
+            if self.line.lets_in(lands, parcel.from, parcel.port) {
+                self.reading.lateness.record(now - lands);
+                deliver(parcel.from.into(), &mut parcel.datagram);
+            }
+        }
+        Ok(())
+    }
+
+    fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
+        let now = self.clock.now();
+        let (uploaded, mut burst) = (self.line.uploaded(), 0);
+        for transmit in datagrams {
+            burst += transmit.ip_len() as u32;
+            let sent = self.line.send(self.world, now, transmit.to, transmit.ip_len());
+            if let Some(wait) = sent.waited.filter(|_| self.counts_waits) {
+                self.reading.traffic.waited(wait);
+            }
+            if let Some(flight) = sent.flight {
+                let start = self.wrapped.len();
+                Parcel::wrap(&flight, transmit.datagram, &mut self.wrapped);
+                self.bounds.push((real_address(flight.to, self.port), start..self.wrapped.len()));
+            }
+        }
+        let wrapped = &self.wrapped;
+        let parcels = self.bounds.drain(..);
+        self.udp.send(parcels.map(|(to, at)| Transmit { to, datagram: &wrapped[at], omitted: 0 }));
+        self.wrapped.clear();
+        self.reading.uploaded += self.line.uploaded() - uploaded;
+        if self.host() != HostId::ORIGIN {
+            self.reading.traffic.sent(burst.into());
+        } else if burst > 0 {
+            self.last_burst = Some((now, burst));
+        }
+    }
+}
+
+/// The one place that knows where a host really is.
+fn real_address(host: HostId, port: u16) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + host.0), port).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use swarmcast_node::clock;
+
+    use super::*;
+
+    const SCENARIO: &str = r#"
+        seed = 1
+        duration_s = 60
+        stream.bitrate_kbps = 100
+        origin = { cap_kbps = 1000, region = "here" }
+        network = { loss = 0, regions = ["here"], rtt_ms = [[100]] }
+        [[viewers]]
+        name = "one"
+        count = 1
+        join_s = [0, 0]
+        upload_kbps = [800, 800]
+        buffer_ms = [100, 100]
+        nat = "cone"
+    "#;
+
+    #[test]
+    fn a_burst_comes_translated_thinned_and_no_sooner_than_the_line_allows_though_its_sender_died()
+    {
+        let world = crate::run::world_of(&SCENARIO.parse().unwrap());
+        let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let port = reservation.local_addr().unwrap().port();
+        let clock = LabClock::starting_at(clock::now());
+        let entrance = Entrance { predecessors: 0, throttle: 1.0 };
+        let open =
+            |host| EmulatedSocket::open(&world, clock, port, HostId(host), entrance).unwrap();
+        let (mut origin, mut viewer) = (open(0), open(1));
+        let (to, private) = (world.server_address(HostId::ORIGIN), viewer.line.local());
+        let sent = clock.now();
+        viewer.send((0..15).map(|_| Transmit { to, datagram: &[7; 972], omitted: 0 }));
+        drop(viewer);
+
+        let mut arrivals = Vec::new();
+        while origin.next_read < sent + Span::secs(1) || arrivals.len() < 10 {
+            assert!(clock.now() < world.scenario.end(), "only {} came", arrivals.len());
+            origin.wait(Duration::from_secs(1)).unwrap();
+            let note = |from: SocketAddr, datagram: &mut [u8]| {
+                assert!(datagram == [7; 972] && from != private && !from.ip().is_loopback());
+                arrivals.push(clock.now() - sent);
+            };
+            origin.receive(note).unwrap();
+        }
+        assert_eq!(arrivals.len(), 10, "the uplink's buffer holds ten");
+        for (took, place) in arrivals.into_iter().zip(1..) {
+            assert!(took >= Span::millis(50 + 10 * place), "packet {place} took {took:?}");
+        }
+    }
+}
