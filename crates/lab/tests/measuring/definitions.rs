@@ -117,7 +117,7 @@ fn broadcast(packets: u64) -> Broadcast {
 }
 
 fn story() -> impl Strategy<Value = Story> {
-    let gets = prop::collection::vec(prop::bool::weighted(0.97), 2_000);
+    let gets = prop::collection::vec(prop::bool::weighted(0.97), 2_016);
     (prop::array::uniform4(0..=END_MS), 400..=MAX_DELAY_MS, gets).prop_map(
         |(mut moments, delay_ms, gets)| {
             moments.sort_unstable();
