@@ -48,14 +48,14 @@ pub fn combine(simd: impl Simd, weights: &[u8], rows: &[u8], out: &mut [u8]) {
 pub fn combine_words(tiles: impl Tiles, weights: &[u8], rows: &[u8]) -> Word {
     let (whole_weights, last_weights) = weights.as_chunks::<WORD>();
     let (whole_rows, last_rows) = rows[..weights.len() * WORD].as_chunks::<TILE>();
-    let mut sum = tiles.fill(0);
+    let mut sum = tiles.repeat(0);
     for (weights, rows) in whole_weights.iter().zip(whole_rows) {
-        let weights = tiles.spread(Word::from_le_bytes(*weights));
-        sum = tiles.add(sum, tiles.mul(tiles.read(rows), weights));
+        let weights = tiles.factors(Word::from_le_bytes(*weights));
+        sum = tiles.add(sum, tiles.scale(tiles.read(rows), weights));
     }
     if !last_weights.is_empty() {
-        let weights = tiles.spread(Word::from_le_bytes(tiles.pad(last_weights).as_chunks().0[0]));
-        sum = tiles.add(sum, tiles.mul(tiles.read(&tiles.pad(last_rows)), weights));
+        let weights = tiles.factors(Word::from_le_bytes(tiles.pad(last_weights).as_chunks().0[0]));
+        sum = tiles.add(sum, tiles.scale(tiles.read(&tiles.pad(last_rows)), weights));
     }
     tiles.fold(sum)
 }
@@ -63,9 +63,9 @@ pub fn combine_words(tiles: impl Tiles, weights: &[u8], rows: &[u8]) -> Word {
 /// For rows shorter than a tile.
 #[inline(always)]
 fn combine_short(tiles: impl Tiles, weights: &[u8], rows: &[u8], out: &mut [u8]) {
-    let mut sum = tiles.fill(0);
+    let mut sum = tiles.repeat(0);
     for (&weight, row) in weights.iter().zip(rows.chunks(out.len())) {
-        sum = tiles.add(sum, tiles.mul(tiles.read(&tiles.pad(row)), tiles.fill(weight)));
+        sum = tiles.add(sum, tiles.scale(tiles.read(&tiles.pad(row)), tiles.uniform(weight)));
     }
     out.copy_from_slice(&tiles.write(sum)[..out.len()]);
 }

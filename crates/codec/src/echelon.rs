@@ -51,10 +51,10 @@ fn insert_within<const USED: usize, const FULL: usize>(
     // In reduced form, the multiple of row `p` to take away is simply the vector's element `p`.
     let mut remainder = [0; BANDS];
     for column in FULL..BANDS {
-        let mut sum = tiles.fill(0);
+        let mut sum = tiles.repeat(0);
         for row in 0..USED.min(column + 1) {
             let tile = tiles.read(&triangle[position(row, column)]);
-            sum = tiles.add(sum, tiles.mul(tile, tiles.spread(words[row])));
+            sum = tiles.add(sum, tiles.scale(tile, tiles.factors(words[row])));
         }
         remainder[column] = words[column] ^ tiles.fold(sum);
     }
@@ -79,17 +79,18 @@ fn add_row(
     band: usize,
 ) -> u32 {
     let lead = remainder[band].trailing_zeros() as usize / 8;
-    let scale = tiles.fill(field::inverse((remainder[band] >> (8 * lead)) as u8));
+    let scale = tiles.uniform(field::inverse((remainder[band] >> (8 * lead)) as u8));
+    let mut new_row = [tiles.repeat(0); BANDS];
+    for column in band..BANDS {
+        new_row[column] = tiles.scale(tiles.repeat(remainder[column]), scale);
+    }
     for row in 0..band + 1 {
-        let mut factors = tiles.spread_column(tiles.read(&triangle[position(row, band)]), lead);
-        if row == band {
-            // The new row is zero so far, so adding the scaled remainder once writes it.
-            factors = tiles.add(factors, tiles.spread(1 << (8 * lead)));
-        }
-        let factors = tiles.mul(factors, scale);
+        // The new row's place is zero so far, so adding it there once writes it.
+        let own = if row == band { 1 << (8 * lead) } else { 0 };
+        let factors = tiles.column_plus(&triangle[position(row, band)], lead, own);
         for column in band..BANDS {
             let tile = &mut triangle[position(row, column)];
-            let change = tiles.mul(factors, tiles.repeat(remainder[column]));
+            let change = tiles.scale(new_row[column], factors);
             *tile = tiles.write(tiles.add(tiles.read(tile), change));
         }
     }

@@ -66,20 +66,20 @@ impl<const WIDTH: usize> System<WIDTH> {
             if self.0[band][pivot][lead] == 0 {
                 self.swap_in_pivot(pivot);
             }
-            let scale = tiles.fill(field::inverse(self.0[band][pivot][lead]));
+            let scale = tiles.uniform(field::inverse(self.0[band][pivot][lead]));
 
             // Adding one to the pivot row's own factor scales that row instead of cancelling it.
-            let own = 1 << (8 * lead);
-            let mut factors = [tiles.fill(0); BANDS];
+            let mut factors = [scale; BANDS];
             for (i, tile) in tiles_of(&mut self.0[band]).iter().enumerate() {
-                let column = tiles.spread_column(tiles.read(tile), lead);
-                let own = tiles.spread(if i == band { own } else { 0 });
-                factors[i] = tiles.mul(tiles.add(column, own), scale);
+                let own = if i == band { 1 << (8 * lead) } else { 0 };
+                factors[i] = tiles.column_plus(tile, lead, own);
             }
             for columns in &mut self.0[band..] {
-                let pivot_row = tiles.repeat(Word::from_le_bytes(columns[pivot]));
+                let pivot_row =
+                    tiles.scale(tiles.repeat(Word::from_le_bytes(columns[pivot])), scale);
                 for (tile, &factors) in tiles_of(columns).iter_mut().zip(&factors) {
-                    *tile = tiles.write(tiles.add(tiles.read(tile), tiles.mul(factors, pivot_row)));
+                    *tile =
+                        tiles.write(tiles.add(tiles.read(tile), tiles.scale(pivot_row, factors)));
                 }
             }
         }

@@ -5,6 +5,7 @@
 
 use std::arch::x86_64::*;
 
+use super::avx2::Avx2;
 use super::{Lanes, Simd, TILE, Task, Tiles, WORD, Word};
 
 /// As a shuffle, fills row `i` with byte `i`.
@@ -23,27 +24,16 @@ const fn filled_rows(fills: [u8; WORD]) -> [u8; TILE] {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub struct Gfni256(());
+pub struct Gfni256(Avx2);
 
 impl Gfni256 {
     pub fn detect() -> Option<Self> {
-        let found = is_x86_feature_detected!("gfni") && is_x86_feature_detected!("avx2");
-        found.then_some(Self(()))
+        Avx2::detect().filter(|_| is_x86_feature_detected!("gfni")).map(Self)
     }
 
     #[target_feature(enable = "gfni,avx2")]
     pub fn enter<T: Task>(self, task: T) -> T::Output {
         task.run(self)
-    }
-
-    /// The sum of four words.
-    #[inline(always)]
-    pub fn fold_four(self, four: __m256i) -> Word {
-        unsafe {
-            let two =
-                _mm_xor_si128(_mm256_castsi256_si128(four), _mm256_extracti128_si256::<1>(four));
-            _mm_cvtsi128_si64(_mm_xor_si128(two, _mm_unpackhi_epi64(two, two))).cast_unsigned()
-        }
     }
 }
 
@@ -92,51 +82,46 @@ impl Lanes for Gfni256 {
 
 impl Tiles for Gfni256 {
     type Tile = [__m256i; 2];
-
-    #[inline(always)]
-    fn read(self, bytes: &[u8; TILE]) -> Self::Tile {
-        bytemuck::cast(*bytes)
-    }
-
-    #[inline(always)]
-    fn write(self, tile: Self::Tile) -> [u8; TILE] {
-        bytemuck::cast(tile)
-    }
+    /// Each row filled with its factor.
+    type Factors = Self::Tile;
 
     #[inline(always)]
     fn add(self, a: Self::Tile, b: Self::Tile) -> Self::Tile {
-        unsafe { [_mm256_xor_si256(a[0], b[0]), _mm256_xor_si256(a[1], b[1])] }
+        self.0.add(a, b)
     }
 
     #[inline(always)]
-    fn mul(self, a: Self::Tile, b: Self::Tile) -> Self::Tile {
+    fn scale(self, a: Self::Tile, b: Self::Tile) -> Self::Tile {
         unsafe { [_mm256_gf2p8mul_epi8(a[0], b[0]), _mm256_gf2p8mul_epi8(a[1], b[1])] }
     }
 
     #[inline(always)]
     fn repeat(self, word: Word) -> Self::Tile {
-        unsafe { [_mm256_set1_epi64x(word.cast_signed()); 2] }
+        self.0.repeat(word)
     }
 
     #[inline(always)]
-    fn spread(self, word: Word) -> Self::Tile {
+    fn factors(self, word: Word) -> Self::Tile {
         let ([words, _], [top, bottom]) = (self.repeat(word), self.read(&ROW_NUMBERS));
         unsafe { [_mm256_shuffle_epi8(words, top), _mm256_shuffle_epi8(words, bottom)] }
     }
 
     #[inline(always)]
-    fn spread_column(self, tile: Self::Tile, column: usize) -> Self::Tile {
-        let [picks, _] = self.add(self.read(&ROW_STARTS), self.fill(column as u8));
-        unsafe { [_mm256_shuffle_epi8(tile[0], picks), _mm256_shuffle_epi8(tile[1], picks)] }
+    fn column_plus(self, bytes: &[u8; TILE], column: usize, word: Word) -> Self::Tile {
+        let tile = self.read(bytes);
+        let [picks, _] = self.add(self.read(&ROW_STARTS), self.uniform(column as u8));
+        let column =
+            unsafe { [_mm256_shuffle_epi8(tile[0], picks), _mm256_shuffle_epi8(tile[1], picks)] };
+        self.add(column, self.factors(word))
     }
 
     #[inline(always)]
     fn fold(self, tile: Self::Tile) -> Word {
-        self.fold_four(unsafe { _mm256_xor_si256(tile[0], tile[1]) })
+        self.0.fold(tile)
     }
 
     #[inline(always)]
-    fn fill(self, element: u8) -> Self::Tile {
+    fn uniform(self, element: u8) -> Self::Tile {
         [self.factor(element); 2]
     }
 }

@@ -77,16 +77,8 @@ impl Lanes for Gfni512 {
 
 impl Tiles for Gfni512 {
     type Tile = __m512i;
-
-    #[inline(always)]
-    fn read(self, bytes: &[u8; TILE]) -> Self::Tile {
-        bytemuck::cast(*bytes)
-    }
-
-    #[inline(always)]
-    fn write(self, tile: Self::Tile) -> [u8; TILE] {
-        bytemuck::cast(tile)
-    }
+    /// Each row filled with its factor.
+    type Factors = Self::Tile;
 
     #[inline(always)]
     fn add(self, a: Self::Tile, b: Self::Tile) -> Self::Tile {
@@ -94,7 +86,7 @@ impl Tiles for Gfni512 {
     }
 
     #[inline(always)]
-    fn mul(self, a: Self::Tile, b: Self::Tile) -> Self::Tile {
+    fn scale(self, a: Self::Tile, b: Self::Tile) -> Self::Tile {
         unsafe { _mm512_gf2p8mul_epi8(a, b) }
     }
 
@@ -104,25 +96,24 @@ impl Tiles for Gfni512 {
     }
 
     #[inline(always)]
-    fn spread(self, word: Word) -> Self::Tile {
+    fn factors(self, word: Word) -> Self::Tile {
         unsafe { _mm512_shuffle_epi8(self.repeat(word), self.read(&ROW_NUMBERS)) }
     }
 
     #[inline(always)]
-    fn spread_column(self, tile: Self::Tile, column: usize) -> Self::Tile {
-        let picks = self.add(self.read(&ROW_STARTS), self.fill(column as u8));
-        unsafe { _mm512_shuffle_epi8(tile, picks) }
+    fn column_plus(self, bytes: &[u8; TILE], column: usize, word: Word) -> Self::Tile {
+        let tile = self.read(bytes);
+        let picks = self.add(self.read(&ROW_STARTS), self.uniform(column as u8));
+        self.add(unsafe { _mm512_shuffle_epi8(tile, picks) }, self.factors(word))
     }
 
     #[inline(always)]
     fn fold(self, tile: Self::Tile) -> Word {
-        self.0.fold_four(unsafe {
-            _mm256_xor_si256(_mm512_castsi512_si256(tile), _mm512_extracti64x4_epi64::<1>(tile))
-        })
+        self.0.fold(bytemuck::cast(tile))
     }
 
     #[inline(always)]
-    fn fill(self, element: u8) -> Self::Tile {
+    fn uniform(self, element: u8) -> Self::Tile {
         self.factor(element)
     }
 

@@ -24,6 +24,8 @@ mod tests;
 
 use std::sync::LazyLock;
 
+use bytemuck::Pod;
+
 /// Eight field elements, the first in the lowest byte.
 pub type Word = u64;
 /// The bytes in a [`Word`], and the words in a tile.
@@ -52,26 +54,36 @@ pub trait Lanes: Copy {
 
 /// An 8 × 8 matrix, a [`Word`] to a row: the arithmetic of elimination and of short rows.
 pub trait Tiles: Copy {
-    type Tile: Copy;
+    type Tile: Pod;
+    /// An element for each row, prepared for multiplying.
+    type Factors: Copy;
 
-    fn read(self, bytes: &[u8; TILE]) -> Self::Tile;
-    fn write(self, tile: Self::Tile) -> [u8; TILE];
     fn add(self, a: Self::Tile, b: Self::Tile) -> Self::Tile;
-    /// Multiplies element by element.
-    fn mul(self, a: Self::Tile, b: Self::Tile) -> Self::Tile;
     /// Every row is `word`.
     fn repeat(self, word: Word) -> Self::Tile;
-    /// Row `i` is filled with element `i` of `word`.
-    fn spread(self, word: Word) -> Self::Tile;
-    /// Each row is filled with its own element in `column`, which is below eight.
-    fn spread_column(self, tile: Self::Tile, column: usize) -> Self::Tile;
     /// The sum of the rows.
     fn fold(self, tile: Self::Tile) -> Word;
+    /// Multiplies each row by its factor.
+    fn scale(self, tile: Self::Tile, factors: Self::Factors) -> Self::Tile;
+    /// Row `i` gets element `i` of `word`.
+    fn factors(self, word: Word) -> Self::Factors;
+    /// Row `i` gets its own element in `column`, which is below eight, plus element `i` of `word`.
+    fn column_plus(self, bytes: &[u8; TILE], column: usize, word: Word) -> Self::Factors;
 
-    /// Every element is `element`.
     #[inline(always)]
-    fn fill(self, element: u8) -> Self::Tile {
-        self.repeat(Word::from_le_bytes([element; WORD]))
+    fn read(self, bytes: &[u8; TILE]) -> Self::Tile {
+        bytemuck::cast(*bytes)
+    }
+
+    #[inline(always)]
+    fn write(self, tile: Self::Tile) -> [u8; TILE] {
+        bytemuck::cast(tile)
+    }
+
+    /// Every row gets `element`.
+    #[inline(always)]
+    fn uniform(self, element: u8) -> Self::Factors {
+        self.factors(Word::from_le_bytes([element; WORD]))
     }
 
     /// `bytes`, at most a tile of them, followed by zeros.
@@ -92,7 +104,7 @@ pub trait Simd: Copy {
     fn narrow(self) -> impl Lanes {
         self.wide()
     }
-    /// Without an instruction to multiply two vectors, the compiler's own vectorising does as well.
+    /// Tiles are the smaller part of a real packet's cost, so a kernel may leave them to plain Rust.
     #[inline(always)]
     fn tiles(self) -> impl Tiles {
         portable::Portable

@@ -1,10 +1,12 @@
 //! Multiplication by table, for processors that can look up sixteen bytes with one shuffle:
 //! a byte's product is the sum of the products of its two nibbles.
 
+use bytemuck::{Pod, Zeroable};
+
 use crate::field;
 
 /// One factor's products with every low nibble and every high nibble.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(32))]
 pub struct Products {
     pub low: [u8; 16],

@@ -57,16 +57,8 @@ impl Lanes for Portable {
 
 impl Tiles for Portable {
     type Tile = [u8; TILE];
-
-    #[inline(always)]
-    fn read(self, bytes: &[u8; TILE]) -> Self::Tile {
-        *bytes
-    }
-
-    #[inline(always)]
-    fn write(self, tile: Self::Tile) -> [u8; TILE] {
-        tile
-    }
+    /// Each row filled with its factor.
+    type Factors = Self::Tile;
 
     #[inline(always)]
     fn add(self, mut a: Self::Tile, b: Self::Tile) -> Self::Tile {
@@ -77,7 +69,7 @@ impl Tiles for Portable {
     }
 
     #[inline(always)]
-    fn mul(self, mut a: Self::Tile, b: Self::Tile) -> Self::Tile {
+    fn scale(self, mut a: Self::Tile, b: Self::Tile) -> Self::Tile {
         for i in 0..TILE {
             a[i] = field::mul(a[i], b[i]);
         }
@@ -90,16 +82,17 @@ impl Tiles for Portable {
     }
 
     #[inline(always)]
-    fn spread(self, word: Word) -> Self::Tile {
+    fn factors(self, word: Word) -> Self::Tile {
         bytemuck::cast(word.to_le_bytes().map(|element| [element; WORD]))
     }
 
     #[inline(always)]
-    fn spread_column(self, mut tile: Self::Tile, column: usize) -> Self::Tile {
+    fn column_plus(self, bytes: &[u8; TILE], column: usize, word: Word) -> Self::Tile {
+        let mut tile = self.read(bytes);
         for row in tile.as_chunks_mut::<WORD>().0 {
             *row = [row[column]; WORD];
         }
-        tile
+        self.add(tile, self.factors(word))
     }
 
     #[inline(always)]
