@@ -1,13 +1,21 @@
 //! Packets in flight, packed end to end in pages so that none costs an allocation.
 
+use std::cell::RefCell;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use branches::{prefetch_read_data, prefetch_write_data};
 use bytemuck::{Pod, Zeroable};
 use swarmcast_proto::Instant;
 
-/// Small, so that the allocator hands back pages that are still in the cache.
 const PAGE_BYTES: usize = 4096;
 const LABEL_LEN: usize = size_of::<Label>();
+const CACHE_LINE: usize = 64;
+const MOST_SPARE_PAGES: usize = 4096;
+
+thread_local! {
+    /// Pages that this thread has read lately, and so still has in its cache.
+    static SPARE_PAGES: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// What travels with a datagram.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -60,10 +68,12 @@ impl Bag {
     #[inline]
     pub fn push(&mut self, label: &Label, datagram: &[u8]) {
         if self.open.capacity() - self.open.len() < LABEL_LEN + datagram.len() {
-            self.turn_page(Vec::with_capacity(PAGE_BYTES));
+            self.turn_page(blank_page());
         }
         self.open.extend_from_slice(bytemuck::bytes_of(label));
         self.open.extend_from_slice(datagram);
+        // Hundreds of bags are filled in turn, which is more than the processor can follow.
+        prepare_for_writing(&self.open);
     }
 
     /// Moves all of `other` behind what is here, without copying packets.
@@ -83,7 +93,12 @@ impl Bag {
     /// Visits every packet in order.
     #[inline]
     pub fn for_each(&self, mut visit: impl FnMut(Place, Label, &[u8])) {
-        for (number, page) in self.full.iter().chain([&self.open]).enumerate() {
+        let pages = || self.full.iter().chain([&self.open]);
+        let mut upcoming = pages().skip(1);
+        for (number, page) in pages().enumerate() {
+            for line in upcoming.next().into_iter().flat_map(|next| next.chunks(CACHE_LINE)) {
+                prefetch_read_data::<_, 1>(line.as_ptr());
+            }
             let mut offset = 0;
             while offset < page.len() {
                 let label = label_at(page, offset);
@@ -102,6 +117,34 @@ impl Bag {
         let page = self.full.get_mut(number).unwrap_or(&mut self.open);
         let label = label_at(page, offset);
         (label, &mut page[offset + LABEL_LEN..][..label.len.into()])
+    }
+}
+
+impl Drop for Bag {
+    fn drop(&mut self) {
+        self.turn_page(Vec::new());
+        SPARE_PAGES.with_borrow_mut(|spare| {
+            spare.extend(self.full.drain(..).take(MOST_SPARE_PAGES - spare.len()));
+        });
+    }
+}
+
+fn blank_page() -> Vec<u8> {
+    SPARE_PAGES.with_borrow_mut(|spare| {
+        let mut page = spare.pop().unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES));
+        page.clear();
+        if let Some(next) = spare.last() {
+            prepare_for_writing(&next[..0]);
+        }
+        page
+    })
+}
+
+/// Fetches the lines that follow `written`, as many as a typical packet will fill.
+#[inline]
+fn prepare_for_writing(written: &[u8]) {
+    for line in 0..3 {
+        prefetch_write_data::<_, 0>(written.as_ptr_range().end.wrapping_add(line * CACHE_LINE));
     }
 }
 

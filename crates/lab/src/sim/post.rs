@@ -11,7 +11,7 @@ use super::windows::Windows;
 use crate::world::{Flight, HostId};
 
 /// Enough shards for threads to even out their work, since a window lasts as long as its last shard.
-const SHARDS_PER_THREAD: usize = 8;
+const SHARDS_PER_THREAD: usize = 4;
 /// Few enough hosts that one window's packets for a shard stay in a core's cache.
 const MOST_HOSTS_PER_SHARD: usize = 1024;
 
