@@ -3,7 +3,7 @@
 # A Rust that setup has only just installed is not on the caller's PATH yet.
 CARGO := . scripts/rust-path.sh && cargo
 
-.PHONY: build demo test bench
+.PHONY: build demo test soak bench
 
 build:
 	@scripts/setup.sh
@@ -20,6 +20,10 @@ test:
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) test --workspace --locked --no-fail-fast
+
+# make soak [FIRST=seed] [COUNT=seeds]
+soak: build
+	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)
 
 bench:
 	@scripts/setup.sh ffmpeg

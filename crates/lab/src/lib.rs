@@ -10,6 +10,7 @@ pub mod report;
 pub mod run;
 pub mod scenario;
 pub mod sim;
+pub mod soak;
 pub mod source;
 pub mod tally;
 pub mod wiretap;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use swarmcast_lab::job::{self, Job};
-use swarmcast_lab::{run, sim};
+use swarmcast_lab::{run, sim, soak};
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page tables.
 #[global_allocator]
@@ -33,6 +33,13 @@ enum Command {
         #[command(flatten)]
         options: run::Options,
     },
+    /// Simulate many small swarms under random faults, and say how to replay any that fails
+    Soak(soak::Options),
+    /// Print the scenario that `soak` draws from a seed
+    Mix {
+        /// The seed
+        seed: u64,
+    },
     #[command(name = run::stage::COMMAND, hide = true)]
     Stage,
     /// Look for mistakes in a scenario, without running it
@@ -50,6 +57,15 @@ fn main() -> ExitCode {
         Command::Run { job, options } => {
             let text = || std::fs::read_to_string(&job.scenario);
             job.execute(|scenario| Ok(run::run(scenario, &text()?, &options)?)).into()
+        }
+        Command::Soak(options) => {
+            let failed = soak::run(&options, |failure| println!("{failure}"));
+            println!("{failed} of {} seeds failed", options.count);
+            if failed == 0 { job::Outcome::Kept } else { job::Outcome::Violated }.into()
+        }
+        Command::Mix { seed } => {
+            print!("{}", soak::scenario(seed));
+            ExitCode::SUCCESS
         }
         Command::Stage => match run::stage::perform() {
             Ok(()) => ExitCode::SUCCESS,

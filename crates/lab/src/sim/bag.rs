@@ -9,7 +9,7 @@ use swarmcast_proto::Instant;
 
 const PAGE_BYTES: usize = 4096;
 const LABEL_LEN: usize = size_of::<Label>();
-const CACHE_LINE: usize = 64;
+pub const CACHE_LINE: usize = 64;
 const MOST_SPARE_PAGES: usize = 4096;
 
 thread_local! {

@@ -10,7 +10,7 @@ use swarmcast_proto::link::Outbox;
 use super::lockstep;
 use super::post::{Inboxes, Outgoing, Sharding};
 use super::program::{Cast, Outlet};
-use super::shard::{Arrivals, Shard};
+use super::shard::{Scratch, Shard};
 use super::station::{Station, Surroundings};
 use super::trace::Reading;
 use super::windows::Windows;
@@ -136,7 +136,7 @@ impl Meters for Engine<'_> {
 /// What one thread keeps to itself.
 struct Worker<'e, 'w> {
     engine: &'e Engine<'w>,
-    arrivals: Arrivals,
+    scratch: Scratch,
     outgoing: Outgoing,
     outbox: Outbox,
     tally: Tally,
@@ -148,7 +148,7 @@ impl<'e, 'w> Worker<'e, 'w> {
     fn new(engine: &'e Engine<'w>) -> Self {
         Self {
             engine,
-            arrivals: Arrivals::default(),
+            scratch: Scratch::default(),
             outgoing: Outgoing::new(engine.sharding),
             outbox: Outbox::default(),
             tally: Tally::default(),
@@ -171,17 +171,17 @@ impl lockstep::Worker for Worker<'_, '_> {
         };
         let time = engine.windows.time(window);
         if engine.windows.starts_second(window) {
-            for station in &mut shard.stations {
-                station.sample(time.start, around);
-                if engine.settings.trace_every.is_some_and(|nth| station.id().index() % nth == 0) {
-                    self.readings.extend(station.reading(time.start));
-                }
+            shard.tick(time.start, around);
+            if let Some(nth) = engine.settings.trace_every {
+                let traced =
+                    shard.stations.iter_mut().filter(|station| station.id().index() % nth == 0);
+                self.readings.extend(traced.filter_map(|station| station.reading(time.start)));
             }
         }
         if time.is_empty() {
             shard.stations.iter_mut().for_each(|station| station.stop(time.end, None, around));
         } else {
-            shard.run(time.end, engine.inboxes.collect(index), &mut self.arrivals, around);
+            shard.run(time.end, engine.inboxes.collect(index), &mut self.scratch, around);
         }
     }
 

@@ -21,9 +21,14 @@ struct Arrival {
     place: Place,
 }
 
-/// A thread's scratch space: one list of arrivals for each of a shard's hosts.
+/// A thread's lists for the shard in hand, kept for their memory.
 #[derive(Default)]
-pub struct Arrivals(Vec<Vec<Arrival>>);
+pub struct Scratch {
+    /// By slot.
+    arrivals: Vec<Vec<Arrival>>,
+    /// The slots that have anything to do.
+    busy: Vec<usize>,
+}
 
 pub struct Shard<'w> {
     pub stations: Vec<Station<'w>>,
@@ -43,12 +48,20 @@ impl<'w> Shard<'w> {
         self.next_events[slot] = self.next_events[slot].min(action.at);
     }
 
+    /// Does what is due once a second.
+    pub fn tick(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
+        for (station, next_event) in self.stations.iter_mut().zip(&mut self.next_events) {
+            station.tick(now, around);
+            *next_event = station.next_event();
+        }
+    }
+
     /// Runs the next window, which ends at `end`.
     pub fn run(
         &mut self,
         end: Instant,
         inbox: Bag,
-        Arrivals(arrivals): &mut Arrivals,
+        Scratch { arrivals, busy }: &mut Scratch,
         around: &mut Surroundings<'_, 'w>,
     ) {
         inbox.for_each(|_, label, datagram| self.calendar.file(&label, datagram));
@@ -60,11 +73,14 @@ impl<'w> Shard<'w> {
             arrivals[usize::from(label.slot)].push(Arrival { turn, from_ip: label.from_ip, place });
         });
 
-        let stations = self.stations.iter_mut().zip(&mut self.next_events);
-        for ((station, next_event), arrivals) in stations.zip(arrivals) {
-            if arrivals.is_empty() && *next_event >= end {
-                continue;
+        let is_busy = |slot: &usize| !arrivals[*slot].is_empty() || self.next_events[*slot] < end;
+        busy.clear();
+        busy.extend((0..self.stations.len()).filter(is_busy));
+        for (turn, &slot) in busy.iter().enumerate() {
+            if let Some(&next) = busy.get(turn + 1) {
+                self.stations[next].prefetch();
             }
+            let (station, arrivals) = (&mut self.stations[slot], &mut arrivals[slot]);
             arrivals.sort_unstable();
             for arrival in arrivals.drain(..) {
                 let (label, datagram) = due.get(arrival.place);
@@ -77,7 +93,7 @@ impl<'w> Shard<'w> {
                 }
             }
             station.run_until(end, around);
-            *next_event = station.next_event();
+            self.next_events[slot] = station.next_event();
         }
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use branches::prefetch_read_data;
 use swarmcast_proto::{Instant, Span};
 
-use super::bag::Label;
+use super::bag::{CACHE_LINE, Label};
 use super::post::Outgoing;
 use super::program::{Cast, Launch, Outlet, Program};
 use super::trace::Reading;
@@ -13,6 +14,7 @@ use crate::world::{Action, Change, Dice, HostId, HostKind, Line, Purpose, World}
 
 /// What the 4 MiB that a node asks for holds, with the kernel's overhead for each datagram.
 const SOCKET_BUFFER_DATAGRAMS: usize = 1800;
+const MOST_PREFETCHED_BYTES: usize = 2048;
 
 /// What a thread lends a station while it runs it.
 pub struct Surroundings<'a, 'w> {
@@ -120,22 +122,24 @@ impl<'w> Station<'w> {
         }
     }
 
-    /// Takes the readings that are due once a second.
-    pub fn sample(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
-        if let Some(program) = &mut self.program {
-            program.sample(now, self.line.uplink(now), &mut around.outlet);
-            if program.wants_new_identity() {
-                self.plan_rejoin();
+    /// Does what is due once a second.
+    pub fn tick(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
+        self.sample(now, around);
+        let is_paused = self.unread.is_some();
+        if !is_paused && self.program.as_ref().is_some_and(|program| program.wants_new_identity()) {
+            for change in [Change::Leave, Change::Start] {
+                self.apply(Action { at: now, host: self.id, change }, around);
             }
         }
     }
 
-    /// It happens at the next timer, for which the station is woken anyway, unless a fault is sooner.
-    fn plan_rejoin(&mut self) {
-        let (at, host) = (self.timer, self.id);
-        if at < self.actions.front().map_or(Instant::NEVER, |action| action.at) {
-            for change in [Change::Start, Change::Leave] {
-                self.actions.push_front(Action { at, host, change });
+    /// Starts fetching its program from memory, ahead of its turn.
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Some(program) = self.program.as_deref() {
+            let start = std::ptr::from_ref(program).cast::<u8>();
+            for offset in (0..size_of_val(program).min(MOST_PREFETCHED_BYTES)).step_by(CACHE_LINE) {
+                prefetch_read_data::<_, 1>(start.wrapping_add(offset));
             }
         }
     }
@@ -164,6 +168,12 @@ impl<'w> Station<'w> {
             self.transmit(now, around);
         }
         self.timer = Instant::NEVER;
+    }
+
+    fn sample(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
+        if let Some(program) = &mut self.program {
+            program.sample(now, self.line.uplink(now), &mut around.outlet);
+        }
     }
 
     fn apply(&mut self, Action { at: now, change, .. }: Action, around: &mut Surroundings<'_, 'w>) {

@@ -30,6 +30,8 @@ pub enum Purpose {
     Key,
     /// How long the origin's disk takes.
     Disk,
+    /// A whole scenario, for soaking.
+    Mix,
 }
 
 /// One stream of randomness.
