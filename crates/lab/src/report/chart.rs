@@ -171,7 +171,7 @@ fn draw_faults(scenario: &Scenario) -> Drawn<String> {
                 )
             };
             chart.draw_series([bar(until + away, 0.2), bar(until, 0.9)])?;
-            let label_at = (from.min(end * 0.7), y - 0.1);
+            let label_at = (from.min(end * 0.8), y - 0.1);
             chart.draw_series([Text::new(describe(fault, scenario), label_at, FONT)])?;
         }
         area.present()?;

@@ -36,7 +36,7 @@ pub struct Second {
     pub delay_p99_s: Option<f64>,
     /// What the origin's host sent.
     pub origin_kbps: f64,
-    /// The share of received payload that was of no use.
+    /// The share of received payload that was of no use. Arrivals are only roughly dated.
     pub wasted: Option<f64>,
 }
 
@@ -84,7 +84,7 @@ impl Series {
                 delay_p50_s: quantile(&tally.delay.by_second, 500),
                 delay_p99_s: quantile(&tally.delay.by_second, 990),
                 origin_kbps: ledger.egress_by_second[time_s] as f64 / 125.0,
-                wasted: wasted[time_s].value(),
+                wasted: wasted[time_s].value().map(|share| share.min(1.0)),
             }
         };
         Self((0..seconds).map(second).collect())

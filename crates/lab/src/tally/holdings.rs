@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 
 use swarmcast_proto::{Instant, Intake};
 
-use super::steps::second_of;
 use super::sums::Payload;
 use super::{Ledger, Tally};
 
@@ -64,11 +63,8 @@ impl Holdings {
             unplayed: 0,
         };
         tally.payload.merge(&gained);
-        // Spread evenly, so that the chart does not show how often totals happen to be taken.
-        let first = second_of(std::mem::replace(&mut self.intake_taken, at));
-        let seconds = first..second_of(at).max(first + 1);
-        let each = |bytes| bytes / seconds.len() as u64;
-        tally.timeline.received_by_second.add(seconds.clone(), each(gained.received));
-        tally.timeline.wasted_by_second.add(seconds.clone(), each(gained.wasted()));
+        let period = std::mem::replace(&mut self.intake_taken, at)..at;
+        tally.timeline.received_by_second.spread_over_seconds(period.clone(), gained.received);
+        tally.timeline.wasted_by_second.spread_over_seconds(period, gained.wasted());
     }
 }

@@ -7,7 +7,6 @@ use super::joining::Joining;
 use super::presence::Presence;
 use super::spell::{Account, Spell};
 use super::stalls::Stalls;
-use super::steps::second_of;
 use super::{Ledger, Tally};
 use crate::check::deadline::Deadline;
 use crate::check::order::Order;
@@ -207,9 +206,10 @@ impl Life {
     }
 
     fn count_unplayed(&self, held: Held, ledger: &Ledger, tally: &mut Tally) {
-        let second = second_of(ledger.entry(held.index).time);
+        let entry = ledger.entry(held.index);
         tally.payload.unplayed += u64::from(held.bytes);
-        tally.timeline.wasted_by_second.add(second..second + 1, held.bytes.into());
+        let arriving = entry.time..held.verified.min(entry.due);
+        tally.timeline.wasted_by_second.spread_over_seconds(arriving, held.bytes.into());
         if held.verified != Instant::NEVER {
             self.count_ready(held.index, held.verified, ledger, tally);
         }

@@ -32,6 +32,13 @@ impl Steps {
         self.add(tick(period.start) as u32..tick(period.end) as u32, 1);
     }
 
+    /// Shares `total` evenly among the seconds of `period`, for want of knowing when it came.
+    pub fn spread_over_seconds(&mut self, period: Range<Instant>, total: u64) {
+        let first = second_of(period.start);
+        let seconds = first..second_of(period.end).max(first + 1);
+        self.add(seconds.clone(), total / seconds.len() as u64);
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(&other.0).for_each(|(step, more)| *step += more);
