@@ -1,12 +1,12 @@
 //! An attacker that promises everything and sends nothing.
 //!
 //! Its viewer is never told what children ask for, so it never runs out of room, and goes on with
-//! all that makes a supplier look alive: adverts, manifests, measurements and referrals.
+//! all that makes a supplier look alive: adverts, measurements, referrals and the manifests
+//! that a newcomer asks for.
 
 use std::collections::BTreeMap;
 
-use swarmcast_proto::wire::{Down, DownBody, Have, Message, Postcard, Status, Up};
-use swarmcast_proto::wire::{ShortSeq, Stamp};
+use swarmcast_proto::wire::{Down, DownBody, Have, Message, Postcard, ShortSeq, Stamp, Status, Up};
 use swarmcast_proto::{Instant, Lanes, LinkId, Net, Span};
 
 use super::tactic::{Fate, Tactic};
@@ -69,6 +69,10 @@ impl Blackhole {
 }
 
 impl Tactic for Blackhole {
+    fn answers_everyone(&self) -> bool {
+        true
+    }
+
     fn incoming(&mut self, link: LinkId, message: &[u8]) -> Option<Message> {
         if let Some(down) = Down::parse(message) {
             self.overhear(down.status);

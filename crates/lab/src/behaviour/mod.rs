@@ -81,6 +81,7 @@ macro_rules! call {
 impl Role for Actor {
     fn would_answer(&self, from: SocketAddr) -> bool {
         self.viewer.would_answer(from)
+            || self.tactic.as_ref().is_some_and(|tactic| tactic.answers_everyone())
     }
 
     fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {

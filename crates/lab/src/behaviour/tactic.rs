@@ -7,6 +7,11 @@ use swarmcast_proto::{Contact, Instant, LinkId, LinkKey, Net};
 
 /// One way to attack. Whatever it does not override goes on as the viewer intends.
 pub trait Tactic: Send + Sync {
+    /// Whether it takes on children that the viewer would have no room for.
+    fn answers_everyone(&self) -> bool {
+        false
+    }
+
     /// What the viewer should hear instead of `message`, if anything.
     fn incoming(&mut self, _link: LinkId, _message: &[u8]) -> Option<Message> {
         None
