@@ -15,6 +15,8 @@ pub mod key_file;
 pub mod log;
 pub mod player;
 mod recorder;
+#[cfg(test)]
+mod samples;
 mod socket;
 pub mod ts;
 mod udp;

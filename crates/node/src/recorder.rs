@@ -108,3 +108,72 @@ fn record(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use swarmcast_proto::link::{Node, NodeConfig, Outbox};
+
+    use super::*;
+    use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, replay};
+    use crate::samples::{key, origin_with};
+
+    const NOW: Instant = Instant::from_micros(1_000_000);
+
+    fn node() -> Node<Origin> {
+        let config = NodeConfig { stream: key().stream(), seed: [0; 32], cap: None, max_links: 1 };
+        Node::new(origin_with("KppKp"), config, NOW)
+    }
+
+    fn published(origin: &mut Node<Origin>) -> u64 {
+        origin.handle_timer(NOW, &mut Outbox::default());
+        origin.role().stats().published
+    }
+
+    fn open(data: &Path) -> Log {
+        Log::open(DataFolder::lock(data).unwrap(), &key().stream(), DEFAULT_RETENTION_BYTES)
+            .unwrap()
+    }
+
+    fn is_logged(data: &Path, generation: &Generation) -> bool {
+        let mut found = false;
+        let look = |finding| {
+            found |= finding == Finding::Intact(generation.clone());
+            Ok::<_, LogError>(())
+        };
+        replay(data, &key().stream(), look).unwrap();
+        found
+    }
+
+    #[test]
+    fn a_generation_is_in_the_log_before_the_origin_may_send_it() {
+        let (data, mut origin) = (tempfile::tempdir().unwrap(), node());
+        let (mut recorder, mut epoch) =
+            (Recorder::start(open(data.path()), Waker::noop().clone()), None);
+        while published(&mut origin) < 5 {
+            let observe = |progress: Progress<'_>| match progress {
+                Progress::Cut(generation) => epoch = Some(generation.id().epoch),
+                Progress::Durable(generation) => assert!(is_logged(data.path(), generation)),
+            };
+            recorder.exchange(origin.role_mut(), NOW, observe).unwrap();
+        }
+        drop(recorder);
+        assert_eq!(open(data.path()).last_epoch(), epoch);
+    }
+
+    #[test]
+    fn nothing_is_published_when_the_log_cannot_be_written() {
+        let (data, mut origin) = (tempfile::tempdir().unwrap(), node());
+        let mut recorder = Recorder::start(open(data.path()), Waker::noop().clone());
+        std::fs::remove_dir(data.path().join("log")).unwrap();
+        let error = loop {
+            let outcome = recorder.exchange(origin.role_mut(), NOW, |_| {});
+            assert_eq!(published(&mut origin), 0);
+            if let Err(error) = outcome {
+                break error;
+            }
+        };
+        assert!(matches!(error, LogError::Write(..)));
+    }
+}

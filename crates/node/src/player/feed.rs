@@ -96,3 +96,66 @@ impl Feed {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::{Generation, SkipReason};
+
+    use super::*;
+    use crate::samples::generations;
+
+    /// A player that is ready for one offer after another as scripted, and notes the deadlines.
+    struct Scripted<I>(I, Vec<Instant>);
+
+    impl<I: Iterator<Item = bool>> Sink for Scripted<I> {
+        fn offer(&mut self, _: &[u8], deadline: Instant) -> io::Result<bool> {
+            self.1.push(deadline);
+            Ok(self.0.next().unwrap_or(true))
+        }
+    }
+
+    fn play(generation: Generation) -> Cue {
+        Cue::Play { generation, born: Instant::ZERO, deadline: Instant::NEVER }
+    }
+
+    /// Queues every cue before the player reads any.
+    fn run(cues: impl IntoIterator<Item = Cue>, ready: &[bool]) -> (Vec<Outcome>, Vec<Instant>) {
+        let (mut queue, feed) = queue();
+        cues.into_iter().for_each(|cue| assert!(queue.push(cue)));
+        drop(queue);
+        let (mut sink, mut outcomes) = (Scripted(ready.iter().copied(), Vec::new()), Vec::new());
+        feed.run(&mut sink, |outcome| outcomes.push(outcome)).unwrap();
+        (outcomes, sink.1)
+    }
+
+    fn played(outcomes: &[Outcome]) -> String {
+        outcomes
+            .iter()
+            .map(|it| if matches!(it, Outcome::Played(..)) { '+' } else { '-' })
+            .collect()
+    }
+
+    #[test]
+    fn a_player_that_misses_one_generation_rejoins_only_at_a_fresh_keyframe() {
+        let cues = generations("KppKpKp").into_iter().map(play);
+        let (outcomes, deadlines) = run(cues, &[true, false, false]);
+        assert_eq!(played(&outcomes), "+----++");
+        let hurried = deadlines.iter().map(|&deadline| deadline <= clock::now() + REJOIN_WITHIN);
+        assert!(hurried.eq([false, false, true, true, false]));
+    }
+
+    #[test]
+    fn a_gap_in_the_swarm_costs_the_player_nothing_more() {
+        let mut cues: Vec<_> = generations("Kpp").into_iter().map(play).collect();
+        cues[1] = Cue::Skip(cues[1].generations(), Cause::Swarm(SkipReason::Late));
+        assert_eq!(played(&run(cues, &[]).0), "+-+");
+    }
+
+    #[test]
+    fn a_queue_that_nobody_reads_is_bounded_and_reports_what_it_left_out() {
+        let all = generations(&"K".repeat(BACKLOG + 10));
+        let left_out = all[BACKLOG].id()..GenerationId { seq: all.len() as u32, ..all[0].id() };
+        let (outcomes, _) = run(all.into_iter().map(play), &[]);
+        assert_eq!(outcomes[BACKLOG..], [Outcome::Skipped(left_out, Cause::SlowPlayer)]);
+    }
+}
