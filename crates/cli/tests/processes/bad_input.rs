@@ -1,0 +1,63 @@
+//! Every mistake gets one line that says how to mend it, and a failing exit.
+
+use std::fs;
+use std::io::Write;
+use std::net::{TcpListener, UdpSocket};
+
+use crate::rig::*;
+
+#[test]
+fn a_mistake_in_the_command_gets_one_line_with_the_remedy() {
+    let rig = Rig::new();
+    let udp = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let tcp = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (busy_udp, busy_tcp) = (udp.local_addr().unwrap(), tcp.local_addr().unwrap());
+    fs::write(rig.path("file"), "neither a key nor a folder").unwrap();
+    let link = format!("swarmcast://{}@{busy_udp}", "ab".repeat(32));
+    let origin = "origin --listen 127.0.0.1:0 --cap 1Mbit --data";
+
+    for (arguments, remedy) in [
+        ("wach", "'watch'"),
+        ("origin --data data", "--cap <RATE>"),
+        ("origin --data data --cap 12", "such as 12Mbit"),
+        ("origin --data data --cap 1Mbit --listen 7000", "write IP:PORT"),
+        (&format!("origin --data data --cap 1Mbit --listen {busy_udp}"), "choose another"),
+        (&format!("{origin} data --retian 1GB"), "'--retain'"),
+        (&format!("{origin} data --retain 1"), "such as 2GB"),
+        (&format!("{origin} file"), "check the path"),
+        (&format!("{origin} data --key file"), "is not a key file"),
+        (&format!("{origin} data --key nowhere/key"), "check the path"),
+        (&format!("{origin} data --input nothing"), "check --input"),
+        (&format!("{origin} data --tracker no-port"), "HOST:PORT"),
+        ("watch http://example.org", "swarmcast://KEY@HOST:PORT"),
+        ("watch swarmcast://abc@127.0.0.1:1", "copy the link again"),
+        (&format!("watch {link} --http {busy_tcp}"), "--http"),
+        (&format!("watch {link} --events nowhere/events"), "check --events"),
+        (&format!("watch {link} --no-upload --max-upload 1Mbit"), "cannot be used with"),
+        (&format!("tracker {link} --listen {busy_udp}"), "--listen"),
+        ("verify nowhere", "--data folder"),
+        ("export nowhere", "--data folder"),
+    ] {
+        let mut process = rig.spawn(arguments);
+        process.fails_with(remedy);
+        assert_eq!(process.said().lines().count(), 1, "{arguments}");
+    }
+}
+
+#[test]
+fn input_that_is_not_a_transport_stream_is_refused_while_it_still_flows() {
+    let rig = Rig::new();
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 1Mbit");
+    // The write fails if the origin has left already.
+    let _ = origin.child.stdin.as_mut().unwrap().write_all(&b"GET / HTTP/1.1\r\n".repeat(10_000));
+    origin.fails_with("-f mpegts");
+}
+
+#[test]
+fn a_second_origin_on_one_data_folder_is_refused_and_changes_nothing() {
+    let rig = Rig::new();
+    let _first = rig.origin("--listen 127.0.0.1:0 --cap 1Mbit");
+    let link = rig.link();
+    rig.spawn("origin --data data --listen 127.0.0.1:0 --cap 1Mbit").fails_with("another origin");
+    assert_eq!(rig.link(), link);
+}

@@ -1,0 +1,10 @@
+//! The real program, run as people run it: processes, pipes, sockets on loopback, and ffmpeg.
+//!
+//! These tests wait for conditions, never for a length of time, unless the time is the fault.
+
+mod bad_input;
+mod broadcast;
+mod origin_faults;
+mod recording;
+mod rig;
+mod viewer_faults;

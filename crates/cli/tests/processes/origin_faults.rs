@@ -1,0 +1,95 @@
+//! The origin dies, and its disk fails.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+
+use crate::rig::*;
+
+fn assert_played_only_what_was_logged(viewer: &Viewer, logged: &BTreeMap<String, String>) {
+    for event in viewer.played() {
+        assert_eq!(logged.get(&event.generation), event.hash.as_ref(), "{event:?}");
+    }
+}
+
+/// Waits until every viewer has played two seconds of generations numbered above all of `logged`.
+fn watch_beyond(viewers: &[Viewer], logged: &BTreeMap<String, String>) {
+    let highest = logged.keys().next_back();
+    for viewer in viewers {
+        wait_until("every viewer plays the new run", || {
+            viewer.played().iter().filter(|event| Some(&event.generation) > highest).count() > 14
+        });
+    }
+}
+
+#[test]
+fn viewers_carry_on_when_the_origin_is_killed_and_returns_with_its_own_an_old_or_an_empty_disk() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let start = |address: &str| rig.origin(&format!("--listen {address} --cap 12Mbit --key key"));
+    let mut origin = start("127.0.0.1:0");
+    let (link, address) = (rig.link(), rig.address());
+    let encoder = Encoder::start(&mut origin);
+    let mut viewers = rig.viewers(30);
+    watch_on(&viewers, 7);
+    let (first_segment, mut logged) = (rig.segments().remove(0), BTreeMap::new());
+    let backup = fs::read(&first_segment).unwrap();
+    let note_log = |logged: &mut BTreeMap<_, _>| {
+        for (number, hash) in rig.logged() {
+            assert_eq!(logged.entry(number).or_insert(hash.clone()), &hash, "a reissued number");
+        }
+    };
+
+    for disk in ["kept", "old", "empty"] {
+        watch_beyond(&viewers, &logged);
+        origin.signal(Signal::KILL);
+        origin.exit();
+        note_log(&mut logged);
+        if disk != "kept" {
+            fs::remove_dir_all(rig.path("data")).unwrap();
+        }
+        if disk == "old" {
+            fs::create_dir_all(first_segment.parent().unwrap()).unwrap();
+            fs::write(&first_segment, &backup).unwrap();
+        }
+        origin = start(&address);
+        encoder.switch_to(&mut origin);
+        assert_eq!(rig.link(), link);
+    }
+    watch_beyond(&viewers, &logged);
+    let tape = encoder.finish();
+    origin.succeeds();
+    note_log(&mut logged);
+
+    for viewer in &mut viewers {
+        viewer.process.succeeds();
+        viewer.assert_kept_its_promises(&viewer.output(), &tape);
+        assert_played_only_what_was_logged(viewer, &logged);
+    }
+}
+
+#[test]
+fn a_full_disk_stops_the_origin_and_nothing_unrecorded_is_played() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    // No file may outgrow 5,000 blocks of 512 bytes: ten seconds of the stream.
+    let script = "ulimit -f 5000; exec \"$0\" origin --data data --listen 127.0.0.1:0 --cap 12Mbit";
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script]).arg(swarmcast().get_program()).current_dir(rig.path(""));
+    let mut origin = Process::spawn(shell.stdin(Stdio::piped()));
+    origin.wait_to_say("Watch with");
+    let viewers = rig.viewers(3);
+    let encoder = Encoder::start(&mut origin);
+    origin.fails_with("free some space");
+    let mut logged = rig.logged();
+    assert!(viewers.iter().all(|viewer| viewer.has_reported("played")));
+
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
+    assert_eq!(rig.logged(), logged, "recovery must keep every whole record");
+    encoder.switch_to(&mut origin);
+    watch_beyond(&viewers, &logged);
+    origin.signal(Signal::TERM);
+    origin.succeeds();
+    logged = rig.logged();
+    viewers.iter().for_each(|viewer| assert_played_only_what_was_logged(viewer, &logged));
+}

@@ -1,0 +1,94 @@
+//! ffmpeg, as the source of live video and as its judge.
+
+use std::io::{Read, Write};
+use std::process::{ChildStdin, Command, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::SystemTime;
+
+use super::Process;
+
+/// Noise makes a small, cheap picture use all of its bitrate: 2 Mbit/s with the sound and the mux.
+const PICTURE: &str = "-f lavfi -i testsrc2=size=320x180:rate=25,noise=alls=40:allf=t";
+const SOUND: &str = "-f lavfi -i sine";
+const ENCODING: &str = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 25 \
+    -b:v 1800k -maxrate 1800k -bufsize 900k -c:a aac -b:a 96k -f mpegts -";
+
+fn ffmpeg(arguments: &str) -> Command {
+    let mut command = Command::new("ffmpeg");
+    command.args(["-loglevel", "error"]).args(arguments.split_whitespace());
+    command
+}
+
+/// This many seconds of H.264 and AAC, from its first program table on.
+pub fn clip(seconds: u32) -> Vec<u8> {
+    let output = ffmpeg(&format!("{PICTURE} {SOUND} -t {seconds} {ENCODING}")).output().unwrap();
+    let first_table = output.stdout.chunks(188).position(|packet| packet[1..3] == [0x40, 0]);
+    output.stdout[first_table.unwrap() * 188..].to_vec()
+}
+
+/// Both picture and sound must be there, and decode without a complaint.
+pub fn assert_decodes(stream: &[u8]) {
+    let mut command = ffmpeg("-xerror -f mpegts -i - -map 0:v -map 0:a -f null -");
+    let mut decoder = Process::spawn(command.stdin(Stdio::piped()));
+    decoder.child.stdin.take().unwrap().write_all(stream).unwrap();
+    decoder.succeeds();
+    assert_eq!(decoder.said(), "");
+}
+
+/// A live source that never waits: what it makes while no origin listens is lost.
+pub struct Encoder {
+    ffmpeg: Process,
+    tee: JoinHandle<Tape>,
+    origin: Arc<Mutex<Option<ChildStdin>>>,
+}
+
+/// All that an encoder made.
+#[derive(Default)]
+pub struct Tape {
+    pub bytes: Vec<u8>,
+    /// The tape's length after each read, and the Unix time of that read.
+    lengths_at_ms: Vec<(usize, u64)>,
+}
+
+impl Encoder {
+    pub fn start(origin: &mut Process) -> Self {
+        let mut command = ffmpeg(&format!("-re {PICTURE} -re {SOUND} -t 600 {ENCODING}"));
+        let mut ffmpeg = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()));
+        let mut stream = ffmpeg.child.stdout.take().unwrap();
+        let origin = Arc::new(Mutex::new(origin.child.stdin.take()));
+        let listener = origin.clone();
+        let tee = thread::spawn(move || {
+            let (mut tape, mut buffer) = (Tape::default(), vec![0; 1 << 16]);
+            while let len @ 1.. = stream.read(&mut buffer).unwrap() {
+                let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+                tape.bytes.extend(&buffer[..len]);
+                tape.lengths_at_ms.push((tape.bytes.len(), now_ms));
+                let _ = listener.lock().unwrap().as_mut().unwrap().write_all(&buffer[..len]);
+            }
+            tape
+        });
+        Self { ffmpeg, tee, origin }
+    }
+
+    /// Carries on into another origin, from wherever the stream has got to.
+    pub fn switch_to(&self, origin: &mut Process) {
+        *self.origin.lock().unwrap() = origin.child.stdin.take();
+    }
+
+    /// Ends the stream, and so the broadcast.
+    pub fn finish(mut self) -> Tape {
+        self.ffmpeg.child.stdin.as_mut().unwrap().write_all(b"q").unwrap();
+        self.ffmpeg.succeeds();
+        self.tee.join().unwrap()
+    }
+}
+
+impl Tape {
+    /// The Unix time at which the first of these bytes was made. They must be on the tape.
+    pub fn made_at_ms(&self, bytes: &[u8]) -> u64 {
+        let mut starts = (0..self.bytes.len()).step_by(188);
+        let start = starts.rfind(|&at| self.bytes[at..].starts_with(bytes)).expect("not the input");
+        self.lengths_at_ms.iter().find(|&&(len, _)| len > start).unwrap().1
+    }
+}
