@@ -3,13 +3,15 @@
 use std::cell::RefCell;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use branches::{prefetch_read_data, prefetch_write_data};
 use bytemuck::{Pod, Zeroable};
 use swarmcast_proto::Instant;
 
+use super::prefetch;
+
 const PAGE_BYTES: usize = 4096;
 const LABEL_LEN: usize = size_of::<Label>();
-pub const CACHE_LINE: usize = 64;
+/// A label and a coded packet with a stand-in payload, and a little to spare.
+const USUAL_PACKET_BYTES: usize = 128;
 const MOST_SPARE_PAGES: usize = 4096;
 
 thread_local! {
@@ -52,6 +54,16 @@ impl Label {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place(u32);
 
+impl Place {
+    fn page(self) -> usize {
+        self.0 as usize / PAGE_BYTES
+    }
+
+    fn offset(self) -> usize {
+        self.0 as usize % PAGE_BYTES
+    }
+}
+
 /// Packets, in the order in which they were put in.
 #[derive(Debug, Default)]
 pub struct Bag {
@@ -73,7 +85,7 @@ impl Bag {
         self.open.extend_from_slice(bytemuck::bytes_of(label));
         self.open.extend_from_slice(datagram);
         // Hundreds of bags are filled in turn, which is more than the processor can follow.
-        prepare_for_writing(&self.open);
+        prefetch::for_writing(self.open.as_ptr_range().end, USUAL_PACKET_BYTES);
     }
 
     /// Moves all of `other` behind what is here, without copying packets.
@@ -96,8 +108,8 @@ impl Bag {
         let pages = || self.full.iter().chain([&self.open]);
         let mut upcoming = pages().skip(1);
         for (number, page) in pages().enumerate() {
-            for line in upcoming.next().into_iter().flat_map(|next| next.chunks(CACHE_LINE)) {
-                prefetch_read_data::<_, 1>(line.as_ptr());
+            if let Some(next) = upcoming.next() {
+                prefetch::for_reading(next.as_ptr(), next.len());
             }
             let mut offset = 0;
             while offset < page.len() {
@@ -110,11 +122,18 @@ impl Bag {
         }
     }
 
+    /// Starts fetching a packet from memory.
+    #[inline]
+    pub fn prefetch(&self, place: Place) {
+        let page = self.full.get(place.page()).unwrap_or(&self.open);
+        prefetch::for_reading(page.as_ptr().wrapping_add(place.offset()), USUAL_PACKET_BYTES);
+    }
+
     /// One packet, to be decrypted in place.
     #[inline]
     pub fn get(&mut self, place: Place) -> (Label, &mut [u8]) {
-        let (number, offset) = (place.0 as usize / PAGE_BYTES, place.0 as usize % PAGE_BYTES);
-        let page = self.full.get_mut(number).unwrap_or(&mut self.open);
+        let (page, offset) =
+            (self.full.get_mut(place.page()).unwrap_or(&mut self.open), place.offset());
         let label = label_at(page, offset);
         (label, &mut page[offset + LABEL_LEN..][..label.len.into()])
     }
@@ -134,18 +153,10 @@ fn blank_page() -> Vec<u8> {
         let mut page = spare.pop().unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES));
         page.clear();
         if let Some(next) = spare.last() {
-            prepare_for_writing(&next[..0]);
+            prefetch::for_writing(next.as_ptr(), USUAL_PACKET_BYTES);
         }
         page
     })
-}
-
-/// Fetches the lines that follow `written`, as many as a typical packet will fill.
-#[inline]
-fn prepare_for_writing(written: &[u8]) {
-    for line in 0..3 {
-        prefetch_write_data::<_, 0>(written.as_ptr_range().end.wrapping_add(line * CACHE_LINE));
-    }
 }
 
 #[inline]

@@ -8,6 +8,7 @@ mod bag;
 mod engine;
 mod lockstep;
 mod post;
+mod prefetch;
 mod program;
 mod progress;
 mod shard;

@@ -13,7 +13,7 @@ use crate::world::{Flight, HostId};
 /// Enough shards for threads to even out their work, since a window lasts as long as its last shard.
 const SHARDS_PER_THREAD: usize = 4;
 /// Few enough hosts that one window's packets for a shard stay in a core's cache.
-const MOST_HOSTS_PER_SHARD: usize = 1024;
+const MOST_HOSTS_PER_SHARD: usize = 512;
 
 /// Deals hosts out to shards in turn, so that every shard has its share of every group.
 #[derive(Clone, Copy, Debug)]

@@ -7,6 +7,7 @@ use swarmcast_proto::Instant;
 
 use super::bag::{Bag, Label, Place};
 use super::post::Calendar;
+use super::prefetch;
 use super::station::{Station, Surroundings};
 use super::windows::Windows;
 use crate::world::Action;
@@ -79,6 +80,10 @@ impl<'w> Shard<'w> {
         for (turn, &slot) in busy.iter().enumerate() {
             if let Some(&next) = busy.get(turn + 1) {
                 self.stations[next].prefetch();
+                arrivals[next].iter().for_each(|arrival| due.prefetch(arrival.place));
+            }
+            if let Some(&after_next) = busy.get(turn + 2) {
+                prefetch::for_reading(&self.stations[after_next], size_of::<Station<'_>>());
             }
             let (station, arrivals) = (&mut self.stations[slot], &mut arrivals[slot]);
             arrivals.sort_unstable();

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use branches::prefetch_read_data;
 use swarmcast_proto::{Instant, Span};
 
-use super::bag::{CACHE_LINE, Label};
+use super::bag::Label;
 use super::post::Outgoing;
+use super::prefetch;
 use super::program::{Cast, Launch, Outlet, Program};
 use super::trace::Reading;
 use crate::world::{Action, Change, Dice, HostId, HostKind, Line, Purpose, World};
@@ -137,10 +137,7 @@ impl<'w> Station<'w> {
     #[inline]
     pub fn prefetch(&self) {
         if let Some(program) = self.program.as_deref() {
-            let start = std::ptr::from_ref(program).cast::<u8>();
-            for offset in (0..size_of_val(program).min(MOST_PREFETCHED_BYTES)).step_by(CACHE_LINE) {
-                prefetch_read_data::<_, 1>(start.wrapping_add(offset));
-            }
+            prefetch::for_reading(program, size_of_val(program).min(MOST_PREFETCHED_BYTES));
         }
     }
 
