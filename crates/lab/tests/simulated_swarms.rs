@@ -1,0 +1,65 @@
+//! Whole swarms of the shipped core, in simulated time.
+
+use std::num::NonZeroUsize;
+
+use swarmcast_lab::report::{Report, Run};
+use swarmcast_lab::{sim, soak};
+
+const SMALL_SWARM: &str = "
+    seed = 7
+    duration_s = 30
+    stream = { bitrate_kbps = 2000 }
+    origin = { cap_kbps = 12000, region = 'near', trackers = 1 }
+    network = { loss = 0.05, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = [[30, 110], [110, 50]] }
+    viewers = [{ name = 'all', count = 20, join_s = [0, 5], upload_kbps = [3000, 20000] }]
+";
+
+/// The report, without the part that tells how it was made.
+fn simulate(scenario: &str, options: sim::Options) -> Report {
+    let report = sim::run(&scenario.parse().unwrap(), &sim::Options { quiet: true, ..options });
+    Report { run: Run::default(), ..report.unwrap() }
+}
+
+#[test]
+fn swarms_keep_every_promise_under_random_faults_and_recover_afterwards() {
+    let seeds = soak::Options { first: 0, count: 12, threads: NonZeroUsize::new(4) };
+    assert_eq!(soak::run(&seeds, |failure| eprintln!("{failure}")), 0, "seeds failed, as above");
+}
+
+#[test]
+fn one_seed_gives_one_report_whatever_the_number_of_threads() {
+    let on = |threads| {
+        let options = sim::Options { threads: NonZeroUsize::new(threads), ..Default::default() };
+        simulate(&soak::scenario(1), options)
+    };
+    let alone = on(1);
+    assert!(alone.figure("served").flatten() > Some(0.0));
+    assert_eq!(alone, on(3));
+}
+
+#[test]
+fn stand_ins_for_payloads_and_cryptography_leave_the_figures_much_as_they_were() {
+    let [stood_in, full] = [false, true].map(|full_payloads| {
+        simulate(SMALL_SWARM, sim::Options { full_payloads, ..Default::default() })
+    });
+    assert_eq!(stood_in.violations.total() + full.violations.total(), 0);
+    for (key, tolerance) in [("on_time", 0.01), ("wire_cost", 0.05)] {
+        let [stood_in, full] =
+            [&stood_in, &full].map(|report| report.figure(key).flatten().unwrap());
+        assert!((stood_in / full - 1.0).abs() <= tolerance, "{key}: {stood_in} against {full}");
+    }
+}
+
+#[test]
+fn the_trace_has_a_line_a_second_for_each_chosen_viewer() {
+    let folder = tempfile::tempdir().unwrap();
+    let (trace, trace_every) = (folder.path().join("trace"), NonZeroUsize::new(4));
+    simulate(
+        SMALL_SWARM,
+        sim::Options { trace: Some(trace.clone()), trace_every, ..Default::default() },
+    );
+    let text = std::fs::read_to_string(trace).unwrap();
+    let lines: Vec<_> = text.lines().filter(|line| line.starts_with("t=20 ")).collect();
+    assert_eq!(lines.len(), 5);
+    assert!(lines[0].starts_with("t=20 host=4 group=all region="), "{}", lines[0]);
+}
