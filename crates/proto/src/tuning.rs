@@ -45,10 +45,11 @@ pub const STRONG: u16 = 100;
 /// A supplier that delivers less than this share of what it should is replaced.
 pub const POOR_DELIVERY: f32 = 0.5;
 
-/// How many packets of a generation a supplier may have pushed to one child, at a rank short of full.
-pub fn released(rank: u8) -> u8 {
-    rank.min(THIN_LEASE) + rank.saturating_sub(THIN_LEASE) / 4
-}
+pub const HOLD: Span = Span::millis(120);
+pub const HOLD_STEP: Span = Span::millis(0);
+pub const MIX_LEAD: u8 = 8;
+pub const MIX_STEP: u8 = 2;
+pub const SEED_LEASE: u8 = 8;
 
 // Pulls
 

@@ -14,7 +14,7 @@ use self::timekeeper::Timekeeper;
 use crate::generation::blocks_for;
 use crate::supply::Supply;
 use crate::tracker::Seat;
-use crate::tuning::{STRONG, THIN_LEASE, UPKEEP, VIEWER_LOAD};
+use crate::tuning::{SEED_LEASE, STRONG, UPKEEP, VIEWER_LOAD};
 use crate::window::Window;
 use crate::wire::{Postcard, Up};
 use crate::{
@@ -215,7 +215,7 @@ impl Origin {
 
     /// Thin leases to many viewers spread a generation fastest.
     fn seats(&self) -> usize {
-        ((self.supply.capacity() * VIEWER_LOAD) as usize / usize::from(THIN_LEASE)).max(1)
+        ((self.supply.capacity() * VIEWER_LOAD) as usize / usize::from(SEED_LEASE)).max(1)
     }
 
     fn upkeep(&mut self, now: Instant, net: &mut impl Net) {

@@ -102,7 +102,10 @@ impl Supply {
     }
 
     pub fn next_timer(&self) -> Instant {
-        self.trains.iter().map(|(_, train)| train.ends()).fold(self.wake, Instant::min)
+        self.trains
+            .iter()
+            .map(|(_, train)| train.ends())
+            .fold(self.wake.min(self.waves.next_release), Instant::min)
     }
 
     /// Sets what may be leased, and how fast it is sent.
@@ -167,7 +170,7 @@ impl Supply {
     /// A generation's rank has changed.
     #[inline]
     pub fn on_progress(&mut self, now: Instant, seq: u32, stock: &impl Stock) {
-        if self.waves.release(seq, stock) && self.wake == Instant::NEVER {
+        if self.waves.release(now, seq, stock) && self.wake == Instant::NEVER {
             self.wake = now;
         }
     }
@@ -356,6 +359,10 @@ impl Supply {
             if let Some(gap_us) = train.gap_us() {
                 self.say(now, link, DownBody::Measured { train: train.id, gap_us }, net);
             }
+        }
+        if self.waves.next_release <= now {
+            self.waves.release_held(now);
+            self.wake = self.wake.min(now);
         }
         while self.wake <= now {
             if self.repairs.packets() + self.bulk.packets() == 0 && !self.waves.has_work() {

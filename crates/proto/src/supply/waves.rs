@@ -2,7 +2,7 @@
 
 use super::Stock;
 use super::children::Children;
-use crate::tuning::released;
+use crate::tuning::*;
 use crate::{Instant, Lanes, LinkId, Span};
 
 /// By now the children have pulled what a wave has not brought.
@@ -11,14 +11,35 @@ const WAVE_LIFE: Span = Span::millis(2_000);
 struct Wave {
     seq: u32,
     carrying: Lanes,
-    expires: Instant,
-    /// Rounds that the generation's rank allows so far.
+    began: Instant,
+    /// The rows that can be mixed, or `None` once the generation is verified.
+    rank: Option<u8>,
+    /// Rounds that may go so far.
     released: u8,
     round: u8,
     /// The next slot of this round.
     cursor: usize,
     /// Some child is due a packet in the next round.
     more: bool,
+}
+
+impl Wave {
+    /// Works out how many rounds may go, and returns when time alone will let another.
+    fn release(&mut self, now: Instant) -> Instant {
+        let Some(rank) = self.rank else {
+            self.released = u8::MAX;
+            return Instant::NEVER;
+        };
+        self.released = self.released.max(rank.saturating_sub(MIX_LEAD) / MIX_STEP).min(rank);
+        while self.released < rank.min(THIN_LEASE) {
+            let due = self.began + HOLD + HOLD_STEP * i64::from(self.released);
+            if now < due {
+                return due;
+            }
+            self.released += 1;
+        }
+        Instant::NEVER
+    }
 }
 
 /// A packet that is due.
@@ -32,34 +53,56 @@ pub(super) struct Due {
 }
 
 /// The waves under way, oldest first. They hold no packets: each is coded as it is sent.
-#[derive(Default)]
 pub(super) struct Waves {
     waves: Vec<Wave>,
+    /// When a held round may next go.
+    pub next_release: Instant,
     /// A wave has ended since this was last cleared.
     pub ended: bool,
+}
+
+impl Default for Waves {
+    fn default() -> Self {
+        Self { waves: Vec::new(), next_release: Instant::NEVER, ended: false }
+    }
 }
 
 impl Waves {
     pub fn start(&mut self, now: Instant, seq: u32, blocks: usize) {
         let Err(at) = self.waves.binary_search_by_key(&seq, |wave| wave.seq) else { return };
         let carrying = Lanes::carrying(seq, blocks);
-        let expires = now + WAVE_LIFE;
+
         self.waves.insert(
             at,
-            Wave { seq, carrying, expires, released: 0, round: 0, cursor: 0, more: false },
+            Wave {
+                seq,
+                carrying,
+                began: now,
+                rank: Some(0),
+                released: 0,
+                round: 0,
+                cursor: 0,
+                more: false,
+            },
         );
     }
 
     /// Lets a wave go as far as its generation's rank allows. Returns whether that is further.
     #[inline]
-    pub fn release(&mut self, seq: u32, stock: &impl Stock) -> bool {
+    pub fn release(&mut self, now: Instant, seq: u32, stock: &impl Stock) -> bool {
         let Some(wave) = self.waves.iter_mut().find(|wave| wave.seq == seq) else { return false };
-        wave.released = match stock.partial(seq) {
-            Some(mix) => released(mix.rows.count_ones() as u8),
-            None if stock.window().generation(seq).is_some() => u8::MAX,
-            None => 0,
+        wave.rank = match stock.partial(seq) {
+            Some(mix) => Some(mix.rows.count_ones() as u8),
+            None => stock.window().generation(seq).is_none().then_some(0),
         };
+        self.next_release = self.next_release.min(wave.release(now));
         wave.round < wave.released
+    }
+
+    /// Lets go the rounds that have been held long enough.
+    pub fn release_held(&mut self, now: Instant) {
+        self.next_release =
+            self.waves.iter_mut().map(|wave| wave.release(now)).fold(Instant::NEVER, Instant::min);
     }
 
     pub fn carries(&self, seq: u32) -> bool {
@@ -72,7 +115,7 @@ impl Waves {
 
     pub fn expire(&mut self, now: Instant) {
         let before = self.waves.len();
-        self.waves.retain(|wave| wave.expires > now);
+        self.waves.retain(|wave| now - wave.began < WAVE_LIFE);
         self.ended |= self.waves.len() < before;
     }
 

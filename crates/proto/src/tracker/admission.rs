@@ -47,8 +47,11 @@ impl Admission {
     pub fn judge(&mut self, caller: &Caller, census: Census) -> Verdict {
         let strength = f64::from(caller.strength.unwrap_or(0)) / f64::from(LANES);
         let priority = (strength / 2.0 + f64::from(caller.age_s) / FULL_PRIORITY_WAIT_S).min(1.0);
-        let limit =
-            if Self::gives_more(caller) { 1.0 } else { ADMIT_LOAD + ADMIT_PRIORITY * priority };
+        let limit = if Self::gives_more(caller) {
+            f64::INFINITY
+        } else {
+            ADMIT_LOAD + ADMIT_PRIORITY * priority
+        };
         let alone = self.origin_capacity > 0 && census.viewers + census.expected == 0;
         if caller.admitted
             || alone

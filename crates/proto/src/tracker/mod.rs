@@ -219,7 +219,7 @@ impl Tracker {
             suppliers: vec![],
         };
         let count = if verdict == Verdict::Admitted {
-            self.pool.reserve(now, from);
+            self.pool.reserve(now, from, caller);
             answer.origin = self.invite(caller);
             count.min(Answer::MAX_SUPPLIERS)
         } else {

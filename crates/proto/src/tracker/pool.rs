@@ -106,7 +106,7 @@ impl Pool {
     }
 
     /// Counts a viewer from the moment that it is admitted.
-    pub fn reserve(&mut self, now: Instant, address: SocketAddr) {
+    pub fn reserve(&mut self, now: Instant, address: SocketAddr, caller: &Caller) {
         if !self.contains(address) {
             self.insert(Entry {
                 contact: Contact { address, key: LinkKey([0; 32]) },
@@ -115,7 +115,7 @@ impl Pool {
                 band: 0,
                 advertised: false,
                 starving: false,
-                capacity: 0,
+                capacity: caller.strength.unwrap_or(0).min(MAX_CLAIM),
                 room: 0,
                 shelved: None,
                 stale: now,

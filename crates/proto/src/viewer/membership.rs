@@ -150,7 +150,7 @@ impl Membership {
             (line.interval, line.next_advert) = (again_in, line.advertised + again_in);
         } else {
             self.unanswered = 0;
-            self.next_ask = now + ASK_PAUSE.0 * (1 + i64::from(self.repeats.min(8)) / 2);
+            self.next_ask = now + ASK_PAUSE.0 * (1 + i64::from(self.repeats) / 4);
         }
         if answer.verdict != Verdict::Noted && answer.suppliers.len() < 2 {
             self.current = (self.current + 1) % self.lines.len();
@@ -221,9 +221,10 @@ impl Membership {
     /// Advertises to each tracker whose turn has come, or whose idea of our room is far out.
     pub fn advertise(&mut self, now: Instant, caller: Caller, room: u16, net: &mut impl Net) {
         for line in &mut self.lines {
-            let outdated = room.abs_diff(line.room) > (caller.strength.unwrap_or(0) / 3).max(8)
+            let outdated = room.abs_diff(line.room) > (caller.strength.unwrap_or(0) / 3).max(3)
                 && room > line.room;
-            if now >= line.next_advert || (outdated && now - line.advertised > ADVERT_PAUSE) {
+            let pause = if line.room == 0 { ADVERT_PAUSE / 5 } else { ADVERT_PAUSE };
+            if now >= line.next_advert || (outdated && now - line.advertised >= pause) {
                 // The answer puts the next one off; without one, this is tried again soon.
                 (line.advertised, line.next_advert, line.room) =
                     (now, now + (line.interval / 4).max(ADVERT_PAUSE), room);

@@ -136,7 +136,7 @@ impl Viewer {
             suppliers: self.suppliers.select(|it| it.linked).count_ones() as usize,
             children: self.supply.children(),
             uplink: self.uplink.estimate(),
-            lanes_in: self.suppliers.iter().map(|(_, it)| it.granted().count()).sum(),
+            lanes_in: self.suppliers.granted(),
             lanes_out: self.supply.leased(),
             lag: self.playout.delay.usual_age(),
             wary: self.receiver.wariness.is_wary(self.next_upkeep),
@@ -470,8 +470,8 @@ impl Viewer {
         };
         self.membership.ask(now, need, caller, round_trip, net);
         if self.membership.is_admitted() && self.heard != Instant::NEVER && self.prober.is_done() {
-            // Until it has verified a generation, a viewer has nothing that it may pass on.
-            let room = if self.state == State::Live {
+            // A few lanes are enough to start giving: recoded, they are new to each of many children.
+            let room = if self.suppliers.granted() >= 6u8 {
                 self.supply.room().min(u16::MAX.into()) as u16
             } else {
                 0

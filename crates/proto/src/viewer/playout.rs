@@ -244,10 +244,20 @@ impl Playout {
             window.manifest(head).map_or(self.limit, |manifest| now - timeline.born(manifest));
         let hurry = age > (self.delay.current() + Span::secs(1)).min(self.limit - Span::secs(1));
         let needed = head..if hurry { head + 1 } else { head + PREROLL };
+        let ready = |seqs: std::ops::Range<u32>| {
+            seqs.into_iter().all(|seq| window.generation(seq).is_some())
+        };
         if age >= self.limit - SKIP_LEAD {
             self.phase = Phase::Tuning { asked };
-        } else if needed.into_iter().all(|seq| window.generation(seq).is_some()) {
+        } else if ready(needed) {
             self.phase = Phase::Playing { head };
+        } else if let Some(later) = window.manifests().find(|it| it.keyframe && it.id.seq > head) {
+            // The stream has overtaken the fetching of its past. That past is worth a wait only if
+            // the viewer asked for it.
+            let asked_for = now - age >= asked - CLOCK_SLACK && age < self.limit.scaled(0.75);
+            if !asked_for && ready(later.id.seq..later.id.seq + PREROLL) {
+                self.phase = Phase::Playing { head: later.id.seq };
+            }
         }
     }
 

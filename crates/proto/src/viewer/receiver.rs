@@ -258,7 +258,12 @@ impl Receiver {
         };
         let (first, full) =
             (assembly.held() == 0 && !assembly.has_failed(), assembly.missing() == 0);
-        let useful = !full && assembly.absorb(coded, slot, suppliers.get(slot)?.trusted);
+        let useful = !full
+            && assembly.absorb(
+                coded,
+                slot,
+                !self.wariness.is_bitten() || suppliers.get(slot)?.trusted,
+            );
         chase.on_packet(now, slot, &coded.label, useful, suppliers);
         self.next_review = self.next_review.min(chase.next_review);
         if !useful {
@@ -311,6 +316,7 @@ impl Receiver {
     fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Outcome {
         let chase = &mut self.chases[index].1;
         let Some(assembly) = &mut chase.assembly else { return Outcome::default() };
+        self.wariness.on_bad_hash();
         let culprit = assembly.sole_culprit();
         chase.written_off = true;
         if culprit.is_some() || assembly.is_hopeless() {

@@ -147,6 +147,11 @@ impl Suppliers {
         self.slots.iter_mut().enumerate().filter_map(|(slot, it)| Some((slot, it.as_mut()?)))
     }
 
+    /// How many lanes they have agreed to, in all.
+    pub fn granted(&self) -> u8 {
+        self.iter().map(|(_, it)| it.granted().count()).sum()
+    }
+
     /// Those that pass `test`.
     pub fn select(&self, test: impl Fn(&Supplier) -> bool) -> Mask {
         self.iter().fold(0, |mask, (slot, supplier)| mask | Mask::from(test(supplier)) << slot)

@@ -11,16 +11,33 @@ pub(super) struct Wariness {
     until: Instant,
     last_incident: Instant,
     period: Span,
+    bitten: bool,
 }
 
 impl Wariness {
     pub fn new() -> Self {
-        Self { until: Instant::LONG_AGO, last_incident: Instant::LONG_AGO, period: WARY_FOR }
+        Self {
+            until: Instant::LONG_AGO,
+            last_incident: Instant::LONG_AGO,
+            period: WARY_FOR,
+            bitten: false,
+        }
     }
 
     #[inline]
     pub fn is_wary(&self, now: Instant) -> bool {
         now < self.until
+    }
+
+    /// Whether any generation has failed its hash. Until one has, even new suppliers' packets are
+    /// passed on, which is what lets a newcomer upload at once.
+    #[inline]
+    pub fn is_bitten(&self) -> bool {
+        self.bitten
+    }
+
+    pub fn on_bad_hash(&mut self) {
+        self.bitten = true;
     }
 
     /// A generation came polluted from suppliers that only passed it on.
