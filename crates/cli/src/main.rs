@@ -1,6 +1,7 @@
 //! The `swarmcast` command.
 
 mod address;
+mod config;
 mod events;
 mod link_file;
 mod origin;
@@ -15,8 +16,9 @@ mod watch;
 use std::io::{self, Write};
 use std::process::ExitCode;
 
-use clap::Parser;
 use clap::error::ErrorKind;
+use clap::{CommandFactory, FromArgMatches, Parser};
+use clap_complete::Shell;
 use swarmcast_proto::Span;
 
 /// No generation is played further behind the origin than this.
@@ -38,10 +40,26 @@ enum Command {
     Verify(recording::VerifyArgs),
     /// Write out what an origin's log holds, as playable MPEG-TS
     Export(recording::ExportArgs),
+    /// Print a config file that has every option, with its default and a comment
+    Config,
+    /// Print a script that lets a shell complete commands and options
+    Completions {
+        /// The shell to write it for
+        shell: Shell,
+    },
+}
+
+fn program() -> clap::Command {
+    Command::command().arg(config::flag())
 }
 
 fn main() -> ExitCode {
-    let command = match Command::try_parse() {
+    let arguments = match config::expand(&program(), std::env::args_os().collect()) {
+        Ok(arguments) => arguments,
+        Err(error) => return fail(&format!("{error:#}"), 2),
+    };
+    let matches = program().try_get_matches_from(arguments);
+    let command = match matches.and_then(|matches| Command::from_arg_matches(&matches)) {
         Ok(command) => command,
         Err(error) => return bad_usage(&error),
     };
@@ -51,8 +69,20 @@ fn main() -> ExitCode {
         Command::Tracker(args) => tracker::run(&args),
         Command::Verify(args) => recording::verify(&args),
         Command::Export(args) => recording::export(&args),
+        Command::Config => print(config::COMMENTED.as_bytes()),
+        Command::Completions { shell } => print(&completions(shell)),
     };
     outcome.map_or_else(|error| fail(&format!("{error:#}"), 1), |()| ExitCode::SUCCESS)
+}
+
+fn completions(shell: Shell) -> Vec<u8> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut program(), "swarmcast", &mut script);
+    script
+}
+
+fn print(text: &[u8]) -> anyhow::Result<()> {
+    Ok(io::stdout().write_all(text)?)
 }
 
 /// Folds clap's paragraphs into the one line that every other error is.

@@ -9,7 +9,7 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
+use swarmcast_node::log::{DataFolder, Log};
 use swarmcast_node::{Driver, Ingest, Recorder, Udp, clock, fresh_seed, key_file};
 use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS};
 use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKey, WatchLink};
@@ -50,16 +50,16 @@ pub struct Args {
     /// A separate tracker to list in the link; repeat it for more
     #[arg(long = "tracker", value_name = "HOST:PORT")]
     trackers: Vec<String>,
-    /// The most disk that the log may take, in MB, GB or TB; the oldest goes first [default: 2GB]
-    #[arg(long, value_name = "SIZE", value_parser = parse_retention)]
-    retain: Option<u64>,
+    /// The most disk that the log may take, in MB, GB or TB; the oldest goes first
+    #[arg(long, value_name = "SIZE", default_value = "2GB", value_parser = parse_retention)]
+    retain: u64,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let folder = DataFolder::lock(&args.data)?;
     let key = obtain_key(args, &folder)?;
     let stream = key.stream();
-    let log = Log::open(folder, &stream, args.retain.unwrap_or(DEFAULT_RETENTION_BYTES))?;
+    let log = Log::open(folder, &stream, args.retain)?;
     let socket = listen(args)?;
     let link = make_link(args, stream, socket.local_addr()?)?;
     link_file::write(&args.data, &link)?;
