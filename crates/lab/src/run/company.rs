@@ -61,7 +61,7 @@ impl Company {
     }
 
     /// Does it with a signal if the host has a process to itself and a signal can do it.
-    /// Such a crash has happened, and all the victim's notes are in the mail, when this returns.
+    /// A crashed origin is gone, and all its notes are in the mail, when this returns.
     pub fn carry_out(&mut self, host: HostId, deed: Deed) -> io::Result<()> {
         let nth_viewer = host.0.checked_sub(self.servers);
         let first = nth_viewer.map_or(host, |nth| HostId(self.servers + nth % self.packs));
@@ -74,14 +74,19 @@ impl Company {
         let may_end = &mut self.accounts[member.serial].may_end;
         match deed {
             _ if *may_end => Ok(()),
-            Deed::Crash if is_alone => {
+            Deed::Crash if host == HostId::ORIGIN => {
                 *may_end = true;
                 self.members.remove(&first);
                 Ok(())
             }
-            Deed::Leave if is_alone => {
+            // Waiting for each to die would spread a mass crash over a noticeable time.
+            Deed::Leave | Deed::Crash if is_alone => {
                 *may_end = true;
-                member.process.signal(Signal::TERM)
+                member.process.signal(if matches!(deed, Deed::Leave) {
+                    Signal::TERM
+                } else {
+                    Signal::KILL
+                })
             }
             Deed::Pause | Deed::Resume if is_alone => {
                 member.is_stopped = matches!(deed, Deed::Pause);
@@ -92,7 +97,7 @@ impl Company {
     }
 
     fn spawn(&mut self, first_host: HostId) -> io::Result<()> {
-        // A viewer that is still saying goodbye would hold on to the host's socket.
+        // A predecessor that has not quite gone would hold on to the host's socket.
         self.members.remove(&first_host);
         let (serial, usage) = (self.accounts.len(), Usage::default());
         self.accounts.push(Account { first_host, usage, may_end: false, has_ended: false });
@@ -113,6 +118,7 @@ impl Company {
                     account.has_ended = true;
                     let usage = Usage { resident_bytes: 0, ..account.usage };
                     self.account_for(serial, usage);
+                    self.members.retain(|_, member| member.serial != serial);
                 }
                 None => return Err(RunError::NodeFailed(account.first_host.0)),
             }

@@ -134,6 +134,9 @@ impl<'w> Conductor<'w> {
                 Note::Viewer { host, predecessors, seen } => {
                     self.record.life(host, predecessors).seen.push(seen);
                 }
+                Note::FrameLag { worst_us } => {
+                    self.record.lags.frame = self.record.lags.frame.max(Span::micros(worst_us));
+                }
                 Note::Reading(reading) => self.take_reading(&reading),
                 Note::Usage(_) | Note::Done => {}
             }
@@ -146,13 +149,13 @@ impl<'w> Conductor<'w> {
         host.uploaded += reading.uploaded;
         self.record.traffic.merge(&reading.traffic);
         if Instant::from_micros(reading.since_us) > host.resumed + WAKING {
-            self.record.lateness.merge(&reading.lateness);
+            self.record.lags.packets.merge(&reading.lateness);
         }
     }
 
     fn act(&mut self, Action { at, host, change }: Action) -> Result<(), RunError> {
         let now = self.clock.now().min(self.world.scenario.end());
-        self.record.worst_action_lag = self.record.worst_action_lag.max(now - at);
+        self.record.lags.action = self.record.lags.action.max(now - at);
         if let Some(deed) = self.deed_for(now, host, change) {
             self.company.carry_out(host, deed).map_err(RunError::Process)?;
         }

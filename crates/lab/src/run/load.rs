@@ -9,6 +9,18 @@ const LATE: Span = Span::millis(10);
 const TOLERATED_SHARE: f64 = 0.01;
 /// Joins and faults later than this are no longer those of the scenario.
 const TOLERATED_ACTION_LAG: Span = Span::millis(250);
+/// The origin dates a frame when it reads it, so a later one eats into the margin for `too_late`.
+const TOLERATED_FRAME_LAG: Span = Span::millis(100);
+
+/// How far behind its plan a run fell.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lags {
+    pub packets: Lateness,
+    /// The longest that a join or a fault waited for the conductor.
+    pub action: Span,
+    /// The longest that a frame waited for the origin.
+    pub frame: Span,
+}
 
 /// How long after the emulated network delivered them packets were handed to their nodes.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -42,19 +54,22 @@ pub struct Load {
     mean_packet_lag_ms: f64,
     worst_packet_lag_ms: i64,
     worst_action_lag_ms: i64,
+    worst_frame_lag_ms: i64,
 }
 
 impl Load {
-    /// `action_lag` is the longest that a join or a fault waited for the conductor.
-    pub fn judge(packets: &Lateness, action_lag: Span) -> Self {
+    pub fn judge(Lags { packets, action, frame }: Lags) -> Self {
         let count = packets.packets.max(1) as f64;
         let late_packet_share = packets.late as f64 / count;
         Self {
-            too_busy: late_packet_share > TOLERATED_SHARE || action_lag > TOLERATED_ACTION_LAG,
+            too_busy: late_packet_share > TOLERATED_SHARE
+                || action > TOLERATED_ACTION_LAG
+                || frame > TOLERATED_FRAME_LAG,
             late_packet_share,
             mean_packet_lag_ms: packets.total_us as f64 / 1e3 / count,
             worst_packet_lag_ms: packets.worst_us / 1_000,
-            worst_action_lag_ms: action_lag.as_millis(),
+            worst_action_lag_ms: action.as_millis(),
+            worst_frame_lag_ms: frame.as_millis(),
         }
     }
 
@@ -62,11 +77,12 @@ impl Load {
         self.too_busy.then(|| {
             format!(
                 "the machine was too busy for these figures to be trusted: {:.1}% of packets were \
-                 handled over {} ms late, and joins and faults up to {} ms late; free some cores, \
-                 or raise --viewers-per-process",
+                 handled over {} ms late, joins and faults up to {} ms, and frames up to {} ms; \
+                 free some cores, or raise --viewers-per-process",
                 100.0 * self.late_packet_share,
                 LATE.as_millis(),
                 self.worst_action_lag_ms,
+                self.worst_frame_lag_ms,
             )
         })
     }
@@ -107,17 +123,19 @@ impl Usage {
 mod tests {
     use super::*;
 
-    fn with_late_packets(per_mille: i64) -> Lateness {
-        let mut lateness = Lateness::default();
-        (0..1000).for_each(|n| lateness.record(Span::millis(if n < per_mille { 40 } else { 1 })));
-        lateness
+    fn with_late_packets(per_mille: i64) -> Lags {
+        let mut packets = Lateness::default();
+        (0..1000).for_each(|n| packets.record(Span::millis(if n < per_mille { 40 } else { 1 })));
+        Lags { packets, action: Span::millis(20), frame: Span::millis(20) }
     }
 
     #[test]
-    fn a_hiccup_is_tolerated_but_a_machine_that_keeps_falling_behind_is_reported() {
-        assert_eq!(Load::judge(&with_late_packets(5), Span::millis(20)).warning(), None);
-        let warning = Load::judge(&with_late_packets(50), Span::ZERO).warning();
+    fn a_hiccup_is_tolerated_but_a_machine_that_falls_behind_in_any_way_is_reported() {
+        let hiccup = with_late_packets(5);
+        assert_eq!(Load::judge(hiccup).warning(), None);
+        let warning = Load::judge(with_late_packets(50)).warning();
         assert!(warning.is_some_and(|text| text.contains("5.0% of packets")));
-        assert!(Load::judge(&with_late_packets(0), Span::secs(1)).too_busy);
+        assert!(Load::judge(Lags { action: Span::secs(1), ..hiccup }).too_busy);
+        assert!(Load::judge(Lags { frame: Span::millis(200), ..hiccup }).too_busy);
     }
 }

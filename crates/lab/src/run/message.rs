@@ -63,6 +63,10 @@ pub enum Note {
     Synced(Stamped<LogEnd>),
     /// The origin sent stream data to this host.
     Fed(Stamped<u32>),
+    /// The longest that a frame has waited for the origin.
+    FrameLag {
+        worst_us: i64,
+    },
     Viewer {
         host: u32,
         predecessors: u32,

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use serde_json::json;
-use swarmcast_proto::{Fidelity, Instant, Span};
+use swarmcast_proto::{Fidelity, Instant};
 
-use super::load::{Cost, Lateness, Load};
+use super::load::{Cost, Lags, Load};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 use crate::report::{Report, Run};
 use crate::scenario::Scenario;
@@ -20,8 +20,7 @@ pub struct Record {
     /// By host, and then by how many viewers it had before.
     pub lives: BTreeMap<(u32, u32), LifeRecord>,
     pub traffic: Traffic,
-    pub lateness: Lateness,
-    pub worst_action_lag: Span,
+    pub lags: Lags,
     pub wall_s: f64,
     pub cost: Cost,
 }
@@ -60,7 +59,7 @@ impl Record {
     }
 
     fn describe(&self, scenario: &Scenario) -> Run {
-        let load = Load::judge(&self.lateness, self.worst_action_lag);
+        let load = Load::judge(self.lags);
         let details = [
             ("processes", json!(self.cost.processes)),
             ("viewers_per_process", json!(self.cost.viewers_per_process)),

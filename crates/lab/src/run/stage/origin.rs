@@ -8,7 +8,7 @@ use std::thread::{self, Thread};
 
 use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
 use swarmcast_node::{Progress, Recorder, clock, fresh_seed};
-use swarmcast_proto::{Instant, Origin};
+use swarmcast_proto::{Instant, Origin, Span};
 
 use super::Fallible;
 use super::program::{Driven, Notes, Program, Setting, next_due};
@@ -25,6 +25,7 @@ pub struct OriginProgram<'w> {
     recorder: Recorder,
     source: Source,
     next_frame: u32,
+    worst_frame_lag: Span,
     /// When it came back from a crash, until that has been noted.
     restarted: Option<Instant>,
     /// The hosts that it has sent stream data to since the last sample, and when.
@@ -55,7 +56,16 @@ impl<'w> OriginProgram<'w> {
         let source = Source::new(&setting.world.scenario);
         let restarted = (entrance.predecessors > 0).then(|| setting.clock.now());
         let next_frame = restarted.map_or(0, Source::frame_from);
-        Ok(Self { setting, driver, recorder, source, next_frame, restarted, fed: BTreeMap::new() })
+        Ok(Self {
+            setting,
+            driver,
+            recorder,
+            source,
+            next_frame,
+            worst_frame_lag: Span::ZERO,
+            restarted,
+            fed: BTreeMap::new(),
+        })
     }
 
     fn feed(&mut self) {
@@ -63,6 +73,8 @@ impl<'w> OriginProgram<'w> {
         while self.next_frame < due && self.recorder.has_room() {
             let (frame, origin) = (self.next_frame, &mut self.driver.role_mut().role);
             origin.ingest(clock::now(), &self.source.frame(frame), self.source.is_keyframe(frame));
+            let lag = self.setting.clock.now() - Source::time_of(frame);
+            self.worst_frame_lag = self.worst_frame_lag.max(lag);
             self.next_frame += 1;
         }
     }
@@ -126,6 +138,7 @@ impl<'w> Program<'w> for OriginProgram<'w> {
         for (host, at) in std::mem::take(&mut self.fed) {
             notes.add(&Note::Fed(Stamped::new(at, host)));
         }
+        notes.add(&Note::FrameLag { worst_us: self.worst_frame_lag.as_micros() });
         notes.add(&Note::Reading(self.socket().take_reading()));
     }
 }
