@@ -104,15 +104,16 @@ impl Membership {
         self.unanswered >= 2 || self.repeats >= 3
     }
 
-    /// What only this type knows of the [`Caller`].
-    pub fn caller(&self, now: Instant) -> Caller {
+    /// Fills in what only this type knows of the [`Caller`].
+    pub fn introduce(&self, now: Instant, caller: Caller) -> Caller {
         let age_s = ((now - self.since).as_millis() / 1_000).min(u16::MAX.into()) as u16;
-        Caller {
-            token: self.token,
-            nat: self.nat,
-            admitted: self.admitted,
-            age_s,
-            ..Caller::default()
+        Caller { token: self.token, nat: self.nat, admitted: self.admitted, age_s, ..caller }
+    }
+
+    /// Our uplink has been measured, which may move us up the queue.
+    pub fn on_measured(&mut self, now: Instant) {
+        if !self.admitted {
+            self.ask_soon(now);
         }
     }
 
@@ -181,14 +182,7 @@ impl Membership {
     }
 
     /// Asks to be let in, or for the suppliers that we `need`, if it is time to.
-    pub fn ask(
-        &mut self,
-        now: Instant,
-        need: Need,
-        caller: Caller,
-        round_trip: Span,
-        net: &mut impl Net,
-    ) {
+    pub fn ask(&mut self, now: Instant, need: Need, caller: Caller, net: &mut impl Net) {
         let pressing = !self.admitted || need.urgent;
         if !pressing && need.suppliers < 2 {
             (self.unanswered, self.repeats) = (0, 0);
@@ -205,6 +199,7 @@ impl Membership {
             self.repeats = (self.repeats + 1).min(10);
         }
         self.unanswered = self.unanswered.saturating_add(1);
+        let round_trip = Span::millis(4) * i64::from(caller.distance);
         let timeout =
             if round_trip == Span::ZERO { REPLY_TIME.0 } else { round_trip + REPLY_TIME.1 };
         (self.asked, self.next_ask) =

@@ -1,21 +1,25 @@
 //! The viewer: joins, receives, verifies, plays and forwards.
 //!
-//! A packet goes from a [supplier](suppliers) to the [`Receiver`], and from there to the
-//! [`Playout`] and, recoded, to the [`Supply`]. This file only carries news between the parts.
+//! A packet comes from a supplier in the [`Mesh`] to the [`Receiver`], and goes from there to the
+//! [`Screen`] and, recoded, to the [`Upload`]. This file only carries news between those four.
 
 mod assembly;
 mod chase;
 mod clock;
+mod config;
 mod delay;
 mod event;
 mod leases;
 mod membership;
+mod mesh;
 mod meter;
 mod playout;
 mod probe;
 mod receiver;
+mod screen;
 mod suppliers;
 mod uplink;
+mod upload;
 mod wariness;
 
 use std::collections::VecDeque;
@@ -24,68 +28,29 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::clock::Clock;
+pub use self::config::ViewerConfig;
 pub use self::event::{Event, Intake, Refusal, SkipReason, State, ViewerStats};
 use self::membership::Membership;
-use self::playout::{Playout, Timeline};
-use self::probe::Prober;
+use self::mesh::Mesh;
 use self::receiver::{Outcome, Receiver};
-use self::suppliers::{Supplier, Suppliers, may_contact, slots};
-use self::uplink::Uplink;
-use crate::supply::Supply;
-use crate::tuning::{DEAD, KEEPALIVE, UPKEEP};
-use crate::wire::{Answer, Caller, Down, DownBody, Farewell, Nat, Postcard, Report, Up, Verdict};
-use crate::{
-    Contact, Fidelity, GenerationId, Instant, Lanes, LinkId, Manifest, Net, Rate, Role, Span,
-    StreamKey,
-};
+use self::screen::Screen;
+use self::suppliers::slots;
+use self::upload::Upload;
+use crate::tuning::UPKEEP;
+use crate::wire::{Answer, Caller, Down, DownBody, Farewell, Postcard, Report, Up, Verdict};
+use crate::{GenerationId, Instant, Lanes, LinkId, Manifest, Net, Role, Span};
 
-/// How long a supplier that was let go, or could not be reached, is left alone.
-const COOLING_OFF: Span = Span::secs(4);
-/// How many suppliers are asked for recent manifests before making do with what has come.
-const TUNING_REQUESTS: u8 = 4;
-/// After an outage, it takes about this long to be heard from again.
-const RECONNECT_TIME: Span = Span::millis(1_200);
-
-/// What a viewer is told.
-#[derive(Clone, Debug)]
-pub struct ViewerConfig {
-    /// Whose signature to trust.
-    pub stream: StreamKey,
-    /// Where the origin, and so its built-in tracker, listens.
-    pub origin: SocketAddr,
-    /// Where the separate trackers listen.
-    pub trackers: Vec<SocketAddr>,
-    /// This host's own address on the route to the origin. If others see the same, there is no NAT.
-    pub local: SocketAddr,
-    /// How far behind the origin a generation may be played.
-    pub max_delay: Span,
-    /// The owner's limit on upload. [`Rate::ZERO`] forwards nothing, and says so.
-    pub max_upload: Option<Rate>,
-    /// Fresh randomness.
-    pub seed: [u8; 32],
-    /// [`Fidelity::REAL`], outside simulators.
-    pub fidelity: Fidelity,
-}
+/// A manifest older than this, by the newest, is one that the children have had already.
+const NEWS: Span = Span::secs(1);
 
 /// One member of the audience.
 pub struct Viewer {
     config: ViewerConfig,
     state: State,
-    membership: Membership,
-    clock: Clock,
-    suppliers: Suppliers,
+    mesh: Mesh,
     receiver: Receiver,
-    playout: Playout,
-    supply: Supply,
-    uplink: Uplink,
-    prober: Prober,
-    /// When any supplier was last heard.
-    heard: Instant,
-    /// The generations from here on were followed from birth, so their ages show our true lag.
-    live_from: u32,
-    tuning_requests: u8,
-    next_referral: Instant,
+    screen: Screen,
+    upload: Upload,
     next_upkeep: Instant,
     events: VecDeque<Event>,
     rng: ChaCha8Rng,
@@ -95,26 +60,14 @@ impl Viewer {
     /// Asks to watch.
     pub fn new(config: ViewerConfig, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
+        let membership =
+            Membership::new(config.origin, &config.trackers, config.local, now, &mut rng);
         Self {
             state: State::Connecting,
-            membership: Membership::new(
-                config.origin,
-                &config.trackers,
-                config.local,
-                now,
-                &mut rng,
-            ),
-            clock: Clock::default(),
-            suppliers: Suppliers::new(),
+            mesh: Mesh::new(membership, config.origin, now),
             receiver: Receiver::new(config.max_delay, config.fidelity, now),
-            playout: Playout::new(config.max_delay, now),
-            supply: Supply::new(rng.random(), now),
-            uplink: Uplink::new(now),
-            prober: Prober::new(config.max_upload != Some(Rate::ZERO)),
-            heard: Instant::NEVER,
-            live_from: 0,
-            tuning_requests: 0,
-            next_referral: now,
+            screen: Screen::new(config.max_delay, now),
+            upload: Upload::new(config.max_upload, config.fidelity, rng.random(), now),
             next_upkeep: now,
             events: VecDeque::new(),
             config,
@@ -129,16 +82,17 @@ impl Viewer {
 
     /// A snapshot.
     pub fn stats(&self) -> ViewerStats {
+        let supply = &self.upload.supply;
         ViewerStats {
             intake: self.receiver.intake,
-            forwarded: self.supply.output.forwarded,
-            recoded: self.supply.output.recoded,
-            suppliers: self.suppliers.select(|it| it.linked).count_ones() as usize,
-            children: self.supply.children(),
-            uplink: self.uplink.estimate(),
-            lanes_in: self.suppliers.granted(),
-            lanes_out: self.supply.leased(),
-            lag: self.playout.delay.usual_age(),
+            forwarded: supply.output.forwarded,
+            recoded: supply.output.recoded,
+            suppliers: self.mesh.suppliers.select(|it| it.linked).count_ones() as usize,
+            children: supply.children(),
+            uplink: self.upload.estimate(),
+            lanes_in: self.mesh.suppliers.granted(),
+            lanes_out: supply.leased(),
+            lag: self.screen.lag(),
             wary: self.receiver.wariness.is_wary(self.next_upkeep),
         }
     }
@@ -149,124 +103,93 @@ impl Viewer {
         }
     }
 
-    fn strength(&self) -> u16 {
-        self.supply.capacity() as u16
-    }
-
-    /// Tells the sending half what the uplink can take.
-    fn apply_uplink(&mut self) {
-        let limit = self
-            .config
-            .max_upload
-            .map_or(Rate::bytes_per_sec(u64::MAX), |limit| limit.scaled(0.95));
-        let (capacity, pace) = (self.uplink.estimate().min(limit), self.uplink.pace().min(limit));
-        self.supply.set_uplink(capacity, pace, self.receiver.window.bitrate());
-    }
-
-    fn drop_supplier(&mut self, now: Instant, slot: usize, why: Farewell, net: &mut impl Net) {
-        let until = match self.suppliers.get(slot) {
-            Some(supplier) if why == Farewell::Shunned => {
-                self.events.push_back(Event::Shunned(supplier.contact.address));
-                Instant::NEVER
-            }
-            // Silence may be our own fault, and the origin may be all that there is.
-            Some(supplier) if supplier.is_origin || !supplier.is_live(now) => now,
-            _ => now + COOLING_OFF,
-        };
-        self.suppliers.dismiss(slot, why, until, net);
-        self.receiver.forget(now, slot);
-    }
-
-    fn drop_suppliers(
-        &mut self,
-        now: Instant,
-        test: impl Fn(&Supplier) -> bool,
-        net: &mut impl Net,
-    ) {
-        slots(self.suppliers.select(test))
-            .for_each(|slot| self.drop_supplier(now, slot, Farewell::Surplus, net));
-    }
-
     /// Lets go of every neighbour, and of all that is half received.
     fn withdraw(&mut self, now: Instant, net: &mut impl Net) {
-        self.drop_suppliers(now, |_| true, net);
-        self.supply.dismiss_all(now, net);
+        self.mesh.withdraw(now, net);
+        self.upload.supply.dismiss_all(now, net);
         self.receiver.tune_out(&mut self.events);
-        self.heard = Instant::NEVER;
+        self.screen.tune_out();
     }
 
-    fn dial(&mut self, now: Instant, contacts: &[Contact], net: &mut impl Net) {
-        for &contact in
-            contacts.iter().filter(|it| may_contact(it.address.ip(), self.config.origin.ip()))
-        {
-            self.suppliers.dial(now, contact, false, net);
-        }
+    /// Starts to follow the stream from generation `seq`.
+    fn tune_in(&mut self, now: Instant, seq: u32, net: &mut impl Net) {
+        self.mesh.suppliers.push_from(seq);
+        self.receiver.tune_to(now, seq, &self.mesh.suppliers);
+        self.screen.tune_in(now, seq);
+        self.ask_time(now, net);
+    }
+
+    fn shun(&mut self, slot: usize, net: &mut impl Net) {
+        self.events
+            .extend(self.mesh.suppliers.get(slot).map(|it| Event::Shunned(it.contact.address)));
+        self.mesh.suppliers.dismiss(slot, Farewell::Shunned, Instant::NEVER, net);
+    }
+
+    fn show(&mut self, now: Instant) {
+        self.screen.update(now, &mut self.receiver, &self.mesh.suppliers, &mut self.events);
     }
 
     fn on_answer(&mut self, now: Instant, from: SocketAddr, answer: &Answer, net: &mut impl Net) {
-        if let Some(state) = self.membership.on_answer(now, from, answer) {
+        if let Some(state) = self.mesh.membership.on_answer(now, from, answer) {
             self.set_state(state);
         }
-        if answer.verdict == Verdict::Shed
-            || (!self.membership.is_admitted() && self.prober.is_done())
-        {
-            return self.withdraw(now, net);
-        }
-        if let Some(key) = answer.origin {
-            self.suppliers.dial(now, Contact { address: self.config.origin, key }, true, net);
-        }
-        if self.membership.is_admitted() || self.suppliers.iter().count() < 2 {
-            self.dial(now, &answer.suppliers, net);
+        let only_waiting = !self.mesh.membership.is_admitted() && self.upload.strength().is_some();
+        if answer.verdict == Verdict::Shed || only_waiting {
+            self.withdraw(now, net);
+        } else {
+            self.mesh.follow(now, answer, net);
         }
     }
 
     #[inline]
-    fn on_down(&mut self, now: Instant, slot: usize, down: Down, net: &mut impl Net) {
-        let status = &down.status;
+    fn on_down(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        Down { status, body }: Down,
+        net: &mut impl Net,
+    ) {
         let same_epoch = status.epoch == self.receiver.window.epoch().tag();
-        self.heard = now;
-        if let Some(previous) = self.suppliers.on_status(now, slot, status) {
+        self.mesh.on_heard(now);
+        if let Some(previous) = self.mesh.suppliers.on_status(now, slot, &status) {
             if same_epoch && previous.is_none_or(|it| it.have != status.have) {
-                self.receiver.on_have(now, slot, &status.have, &self.suppliers);
+                self.receiver.on_have(now, slot, &status.have, &self.mesh.suppliers);
             }
-            if previous.is_none() && self.membership.is_admitted() {
-                leases::assign(&mut self.suppliers, now);
+            if previous.is_none() {
+                self.mesh.assign_lanes(now);
             }
         }
-        match down.body {
+        let (suppliers, rng) = (&mut self.mesh.suppliers, &mut self.rng);
+        match body {
             DownBody::Bare => {}
             DownBody::Coded(coded) => {
-                let outcome = self.receiver.on_coded(
-                    now,
-                    slot,
-                    &coded,
-                    same_epoch,
-                    &mut self.suppliers,
-                    &mut self.rng,
-                );
-                outcome
-                    .into_iter()
-                    .for_each(|(seq, outcome)| self.on_outcome(now, seq, outcome, net));
+                let outcome = self.receiver.on_coded(now, slot, &coded, same_epoch, suppliers, rng);
+                outcome.into_iter().for_each(|outcome| self.on_outcome(now, outcome, net));
+            }
+            DownBody::Digest(seq, digest) => {
+                let outcome = self.receiver.on_digest(now, slot, seq, &digest, rng);
+                outcome.into_iter().for_each(|outcome| self.on_outcome(now, outcome, net));
             }
             DownBody::Manifests(manifests) => {
                 manifests
                     .into_iter()
                     .for_each(|manifest| self.on_manifest(now, slot, manifest, net));
-                self.tune(now);
+                let end = self.receiver.window.seqs().end;
+                if !self.receiver.is_tuned() && self.mesh.membership.is_admitted() && end > 0 {
+                    self.tune_in(now, end, net);
+                }
+                self.show(now);
             }
             DownBody::Declined(ticket) => self.receiver.on_declined(now, slot, ticket),
-            DownBody::Digest(seq, digest) => {
-                let outcome = self.receiver.on_digest(now, slot, seq, &digest, &mut self.rng);
-                self.on_outcome(now, 0, outcome, net);
-            }
             DownBody::Measured { train, gap_us } => {
-                self.on_measured(now, slot, train, Span::micros(gap_us.into()), net)
+                let Some(link) = suppliers.get(slot).map(|supplier| supplier.link) else { return };
+                if self.upload.on_measured(now, link, train, Span::micros(gap_us.into()), net) {
+                    self.mesh.membership.on_measured(now);
+                    self.canvass(now, net);
+                }
             }
-            DownBody::Referrals(contacts) if now < self.next_referral => {
-                self.dial(now, &contacts[..contacts.len().min(4)], net)
-            }
-            DownBody::Referrals(_) => {}
-            DownBody::Bye(_) => self.drop_supplier(now, slot, Farewell::Surplus, net),
+            DownBody::Referrals(contacts) => self.mesh.on_referrals(now, &contacts, net),
+            DownBody::Bye(_) => self.mesh.release(now, slot, net),
         }
     }
 
@@ -274,7 +197,7 @@ impl Viewer {
         let window = &self.receiver.window;
         let GenerationId { epoch, seq } = manifest.id;
         if epoch < window.epoch()
-            && let Some((supplier, newest)) = self.suppliers.get(slot).zip(window.newest())
+            && let Some((supplier, newest)) = self.mesh.suppliers.get(slot).zip(window.newest())
         {
             return net.send(supplier.link, &Up::Newer(Box::new(newest.clone())).write(), 0);
         }
@@ -282,403 +205,221 @@ impl Viewer {
             return;
         }
         if !manifest.is_signed_by(&self.config.stream, self.config.fidelity) {
-            return self.drop_supplier(now, slot, Farewell::Shunned, net);
+            return self.shun(slot, net);
         }
 
         let restarted = epoch > window.epoch() && self.receiver.is_tuned();
         if epoch > window.epoch() {
-            let timeline =
-                self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
-            self.playout.end_epoch(now, timeline);
+            self.screen.end_epoch(now, window);
             self.receiver.tune_out(&mut self.events);
-            self.supply.begin_epoch(now, &manifest, net);
-        } else if window.newest().is_some_and(|newest| newest.time - manifest.time < Span::secs(1))
-        {
-            self.supply.pass_on(now, &manifest, Lanes::announcing(seq), net);
+            self.upload.supply.begin_epoch(now, &manifest, net);
+        } else if window.newest().is_some_and(|newest| newest.time - manifest.time < NEWS) {
+            self.upload.supply.pass_on(now, &manifest, Lanes::announcing(seq), net);
         }
         self.receiver.window.add_manifest(manifest);
+        self.upload.set_bitrate(self.receiver.window.bitrate());
         if restarted {
             self.tune_in(now, seq, net);
         }
-        let outcome = self.receiver.on_manifest(now, seq, &mut self.suppliers, &mut self.rng);
-        self.on_outcome(now, seq, outcome, net);
+        let outcome = self.receiver.on_manifest(now, seq, &mut self.mesh.suppliers, &mut self.rng);
+        outcome.into_iter().for_each(|outcome| self.on_outcome(now, outcome, net));
     }
 
     #[inline]
-    fn on_outcome(&mut self, now: Instant, seq: u32, outcome: Outcome, net: &mut impl Net) {
-        if let Some(blocks) = outcome.began.filter(|_| seq >= self.live_from) {
-            self.supply.start_wave(now, seq, blocks);
+    fn on_outcome(&mut self, now: Instant, outcome: Outcome, net: &mut impl Net) {
+        let (seq, supply) = (outcome.seq, &mut self.upload.supply);
+        if let Some(blocks) = outcome.began.filter(|_| self.screen.is_live(seq)) {
+            supply.start_wave(now, seq, blocks);
         }
-        if outcome.verified {
-            self.on_verified(now, seq, net);
+        if let Some(generation) = outcome.verified {
+            supply.on_verified(now, seq, &self.receiver, net);
+            let manifest = generation.manifest();
+            self.events.push_back(Event::Verified { id: manifest.id, len: manifest.len.into() });
+            self.screen.on_verified(now, manifest);
+            self.set_state(State::Live);
+            self.show(now);
         } else {
-            self.supply.on_progress(now, seq, &self.receiver);
+            supply.on_progress(now, seq, &self.receiver);
         }
-        slots(outcome.convicted)
-            .for_each(|slot| self.drop_supplier(now, slot, Farewell::Shunned, net));
-    }
-
-    fn on_verified(&mut self, now: Instant, seq: u32, net: &mut impl Net) {
-        self.supply.on_verified(now, seq, &self.receiver, net);
-        let Some(&Manifest { id, len, time, .. }) = self.receiver.window.manifest(seq) else {
-            return;
-        };
-        self.events.push_back(Event::Verified { id, len: len.into() });
-        if let Some(began) = self.clock.began(id.epoch, now).filter(|_| seq >= self.live_from) {
-            self.playout.delay.on_verified(now, now - (began + time));
-        }
-        self.set_state(State::Live);
-        self.play(now);
-    }
-
-    fn on_measured(&mut self, now: Instant, slot: usize, train: u8, gap: Span, net: &mut impl Net) {
-        let Some(link) = self.suppliers.get(slot).map(|supplier| supplier.link) else { return };
-        let Some(rate) = self.prober.on_measured(link, train, gap) else { return };
-        self.uplink.on_probed(rate);
-        self.apply_uplink();
-        if !self.prober.is_done() {
-            self.prober.send(now, link, self.config.fidelity, net);
-        } else if !self.membership.is_admitted() {
-            self.membership.ask_soon(now);
-            self.visit_trackers(now, net);
-        }
+        slots(outcome.convicted).for_each(|slot| self.shun(slot, net));
     }
 
     fn on_up(&mut self, now: Instant, link: LinkId, up: &Up, net: &mut impl Net) {
-        if !self.supply.on_message(now, link, up, &self.receiver.window, net) {
+        let supply = &mut self.upload.supply;
+        if !supply.on_message(now, link, up, &self.receiver.window, net) {
             return;
         }
         match *up {
-            Up::Report(ref report) => {
-                self.uplink.on_feedback(now, link, report.feedback, self.supply.children());
-                self.apply_uplink();
+            Up::Report(ref report) => self.upload.on_feedback(now, link, report.feedback),
+            Up::Refer(nat) if supply.grant_favour(link) => {
+                let contacts = self.mesh.refer(now, link, nat, &mut self.rng, net);
+                supply.say(now, link, DownBody::Referrals(contacts), net);
             }
-            Up::Refer(nat) if self.supply.grant_favour(link) => self.refer(now, link, nat, net),
-            Up::Introduce(viewer)
-                if may_contact(viewer.ip(), self.config.origin.ip())
-                    && self.supply.grant_favour(link) =>
-            {
-                net.punch(viewer);
+            Up::Introduce(viewer) if self.mesh.may_contact(viewer) && supply.grant_favour(link) => {
+                net.punch(viewer)
             }
             _ => {}
         }
     }
 
-    /// Introduces a child to those of our own suppliers that have room.
-    fn refer(&mut self, now: Instant, child: LinkId, nat: Nat, net: &mut impl Net) {
-        let has_room = |it: &Supplier| {
-            it.status.is_some_and(|it| it.limit > it.granted && nat.can_reach(it.nat))
-        };
-        let candidates = self
-            .suppliers
-            .select(|it| it.is_live(now) && it.trusted && !it.is_origin && has_room(it));
-        let mut contacts = Vec::new();
-        for slot in slots(candidates)
-            .skip(
-                self.rng.random_range(0..candidates.count_ones().saturating_sub(2).max(1)) as usize
-            )
-            .take(3)
-        {
-            let Some(supplier) = self.suppliers.get(slot) else { continue };
-            if supplier.status.is_some_and(|status| status.nat != Nat::Open) {
-                net.send(supplier.link, &Up::Introduce(net.address(child)).write(), 0);
-            }
-            contacts.push(supplier.contact);
-        }
-        self.supply.say(now, child, DownBody::Referrals(contacts), net);
-    }
-
-    /// Starts to follow the stream from generation `seq`.
-    fn tune_in(&mut self, now: Instant, seq: u32, net: &mut impl Net) {
-        self.receiver.tune_to(now, seq, &self.suppliers);
-        (self.live_from, self.tuning_requests) = (seq, 0);
-        self.suppliers.iter_mut().for_each(|(_, supplier)| supplier.push_from = Some(seq));
-        self.suppliers.due = self.suppliers.select(|it| it.linked);
-        self.ask_time(now, net);
-    }
-
-    /// Has the playout choose where to start, if it has not, and fetches from there.
-    fn tune(&mut self, now: Instant) {
-        let window = &self.receiver.window;
-        if self.playout.tuning_since().is_none() || !self.receiver.is_tuned() {
-            return;
-        }
-        let Some(began) = self.clock.began(window.epoch(), now) else { return };
-        let mut lags: Vec<u8> =
-            self.suppliers.iter().filter_map(|(_, it)| Some(it.status?.lag)).collect();
-        lags.sort_unstable();
-        let lag =
-            lags.get(lags.len() / 2).map_or(Span::ZERO, |&lag| Span::millis(32) * i64::from(lag));
-        self.playout.delay.expect(now, lag);
-        if let Some(start) = self.playout.tune(
-            now,
-            Timeline { window, began },
-            self.tuning_requests >= TUNING_REQUESTS,
-        ) {
-            self.receiver.tune_to(now, start, &self.suppliers);
-            self.play(now);
-        }
-    }
-
-    /// Asks a supplier for the manifests among which a keyframe to start at will be.
-    fn request_manifests(&mut self, now: Instant, net: &mut impl Net) {
-        let Some(asked) =
-            self.playout.tuning_since().filter(|_| self.tuning_requests < TUNING_REQUESTS)
-        else {
-            return;
-        };
-        if let Some(link) = self.any_supplier(now) {
-            let back = (now - asked + Span::secs(3)).min(self.config.max_delay);
-            net.send(link, &Up::Tune((back.as_millis() / 100).min(255) as u8).write(), 0);
-            self.tuning_requests += 1;
-        }
-    }
-
-    fn any_supplier(&mut self, now: Instant) -> Option<LinkId> {
-        let linked = self.suppliers.select(|it| it.linked && now - it.heard < KEEPALIVE * 2);
-        let slot =
-            slots(linked).nth(self.rng.random_range(0..linked.count_ones().max(1)) as usize)?;
-        Some(self.suppliers.get(slot)?.link)
-    }
-
-    fn play(&mut self, now: Instant) {
-        let window = &self.receiver.window;
-        let timeline =
-            self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
-        self.playout.advance(now, timeline, |seq| self.receiver.is_corrupt(seq), &mut self.events);
-        // Generations that were pushed before our start are finished for the children's sake.
-        let expired = window.seqs().start;
-        let played = self.playout.head().filter(|_| self.playout.is_playing()).unwrap_or(0);
-        self.receiver.abandon_before(expired.max(played), &mut self.events);
-    }
-
     fn ask_time(&mut self, now: Instant, net: &mut impl Net) {
-        if let Some(request) = self.clock.poll(now, self.receiver.window.epoch(), &mut self.rng) {
+        if let Some(request) =
+            self.screen.clock.poll(now, self.receiver.window.epoch(), &mut self.rng)
+        {
             net.post(self.config.origin, &request.write());
         }
     }
 
-    fn visit_trackers(&mut self, now: Instant, net: &mut impl Net) {
-        let need = leases::need(&self.suppliers, now);
-        let round_trip = self.clock.round_trip();
+    fn canvass(&mut self, now: Instant, net: &mut impl Net) {
         let caller = Caller {
-            distance: (round_trip.as_millis() / 4).min(255) as u8,
-            strength: self.prober.is_done().then(|| self.strength()),
-            fed_by_origin: self.suppliers.iter().any(|(_, it)| it.is_origin),
-            starving: self.playout.delay.usual_age() > self.config.max_delay / 2 || need.urgent,
-            ..self.membership.caller(now)
+            distance: (self.screen.clock.round_trip().as_millis() / 4).min(255) as u8,
+            strength: self.upload.strength(),
+            starving: self.screen.is_falling_behind(),
+            ..Caller::default()
         };
-        self.membership.ask(now, need, caller, round_trip, net);
-        if self.membership.is_admitted() && self.heard != Instant::NEVER && self.prober.is_done() {
-            // A few lanes are enough to start giving: recoded, they are new to each of many children.
-            let room = if self.suppliers.granted() >= 6u8 {
-                self.supply.room().min(u16::MAX.into()) as u16
-            } else {
-                0
-            };
-            self.membership.advertise(now, caller, room, net);
+        self.mesh.canvass(now, caller, self.upload.supply.room(), &mut self.rng, net);
+    }
+
+    /// Puts a supplier to the uses that a new viewer has for one, beyond its lanes.
+    fn settle_in(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        if self.mesh.membership.is_admitted() && self.screen.wants_manifests(&self.receiver) {
+            self.screen.request_manifests(now, link, net);
         }
-        if self.membership.is_admitted()
-            && self.membership.is_stuck()
-            && now >= self.next_referral
-            && let Some(link) = self.any_supplier(now)
-        {
-            net.send(link, &Up::Refer(self.membership.nat()).write(), 0);
-            self.next_referral = now + Span::millis(if need.urgent { 600 } else { 3_000 });
+        if self.upload.wants_to_probe(now) {
+            self.upload.probe(now, link, net);
         }
     }
 
     fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
         self.next_upkeep = now + UPKEEP;
-        self.drop_suppliers(now, |it| it.linked && now - it.heard > DEAD, net);
-        if self.membership.is_admitted() {
-            if let Some(slot) = leases::dispensable(&self.suppliers, now) {
-                self.drop_supplier(now, slot, Farewell::Surplus, net);
-            }
-            leases::assign(&mut self.suppliers, now);
-            self.request_manifests(now, net);
-        }
-        // A lease that has not been confirmed in a round trip was probably lost on the way.
-        let unconfirmed =
-            |it: &Supplier| it.status.is_none_or(|status| status.granted != it.lanes.count());
-        let patience = |it: &Supplier| {
-            if unconfirmed(it) { (it.round_trip + UPKEEP / 2).min(KEEPALIVE) } else { KEEPALIVE }
-        };
-        self.suppliers.due |=
-            self.suppliers.select(|it| it.linked && now - it.reported >= patience(it));
-
-        if self.prober.is_due(now)
-            && let Some(link) = self.any_supplier(now)
+        self.mesh.upkeep(now, net);
+        if (self.screen.wants_manifests(&self.receiver) || self.upload.wants_to_probe(now))
+            && let Some(link) = self.mesh.any_supplier(now, &mut self.rng)
         {
-            self.prober.send(now, link, self.config.fidelity, net);
+            self.settle_in(now, link, net);
         }
-        if self.supply.leased() == 0 {
-            self.uplink.idle();
-        }
-        self.apply_uplink();
-        self.supply.describe(
-            self.membership.nat(),
-            self.playout.delay.usual_age(),
-            self.receiver.wariness.is_wary(now),
-        );
-        self.supply.upkeep(now, net);
+        let wary = self.receiver.wariness.is_wary(now);
+        self.upload.supply.describe(self.mesh.membership.nat(), self.screen.lag(), wary);
+        self.upload.upkeep(now, net);
         self.ask_time(now, net);
-        self.visit_trackers(now, net);
-        self.tune(now);
-        self.play(now);
+        self.canvass(now, net);
+        self.show(now);
     }
 
-    /// Comes before everything: notices that we have been frozen or cut off for so long that our
-    /// neighbours have given up on us, and that whatever is waiting in the socket is stale.
+    /// Comes first in every call. After a long freeze, whatever is waiting in the socket is stale.
     #[inline]
     fn wake(&mut self, now: Instant, net: &mut impl Net) {
-        self.uplink.note(now, net.sent());
-        if now - self.heard > DEAD {
+        self.upload.note(now, net);
+        if self.mesh.is_lost(now) {
             self.withdraw(now, net);
-            self.membership.ask_soon(now);
+            self.mesh.membership.ask_soon(now);
         }
     }
 
-    /// Comes after everything: pulls, reports and forwards whatever has become due.
+    /// Comes last in every call: pulls, reports and forwards whatever has become due.
     #[inline]
-    fn settle(&mut self, now: Instant, net: &mut impl Net) {
+    fn flush(&mut self, now: Instant, net: &mut impl Net) {
+        let suppliers = &mut self.mesh.suppliers;
+        slots(suppliers.take_departed()).for_each(|slot| self.receiver.forget(now, slot));
         if now >= self.receiver.next_review() {
-            let window = &self.receiver.window;
-            let timeline =
-                self.clock.began(window.epoch(), now).map(|began| Timeline { window, began });
-            let urgent_before =
-                timeline.map_or(0, |timeline| self.playout.urgent_before(now, timeline));
-            self.receiver.review(now, urgent_before, &mut self.suppliers, &mut self.rng, net);
+            let urgent_before = self.screen.urgent_before(now, &self.receiver.window);
+            self.receiver.review(now, urgent_before, suppliers, &mut self.rng, net);
         }
-        for slot in slots(std::mem::take(&mut self.suppliers.due)) {
-            self.report(now, slot, net);
+        if suppliers.due != 0 {
+            let report = Report {
+                newcomer: self.state != State::Live,
+                strength: self.upload.presumed_strength(),
+                ..Report::default()
+            };
+            suppliers.report(
+                now,
+                |supplier| self.receiver.complete(now, supplier, report.clone()),
+                net,
+            );
         }
-        self.supply.pump(now, &self.receiver, net);
-    }
-
-    fn report(&mut self, now: Instant, slot: usize, net: &mut impl Net) {
-        let (strength, jitter, window) =
-            (self.strength(), self.suppliers.jitter, &self.receiver.window);
-        let Some(supplier) = self.suppliers.get_mut(slot).filter(|it| it.linked) else { return };
-        let wary = self.receiver.wariness.is_wary(now);
-        if self.receiver.is_tuned() {
-            supplier.push_from.get_or_insert(window.seqs().end);
-        }
-        let announces = wary || supplier.status.is_some_and(|status| status.wary);
-        let report = Report {
-            // Claiming no epoch has the supplier send its newest manifest, and push nothing.
-            epoch: if self.receiver.is_tuned() { window.epoch().tag() } else { 0 },
-            lanes: supplier.lanes,
-            wants: self.receiver.wants(supplier.push_from.filter(|_| !announces).unwrap_or(0)),
-            wary,
-            newcomer: self.state != State::Live,
-            strength: if self.prober.is_done() {
-                strength
-            } else {
-                strength.max(Lanes::ALL.count().into())
-            },
-            feedback: supplier.meter.take_feedback(jitter),
-            pulls: supplier.pulls.drain(..).take(Report::MAX_PULLS).collect(),
-        };
-        supplier.reported = now;
-        net.send(supplier.link, &Up::Report(report).write(), 0);
+        self.upload.supply.pump(now, &self.receiver, net);
     }
 }
 
 impl Role for Viewer {
     fn would_answer(&self, _: SocketAddr) -> bool {
-        self.membership.is_admitted()
-            && self.supply.capacity() >= 1.0
-            && self.supply.children() < self.strength() as usize / 2 + 6
+        self.mesh.membership.is_admitted() && self.upload.has_place_for_a_child()
     }
 
     fn on_answered(&mut self, now: Instant, link: LinkId, _: &mut impl Net) {
-        self.supply.add(now, link);
+        self.upload.supply.add(now, link);
     }
 
     fn on_dialled(&mut self, now: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net) {
         self.wake(now, net);
-        let Some(slot) = self.suppliers.slot_of(link) else { return };
-        self.suppliers.on_dialled(now, slot);
-        if self.suppliers.get(slot).is_some_and(|supplier| !supplier.is_origin) {
-            self.membership.on_seen(seen_as);
-        }
-        if self.membership.is_admitted() {
-            leases::assign(&mut self.suppliers, now);
-        }
-        self.settle(now, net);
-        if self.prober.is_due(now) {
-            self.prober.send(now, link, self.config.fidelity, net);
+        let Some(slot) = self.mesh.suppliers.slot_of(link) else { return self.flush(now, net) };
+        self.mesh.on_dialled(now, slot, seen_as);
+        // The lease goes out first, ahead of any probe train.
+        self.flush(now, net);
+        if self.mesh.suppliers.select(|it| it.linked).count_ones() <= 2 {
+            self.settle_in(now, link, net);
         }
     }
 
-    fn on_closed(&mut self, now: Instant, link: LinkId, _: &mut impl Net) {
-        match self.suppliers.slot_of(link) {
-            Some(slot) => {
-                self.suppliers.remove(slot, now);
-                self.receiver.forget(now, slot);
-            }
-            None => self.supply.remove(link),
+    fn on_closed(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        self.wake(now, net);
+        match self.mesh.suppliers.slot_of(link) {
+            Some(slot) => _ = self.mesh.suppliers.remove(slot, now),
+            None => self.upload.supply.remove(link),
         }
+        self.flush(now, net);
     }
 
     fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
         self.wake(now, net);
-        if let Some(slot) = self.suppliers.slot_of(link) {
-            let Some(down) = Down::parse(message) else { return };
-            let brings_manifests = matches!(down.body, DownBody::Manifests(_));
-            self.on_down(now, slot, down, net);
-            if brings_manifests && !self.receiver.is_tuned() && self.membership.is_admitted() {
-                if self.playout.tuning_since().is_none() {
-                    self.playout.retune(now - RECONNECT_TIME);
-                }
-                self.tune_in(now, self.receiver.window.seqs().end, net);
-                self.request_manifests(now, net);
+        match self.mesh.suppliers.slot_of(link) {
+            Some(slot) => {
+                Down::parse(message).into_iter().for_each(|down| self.on_down(now, slot, down, net))
             }
-        } else if let Some(up) = Up::parse(message) {
-            self.on_up(now, link, &up, net);
+            None => Up::parse(message).into_iter().for_each(|up| self.on_up(now, link, &up, net)),
         }
-        self.settle(now, net);
+        self.flush(now, net);
     }
 
     fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
         self.wake(now, net);
+        let membership = &mut self.mesh.membership;
         match Postcard::parse(postcard) {
             Some(Postcard::Time(time)) => {
-                self.clock.on_time(now, &time, &self.config.stream, self.config.fidelity);
-                self.tune(now);
+                self.screen.clock.on_time(now, &time, &self.config.stream, self.config.fidelity);
+                self.show(now);
             }
-            Some(Postcard::Cookie { token, cookie, seen_as })
-                if self.membership.is_genuine(token) =>
-            {
-                self.membership.on_cookie(now, from, cookie, seen_as);
-                self.visit_trackers(now, net);
+            Some(Postcard::Cookie { token, cookie, seen_as }) if membership.is_genuine(token) => {
+                membership.on_cookie(now, from, cookie, seen_as);
+                self.canvass(now, net);
             }
-            Some(Postcard::Answer(answer)) if self.membership.is_genuine(answer.token) => {
+            Some(Postcard::Answer(answer)) if membership.is_genuine(answer.token) => {
                 self.on_answer(now, from, &answer, net);
             }
-            Some(Postcard::Introduce { token, viewer }) if self.membership.is_genuine(token) => {
+            Some(Postcard::Introduce { token, viewer }) if membership.is_genuine(token) => {
                 net.punch(viewer)
             }
             _ => {}
         }
-        self.settle(now, net);
+        self.flush(now, net);
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         self.wake(now, net);
         if now >= self.next_upkeep {
             self.upkeep(now, net);
-        } else if now >= self.playout.next_timer() {
-            self.play(now);
+        } else if now >= self.screen.next_timer() {
+            self.show(now);
         }
-        self.settle(now, net);
+        self.flush(now, net);
     }
 
     fn next_timer(&self) -> Instant {
-        self.next_upkeep
-            .min(self.playout.next_timer())
-            .min(self.receiver.next_review())
-            .min(self.supply.next_timer())
+        let parts = [
+            self.screen.next_timer(),
+            self.receiver.next_review(),
+            self.upload.supply.next_timer(),
+        ];
+        parts.into_iter().fold(self.next_upkeep, Instant::min)
     }
 }

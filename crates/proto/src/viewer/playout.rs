@@ -135,7 +135,13 @@ impl Playout {
 
     /// Chooses where to start, if it can yet. Manifests may still be on their way, so unless it is
     /// `impatient` it waits for an unbroken run of them that reaches back far enough.
-    pub fn tune(&mut self, now: Instant, timeline: Timeline, impatient: bool) -> Option<u32> {
+    pub fn tune(
+        &mut self,
+        now: Instant,
+        timeline: Timeline,
+        impatient: bool,
+        plenty: bool,
+    ) -> Option<u32> {
         let asked = self.tuning_since()?;
         let window = timeline.window;
         let age = |manifest: &Manifest| now - timeline.born(manifest);
@@ -168,7 +174,9 @@ impl Playout {
         }
         let delay = self.delay.target();
         let start = (wanted.filter(|it| age(it) + FETCH_TIME >= delay))
-            .or(earlier.filter(|it| age(it) <= delay + HEAD_START))
+            .or(earlier.filter(|it| {
+                age(it) <= delay + if plenty { HEAD_START } else { Span::millis(-500) }
+            }))
             .or(wanted)
             .or(window.newest().filter(|it| it.last))?;
         self.phase = Phase::Starting { asked, head: start.id.seq };

@@ -25,11 +25,12 @@ pub(super) struct Prober {
     train: u8,
     /// The link that a train is on, and when to give up on it.
     pending: Option<(LinkId, Instant)>,
+    fidelity: Fidelity,
 }
 
 impl Prober {
-    pub fn new(uploads: bool) -> Self {
-        Self { length: uploads.then_some(SHORT_TRAIN), train: 0, pending: None }
+    pub fn new(uploads: bool, fidelity: Fidelity) -> Self {
+        Self { length: uploads.then_some(SHORT_TRAIN), train: 0, pending: None, fidelity }
     }
 
     pub fn is_done(&self) -> bool {
@@ -40,10 +41,10 @@ impl Prober {
         !self.is_done() && self.pending.is_none_or(|(_, timeout)| now >= timeout)
     }
 
-    pub fn send(&mut self, now: Instant, link: LinkId, fidelity: Fidelity, net: &mut impl Net) {
+    pub fn send(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
         self.train = self.train.wrapping_add(1);
         self.pending = Some((link, now + TIMEOUT));
-        let filler = FILLER.min(fidelity.block_limit);
+        let filler = FILLER.min(self.fidelity.block_limit);
         for left in (0..self.length.unwrap_or(0)).rev() {
             net.send(
                 link,

@@ -6,14 +6,14 @@ use swarmcast_codec::Digest;
 use super::assembly::Assembly;
 use super::chase::{Chase, Means};
 use super::event::{Event, Intake};
-use super::suppliers::{Mask, Suppliers, slots};
+use super::suppliers::{Mask, Supplier, Suppliers, slots};
 use super::wariness::Wariness;
 use crate::bucket::Bucket;
 use crate::generation::{Layout, MAX_BLOCK_LEN};
 use crate::supply::{Mix, Stock};
 use crate::tuning::CATCH_UP;
 use crate::window::Window;
-use crate::wire::{Coded, Have, ShortSeq, Wants};
+use crate::wire::{Coded, Have, Report, ShortSeq, Wants};
 use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, Span};
 
 /// The most generations chased at once.
@@ -24,9 +24,10 @@ const INTAKE_BURST: f32 = 40.0;
 /// What came of a packet, a manifest or a digest.
 #[derive(Default)]
 pub(super) struct Outcome {
+    pub seq: u32,
     /// This was the generation's first packet, and it has this many blocks.
     pub began: Option<usize>,
-    pub verified: bool,
+    pub verified: Option<Generation>,
     /// Suppliers proved to be polluters.
     pub convicted: Mask,
 }
@@ -93,7 +94,7 @@ impl Receiver {
     }
 
     /// The generations from `from` on that we want pushed, or announced.
-    pub fn wants(&self, from: u32) -> Wants {
+    fn wants(&self, from: u32) -> Wants {
         let opened = self.opened.unwrap_or(from);
         let wanted = self
             .chases
@@ -106,6 +107,19 @@ impl Receiver {
             .filter_map(|seq| 1u32.checked_shl(seq - from))
             .fold(settled, |bits, bit| bits & !bit);
         Wants { from: ShortSeq::of(from), except }
+    }
+
+    /// Fills in what a report to `supplier` says about the stream.
+    pub fn complete(&self, now: Instant, supplier: &mut Supplier, report: Report) -> Report {
+        let wary = self.wariness.is_wary(now);
+        if !self.is_tuned() {
+            // Claiming no epoch has the supplier send its newest manifest, and push nothing.
+            return Report { wary, ..report };
+        }
+        let push_from = *supplier.push_from.get_or_insert(self.window.seqs().end);
+        let announces = wary || supplier.status.is_some_and(|status| status.wary);
+        let wants = self.wants(if announces { 0 } else { push_from });
+        Report { epoch: self.window.epoch().tag(), wants, wary, ..report }
     }
 
     /// Starts to chase whichever of `seqs` are missing.
@@ -208,20 +222,17 @@ impl Receiver {
         seq: u32,
         suppliers: &mut Suppliers,
         rng: &mut impl Rng,
-    ) -> Outcome {
+    ) -> Option<Outcome> {
         self.open_through(now, seq, suppliers);
-        let Some((index, len)) = self.find(seq).zip(self.window.manifest(seq).map(|it| it.len))
-        else {
-            return Outcome::default();
-        };
+        let (index, len) = (self.find(seq)?, self.window.manifest(seq)?.len);
         self.set_len(index, len);
         if self.chases[index].1.holders != 0 {
             (self.chases[index].1.next_review, self.next_review) = (now, now);
         }
-        self.conclude(now, index, suppliers, rng)
+        Some(self.conclude(now, index, suppliers, rng))
     }
 
-    /// Takes in a packet. Returns its generation's place, if it was of any use.
+    /// Takes in a packet. `None` if it was of no use.
     #[inline]
     pub fn on_coded(
         &mut self,
@@ -231,7 +242,7 @@ impl Receiver {
         same_epoch: bool,
         suppliers: &mut Suppliers,
         rng: &mut impl Rng,
-    ) -> Option<(u32, Outcome)> {
+    ) -> Option<Outcome> {
         let layout = Layout::of(coded.label.len, self.fidelity)
             .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
@@ -271,7 +282,7 @@ impl Receiver {
             return None;
         }
         let outcome = self.conclude(now, index, suppliers, rng);
-        Some((seq, Outcome { began: first.then_some(layout.shape.blocks()), ..outcome }))
+        Some(Outcome { began: first.then_some(layout.shape.blocks()), ..outcome })
     }
 
     /// Verifies a generation, if it is complete and its manifest is here.
@@ -283,16 +294,19 @@ impl Receiver {
         suppliers: &mut Suppliers,
         rng: &mut impl Rng,
     ) -> Outcome {
-        let (seq, chase) = &mut self.chases[index];
+        let (seq, ref mut chase) = self.chases[index];
+        let outcome = Outcome { seq, ..Outcome::default() };
         if chase.assembly.as_ref().is_some_and(|assembly| assembly.missing() > 0) {
-            return Outcome::default();
+            return outcome;
         }
-        let Some(manifest) = self.window.manifest(*seq) else { return Outcome::default() };
+        let Some(manifest) = self.window.manifest(seq) else { return outcome };
         let generation = match &mut chase.assembly {
             Some(assembly) => assembly.verify(manifest, self.fidelity),
             None => Generation::check(manifest, Vec::new(), self.fidelity),
         };
-        let Some(generation) = generation else { return self.on_bad_hash(now, index, rng) };
+        let Some(generation) = generation else {
+            return Outcome { convicted: self.on_bad_hash(now, index, rng), ..outcome };
+        };
 
         let (_, chase) = self.chases.remove(index);
         let mut convicted = 0;
@@ -309,13 +323,14 @@ impl Receiver {
             }
         }
         self.spare = chase.assembly;
-        self.window.add_generation(generation);
-        Outcome { began: None, verified: true, convicted }
+        self.window.add_generation(generation.clone());
+        Outcome { verified: Some(generation), convicted, ..outcome }
     }
 
-    fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Outcome {
+    /// Returns the supplier that this alone convicts, if any.
+    fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Mask {
         let chase = &mut self.chases[index].1;
-        let Some(assembly) = &mut chase.assembly else { return Outcome::default() };
+        let Some(assembly) = &mut chase.assembly else { return 0 };
         self.wariness.on_bad_hash();
         let culprit = assembly.sole_culprit();
         chase.written_off = true;
@@ -327,7 +342,7 @@ impl Receiver {
             chase.start_audit(now, rng.random());
         }
         (chase.next_review, self.next_review) = (now, now);
-        Outcome { convicted: culprit.map_or(0, |slot| 1 << slot), ..Outcome::default() }
+        culprit.map_or(0, |slot| 1 << slot)
     }
 
     pub fn on_digest(
@@ -337,15 +352,12 @@ impl Receiver {
         seq: ShortSeq,
         digest: &Digest,
         rng: &mut impl Rng,
-    ) -> Outcome {
-        let Some(index) = self.window.widen(seq).and_then(|seq| self.find(seq)) else {
-            return Outcome::default();
-        };
+    ) -> Option<Outcome> {
+        let seq = self.window.widen(seq)?;
+        let index = self.find(seq)?;
         let chase = &mut self.chases[index].1;
-        let audit = chase.audit.take_if(|audit| audit.asked >> slot & 1 == 1);
-        let Some((audit, assembly)) = audit.zip(chase.assembly.as_mut()) else {
-            return Outcome::default();
-        };
+        let audit = chase.audit.take_if(|audit| audit.asked >> slot & 1 == 1)?;
+        let assembly = chase.assembly.as_mut()?;
         let before = assembly.held();
         let finding = assembly.cleanse(&audit.seed, digest);
         self.intake.polluted += before - assembly.held();
@@ -357,10 +369,14 @@ impl Receiver {
             // It found nothing wrong with packets that failed their hash, so it is no true digest.
             chase.accused |= 1 << slot;
             assembly.count_failure();
-            return self.on_bad_hash(now, index, rng);
+            return Some(Outcome {
+                seq,
+                convicted: self.on_bad_hash(now, index, rng),
+                ..Outcome::default()
+            });
         }
         (chase.next_review, self.next_review) = (now, now);
-        Outcome::default()
+        None
     }
 
     pub fn on_declined(&mut self, now: Instant, slot: usize, ticket: u8) {

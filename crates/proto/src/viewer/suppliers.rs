@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use super::meter::{Jitter, Meter};
 use crate::tuning::{OWN_QUEUE, QUIET};
-use crate::wire::{Farewell, Pull, Status, Up};
+use crate::wire::{Farewell, Pull, Report, Status, Up};
 use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Span};
 
 /// The most suppliers, dials included. Sets of them fit in a [`Mask`].
@@ -88,6 +88,8 @@ pub(super) struct Suppliers {
     slots: Vec<Option<Supplier>>,
     /// Those that are to be sent a report now.
     pub due: Mask,
+    /// Slots that have been emptied, and must not be reused before the receiver has heard.
+    departed: Mask,
     pub jitter: Jitter,
     avoided: VecDeque<(LinkKey, Instant)>,
 }
@@ -119,6 +121,7 @@ impl Suppliers {
             links: [None; MAX_SUPPLIERS],
             slots: Vec::new(),
             due: 0,
+            departed: 0,
             jitter: Jitter::new(),
             avoided: VecDeque::new(),
         }
@@ -152,6 +155,50 @@ impl Suppliers {
         self.iter().map(|(_, it)| it.granted().count()).sum()
     }
 
+    /// How old generations usually are when the middling supplier has verified them.
+    pub fn usual_lag(&self) -> Span {
+        let mut lags: Vec<u8> = self.iter().filter_map(|(_, it)| Some(it.status?.lag)).collect();
+        lags.sort_unstable();
+        lags.get(lags.len() / 2).map_or(Span::ZERO, |&lag| Span::millis(32) * i64::from(lag))
+    }
+
+    /// Whether upload seems plentiful: the tracker could name enough suppliers.
+    pub fn have_plenty(&self) -> bool {
+        self.iter().count() >= 10usize || self.iter().any(|(_, it)| it.is_origin)
+    }
+
+    /// Asks them all to push from generation `seq` on.
+    pub fn push_from(&mut self, seq: u32) {
+        self.iter_mut().for_each(|(_, supplier)| supplier.push_from = Some(seq));
+        self.due = self.select(|it| it.linked);
+    }
+
+    #[inline]
+    pub fn take_departed(&mut self) -> Mask {
+        std::mem::take(&mut self.departed)
+    }
+
+    /// Sends the reports that are due. `begin` gives the part that is not about the link itself.
+    pub fn report(
+        &mut self,
+        now: Instant,
+        begin: impl Fn(&mut Supplier) -> Report,
+        net: &mut impl Net,
+    ) {
+        for slot in slots(std::mem::take(&mut self.due)) {
+            let jitter = self.jitter;
+            let Some(supplier) = self.get_mut(slot).filter(|it| it.linked) else { continue };
+            let report = Report {
+                lanes: supplier.lanes,
+                feedback: supplier.meter.take_feedback(jitter),
+                pulls: supplier.pulls.drain(..).take(Report::MAX_PULLS).collect(),
+                ..begin(supplier)
+            };
+            supplier.reported = now;
+            net.send(supplier.link, &Up::Report(report).write(), 0);
+        }
+    }
+
     /// Those that pass `test`.
     pub fn select(&self, test: impl Fn(&Supplier) -> bool) -> Mask {
         self.iter().fold(0, |mask, (slot, supplier)| mask | Mask::from(test(supplier)) << slot)
@@ -169,7 +216,11 @@ impl Suppliers {
         {
             return;
         }
-        let Some(slot) = self.links.iter().position(Option::is_none) else { return };
+        let Some(slot) = (0..MAX_SUPPLIERS)
+            .find(|&slot| self.links[slot].is_none() && self.departed >> slot & 1 == 0)
+        else {
+            return;
+        };
         let Some(link) = net.dial(contact) else { return };
         if slot == self.slots.len() {
             self.slots.push(None);
@@ -231,6 +282,7 @@ impl Suppliers {
         let supplier = self.slots.get_mut(slot)?.take()?;
         self.links[slot] = None;
         self.due &= !(1 << slot);
+        self.departed |= 1 << slot;
         if self.avoided.len() == MAX_AVOIDED {
             let soonest = (0..MAX_AVOIDED).min_by_key(|&index| self.avoided[index].1);
             self.avoided.remove(soonest.unwrap_or(0));

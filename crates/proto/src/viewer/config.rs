@@ -1,0 +1,26 @@
+//! What a viewer is told.
+
+use std::net::SocketAddr;
+
+use crate::{Fidelity, Rate, Span, StreamKey};
+
+/// All that a viewer knows at the start. Its upload rate, its NAT and the time are not among it.
+#[derive(Clone, Debug)]
+pub struct ViewerConfig {
+    /// Whose signature to trust.
+    pub stream: StreamKey,
+    /// Where the origin, and so its built-in tracker, listens.
+    pub origin: SocketAddr,
+    /// Where the separate trackers listen.
+    pub trackers: Vec<SocketAddr>,
+    /// This host's own address on the route to the origin. If others see the same, there is no NAT.
+    pub local: SocketAddr,
+    /// How far behind the origin a generation may be played.
+    pub max_delay: Span,
+    /// The owner's limit on upload. [`Rate::ZERO`] forwards nothing, and says so.
+    pub max_upload: Option<Rate>,
+    /// Fresh randomness.
+    pub seed: [u8; 32],
+    /// [`Fidelity::REAL`], outside simulators.
+    pub fidelity: Fidelity,
+}

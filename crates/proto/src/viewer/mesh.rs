@@ -1,0 +1,192 @@
+//! A viewer's place in the mesh: finding suppliers, keeping them, and letting them go.
+
+use std::net::SocketAddr;
+
+use rand::Rng;
+
+use super::leases;
+use super::membership::Membership;
+use super::suppliers::{Supplier, Suppliers, may_contact, slots};
+use crate::tuning::{DEAD, KEEPALIVE, UPKEEP};
+use crate::wire::{Answer, Caller, Farewell, Nat, Up};
+use crate::{Contact, Instant, LinkId, Net, Span};
+
+/// How long a supplier that was let go is left alone.
+const COOLING_OFF: Span = Span::secs(4);
+/// How many suppliers one referral names.
+const REFERRALS: usize = 3;
+/// The least time between requests for referrals: when lanes have no supplier, and otherwise.
+const REFERRAL_PAUSE: (Span, Span) = (Span::millis(600), Span::secs(3));
+/// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
+const ENOUGH_TO_GIVE: u8 = 6;
+
+pub(super) struct Mesh {
+    pub suppliers: Suppliers,
+    pub membership: Membership,
+    origin: SocketAddr,
+    /// When any supplier was last heard, if one has been since we last withdrew.
+    heard: Option<Instant>,
+    /// Referrals that were asked for are welcome until then, and no more are asked for.
+    referral_due: Instant,
+}
+
+impl Mesh {
+    pub fn new(membership: Membership, origin: SocketAddr, now: Instant) -> Self {
+        Self { suppliers: Suppliers::new(), membership, origin, heard: None, referral_due: now }
+    }
+
+    #[inline]
+    pub fn on_heard(&mut self, now: Instant) {
+        self.heard = Some(now);
+    }
+
+    /// Whether we have been frozen or cut off for so long that every neighbour has given up on us.
+    #[inline]
+    pub fn is_lost(&self, now: Instant) -> bool {
+        self.heard.is_some_and(|heard| now - heard > DEAD)
+    }
+
+    /// Whether a stranger may have us send to `address`.
+    pub fn may_contact(&self, address: SocketAddr) -> bool {
+        may_contact(address.ip(), self.origin.ip())
+    }
+
+    fn dial(&mut self, now: Instant, contacts: &[Contact], net: &mut impl Net) {
+        for &contact in contacts {
+            if self.may_contact(contact.address) {
+                self.suppliers.dial(now, contact, false, net);
+            }
+        }
+    }
+
+    /// Dials whom a tracker names. A queued viewer needs only someone to probe.
+    pub fn follow(&mut self, now: Instant, answer: &Answer, net: &mut impl Net) {
+        if let Some(key) = answer.origin {
+            self.suppliers.dial(now, Contact { address: self.origin, key }, true, net);
+        }
+        if self.membership.is_admitted() || self.suppliers.iter().count() < 2 {
+            self.dial(now, &answer.suppliers, net);
+        }
+    }
+
+    pub fn on_dialled(&mut self, now: Instant, slot: usize, seen_as: SocketAddr) {
+        self.suppliers.on_dialled(now, slot);
+        if self.suppliers.get(slot).is_some_and(|supplier| !supplier.is_origin) {
+            self.membership.on_seen(seen_as);
+        }
+        self.assign_lanes(now);
+    }
+
+    pub fn assign_lanes(&mut self, now: Instant) {
+        if self.membership.is_admitted() {
+            leases::assign(&mut self.suppliers, now);
+        }
+    }
+
+    pub fn release(&mut self, now: Instant, slot: usize, net: &mut impl Net) {
+        // Silence may be our own fault, and the origin may be all that there is.
+        let blameless = self.suppliers.get(slot).is_some_and(|it| it.is_origin || !it.is_live(now));
+        let until = if blameless { now } else { now + COOLING_OFF };
+        self.suppliers.dismiss(slot, Farewell::Surplus, until, net);
+    }
+
+    fn release_all(&mut self, now: Instant, test: impl Fn(&Supplier) -> bool, net: &mut impl Net) {
+        slots(self.suppliers.select(test)).for_each(|slot| self.release(now, slot, net));
+    }
+
+    pub fn withdraw(&mut self, now: Instant, net: &mut impl Net) {
+        self.release_all(now, |_| true, net);
+        self.heard = None;
+    }
+
+    /// A supplier that has been heard lately, at random.
+    pub fn any_supplier(&self, now: Instant, rng: &mut impl Rng) -> Option<LinkId> {
+        let linked = self.suppliers.select(|it| it.linked && now - it.heard < KEEPALIVE * 2);
+        let slot = slots(linked).nth(rng.random_range(0..linked.count_ones().max(1)) as usize)?;
+        Some(self.suppliers.get(slot)?.link)
+    }
+
+    pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
+        self.release_all(now, |it| it.linked && now - it.heard > DEAD, net);
+        if let Some(slot) =
+            leases::dispensable(&self.suppliers, now).filter(|_| self.membership.is_admitted())
+        {
+            self.release(now, slot, net);
+        }
+        self.assign_lanes(now);
+        self.suppliers.due |= self.suppliers.select(|it| {
+            // A lease that has not been confirmed in a round trip was probably lost on the way.
+            let confirmed = it.status.is_some_and(|status| status.granted == it.lanes.count());
+            let patience =
+                if confirmed { KEEPALIVE } else { (it.round_trip + UPKEEP / 2).min(KEEPALIVE) };
+            it.linked && now - it.reported >= patience
+        });
+    }
+
+    /// Asks trackers for what we lack, or neighbours if trackers are no help, and offers our `room`.
+    pub fn canvass(
+        &mut self,
+        now: Instant,
+        caller: Caller,
+        room: u32,
+        rng: &mut impl Rng,
+        net: &mut impl Net,
+    ) {
+        let need = leases::need(&self.suppliers, now);
+        let caller = Caller {
+            fed_by_origin: self.suppliers.iter().any(|(_, it)| it.is_origin),
+            starving: caller.starving || need.urgent,
+            ..self.membership.introduce(now, caller)
+        };
+        self.membership.ask(now, need, caller, net);
+        if !self.membership.is_admitted() {
+            return;
+        }
+        if self.heard.is_some() && caller.strength.is_some() {
+            let room = if self.suppliers.granted() >= ENOUGH_TO_GIVE {
+                room.min(u16::MAX.into())
+            } else {
+                0
+            };
+            self.membership.advertise(now, caller, room as u16, net);
+        }
+        if self.membership.is_stuck()
+            && now >= self.referral_due
+            && let Some(link) = self.any_supplier(now, rng)
+        {
+            net.send(link, &Up::Refer(self.membership.nat()).write(), 0);
+            self.referral_due = now + if need.urgent { REFERRAL_PAUSE.0 } else { REFERRAL_PAUSE.1 };
+        }
+    }
+
+    pub fn on_referrals(&mut self, now: Instant, contacts: &[Contact], net: &mut impl Net) {
+        if now < self.referral_due {
+            self.dial(now, &contacts[..contacts.len().min(REFERRALS)], net);
+        }
+    }
+
+    /// Some of our own suppliers that have room for a child behind `nat`, each told to expect it.
+    pub fn refer(
+        &self,
+        now: Instant,
+        child: LinkId,
+        nat: Nat,
+        rng: &mut impl Rng,
+        net: &mut impl Net,
+    ) -> Vec<Contact> {
+        let fit = self.suppliers.iter().filter_map(|(_, it)| {
+            let status = it
+                .status
+                .filter(|status| status.limit > status.granted && nat.can_reach(status.nat))?;
+            (it.is_live(now) && it.trusted && !it.is_origin).then_some((it, status.nat))
+        });
+        let skipped = rng.random_range(0..=fit.clone().count().saturating_sub(REFERRALS) as u32);
+        let introduce = |(supplier, nat): (&Supplier, Nat)| {
+            if nat != Nat::Open {
+                net.send(supplier.link, &Up::Introduce(net.address(child)).write(), 0);
+            }
+            supplier.contact
+        };
+        fit.skip(skipped as usize).take(REFERRALS).map(introduce).collect()
+    }
+}

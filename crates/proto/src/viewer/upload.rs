@@ -1,0 +1,109 @@
+//! A viewer's sending half: the [`Supply`], kept within an uplink that nobody has told it about.
+
+use super::probe::Prober;
+use super::uplink::Uplink;
+use crate::supply::Supply;
+use crate::tuning::LANES;
+use crate::wire::Feedback;
+use crate::{Fidelity, Instant, LinkId, Net, Rate, Span};
+
+/// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
+const LIMIT_SHARE: f64 = 0.95;
+/// Beyond one child for every two lanes, this many may stand by.
+const SPARE_CHILDREN: usize = 6;
+
+pub(super) struct Upload {
+    pub supply: Supply,
+    uplink: Uplink,
+    prober: Prober,
+    limit: Rate,
+    bitrate: Rate,
+}
+
+impl Upload {
+    pub fn new(limit: Option<Rate>, fidelity: Fidelity, seed: [u8; 32], now: Instant) -> Self {
+        Self {
+            supply: Supply::new(seed, now),
+            uplink: Uplink::new(now),
+            prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
+            limit: limit.map_or(Rate::bytes_per_sec(u64::MAX), |limit| limit.scaled(LIMIT_SHARE)),
+            bitrate: crate::tuning::ASSUMED_BITRATE,
+        }
+    }
+
+    pub fn estimate(&self) -> Rate {
+        self.uplink.estimate()
+    }
+
+    /// The uplink in lanes, once it has been measured.
+    pub fn strength(&self) -> Option<u16> {
+        self.prober.is_done().then(|| self.supply.capacity() as u16)
+    }
+
+    /// The same for suppliers, who give an unmeasured viewer the benefit of the doubt.
+    pub fn presumed_strength(&self) -> u16 {
+        self.strength().unwrap_or(LANES.into())
+    }
+
+    pub fn has_place_for_a_child(&self) -> bool {
+        let lanes = self.supply.capacity() as usize;
+        lanes > 0 && self.supply.children() < lanes / 2 + SPARE_CHILDREN
+    }
+
+    /// Call before anything is sent.
+    #[inline]
+    pub fn note(&mut self, now: Instant, net: &impl Net) {
+        self.uplink.note(now, net.sent());
+    }
+
+    pub fn wants_to_probe(&self, now: Instant) -> bool {
+        self.prober.is_due(now)
+    }
+
+    /// Sends a probe train to a supplier.
+    pub fn probe(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        self.prober.send(now, link, net);
+    }
+
+    /// A supplier has timed a train. Returns whether that completes the measurement.
+    pub fn on_measured(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        train: u8,
+        gap: Span,
+        net: &mut impl Net,
+    ) -> bool {
+        let Some(rate) = self.prober.on_measured(link, train, gap) else { return false };
+        self.uplink.on_probed(rate);
+        self.apply();
+        if !self.prober.is_done() {
+            self.probe(now, link, net);
+        }
+        self.prober.is_done()
+    }
+
+    pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback) {
+        self.uplink.on_feedback(now, link, feedback, self.supply.children());
+        self.apply();
+    }
+
+    /// Lanes are priced by the stream's rate.
+    pub fn set_bitrate(&mut self, bitrate: Rate) {
+        self.bitrate = bitrate;
+        self.apply();
+    }
+
+    pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
+        if self.supply.leased() == 0 {
+            self.uplink.idle();
+        }
+        self.apply();
+        self.supply.upkeep(now, net);
+    }
+
+    fn apply(&mut self) {
+        let (capacity, pace) = (self.uplink.estimate(), self.uplink.pace());
+        self.supply.set_uplink(capacity.min(self.limit), pace.min(self.limit), self.bitrate);
+    }
+}
