@@ -54,8 +54,6 @@ impl Cue {
     /// The cue, if any, in an event that happened at `now`.
     pub fn of(event: Event, now: Instant) -> Option<Self> {
         match event {
-            // The mark that ends a broadcast holds nothing for a player.
-            Event::Play { generation, .. } if generation.bytes().is_empty() => None,
             Event::Play { generation, delay, deadline } => {
                 Some(Self::Play { generation, born: now - delay, deadline })
             }
