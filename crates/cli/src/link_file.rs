@@ -15,6 +15,11 @@ pub fn parse(text: &str) -> Result<WatchLink, String> {
     from_file.as_deref().unwrap_or(text).parse().map_err(|error| format!("{error}"))
 }
 
+/// The link as one word for a shell.
+pub fn quoted(link: &WatchLink) -> String {
+    if link.paid { format!("'{link}'") } else { link.to_string() }
+}
+
 /// The link in an origin's data folder.
 pub fn read(data: &Path) -> Result<WatchLink> {
     let path = data.join(NAME);

@@ -8,8 +8,10 @@ mod origin;
 mod players;
 mod quantity;
 mod recording;
+mod relay;
 mod signals;
 mod status;
+mod ticket;
 mod tracker;
 mod watch;
 
@@ -36,6 +38,12 @@ enum Command {
     Watch(watch::Args),
     /// Introduce a broadcast's viewers to each other, to spare its origin the work
     Tracker(tracker::Args),
+    /// Lend a broadcast the upload of a rented machine
+    #[command(after_help = relay::EXAMPLE)]
+    Relay(relay::Args),
+    /// Print a link with a signed ticket: for a viewer of a paid stream, or for relays
+    #[command(after_help = ticket::EXAMPLE)]
+    Ticket(ticket::Args),
     /// Check every checksum, signature and number in an origin's log
     Verify(recording::VerifyArgs),
     /// Write out what an origin's log holds, as playable MPEG-TS
@@ -67,6 +75,8 @@ fn main() -> ExitCode {
         Command::Origin(args) => origin::run(&args),
         Command::Watch(args) => watch::run(&args),
         Command::Tracker(args) => tracker::run(&args),
+        Command::Relay(args) => relay::run(&args),
+        Command::Ticket(args) => ticket::run(&args),
         Command::Verify(args) => recording::verify(&args),
         Command::Export(args) => recording::export(&args),
         Command::Config => print(config::COMMENTED.as_bytes()),

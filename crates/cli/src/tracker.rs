@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use swarmcast_node::{Driver, clock, fresh_seed};
 use swarmcast_proto::link::NodeConfig;
-use swarmcast_proto::{Instant, Rate, Tracker, TrackerConfig, WatchLink};
+use swarmcast_proto::{Fidelity, Instant, Rate, Tracker, TrackerConfig, WatchLink};
 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
@@ -33,7 +33,14 @@ pub fn run(args: &Args) -> Result<()> {
     status.note(format!("Tracking on {}", address::reachable(socket.local_addr()?)));
 
     let stream = args.link.stream;
-    let config = TrackerConfig { stream, budget: args.cap, seed: fresh_seed()? };
+    let config = TrackerConfig {
+        stream,
+        budget: args.cap,
+        paid: args.link.paid,
+        wall_clock: clock::wall().as_secs(),
+        seed: fresh_seed()?,
+        fidelity: Fidelity::REAL,
+    };
     let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_links: 0 };
     let mut driver = Driver::new(Tracker::new(config, clock::now()), node, socket);
     let mut sent = Meter::default();

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
 use swarmcast_node::player::Cue;
 use swarmcast_node::{Driver, Udp, any_port_like, clock, fresh_seed, local_ip_towards};
 use swarmcast_proto::link::{NodeConfig, VIEWER_LINKS};
@@ -46,7 +46,8 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start();
-    let (config, socket) = prepare(args, &status)?;
+    let max_upload = if args.no_upload { Some(Rate::ZERO) } else { args.max_upload };
+    let (config, socket) = prepare(&args.link, args.listen, max_upload, &status)?;
     let mut players = Players::start(&args.players)?;
     let stop = Stop::on_signals()?;
     status.note(format!("Open {} in ffplay, mpv or VLC.", players.url()));
@@ -59,7 +60,7 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     let mut progress = Progress::new();
-    while !stop.is_asked() && progress.state != State::Ended && players.is_open() {
+    while !stop.is_asked() && !progress.is_over() && players.is_open() {
         driver.turn(Instant::NEVER, |viewer, now| {
             while let Some(event) = viewer.poll_event() {
                 progress.observe(&event, now, &status);
@@ -72,6 +73,9 @@ pub fn run(args: &Args) -> Result<()> {
 
     let ended = progress.state == State::Ended;
     let tally = players.finish(if ended { MAX_DELAY } else { GRACE_AFTER_SIGNAL }, &stop)?;
+    if let State::Refused(Refusal::Ticket(why)) = progress.state {
+        bail!(why);
+    }
     status.note(format!(
         "{}: {tally}, sent {}.",
         if ended { "The broadcast has ended" } else { "Stopped" },
@@ -80,9 +84,15 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn prepare(args: &Args, status: &Status) -> Result<(ViewerConfig, Udp)> {
-    let origin = address::resolve(&args.link.origin, args.listen)?;
-    let socket = address::listen(args.listen.unwrap_or(any_port_like(origin)))?;
+/// Finds the swarm and opens a socket to it.
+pub fn prepare(
+    link: &WatchLink,
+    listen: Option<SocketAddr>,
+    max_upload: Option<Rate>,
+    status: &Status,
+) -> Result<(ViewerConfig, Udp)> {
+    let origin = address::resolve(&link.origin, listen)?;
+    let socket = address::listen(listen.unwrap_or(any_port_like(origin)))?;
     let mut local = socket.local_addr()?;
     if local.ip().is_unspecified() {
         local.set_ip(local_ip_towards(origin).map_err(|error| {
@@ -90,17 +100,18 @@ fn prepare(args: &Args, status: &Status) -> Result<(ViewerConfig, Udp)> {
         })?);
     }
     // No tracker is needed, so one that cannot be found is no reason to stay away.
-    let trackers = args.link.trackers.iter().filter_map(|name| {
+    let trackers = link.trackers.iter().filter_map(|name| {
         let found = address::resolve(name, Some(origin));
         found.map_err(|error| status.note(format!("Doing without a tracker: {error}"))).ok()
     });
     let config = ViewerConfig {
-        stream: args.link.stream,
+        stream: link.stream,
         origin,
         trackers: trackers.collect(),
         local,
         max_delay: MAX_DELAY,
-        max_upload: if args.no_upload { Some(Rate::ZERO) } else { args.max_upload },
+        max_upload,
+        ticket: link.ticket.clone(),
         seed: fresh_seed()?,
         fidelity: Fidelity::REAL,
     };
@@ -120,6 +131,10 @@ impl Progress {
     fn new() -> Self {
         let (delay, received, sent) = Default::default();
         Self { state: State::Connecting, since: clock::now(), delay, received, sent }
+    }
+
+    fn is_over(&self) -> bool {
+        matches!(self.state, State::Ended | State::Refused(Refusal::Ticket(_)))
     }
 
     fn observe(&mut self, event: &Event, now: Instant, status: &Status) {
@@ -162,6 +177,7 @@ impl Progress {
             (State::Queued { estimate: None }, _) => "queued".into(),
             (State::Refused(Refusal::Full), _) => "the swarm is full; asking again".into(),
             (State::Refused(Refusal::Shed), _) => "the swarm ran short; asking again".into(),
+            (State::Refused(Refusal::Ticket(why)), _) => why.to_string(),
             (State::Live, Some(delay)) => format!("live, {:.1} s behind", delay.as_secs_f64()),
             (State::Live, None) => "waiting for video".into(),
             (State::Ended, _) => "ended".into(),

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS, VIEWER_LINKS};
+use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS, RELAY_LINKS, VIEWER_LINKS};
 use swarmcast_proto::{
-    Epoch, Fidelity, OriginConfig, Rate, SigningKey, StreamKey, TrackerConfig, ViewerConfig,
+    Claims, Epoch, Fidelity, OriginConfig, Rate, SigningKey, StreamKey, Ticket, TicketPolicy,
+    TrackerConfig, ViewerConfig,
 };
 
 use crate::world::{HostId, HostKind, World};
@@ -35,7 +36,10 @@ impl<'w> Configs<'w> {
         let (cap, max_links) = match self.world.host(host).kind {
             HostKind::Origin => (Some(self.world.scenario.origin.cap), ORIGIN_LINKS),
             HostKind::Tracker => (Some(TRACKER_CAP), 0),
-            HostKind::Viewer { .. } => (None, VIEWER_LINKS),
+            HostKind::Viewer { .. } => match self.world.relay_cap(host) {
+                Some(cap) => (Some(cap), RELAY_LINKS),
+                None => (None, VIEWER_LINKS),
+            },
         };
         NodeConfig { stream: self.stream(), seed, cap, max_links }
     }
@@ -54,6 +58,7 @@ impl<'w> Configs<'w> {
             max_delay: scenario.stream.max_delay,
             last_epoch,
             wall_clock,
+            tickets: TicketPolicy { required: scenario.origin.tickets, issuers: Vec::new() },
             seed,
             fidelity: self.fidelity,
         }
@@ -61,11 +66,31 @@ impl<'w> Configs<'w> {
 
     /// A separate tracker.
     pub fn tracker(&self, seed: [u8; 32]) -> TrackerConfig {
-        TrackerConfig { stream: self.stream(), budget: TRACKER_CAP, seed }
+        let (paid, fidelity) = (self.world.scenario.origin.tickets, self.fidelity);
+        // The lab's tickets outlast any run, so the date does not matter.
+        TrackerConfig {
+            stream: self.stream(),
+            budget: TRACKER_CAP,
+            paid,
+            wall_clock: 0,
+            seed,
+            fidelity,
+        }
     }
 
-    /// A viewer whose socket is at `local`.
-    pub fn viewer(&self, local: SocketAddr, seed: [u8; 32]) -> ViewerConfig {
+    /// What the broadcaster would have given whoever is on `host`.
+    fn ticket(&self, host: HostId) -> Option<Ticket> {
+        let relay = self.world.relay_cap(host).is_some();
+        (relay || self.world.scenario.origin.tickets).then(|| {
+            let claims =
+                Claims { expires_s: u32::MAX.into(), subject: Some(host.0.to_string()), relay };
+            Ticket::mint(&claims, &self.stream(), &self.key, self.fidelity)
+                .expect("the subject is short")
+        })
+    }
+
+    /// The viewer or relay on `host`, whose socket is at `local`.
+    pub fn viewer(&self, host: HostId, local: SocketAddr, seed: [u8; 32]) -> ViewerConfig {
         let world = self.world;
         ViewerConfig {
             stream: self.stream(),
@@ -73,7 +98,8 @@ impl<'w> Configs<'w> {
             trackers: world.trackers().map(|id| world.server_address(id)).collect(),
             local,
             max_delay: world.scenario.stream.max_delay,
-            max_upload: None,
+            max_upload: world.relay_cap(host),
+            ticket: self.ticket(host),
             seed,
             fidelity: self.fidelity,
         }

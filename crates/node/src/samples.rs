@@ -16,6 +16,7 @@ pub fn origin_with(script: &str) -> Origin {
         max_delay: Span::secs(8),
         last_epoch: None,
         wall_clock: 1,
+        tickets: Default::default(),
         seed: [2; 32],
         fidelity: Fidelity::REAL,
     };

@@ -1,10 +1,10 @@
-//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...`.
+//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?paid&ticket=TICKET`.
 
 use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
 
-use crate::StreamKey;
+use crate::{MalformedTicket, StreamKey, Ticket};
 
 const SCHEME: &str = "swarmcast://";
 const MAX_TRACKERS: usize = 32;
@@ -18,6 +18,10 @@ pub struct WatchLink {
     pub origin: String,
     /// Trackers besides the origin's own, each as `host:port`.
     pub trackers: Vec<String>,
+    /// The stream needs tickets. This is how separate trackers know.
+    pub paid: bool,
+    /// The ticket of whoever the link was made for.
+    pub ticket: Option<Ticket>,
 }
 
 /// Why some text is not a [`WatchLink`]. Each message is one line that says how to mend it.
@@ -35,12 +39,23 @@ pub enum WatchLinkError {
     /// It lists more trackers than a viewer will ask.
     #[error("the link lists more than {MAX_TRACKERS} trackers; remove some")]
     TooManyTrackers,
+    /// Its ticket is damaged.
+    #[error(transparent)]
+    Ticket(#[from] MalformedTicket),
+    /// Something else follows the `?`.
+    #[error("only paid and ticket=TICKET may follow the ? in a link; copy the link again")]
+    Option,
 }
 
 impl fmt::Display for WatchLink {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{SCHEME}{}@{}", hex::encode(self.stream.0), self.origin)?;
-        self.trackers.iter().try_for_each(|tracker| write!(f, ",{tracker}"))
+        self.trackers.iter().try_for_each(|tracker| write!(f, ",{tracker}"))?;
+        if self.paid {
+            f.write_str("?paid")?;
+        }
+        let separator = if self.paid { '&' } else { '?' };
+        self.ticket.iter().try_for_each(|ticket| write!(f, "{separator}ticket={}", ticket.as_str()))
     }
 }
 
@@ -52,13 +67,22 @@ impl FromStr for WatchLink {
             .and_then(|rest| rest.split_once('@'))
             .ok_or(WatchLinkError::Outline)?;
         let stream = StreamKey(hex::FromHex::from_hex(key).map_err(|_| WatchLinkError::Key)?);
+        let (addresses, options) = addresses.split_once('?').unwrap_or((addresses, ""));
         let mut addresses = addresses.split(',').map(host_and_port);
         let origin = addresses.next().ok_or(WatchLinkError::Outline)??;
         let trackers = addresses.collect::<Result<Vec<_>, _>>()?;
         if trackers.len() > MAX_TRACKERS {
             return Err(WatchLinkError::TooManyTrackers);
         }
-        Ok(Self { stream, origin, trackers })
+        let mut link = Self { stream, origin, trackers, paid: false, ticket: None };
+        for option in options.split_terminator('&') {
+            match option.strip_prefix("ticket=") {
+                Some(ticket) => link.ticket = Some(ticket.parse()?),
+                None if option == "paid" => link.paid = true,
+                None => return Err(WatchLinkError::Option),
+            }
+        }
+        Ok(link)
     }
 }
 
@@ -89,6 +113,22 @@ mod tests {
         assert_eq!(link.origin, "example.org:7000");
         assert_eq!(link.trackers, ["[2001:db8::1]:1", "192.0.2.1:65535"]);
         assert_eq!(link.to_string().parse(), Ok(link));
+    }
+
+    #[test]
+    fn a_link_carries_a_ticket_and_says_whether_one_is_needed() {
+        for (options, paid, ticket) in [
+            ("?paid", true, None),
+            ("?ticket=a.b.c", false, Some("a.b.c")),
+            ("?paid&ticket=a.b.c", true, Some("a.b.c")),
+        ] {
+            let link = parse(&format!("a:1,b:2{options}")).unwrap();
+            assert_eq!((link.paid, link.ticket.as_ref().map(Ticket::as_str)), (paid, ticket));
+            assert!(link.to_string().ends_with(&format!("b:2{options}")));
+            assert!(!format!("{link:?}").contains("a.b.c"));
+        }
+        assert_eq!(parse("a:1?ticket=a.b"), Err(MalformedTicket.into()));
+        assert_eq!(parse("a:1?pai"), Err(WatchLinkError::Option));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKe
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{MAX_DELAY, address, link_file};
+use crate::{MAX_DELAY, address, link_file, ticket};
 use broadcast::Broadcast;
 
 pub const EXAMPLE: &str = "\
@@ -53,9 +53,12 @@ pub struct Args {
     /// The most disk that the log may take, in MB, GB or TB; the oldest goes first
     #[arg(long, value_name = "SIZE", default_value = "2GB", value_parser = parse_retention)]
     retain: u64,
+    #[command(flatten)]
+    tickets: ticket::PolicyArgs,
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    let tickets = args.tickets.load()?;
     let folder = DataFolder::lock(&args.data)?;
     let key = obtain_key(args, &folder)?;
     let stream = key.stream();
@@ -72,6 +75,7 @@ pub fn run(args: &Args) -> Result<()> {
         max_delay: MAX_DELAY,
         last_epoch: log.last_epoch(),
         wall_clock: clock::wall().as_secs(),
+        tickets,
         seed: fresh_seed()?,
         fidelity: Fidelity::REAL,
     };
@@ -81,7 +85,10 @@ pub fn run(args: &Args) -> Result<()> {
     if let bytes @ 1.. = log.discarded_bytes() {
         status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));
     }
-    status.note(format!("Watch with: swarmcast watch {link}"));
+    status.note(format!("Watch with: swarmcast watch {}", link_file::quoted(&link)));
+    if link.paid {
+        status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
+    }
     let ingest = Ingest::start(input, socket.waker());
     let recorder = Recorder::start(log, socket.waker());
     let driver = Driver::new(Origin::new(config, clock::now()), node, socket);
@@ -119,7 +126,8 @@ fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<WatchL
         Some((host_and_port, _)) if host_and_port.contains(':') => host_and_port.to_owned(),
         Some((host, _)) => format!("{host}:{}", bound.port()),
     };
-    let text = WatchLink { stream, origin, trackers: args.trackers.clone() }.to_string();
+    let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
+    let text = WatchLink { stream, origin, trackers, paid, ticket: None }.to_string();
     text.parse().map_err(|error| anyhow!("check --advertise and --tracker: {error}"))
 }
 

@@ -44,7 +44,8 @@ impl Supplier {
             pulls,
             ..honest
         };
-        let repeat = Report { pulls: Vec::new(), feedback: Feedback::default(), ..greedy };
+        let repeat =
+            Report { pulls: Vec::new(), feedback: Feedback::default(), pass: None, ..greedy };
         self.last_report = Some(repeat);
         Up::Report(greedy).write()
     }

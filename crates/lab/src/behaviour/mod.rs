@@ -34,7 +34,7 @@ impl Actor {
         let seed = u64::from_le_bytes(*config.seed.first_chunk().expect("a seed has 32 bytes"));
         let dice = || Dice::new(seed, Purpose::Machine, 0);
         let tactic: Option<Box<dyn Tactic>> = match behaviour {
-            Behaviour::Honest | Behaviour::Freeload => None,
+            Behaviour::Honest | Behaviour::Freeload | Behaviour::Relay(_) => None,
             Behaviour::Blackhole => Some(Box::new(Blackhole::new(now))),
             Behaviour::Pollute => Some(Box::new(Polluter::new(dice()))),
             Behaviour::PolluteSly => Some(Box::new(SlyPolluter::new(dice(), now))),

@@ -1,6 +1,7 @@
 //! How a run was made.
 
 use serde::Serialize;
+use swarmcast_proto::{Audience, Instant};
 
 /// How a run was made, and what it cost.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -19,6 +20,9 @@ pub struct Run {
     pub peak_rss_mb: f64,
     /// Reasons to doubt the figures, such as a machine that was too busy. The terminal shows them.
     pub warnings: Vec<String>,
+    /// What a simulated origin's dashboard showed each second. No figure is worked out from it.
+    #[serde(skip)]
+    pub dashboard: Vec<(Instant, Audience)>,
     /// Whatever else the mode has to say about itself.
     #[serde(flatten)]
     pub details: serde_json::Map<String, serde_json::Value>,

@@ -66,6 +66,7 @@ impl Record {
             ("load", json!(load)),
         ];
         Run {
+            dashboard: Vec::new(),
             mode: "run".into(),
             payloads: "full".into(),
             seed: scenario.seed,

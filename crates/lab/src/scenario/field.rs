@@ -143,6 +143,10 @@ impl<'a> Field<'a> {
         self.value.as_str().map_or_else(|| self.mistyped("a string"), Ok)
     }
 
+    pub fn flag(&self) -> Parsed<bool> {
+        self.value.as_bool().map_or_else(|| self.mistyped("true or false"), Ok)
+    }
+
     /// The value that goes with this field's word.
     pub fn choice<T: Copy>(&self, choices: &[(&str, T)]) -> Parsed<T> {
         let words: Vec<_> = choices.iter().map(|(word, _)| *word).collect();

@@ -26,7 +26,7 @@ pub struct Scenario {
     pub origin: OriginHost,
     /// What lies between the hosts.
     pub network: Network,
-    /// The audience.
+    /// The audience, and then the broadcaster's relays.
     pub groups: Vec<Group>,
     /// What goes wrong, in the file's order.
     pub faults: Vec<Fault>,
@@ -70,6 +70,8 @@ pub struct OriginHost {
     pub region: usize,
     /// Separate trackers, beside the built-in one.
     pub trackers: usize,
+    /// The stream is paid for, and every viewer has a ticket of its own.
+    pub tickets: bool,
 }
 
 /// What lies between the hosts.
@@ -144,6 +146,8 @@ pub enum Behaviour {
     PolluteSly,
     /// Asks for everything and uploads nothing.
     Hog,
+    /// Is one of the broadcaster's relays, and was told to send no more than this.
+    Relay(Rate),
 }
 
 impl Behaviour {

@@ -23,7 +23,7 @@ impl FromStr for Scenario {
     fn from_str(text: &str) -> Parsed<Self> {
         let document = document(text)?;
         let root = Table::root(text, &document)
-            .only("seed duration_s stream origin network viewers faults")?;
+            .only("seed duration_s stream origin network viewers relays faults")?;
         let network = network(root.need("network")?)?;
         let mut scenario = Self {
             seed: root.maybe("seed", |seed| seed.whole(u64::MAX))?.unwrap_or(1),
@@ -36,6 +36,9 @@ impl FromStr for Scenario {
         };
         for field in root.maybe("viewers", |all| all.list())?.unwrap_or_default() {
             scenario.groups.push(group(field, &scenario)?);
+        }
+        for field in root.maybe("relays", |all| all.list())?.unwrap_or_default() {
+            scenario.groups.push(relays(field, &scenario)?);
         }
         for field in root.maybe("faults", |all| all.list())?.unwrap_or_default() {
             scenario.faults.push(fault(field, &scenario)?);
@@ -56,11 +59,12 @@ fn stream(field: Field) -> Parsed<Stream> {
 }
 
 fn origin(field: Field, network: &Network) -> Parsed<OriginHost> {
-    let table = field.table()?.only("cap_kbps region trackers")?;
+    let table = field.table()?.only("cap_kbps region trackers tickets")?;
     Ok(OriginHost {
         cap: kbps(table.need("cap_kbps")?.number(KBPS)?),
         region: table.need("region")?.index_in(&network.regions)?,
         trackers: table.maybe("trackers", |count| count.whole(1_000))?.unwrap_or(0) as usize,
+        tickets: table.maybe("tickets", |tickets| tickets.flag())?.unwrap_or(false),
     })
 }
 
@@ -133,15 +137,41 @@ fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
         access: table.range_or("access_ms", [2.0, 20.0], MILLIS)?.map(millis),
         cross_traffic: table.number_or("cross_traffic", 0.0, SHARE)?,
         extra_loss: table.number_or("extra_loss", 0.0, SHARE)?,
-        regions: table
-            .maybe("regions", |shares| region_shares(&shares, regions))?
-            .unwrap_or_else(|| vec![1.0 / regions.len() as f64; regions.len()]),
+        regions: spread(&table, regions)?,
         nat: table.maybe("nat", |nat| nat.choice(NATS))?.unwrap_or(Nat::None),
         clock_error: table.range_or("clock_error_s", [0.0, 0.0], -1e9..=1e9)?.map(secs),
         behaviour: table
             .maybe("behaviour", |behaviour| behaviour.choice(BEHAVIOURS))?
             .unwrap_or(Behaviour::Honest),
     })
+}
+
+/// Relays are a group like any other, on links such as a data centre has.
+fn relays(field: Field, scenario: &Scenario) -> Parsed<Group> {
+    let table = field.table()?.only("name count cap_kbps upload_kbps join_s regions")?;
+    let cap = table.need("cap_kbps")?.number(KBPS)?;
+    let exactly = |value| Between { low: value, high: value };
+    let from_the_start = exactly(0.0).map(|seconds| Instant::ZERO + secs(seconds));
+    Ok(Group {
+        name: new_name(&table.need("name")?, &group_names(scenario))?,
+        count: table.need("count")?.whole(10_000)? as usize,
+        join: table.maybe("join_s", |join| window(&join, scenario))?.unwrap_or(from_the_start),
+        upload: table.range_or("upload_kbps", [cap, cap], KBPS)?.map(kbps),
+        download: exactly(cap.max(100_000.0)).map(kbps),
+        buffer: exactly(50.0).map(millis),
+        access: exactly(2.0).map(millis),
+        cross_traffic: 0.0,
+        extra_loss: 0.0,
+        regions: spread(&table, &scenario.network.regions)?,
+        nat: Nat::None,
+        clock_error: exactly(0.0).map(secs),
+        behaviour: Behaviour::Relay(kbps(cap)),
+    })
+}
+
+fn spread(table: &Table, regions: &[String]) -> Parsed<Vec<f64>> {
+    let given = table.maybe("regions", |shares| region_shares(&shares, regions))?;
+    Ok(given.unwrap_or_else(|| vec![1.0 / regions.len() as f64; regions.len()]))
 }
 
 fn region_shares(field: &Field, regions: &[String]) -> Parsed<Vec<f64>> {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::link::Outbox;
-use swarmcast_proto::{Instant, Rate, ViewerStats};
+use swarmcast_proto::{Audience, Instant, Rate, ViewerStats};
 
 use crate::tally::{Ledger, Tally};
 use crate::world::{Change, Dice, HostId};
@@ -67,6 +67,11 @@ pub trait Cast: Sync {
 
     /// Called between windows, to enter what the origin did in the last.
     fn update(&self, ledger: &mut Ledger);
+
+    /// What the origin made of its swarm, second by second.
+    fn dashboard(&self) -> Vec<(Instant, Audience)> {
+        Vec::new()
+    }
 
     /// When the origin last sent this host stream data.
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant>;

@@ -19,11 +19,11 @@ pub use addresses::Addresses;
 pub use dice::{Dice, Purpose};
 pub use host::{Host, HostId, HostKind};
 pub use line::{Flight, Line, Sent};
-use swarmcast_proto::{Instant, SigningKey, Span};
+use swarmcast_proto::{Instant, Rate, SigningKey, Span};
 pub use timeline::{Action, Change, Timeline};
 pub use victims::Meters;
 
-use crate::scenario::{FaultKind, Scenario};
+use crate::scenario::{Behaviour, FaultKind, Scenario};
 
 /// Where the origin and the trackers listen.
 const SERVER_PORT: u16 = 7400;
@@ -97,6 +97,13 @@ impl World {
     /// What was drawn for a host.
     pub fn host(&self, id: HostId) -> &Host {
         &self.hosts[id.index()]
+    }
+
+    /// What the relay on a host may send, if there is one.
+    pub fn relay_cap(&self, id: HostId) -> Option<Rate> {
+        let HostKind::Viewer { group } = self.host(id).kind else { return None };
+        let Behaviour::Relay(cap) = self.scenario.groups[group].behaviour else { return None };
+        Some(cap)
     }
 
     /// A host's own stream of randomness for `purpose`.

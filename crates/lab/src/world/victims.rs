@@ -30,7 +30,9 @@ impl Candidates {
     pub fn new(world: &World, victims: &Victims) -> Self {
         let matches = |id: &HostId| {
             let host = world.host(*id);
-            victims.group.is_none_or(|group| host.kind == HostKind::Viewer { group })
+            // Relays are not viewers, so they are hit only by a fault that names their group.
+            let named = |group| host.kind == HostKind::Viewer { group };
+            victims.group.map_or(world.relay_cap(*id).is_none(), named)
                 && victims.region.is_none_or(|region| host.region == region)
         };
         let hosts = world.viewers().filter(matches).map(|id| (id, 0)).collect();

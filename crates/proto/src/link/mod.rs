@@ -26,5 +26,7 @@ pub use outbox::{Outbox, Transmit};
 
 /// [`NodeConfig::max_links`] for a viewer.
 pub const VIEWER_LINKS: usize = 512;
+/// [`NodeConfig::max_links`] for a relay, which supplies thousands of viewers.
+pub const RELAY_LINKS: usize = 60_000;
 /// [`NodeConfig::max_links`] for an origin, which gives thin shares to many viewers.
 pub const ORIGIN_LINKS: usize = 30_000;

@@ -13,13 +13,14 @@ use self::cutter::{Cut, Cutter};
 use self::timekeeper::Timekeeper;
 use crate::generation::blocks_for;
 use crate::supply::Supply;
+use crate::ticket::{Booth, Door, Inspector};
 use crate::tracker::Seat;
 use crate::tuning::{SEED_LEASE, STRONG, UPKEEP, VIEWER_LOAD};
 use crate::window::Window;
 use crate::wire::{Postcard, Up};
 use crate::{
-    Epoch, Fidelity, Generation, GenerationId, Instant, Lanes, LinkId, Manifest, Net, Rate, Role,
-    SigningKey, Span, Tracker, TrackerConfig,
+    Audience, Epoch, Fidelity, Generation, GenerationId, Instant, Lanes, LinkId, Manifest, Net,
+    Rate, Role, SigningKey, Span, TicketPolicy, Tracker, TrackerConfig,
 };
 
 /// The share of the cap that the origin paces itself to, just inside the link layer's hard gate.
@@ -45,6 +46,8 @@ pub struct OriginConfig {
     pub last_epoch: Option<Epoch>,
     /// Its wall clock, in Unix seconds. A wrong one costs time, never safety.
     pub wall_clock: u64,
+    /// Who may watch.
+    pub tickets: TicketPolicy,
     /// Fresh randomness. It must differ at every start.
     pub seed: [u8; 32],
     /// [`Fidelity::REAL`], outside simulators.
@@ -90,6 +93,14 @@ impl Origin {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let count = config.wall_clock.max(config.last_epoch.map_or(1, |last| last.count + 1));
         let budget = config.cap.scaled(TRACKER_SHARE);
+        let OriginConfig { wall_clock, fidelity, .. } = config;
+        let (stream, paid) = (config.key.stream(), config.tickets.required);
+        let mut supply = Supply::new(rng.random(), now);
+        let inspector = Inspector { stream, fidelity, calendar: (wall_clock, now) };
+        supply.door = Some(Box::new(Door::new(inspector, paid)));
+        let tracker =
+            TrackerConfig { stream, budget, paid, wall_clock, seed: rng.random(), fidelity };
+        let booth = Booth::new(config.key.clone(), config.tickets.clone());
         Self {
             started: now,
             next: GenerationId { epoch: Epoch { count, nonce: rng.random() }, seq: 0 },
@@ -99,11 +110,8 @@ impl Origin {
             recording: VecDeque::new(),
             durable: Vec::new(),
             window: Window::new(config.max_delay),
-            supply: Supply::new(rng.random(), now),
-            tracker: Tracker::new(
-                TrackerConfig { stream: config.key.stream(), budget, seed: rng.random() },
-                now,
-            ),
+            supply,
+            tracker: Tracker::new(tracker, now).with_booth(booth),
             timekeeper: Timekeeper::new(),
             ended: None,
             published: 0,
@@ -156,6 +164,11 @@ impl Origin {
     /// A snapshot.
     pub fn stats(&self) -> OriginStats {
         OriginStats { published: self.published, children: self.supply.children() }
+    }
+
+    /// How the whole swarm is doing, as far as the origin can tell.
+    pub fn audience(&self) -> Audience {
+        self.tracker.audience(Lanes::price(self.window.bitrate()))
     }
 
     fn sign_cuts(&mut self, now: Instant) {

@@ -21,9 +21,10 @@ pub(crate) use self::stock::{Mix, Stock};
 use self::train::Train;
 use self::waves::{Due, Waves};
 use crate::generation::MAX_BLOCK_LEN;
+use crate::ticket::Door;
 use crate::tuning::*;
 use crate::window::Window;
-use crate::wire::{Down, DownBody, Farewell, Message, Nat, Probe, Pull, Report, Status, Up};
+use crate::wire::{Down, DownBody, Farewell, Message, Nat, Probe, Pull, Report, Shown, Status, Up};
 use crate::{Instant, Lanes, LinkId, Manifest, Net, Rate, Span};
 
 /// What a digest or a list of referrals costs a child's allowance, in packets.
@@ -54,6 +55,8 @@ pub(crate) struct Supply {
     /// How many packets of large pulls may wait.
     bulk_depth: u32,
     pub output: Output,
+    /// Checks passes: at the origin, and at every viewer of a paid stream.
+    pub door: Option<Box<Door>>,
     rng: ChaCha8Rng,
 }
 
@@ -71,6 +74,7 @@ impl Supply {
             stream_pps: 0.0,
             bulk_depth: 0,
             output: Output::default(),
+            door: None,
             rng: ChaCha8Rng::from_seed(seed),
         }
     }
@@ -93,10 +97,11 @@ impl Supply {
         self.children.ledger.room(NEWCOMER_LOAD)
     }
 
-    /// The child with the poorest uplink, and that uplink in lanes.
+    /// The child with the poorest uplink, and that uplink in lanes. It is never a relay.
     pub fn weakest(&self) -> Option<(LinkId, u16)> {
         self.children
             .iter()
+            .filter(|child| !self.door.as_ref().is_some_and(|door| door.is_relay(child.link)))
             .map(|child| (child.link, child.strength))
             .min_by_key(|&(_, strength)| strength)
     }
@@ -123,12 +128,25 @@ impl Supply {
     }
 
     pub fn add(&mut self, now: Instant, link: LinkId) {
-        self.children.add(now, link);
+        if !self.door.as_mut().is_some_and(|door| door.holds(now, link)) {
+            self.children.add(now, link);
+        }
+    }
+
+    /// Makes a child of a link whose pass is good, and closes one whose pass is not.
+    #[cold]
+    fn on_pass(&mut self, now: Instant, link: LinkId, shown: &Shown, net: &mut impl Net) {
+        if self.door.as_mut().is_some_and(|door| !door.check(now, link, shown, net)) {
+            self.dismiss(now, link, net);
+        } else if self.children.get_mut(link).is_none() {
+            self.children.add(now, link);
+        }
     }
 
     /// Forgets a child whose link has closed.
     pub fn remove(&mut self, link: LinkId) {
         self.children.remove(link);
+        self.door.iter_mut().for_each(|door| door.forget(link));
         self.trains.retain(|(owner, _)| *owner != link);
     }
 
@@ -202,6 +220,9 @@ impl Supply {
         window: &Window,
         net: &mut impl Net,
     ) -> bool {
+        if let Up::Report(Report { pass: Some(shown), .. }) = up {
+            self.on_pass(now, link, shown, net);
+        }
         let Some(child) = self.children.get_mut(link) else { return false };
         child.heard = now;
         match up {
@@ -342,6 +363,9 @@ impl Supply {
         for link in self.children.select(|child| now - child.heard > DEAD) {
             self.remove(link);
             net.close(link);
+        }
+        for link in self.door.as_ref().map(|door| door.unwelcome(now)).unwrap_or_default() {
+            self.dismiss(now, link, net);
         }
         for link in self.children.trim() {
             self.say(now, link, DownBody::Bare, net);

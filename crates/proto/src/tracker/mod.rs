@@ -2,6 +2,8 @@
 
 mod admission;
 mod pool;
+mod relays;
+mod survey;
 
 use std::net::SocketAddr;
 
@@ -10,10 +12,14 @@ use rand_chacha::ChaCha8Rng;
 
 use self::admission::Admission;
 use self::pool::Pool;
+use self::relays::Relays;
+pub use self::survey::Audience;
+use self::survey::Survey;
 use crate::bucket::Bucket;
-use crate::tuning::{STRONG, UPKEEP};
+use crate::ticket::{Booth, Gate, Inspector};
+use crate::tuning::{LANES, STRONG, UPKEEP};
 use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Verdict};
-use crate::{Instant, LinkId, LinkKey, Net, Rate, Role, Span, StreamKey, UDP_OVERHEAD};
+use crate::{Fidelity, Instant, LinkId, LinkKey, Net, Rate, Role, Span, StreamKey, UDP_OVERHEAD};
 
 /// A cookie is good for one to two of these.
 const COOKIE_PERIOD: Span = Span::secs(300);
@@ -31,8 +37,14 @@ pub struct TrackerConfig {
     pub stream: StreamKey,
     /// The most IP bytes that it should send in a second.
     pub budget: Rate,
+    /// It answers nobody who does not show a pass.
+    pub paid: bool,
+    /// Its wall clock, in Unix seconds, by which passes expire.
+    pub wall_clock: u64,
     /// Fresh randomness.
     pub seed: [u8; 32],
+    /// [`Fidelity::REAL`], outside simulators.
+    pub fidelity: Fidelity,
 }
 
 /// A snapshot of a tracker.
@@ -66,7 +78,10 @@ pub struct Tracker {
     spent: u64,
     egress: Rate,
     cookie_key: [u8; 32],
+    gate: Gate,
     pool: Pool,
+    relays: Relays,
+    survey: Survey,
     admission: Admission,
     origin: Option<Seat>,
     /// How many more viewers may be sent to the origin for now.
@@ -81,13 +96,18 @@ impl Tracker {
     pub fn new(config: TrackerConfig, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let secret: [u8; 32] = rng.random();
+        let TrackerConfig { stream, fidelity, .. } = config;
+        let inspector = Inspector { stream, fidelity, calendar: (config.wall_clock, now) };
         Self {
             budget: config.budget,
             allowance: Bucket::new(0.0, now),
             spent: 0,
             egress: Rate::ZERO,
             cookie_key: blake3::keyed_hash(&secret, &config.stream.0).into(),
+            gate: Gate::new(inspector, config.paid, now),
             pool: Pool::default(),
+            relays: Relays::new(),
+            survey: Survey::new(),
             admission: Admission::default(),
             origin: None,
             invitations: 0.0,
@@ -100,6 +120,31 @@ impl Tracker {
     /// A snapshot.
     pub fn stats(&self) -> TrackerStats {
         TrackerStats { adverts: self.pool.census().viewers, answered: self.answered }
+    }
+
+    /// Lets the origin's own tracker exchange tickets for passes.
+    pub(crate) fn with_booth(mut self, booth: Booth) -> Self {
+        self.gate.booth = Some(booth);
+        self
+    }
+
+    /// The swarm as this tracker sees it, given what a lane costs.
+    pub(crate) fn audience(&self, lane: Rate) -> Audience {
+        let (census, price) = (self.pool.census(), |lanes: u64| lane.scaled(lanes as f64));
+        Audience {
+            watching: census.viewers,
+            supply: price(census.capacity + u64::from(self.own_capacity())),
+            demand: price(census.viewers as u64 * u64::from(LANES)),
+            demand_each: price(LANES.into()),
+            relays: self.relays.count(),
+            relay_supply: price(self.relays.capacity().into()),
+            ..self.survey.audience()
+        }
+    }
+
+    /// The lanes that the broadcaster's own machines can carry.
+    fn own_capacity(&self) -> u32 {
+        self.origin.map_or(0, |seat| seat.capacity).saturating_add(self.relays.capacity())
     }
 
     /// What it has been sending lately.
@@ -137,7 +182,16 @@ impl Tracker {
         postcard: Postcard,
         net: &mut impl Net,
     ) {
-        let (Postcard::Ask(caller, _) | Postcard::Advertise(caller, _)) = postcard else { return };
+        let (shown, postcard) = match postcard {
+            Postcard::Show(shown, inner) => (Some(shown), *inner),
+            bare => (None, bare),
+        };
+        let (Postcard::Ask(caller, _)
+        | Postcard::Advertise(caller, _)
+        | Postcard::Redeem(caller, _)) = postcard
+        else {
+            return;
+        };
         if !self.can_reply(now) {
             return;
         }
@@ -150,12 +204,51 @@ impl Tracker {
                 net,
             );
         }
-        let answer = match postcard {
-            Postcard::Advertise(_, advert) => self.on_advert(now, from, &caller, advert),
-            Postcard::Ask(_, count) => self.on_ask(now, from, &caller, count.into(), net),
-            _ => return,
+        let denied = |why| Postcard::Denied(caller.token, why);
+        let reply = match postcard {
+            Postcard::Redeem(_, redemption) => {
+                self.gate.redeem(now, from, &redemption).map(|outcome| {
+                    outcome.map_or_else(denied, |pass| Postcard::Pass(caller.token, Box::new(pass)))
+                })
+            }
+            _ => match self.gate.admit(now, from, caller.cookie, shown.as_deref()) {
+                Some(Ok(relay)) => {
+                    self.answer(now, from, &postcard, relay, net).map(Postcard::Answer)
+                }
+                Some(Err(why)) => Some(denied(why)),
+                None => None,
+            },
         };
-        self.post(from, &Postcard::Answer(answer), net);
+        reply.inspect(|reply| self.post(from, reply, net));
+    }
+
+    /// For a caller that has proved its address and, if need be, its right to watch.
+    fn answer(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        postcard: &Postcard,
+        relay: bool,
+        net: &mut impl Net,
+    ) -> Option<Answer> {
+        let (Postcard::Ask(caller, _) | Postcard::Advertise(caller, _)) = *postcard else {
+            return None;
+        };
+        if !relay {
+            self.survey.note(caller.sample, self.advert_interval());
+        }
+        let mut answer = match *postcard {
+            Postcard::Advertise(_, advert) if relay => {
+                self.relays.on_advert(now, from, &caller, advert)
+            }
+            Postcard::Advertise(_, advert) => self.on_advert(now, from, &caller, advert),
+            Postcard::Ask(_, count) => self.on_ask(now, from, &caller, count.into(), relay, net),
+            _ => return None,
+        };
+        if relay && !caller.fed_by_origin {
+            answer.origin = self.origin.map(|seat| seat.key);
+        }
+        Some(answer)
     }
 
     fn cookie(&self, address: SocketAddr, period: i64) -> u64 {
@@ -172,6 +265,10 @@ impl Tracker {
             .clamp(least, Span::secs(60))
     }
 
+    fn advert_interval(&self) -> Span {
+        self.routine_interval(self.pool.census().viewers as f64, Span::secs(2))
+    }
+
     fn on_advert(
         &mut self,
         now: Instant,
@@ -179,7 +276,7 @@ impl Tracker {
         caller: &Caller,
         advert: Advert,
     ) -> Answer {
-        let again_in = self.routine_interval(self.pool.census().viewers as f64, Span::secs(2));
+        let again_in = self.advert_interval();
         let mut answer = Answer {
             token: caller.token,
             verdict: Verdict::Noted,
@@ -203,10 +300,11 @@ impl Tracker {
         from: SocketAddr,
         caller: &Caller,
         count: usize,
+        relay: bool,
         net: &mut impl Net,
     ) -> Answer {
         self.answered += 1;
-        let verdict = if self.pool.contains(from) {
+        let verdict = if relay || self.pool.contains(from) {
             Verdict::Admitted
         } else {
             self.admission.judge(caller, self.pool.census())
@@ -219,7 +317,9 @@ impl Tracker {
             suppliers: vec![],
         };
         let count = if verdict == Verdict::Admitted {
-            self.pool.reserve(now, from, caller);
+            if !relay {
+                self.pool.reserve(now, from, caller);
+            }
             answer.origin = self.invite(caller);
             count.min(Answer::MAX_SUPPLIERS)
         } else {
@@ -228,9 +328,11 @@ impl Tracker {
             self.admission.turn_away(answer.again_in);
             usize::from(caller.strength.is_none()) * 2
         };
-        for supplier in
-            self.pool.draw(now, from, caller, count, verdict == Verdict::Admitted, &mut self.rng)
-        {
+        let (lease, rng) = (verdict == Verdict::Admitted, &mut self.rng);
+        let quota = if relay { count } else { self.relays.quota(count, self.pool.census()) };
+        let mut suppliers = self.relays.pool.draw(now, from, caller, quota, lease, rng);
+        suppliers.extend(self.pool.draw(now, from, caller, count - suppliers.len(), lease, rng));
+        for supplier in suppliers {
             if supplier.nat != Nat::Open {
                 let introduction = Postcard::Introduce { token: supplier.token, viewer: from };
                 self.post(supplier.contact.address, &introduction, net);
@@ -283,7 +385,10 @@ impl Role for Tracker {
             (7 * self.egress.as_bytes_per_sec() + latest.as_bytes_per_sec()) / 8,
         );
         self.pool.sweep(now);
-        self.admission.upkeep(self.pool.census(), self.origin.map_or(0, |seat| seat.capacity));
+        self.relays.pool.sweep(now);
+        self.gate.upkeep(now);
+        self.survey.upkeep();
+        self.admission.upkeep(self.pool.census(), self.own_capacity());
     }
 
     fn next_timer(&self) -> Instant {

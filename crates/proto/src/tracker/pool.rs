@@ -67,6 +67,8 @@ impl Entry {
 
 #[derive(Default)]
 pub(super) struct Pool {
+    /// It holds the broadcaster's relays, whose claims have no limit.
+    trusting: bool,
     entries: Vec<Entry>,
     index: HashMap<SocketAddr, u32>,
     /// The entries with room, by NAT and band.
@@ -97,6 +99,10 @@ fn affinity(caller: &Caller, shelf: usize) -> f32 {
 }
 
 impl Pool {
+    pub fn of_relays() -> Self {
+        Self { trusting: true, ..Self::default() }
+    }
+
     pub fn census(&self) -> Census {
         self.census
     }
@@ -133,7 +139,8 @@ impl Pool {
         interval: Span,
     ) {
         self.remove(address);
-        let capacity = caller.strength.unwrap_or(0).min(MAX_CLAIM);
+        let believed = if self.trusting { u16::MAX } else { MAX_CLAIM };
+        let capacity = caller.strength.unwrap_or(0).min(believed);
         self.insert(Entry {
             contact: Contact { address, key: advert.key },
             token: caller.token,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Fidelity, Rate, Span, StreamKey};
+use crate::{Fidelity, Rate, Span, StreamKey, Ticket};
 
 /// All that a viewer knows at the start. Its upload rate, its NAT and the time are not among it.
 #[derive(Clone, Debug)]
@@ -19,6 +19,8 @@ pub struct ViewerConfig {
     pub max_delay: Span,
     /// The owner's limit on upload. [`Rate::ZERO`] forwards nothing, and says so.
     pub max_upload: Option<Rate>,
+    /// For a paid stream. With a relay's ticket, `max_upload` is taken for the uplink's true rate.
+    pub ticket: Option<Ticket>,
     /// Fresh randomness.
     pub seed: [u8; 32],
     /// [`Fidelity::REAL`], outside simulators.

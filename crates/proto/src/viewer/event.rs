@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use crate::wire::Denial;
 use crate::{Generation, GenerationId, Instant, Rate, Span};
 
 /// Something that happened to a viewer, at the time of the call that caused it.
@@ -84,6 +85,8 @@ pub enum Refusal {
     Full,
     /// Upload ran short, and this viewer was among the newest.
     Shed,
+    /// Something is wrong with its ticket. Waiting is unlikely to help.
+    Ticket(Denial),
 }
 
 /// Stream payload bytes received, and the ways in which some were of no use.

@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
+use super::diary::Diary;
 use super::event::{Refusal, State};
 use super::leases::Need;
-use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Verdict};
+use crate::ticket::Wallet;
+use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Sample, Verdict};
 use crate::{Instant, Net, Span};
 
 /// Besides the origin's, a viewer uses this many trackers, drawn from those in the link.
@@ -17,6 +19,8 @@ const ASK_PAUSE: (Span, Span) = (Span::millis(350), Span::millis(1_500));
 const ADVERT_PAUSE: Span = Span::millis(500);
 /// How long to wait for a tracker whose round trip is not known, and beyond it for one whose is.
 const REPLY_TIME: (Span, Span) = (Span::millis(300), Span::millis(80));
+/// How long a viewer whose ticket was turned down waits to try again.
+const DENIED_PAUSE: Span = Span::secs(5);
 
 struct Line {
     address: SocketAddr,
@@ -27,6 +31,16 @@ struct Line {
     interval: Span,
     /// The room last advertised there.
     room: u16,
+}
+
+impl Line {
+    fn post(&self, postcard: Postcard, wallet: Option<&Wallet>, net: &mut impl Net) {
+        let postcard = match wallet.and_then(|wallet| wallet.show_tracker(self.cookie)) {
+            Some(shown) => Postcard::Show(shown, Box::new(postcard)),
+            None => postcard,
+        };
+        net.post(self.address, &postcard.write());
+    }
 }
 
 pub(super) struct Membership {
@@ -48,6 +62,8 @@ pub(super) struct Membership {
     /// Requests in a row that went unanswered, and that were needed again straight after.
     unanswered: u8,
     repeats: u8,
+    pub wallet: Option<Box<Wallet>>,
+    pub diary: Diary,
 }
 
 impl Membership {
@@ -83,6 +99,8 @@ impl Membership {
             asked: Instant::LONG_AGO,
             unanswered: 0,
             repeats: 0,
+            wallet: None,
+            diary: Diary::new(now),
         }
     }
 
@@ -143,9 +161,34 @@ impl Membership {
         }
     }
 
+    /// We have a pass, and can now ask to be let in.
+    pub fn on_pass(&mut self, now: Instant) {
+        (self.next_ask, self.unanswered, self.repeats) = (now, 0, 0);
+    }
+
+    /// Returns whether a denial stands. A separate tracker's clock may be wrong, so only the
+    /// origin's does.
+    pub fn on_denied(&mut self, now: Instant, from: SocketAddr) -> bool {
+        let stands = self.is_origin(from);
+        if stands {
+            (self.admitted, self.unanswered, self.next_ask) = (false, 0, now + DENIED_PAUSE);
+            self.diary.wait_was_told(now);
+        }
+        stands
+    }
+
+    fn is_origin(&self, address: SocketAddr) -> bool {
+        self.lines.last().is_some_and(|origin| origin.address == address)
+    }
+
     /// Takes in a tracker's verdict. Returns the state that it puts us in, if it says.
     pub fn on_answer(&mut self, now: Instant, from: SocketAddr, answer: &Answer) -> Option<State> {
         let again_in = answer.again_in.clamp(Span::millis(200), Span::secs(60));
+        if self.admitted {
+            self.diary.wait_was_told(now);
+        } else if self.is_origin(from) {
+            self.diary.wait_was_told(self.asked);
+        }
         if let Verdict::Noted | Verdict::Shed = answer.verdict {
             let line = self.lines.iter_mut().find(|line| line.address == from)?;
             (line.interval, line.next_advert) = (again_in, line.advertised + again_in);
@@ -204,18 +247,27 @@ impl Membership {
             if round_trip == Span::ZERO { REPLY_TIME.0 } else { round_trip + REPLY_TIME.1 };
         (self.asked, self.next_ask) =
             (now, now + timeout.max(Span::millis(100) * i64::from(self.unanswered.min(5))));
+        let redemption = self.wallet.as_ref().and_then(|wallet| wallet.redemption());
+        if redemption.is_some() {
+            self.current = self.lines.len() - 1;
+        }
         let line = &self.lines[self.current];
+        let queues_at_origin = !self.admitted && self.is_origin(line.address);
+        let sample = if queues_at_origin { self.diary.waiting(now) } else { Sample::default() };
+        let caller = Caller { cookie: line.cookie, sample, ..caller };
         // Some will be gone, full or out of reach.
         let count = (need.suppliers + need.suppliers / 6 + usize::from(need.urgent)) as u8;
-        net.post(
-            line.address,
-            &Postcard::Ask(Caller { cookie: line.cookie, ..caller }, count).write(),
-        );
+        let postcard = match redemption {
+            Some(redemption) => Postcard::Redeem(caller, Box::new(redemption)),
+            None => Postcard::Ask(caller, count),
+        };
+        line.post(postcard, self.wallet.as_deref(), net);
     }
 
     /// Advertises to each tracker whose turn has come, or whose idea of our room is far out.
     pub fn advertise(&mut self, now: Instant, caller: Caller, room: u16, net: &mut impl Net) {
-        for line in &mut self.lines {
+        let origin = self.lines.len() - 1;
+        for (index, line) in self.lines.iter_mut().enumerate() {
             let outdated = room.abs_diff(line.room) > (caller.strength.unwrap_or(0) / 3).max(3)
                 && room > line.room;
             let pause = if line.room == 0 { ADVERT_PAUSE / 5 } else { ADVERT_PAUSE };
@@ -223,11 +275,11 @@ impl Membership {
                 // The answer puts the next one off; without one, this is tried again soon.
                 (line.advertised, line.next_advert, line.room) =
                     (now, now + (line.interval / 4).max(ADVERT_PAUSE), room);
-                let caller = Caller { cookie: line.cookie, ..caller };
-                net.post(
-                    line.address,
-                    &Postcard::Advertise(caller, Advert { key: net.key(), room }).write(),
-                );
+                let sample =
+                    if index == origin { self.diary.take_playback() } else { Sample::default() };
+                let caller = Caller { cookie: line.cookie, sample, ..caller };
+                let postcard = Postcard::Advertise(caller, Advert { key: net.key(), room });
+                line.post(postcard, self.wallet.as_deref(), net);
             }
         }
     }

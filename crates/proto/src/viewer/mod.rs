@@ -8,6 +8,7 @@ mod chase;
 mod clock;
 mod config;
 mod delay;
+mod diary;
 mod event;
 mod leases;
 mod membership;
@@ -34,10 +35,13 @@ use self::membership::Membership;
 use self::mesh::Mesh;
 use self::receiver::{Outcome, Receiver};
 use self::screen::Screen;
-use self::suppliers::slots;
+use self::suppliers::{Supplier, slots};
 use self::upload::Upload;
+use crate::ticket::Wallet;
 use crate::tuning::UPKEEP;
-use crate::wire::{Answer, Caller, Down, DownBody, Farewell, Postcard, Report, Up, Verdict};
+use crate::wire::{
+    Answer, Caller, Denial, Down, DownBody, Farewell, Pass, Postcard, Report, Up, Verdict,
+};
 use crate::{GenerationId, Instant, Lanes, LinkId, Manifest, Net, Role, Span};
 
 /// A manifest older than this, by the newest, is one that the children have had already.
@@ -60,8 +64,11 @@ impl Viewer {
     /// Asks to watch.
     pub fn new(config: ViewerConfig, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
-        let membership =
+        let mut membership =
             Membership::new(config.origin, &config.trackers, config.local, now, &mut rng);
+        membership.wallet = config.ticket.clone().map(|ticket| {
+            Box::new(Wallet::new(ticket, config.stream, config.fidelity, &rng.random()))
+        });
         Self {
             state: State::Connecting,
             mesh: Mesh::new(membership, config.origin, now),
@@ -77,7 +84,7 @@ impl Viewer {
 
     /// The next thing that happened. Drain it after every [`Role`] call.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+        self.events.pop_front().inspect(|event| self.mesh.membership.diary.note(event))
     }
 
     /// A snapshot.
@@ -138,6 +145,25 @@ impl Viewer {
             self.withdraw(now, net);
         } else {
             self.mesh.follow(now, answer, net);
+        }
+    }
+
+    fn on_pass(&mut self, now: Instant, pass: Pass, net: &mut impl Net) {
+        let Some(wallet) = self.mesh.membership.wallet.as_mut() else { return };
+        if wallet.take(now, pass) {
+            self.upload.supply.door = wallet.door().map(Box::new);
+            if let Some(uplink) = self.config.max_upload.filter(|_| pass.relay) {
+                self.upload.assume(uplink);
+            }
+            self.mesh.membership.on_pass(now);
+            self.canvass(now, net);
+        }
+    }
+
+    fn on_denied(&mut self, now: Instant, from: SocketAddr, why: Denial, net: &mut impl Net) {
+        if self.mesh.membership.on_denied(now, from) {
+            self.withdraw(now, net);
+            self.set_state(State::Refused(Refusal::Ticket(why)));
         }
     }
 
@@ -292,6 +318,9 @@ impl Viewer {
 
     fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
         self.next_upkeep = now + UPKEEP;
+        if self.mesh.membership.wallet.as_ref().is_some_and(|wallet| wallet.has_expired(now)) {
+            self.on_denied(now, self.config.origin, Denial::Expired, net);
+        }
         self.mesh.upkeep(now, net);
         if (self.screen.wants_manifests(&self.receiver) || self.upload.wants_to_probe(now))
             && let Some(link) = self.mesh.any_supplier(now, &mut self.rng)
@@ -331,11 +360,13 @@ impl Viewer {
                 strength: self.upload.presumed_strength(),
                 ..Report::default()
             };
-            suppliers.report(
-                now,
-                |supplier| self.receiver.complete(now, supplier, report.clone()),
-                net,
-            );
+            let wallet = self.mesh.membership.wallet.as_deref();
+            let begin = |supplier: &mut Supplier| {
+                let pass = (wallet.filter(|_| supplier.status.is_none()))
+                    .and_then(|it| it.show_supplier(supplier.contact.key, supplier.is_origin));
+                self.receiver.complete(now, supplier, Report { pass, ..report.clone() })
+            };
+            suppliers.report(now, begin, net);
         }
         self.upload.supply.pump(now, &self.receiver, net);
     }
@@ -395,6 +426,12 @@ impl Role for Viewer {
             }
             Some(Postcard::Answer(answer)) if membership.is_genuine(answer.token) => {
                 self.on_answer(now, from, &answer, net);
+            }
+            Some(Postcard::Pass(token, pass)) if membership.is_genuine(token) => {
+                self.on_pass(now, *pass, net);
+            }
+            Some(Postcard::Denied(token, why)) if membership.is_genuine(token) => {
+                self.on_denied(now, from, why, net);
             }
             Some(Postcard::Introduce { token, viewer }) if membership.is_genuine(token) => {
                 net.punch(viewer)

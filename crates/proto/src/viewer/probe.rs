@@ -33,6 +33,11 @@ impl Prober {
         Self { length: uploads.then_some(SHORT_TRAIN), train: 0, pending: None, fidelity }
     }
 
+    /// The uplink is known by other means.
+    pub fn skip(&mut self) {
+        (self.length, self.pending) = (None, None);
+    }
+
     pub fn is_done(&self) -> bool {
         self.length.is_none()
     }

@@ -56,6 +56,14 @@ impl Upload {
         self.uplink.note(now, net.sent());
     }
 
+    /// Starts from the owner's word, since no probe can resolve a relay's uplink. Queues that
+    /// children see still bring the estimate down.
+    pub fn assume(&mut self, uplink: Rate) {
+        self.prober.skip();
+        self.uplink.on_probed(uplink);
+        self.apply();
+    }
+
     pub fn wants_to_probe(&self, now: Instant) -> bool {
         self.prober.is_due(now)
     }

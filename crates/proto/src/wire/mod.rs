@@ -3,12 +3,16 @@
 mod bytes;
 mod down;
 mod fields;
+mod pass;
 mod postcard;
+mod sample;
 mod up;
 
 pub use bytes::Message;
 pub(crate) use bytes::{Reader, bit};
 pub use down::{Coded, Down, DownBody, Label, Status, carries_stream, generation_of};
 pub use fields::{Farewell, Have, Nat, ShortSeq, Stamp, Wants};
+pub use pass::{Challenge, Denial, Pass, Redemption, Shown};
 pub use postcard::{Advert, Answer, Caller, Postcard, SignedTime, Verdict};
+pub use sample::Sample;
 pub use up::{Feedback, Probe, Pull, Report, Up};

@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use super::bytes::{Message, Reader, bit};
 use super::fields::{Nat, read_contact, write_contact};
+use super::pass::{Denial, Pass, Redemption, Shown};
+use super::sample::Sample;
 use crate::{Contact, Epoch, LinkKey, Signature, Span, StreamKey};
 
 /// What a viewer says of itself whenever it writes to a tracker.
@@ -27,6 +29,8 @@ pub struct Caller {
     pub fed_by_origin: bool,
     /// It is falling behind the stream.
     pub starving: bool,
+    /// For the dashboard. Only the origin is told anything.
+    pub sample: Sample,
 }
 
 /// A viewer's offer of upload.
@@ -132,6 +136,14 @@ pub enum Postcard {
         /// The one that will dial.
         viewer: SocketAddr,
     },
+    /// Viewer to origin: give me a pass for this ticket.
+    Redeem(Caller, Box<Redemption>),
+    /// The reply, after the viewer's token.
+    Pass(u64, Box<Pass>),
+    /// Tracker to viewer, after the viewer's token: you get nothing, and this is why.
+    Denied(u64, Denial),
+    /// Viewer to tracker: here is my pass, with a [`Self::Ask`] or a [`Self::Advertise`].
+    Show(Box<Shown>, Box<Self>),
 }
 
 /// Makes a request for the time over a third as long as the longest reply.
@@ -163,6 +175,14 @@ impl Postcard {
             },
             5 => Self::Answer(Answer::read(from)?),
             6 => Self::Introduce { token: from.uint::<8>()?, viewer: from.address()? },
+            16 => Self::Redeem(Caller::read(from)?, Box::new(Redemption::read(from)?)),
+            17 => Self::Pass(from.uint::<8>()?, Box::new(Pass::read(from)?)),
+            18 => Self::Denied(from.uint::<8>()?, Denial::read(from)?),
+            19 => {
+                let shown = Shown::read(from)?;
+                from.0.first().filter(|kind| matches!(kind, 2 | 3))?;
+                Self::Show(shown, Box::new(Self::parse(from.0)?))
+            }
             _ => return None,
         })
     }
@@ -182,6 +202,10 @@ impl Postcard {
             }
             Self::Answer(answer) => answer.write(to.u8(5)),
             Self::Introduce { token, viewer } => _ = to.u8(6).uint::<8>(*token).address(*viewer),
+            Self::Redeem(caller, redemption) => redemption.write(caller.write(to.u8(16))),
+            Self::Pass(token, pass) => _ = pass.write(to.u8(17).uint::<8>(*token)),
+            Self::Denied(token, why) => _ = to.u8(18).uint::<8>(*token).u8(*why as u8),
+            Self::Show(shown, inner) => _ = shown.write(to.u8(19)).bytes(&inner.write()),
         }
         to
     }
@@ -200,6 +224,7 @@ impl Caller {
             distance: from.u8()?,
             strength: Some(from.u16()?).filter(|_| bit(flags, 5)),
             age_s: from.u16()?,
+            sample: Sample::read(from)?,
         })
     }
 
@@ -211,7 +236,8 @@ impl Caller {
             .uint::<8>(self.token)
             .u8(self.distance)
             .u16(self.strength.unwrap_or(0))
-            .u16(self.age_s)
+            .u16(self.age_s);
+        self.sample.write(to)
     }
 }
 

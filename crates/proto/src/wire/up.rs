@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use super::bytes::{Message, Reader, bit};
 use super::fields::{Farewell, Nat, ShortSeq, Stamp, Wants};
+use super::pass::Shown;
 use crate::{Lanes, Manifest};
 
 /// What a child saw of the supplier's latest messages.
@@ -50,6 +51,8 @@ pub struct Report {
     pub strength: u16,
     /// For the supplier's rate control.
     pub feedback: Feedback,
+    /// Its pass, until the supplier has spoken, if the supplier has a reason to look.
+    pub pass: Option<Box<Shown>>,
     /// At most [`Report::MAX_PULLS`] new pulls.
     pub pulls: Vec<Pull>,
 }
@@ -110,6 +113,7 @@ impl Up {
                     received: from.u8()?,
                     lost: from.u8()?,
                 },
+                pass: if bit(flags, 7) { Some(Shown::read(from)?) } else { None },
                 pulls: from.list(|from| {
                     let (seq, count, ticket) = (ShortSeq(from.u16()?), from.u8()?, from.u8()?);
                     Some(Pull { seq, count: count & 127, manifest: bit(count, 7), ticket })
@@ -132,7 +136,8 @@ impl Up {
         match self {
             Self::Report(report) => {
                 let Feedback { stamp, excess, received, lost } = report.feedback;
-                to.u8(8 | u8::from(report.wary) << 4 | u8::from(report.newcomer) << 5)
+                let shows = u8::from(report.pass.is_some()) << 7;
+                to.u8(8 | shows | u8::from(report.wary) << 4 | u8::from(report.newcomer) << 5)
                     .u8(report.epoch)
                     .uint::<5>(report.lanes.bits())
                     .u16(report.wants.from.0)
@@ -140,6 +145,9 @@ impl Up {
                     .u16(report.strength)
                     .u16(stamp.0)
                     .bytes(&[excess, received, lost]);
+                if let Some(shown) = &report.pass {
+                    shown.write(&mut to);
+                }
                 for pull in &report.pulls {
                     to.u16(pull.seq.0)
                         .u8(pull.count | u8::from(pull.manifest) << 7)

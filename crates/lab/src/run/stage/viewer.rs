@@ -43,7 +43,7 @@ fn ask_to_watch(
     socket: &EmulatedSocket,
     behaviour: Behaviour,
 ) -> Fallible<Actor> {
-    let config = setting.configs.viewer(socket.line.local(), fresh_seed()?);
+    let config = setting.configs.viewer(socket.host(), socket.line.local(), fresh_seed()?);
     Ok(Actor::new(behaviour, config, clock::now()))
 }
 

@@ -11,7 +11,7 @@ pub use clocked::{Clock, Clocked};
 use origin::{OriginProgram, Site};
 use parking_lot::Mutex;
 use swarmcast_proto::link::Cipher;
-use swarmcast_proto::{Fidelity, Instant, Origin, Role, Tracker};
+use swarmcast_proto::{Audience, Fidelity, Instant, Origin, Role, Tracker};
 use viewer::ViewerProgram;
 
 use super::program::{Cast, Launch, Program};
@@ -71,10 +71,10 @@ impl<'w, C: Cipher> Shipped<'w, C> {
     }
 
     fn viewer(&self, mut launch: Launch<'_>, group: usize) -> ViewerProgram<C> {
-        let (world, local) = (self.world, launch.local);
+        let (world, host, local) = (self.world, launch.host, launch.local);
         let behaviour = world.scenario.groups[group].behaviour;
         let viewer = self.node(&mut launch, |seed, now| {
-            Actor::new(behaviour, self.configs.viewer(local, seed), now)
+            Actor::new(behaviour, self.configs.viewer(host, local, seed), now)
         });
         ViewerProgram { viewer, life: Life::new(launch.now, group, launch.ledger) }
     }
@@ -96,6 +96,10 @@ where
         for (at, seen) in self.site.lock().seen.drain(..) {
             ledger.observe(at, seen);
         }
+    }
+
+    fn dashboard(&self) -> Vec<(Instant, Audience)> {
+        self.site.lock().dashboard.clone()
     }
 
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant> {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use parking_lot::Mutex;
 use swarmcast_proto::link::Cipher;
-use swarmcast_proto::{Instant, Origin};
+use swarmcast_proto::{Audience, Instant, Origin, Rate};
 
 use super::clocked::Clocked;
 use super::disk::Log;
@@ -22,6 +22,8 @@ pub struct Site {
     /// When each host was last sent stream data.
     pub last_fed: Vec<Option<Instant>>,
     pub has_crashed: bool,
+    /// What the origin made of its swarm, second by second.
+    pub dashboard: Vec<(Instant, Audience)>,
 }
 
 impl Site {
@@ -31,6 +33,7 @@ impl Site {
             seen: Vec::new(),
             last_fed: vec![None; world.hosts().len()],
             has_crashed: false,
+            dashboard: Vec::new(),
         }
     }
 
@@ -101,6 +104,10 @@ where
             self.next_frame += 1;
         }
         self.settle(now, &mut site, outlet)
+    }
+
+    fn sample(&mut self, now: Instant, _: Rate, _: &mut Outlet<'_>) {
+        self.site.lock().dashboard.push((now, self.origin.node.role().role.audience()));
     }
 
     fn end(self: Box<Self>, now: Instant, cause: Option<Change>, _: &mut Outlet<'_>) {

@@ -1,0 +1,82 @@
+//! `swarmcast relay`: a viewer with no screen, whose upload the swarm takes on trust.
+
+use std::net::SocketAddr;
+
+use anyhow::{Result, bail, ensure};
+use swarmcast_node::{Driver, clock, fresh_seed};
+use swarmcast_proto::link::{NodeConfig, RELAY_LINKS};
+use swarmcast_proto::{
+    Event, Instant, Rate, Refusal, State, Ticket, Viewer, ViewerConfig, WatchLink,
+};
+
+use crate::quantity::{megabits, megabytes, parse_rate};
+use crate::signals::Stop;
+use crate::status::{Meter, Status};
+use crate::{address, link_file, watch};
+
+pub const EXAMPLE: &str = "\
+Example:
+  swarmcast ticket --data match --relay > relay-link    on the origin's machine
+  swarmcast relay relay-link --cap 1Gbit                on each rented one";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The link from `swarmcast ticket --relay`, or a file that holds it
+    #[arg(value_parser = link_file::parse)]
+    link: WatchLink,
+    /// The most to send in any second, in kbit, Mbit or Gbit. Viewers are admitted on its strength
+    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    cap: Rate,
+    /// The UDP address to listen on. Let it through the firewall
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7353")]
+    #[arg(value_parser = address::parse)]
+    listen: SocketAddr,
+}
+
+fn is_for_relays(ticket: &Ticket, link: &WatchLink, config: &ViewerConfig) -> bool {
+    // Whether it has expired is for the origin's clock to say.
+    ticket.check(&link.stream, &[], 0, config.fidelity).is_ok_and(|claims| claims.relay)
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let mut status = Status::start();
+    let (config, socket) = watch::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
+    ensure!(
+        args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link, &config)),
+        "this link is not for relays; make one on the origin's machine: swarmcast ticket --relay"
+    );
+    let stop = Stop::on_signals()?;
+    status.note(format!("Relaying on {}", address::reachable(socket.local_addr()?)));
+
+    let (stream, cap) = (config.stream, Some(args.cap));
+    let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_links: RELAY_LINKS };
+    let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
+    let (mut state, mut sent) = (State::Connecting, Meter::default());
+    while !stop.is_asked() && !matches!(state, State::Ended | State::Refused(Refusal::Ticket(_))) {
+        driver.turn(Instant::NEVER, |relay, _| {
+            while let Some(event) = relay.poll_event() {
+                if let Event::State(new) = event {
+                    state = new;
+                }
+            }
+        })?;
+        status.update(|elapsed| {
+            let stats = driver.role().stats();
+            format!(
+                "{}: out {} of {} to {} viewers, sent {}",
+                if state == State::Live && stats.suppliers > 0 { "relaying" } else { "connecting" },
+                megabits(sent.read(driver.sent(), elapsed)),
+                megabits(stats.uplink.min(args.cap)),
+                stats.children,
+                megabytes(driver.sent()),
+            )
+        });
+    }
+    driver.shut_down();
+    if let State::Refused(Refusal::Ticket(why)) = state {
+        bail!(why);
+    }
+    let why = if state == State::Ended { "The broadcast has ended" } else { "Stopped" };
+    status.note(format!("{why}: sent {}.", megabytes(driver.sent())));
+    Ok(())
+}

@@ -1,0 +1,91 @@
+//! `swarmcast ticket`, and the origin's options for paid streams.
+
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use ed25519_dalek::VerifyingKey;
+use ed25519_dalek::pkcs8::DecodePublicKey;
+use swarmcast_node::{clock, fresh_seed, key_file};
+use swarmcast_proto::{Claims, Fidelity, IssuerKey, Ticket, TicketPolicy, WatchLink};
+
+use crate::link_file;
+
+pub const EXAMPLE: &str = "\
+Examples:
+  swarmcast ticket --data match --valid 3h              a link for one viewer of a paid stream
+  swarmcast ticket --data match --valid 2days --relay   a link for all of your relays";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The origin's data folder
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// The origin's secret key [default: DIR/key]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// How long the ticket is good for, such as 90min, 3h or 2days
+    #[arg(long, value_name = "TIME", default_value = "24h")]
+    #[arg(value_parser = humantime::parse_duration)]
+    valid: Duration,
+    /// Whom it is for; anyone who sees the ticket can read this [default: a random name]
+    #[arg(long, value_name = "NAME")]
+    subject: Option<String>,
+    /// Make it for `swarmcast relay`, and keep it to yourself: its holder's word is believed
+    #[arg(long)]
+    relay: bool,
+}
+
+/// Who may watch.
+#[derive(clap::Args)]
+pub struct PolicyArgs {
+    /// Give data and addresses only to viewers with a ticket; see `swarmcast ticket`
+    #[arg(long)]
+    pub require_tickets: bool,
+    /// Also accept tickets signed by the Ed25519 public key in this PEM file; repeat it for more
+    #[arg(long = "ticket-issuer", value_name = "FILE", requires = "require_tickets")]
+    ticket_issuers: Vec<PathBuf>,
+}
+
+impl PolicyArgs {
+    pub fn load(&self) -> Result<TicketPolicy> {
+        let issuers = self.ticket_issuers.iter().map(|path| read_issuer(path));
+        Ok(TicketPolicy {
+            required: self.require_tickets,
+            issuers: issuers.collect::<Result<_>>()?,
+        })
+    }
+}
+
+fn read_issuer(path: &Path) -> Result<IssuerKey> {
+    let name = path.display();
+    let text = fs::read_to_string(path)
+        .map_err(|error| anyhow!("cannot read {name}: {error}; check --ticket-issuer"))?;
+    let key = VerifyingKey::from_public_key_pem(&text).map_err(|_| {
+        anyhow!("{name} is not an Ed25519 public key; make it with: openssl pkey -in KEY -pubout")
+    })?;
+    Ok(IssuerKey(key.to_bytes()))
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let link = link_file::read(&args.data)?;
+    let path = args.key.clone().unwrap_or_else(|| args.data.join("key"));
+    let key =
+        key_file::load(&path)?.filter(|key| key.stream() == link.stream).ok_or_else(|| {
+            anyhow!("this stream's key is not at {}; name it with --key", path.display())
+        })?;
+    ensure!(
+        link.paid || args.relay,
+        "this stream is free to watch; start the origin with --require-tickets, or add --relay"
+    );
+    let claims = Claims {
+        expires_s: clock::wall().saturating_add(args.valid).as_secs(),
+        subject: Some(args.subject.clone().unwrap_or(hex::encode(&fresh_seed()?[..8]))),
+        relay: args.relay,
+    };
+    let ticket = Ticket::mint(&claims, &link.stream, &key, Fidelity::REAL)
+        .map_err(|_| anyhow!("the ticket would be too long; choose a shorter --subject"))?;
+    Ok(writeln!(io::stdout(), "{}", WatchLink { ticket: Some(ticket), ..link })?)
+}

@@ -1,0 +1,83 @@
+//! The origin exchanges tickets for passes.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+
+use super::{Inspector, TicketPolicy};
+use crate::wire::{Denial, Pass, Redemption};
+use crate::{Instant, SigningKey};
+
+/// A ticket works from this many networks: enough for a household on the move, too few to post it.
+const NETWORKS_PER_TICKET: usize = 5;
+/// Bounds the table. Beyond it, sharing goes unnoticed.
+const MAX_TICKETS: usize = 1 << 21;
+
+struct Uses {
+    expires_s: u64,
+    networks: Vec<u64>,
+}
+
+pub(crate) struct Booth {
+    key: SigningKey,
+    policy: TicketPolicy,
+    /// By the ticket's hash.
+    uses: HashMap<[u8; 16], Uses>,
+}
+
+/// An IPv4 address, or the /64 within which an IPv6 host picks addresses at will.
+fn network_of(ip: IpAddr) -> u64 {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => ip.to_bits().into(),
+        IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+    }
+}
+
+impl Booth {
+    pub fn new(key: SigningKey, policy: TicketPolicy) -> Self {
+        Self { key, policy, uses: HashMap::new() }
+    }
+
+    /// The caller has proved that it is at `from`.
+    pub(super) fn redeem(
+        &mut self,
+        now: Instant,
+        from: IpAddr,
+        Redemption { holder, ticket }: &Redemption,
+        inspector: &Inspector,
+    ) -> Result<Pass, Denial> {
+        let (Inspector { stream, fidelity, .. }, issued_s) = (inspector, inspector.unix_s(now));
+        let claims = ticket.check(stream, &self.policy.issuers, issued_s, *fidelity)?;
+        if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
+            let hash = blake3::hash(ticket.as_str().as_bytes());
+            let id = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
+            let unused = Uses { expires_s: claims.expires_s, networks: Vec::new() };
+            self.uses.entry(id).or_insert(unused).add(network_of(from))?;
+        }
+        let mut pass = Pass {
+            holder: *holder,
+            issued_s,
+            expires_s: claims.expires_s,
+            relay: claims.relay,
+            paid: self.policy.required,
+            signature: [0; 64],
+        };
+        pass.signature = fidelity.signatures.sign(&self.key, &pass.signed_bytes(stream));
+        Ok(pass)
+    }
+
+    pub(super) fn forget_expired(&mut self, unix_s: u64) {
+        self.uses.retain(|_, uses| uses.expires_s > unix_s);
+    }
+}
+
+impl Uses {
+    fn add(&mut self, network: u64) -> Result<(), Denial> {
+        if !self.networks.contains(&network) {
+            if self.networks.len() == NETWORKS_PER_TICKET {
+                return Err(Denial::Shared);
+            }
+            self.networks.push(network);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,95 @@
+//! How the audience is doing, from the samples that viewers' postcards carry. It keeps nothing
+//! about any one viewer, so it is the same size for ten of them as for a million.
+
+use crate::tuning::UPKEEP;
+use crate::wire::Sample;
+use crate::{Rate, Span};
+
+/// What is left of a sample's weight after one upkeep. It makes the figures three-second averages.
+const FADE: f32 = 0.967;
+/// More generations than any stream has in a second. No sample counts for more.
+const MOST_GENERATIONS_PER_SEC: f32 = 50.0;
+/// With less weight than this, the samples are too old to speak for the present.
+const LEAST_WEIGHT: f32 = 1.0;
+
+/// The origin's estimate of its swarm.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Audience {
+    /// Viewers that have been admitted and are still heard from.
+    pub watching: usize,
+    /// Viewers that are waiting to be admitted.
+    pub queued: f64,
+    /// The share of generations that were played, not skipped. `None` if nobody has said.
+    pub on_time: Option<f64>,
+    /// How far behind the origin half of the audience is.
+    pub delay_p50: Option<Span>,
+    /// How far behind 99 in a hundred are.
+    pub delay_p99: Option<Span>,
+    /// What the origin, relays and viewers can send in all.
+    pub supply: Rate,
+    /// What it takes to send the stream to those watching, with headers and losses.
+    pub demand: Rate,
+    /// What it takes for each one of them.
+    pub demand_each: Rate,
+    /// The broadcaster's relays.
+    pub relays: usize,
+    /// Their part of the supply.
+    pub relay_supply: Rate,
+}
+
+impl Audience {
+    /// The share of the supply that the demand may take before weak uploaders are queued.
+    pub const QUEUE_LOAD: f64 = crate::tuning::ADMIT_LOAD;
+}
+
+pub(super) struct Survey {
+    /// Generations played, by the delay in the sample.
+    played: [f32; 256],
+    missed: f32,
+    waited_s: f32,
+}
+
+impl Survey {
+    pub fn new() -> Self {
+        Self { played: [0.0; 256], missed: 0.0, waited_s: 0.0 }
+    }
+
+    /// A caller has sent a sample, and is to call again after about `interval`.
+    pub fn note(&mut self, sample: Sample, interval: Span) {
+        let covers_s = 2.0 * interval.as_secs_f64() as f32 + 15.0;
+        let (played, missed) = (f32::from(sample.played), f32::from(sample.missed));
+        let weight = (covers_s * MOST_GENERATIONS_PER_SEC / (played + missed)).min(1.0);
+        self.played[usize::from(sample.delay)] += played * weight;
+        self.missed += missed * weight;
+        self.waited_s += (f32::from(sample.waited_cs) / 100.0).min(covers_s);
+    }
+
+    pub fn upkeep(&mut self) {
+        let weights = self.played.iter_mut().chain([&mut self.missed, &mut self.waited_s]);
+        // Left to fade for ever, they would turn subnormal and slow.
+        weights.for_each(|weight| *weight = if *weight < 1e-6 { 0.0 } else { *weight * FADE });
+    }
+
+    /// The figures that samples give.
+    pub fn audience(&self) -> Audience {
+        let played: f32 = self.played.iter().sum();
+        let due = played + self.missed;
+        let delay = |share: f32| {
+            let mut below = 0.0;
+            let reaches = |weight: &f32| {
+                below += weight;
+                below >= share * played
+            };
+            let bin = self.played.iter().position(reaches).filter(|_| played >= LEAST_WEIGHT)?;
+            Some(Span::millis(bin as i64 * Sample::DELAY_UNIT_MS))
+        };
+        Audience {
+            // Little's law: each second of waiting told in a second is one viewer in the queue.
+            queued: f64::from(self.waited_s * (1.0 - FADE)) / UPKEEP.as_secs_f64(),
+            on_time: (due >= LEAST_WEIGHT).then(|| f64::from(played / due)),
+            delay_p50: delay(0.5),
+            delay_p99: delay(0.99),
+            ..Audience::default()
+        }
+    }
+}

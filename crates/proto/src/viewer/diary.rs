@@ -1,0 +1,57 @@
+//! What a viewer notes for the origin's dashboard between one postcard and the next.
+
+use super::event::{Event, SkipReason};
+use crate::wire::Sample;
+use crate::{Instant, Span};
+
+pub(super) struct Diary {
+    played: u32,
+    missed: u32,
+    /// The delays of those played, summed.
+    delays: Span,
+    /// Any wait before this has been told.
+    wait_told: Instant,
+}
+
+impl Diary {
+    pub fn new(now: Instant) -> Self {
+        Self { played: 0, missed: 0, delays: Span::ZERO, wait_told: now }
+    }
+
+    /// What a viewer misses while it is paused or cut off says nothing about the swarm.
+    pub fn note(&mut self, event: &Event) {
+        match *event {
+            Event::Play { delay, .. } => {
+                self.played += 1;
+                self.delays += delay;
+            }
+            Event::Skip { from, until, reason: SkipReason::Late | SkipReason::Corrupt }
+                if from.epoch == until.epoch =>
+            {
+                self.missed = self.missed.saturating_add(until.seq - from.seq);
+            }
+            _ => {}
+        }
+    }
+
+    /// For an advert. If that is lost, so is the sample, which favours no outcome.
+    pub fn take_playback(&mut self) -> Sample {
+        let clamp = |count: &mut u32| std::mem::take(count).min(u16::MAX.into()) as u16;
+        let mean = std::mem::take(&mut self.delays) / i64::from(self.played.max(1));
+        let delay = (mean.as_millis() + Sample::DELAY_UNIT_MS / 2) / Sample::DELAY_UNIT_MS;
+        let (played, missed) = (clamp(&mut self.played), clamp(&mut self.missed));
+        Sample { played, missed, delay: delay.min(255) as u8, waited_cs: 0 }
+    }
+
+    /// For a request to be admitted. A wait is told again until the origin answers, because a busy
+    /// origin drops requests just when the queue is longest.
+    pub fn waiting(&self, now: Instant) -> Sample {
+        let waited_cs = ((now - self.wait_told).as_millis() / 10).clamp(0, u16::MAX.into()) as u16;
+        Sample { waited_cs, ..Sample::default() }
+    }
+
+    /// There is nothing to tell of any wait before `until`.
+    pub fn wait_was_told(&mut self, until: Instant) {
+        self.wait_told = until;
+    }
+}
