@@ -208,3 +208,46 @@ impl Sink for Response {
         Ok(room)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start() -> (HttpServer, SocketAddr) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        (HttpServer::start(listener, |_, _| {}), address)
+    }
+
+    /// The connection, and the status code of the answer to `request`.
+    fn ask(address: SocketAddr, request: &str) -> (TcpStream, String) {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut head = [0; "HTTP/1.1 200".len()];
+        stream.read_exact(&mut head).unwrap();
+        (stream, String::from_utf8_lossy(&head[9..]).into_owned())
+    }
+
+    #[test]
+    fn only_a_request_for_the_stream_is_served() {
+        let (_server, address) = start();
+        let endless = format!("GET /{}", "a".repeat(LONGEST_REQUEST_BYTES - 5));
+        for (request, status) in [
+            ("GET /?from=vlc HTTP/1.1\r\n\r\n", "200"),
+            ("HEAD /stream.ts HTTP/1.1\r\n\r\n", "200"),
+            ("GET /favicon.ico HTTP/1.1\r\n\r\n", "404"),
+            ("PUT / HTTP/1.1\r\n\r\n", "501"),
+            ("\x16\x03\x01", "400"),
+            (&endless, "400"),
+        ] {
+            assert_eq!(ask(address, request).1, status, "{request:.40}");
+        }
+    }
+
+    #[test]
+    fn players_beyond_the_limit_are_turned_away() {
+        let (_server, address) = start();
+        let _players = [(); MOST_CONNECTIONS].map(|()| ask(address, "GET / HTTP/1.1\r\n\r\n"));
+        assert_eq!(ask(address, "").1, "503");
+    }
+}
