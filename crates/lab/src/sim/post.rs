@@ -11,7 +11,8 @@ use super::windows::Windows;
 use crate::world::{Flight, HostId};
 
 /// Enough shards for threads to even out their work, since a window lasts as long as its last shard.
-const SHARDS_PER_THREAD: usize = 4;
+const SHARDS_PER_THREAD: usize = 8;
+const LEAST_SHARDS_TO_SHARE: usize = 64;
 /// Few enough hosts that one window's packets for a shard stay in a core's cache.
 const MOST_HOSTS_PER_SHARD: usize = 512;
 
@@ -23,7 +24,8 @@ pub struct Sharding {
 
 impl Sharding {
     pub fn new(hosts: usize, threads: usize) -> Self {
-        let for_balance = if threads > 1 { threads * SHARDS_PER_THREAD } else { 1 };
+        let for_balance =
+            if threads > 1 { (threads * SHARDS_PER_THREAD).max(LEAST_SHARDS_TO_SHARE) } else { 1 };
         let shards = for_balance.max(hosts.div_ceil(MOST_HOSTS_PER_SHARD));
         Self { bits: shards.next_power_of_two().ilog2() }
     }
