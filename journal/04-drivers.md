@@ -66,5 +66,6 @@ the end of the input tells viewers to leave.
 The first core did not survive the demo: all 30 viewers played at 5 s, and none at 15 s. The origin had sent
 75,690 refusals of pulls in 11 s, since on loopback a refused viewer asks again at once. I took that for the cause,
 and was wrong: with a back-off the refusals fell to 11,217 in 16 s and nobody played. The simulator showed the
-same collapse for 30 viewers that arrive together, with 37–67% of packets dependent. Holding pushes until they mix
-cured it. The same tests then found that with exactly one separate tracker nobody was ever admitted.
+same collapse for 30 viewers that arrive together, with 37–67% of packets dependent. It went away once pushes were
+held until they mix and newcomers uploaded sooner. The same tests then found that with exactly one separate
+tracker nobody was ever admitted.

@@ -154,7 +154,7 @@ fn read_request(stream: &mut TcpStream) -> io::Result<Result<Request, &'static s
         let mut request = httparse::Request::new(&mut headers);
         match request.parse(&bytes[..len]) {
             Ok(httparse::Status::Complete(_)) => {}
-            Ok(httparse::Status::Partial) if more > 0 => continue,
+            Ok(httparse::Status::Partial) if more > 0 && len < LONGEST_REQUEST_BYTES => continue,
             _ => return Ok(Err("400 Bad Request")),
         }
         let path = request.path.and_then(|target| target.split('?').next());
