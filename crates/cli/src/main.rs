@@ -3,12 +3,14 @@
 mod address;
 mod config;
 mod events;
+mod json_log;
 mod link_file;
 mod origin;
 mod players;
 mod quantity;
 mod recording;
 mod relay;
+mod reporter;
 mod signals;
 mod status;
 mod ticket;
@@ -67,6 +69,7 @@ fn main() -> ExitCode {
         Err(error) => return fail(&format!("{error:#}"), 2),
     };
     let matches = program().try_get_matches_from(arguments);
+    let format = matches.as_ref().map(json_log::Format::chosen).unwrap_or_default();
     let command = match matches.and_then(|matches| Command::from_arg_matches(&matches)) {
         Ok(command) => command,
         Err(error) => return bad_usage(&error),
@@ -82,7 +85,15 @@ fn main() -> ExitCode {
         Command::Config => print(config::COMMENTED.as_bytes()),
         Command::Completions { shell } => print(&completions(shell)),
     };
-    outcome.map_or_else(|error| fail(&format!("{error:#}"), 1), |()| ExitCode::SUCCESS)
+    match outcome.map_err(|error| format!("{error:#}")) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(message) if format == json_log::Format::Json => {
+            let line = json_log::line("error", "exit", &message, serde_json::Value::Null);
+            let _ = writeln!(io::stderr(), "{line}");
+            ExitCode::FAILURE
+        }
+        Err(message) => fail(&message, 1),
+    }
 }
 
 fn completions(shell: Shell) -> Vec<u8> {

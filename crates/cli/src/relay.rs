@@ -3,16 +3,17 @@
 use std::net::SocketAddr;
 
 use anyhow::{Result, bail, ensure};
+use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, clock, fresh_seed};
 use swarmcast_proto::link::{NodeConfig, RELAY_LINKS};
 use swarmcast_proto::{
-    Event, Instant, Rate, Refusal, State, Ticket, Viewer, ViewerConfig, WatchLink,
+    Event, Instant, Rate, Refusal, State, Ticket, Viewer, ViewerConfig, ViewerStats, WatchLink,
 };
 
 use crate::quantity::{megabits, megabytes, parse_rate};
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
-use crate::{address, link_file, watch};
+use crate::{address, json_log, link_file, reporter, watch};
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -31,6 +32,10 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7353")]
     #[arg(value_parser = address::parse)]
     listen: SocketAddr,
+    #[command(flatten)]
+    reporter: reporter::Args,
+    #[command(flatten)]
+    log: json_log::Args,
 }
 
 fn is_for_relays(ticket: &Ticket, link: &WatchLink, config: &ViewerConfig) -> bool {
@@ -39,13 +44,14 @@ fn is_for_relays(ticket: &Ticket, link: &WatchLink, config: &ViewerConfig) -> bo
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let mut status = Status::start();
+    let mut status = Status::start_as(args.log.log_format);
     let (config, socket) = watch::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
     ensure!(
         args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link, &config)),
         "this link is not for relays; make one on the origin's machine: swarmcast ticket --relay"
     );
     let stop = Stop::on_signals()?;
+    let mut reporter = args.reporter.start(&status)?;
     status.note(format!("Relaying on {}", address::reachable(socket.local_addr()?)));
 
     let (stream, cap) = (config.stream, Some(args.cap));
@@ -60,11 +66,14 @@ pub fn run(args: &Args) -> Result<()> {
                 }
             }
         })?;
+        reporter.update(&mut status, (driver.sent(), args.cap), |_| {
+            reading(state, &driver.role().stats(), args.cap)
+        });
         status.update(|elapsed| {
             let stats = driver.role().stats();
             format!(
                 "{}: out {} of {} to {} viewers, sent {}",
-                if state == State::Live && stats.suppliers > 0 { "relaying" } else { "connecting" },
+                reading(state, &stats, args.cap).state,
                 megabits(sent.read(driver.sent(), elapsed)),
                 megabits(stats.uplink.min(args.cap)),
                 stats.children,
@@ -79,4 +88,28 @@ pub fn run(args: &Args) -> Result<()> {
     let why = if state == State::Ended { "The broadcast has ended" } else { "Stopped" };
     status.note(format!("{why}: sent {}.", megabytes(driver.sent())));
     Ok(())
+}
+
+fn reading(state: State, stats: &ViewerStats, cap: Rate) -> Reading {
+    let ready = state == State::Live && stats.suppliers > 0;
+    let figures = vec![
+        Figure::new("children", "Neighbours that it sends to", stats.children as f64),
+        Figure::new("suppliers", "Neighbours that it receives from", stats.suppliers as f64),
+        Figure::new(
+            "lag_seconds",
+            "How old a generation is once verified",
+            stats.lag.as_secs_f64(),
+        ),
+        reporter::rate(
+            "uplink_bytes_per_second",
+            "What it finds it can send",
+            stats.uplink.min(cap),
+        ),
+    ];
+    Reading {
+        state: if ready { "relaying" } else { "connecting" },
+        ready,
+        figures,
+        ..Reading::default()
+    }
 }

@@ -6,8 +6,12 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Duration;
 
+use serde_json::{Value, json};
 use swarmcast_node::clock;
+use swarmcast_node::monitor::{Reading, Warning};
 use swarmcast_proto::{Instant, Rate, Span};
+
+use crate::json_log::{self, Format};
 
 const TERMINAL_INTERVAL: Span = Span::secs(1);
 const LOG_INTERVAL: Span = Span::secs(5);
@@ -21,6 +25,9 @@ pub struct Status {
     flushed: Receiver<()>,
     interval: Span,
     shown: Instant,
+    format: Format,
+    /// The figures to put in a status that is written as JSON.
+    figures: Value,
 }
 
 enum Line {
@@ -30,7 +37,11 @@ enum Line {
 
 impl Status {
     pub fn start() -> Self {
-        let terminal = io::stderr().is_terminal();
+        Self::start_as(Format::Text)
+    }
+
+    pub fn start_as(format: Format) -> Self {
+        let terminal = format == Format::Text && io::stderr().is_terminal();
         let (lines, receiver) = mpsc::sync_channel(64);
         let (running, flushed) = mpsc::channel();
         thread::spawn(move || {
@@ -38,19 +49,51 @@ impl Status {
             drop(running);
         });
         let interval = if terminal { TERMINAL_INTERVAL } else { LOG_INTERVAL };
-        Self { lines: Some(lines), flushed, interval, shown: clock::now() }
+        Self {
+            lines: Some(lines),
+            flushed,
+            interval,
+            shown: clock::now(),
+            format,
+            figures: Value::Null,
+        }
     }
 
     /// Says something that stays on the screen.
     pub fn note(&self, text: impl Into<String>) {
-        self.send(Line::Note(text.into()));
+        self.send(Line::Note(self.dress("info", "note", text.into(), Value::Null)));
+    }
+
+    /// Says that a warning has been `raised`, or has passed.
+    pub fn warn(&self, Warning { code, text }: &Warning, raised: bool) {
+        let (level, event, text) = match (raised, self.format) {
+            (true, Format::Text) => ("warn", "warning", format!("Warning ({code}): {text}")),
+            (true, Format::Json) => ("warn", "warning", text.clone()),
+            (false, _) => ("info", "cleared", format!("The warning {code} has passed.")),
+        };
+        self.send(Line::Note(self.dress(level, event, text, json!({ "code": code }))));
+    }
+
+    /// Sets the figures that go with the next status.
+    pub fn attach(&mut self, reading: &Reading) {
+        if self.format == Format::Json {
+            self.figures = json!(reading);
+        }
+    }
+
+    fn dress(&self, level: &str, event: &str, text: String, details: Value) -> String {
+        match self.format {
+            Format::Text => text,
+            Format::Json => json_log::line(level, event, &text, details),
+        }
     }
 
     /// Shows a new status line if one is due. `describe` is told how old the last one is.
     pub fn update(&mut self, describe: impl FnOnce(Span) -> String) {
         let now = clock::now();
         if now - self.shown >= self.interval {
-            self.send(Line::Status(describe(now - self.shown)));
+            let (text, figures) = (describe(now - self.shown), self.figures.take());
+            self.send(Line::Status(self.dress("info", "status", text, figures)));
             self.shown = now;
         }
     }

@@ -3,14 +3,15 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
+use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, clock, fresh_seed};
 use swarmcast_proto::link::NodeConfig;
-use swarmcast_proto::{Fidelity, Instant, Rate, Tracker, TrackerConfig, WatchLink};
+use swarmcast_proto::{Fidelity, Instant, Rate, Tracker, TrackerConfig, TrackerStats, WatchLink};
 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
-use crate::{address, link_file};
+use crate::{address, json_log, link_file, reporter};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,12 +25,17 @@ pub struct Args {
     /// The most to send in any second, in kbit, Mbit or Gbit
     #[arg(long, value_name = "RATE", default_value = "100Mbit", value_parser = parse_rate)]
     cap: Rate,
+    #[command(flatten)]
+    reporter: reporter::Args,
+    #[command(flatten)]
+    log: json_log::Args,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let socket = address::listen(args.listen)?;
     let stop = Stop::on_signals()?;
-    let mut status = Status::start();
+    let mut status = Status::start_as(args.log.log_format);
+    let mut reporter = args.reporter.start(&status)?;
     status.note(format!("Tracking on {}", address::reachable(socket.local_addr()?)));
 
     let stream = args.link.stream;
@@ -46,10 +52,19 @@ pub fn run(args: &Args) -> Result<()> {
     let mut sent = Meter::default();
     while !stop.is_asked() {
         driver.turn(Instant::NEVER, |_, _| {})?;
+        reporter.update(&mut status, (driver.sent(), args.cap), |_| reading(driver.role().stats()));
         status.update(|elapsed| {
             let (stats, out) = (driver.role().stats(), megabits(sent.read(driver.sent(), elapsed)));
             format!("{} viewers with room, {} answers, out {out}", stats.adverts, stats.answered)
         });
     }
     Ok(())
+}
+
+fn reading(stats: TrackerStats) -> Reading {
+    let figures = vec![
+        Figure::new("tracked_viewers", "Viewers whose adverts it holds", stats.adverts as f64),
+        Figure::new("answers_total", "Requests for suppliers answered", stats.answered as f64),
+    ];
+    Reading { state: "tracking", ready: true, figures, ..Reading::default() }
 }

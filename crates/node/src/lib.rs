@@ -13,6 +13,7 @@ mod driver;
 mod ingest;
 pub mod key_file;
 pub mod log;
+pub mod monitor;
 pub mod player;
 mod recorder;
 #[cfg(test)]

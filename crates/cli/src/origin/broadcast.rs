@@ -5,7 +5,9 @@ use swarmcast_node::ts::Damage;
 use swarmcast_node::{Driver, Ingest, Input, Recorder, Udp, clock};
 use swarmcast_proto::{Instant, Origin, Rate, Span};
 
+use super::dashboard::{Flow, Snapshot};
 use crate::quantity::{megabits, megabytes};
+use crate::reporter::Reporter;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
 
@@ -30,8 +32,8 @@ impl Broadcast {
         Self { driver, ingest: Some(ingest), recorder, cap, damage, read_bytes: 0, read, sent }
     }
 
-    pub fn run(mut self, stop: &Stop, mut status: Status) -> Result<()> {
-        let outcome = self.serve(stop, &mut status);
+    pub fn run(mut self, stop: &Stop, mut status: Status, mut reporter: Reporter) -> Result<()> {
+        let outcome = self.serve(stop, &mut status, &mut reporter);
         self.driver.shut_down();
         outcome?;
         let published = self.driver.role().stats().published;
@@ -44,13 +46,17 @@ impl Broadcast {
         Ok(())
     }
 
-    fn serve(&mut self, stop: &Stop, status: &mut Status) -> Result<()> {
+    fn serve(&mut self, stop: &Stop, status: &mut Status, reporter: &mut Reporter) -> Result<()> {
+        let mut input = Meter::default();
         while !stop.is_asked() && !self.driver.role().is_done(clock::now()) {
             let more_waiting = self.take_input()?;
             self.exchange()?;
             let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
             self.driver.turn(latest, |_, _| {})?;
             self.exchange()?;
+            reporter.update(status, (self.driver.sent(), self.cap), |elapsed| {
+                self.snapshot(input.read(self.read_bytes, elapsed)).reading()
+            });
             status.update(|elapsed| self.describe(elapsed));
         }
         Ok(())
@@ -81,17 +87,26 @@ impl Broadcast {
         Ok(true)
     }
 
+    fn flow(&self, input: Rate) -> Flow {
+        match self.ingest {
+            None => Flow::Ending,
+            _ if !self.recorder.has_room() => Flow::SlowDisk,
+            _ if input == Rate::ZERO => Flow::NoInput,
+            _ if self.driver.role().stats().published == 0 => Flow::NoKeyframe,
+            _ if input > self.cap => Flow::OverCap,
+            _ => Flow::Live,
+        }
+    }
+
+    fn snapshot(&self, input: Rate) -> Snapshot {
+        let (stats, audience) = (self.driver.role().stats(), self.driver.role().audience());
+        Snapshot { flow: self.flow(input), input, damage: self.damage, stats, audience }
+    }
+
     fn describe(&mut self, elapsed: Span) -> String {
         let stats = self.driver.role().stats();
         let read = self.read.read(self.read_bytes, elapsed);
-        let state = match self.ingest {
-            None => "ending",
-            _ if !self.recorder.has_room() => "waiting for the disk",
-            _ if read == Rate::ZERO => "waiting for input",
-            _ if stats.published == 0 => "waiting for a keyframe",
-            _ if read > self.cap => "the input is faster than --cap",
-            _ => "live",
-        };
+        let state = self.flow(read).name();
         format!(
             "{state}: in {}, out {} to {} viewers, {} generations, sent {}{}",
             megabits(read),

@@ -1,6 +1,7 @@
 //! `swarmcast origin`: its flags, and everything that is settled before the first byte is read.
 
 mod broadcast;
+mod dashboard;
 
 use std::fs::File;
 use std::io::{self, IsTerminal};
@@ -17,7 +18,7 @@ use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKe
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{MAX_DELAY, address, link_file, ticket};
+use crate::{MAX_DELAY, address, json_log, link_file, ticket};
 use broadcast::Broadcast;
 
 pub const EXAMPLE: &str = "\
@@ -55,6 +56,10 @@ pub struct Args {
     retain: u64,
     #[command(flatten)]
     tickets: ticket::PolicyArgs,
+    #[command(flatten)]
+    dashboard: dashboard::Args,
+    #[command(flatten)]
+    log: json_log::Args,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -81,7 +86,8 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let node =
         NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_links: ORIGIN_LINKS };
-    let status = Status::start();
+    let status = Status::start_as(args.log.log_format);
+    let reporter = dashboard::start(&args.dashboard, &status)?;
     if let bytes @ 1.. = log.discarded_bytes() {
         status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));
     }
@@ -92,7 +98,7 @@ pub fn run(args: &Args) -> Result<()> {
     let ingest = Ingest::start(input, socket.waker());
     let recorder = Recorder::start(log, socket.waker());
     let driver = Driver::new(Origin::new(config, clock::now()), node, socket);
-    Broadcast::new(driver, ingest, recorder, args.cap).run(&stop, status)
+    Broadcast::new(driver, ingest, recorder, args.cap).run(&stop, status, reporter)
 }
 
 /// A key is made only for a new stream: beside a log, a missing key is a mistake.

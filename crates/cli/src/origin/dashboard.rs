@@ -1,0 +1,209 @@
+//! The origin's dashboard: where it listens, its figures, and when it warns.
+
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+
+use anyhow::{Result, ensure};
+use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
+use swarmcast_node::ts::Damage;
+use swarmcast_proto::{Audience, OriginStats, Rate, Span};
+
+use crate::quantity::megabits;
+use crate::reporter::{Reporter, rate};
+use crate::status::Status;
+use crate::{MAX_DELAY, address};
+
+const USUAL_PORT: u16 = 7390;
+const SHORTEST_TOKEN: usize = 16;
+/// The share of generations that connected viewers are promised.
+const PROMISED_ON_TIME: f64 = 0.99;
+
+#[derive(clap::Args)]
+#[group(id = "dashboard_args")]
+pub struct Args {
+    /// Where to serve the dashboard, /metrics and /healthz [default: 127.0.0.1:7390, or a free port]
+    #[arg(long, value_name = "IP:PORT", value_parser = address::parse)]
+    dashboard: Option<SocketAddr>,
+    /// Show figures only to those who know this secret. Any address but loopback needs one
+    #[arg(long, value_name = "SECRET")]
+    dashboard_token: Option<String>,
+}
+
+pub fn start(args: &Args, status: &Status) -> Result<Reporter> {
+    let at = args.dashboard.unwrap_or((Ipv4Addr::LOCALHOST, USUAL_PORT).into());
+    let token = args.dashboard_token.clone();
+    ensure!(
+        token.is_some() || at.ip().is_loopback(),
+        "others could open a dashboard on {at}; set --dashboard-token, or use 127.0.0.1"
+    );
+    ensure!(
+        token.as_ref().is_none_or(|token| token.len() >= SHORTEST_TOKEN && token.is_ascii()),
+        "--dashboard-token needs {SHORTEST_TOKEN} or more ASCII characters; try: openssl rand -hex 16"
+    );
+    let listener = match TcpListener::bind(at) {
+        Err(error) if error.kind() == ErrorKind::AddrInUse && args.dashboard.is_none() => {
+            TcpListener::bind((at.ip(), 0))
+        }
+        bound => bound,
+    };
+    let listener = listener.map_err(|error| address::cannot_listen(at, "--dashboard", &error))?;
+    status.note(format!("Dashboard at http://{}/", address::reachable(listener.local_addr()?)));
+    let monitor = Monitor::start(listener, token.map_or(Access::Local, Access::Token), true)?;
+    Ok(Reporter::new(Some(monitor)))
+}
+
+/// How the video is getting from the encoder to the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flow {
+    Live,
+    NoInput,
+    NoKeyframe,
+    SlowDisk,
+    OverCap,
+    Ending,
+}
+
+impl Flow {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Live => "live",
+            Self::NoInput => "waiting for input",
+            Self::NoKeyframe => "waiting for a keyframe",
+            Self::SlowDisk => "waiting for the disk",
+            Self::OverCap => "the input is faster than --cap",
+            Self::Ending => "ending",
+        }
+    }
+
+    fn warning(self) -> Option<Warning> {
+        let (code, text) = match self {
+            Self::Live | Self::Ending => return None,
+            Self::NoInput => ("no_input", "No video is coming in. Check the encoder."),
+            Self::NoKeyframe => {
+                ("no_keyframe", "The input has no keyframes. Have the encoder make one every 2 s.")
+            }
+            Self::SlowDisk => {
+                ("slow_disk", "The disk cannot keep up, and nothing is sent until it is recorded.")
+            }
+            Self::OverCap => {
+                ("over_cap", "The input is faster than --cap. Raise the cap, or lower the bitrate.")
+            }
+        };
+        Some(Warning { code, text: text.into() })
+    }
+}
+
+/// All that the origin knows in one second.
+pub struct Snapshot {
+    pub flow: Flow,
+    pub input: Rate,
+    pub damage: Damage,
+    pub stats: OriginStats,
+    pub audience: Audience,
+}
+
+impl Snapshot {
+    pub fn reading(&self) -> Reading {
+        let warnings = [self.flow.warning(), lateness(&self.audience), shortage(&self.audience)];
+        Reading {
+            state: self.flow.name(),
+            ready: self.flow == Flow::Live,
+            warnings: warnings.into_iter().flatten().collect(),
+            figures: self.figures(),
+        }
+    }
+
+    fn figures(&self) -> Vec<Figure> {
+        let Self { audience, stats, damage, .. } = self;
+        let count = |name, help, count: u64| Figure::new(name, help, count as f64);
+        let time =
+            |name, help, span: Option<Span>| Figure::new(name, help, span.map(Span::as_secs_f64));
+        let queue_at = audience.supply.scaled(Audience::QUEUE_LOAD);
+        vec![
+            count("viewers", "Viewers admitted and still heard from", audience.watching as u64),
+            Figure::new(
+                "queued_viewers",
+                "Viewers waiting to be admitted",
+                audience.queued.round(),
+            ),
+            Figure::new("on_time_ratio", "Generations played, of those due", audience.on_time),
+            time("delay_median_seconds", "How far behind the median viewer is", audience.delay_p50),
+            time("delay_p99_seconds", "How far behind the slowest 1% are", audience.delay_p99),
+            time("max_delay_seconds", "Nothing is played later than this", Some(MAX_DELAY)),
+            rate("supply_bytes_per_second", "What the whole swarm can send", audience.supply),
+            rate("demand_bytes_per_second", "What its viewers need", audience.demand),
+            rate("queue_at_bytes_per_second", "The demand at which a queue forms", queue_at),
+            count("relays", "Relays in the swarm", audience.relays as u64),
+            rate("relay_supply_bytes_per_second", "What relays can send", audience.relay_supply),
+            count("children", "Neighbours that it sends to", stats.children as u64),
+            rate("input_bytes_per_second", "Video coming in lately", self.input),
+            count("input_faults_total", "Places where the input was damaged", damage.places),
+            count("generations_total", "Generations recorded and released", stats.published),
+        ]
+    }
+}
+
+fn lateness(audience: &Audience) -> Option<Warning> {
+    let missed = 1.0 - audience.on_time.filter(|&share| share < PROMISED_ON_TIME)?;
+    let text = format!("Viewers are missing {:.1}% of the video.", 100.0 * missed);
+    Some(Warning { code: "late", text })
+}
+
+/// The sum allows nothing for the upload that those in the queue will bring, so it errs high.
+fn shortage(audience: &Audience) -> Option<Warning> {
+    let &Audience { demand, demand_each, supply, .. } = audience;
+    let queued = audience.queued.round();
+    let needed = |viewers: f64| {
+        let bytes_per_sec =
+            demand.as_bytes_per_sec() + demand_each.scaled(viewers).as_bytes_per_sec();
+        Rate::bytes_per_sec(bytes_per_sec).scaled(1.0 / Audience::QUEUE_LOAD)
+    };
+    // Those who are being admitted as fast as they ask are no sign of a shortage.
+    if needed(1.0) <= supply || supply == Rate::ZERO {
+        return None;
+    }
+    let remedy = "with swarmcast relay or a higher --cap, or lower the bitrate.";
+    Some(if queued < 1.0 {
+        let text =
+            format!("Upload is nearly used up, so newcomers may have to wait. Add some {remedy}");
+        Warning { code: "supply_tight", text }
+    } else {
+        let lack =
+            Rate::bytes_per_sec(needed(queued).as_bytes_per_sec() - supply.as_bytes_per_sec());
+        let who =
+            if queued == 1.0 { "1 viewer is".into() } else { format!("{queued} viewers are") };
+        let text =
+            format!("Upload has run short: {who} waiting. Add up to {} {remedy}", megabits(lack));
+        Warning { code: "supply_short", text }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Viewers who need 2 Mbit/s each, in a swarm that can send 100.
+    fn swarm(watching: u64, queued: f64) -> Audience {
+        let (demand_each, supply) = (Rate::kbps(2_000), Rate::kbps(100_000));
+        let demand = Rate::kbps(2_000 * watching);
+        Audience { queued, demand, demand_each, supply, ..Audience::default() }
+    }
+
+    #[test]
+    fn a_shortage_is_announced_as_it_nears_and_then_priced() {
+        let full = (50.0 * Audience::QUEUE_LOAD) as u64;
+        assert_eq!(shortage(&swarm(full - 2, 30.0)), None);
+        assert_eq!(shortage(&swarm(full + 1, 0.2)).unwrap().code, "supply_tight");
+        let Warning { code, text } = shortage(&swarm(40, 60.0)).unwrap();
+        let lack = format!("{:.1} Mbit/s", 200.0 / Audience::QUEUE_LOAD - 100.0);
+        assert_eq!(code, "supply_short");
+        assert!(text.contains("60 viewers are waiting") && text.contains(&lack), "{text}");
+    }
+
+    #[test]
+    fn lateness_is_announced_below_the_promised_share() {
+        let at = |on_time| lateness(&Audience { on_time, ..Audience::default() });
+        assert_eq!((at(None), at(Some(0.995))), (None, None));
+        assert!(at(Some(0.95)).unwrap().text.contains("5.0%"));
+    }
+}

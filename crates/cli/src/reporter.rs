@@ -1,0 +1,138 @@
+//! Takes a server's reading each second, for its HTTP monitor and its log.
+
+use std::net::{SocketAddr, TcpListener};
+
+use anyhow::Result;
+use swarmcast_node::clock;
+use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
+use swarmcast_proto::{Instant, Rate, Span};
+
+use crate::address;
+use crate::status::{Meter, Status};
+
+const INTERVAL: Span = Span::secs(1);
+/// A warning comes, and goes, only after this many readings in a row, so that it does not flicker.
+const STEADY_READINGS: u8 = 3;
+
+/// For a tracker or a relay.
+#[derive(clap::Args)]
+#[group(id = "reporter_args")]
+pub struct Args {
+    /// Serve /metrics, /healthz and /readyz here, to anyone who can connect
+    #[arg(long, value_name = "IP:PORT", value_parser = address::parse)]
+    metrics: Option<SocketAddr>,
+}
+
+impl Args {
+    pub fn start(&self, status: &Status) -> Result<Reporter> {
+        let Some(at) = self.metrics else { return Ok(Reporter::new(None)) };
+        let listener = TcpListener::bind(at)
+            .map_err(|error| address::cannot_listen(at, "--metrics", &error))?;
+        status.note(format!("Metrics at http://{}/metrics", listener.local_addr()?));
+        Ok(Reporter::new(Some(Monitor::start(listener, Access::Open, false)?)))
+    }
+}
+
+pub struct Reporter {
+    monitor: Option<Monitor>,
+    alarms: Alarms,
+    sent: Meter,
+    taken: Instant,
+}
+
+impl Reporter {
+    pub fn new(monitor: Option<Monitor>) -> Self {
+        Self { monitor, alarms: Alarms::default(), sent: Meter::default(), taken: clock::now() }
+    }
+
+    /// Takes a reading if one is due, and adds what every server has: bytes `sent`, under a `cap`.
+    /// `read` is told how old the last one is.
+    pub fn update(
+        &mut self,
+        status: &mut Status,
+        (sent, cap): (u64, Rate),
+        read: impl FnOnce(Span) -> Reading,
+    ) {
+        let now = clock::now();
+        let elapsed = now - self.taken;
+        if elapsed < INTERVAL {
+            return;
+        }
+        self.taken = now;
+        let mut reading = read(elapsed);
+        reading.figures.extend([
+            rate(
+                "egress_bytes_per_second",
+                "Sent to the swarm lately",
+                self.sent.read(sent, elapsed),
+            ),
+            rate("cap_bytes_per_second", "The most that it may send", cap),
+            Figure::new("sent_bytes_total", "Sent to the swarm, headers included", sent as f64),
+        ]);
+        reading.warnings = self.alarms.update(reading.warnings, |warning, raised| {
+            status.warn(warning, raised);
+        });
+        status.attach(&reading);
+        self.monitor.iter().for_each(|monitor| monitor.record(reading.clone()));
+    }
+}
+
+/// A figure in the unit that Prometheus prefers.
+pub fn rate(name: &'static str, help: &'static str, rate: Rate) -> Figure {
+    Figure::new(name, help, rate.as_bytes_per_sec() as f64)
+}
+
+struct Alarm {
+    warning: Warning,
+    raised: bool,
+    /// Readings in a row that have said otherwise.
+    doubts: u8,
+}
+
+#[derive(Default)]
+struct Alarms(Vec<Alarm>);
+
+impl Alarms {
+    /// The warnings in force, given those that are `true_now`. `changed` hears each come and go.
+    fn update(
+        &mut self,
+        true_now: Vec<Warning>,
+        mut changed: impl FnMut(&Warning, bool),
+    ) -> Vec<Warning> {
+        for warning in &true_now {
+            match self.0.iter_mut().find(|alarm| alarm.warning.code == warning.code) {
+                Some(alarm) => alarm.warning = warning.clone(),
+                None => self.0.push(Alarm { warning: warning.clone(), raised: false, doubts: 0 }),
+            }
+        }
+        for alarm in &mut self.0 {
+            let holds = true_now.contains(&alarm.warning);
+            alarm.doubts = if holds == alarm.raised { 0 } else { alarm.doubts + 1 };
+            if alarm.doubts == STEADY_READINGS {
+                (alarm.raised, alarm.doubts) = (holds, 0);
+                changed(&alarm.warning, holds);
+            }
+        }
+        self.0.iter().filter(|alarm| alarm.raised).map(|alarm| alarm.warning.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_warning_comes_and_goes_only_once_it_has_been_steady() {
+        let (mut alarms, mut changes) = (Alarms::default(), Vec::new());
+        let shown: String = ("!!.!!!!.!....".chars())
+            .map(|second| {
+                let warning = (second == '!').then(|| Warning { code: "a", text: "A".into() });
+                let shown =
+                    alarms.update(Vec::from_iter(warning), |_, raised| changes.push(raised));
+                if shown.is_empty() { '.' } else { '!' }
+            })
+            .collect();
+        assert_eq!(shown, ".....!!!!!!..");
+        assert_eq!(changes, [true, false]);
+    }
+}

@@ -1,0 +1,35 @@
+//! A reading in the text format that Prometheus scrapes.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+
+use super::{Figure, Reading};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A figure that is not known is left out, as Prometheus expects.
+pub fn write(reading: &Reading) -> String {
+    let mut registry = Registry::with_prefix("swarmcast");
+    let ready = ConstGauge::new(i64::from(reading.ready));
+    registry.register("ready", "1 while it is doing its job", ready);
+    for &Figure { name, help, value } in &reading.figures {
+        match (name.strip_suffix("_total"), value) {
+            (Some(name), Some(value)) => registry.register(name, help, ConstCounter::new(value)),
+            (None, Some(value)) => registry.register(name, help, ConstGauge::new(value)),
+            (_, None) => {}
+        }
+    }
+    let warnings = Family::<_, Gauge<f64, AtomicU64>>::default();
+    for warning in &reading.warnings {
+        warnings.get_or_create(&[("code", warning.code)]).set(1.0);
+    }
+    registry.register("warning", "1 for each warning in force", warnings);
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    text
+}

@@ -1,0 +1,111 @@
+// Fetches the origin's readings each second, and keeps the page up to date.
+
+import { panels } from "./panels.js";
+import { plot } from "./plot.js";
+
+const KEPT_MS = 3 * 3600 * 1000;
+// The time axis starts this short, and grows to the span chosen.
+const LEAST_SPAN_MS = 60_000;
+const LOST_AFTER_MS = 5000;
+const LOST = "The origin is not answering. These are the last figures that it gave.";
+
+const byId = (id) => document.getElementById(id);
+let readings = [];
+let heard = performance.now();
+// Where the pointer is on any plot, from 0 at the left to 1 at the right.
+let pointer = null;
+
+// A token may come after the # of the address, which browsers never send.
+const offered = new URLSearchParams(location.hash.slice(1)).get("token");
+if (offered) {
+  sessionStorage.token = offered;
+  history.replaceState(null, "", location.pathname);
+}
+
+function currentView() {
+  const until = readings.at(-1).time_ms;
+  const chosen = document.querySelector("#spans :checked").value * 1000;
+  const from = until - Math.min(chosen, Math.max(LEAST_SPAN_MS, until - readings[0].time_ms));
+  const shown = readings.filter((it) => it.time_ms >= from);
+  const pointed = pointer !== null && shown.find((it) => it.time_ms >= from + pointer * (until - from));
+  return { readings: shown, from, until, pointed };
+}
+
+function listItem(text, className = "") {
+  const item = Object.assign(document.createElement("li"), { className });
+  item.append(Object.assign(document.createElement("span"), { textContent: text }));
+  return item;
+}
+
+function drawPanel(panel, view) {
+  const section = byId(panel.id);
+  const reading = view.pointed || view.readings.at(-1);
+  const text = ({ read }) => (read(reading) === null ? "–" : panel.format(read(reading)));
+  section.querySelector("strong").textContent = panel.headline?.(reading) ?? text(panel.lines[0]);
+  section.querySelector(".headline span").textContent = panel.aside(reading);
+  const entry = (line) => listItem(`${line.name} ${text(line)}`, `${line.colour} ${line.limit ? "limit" : ""}`);
+  section.querySelector(".legend").replaceChildren(...panel.lines.map(entry));
+  plot(section.querySelector("svg"), panel, view);
+}
+
+function draw() {
+  const locked = !byId("unlock").hidden;
+  const lost = !locked && performance.now() - heard > LOST_AFTER_MS;
+  const latest = locked ? undefined : readings.at(-1);
+  byId("state").textContent = lost ? "no answer" : locked ? "locked" : (latest?.state ?? "connecting");
+  byId("state").className = lost ? "lost" : latest?.ready ? "ready" : "";
+  const warnings = lost ? [LOST] : (latest?.warnings.map((it) => it.text) ?? []);
+  // Left alone when it has not changed, so that a screen reader does not say it again.
+  if (byId("warnings").textContent !== warnings.join("")) {
+    byId("warnings").replaceChildren(...warnings.map((text) => listItem(text)));
+  }
+  document.title = `${warnings.length ? "⚠ " : ""}Swarmcast`;
+  byId("panels").hidden = !latest;
+  byId("panels").classList.toggle("stale", lost);
+  if (latest) {
+    const view = currentView();
+    panels.forEach((panel) => drawPanel(panel, view));
+  }
+}
+
+async function fetchReadings() {
+  const response = await fetch(`readings?after_ms=${readings.at(-1)?.time_ms ?? 0}`, {
+    headers: sessionStorage.token ? { Authorization: `Bearer ${sessionStorage.token}` } : {},
+    // The first fetch may bring hours of them.
+    signal: AbortSignal.timeout(readings.length ? LOST_AFTER_MS : 60_000),
+  });
+  byId("unlock").hidden = response.status !== 401;
+  const fresh = response.ok ? await response.json() : [];
+  if (fresh.length || response.status === 401) heard = performance.now();
+  if (fresh.length) {
+    readings = readings.concat(fresh).filter((it) => it.time_ms > fresh.at(-1).time_ms - KEPT_MS);
+  }
+}
+
+async function poll() {
+  // A failure shows as silence, and the next try may find the origin restarted.
+  await fetchReadings().catch(() => {});
+  setTimeout(poll, 1000);
+  draw();
+}
+
+for (const { id, title } of panels) {
+  const section = byId("panel").content.firstElementChild.cloneNode(true);
+  const svg = section.querySelector("svg");
+  section.id = id;
+  section.querySelector("h2").textContent = title;
+  svg.ariaLabel = `${title} over time`;
+  svg.onpointermove = svg.onpointerleave = ({ type, clientX }) => {
+    const { left, width } = svg.getBoundingClientRect();
+    pointer = type === "pointermove" ? (clientX - left) / width : null;
+    draw();
+  };
+  byId("panels").append(section);
+}
+byId("unlock").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.token = byId("token").value;
+};
+byId("spans").onchange = window.onresize = draw;
+draw();
+poll();

@@ -1,0 +1,93 @@
+// What each panel shows of a reading. The names are those of /metrics, without the prefix.
+
+const digits = (value, most) => value.toLocaleString("en", { maximumSignificantDigits: most });
+const count = (value) => Math.round(value).toLocaleString("en");
+const percent = (share) => `${+(share * 100).toFixed(2)}%`;
+const seconds = (value) => `${value.toFixed(1)} s`;
+const bits = (bytesPerSecond) => bytesPerSecond * 8;
+
+function rate(bitsPerSecond) {
+  const size = Math.abs(bitsPerSecond);
+  if (size >= 1e9) return `${digits(bitsPerSecond / 1e9, 3)} Gbit/s`;
+  if (size >= 1e6 || size === 0) return `${digits(bitsPerSecond / 1e6, 3)} Mbit/s`;
+  return `${digits(bitsPerSecond / 1e3, 3)} kbit/s`;
+}
+
+const spare = (it) => bits(it.supply_bytes_per_second - it.demand_bytes_per_second);
+const several = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+
+// The first line of a panel is filled, and gives the headline unless the panel has its own.
+// An axis reaches at least to `least`, and starts at zero unless it hangs from a `ceiling`.
+export const panels = [
+  {
+    id: "audience",
+    title: "Audience",
+    format: count,
+    least: 4,
+    aside: (it) => `watching, ${count(it.queued_viewers)} waiting`,
+    lines: [
+      { name: "Watching", colour: "blue", read: (it) => it.viewers },
+      { name: "In the queue", colour: "amber", read: (it) => it.queued_viewers },
+    ],
+  },
+  {
+    id: "on-time",
+    title: "Played on time",
+    format: percent,
+    least: 0.02,
+    ceiling: 1,
+    aside: () => "of what was due",
+    lines: [
+      { name: "On time", colour: "green", read: (it) => it.on_time_ratio },
+      { name: "Promised", colour: "grey", limit: true, read: () => 0.99 },
+    ],
+  },
+  {
+    id: "delay",
+    title: "Delay",
+    format: seconds,
+    least: 8,
+    aside: () => "behind the origin",
+    lines: [
+      { name: "Median", colour: "blue", read: (it) => it.delay_median_seconds },
+      { name: "Slowest 1%", colour: "violet", read: (it) => it.delay_p99_seconds },
+      { name: "Limit", colour: "grey", limit: true, read: (it) => it.max_delay_seconds },
+    ],
+  },
+  {
+    id: "supply",
+    title: "The swarm’s upload",
+    format: rate,
+    least: 4e6,
+    headline: (it) => rate(Math.abs(spare(it))),
+    aside: (it) =>
+      (spare(it) < 0 ? "short" : "spare") + (it.relays ? `, with ${several(it.relays, "relay")}` : ""),
+    lines: [
+      { name: "Needed", colour: "blue", read: (it) => bits(it.demand_bytes_per_second) },
+      { name: "Available", colour: "green", read: (it) => bits(it.supply_bytes_per_second) },
+      { name: "Queue starts", colour: "amber", limit: true, read: (it) => bits(it.queue_at_bytes_per_second) },
+    ],
+  },
+  {
+    id: "egress",
+    title: "Origin’s egress",
+    format: rate,
+    least: 4e5,
+    aside: (it) => `to ${several(it.children, "neighbour")}`,
+    lines: [
+      { name: "Sent", colour: "blue", read: (it) => bits(it.egress_bytes_per_second) },
+      { name: "Cap", colour: "grey", limit: true, read: (it) => bits(it.cap_bytes_per_second) },
+    ],
+  },
+  {
+    id: "input",
+    title: "Input",
+    format: rate,
+    least: 4e5,
+    aside: (it) =>
+      it.input_faults_total ? `damaged in ${several(it.input_faults_total, "place")}` : "no damage",
+    lines: [
+      { name: "From the encoder", colour: "violet", read: (it) => bits(it.input_bytes_per_second) },
+    ],
+  },
+];

@@ -1,0 +1,62 @@
+//! One second in the life of a server. The dashboard, the metrics and the log all show these.
+
+use serde::ser::{Serialize, SerializeMap, Serializer};
+
+/// How a server stands.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct Reading {
+    /// In a word or a few, such as `live`.
+    pub state: &'static str,
+    /// It is doing its job, and not waiting for something.
+    pub ready: bool,
+    /// What its operator should know.
+    pub warnings: Vec<Warning>,
+    /// In JSON, each is a member under its name.
+    #[serde(flatten, serialize_with = "by_name")]
+    pub figures: Vec<Figure>,
+}
+
+/// One number.
+#[derive(Clone, Copy, Debug)]
+pub struct Figure {
+    /// As Prometheus would have it, without the prefix. A counter's ends in `_total`.
+    pub name: &'static str,
+    /// What it means.
+    pub help: &'static str,
+    /// `None` while it is not known.
+    pub value: Option<f64>,
+}
+
+impl Figure {
+    /// A figure whose value is a number, or perhaps one.
+    pub fn new(name: &'static str, help: &'static str, value: impl Into<Option<f64>>) -> Self {
+        Self { name, help, value: value.into() }
+    }
+}
+
+/// Something wrong, and what to do about it.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Warning {
+    /// For programs. It stays the same while the trouble lasts.
+    pub code: &'static str,
+    /// For people.
+    pub text: String,
+}
+
+fn by_name<S: Serializer>(figures: &[Figure], serializer: S) -> Result<S::Ok, S::Error> {
+    let mut map = serializer.serialize_map(None)?;
+    figures.iter().try_for_each(|it| map.serialize_entry(it.name, &it.value.map(Tidy)))?;
+    map.end()
+}
+
+/// Written without noise: a whole number as one, and any other to five places.
+struct Tidy(f64);
+
+impl Serialize for Tidy {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.0.fract() {
+            0.0 => serializer.serialize_i64(self.0 as i64),
+            _ => serializer.serialize_f64((self.0 * 1e5).round() / 1e5),
+        }
+    }
+}
