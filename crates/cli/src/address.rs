@@ -40,13 +40,22 @@ pub fn reachable(bound: SocketAddr) -> SocketAddr {
     (local_ip_towards((far_away, bound.port()).into()).unwrap_or(loopback), bound.port()).into()
 }
 
-/// Looks up `host:port`, in the family of `like` if given, and else preferring IPv4.
+/// Looks up `host:port`, in the family of `like` if given, and else preferring one that this
+/// host has a route to, and then IPv4.
 pub fn resolve(name: &str, like: Option<SocketAddr>) -> Result<SocketAddr> {
     let found = name
         .to_socket_addrs()
         .map_err(|error| anyhow!("cannot find {name}: {error}; check the link and the network"))?;
     found
         .filter(|address| like.is_none_or(|like| like.is_ipv4() == address.is_ipv4()))
-        .min_by_key(SocketAddr::is_ipv6)
+        .min_by_key(|&address| (local_ip_towards(address).is_err(), address.is_ipv6()))
         .ok_or_else(|| anyhow!("{name} uses another version of IP; check the link and --listen"))
+}
+
+/// Whether `ip` is on this host or a private network, and so not out on the internet.
+pub fn is_private(ip: IpAddr) -> bool {
+    match ip.to_canonical() {
+        IpAddr::V4(ip) => ip.is_loopback() || ip.is_private() || ip.is_link_local(),
+        IpAddr::V6(ip) => ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local(),
+    }
 }

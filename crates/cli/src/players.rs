@@ -1,8 +1,8 @@
-//! Everywhere that a viewer's video goes: `--output`, HTTP, and the record of both.
+//! Everywhere that a viewer's video goes: `--output`, HTTP, `--player`, and the record of it.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, IsTerminal};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -16,6 +16,7 @@ use swarmcast_proto::Span;
 
 use crate::address;
 use crate::events::{Events, Tally};
+use crate::launch::{self, Launched};
 use crate::signals::Stop;
 
 const USUAL_HTTP_PORT: u16 = 7380;
@@ -32,6 +33,12 @@ pub struct Args {
     /// Where players can fetch the stream [default: 127.0.0.1:7380, or any free port]
     #[arg(long, value_name = "IP:PORT", value_parser = address::parse)]
     http: Option<SocketAddr>,
+    /// Let phones and televisions on the home network fetch the stream too
+    #[arg(long, conflicts_with = "http")]
+    lan: bool,
+    /// Open the stream in a media player, and leave when that is closed
+    #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = "any")]
+    player: Option<launch::Choice>,
 }
 
 pub struct Players {
@@ -39,12 +46,13 @@ pub struct Players {
     output_thread: JoinHandle<io::Result<()>>,
     http: HttpServer,
     http_address: SocketAddr,
+    launched: Option<Launched>,
     events: Arc<Events>,
 }
 
 impl Players {
     pub fn start(args: &Args) -> Result<Self> {
-        let listener = listen(args.http)?;
+        let listener = listen(args)?;
         let http_address = listener.local_addr()?;
         // With no `--output`, generations are still played, so that they are reported alike.
         let mut sink = open_output(args.output.as_deref().unwrap_or("/dev/null".as_ref()))?;
@@ -55,13 +63,29 @@ impl Players {
         let (output, feed) = player::queue();
         let output_thread =
             thread::spawn(move || feed.run(&mut sink, |outcome| for_output.record(&outcome, None)));
-        let http =
-            HttpServer::start(listener, move |peer, missed| for_http.record(&missed, Some(peer)));
-        Ok(Self { output, output_thread, http, http_address, events })
+        let admits: fn(IpAddr) -> bool = if args.lan { address::is_private } else { |_| true };
+        let http = HttpServer::start(listener, admits, move |peer, missed| {
+            for_http.record(&missed, Some(peer));
+        });
+        // By way of loopback, since this host's other address may not be a private one.
+        let mut nearest = http_address;
+        if nearest.ip().is_unspecified() {
+            nearest.set_ip(Ipv4Addr::LOCALHOST.into());
+        }
+        let url = format!("http://{nearest}/stream.ts");
+        let launched = args.player.map(|choice| Launched::start(choice, &url)).transpose()?;
+        Ok(Self { output, output_thread, http, http_address, launched, events })
     }
 
-    pub fn url(&self) -> String {
-        format!("http://{}/stream.ts", address::reachable(self.http_address))
+    /// Where to point a player.
+    pub fn directions(&self) -> String {
+        let site = format!("http://{}", address::reachable(self.http_address));
+        let hls = if self.http_address.ip().is_loopback() {
+            "HLS is beside it at /stream.m3u8, and --lan lets a phone or TV in.".into()
+        } else {
+            format!("On a phone or TV, open {site}/stream.m3u8")
+        };
+        format!("Open {site}/stream.ts in ffplay, mpv or VLC. {hls}")
     }
 
     /// Never blocks.
@@ -70,9 +94,9 @@ impl Players {
         self.output.push(cue);
     }
 
-    /// Whether `--output` can still be written.
-    pub fn is_open(&self) -> bool {
-        !self.output_thread.is_finished()
+    /// Whether `--output` can still be written, and `--player` has not been closed.
+    pub fn is_open(&mut self) -> bool {
+        !self.output_thread.is_finished() && self.launched.as_mut().is_none_or(Launched::is_running)
     }
 
     pub fn tally(&self) -> Tally {
@@ -80,16 +104,19 @@ impl Players {
     }
 
     /// Gives players up to `grace` to take what is queued. A signal cuts the wait short.
-    pub fn finish(self, grace: Span, stop: &Stop) -> Result<Tally> {
+    pub fn finish(mut self, grace: Span, stop: &Stop) -> Result<Tally> {
         drop(self.output);
         self.http.close();
         let (give_up, already_asked) = (clock::now() + grace, stop.is_asked());
-        while (!self.output_thread.is_finished() || self.http.connections() > 0)
+        while (!self.output_thread.is_finished()
+            || self.http.is_busy()
+            || self.launched.as_mut().is_some_and(Launched::is_running))
             && clock::now() < give_up
             && stop.is_asked() == already_asked
         {
             thread::sleep(Duration::from_millis(10));
         }
+        self.launched.as_mut().map_or(Ok(()), Launched::check)?;
         match self.output_thread.is_finished().then(|| self.output_thread.join()) {
             // A broken pipe is only the player being closed.
             Some(Ok(Err(error))) if error.kind() != ErrorKind::BrokenPipe => {
@@ -101,8 +128,10 @@ impl Players {
     }
 }
 
-fn listen(asked: Option<SocketAddr>) -> Result<TcpListener> {
-    let address = asked.unwrap_or((Ipv4Addr::LOCALHOST, USUAL_HTTP_PORT).into());
+fn listen(args: &Args) -> Result<TcpListener> {
+    let (asked, ip) =
+        (args.http, if args.lan { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST });
+    let address = asked.unwrap_or((ip, USUAL_HTTP_PORT).into());
     TcpListener::bind(address)
         .or_else(|error| asked.map_or_else(|| TcpListener::bind((address.ip(), 0)), |_| Err(error)))
         .map_err(|error| address::cannot_listen(address, "--http", &error))

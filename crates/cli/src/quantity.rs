@@ -1,5 +1,6 @@
 //! Rates and sizes as people write them.
 
+use swarmcast_node::LEAST_UPLOAD_LIMIT;
 use swarmcast_node::log::LEAST_RETENTION_BYTES;
 use swarmcast_proto::Rate;
 
@@ -11,6 +12,14 @@ pub fn parse_rate(text: &str) -> Result<Rate, String> {
         return Err("choose a rate from 1kbit to 10000Gbit".into());
     }
     Ok(Rate::bytes_per_sec(bits.round() as u64 / 8))
+}
+
+/// Reads a viewer's limit on upload, which must leave it room to ask for the stream.
+pub fn parse_upload_limit(text: &str) -> Result<Rate, String> {
+    let least = LEAST_UPLOAD_LIMIT.as_kbps();
+    Some(parse_rate(text)?)
+        .filter(|&rate| rate >= LEAST_UPLOAD_LIMIT)
+        .ok_or_else(|| format!("allow at least {least}kbit, or use --no-upload"))
 }
 
 /// Reads a size for the log, such as `2GB`.

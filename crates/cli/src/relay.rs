@@ -1,6 +1,6 @@
 //! `swarmcast relay`: a viewer with no screen, whose upload the swarm takes on trust.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, bail, ensure};
 use swarmcast_node::monitor::{Figure, Reading};
@@ -11,6 +11,7 @@ use swarmcast_proto::{
 };
 
 use crate::quantity::{megabits, megabytes, parse_rate};
+use crate::relocation::Relocation;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
 use crate::{address, json_log, link_file, reporter, watch};
@@ -32,6 +33,9 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7353")]
     #[arg(value_parser = address::parse)]
     listen: SocketAddr,
+    /// Its public address behind a cloud NAT that passes the port on, so that anyone may dial it
+    #[arg(long, value_name = "IP")]
+    advertise: Option<IpAddr>,
     #[command(flatten)]
     reporter: reporter::Args,
     #[command(flatten)]
@@ -45,22 +49,26 @@ fn is_for_relays(ticket: &Ticket, link: &WatchLink, config: &ViewerConfig) -> bo
 
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start_as(args.log.log_format);
-    let (config, socket) = watch::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
+    let (mut config, socket) =
+        watch::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
     ensure!(
         args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link, &config)),
         "this link is not for relays; make one on the origin's machine: swarmcast ticket --relay"
     );
+    config.local.set_ip(args.advertise.unwrap_or(config.local.ip()));
     let stop = Stop::on_signals()?;
     let mut reporter = args.reporter.start(&status)?;
-    status.note(format!("Relaying on {}", address::reachable(socket.local_addr()?)));
+    status.note(format!("Relaying on {}", config.local));
 
+    let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
     let (stream, cap) = (config.stream, Some(args.cap));
     let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_links: RELAY_LINKS };
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     let (mut state, mut sent) = (State::Connecting, Meter::default());
     while !stop.is_asked() && !matches!(state, State::Ended | State::Refused(Refusal::Ticket(_))) {
-        driver.turn(Instant::NEVER, |relay, _| {
+        driver.turn(Instant::NEVER, |relay, now| {
             while let Some(event) = relay.poll_event() {
+                relocation.observe(&event, now);
                 if let Event::State(new) = event {
                     state = new;
                 }
@@ -69,6 +77,7 @@ pub fn run(args: &Args) -> Result<()> {
         reporter.update(&mut status, (driver.sent(), args.cap), |_| {
             reading(state, &driver.role().stats(), args.cap)
         });
+        relocation.follow(driver.role_mut(), &status);
         status.update(|elapsed| {
             let stats = driver.role().stats();
             format!(

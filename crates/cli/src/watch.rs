@@ -4,21 +4,26 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, anyhow, bail};
 use swarmcast_node::player::Cue;
-use swarmcast_node::{Driver, Udp, any_port_like, clock, fresh_seed, local_ip_towards};
+use swarmcast_node::{
+    Driver, Forward, PortMap, Throttled, Udp, any_port_like, clock, fresh_seed, local_ip_towards,
+};
 use swarmcast_proto::link::{NodeConfig, VIEWER_LINKS};
+use swarmcast_proto::wire::Nat;
 use swarmcast_proto::{
     Event, Fidelity, Instant, Rate, Refusal, Span, State, Viewer, ViewerConfig, WatchLink,
 };
 
 use crate::players::{self, Players};
-use crate::quantity::{megabits, megabytes, parse_rate};
+use crate::quantity::{megabits, megabytes, parse_upload_limit};
+use crate::relocation::Relocation;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
 use crate::{MAX_DELAY, address, link_file};
 
 pub const EXAMPLE: &str = "\
 Examples:
-  swarmcast watch LINK                         then open the address that it prints in a player
+  swarmcast watch LINK --player                opens mpv, VLC or ffplay
+  swarmcast watch LINK --lan                   prints an address for a phone or TV
   swarmcast watch LINK --output - | ffplay -";
 
 /// How long players get to take what is queued when a signal cuts the broadcast short.
@@ -33,8 +38,9 @@ pub struct Args {
     link: WatchLink,
     #[command(flatten)]
     players: players::Args,
-    /// The most to forward to other viewers, in kbit, Mbit or Gbit [default: what the line can spare]
-    #[arg(long, value_name = "RATE", value_parser = parse_rate)]
+    /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
+    /// [default: what the line can spare]
+    #[arg(long, value_name = "RATE", value_parser = parse_upload_limit)]
     max_upload: Option<Rate>,
     /// Forward nothing. When the swarm is short of upload, such viewers wait longest
     #[arg(long, conflicts_with = "max_upload")]
@@ -42,16 +48,23 @@ pub struct Args {
     /// The UDP address to use for the swarm [default: any free port]
     #[arg(long, value_name = "IP:PORT", value_parser = address::parse)]
     listen: Option<SocketAddr>,
+    /// Do not ask the home router to forward that port (by PCP, NAT-PMP or UPnP)
+    #[arg(long)]
+    no_port_mapping: bool,
 }
 
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start();
-    let max_upload = if args.no_upload { Some(Rate::ZERO) } else { args.max_upload };
-    let (config, socket) = prepare(&args.link, args.listen, max_upload, &status)?;
+    let nothing = args.no_upload.then_some(Rate::ZERO);
+    let (mut config, socket) = prepare(&args.link, args.listen, nothing, &status)?;
+    let socket = Throttled::new(socket, args.max_upload);
+    config.max_upload = config.max_upload.or(socket.rate());
     let mut players = Players::start(&args.players)?;
     let stop = Stop::on_signals()?;
-    status.note(format!("Open {} in ffplay, mpv or VLC.", players.url()));
+    status.note(players.directions());
 
+    let (local, port_map) = (config.local, ask_for_port(args, &config));
+    let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
     let node = NodeConfig {
         stream: config.stream,
         seed: fresh_seed()?,
@@ -64,12 +77,19 @@ pub fn run(args: &Args) -> Result<()> {
         driver.turn(Instant::NEVER, |viewer, now| {
             while let Some(event) = viewer.poll_event() {
                 progress.observe(&event, now, &status);
+                relocation.observe(&event, now);
                 Cue::of(event, now).into_iter().for_each(|cue| players.push(cue));
             }
         })?;
+        if let Some(forward) = port_map.as_ref().and_then(PortMap::poll) {
+            driver.role_mut().set_local(forward.map_or(local, |forward| forward.public));
+            status.note(describe_forward(forward));
+        }
+        relocation.follow(driver.role_mut(), &status);
         status.update(|elapsed| progress.describe(&driver, &players, elapsed));
     }
     driver.shut_down();
+    driver.socket_mut().drain();
 
     let ended = progress.state == State::Ended;
     let tally = players.finish(if ended { MAX_DELAY } else { GRACE_AFTER_SIGNAL }, &stop)?;
@@ -118,6 +138,19 @@ pub fn prepare(
     Ok((config, socket))
 }
 
+/// Only IPv4 from a private network to a public one passes through a NAT that might oblige.
+fn ask_for_port(args: &Args, ViewerConfig { local, origin, .. }: &ViewerConfig) -> Option<PortMap> {
+    let behind_nat = address::is_private(local.ip()) && !address::is_private(origin.ip());
+    (local.is_ipv4() && behind_nat && !args.no_port_mapping).then(|| PortMap::start(*local))
+}
+
+fn describe_forward(forward: Option<Forward>) -> String {
+    match forward {
+        Some(Forward { public, by }) => format!("The router forwards {public} here, by {by}."),
+        None => "The router has stopped forwarding our port.".into(),
+    }
+}
+
 /// What the status line is made from.
 struct Progress {
     state: State,
@@ -148,13 +181,13 @@ impl Progress {
 
     fn describe(
         &mut self,
-        driver: &Driver<Viewer, Udp>,
+        driver: &Driver<Viewer, Throttled<Udp>>,
         players: &Players,
         elapsed: Span,
     ) -> String {
         let stats = driver.role().stats();
         format!(
-            "{}: in {} from {}, out {} to {}, {}, sent {}",
+            "{}: in {} from {}, out {} to {}, {}, sent {}, {}",
             self.headline(),
             megabits(self.received.read(stats.intake.received, elapsed)),
             stats.suppliers,
@@ -162,6 +195,11 @@ impl Progress {
             stats.children,
             players.tally(),
             megabytes(driver.sent()),
+            match driver.role().nat() {
+                Nat::Open => "port open",
+                Nat::Cone => "port closed",
+                Nat::Symmetric => "strict NAT",
+            },
         )
     }
 

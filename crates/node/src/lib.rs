@@ -15,15 +15,19 @@ pub mod key_file;
 pub mod log;
 pub mod monitor;
 pub mod player;
+mod port_map;
 mod recorder;
 #[cfg(test)]
 mod samples;
 mod socket;
+mod throttle;
 pub mod ts;
 mod udp;
 
 pub use driver::{Driver, fresh_seed};
-pub use ingest::{Ingest, IngestError, Input};
+pub use ingest::{Ingest, IngestError, Input, Protocol};
+pub use port_map::{Forward, PortMap};
 pub use recorder::{Progress, Recorder};
 pub use socket::Socket;
+pub use throttle::{LEAST_UPLOAD_LIMIT, Throttled};
 pub use udp::{Udp, any_port_like, local_ip_towards};

@@ -26,6 +26,8 @@ const LONGEST_RUN: usize = 48;
 pub struct Udp {
     socket: mio::net::UdpSocket,
     state: UdpSocketState,
+    /// An IPv6 socket carries IPv4 too, under mapped addresses that nobody else may see.
+    is_ipv6: bool,
     poll: Poll,
     events: Events,
     waker: Waker,
@@ -74,6 +76,7 @@ impl Udp {
         Ok(Self {
             socket,
             state,
+            is_ipv6: address.is_ipv6(),
             poll,
             events: Events::with_capacity(2),
             waker,
@@ -96,8 +99,12 @@ impl Udp {
     fn send_run(&mut self) {
         let Run { to, stride, bytes } = &mut self.run;
         if !bytes.is_empty() {
+            let destination = match *to {
+                SocketAddr::V4(to) if self.is_ipv6 => (to.ip().to_ipv6_mapped(), to.port()).into(),
+                to => to,
+            };
             let transmit = quinn_udp::Transmit {
-                destination: *to,
+                destination,
                 ecn: None,
                 contents: bytes,
                 segment_size: (bytes.len() > *stride).then_some(*stride),
@@ -138,8 +145,10 @@ impl Socket for Udp {
         };
         self.maybe_readable = filled >= SLOTS.min(quinn_udp::BATCH_SIZE);
         for (meta, buffer) in metas.iter().zip(&mut buffers).take(filled) {
+            let mut from = meta.addr;
+            from.set_ip(from.ip().to_canonical());
             for datagram in buffer[..meta.len].chunks_mut(meta.stride.max(1)) {
-                deliver(meta.addr, datagram);
+                deliver(from, datagram);
             }
         }
         Ok(())

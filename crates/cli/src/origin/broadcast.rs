@@ -57,6 +57,7 @@ impl Broadcast {
             reporter.update(status, (self.driver.sent(), self.cap), |elapsed| {
                 self.snapshot(input.read(self.read_bytes, elapsed)).reading()
             });
+            self.ingest.iter().flat_map(Ingest::notices).for_each(|notice| status.note(notice));
             status.update(|elapsed| self.describe(elapsed));
         }
         Ok(())

@@ -2,16 +2,14 @@
 
 mod broadcast;
 mod dashboard;
+mod input;
 
-use std::fs::File;
-use std::io::{self, IsTerminal};
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow, bail};
 use swarmcast_node::log::{DataFolder, Log};
-use swarmcast_node::{Driver, Ingest, Recorder, Udp, clock, fresh_seed, key_file};
+use swarmcast_node::{Driver, Recorder, Udp, clock, fresh_seed, key_file};
 use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS};
 use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKey, WatchLink};
 
@@ -22,10 +20,13 @@ use crate::{MAX_DELAY, address, json_log, link_file, ticket};
 use broadcast::Broadcast;
 
 pub const EXAMPLE: &str = "\
-Example:
+Examples:
+  swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935
+  swarmcast origin --data match --cap 12Mbit --input match.mp4
   ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
 
-The broadcast ends when the input does. After a signal or a crash, viewers wait for a restart.";
+The broadcast ends when a file or pipe does; an encoder may leave and come back.
+After a signal or a crash, viewers wait for a restart.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,9 +40,8 @@ pub struct Args {
     /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     cap: Rate,
-    /// MPEG-TS: - for standard input, a named pipe, or a file to play in real time
-    #[arg(long, value_name = "FILE", default_value = "-")]
-    input: PathBuf,
+    #[command(flatten)]
+    input: input::Args,
     /// The secret key, which is made if missing [default: DIR/key]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
@@ -71,7 +71,8 @@ pub fn run(args: &Args) -> Result<()> {
     let socket = listen(args)?;
     let link = make_link(args, stream, socket.local_addr()?)?;
     link_file::write(&args.data, &link)?;
-    let input = open_input(&args.input)?;
+    let status = Status::start_as(args.log.log_format);
+    let ingest = input::start(&args.input, &args.data, socket.waker(), &status)?;
 
     let stop = Stop::on_signals()?;
     let config = OriginConfig {
@@ -86,7 +87,6 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let node =
         NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_links: ORIGIN_LINKS };
-    let status = Status::start_as(args.log.log_format);
     let reporter = dashboard::start(&args.dashboard, &status)?;
     if let bytes @ 1.. = log.discarded_bytes() {
         status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));
@@ -95,7 +95,6 @@ pub fn run(args: &Args) -> Result<()> {
     if link.paid {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
-    let ingest = Ingest::start(input, socket.waker());
     let recorder = Recorder::start(log, socket.waker());
     let driver = Driver::new(Origin::new(config, clock::now()), node, socket);
     Broadcast::new(driver, ingest, recorder, args.cap).run(&stop, status, reporter)
@@ -135,15 +134,4 @@ fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<WatchL
     let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
     let text = WatchLink { stream, origin, trackers, paid, ticket: None }.to_string();
     text.parse().map_err(|error| anyhow!("check --advertise and --tracker: {error}"))
-}
-
-fn open_input(path: &Path) -> Result<File> {
-    let input = match path.to_str() {
-        Some("-") => io::stdin().as_fd().try_clone_to_owned().map(File::from),
-        _ => File::open(path),
-    };
-    let input =
-        input.map_err(|error| anyhow!("cannot open {}: {error}; check --input", path.display()))?;
-    ensure!(!input.is_terminal(), "the input is a terminal; pipe MPEG-TS in, as --help shows");
-    Ok(input)
 }

@@ -4,7 +4,9 @@
 
 mod bad_input;
 mod broadcast;
+mod ingest;
 mod origin_faults;
+mod playback;
 mod recording;
 mod rig;
 mod viewer_faults;

@@ -1,7 +1,7 @@
-//! Serves the stream to media players, as one endless HTTP response each.
+//! Serves the stream to media players, as one endless HTTP response each, or as HLS.
 
-use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::io::{self, Write};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -9,18 +9,25 @@ use std::thread;
 use std::time::Duration;
 
 use socket2::SockRef;
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, Span};
 
+use super::hls::Segmenter;
+use super::request::{self, Request, Resource, refuse};
 use super::sink::wait_for_room;
 use super::{Cause, Cue, Outcome, Queue, Sink, queue};
+use crate::clock;
 
 const MOST_CONNECTIONS: usize = 32;
-const LONGEST_REQUEST_BYTES: usize = 8 << 10;
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
 /// Left alone, the kernel would store megabytes of ageing video for a player that has stopped.
 const SEND_BUFFER_BYTES: usize = 128 << 10;
 /// The longest run since a keyframe that is kept for newcomers. It must fit in their queues.
 const MOST_RECENT: usize = 128;
+/// A player that asks for the playlist before there is one is kept waiting this long.
+const PLAYLIST_PATIENCE: Span = Span::secs(30);
+/// An HLS player that has asked for nothing for this long has gone.
+const HLS_ABSENCE: Span = Span::secs(8);
+const MPEG_TS: &str = "video/mp2t";
 
 /// A running server.
 pub struct HttpServer(Arc<Shared>);
@@ -37,12 +44,17 @@ struct Audience {
     /// Everything since the last keyframe, so that a newcomer has a picture at once.
     recent: Vec<Cue>,
     closed: bool,
+    segments: Segmenter,
+    /// When an HLS player that has more to fetch was last heard from.
+    hls_heard: Option<Instant>,
 }
 
 impl HttpServer {
-    /// Starts serving. `report` hears what each player misses through its own slowness.
+    /// Starts serving those that it `admits`. `report` hears what each player misses through its
+    /// own slowness.
     pub fn start(
         listener: TcpListener,
+        admits: fn(IpAddr) -> bool,
         report: impl Fn(SocketAddr, Outcome) + Send + Sync + 'static,
     ) -> Self {
         let shared = Arc::new(Shared {
@@ -51,14 +63,15 @@ impl HttpServer {
             report: Box::new(report),
         });
         let server = Self(shared.clone());
-        thread::spawn(move || accept(&listener, &shared));
+        thread::spawn(move || accept(&listener, admits, &shared));
         server
     }
 
     /// Passes a cue to every player, without blocking.
     pub fn push(&self, cue: &Cue) {
         let Cue::Play { generation, .. } = cue else { return };
-        let Audience { players, recent, .. } = &mut *self.0.audience();
+        let Audience { players, recent, segments, .. } = &mut *self.0.audience();
+        segments.push(generation);
         let keyframe = generation.manifest().keyframe;
         if keyframe || recent.len() == MOST_RECENT {
             recent.clear();
@@ -71,12 +84,15 @@ impl HttpServer {
 
     /// Ends each response once its player has had what is queued.
     pub fn close(&self) {
-        *self.0.audience() = Audience { closed: true, ..Audience::default() };
+        let mut audience = self.0.audience();
+        (audience.players, audience.recent, audience.closed) = (Vec::new(), Vec::new(), true);
+        audience.segments.end();
     }
 
-    /// The connections being served.
-    pub fn connections(&self) -> usize {
-        self.0.connections.load(Ordering::Relaxed)
+    /// Whether any player is still fetching.
+    pub fn is_busy(&self) -> bool {
+        self.0.audience().hls_heard.is_some_and(|heard| clock::now() - heard < HLS_ABSENCE)
+            || self.0.connections.load(Ordering::Relaxed) > 0
     }
 }
 
@@ -86,13 +102,17 @@ impl Shared {
     }
 }
 
-fn accept(listener: &TcpListener, shared: &Arc<Shared>) {
+fn accept(listener: &TcpListener, admits: fn(IpAddr) -> bool, shared: &Arc<Shared>) {
     loop {
         let Ok((mut stream, peer)) = listener.accept() else {
             // Out of descriptors, most likely; that passes.
             thread::sleep(Duration::from_millis(100));
             continue;
         };
+        if !admits(peer.ip()) {
+            let _ = refuse(&mut stream, "403 Forbidden");
+            continue;
+        }
         if shared.connections.load(Ordering::Relaxed) >= MOST_CONNECTIONS {
             let _ = refuse(&mut stream, "503 Service Unavailable");
             continue;
@@ -111,11 +131,48 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
     stream.set_read_timeout(Some(SOCKET_TIMEOUT))?;
     stream.set_write_timeout(Some(SOCKET_TIMEOUT))?;
     stream.set_nodelay(true)?;
-    SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-    let request = match read_request(&mut stream)? {
+    let request = match Request::read(&mut stream)? {
         Ok(request) => request,
         Err(status) => return refuse(&mut stream, status),
     };
+    match request.resource {
+        Resource::Stream => serve_stream(stream, &request, peer, shared),
+        Resource::Playlist => serve_playlist(stream, &request, shared),
+        Resource::Segment(number) => {
+            let mut audience = shared.audience();
+            let segment = audience.segments.segment(number);
+            audience.hls_heard = (!audience.segments.is_last(number)).then(clock::now);
+            drop(audience);
+            match segment {
+                Some(bytes) => request.answer(&mut stream, MPEG_TS, &bytes),
+                None => refuse(&mut stream, "404 Not Found"),
+            }
+        }
+    }
+}
+
+fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> io::Result<()> {
+    let give_up = clock::now() + PLAYLIST_PATIENCE;
+    while clock::now() < give_up {
+        let mut audience = shared.audience();
+        audience.hls_heard = Some(clock::now());
+        let playlist = audience.segments.playlist();
+        drop(audience);
+        if let Some(text) = playlist {
+            return request.answer(&mut stream, "application/vnd.apple.mpegurl", text.as_bytes());
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+    refuse(&mut stream, "503 Service Unavailable")
+}
+
+fn serve_stream(
+    stream: TcpStream,
+    request: &Request,
+    peer: SocketAddr,
+    shared: &Shared,
+) -> io::Result<()> {
+    SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
     let mut response = Response { stream, chunked: request.knows_chunks };
     if !request.wants_body {
         return response.begin();
@@ -139,40 +196,6 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
     response.send(&[])
 }
 
-struct Request {
-    wants_body: bool,
-    knows_chunks: bool,
-}
-
-/// The request, or the status with which to refuse it.
-fn read_request(stream: &mut TcpStream) -> io::Result<Result<Request, &'static str>> {
-    let (mut bytes, mut len) = (vec![0; LONGEST_REQUEST_BYTES], 0);
-    loop {
-        let more = stream.read(&mut bytes[len..])?;
-        len += more;
-        let mut headers = [httparse::EMPTY_HEADER; 64];
-        let mut request = httparse::Request::new(&mut headers);
-        match request.parse(&bytes[..len]) {
-            Ok(httparse::Status::Complete(_)) => {}
-            Ok(httparse::Status::Partial) if more > 0 && len < LONGEST_REQUEST_BYTES => continue,
-            _ => return Ok(Err("400 Bad Request")),
-        }
-        let path = request.path.and_then(|target| target.split('?').next());
-        return Ok(match (request.method, path) {
-            (Some(method @ ("GET" | "HEAD")), Some("/" | "/stream.ts")) => {
-                Ok(Request { wants_body: method == "GET", knows_chunks: request.version > Some(0) })
-            }
-            (Some("GET" | "HEAD"), _) => Err("404 Not Found"),
-            _ => Err("501 Not Implemented"),
-        });
-    }
-}
-
-fn refuse(stream: &mut TcpStream, status: &str) -> io::Result<()> {
-    let response = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
-    stream.write_all(response.as_bytes())
-}
-
 /// Chunks let a player tell the end of the broadcast from a broken connection.
 struct Response {
     stream: TcpStream,
@@ -182,11 +205,7 @@ struct Response {
 impl Response {
     fn begin(&mut self) -> io::Result<()> {
         let framing = if self.chunked { "Transfer-Encoding: chunked\r\n" } else { "" };
-        let head = format!(
-            "HTTP/1.1 200 OK\r\nContent-Type: video/mp2t\r\nCache-Control: no-store\r\n\
-             Connection: close\r\n{framing}\r\n"
-        );
-        self.stream.write_all(head.as_bytes())
+        request::begin(&mut self.stream, MPEG_TS, framing)
     }
 
     /// Sending nothing ends the response.
@@ -211,12 +230,14 @@ impl Sink for Response {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Read;
+
     use super::*;
 
     fn start() -> (HttpServer, SocketAddr) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        (HttpServer::start(listener, |_, _| {}), address)
+        (HttpServer::start(listener, |_| true, |_, _| {}), address)
     }
 
     /// The connection, and the status code of the answer to `request`.
@@ -231,7 +252,7 @@ mod tests {
     #[test]
     fn only_a_request_for_the_stream_is_served() {
         let (_server, address) = start();
-        let endless = format!("GET /{}", "a".repeat(LONGEST_REQUEST_BYTES - 5));
+        let endless = format!("GET /{}", "a".repeat(request::LONGEST_REQUEST_BYTES - 5));
         for (request, status) in [
             ("GET /?from=vlc HTTP/1.1\r\n\r\n", "200"),
             ("HEAD /stream.ts HTTP/1.1\r\n\r\n", "200"),

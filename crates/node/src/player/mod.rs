@@ -4,7 +4,9 @@
 //! whole and before its deadline, or is reported as skipped.
 
 mod feed;
+mod hls;
 mod http;
+mod request;
 mod sink;
 
 use std::ops::Range;

@@ -240,7 +240,9 @@ impl Pool {
         for attempt in 0..2 * count {
             let weights = if attempt < opens { &open_only } else { &weights };
             let fresh = |entry: &Entry| {
-                entry.contact.address != address && drawn.iter().all(|it| it.token != entry.token)
+                entry.contact.address != address
+                    && entry.contact.address.is_ipv4() == address.is_ipv4()
+                    && drawn.iter().all(|it| it.token != entry.token)
             };
             let mut best: Option<u32> = None;
             for _ in 0..CHOICES {

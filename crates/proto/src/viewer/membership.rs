@@ -156,7 +156,18 @@ impl Membership {
         if self.unanswered > 0 {
             (self.current, self.next_ask, self.unanswered) = (index, now, 0);
         }
-        if self.public.replace(seen_as).is_none() && seen_as != self.local {
+        if self.public.replace(seen_as).is_none() {
+            self.set_local(self.local);
+        }
+    }
+
+    /// Anyone can dial us if trackers see us at `local`. IPv6 homes have no NAT to give them away,
+    /// but they have firewalls, which need the same punching.
+    pub fn set_local(&mut self, local: SocketAddr) {
+        self.local = local;
+        if self.public.is_none_or(|public| public == local && local.is_ipv4()) {
+            self.nat = Nat::Open;
+        } else if self.nat == Nat::Open {
             self.nat = Nat::Cone;
         }
     }
@@ -179,6 +190,10 @@ impl Membership {
 
     fn is_origin(&self, address: SocketAddr) -> bool {
         self.lines.last().is_some_and(|origin| origin.address == address)
+    }
+
+    pub fn set_origin(&mut self, origin: SocketAddr) {
+        self.lines.last_mut().expect("the origin's line is always there").address = origin;
     }
 
     /// Takes in a tracker's verdict. Returns the state that it puts us in, if it says.

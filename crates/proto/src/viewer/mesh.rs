@@ -35,6 +35,11 @@ impl Mesh {
         Self { suppliers: Suppliers::new(), membership, origin, heard: None, referral_due: now }
     }
 
+    pub fn set_origin(&mut self, origin: SocketAddr) {
+        self.origin = origin;
+        self.membership.set_origin(origin);
+    }
+
     #[inline]
     pub fn on_heard(&mut self, now: Instant) {
         self.heard = Some(now);

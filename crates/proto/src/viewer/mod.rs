@@ -40,7 +40,7 @@ use self::upload::Upload;
 use crate::ticket::Wallet;
 use crate::tuning::UPKEEP;
 use crate::wire::{
-    Answer, Caller, Denial, Down, DownBody, Farewell, Pass, Postcard, Report, Up, Verdict,
+    Answer, Caller, Denial, Down, DownBody, Farewell, Nat, Pass, Postcard, Report, Up, Verdict,
 };
 use crate::{GenerationId, Instant, Lanes, LinkId, Manifest, Net, Role, Span};
 
@@ -85,6 +85,22 @@ impl Viewer {
     /// The next thing that happened. Drain it after every [`Role`] call.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front().inspect(|event| self.mesh.membership.diary.note(event))
+    }
+
+    /// Replaces [`ViewerConfig::local`]. While a router forwards a port to us, that is our address.
+    pub fn set_local(&mut self, local: SocketAddr) {
+        self.mesh.membership.set_local(local);
+    }
+
+    /// Replaces [`ViewerConfig::origin`], for an origin that has moved.
+    pub fn set_origin(&mut self, origin: SocketAddr) {
+        self.config.origin = origin;
+        self.mesh.set_origin(origin);
+    }
+
+    /// What stands between it and other viewers, as far as it can tell.
+    pub fn nat(&self) -> Nat {
+        self.mesh.membership.nat()
     }
 
     /// A snapshot.

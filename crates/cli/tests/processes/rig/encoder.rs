@@ -14,9 +14,10 @@ const SOUND: &str = "-f lavfi -i sine";
 const ENCODING: &str = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 25 \
     -b:v 1800k -maxrate 1800k -bufsize 900k -c:a aac -b:a 96k -f mpegts -";
 
-fn ffmpeg(arguments: &str) -> Command {
+pub fn ffmpeg(arguments: &str) -> Command {
     let mut command = Command::new("ffmpeg");
     command.args(["-loglevel", "error"]).args(arguments.split_whitespace());
+    command.env_remove("http_proxy").stdin(Stdio::null());
     command
 }
 

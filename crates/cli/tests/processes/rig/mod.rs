@@ -1,6 +1,7 @@
 //! A broadcast made of real processes, all of which end with the test.
 
 mod encoder;
+mod footage;
 mod process;
 mod viewer;
 
@@ -13,6 +14,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 pub use encoder::{Encoder, assert_decodes, clip};
+pub use footage::{Footage, Screen};
 pub use process::{Process, swarmcast};
 use tempfile::TempDir;
 pub use viewer::Viewer;

@@ -1,0 +1,149 @@
+//! Real ffmpeg publishes in each way that the origin offers, and plays what a viewer serves.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpStream, UdpSocket};
+use std::os::unix::fs::PermissionsExt;
+
+use crate::rig::*;
+
+const ORIGIN: &str = "origin --data data --listen 127.0.0.1:0 --cap 12Mbit";
+
+/// An origin that listens for an encoder, and the URL that it gives out, with `KEY` in it.
+fn listening(rig: &Rig, flags: &str) -> (Process, String) {
+    let origin = rig.spawn(&format!("{ORIGIN} {flags}"));
+    origin.wait_to_say("Watch with");
+    let said = origin.said();
+    let url = said.split("Publish to ").nth(1).unwrap().split(' ').next().unwrap();
+    (origin, url.to_owned())
+}
+
+fn stored_key(rig: &Rig) -> String {
+    fs::read_to_string(rig.path("data/input-key")).unwrap().trim().to_owned()
+}
+
+/// Publishes, and as OBS does, tries again until the origin has taken it.
+fn go_live(origin: &Process, footage: &Footage, url: &str) -> Process {
+    let arrivals = || origin.said().matches("An encoder connected").count();
+    let (before, mut encoder) = (arrivals(), Process::spawn(&mut footage.publisher(url)));
+    wait_until("the encoder has connected", || {
+        if encoder.child.try_wait().unwrap().is_some() {
+            encoder = Process::spawn(&mut footage.publisher(url));
+        }
+        arrivals() > before
+    });
+    encoder
+}
+
+fn assert_refused(rig: &Rig, origin: &Process, url: &str) {
+    assert!(!Process::spawn(&mut Footage::shoot(rig, 9).publisher(url)).exit().success());
+    origin.wait_to_say("Refused an encoder");
+    assert!(!origin.said().contains("connected") && rig.logged().is_empty());
+}
+
+/// One encoder is killed and another takes over, while the same players stay on both outputs.
+fn assert_players_outlast_the_encoder(rig: &Rig, origin: &Process, url: &str) {
+    let (takes, viewers) = ([1, 2].map(|take| Footage::shoot(rig, take)), rig.viewers(3));
+    let mut encoder = go_live(origin, &takes[0], url);
+    watch_on(&viewers, 5);
+    let stream = viewers[0].url();
+    let screens = [&stream, &stream.replace(".ts", ".m3u8")].map(|url| Screen::playing(url));
+    screens.iter().for_each(|screen| screen.wait_to_show(&takes[0]));
+
+    drop(encoder);
+    encoder = go_live(origin, &takes[1], url);
+    screens.iter().for_each(|screen| screen.wait_to_show(&takes[1]));
+    watch_on(&viewers, 5);
+    assert!(viewers.iter().all(|viewer| !viewer.has_reported("skipped")));
+    drop(encoder);
+}
+
+#[test]
+fn srt_takes_only_its_passphrase_and_players_outlast_the_encoder() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (origin, url) = listening(&rig, "--input srt://127.0.0.1:0");
+    assert_refused(&rig, &origin, &url.replace("KEY", "not-the-passphrase"));
+    assert_refused(&rig, &origin, &url.replace("?passphrase=KEY", ""));
+    assert_players_outlast_the_encoder(&rig, &origin, &url.replace("KEY", &stored_key(&rig)));
+
+    assert!(!origin.said().contains(&stored_key(&rig)));
+    assert_eq!(rig.path("data/input-key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn rtmp_takes_only_its_stream_key_and_players_outlast_the_encoder() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let config = "[origin]\ninput = 'rtmp://127.0.0.1:0'\ninput-key = 'the-stream-key'";
+    fs::write(rig.path("match.toml"), config).unwrap();
+    let (origin, url) = listening(&rig, "--config match.toml");
+    assert_refused(&rig, &origin, &url.replace("KEY", "the-stream-ke"));
+    assert_players_outlast_the_encoder(&rig, &origin, &url.replace("KEY", "the-stream-key"));
+}
+
+#[test]
+fn udp_is_taken_and_players_outlast_the_encoder() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (origin, url) = listening(&rig, "--input udp://127.0.0.1:0");
+    assert_players_outlast_the_encoder(&rig, &origin, &url);
+}
+
+#[test]
+fn an_mp4_is_broadcast_whole_at_its_own_pace_without_being_re_encoded() {
+    let (rig, began) = (Rig::new(), std::time::Instant::now());
+    let footage = Footage::shoot(&rig, 1);
+    let shot = began.elapsed();
+    rig.spawn(&format!("{ORIGIN} --input take-1.mp4")).succeeds();
+    assert!((began.elapsed() - shot).as_secs_f64() > 3.5);
+
+    rig.output_of("export data --output aired.ts");
+    let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
+    screen.process.succeeds();
+    assert_eq!(screen.pictures(), footage.pictures);
+
+    fs::write(rig.path("notes.mp4"), "not a film\n".repeat(100)).unwrap();
+    rig.spawn(&format!("{ORIGIN} --input notes.mp4")).fails_with("ffmpeg says");
+}
+
+#[test]
+fn strangers_on_the_rtmp_port_keep_no_encoder_out_and_the_broadcast_ends_after_it_leaves() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (mut origin, url) = listening(&rig, "--input rtmp://127.0.0.1:0 --end-after 1");
+    let connect = || TcpStream::connect(url.split('/').nth(2).unwrap()).unwrap();
+    let _silent: Vec<_> = (0..100).map(|_| connect()).collect();
+    for depth in [2_000, 1_000_000] {
+        let mut stranger = connect();
+        // It is cut off in mid-sentence, if all is well.
+        let _ = stranger.write_all(&nested_command(depth));
+        let _ = stranger.shutdown(std::net::Shutdown::Write);
+        let _ = stranger.read_to_end(&mut Vec::new());
+    }
+
+    let mut viewers = rig.viewers(1);
+    let url = url.replace("KEY", &stored_key(&rig));
+    let encoder = go_live(&origin, &Footage::shoot(&rig, 1), &url);
+    watch_on(&viewers, 10);
+    drop(encoder);
+    origin.succeeds();
+    viewers[0].process.succeeds();
+}
+
+/// A handshake, and one command of objects within objects, made to overflow a parser's stack.
+fn nested_command(depth: usize) -> Vec<u8> {
+    let body = b"\x03\0\x01k".repeat(depth);
+    let [_, len @ ..] = (body.len() as u32).to_be_bytes();
+    let one_chunk = b"\x02\0\0\0\0\0\x04\x01\0\0\0\0\0\xff\xff\xff";
+    [&[3][..], &[0; 2 * 1536], one_chunk, b"\x03\0\0\0", &len, b"\x14\0\0\0\0", &body].concat()
+}
+
+#[test]
+fn a_killed_origin_leaves_its_srt_port_free_and_keeps_its_passphrase() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (origin, url) = listening(&rig, "--input srt://127.0.0.1:0");
+    let (address, key) = (url.split(['/', '?']).nth(2).unwrap(), stored_key(&rig));
+    assert_refused(&rig, &origin, &url.replace("KEY", "shows-that-it-listens"));
+    drop(origin);
+    wait_until("the port is free", || UdpSocket::bind(address).is_ok());
+
+    let (origin, url) = listening(&rig, &format!("--input srt://{address}"));
+    go_live(&origin, &Footage::shoot(&rig, 1), &url.replace("KEY", &key));
+}

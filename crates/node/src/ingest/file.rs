@@ -1,0 +1,27 @@
+//! A recording in any container, as MPEG-TS.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::Path;
+
+use super::IngestError;
+use super::ffmpeg::{self, Ffmpeg, REPACK};
+use crate::ts::{Reader, TsError};
+
+/// More than a [`Reader`] searches before it gives up.
+const SAMPLE_BYTES: u64 = 128 << 10;
+
+/// MPEG-TS is read as it is, and needs no ffmpeg.
+pub fn open(path: &Path) -> Result<Box<dyn Read + Send>, IngestError> {
+    let (mut sample, mut reader) = (Vec::new(), Reader::default());
+    File::open(path)?.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
+    let verdict = reader.push(&sample).and_then(|_| reader.finish());
+    if verdict != Err(TsError::NotTs) {
+        return Ok(Box::new(File::open(path)?));
+    }
+    ffmpeg::require("file")?;
+    let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;
+    let url = format!("file:{name}");
+    let arguments = ["-i", &url].into_iter().chain(REPACK.split(' '));
+    Ok(Box::new(Ffmpeg::source(arguments, |_| {})?.started()?))
+}

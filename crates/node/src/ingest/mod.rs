@@ -1,0 +1,228 @@
+//! Reads the origin's input on a thread of its own: a pipe, a file, or one encoder after another.
+
+mod ffmpeg;
+mod file;
+mod flv;
+mod rtmp;
+mod schedule;
+mod srt;
+mod udp;
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
+use std::task::Waker;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use self::schedule::Schedule;
+use crate::ts::{Chunk, Damage, Reader, TsError};
+
+/// Small enough to pace a file smoothly.
+const READ_BYTES: usize = 8 << 10;
+/// Reads that may await the network thread. Beyond them, the writer is made to wait.
+const QUEUE: usize = 256;
+/// Notices that may await the operator. A stranger who causes more is not reported in full.
+const NOTICES: usize = 16;
+/// An encoder that sends nothing for this long has gone, and another may take its place.
+const SILENCE: Duration = Duration::from_secs(3);
+
+/// What the input has yielded.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Input {
+    /// More of the stream, and the damage met so far.
+    Packets(Chunk, Damage),
+    /// There will be no more. This is all the damage that was met.
+    End(Damage),
+}
+
+/// Why the input yields no more.
+#[derive(Debug, thiserror::Error)]
+pub enum IngestError {
+    /// It is not a usable transport stream.
+    #[error(transparent)]
+    Format(#[from] TsError),
+    /// It cannot be read.
+    #[error("cannot read the input: {0}; check --input")]
+    Read(#[from] io::Error),
+    /// It needs ffmpeg, which is missing or cannot do the work.
+    #[error("this input needs ffmpeg, {0}; install a full build of it, or pipe MPEG-TS in")]
+    NoFfmpeg(String),
+    /// Its address cannot be listened on.
+    #[error("cannot listen for an encoder on {0}: {1}; choose another address with --input")]
+    Listen(SocketAddr, io::Error),
+}
+
+/// How an encoder delivers its stream.
+pub enum Protocol {
+    /// SRT, encrypted with this passphrase.
+    Srt(String),
+    /// RTMP, published under this stream key.
+    Rtmp(String),
+    /// MPEG-TS in plain datagrams, from anyone.
+    Udp,
+}
+
+/// The receiving end of the input thread.
+pub struct Ingest {
+    inputs: Receiver<Result<Input, IngestError>>,
+    notices: Receiver<String>,
+}
+
+impl Ingest {
+    /// Starts reading. A pipe is paced by its writer, and a file by its own program clock.
+    /// `waker` is woken whenever there is something to [poll](Self::poll).
+    pub fn start(input: File, waker: Waker) -> Self {
+        let (ingest, inlet) = Self::new(waker);
+        inlet.run(|inlet| {
+            let schedule = input.metadata()?.is_file().then(Schedule::default);
+            inlet.read(input, schedule, true)
+        });
+        ingest
+    }
+
+    /// Plays the file at `path` in real time. What is not MPEG-TS is repacked by ffmpeg.
+    pub fn play(path: &std::path::Path, waker: Waker) -> Result<Self, IngestError> {
+        let (input, (ingest, inlet)) = (file::open(path)?, Self::new(waker));
+        inlet.run(|inlet| inlet.read(input, Some(Schedule::default()), true));
+        Ok(ingest)
+    }
+
+    /// Listens for encoders, one after another, and returns the address listened on.
+    /// The input ends only if an encoder has left and none has come for `end_after`.
+    pub fn listen(
+        protocol: Protocol,
+        address: SocketAddr,
+        end_after: Option<Duration>,
+        waker: Waker,
+    ) -> Result<(Self, SocketAddr), IngestError> {
+        let (ingest, inlet) = Self::new(waker);
+        let (sessions, arrivals) = mpsc::sync_channel(0);
+        let door = Door { sessions, notices: inlet.notices.clone() };
+        let bound = match protocol {
+            Protocol::Srt(passphrase) => srt::listen(address, passphrase, door),
+            Protocol::Rtmp(key) => rtmp::listen(address, key, door),
+            Protocol::Udp => udp::listen(address, door),
+        }?;
+        inlet.run(move |inlet| {
+            inlet.read_sessions(&arrivals, end_after);
+            Ok(())
+        });
+        Ok((ingest, bound))
+    }
+
+    fn new(waker: Waker) -> (Self, Inlet) {
+        let (inputs, notices) = (mpsc::sync_channel(QUEUE), mpsc::sync_channel(NOTICES));
+        let inlet =
+            Inlet { inputs: inputs.0, notices: notices.0, waker, damage: Damage::default() };
+        (Self { inputs: inputs.1, notices: notices.1 }, inlet)
+    }
+
+    /// The next thing read, if any. Do not call it again after the end, or an error.
+    pub fn poll(&self) -> Result<Option<Input>, IngestError> {
+        match self.inputs.try_recv() {
+            Ok(item) => item.map(Some),
+            Err(TryRecvError::Empty) => Ok(None),
+            Err(TryRecvError::Disconnected) => Err(io::Error::other("its reader has gone").into()),
+        }
+    }
+
+    /// News of encoders coming, going and being refused, in sentences for the operator.
+    pub fn notices(&self) -> impl Iterator<Item = String> {
+        self.notices.try_iter().take(NOTICES)
+    }
+}
+
+/// One encoder's visit.
+struct Session {
+    stream: Box<dyn Read + Send>,
+    /// How it came, such as "over RTMP from 192.0.2.1:50000".
+    route: String,
+}
+
+/// Where a listener hands over the encoders that it has let in.
+#[derive(Clone)]
+struct Door {
+    sessions: SyncSender<Session>,
+    notices: SyncSender<String>,
+}
+
+impl Door {
+    /// Waits for the encoder before to be finished with. Returns `false` if the input has ended.
+    fn admit(&self, stream: impl Read + Send + 'static, route: String) -> bool {
+        self.sessions.send(Session { stream: Box::new(stream), route }).is_ok()
+    }
+
+    fn notify(&self, notice: String) {
+        let _ = self.notices.try_send(notice);
+    }
+}
+
+/// The input thread's end.
+struct Inlet {
+    inputs: SyncSender<Result<Input, IngestError>>,
+    notices: SyncSender<String>,
+    waker: Waker,
+    damage: Damage,
+}
+
+impl Inlet {
+    fn run(mut self, work: impl FnOnce(&mut Self) -> Result<(), IngestError> + Send + 'static) {
+        thread::spawn(move || {
+            let outcome = work(&mut self);
+            self.send(outcome.map(|()| Input::End(self.damage)));
+        });
+    }
+
+    fn send(&self, item: Result<Input, IngestError>) -> bool {
+        self.inputs.send(item).map(|()| self.waker.wake_by_ref()).is_ok()
+    }
+
+    /// An encoder's mistake is its own: the broadcast waits for the next one.
+    fn read_sessions(&mut self, arrivals: &Receiver<Session>, end_after: Option<Duration>) {
+        let mut patience = Duration::MAX;
+        while let Ok(Session { stream, route }) = arrivals.recv_timeout(patience) {
+            let _ = self.notices.try_send(format!("An encoder connected {route}."));
+            let notice = match self.read(stream, None, false) {
+                Ok(()) => "The encoder has gone; viewers wait for it to come back.".into(),
+                Err(error) => format!("Dropped the encoder: {error}"),
+            };
+            let _ = self.notices.try_send(notice);
+            patience = end_after.unwrap_or(patience);
+        }
+    }
+
+    /// Reads to the end, or until nobody is listening. Unless it has `started`, it begins at the
+    /// first keyframe: a player in mid-stream could make nothing of what comes before.
+    fn read(
+        &mut self,
+        mut input: impl Read,
+        mut schedule: Option<Schedule>,
+        mut started: bool,
+    ) -> Result<(), IngestError> {
+        let (mut reader, mut buffer, began) = (Reader::default(), [0; READ_BYTES], Instant::now());
+        let earlier = self.damage;
+        loop {
+            let len = match input.read(&mut buffer) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
+                len => len?,
+            };
+            let chunks = if len == 0 { reader.finish()? } else { reader.push(&buffer[..len])? };
+            let Damage { places, bytes } = reader.damage();
+            self.damage = Damage { places: earlier.places + places, bytes: earlier.bytes + bytes };
+            for chunk in chunks {
+                if let Some(schedule) = &mut schedule {
+                    thread::sleep(schedule.due(&chunk.packets).saturating_sub(began.elapsed()));
+                }
+                started |= chunk.keyframe;
+                if started && !self.send(Ok(Input::Packets(chunk, self.damage))) {
+                    return Ok(());
+                }
+            }
+            if len == 0 {
+                return Ok(());
+            }
+        }
+    }
+}
