@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use crate::report::{Report, Run, Table, charts, page};
-use crate::scenario::{Expectation, Scenario};
+use crate::run::machines::MergeError;
+use crate::scenario::{Expectation, MachineFaults, Scenario};
 use crate::tally::{Ledger, Tally};
 
 /// How a job ended. The numbers are the program's exit status.
@@ -51,20 +52,38 @@ pub struct Job {
     pub svg: Option<PathBuf>,
 }
 
+/// The faults of whole machines, for the commands that can allow for them.
+#[derive(Clone, Debug, clap::Args)]
+pub struct HostFaults {
+    /// When whole hosts of a many-host run lost power, froze or were cut off (see docs/many-machines.md)
+    #[arg(long, value_name = "FILE", value_parser = read_host_faults)]
+    host_faults: Option<MachineFaults>,
+}
+
+impl HostFaults {
+    /// `scenario`, with these faults as well as its own.
+    pub fn added_to(self, scenario: &Scenario) -> Scenario {
+        Scenario { machine_faults: self.host_faults.unwrap_or_default(), ..scenario.clone() }
+    }
+}
+
+fn read_host_faults(path: &str) -> Result<MachineFaults, Box<dyn Error + Send + Sync>> {
+    Ok(fs::read_to_string(path)?.parse()?)
+}
+
 impl Job {
     /// Reads the scenario, hands it to `run`, and writes up the report that comes back.
     pub fn execute(
         &self,
         run: impl FnOnce(&Scenario) -> Result<Report, Box<dyn Error>>,
     ) -> Outcome {
-        let input = read(&self.scenario).and_then(|input| self.try_outputs().map(|()| input));
-        let (mut scenario, expectations) = match input {
+        let (scenario, expectations) = match self.prepare() {
             Ok(input) => input,
             Err(error) => return complain(&*error, Outcome::BadInput),
         };
-        scenario.seed = self.seed.unwrap_or(scenario.seed);
         let report = match run(&scenario) {
             Ok(report) => report,
+            Err(error) if error.is::<MergeError>() => return complain(&*error, Outcome::BadInput),
             Err(error) => return complain(&*error, Outcome::Failed),
         };
         let table = Table { report: &report, expectations: &expectations };
@@ -74,6 +93,14 @@ impl Job {
         let written =
             written.map_or_else(|error| complain(&*error, Outcome::Failed), |()| Outcome::Kept);
         if report.violations.total() > 0 { Outcome::Violated } else { written }
+    }
+
+    /// Reads the scenario and its expectations.
+    pub fn prepare(&self) -> Result<(Scenario, Vec<Expectation>), Box<dyn Error>> {
+        let (mut scenario, expectations) = read(&self.scenario)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        self.try_outputs()?;
+        Ok((scenario, expectations))
     }
 
     /// Finds a mistyped path now, not after a run of an hour.

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use swarmcast_lab::job::{self, Job};
+use swarmcast_lab::job::{self, HostFaults, Job};
+use swarmcast_lab::run::machines::{self, Share};
 use swarmcast_lab::{run, sim, soak};
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page tables.
@@ -25,6 +26,8 @@ enum Command {
         job: Job,
         #[command(flatten)]
         options: sim::Options,
+        #[command(flatten)]
+        faults: HostFaults,
     },
     /// Run a scenario in real time, with a process and a UDP socket for each node
     Run {
@@ -32,6 +35,18 @@ enum Command {
         job: Job,
         #[command(flatten)]
         options: run::Options,
+        #[command(flatten)]
+        share: Option<Share>,
+    },
+    /// Make one report from the records of a run on many machines
+    Merge {
+        #[command(flatten)]
+        job: Job,
+        /// The hosts' records, or folders to look for them in
+        #[arg(required = true)]
+        records: Vec<PathBuf>,
+        #[command(flatten)]
+        faults: HostFaults,
     },
     /// Simulate many small swarms under random faults, and say how to replay any that fails
     Soak(soak::Options),
@@ -51,10 +66,20 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
-        Command::Sim { job, options } => {
-            job.execute(|scenario| Ok(sim::run(scenario, &options)?)).into()
+        Command::Sim { job, options, faults } => {
+            job.execute(|scenario| Ok(sim::run(&faults.added_to(scenario), &options)?)).into()
         }
-        Command::Run { job, options } => {
+        Command::Run { job, options, share: Some(share) } => {
+            run_share(&job, &options, &share).into()
+        }
+        Command::Merge { job, records, faults } => {
+            let text = || std::fs::read_to_string(&job.scenario);
+            job.execute(|scenario| {
+                Ok(machines::merge(&faults.added_to(scenario), &text()?, &records)?)
+            })
+            .into()
+        }
+        Command::Run { job, options, share: None } => {
             let text = || std::fs::read_to_string(&job.scenario);
             job.execute(|scenario| Ok(run::run(scenario, &text()?, &options)?)).into()
         }
@@ -72,5 +97,17 @@ fn main() -> ExitCode {
             Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
         },
         Command::Check { scenario } => job::check(&scenario).into(),
+    }
+}
+
+fn run_share(job: &Job, options: &run::Options, share: &Share) -> job::Outcome {
+    let input = job.prepare().and_then(|(scenario, _)| {
+        share.check(&scenario)?;
+        Ok((scenario, std::fs::read_to_string(&job.scenario)?))
+    });
+    match input.map(|(scenario, text)| run::run_share(&scenario, &text, options, share)) {
+        Ok(Ok(())) => job::Outcome::Kept,
+        Ok(Err(error)) => job::complain(&error, job::Outcome::Failed),
+        Err(error) => job::complain(&*error, job::Outcome::BadInput),
     }
 }

@@ -28,7 +28,7 @@ impl<T> Stamped<T> {
 }
 
 /// Stands for some bytes. Its hash is not the protocol's, so the two cannot share a mistake.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fingerprint(u64);
 
 impl Fingerprint {
@@ -157,6 +157,12 @@ pub enum OriginObservation {
     Crashed,
     /// It is back, and is given the frames from this moment on.
     Restarted,
+    /// Its machine was frozen or cut off. It counts as down from this moment on.
+    Away,
+    /// That fault ended.
+    Back,
+    /// It left the source unread for too long, and carries on at the next keyframe.
+    Missed,
 }
 
 impl OriginObservation {

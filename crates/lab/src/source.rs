@@ -11,6 +11,8 @@ use crate::scenario::{Scenario, Stream};
 pub const FRAME_RATE: u32 = 25;
 /// The time between frames.
 pub const FRAME_INTERVAL: Span = Span::micros(1_000_000 / FRAME_RATE as i64);
+/// A frame that the origin has not read by this age is lost, for the source never waits.
+const PATIENCE: Span = Span::secs(1);
 /// The length of a transport packet.
 pub const PACKET_LEN: usize = 188;
 
@@ -70,6 +72,11 @@ impl Source {
     /// The first keyframe at or after `frame`.
     pub fn keyframe_from(&self, frame: u32) -> u32 {
         frame.next_multiple_of(self.frames_per_keyframe)
+    }
+
+    /// Where an origin that has yet to read `frame` must carry on, if `now` is too late for that one.
+    pub fn resumption(&self, frame: u32, now: Instant) -> Option<u32> {
+        (now - Self::time_of(frame) > PATIENCE).then(|| self.keyframe_from(Self::frame_from(now)))
     }
 
     /// The transport packets of `frame`, which must be less than [`Self::frames`].

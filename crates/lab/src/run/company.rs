@@ -19,6 +19,7 @@ pub struct Company {
     servers: u32,
     viewers_per_process: usize,
     /// How many processes the viewers are dealt out to, like cards, so that all are equally busy.
+    /// It counts those of other machines too.
     packs: u32,
     /// By the first of their hosts.
     members: BTreeMap<HostId, Member>,
@@ -46,11 +47,13 @@ struct Account {
 impl Company {
     pub fn new(world: &World, brief: Brief, viewers_per_process: NonZeroUsize) -> Self {
         let (post, mail) = mpsc::channel();
+        let machines = brief.neighbourhood.as_ref().map_or(1, |it| it.heading.machines as usize);
+        let packs_each = world.viewers().len().div_ceil(viewers_per_process.get() * machines);
         Self {
             brief,
             servers: 1 + world.trackers().len() as u32,
             viewers_per_process: viewers_per_process.get(),
-            packs: world.viewers().len().div_ceil(viewers_per_process.get()) as u32,
+            packs: (packs_each * machines) as u32,
             members: BTreeMap::new(),
             accounts: Vec::new(),
             peak_resident_bytes: 0,

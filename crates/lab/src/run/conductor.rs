@@ -12,17 +12,21 @@ use swarmcast_proto::{Instant, Span};
 
 use super::company::Company;
 use super::lab_clock::LabClock;
+use super::machines::{Heading, Part, Share};
 use super::message::{Brief, Deed, Entrance, Note, Reading};
 use super::origin_disk::OriginDisk;
-use super::record::{LifeRecord, Record};
+use super::record::{Record, Sitting};
 use super::{Options, RunError};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
-use crate::world::{Action, Change, HostId, HostKind, Meters, Timeline, World};
+use crate::scenario::{MachineFault, MachineFaults, Mishap};
+use crate::world::{Action, Change, HostId, HostKind, Meters, Outages, World};
 
 /// The origin and the trackers are up when the run begins, so they start this much earlier.
 const HEAD_START: Span = Span::millis(500);
 /// The longest that Ctrl-C goes unnoticed.
 const GLANCE: Span = Span::millis(50);
+/// A storm has thousands of actions a second, which need not each wake every conductor.
+const LEAST_SLEEP: Span = Span::millis(2);
 /// How long after the end the processes get to hand in their last notes.
 const LAST_NOTES: Span = Span::secs(5);
 /// A viewer that wakes from a pause is behind with its packets through no fault of the machine's.
@@ -35,7 +39,12 @@ pub struct Conductor<'w> {
     company: Company,
     disk: OriginDisk,
     hosts: Vec<HostState>,
+    /// On one of many machines, only what has not been synced yet.
     record: Record,
+    part: Option<Part>,
+    /// This machine's place, and how many there are.
+    place: (u32, u32),
+    began: Instant,
     interrupted: Arc<AtomicBool>,
     /// Keeps other runs on this machine from choosing the same port.
     _reservation: UdpSocket,
@@ -55,6 +64,18 @@ impl HostState {
         Self { starts: 0, throttle: 1.0, uploaded: 0, last_fed: None, resumed: Instant::LONG_AGO };
 }
 
+/// The state of each host, on a machine that has already recorded this much of the run.
+fn hosts_after(world: &World, recorded: Option<&Record>) -> Vec<HostState> {
+    let mut hosts = vec![HostState::UNSTARTED; world.hosts().len()];
+    if let Some(recorded) = recorded {
+        hosts[HostId::ORIGIN.index()].starts = recorded.sittings.len() as u32;
+        for &(host, predecessors) in recorded.lives.keys() {
+            hosts[host as usize].starts = predecessors + 1;
+        }
+    }
+    hosts
+}
+
 impl Meters for Vec<HostState> {
     fn uploaded(&self, host: HostId) -> u64 {
         self[host.index()].uploaded
@@ -66,42 +87,59 @@ impl Meters for Vec<HostState> {
 }
 
 impl<'w> Conductor<'w> {
-    pub fn new(world: &'w World, text: &str, options: &Options) -> Result<Self, RunError> {
+    pub fn new(
+        world: &'w World,
+        text: &str,
+        options: &Options,
+        share: Option<&Share>,
+    ) -> Result<Self, RunError> {
         let interrupted = hear_interrupts().map_err(RunError::Setup)?;
         prepare_for_many_processes();
         let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).map_err(RunError::Setup)?;
-        let parent = options.disk.clone().unwrap_or_else(std::env::temp_dir);
-        let disk = OriginDisk::within(&parent).map_err(RunError::Disk)?;
-        let zero = clock::now() + HEAD_START;
+        let port = reservation.local_addr().map_err(RunError::Setup)?.port();
+        let (seed, is_interrupted) = (world.scenario.seed, || interrupted.load(Ordering::Relaxed));
+        let disk = choose_disk(options, share).map_err(RunError::Disk)?;
+        let join = |share| Part::join(share, Heading::digest(text, seed), port, is_interrupted);
+        let part = share.map(join).transpose()?;
+        let zero = part.as_ref().map_or_else(|| clock::now() + HEAD_START, |part| part.zero);
         let brief = Brief {
             scenario: text.into(),
-            seed: world.scenario.seed,
+            seed,
             zero_us: zero.as_micros(),
-            port: reservation.local_addr().map_err(RunError::Setup)?.port(),
+            port,
             data: disk.path().into(),
+            neighbourhood: part.as_ref().map(|part| part.neighbourhood.clone()),
         };
+        let clock = LabClock::starting_at(zero);
         Ok(Self {
             world,
-            clock: LabClock::starting_at(zero),
+            clock,
             company: Company::new(world, brief, options.viewers_per_process),
             disk,
-            hosts: vec![HostState::UNSTARTED; world.hosts().len()],
+            hosts: hosts_after(world, part.as_ref().map(Part::recorded)),
             record: Record::default(),
+            part,
+            place: share.map_or((0, 1), |share| (share.host, share.hosts.count())),
+            began: clock.now(),
             interrupted,
             _reservation: reservation,
         })
     }
 
+    /// Returns the record, or on one of many machines leaves it in its file.
     pub fn conduct(mut self) -> Result<Record, RunError> {
         let end = self.world.scenario.end();
-        let mut timeline = Timeline::new(self.world);
-        for _ in 0..=self.world.trackers().len() {
-            let start = timeline.pop(Instant::NEVER, &self.hosts).expect("servers start first");
-            self.act(start)?;
+        let mut timeline = Outages::new(self.world, self.time_missed());
+        self.listen(Instant::LONG_AGO)?;
+        if self.began <= Instant::ZERO {
+            for _ in 0..=self.world.trackers().len() {
+                let start = timeline.pop(Instant::NEVER, &self.hosts).expect("servers start first");
+                self.act(start)?;
+            }
         }
         while self.clock.now() < end {
             show_progress(self.clock.now(), end);
-            self.listen(timeline.next_at().min(end))?;
+            self.listen(timeline.next_at().max(self.clock.now() + LEAST_SLEEP).min(end))?;
             while let Some(action) = timeline.pop(self.clock.now(), &self.hosts) {
                 self.act(action)?;
             }
@@ -111,9 +149,26 @@ impl<'w> Conductor<'w> {
             self.listen(Instant::NEVER)?;
         }
         show_progress(end, end);
-        self.record.cost = self.company.cost();
-        self.record.wall_s = (self.clock.now() - Instant::ZERO + HEAD_START).as_secs_f64();
+        let sitting = Sitting { is_finished: true, ..self.sitting() };
+        if let Some(mut part) = self.part.take() {
+            part.sync(end, std::mem::take(&mut self.record), sitting)?;
+            part.finish()?;
+        }
+        self.record.sittings.insert((self.place.0, sitting.began_us), sitting);
         Ok(self.record)
+    }
+
+    /// A machine that comes late takes up the timeline as one does that regains power.
+    fn time_missed(&self) -> MachineFaults {
+        let ((machine, machines), during) = (self.place, Instant::ZERO..self.began);
+        let missed = MachineFault { machine, mishap: Mishap::Crash, during };
+        let faults = (!missed.during.is_empty()).then_some(missed).into_iter().collect();
+        MachineFaults { machines, faults }
+    }
+
+    fn sitting(&self) -> Sitting {
+        let (wall_s, cost) = ((self.clock.now() - self.began).as_secs_f64(), self.company.cost());
+        Sitting { began_us: self.began.as_micros(), wall_s, cost, ..Sitting::default() }
     }
 
     /// Sleeps until `until` at the latest, and takes down the notes that have come.
@@ -122,7 +177,12 @@ impl<'w> Conductor<'w> {
         if self.interrupted.load(Ordering::Relaxed) {
             return Err(RunError::Interrupted);
         }
-        self.take_notes()
+        self.take_notes()?;
+        let now = self.clock.now();
+        let due = self.part.as_ref().filter(|part| part.is_sync_due(now)).map(|_| self.sitting());
+        self.part.as_mut().zip(due).map_or(Ok(()), |(part, sitting)| {
+            part.sync(now, std::mem::take(&mut self.record), sitting)
+        })
     }
 
     fn take_notes(&mut self) -> Result<(), RunError> {
@@ -135,7 +195,8 @@ impl<'w> Conductor<'w> {
                     self.record.life(host, predecessors).seen.push(seen);
                 }
                 Note::FrameLag { worst_us } => {
-                    self.record.lags.frame = self.record.lags.frame.max(Span::micros(worst_us));
+                    let lags = self.record.lags_at(self.clock.now());
+                    lags.frame_us = lags.frame_us.max(worst_us);
                 }
                 Note::Reading(reading) => self.take_reading(&reading),
                 Note::Usage(_) | Note::Done => {}
@@ -149,18 +210,22 @@ impl<'w> Conductor<'w> {
         host.uploaded += reading.uploaded;
         self.record.traffic.merge(&reading.traffic);
         if Instant::from_micros(reading.since_us) > host.resumed + WAKING {
-            self.record.lags.packets.merge(&reading.lateness);
+            self.record.lags_at(self.clock.now()).packets.merge(&reading.lateness);
         }
     }
 
     fn act(&mut self, Action { at, host, change }: Action) -> Result<(), RunError> {
+        if host.machine(self.place.1) != self.place.0 {
+            return Ok(());
+        }
         let now = self.clock.now().min(self.world.scenario.end());
-        self.record.lags.action = self.record.lags.action.max(now - at);
+        let lags = self.record.lags_at(now);
+        lags.action_us = lags.action_us.max((now - at).as_micros());
         if let Some(deed) = self.deed_for(now, host, change) {
             self.company.carry_out(host, deed).map_err(RunError::Process)?;
         }
-        if let HostKind::Viewer { group } = self.world.host(host).kind {
-            self.follow_viewer(now, host, group, change);
+        if let HostKind::Viewer { .. } = self.world.host(host).kind {
+            self.follow_viewer(now, host, change);
         } else if let Change::CrashOrigin(disk) = change {
             // Only now is it certain to do nothing more, and to have told all that it did.
             let died = self.clock.now();
@@ -195,20 +260,28 @@ impl<'w> Conductor<'w> {
         })
     }
 
-    fn follow_viewer(&mut self, now: Instant, host: HostId, group: usize, change: Change) {
+    fn follow_viewer(&mut self, now: Instant, host: HostId, change: Change) {
         let Some(predecessors) = self.hosts[host.index()].starts.checked_sub(1) else { return };
-        let ended = self.world.scenario.end();
-        let fresh = || LifeRecord { group, asked: now, ended, seen: Vec::new() };
-        let life = self.record.lives.entry((host.0, predecessors)).or_insert_with(fresh);
+        let life = self.record.life(host.0, predecessors);
         let seen = match change {
+            Change::Start => return life.asked = now,
             Change::Leave | Change::Crash => return life.ended = now,
             Change::Pause => ViewerObservation::Paused,
             Change::Cut | Change::Isolate => ViewerObservation::Cut,
             Change::Resume | Change::Mend | Change::Reunite => ViewerObservation::Back,
-            Change::Start | Change::Throttle(_) | Change::CrashOrigin(_) => return,
+            Change::Throttle(_) | Change::CrashOrigin(_) => return,
         };
         life.seen.push(Stamped::new(now, seen));
     }
+}
+
+/// One of many machines must find the same folder again after a loss of power.
+fn choose_disk(options: &Options, share: Option<&Share>) -> io::Result<OriginDisk> {
+    let Some(Share { record, start, host, .. }) = share else {
+        return OriginDisk::within(&options.disk.clone().unwrap_or_else(std::env::temp_dir));
+    };
+    let parent = options.disk.as_ref().unwrap_or(record);
+    OriginDisk::at(parent.join(format!("swarmcast-lab-{start}-{host}")))
 }
 
 fn hear_interrupts() -> io::Result<Arc<AtomicBool>> {

@@ -13,13 +13,21 @@ const TOLERATED_ACTION_LAG: Span = Span::millis(250);
 const TOLERATED_FRAME_LAG: Span = Span::millis(100);
 
 /// How far behind its plan a run fell.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Lags {
     pub packets: Lateness,
     /// The longest that a join or a fault waited for the conductor.
-    pub action: Span,
+    pub action_us: i64,
     /// The longest that a frame waited for the origin.
-    pub frame: Span,
+    pub frame_us: i64,
+}
+
+impl Lags {
+    pub fn merge(&mut self, other: &Self) {
+        self.packets.merge(&other.packets);
+        self.action_us = self.action_us.max(other.action_us);
+        self.frame_us = self.frame_us.max(other.frame_us);
+    }
 }
 
 /// How long after the emulated network delivered them packets were handed to their nodes.
@@ -58,7 +66,8 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn judge(Lags { packets, action, frame }: Lags) -> Self {
+    pub fn judge(Lags { packets, action_us, frame_us }: Lags) -> Self {
+        let [action, frame] = [action_us, frame_us].map(Span::micros);
         let count = packets.packets.max(1) as f64;
         let late_packet_share = packets.late as f64 / count;
         Self {
@@ -89,7 +98,7 @@ impl Load {
 }
 
 /// What all the processes of a run have used.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Cost {
     pub processes: usize,
     pub viewers_per_process: usize,
@@ -126,7 +135,7 @@ mod tests {
     fn with_late_packets(per_mille: i64) -> Lags {
         let mut packets = Lateness::default();
         (0..1000).for_each(|n| packets.record(Span::millis(if n < per_mille { 40 } else { 1 })));
-        Lags { packets, action: Span::millis(20), frame: Span::millis(20) }
+        Lags { packets, action_us: 20_000, frame_us: 20_000 }
     }
 
     #[test]
@@ -135,7 +144,7 @@ mod tests {
         assert_eq!(Load::judge(hiccup).warning(), None);
         let warning = Load::judge(with_late_packets(50)).warning();
         assert!(warning.is_some_and(|text| text.contains("5.0% of packets")));
-        assert!(Load::judge(Lags { action: Span::secs(1), ..hiccup }).too_busy);
-        assert!(Load::judge(Lags { frame: Span::millis(200), ..hiccup }).too_busy);
+        assert!(Load::judge(Lags { action_us: 1_000_000, ..hiccup }).too_busy);
+        assert!(Load::judge(Lags { frame_us: 200_000, ..hiccup }).too_busy);
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use swarmcast_proto::Instant;
 
 use super::load::{Lateness, Usage};
+use super::machines::Neighbourhood;
 use super::origin_disk::LogEnd;
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 use crate::tally::Traffic;
@@ -25,6 +26,8 @@ pub struct Brief {
     pub port: u16,
     /// The origin's data folder.
     pub data: PathBuf,
+    /// `None` if this machine is the only one.
+    pub neighbourhood: Option<Neighbourhood>,
 }
 
 /// Something for a process to do to one of its hosts.
@@ -63,7 +66,7 @@ pub enum Note {
     Synced(Stamped<LogEnd>),
     /// The origin sent stream data to this host.
     Fed(Stamped<u32>),
-    /// The longest that a frame has waited for the origin.
+    /// The longest that a frame has waited for the origin, since the last such note.
     FrameLag {
         worst_us: i64,
     },

@@ -9,17 +9,21 @@ mod company;
 mod conductor;
 mod lab_clock;
 mod load;
+pub mod machines;
 mod message;
 mod origin_disk;
+mod parcel;
 mod process;
 mod record;
 pub mod stage;
 
 use std::io;
+use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use conductor::Conductor;
+use machines::Share;
 
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -32,7 +36,7 @@ pub struct Options {
     /// Viewers that share a process. With more than one, faults are orders instead of signals
     #[arg(long, value_name = "N", default_value = "1")]
     pub viewers_per_process: NonZeroUsize,
-    /// Where to keep the origin's log while the run lasts [default: the temporary folder]
+    /// Where to keep the origin's log while the run lasts [default: --record, or the temporary folder]
     #[arg(long, value_name = "DIR")]
     pub disk: Option<PathBuf>,
 }
@@ -55,14 +59,33 @@ pub enum RunError {
     /// The machine would not give the run a port, or let it hear Ctrl-C.
     #[error("cannot set the run up: {0}")]
     Setup(io::Error),
+    /// The port in the list of hosts cannot be had.
+    #[error("cannot listen on {0}: {1}; check --hosts and --host")]
+    Listen(SocketAddr, io::Error),
+    /// The socket to the other machines failed.
+    #[error("cannot reach the other hosts any more: {0}")]
+    Trunk(io::Error),
+    /// The record cannot be read or written.
+    #[error("cannot keep the record: {0}; choose another folder with --record")]
+    Record(io::Error),
 }
 
 /// Runs `scenario`, which was parsed from `text`. The nodes' processes are copies of this program,
 /// which must answer the argument [`stage::COMMAND`] by calling [`stage::perform`].
 pub fn run(scenario: &Scenario, text: &str, options: &Options) -> Result<Report, RunError> {
     let world = world_of(scenario);
-    let record = Conductor::new(&world, text, options)?.conduct()?;
+    let record = Conductor::new(&world, text, options, None)?.conduct()?;
     Ok(record.into_report(scenario))
+}
+
+/// Runs this machine's share of `scenario`, and leaves a record for [`machines::merge`].
+pub fn run_share(
+    scenario: &Scenario,
+    text: &str,
+    options: &Options,
+    share: &Share,
+) -> Result<(), RunError> {
+    Conductor::new(&world_of(scenario), text, options, Some(share))?.conduct().map(drop)
 }
 
 /// Nodes see the same addresses as in the simulator. Only their sockets know about loopback.

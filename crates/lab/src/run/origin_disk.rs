@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use swarmcast_proto::{Instant, Span};
-use tempfile::TempDir;
 
 use crate::observation::Stamped;
 use crate::scenario::Disk;
@@ -52,17 +51,23 @@ fn segments(data: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// A folder that is deleted when this is dropped.
 pub struct OriginDisk {
-    folder: TempDir,
+    folder: PathBuf,
     synced: Vec<Stamped<LogEnd>>,
 }
 
 impl OriginDisk {
     pub fn within(parent: &Path) -> io::Result<Self> {
-        Ok(Self { folder: TempDir::with_prefix_in("swarmcast-lab-", parent)?, synced: Vec::new() })
+        Self::at(tempfile::TempDir::with_prefix_in("swarmcast-lab-", parent)?.keep())
+    }
+
+    /// Keeps what is there, as a machine that lost power must.
+    pub fn at(folder: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&folder)?;
+        Ok(Self { folder, synced: Vec::new() })
     }
 
     pub fn path(&self) -> &Path {
-        self.folder.path()
+        &self.folder
     }
 
     pub fn synced(&mut self, end: Stamped<LogEnd>) {
@@ -79,6 +84,12 @@ impl OriginDisk {
         self.synced.retain(|end| end.at() <= survives_until);
         let end = self.synced.last().map(|end| end.seen.clone());
         end.unwrap_or_default().cut_back(self.path())
+    }
+}
+
+impl Drop for OriginDisk {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.folder);
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use swarmcast_proto::{Fidelity, Instant};
 
@@ -13,56 +14,115 @@ use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 use crate::report::{Report, Run};
 use crate::scenario::Scenario;
 use crate::tally::{Ledger, Life, Tally, Traffic};
+use crate::world::{HostId, HostKind};
 
-#[derive(Debug, Default)]
+/// By host, and then by how many viewers it had before.
+pub type Lives = BTreeMap<(u32, u32), LifeRecord>;
+
+/// A whole record, or any part of one.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Record {
     pub origin: Vec<Stamped<OriginObservation>>,
-    /// By host, and then by how many viewers it had before.
-    pub lives: BTreeMap<(u32, u32), LifeRecord>,
+    /// A file holds these in a form of its own.
+    #[serde(skip)]
+    pub lives: Lives,
     pub traffic: Traffic,
-    pub lags: Lags,
-    pub wall_s: f64,
-    pub cost: Cost,
+    /// By the second in which they were noted.
+    pub lags: BTreeMap<i64, Lags>,
+    /// By machine, and then by when they began.
+    pub sittings: BTreeMap<(u32, i64), Sitting>,
 }
 
 #[derive(Debug)]
 pub struct LifeRecord {
-    pub group: usize,
     pub asked: Instant,
     pub ended: Instant,
     pub seen: Vec<Stamped<ViewerObservation>>,
 }
 
+impl LifeRecord {
+    pub const UNKNOWN: Self =
+        Self { asked: Instant::NEVER, ended: Instant::NEVER, seen: Vec::new() };
+}
+
+/// One conductor's time at work. A machine that loses power has several.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sitting {
+    pub began_us: i64,
+    pub is_finished: bool,
+    pub wall_s: f64,
+    pub cost: Cost,
+    /// How far its clock may be from the first machine's; `None` if there is no telling.
+    pub clock_error_us: Option<i64>,
+    /// To and from other machines.
+    pub parcels_sent: u64,
+    pub parcels_received: u64,
+}
+
+impl Sitting {
+    pub fn began(&self) -> Instant {
+        Instant::from_micros(self.began_us)
+    }
+}
+
 impl Record {
     pub fn life(&mut self, host: u32, predecessors: u32) -> &mut LifeRecord {
-        self.lives.get_mut(&(host, predecessors)).expect("a life is entered as it is started")
+        self.lives.entry((host, predecessors)).or_insert(LifeRecord::UNKNOWN)
+    }
+
+    pub fn lags_at(&mut self, at: Instant) -> &mut Lags {
+        self.lags.entry(at.as_micros().div_euclid(1_000_000)).or_default()
+    }
+
+    pub fn all_lags(&self) -> Lags {
+        let mut all = Lags::default();
+        self.lags.values().for_each(|lags| all.merge(lags));
+        all
+    }
+
+    /// Adds a later part, or another machine's record.
+    pub fn append(&mut self, part: Self) {
+        self.origin.extend(part.origin);
+        for ((host, predecessors), more) in part.lives {
+            let life = self.life(host, predecessors);
+            (life.asked, life.ended) = (life.asked.min(more.asked), life.ended.min(more.ended));
+            life.seen.extend(more.seen);
+        }
+        self.traffic.merge(&part.traffic);
+        for (second, lags) in part.lags {
+            self.lags.entry(second).or_default().merge(&lags);
+        }
+        self.sittings.extend(part.sittings);
     }
 
     pub fn into_report(mut self, scenario: &Scenario) -> Report {
-        let run = self.describe(scenario);
+        let (run, world) = (self.describe(scenario), super::world_of(scenario));
         let mut ledger = Ledger::new(scenario, Fidelity::REAL.block_limit);
         for (at, seen) in in_order(&mut self.origin) {
             ledger.observe(at, seen);
         }
         let mut tally = Tally::default();
         tally.traffic.merge(&self.traffic);
-        for mut record in self.lives.into_values() {
-            let mut life = Life::new(record.asked, record.group, &ledger);
+        for ((host, _), mut record) in self.lives {
+            let HostKind::Viewer { group } = world.host(HostId(host)).kind else { continue };
+            let mut life = Life::new(record.asked, group, &ledger);
+            let mut ended = record.ended.min(scenario.end());
             for (at, seen) in in_order(&mut record.seen) {
                 // A viewer outlives its end by the moment that it takes to stop.
-                record.ended = record.ended.max(at);
+                ended = ended.max(at);
                 life.observe(at, seen, &ledger, &mut tally);
             }
-            life.close(record.ended, &ledger, &mut tally);
+            life.close(ended, &ledger, &mut tally);
         }
         Report::new(scenario, &ledger, &tally, run)
     }
 
     fn describe(&self, scenario: &Scenario) -> Run {
-        let load = Load::judge(self.lags);
+        let load = Load::judge(self.all_lags());
+        let costs = || self.sittings.values().map(|sitting| sitting.cost);
         let details = [
-            ("processes", json!(self.cost.processes)),
-            ("viewers_per_process", json!(self.cost.viewers_per_process)),
+            ("processes", json!(costs().map(|cost| cost.processes).sum::<usize>())),
+            ("viewers_per_process", json!(costs().map(|cost| cost.viewers_per_process).max())),
             ("load", json!(load)),
         ];
         Run {
@@ -70,9 +130,9 @@ impl Record {
             mode: "run".into(),
             payloads: "full".into(),
             seed: scenario.seed,
-            wall_s: self.wall_s,
-            cpu_s: self.cost.cpu_s,
-            peak_rss_mb: self.cost.peak_resident_bytes as f64 / 1e6,
+            wall_s: self.sittings.values().map(|sitting| sitting.wall_s).fold(0.0, f64::max),
+            cpu_s: costs().map(|cost| cost.cpu_s).sum(),
+            peak_rss_mb: costs().map(|cost| cost.peak_resident_bytes as f64 / 1e6).sum(),
             warnings: load.warning().into_iter().collect(),
             details: details.into_iter().map(|(key, value)| (key.into(), value)).collect(),
         }

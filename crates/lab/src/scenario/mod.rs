@@ -6,11 +6,13 @@
 mod expectation;
 mod fault;
 mod field;
+mod machine_faults;
 mod parse;
 
 pub use expectation::{Bound, Expectation};
 pub use fault::{Disk, Fault, FaultKind, Harm, Pick, Quota, Victims};
 pub use field::ScenarioError;
+pub use machine_faults::{MachineFault, MachineFaults, Mishap};
 use swarmcast_proto::{Instant, Rate, Span};
 
 /// A checked scenario, with every default filled in. Parse one with [`str::parse`].
@@ -30,6 +32,8 @@ pub struct Scenario {
     pub groups: Vec<Group>,
     /// What goes wrong, in the file's order.
     pub faults: Vec<Fault>,
+    /// What befalls whole machines. It comes from a file of its own, if there is one.
+    pub machine_faults: MachineFaults,
 }
 
 impl Scenario {

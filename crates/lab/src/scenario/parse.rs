@@ -33,6 +33,7 @@ impl FromStr for Scenario {
             network,
             groups: Vec::new(),
             faults: Vec::new(),
+            machine_faults: Default::default(),
         };
         for field in root.maybe("viewers", |all| all.list())?.unwrap_or_default() {
             scenario.groups.push(group(field, &scenario)?);

@@ -15,7 +15,7 @@ use super::station::{Station, Surroundings};
 use super::trace::Reading;
 use super::windows::Windows;
 use crate::tally::{Ledger, Tally};
-use crate::world::{HostId, Meters, Timeline, World};
+use crate::world::{HostId, Meters, Outages, World};
 
 /// How to run a world. None of it changes what happens there.
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +52,7 @@ pub fn run(
     mut publish: impl FnMut(&Bulletin) + Send,
 ) -> Outcome {
     let engine = Engine::new(world, cast, ledger, settings);
-    let mut timeline = Timeline::new(world);
+    let mut timeline = Outages::new(world, world.scenario.machine_faults.clone());
     let between = |window: u64| {
         cast.update(&mut engine.ledger.write());
         if let Some(last) = window.checked_sub(1) {

@@ -164,7 +164,7 @@ impl<'w> Station<'w> {
             program.end(now, cause, &mut around.outlet);
             self.transmit(now, around);
         }
-        self.timer = Instant::NEVER;
+        (self.timer, self.unread) = (Instant::NEVER, None);
     }
 
     fn sample(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
@@ -188,6 +188,7 @@ impl<'w> Station<'w> {
             }
             Change::Leave | Change::Crash | Change::CrashOrigin(_) => {
                 self.stop(now, Some(change), around);
+                self.line.set_cut(false);
             }
             Change::Pause => (self.unread, self.timer) = (Some(Vec::new()), Instant::NEVER),
             Change::Resume => {

@@ -44,10 +44,14 @@ pub struct Ledger {
     /// Where in the source the latest generation ended.
     offset: u64,
     crashed_since_issue: bool,
+    /// The origin missed some frames, though it may have earlier ones yet to issue.
+    expects_gap: bool,
     /// Frames that nobody wants: those of each outage, and on to the next keyframe.
     lost_frames: Vec<Range<u32>>,
     /// Generations that a crash caught unsynced, which were never part of the broadcast.
     lost_generations: Vec<Range<u32>>,
+    /// Generations of lost frames, which an origin that is cut off goes on issuing. Nobody is owed them.
+    unowed_generations: Vec<Range<u32>>,
     pub(crate) egress_by_second: Vec<u64>,
     pub(crate) violations: Violations,
     pub(crate) cap: Cap,
@@ -68,6 +72,8 @@ impl Ledger {
             runs: Vec::new(),
             offset: 0,
             crashed_since_issue: false,
+            expects_gap: false,
+            unowed_generations: Vec::new(),
             lost_frames: Vec::new(),
             lost_generations: Vec::new(),
             egress_by_second: vec![0; second_of(scenario.end()) as usize + 1],
@@ -106,7 +112,9 @@ impl Ledger {
                 self.lost_frames.push(Source::frame_from(at)..u32::MAX);
                 self.crashed_since_issue = true;
             }
-            OriginObservation::Restarted => {
+            OriginObservation::Away => self.lost_frames.push(Source::frame_from(at)..u32::MAX),
+            OriginObservation::Missed => self.expects_gap = true,
+            OriginObservation::Restarted | OriginObservation::Back => {
                 let keyframe = self.source.keyframe_from(Source::frame_from(at));
                 self.lost_frames.iter_mut().for_each(|lost| lost.end = lost.end.min(keyframe));
             }
@@ -116,9 +124,11 @@ impl Ledger {
     fn enter(&mut self, at: Instant, id: GenerationId, len: u32, issued: Fingerprint) {
         let expected = |offset| check::bytes::expected(&self.source, offset, len, self.block_limit);
         let next = self.entries.last().map(|last| (last.id.epoch, last.id.seq.wrapping_add(1)));
-        let offset = if next == Some((id.epoch, id.seq)) && !self.crashed_since_issue {
+        let is_next = next == Some((id.epoch, id.seq)) && !self.crashed_since_issue;
+        let offset = if is_next && (!self.expects_gap || expected(self.offset) == issued) {
             self.offset
         } else {
+            self.expects_gap = false;
             // A new run starts at some keyframe that has been produced and not yet issued.
             self.runs.push(self.entries.len() as u32);
             let mut keyframes = (self.source.frame_at(self.offset)..=Source::frame_from(at))
@@ -134,6 +144,11 @@ impl Ledger {
         let frames = self.source.frame_at(offset)..self.source.frame_at(end);
         let time = Source::time_of(frames.start);
         let starts_frame = self.source.offset_of(frames.start) == offset;
+        if self.lost_frames.iter().any(|lost| lost.contains(&frames.start)) {
+            let index = self.entries.len() as u32;
+            let earlier = self.unowed_generations.pop_if(|run| run.end == index);
+            self.unowed_generations.push(earlier.map_or(index, |run| run.start)..index + 1);
+        }
         self.entries.push(Entry {
             id,
             time,
@@ -180,6 +195,11 @@ impl Ledger {
     /// The stretches of `generations` that were part of the broadcast.
     pub(super) fn published(&self, generations: Range<u32>) -> impl Iterator<Item = Range<u32>> {
         without(generations, &self.lost_generations)
+    }
+
+    /// The stretches of `generations` that a viewer can be owed.
+    pub(super) fn owable(&self, generations: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+        self.published(generations).flat_map(|part| without(part, &self.unowed_generations))
     }
 }
 

@@ -177,6 +177,7 @@ impl Life {
         if let (Some((spell, _)), Some((first, _))) = (&self.connected, self.played)
             && index >= first
             && spell.owed_times(ledger).contains(&time)
+            && ledger.owable(index..index + 1).next().is_some()
         {
             tally.ready.record(time, verified - time);
         }

@@ -132,7 +132,7 @@ impl Spell {
         let horizon = ledger.generation_from(ledger.horizon());
         let due_end = ledger.generation_from(not_yet_due).max(first);
         let within = |run: &Run, start: u32| run.generations.start.max(start)..run.generations.end;
-        let counted = |range: Range<u32>| ledger.published(range.start..range.end.min(horizon));
+        let counted = |range: Range<u32>| ledger.owable(range.start..range.end.min(horizon));
         let early = self.runs.iter().map(|run| within(run, due_end));
         let owed = early.chain(std::iter::once(first..due_end)).flat_map(counted).inspect(|part| {
             let frames = ledger.entries[part.start as usize..part.end as usize].iter();

@@ -21,6 +21,12 @@ impl HostId {
     pub fn index(self) -> usize {
         self.0 as usize
     }
+
+    /// Which of so many real machines plays it. Hosts are dealt out like cards.
+    #[inline]
+    pub fn machine(self, machines: u32) -> u32 {
+        self.0 % machines
+    }
 }
 
 /// What runs on a host.

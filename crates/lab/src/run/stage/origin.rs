@@ -1,6 +1,7 @@
 //! The origin, between the lab's source and a real disk.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Wake;
@@ -14,8 +15,10 @@ use super::Fallible;
 use super::program::{Driven, Notes, Program, Setting, next_due};
 use super::socket::EmulatedSocket;
 use crate::observation::{OriginObservation, Stamped};
+use crate::run::machines::{Neighbourhood, RecordFile};
 use crate::run::message::{Entrance, Note};
 use crate::run::origin_disk::LogEnd;
+use crate::run::record::Record;
 use crate::source::Source;
 use crate::wiretap::{Overheard, Wiretap};
 
@@ -26,6 +29,10 @@ pub struct OriginProgram<'w> {
     source: Source,
     next_frame: u32,
     worst_frame_lag: Span,
+    /// What it has been seen to do since that was last handed in.
+    seen: Vec<Stamped<OriginObservation>>,
+    /// Where that goes on one of many machines, whose conductor would sync it too late.
+    record: Option<RecordFile>,
     /// When it came back from a crash, until that has been noted.
     restarted: Option<Instant>,
     /// The hosts that it has sent stream data to since the last sample, and when.
@@ -56,7 +63,10 @@ impl<'w> OriginProgram<'w> {
         let source = Source::new(&setting.world.scenario);
         let restarted = (entrance.predecessors > 0).then(|| setting.clock.now());
         let next_frame = restarted.map_or(0, Source::frame_from);
+        let open = |place: &Neighbourhood| RecordFile::open(&place.record, "origin", place.heading);
         Ok(Self {
+            seen: Vec::new(),
+            record: setting.brief.neighbourhood.as_ref().map(open).transpose()?,
             setting,
             driver,
             recorder,
@@ -69,7 +79,13 @@ impl<'w> OriginProgram<'w> {
     }
 
     fn feed(&mut self) {
-        let due = Source::frame_from(self.setting.clock.now()).min(self.source.frames());
+        let now = self.setting.clock.now();
+        if let Some(keyframe) = self.source.resumption(self.next_frame, now) {
+            self.seen.push(Stamped::new(now, OriginObservation::Missed));
+            self.worst_frame_lag = now - Source::time_of(self.next_frame);
+            self.next_frame = keyframe;
+        }
+        let due = Source::frame_from(now).min(self.source.frames());
         while self.next_frame < due && self.recorder.has_room() {
             let (frame, origin) = (self.next_frame, &mut self.driver.role_mut().role);
             origin.ingest(clock::now(), &self.source.frame(frame), self.source.is_keyframe(frame));
@@ -79,7 +95,7 @@ impl<'w> OriginProgram<'w> {
         }
     }
 
-    /// Flushes its notes, so that no kill can hide a generation that viewers go on to play.
+    /// Flushes its notes, so that no kill or loss of power can hide a generation that viewers go on to play.
     fn exchange_with_disk(&mut self, notes: &mut Notes) -> Fallible {
         let (lab_clock, mut has_synced) = (self.setting.clock, false);
         self.recorder.exchange(&mut self.driver.role_mut().role, clock::now(), |progress| {
@@ -88,21 +104,28 @@ impl<'w> OriginProgram<'w> {
                 Progress::Cut(generation) => OriginObservation::issued(generation),
                 Progress::Durable(generation) => OriginObservation::Durable { id: generation.id() },
             };
-            notes.add(&Note::Origin(Stamped::new(lab_clock.now(), seen)));
+            self.seen.push(Stamped::new(lab_clock.now(), seen));
         })?;
         if has_synced {
             let end = LogEnd::of(&self.setting.brief.data)?;
             notes.add(&Note::Synced(Stamped::new(lab_clock.now(), end)));
         }
+        match &mut self.record {
+            None => self.seen.drain(..).for_each(|seen| notes.add(&Note::Origin(seen))),
+            Some(record) if has_synced => {
+                record.append(Record { origin: take(&mut self.seen), ..Record::default() })?;
+            }
+            Some(_) => {}
+        }
         Ok(notes.flush()?)
     }
 
-    fn note_what_it_sent(&mut self, notes: &mut Notes) {
+    fn note_what_it_sent(&mut self) {
         let Some((at, ip_bytes)) = self.driver.socket_mut().take_burst() else { return };
-        notes.add(&Note::Origin(Stamped::new(at, OriginObservation::Sent { ip_bytes })));
+        self.seen.push(Stamped::new(at, OriginObservation::Sent { ip_bytes }));
         for overheard in self.driver.role_mut().drain() {
             match overheard {
-                Overheard::Released(seen) => notes.add(&Note::Origin(Stamped::new(at, seen))),
+                Overheard::Released(seen) => self.seen.push(Stamped::new(at, seen)),
                 Overheard::Fed(SocketAddr::V4(address)) => {
                     self.fed.extend(self.setting.world.host_at(address).map(|host| (host.0, at)));
                 }
@@ -115,11 +138,11 @@ impl<'w> OriginProgram<'w> {
 impl<'w> Program<'w> for OriginProgram<'w> {
     fn poll(&mut self, notes: &mut Notes) -> Fallible<Instant> {
         if let Some(at) = self.restarted.take() {
-            notes.add(&Note::Origin(Stamped::new(at, OriginObservation::Restarted)));
+            self.seen.push(Stamped::new(at, OriginObservation::Restarted));
         }
         self.feed();
         self.driver.poll(|_, _| {})?;
-        self.note_what_it_sent(notes);
+        self.note_what_it_sent();
         self.exchange_with_disk(notes)?;
         let is_fed = self.recorder.has_room() && self.next_frame < self.source.frames();
         let next_frame = if is_fed { Source::time_of(self.next_frame) } else { Instant::NEVER };
@@ -135,10 +158,10 @@ impl<'w> Program<'w> for OriginProgram<'w> {
     }
 
     fn sample(&mut self, notes: &mut Notes) {
-        for (host, at) in std::mem::take(&mut self.fed) {
+        for (host, at) in take(&mut self.fed) {
             notes.add(&Note::Fed(Stamped::new(at, host)));
         }
-        notes.add(&Note::FrameLag { worst_us: self.worst_frame_lag.as_micros() });
+        notes.add(&Note::FrameLag { worst_us: take(&mut self.worst_frame_lag).as_micros() });
         notes.add(&Note::Reading(self.socket().take_reading()));
     }
 }

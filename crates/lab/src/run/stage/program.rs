@@ -10,6 +10,7 @@ use super::socket::EmulatedSocket;
 use crate::configs::Configs;
 use crate::run::lab_clock::LabClock;
 use crate::run::message::{self, Brief, Entrance, Note};
+use crate::run::parcel::Route;
 use crate::world::{HostId, World};
 
 /// A shipped role in the shipped driver, and whatever watches it.
@@ -68,7 +69,9 @@ impl<'w> Setting<'w> {
     }
 
     pub fn socket(&self, host: HostId, entrance: Entrance) -> io::Result<EmulatedSocket<'w>> {
-        EmulatedSocket::open(self.world, self.clock, self.brief.port, host, entrance)
+        let Brief { port, neighbourhood, .. } = &self.brief;
+        let route = Route { port: *port, neighbourhood: neighbourhood.clone() };
+        EmulatedSocket::open(self.world, self.clock, route, host, entrance)
     }
 
     pub fn driver<R: Role>(

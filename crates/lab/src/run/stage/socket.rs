@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{SocketAddr, SocketAddrV4};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -16,11 +16,11 @@ use swarmcast_proto::link::Transmit;
 use swarmcast_proto::{Instant, Span, UDP_OVERHEAD};
 
 use crate::run::lab_clock::LabClock;
+use crate::run::machines::READ_GAP;
 use crate::run::message::{Entrance, Reading};
+use crate::run::parcel::{self, Route};
 use crate::world::{Flight, HostId, HostKind, Line, World};
 
-/// Host `n` really listens at the `n`-th address from this one.
-const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 /// The longest that the real socket goes unread, however slow the emulated network.
 const LONGEST_GAP: Span = Span::millis(20);
 /// Bounds one reading of the real socket, so that a flood cannot starve the node's timers.
@@ -36,25 +36,9 @@ struct Parcel {
 }
 
 impl Parcel {
-    fn wrap(flight: &Flight, datagram: &[u8], out: &mut Vec<u8>) {
-        out.extend(flight.arrives.as_micros().to_be_bytes());
-        out.extend(flight.from.ip().octets());
-        out.extend(flight.from.port().to_be_bytes());
-        out.extend(flight.port.to_be_bytes());
-        out.extend(datagram);
-    }
-
     fn unwrap(bytes: &[u8]) -> Option<Self> {
-        let (arrives, bytes) = bytes.split_first_chunk()?;
-        let (ip, bytes) = bytes.split_first_chunk::<4>()?;
-        let (from_port, bytes) = bytes.split_first_chunk()?;
-        let (port, datagram) = bytes.split_first_chunk()?;
-        Some(Self {
-            arrives: Instant::from_micros(i64::from_be_bytes(*arrives)),
-            from: SocketAddrV4::new((*ip).into(), u16::from_be_bytes(*from_port)),
-            port: u16::from_be_bytes(*port),
-            datagram: datagram.into(),
-        })
+        let (Flight { arrives, from, port, .. }, datagram) = parcel::unwrap(bytes)?;
+        Some(Self { arrives, from, port, datagram: datagram.into() })
     }
 }
 
@@ -63,7 +47,8 @@ pub struct EmulatedSocket<'w> {
     pub clock: LabClock,
     world: &'w World,
     udp: Udp,
-    port: u16,
+    route: Route,
+    read_gap: Span,
     counts_waits: bool,
     next_read: Instant,
     /// Packets that others may yet overtake.
@@ -80,7 +65,7 @@ impl<'w> EmulatedSocket<'w> {
     pub fn open(
         world: &'w World,
         clock: LabClock,
-        port: u16,
+        route: Route,
         host: HostId,
         entrance: Entrance,
     ) -> io::Result<Self> {
@@ -93,12 +78,14 @@ impl<'w> EmulatedSocket<'w> {
             }
             HostKind::Origin | HostKind::Tracker => false,
         };
+        let longest_gap = if route.neighbourhood.is_some() { READ_GAP } else { LONGEST_GAP };
         Ok(Self {
             line,
             world,
             clock,
-            udp: Udp::bind(real_address(host, port))?,
-            port,
+            udp: Udp::bind(route.next_hop(host))?,
+            route,
+            read_gap: (world.least_delay() / 2).min(longest_gap),
             counts_waits,
             next_read: clock.now(),
             flying: BinaryHeap::new(),
@@ -140,9 +127,8 @@ impl<'w> EmulatedSocket<'w> {
                 break;
             }
         }
-        let settled = self.world.least_delay().min(LONGEST_GAP * 2);
-        self.next_read = now + settled / 2;
-        while self.flying.peek().is_some_and(|Reverse(parcel)| parcel.arrives <= now + settled) {
+        self.next_read = now + self.read_gap;
+        while self.flying.peek().is_some_and(|Reverse(parcel)| parcel.arrives <= self.next_read) {
             let Reverse(parcel) = self.flying.pop().expect("it was just seen");
             let lands = self.line.download(parcel.arrives, UDP_OVERHEAD + parcel.datagram.len());
             self.landing.extend(lands.map(|lands| (lands, parcel)));
@@ -183,8 +169,8 @@ impl Socket for EmulatedSocket<'_> {
             }
             if let Some(flight) = sent.flight {
                 let start = self.wrapped.len();
-                Parcel::wrap(&flight, transmit.datagram, &mut self.wrapped);
-                self.bounds.push((real_address(flight.to, self.port), start..self.wrapped.len()));
+                parcel::wrap(&flight, transmit.datagram, &mut self.wrapped);
+                self.bounds.push((self.route.next_hop(flight.to), start..self.wrapped.len()));
             }
         }
         let wrapped = &self.wrapped;
@@ -200,14 +186,9 @@ impl Socket for EmulatedSocket<'_> {
     }
 }
 
-/// The one place that knows where a host really is.
-fn real_address(host: HostId, port: u16) -> SocketAddr {
-    (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + host.0), port).into()
-}
-
 #[cfg(test)]
 mod tests {
-    use std::net::UdpSocket;
+    use std::net::{Ipv4Addr, UdpSocket};
 
     use swarmcast_node::clock;
 
@@ -236,8 +217,9 @@ mod tests {
         let port = reservation.local_addr().unwrap().port();
         let clock = LabClock::starting_at(clock::now());
         let entrance = Entrance { predecessors: 0, throttle: 1.0 };
+        let route = || Route { port, neighbourhood: None };
         let open =
-            |host| EmulatedSocket::open(&world, clock, port, HostId(host), entrance).unwrap();
+            |host| EmulatedSocket::open(&world, clock, route(), HostId(host), entrance).unwrap();
         let (mut origin, mut viewer) = (open(0), open(1));
         let (to, private) = (world.server_address(HostId::ORIGIN), viewer.line.local());
         let sent = clock.now();

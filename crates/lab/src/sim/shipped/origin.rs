@@ -98,6 +98,10 @@ where
             site.seen.push((now, OriginObservation::Durable { id }));
             origin.recorded(own_now, id);
         }
+        if let Some(keyframe) = source.resumption(self.next_frame, now) {
+            site.seen.push((now, OriginObservation::Missed));
+            self.next_frame = keyframe;
+        }
         if Source::time_of(self.next_frame) <= now {
             let frame = self.next_frame;
             origin.ingest(own_now, &source.frame(frame), source.is_keyframe(frame));
@@ -108,6 +112,15 @@ where
 
     fn sample(&mut self, now: Instant, _: Rate, _: &mut Outlet<'_>) {
         self.site.lock().dashboard.push((now, self.origin.node.role().role.audience()));
+    }
+
+    fn on_change(&mut self, now: Instant, change: Change, _: &mut Outlet<'_>) {
+        let seen = match change {
+            Change::Pause | Change::Cut => OriginObservation::Away,
+            Change::Resume | Change::Mend => OriginObservation::Back,
+            _ => return,
+        };
+        self.site.lock().seen.push((now, seen));
     }
 
     fn end(self: Box<Self>, now: Instant, cause: Option<Change>, _: &mut Outlet<'_>) {

@@ -1,0 +1,219 @@
+//! Makes one report from the machines' records, and says what is wrong with them.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use serde_json::json;
+use swarmcast_proto::{Instant, Span};
+
+use super::{Heading, RecordFile};
+use crate::observation::{OriginObservation, Stamped, ViewerObservation};
+use crate::report::Report;
+use crate::run::load::Load;
+use crate::run::record::{Record, Sitting};
+use crate::scenario::{MachineFault, MachineFaults, Mishap, Scenario};
+
+/// A machine is behind through no fault of its own for this long after a freeze or a reboot.
+const WAKING: Span = Span::secs(2);
+/// With a clock that may be further out than this, emulated delays are no longer the scenario's.
+const TOLERATED_CLOCK_ERROR_US: i64 = 10_000;
+/// The real network may lose this share of packets on top of the scenario's loss.
+const TOLERATED_LOSS: f64 = 0.01;
+/// A warning names no more machines than this. The report has them all.
+const MOST_NAMED: usize = 8;
+
+/// Why records make no report.
+#[derive(Debug, thiserror::Error)]
+pub enum MergeError {
+    /// A file or folder cannot be read.
+    #[error("{0}: {1}")]
+    Unreadable(PathBuf, io::Error),
+    /// A record does not belong with the scenario or the others.
+    #[error("{0} is of another run: its scenario, seed, start or list of hosts differs")]
+    OtherRun(PathBuf),
+    /// The same machine's record was given twice.
+    #[error("{0} is a second copy of a record")]
+    Repeated(PathBuf),
+    /// Without it, nothing that viewers played can be judged.
+    #[error("origin.record, which host 0 writes, is not among the records")]
+    NoOrigin,
+    /// The faults would strike the wrong viewers.
+    #[error("the host faults are for {0} hosts, but the run had {1}")]
+    OtherHosts(u32, u32),
+}
+
+/// Reads the records at or under `paths`. `scenario` was parsed from `text`.
+pub fn merge(scenario: &Scenario, text: &str, paths: &[PathBuf]) -> Result<Report, MergeError> {
+    let (machines, mut records) = gather(Heading::digest(text, scenario.seed), paths)?;
+    let faults = &scenario.machine_faults;
+    if !faults.faults.is_empty() && faults.machines != machines {
+        return Err(MergeError::OtherHosts(faults.machines, machines));
+    }
+    let (mut whole, mut doubts) = (Record::default(), Doubts::default());
+    for machine in 0..machines {
+        let mut record = records.remove(&machine).unwrap_or_default();
+        account_for_stops(&mut record, machine, faults, scenario.end(), &mut doubts);
+        faults.of(machine).for_each(|fault| excuse(&mut record, fault));
+        doubts.examine(machine, &record);
+        whole.append(record);
+    }
+    let (sent, received) = whole.sittings.values().fold((0, 0), |(sent, received), sitting| {
+        (sent + sitting.parcels_sent, received + sitting.parcels_received)
+    });
+    let mut report = whole.into_report(scenario);
+    report.run.details.insert("hosts".into(), machines.into());
+    report.run.details.insert("host_faults".into(), faults.faults.len().into());
+    doubts.tell(&mut report, sent, received, faults.faults.is_empty());
+    Ok(report)
+}
+
+/// How many machines there were, and the record of each that has one.
+fn gather(scenario: u64, paths: &[PathBuf]) -> Result<(u32, BTreeMap<u32, Record>), MergeError> {
+    let mut files = Vec::new();
+    paths.iter().try_for_each(|path| find_records(path, &mut files))?;
+    let (mut run, mut origin, mut records) = (None, None, BTreeMap::new());
+    for path in files {
+        let (heading, record) = match RecordFile::read(&path) {
+            Ok(read) => read,
+            Err(error) => return Err(MergeError::Unreadable(path, error)),
+        };
+        if heading.scenario != scenario || run.get_or_insert(heading).tag() != heading.tag() {
+            return Err(MergeError::OtherRun(path));
+        }
+        // Only the origin keeps a record without a conductor.
+        let earlier = if record.sittings.is_empty() {
+            origin.replace(record)
+        } else {
+            records.insert(heading.machine, record)
+        };
+        if earlier.is_some() {
+            return Err(MergeError::Repeated(path));
+        }
+    }
+    let (run, origin) = run.zip(origin).ok_or(MergeError::NoOrigin)?;
+    records.entry(0).or_default().append(origin);
+    Ok((run.machines, records))
+}
+
+fn find_records(path: &Path, found: &mut Vec<PathBuf>) -> Result<(), MergeError> {
+    if !path.is_dir() {
+        found.push(path.into());
+        return Ok(());
+    }
+    let unreadable = |error| MergeError::Unreadable(path.into(), error);
+    for entry in fs::read_dir(path).map_err(unreadable)? {
+        let path = entry.map_err(unreadable)?.path();
+        if path.is_dir() || path.extension().is_some_and(|it| it == RecordFile::EXTENSION) {
+            find_records(&path, found)?;
+        }
+    }
+    Ok(())
+}
+
+/// Ends the lives that a dying machine could not. Without a crash to explain it, its viewers count
+/// as connected and unserved, and its origin as up, until it is back.
+fn account_for_stops(
+    record: &mut Record,
+    machine: u32,
+    faults: &MachineFaults,
+    end: Instant,
+    doubts: &mut Doubts,
+) {
+    let sittings: Vec<Sitting> = record.sittings.values().copied().collect();
+    let crashes = || faults.of(machine).filter(|fault| fault.mishap == Mishap::Crash);
+    let mut explained = 0;
+    for (index, sitting) in sittings.iter().enumerate().filter(|(_, it)| !it.is_finished) {
+        let back = sittings.get(index + 1).map_or(end, Sitting::began);
+        let mut starts = crashes().map(|crash| crash.during.start);
+        let crash = starts.find(|start| (sitting.began()..back).contains(start));
+        explained += usize::from(crash.is_some());
+        doubts.stopped.extend(crash.is_none().then_some(machine));
+        let stopped = crash.unwrap_or(back);
+        for life in record.lives.values_mut().filter(|life| life.asked < back) {
+            life.ended = life.ended.min(stopped.max(life.asked));
+        }
+        if machine == 0 && (crash.is_some() || back < end) {
+            let signs_of_life = record.origin.iter().map(Stamped::at).filter(|at| *at < back);
+            let died = signs_of_life.fold(stopped, Instant::max);
+            record.origin.push(Stamped::new(died, OriginObservation::Crashed));
+        }
+    }
+    if !sittings.is_empty() && explained < crashes().count() {
+        doubts.never_crashed.push(machine);
+    }
+}
+
+fn excuse(record: &mut Record, fault: &MachineFault) {
+    let (start, end) = (fault.during.start, fault.during.end);
+    if fault.mishap != Mishap::Cut {
+        let waking = start - Span::secs(1)..end + WAKING;
+        record.lags.retain(|&second, _| !waking.contains(&(Instant::ZERO + Span::secs(second))));
+    }
+    let seen = match fault.mishap {
+        Mishap::Crash => return,
+        Mishap::Pause => ViewerObservation::Paused,
+        Mishap::Cut => ViewerObservation::Cut,
+    };
+    for life in record.lives.values_mut().filter(|life| life.asked < end && start < life.ended) {
+        life.seen.push(Stamped::new(start.max(life.asked), seen));
+        life.seen.extend((end < life.ended).then(|| Stamped::new(end, ViewerObservation::Back)));
+    }
+    if fault.machine == 0 {
+        record.origin.push(Stamped::new(start, OriginObservation::Away));
+        record
+            .origin
+            .extend((end < Instant::NEVER).then(|| Stamped::new(end, OriginObservation::Back)));
+    }
+}
+
+/// The machines about which there is something to say.
+#[derive(Default)]
+struct Doubts {
+    missing: Vec<u32>,
+    late: Vec<u32>,
+    stopped: Vec<u32>,
+    never_crashed: Vec<u32>,
+    overloaded: Vec<u32>,
+    unsure_of_time: Vec<u32>,
+}
+
+impl Doubts {
+    fn examine(&mut self, machine: u32, record: &Record) {
+        let Some(first) = record.sittings.values().next() else {
+            return self.missing.push(machine);
+        };
+        let is_unsure = |sitting: &Sitting| {
+            sitting.clock_error_us.is_none_or(|error| error > TOLERATED_CLOCK_ERROR_US)
+        };
+        self.late.extend((first.began() > Instant::ZERO).then_some(machine));
+        self.unsure_of_time.extend(record.sittings.values().any(is_unsure).then_some(machine));
+        self.overloaded.extend(Load::judge(record.all_lags()).warning().map(|_| machine));
+    }
+
+    /// Faults lose packets too, so loss is held against the network only in a run without any.
+    fn tell(self, report: &mut Report, sent: u64, received: u64, had_no_faults: bool) {
+        let run = &mut report.run;
+        let lost = 1.0 - received.min(sent) as f64 / sent.max(1) as f64;
+        run.details.insert("packets_between_hosts".into(), sent.into());
+        run.details.insert("lost_between_hosts".into(), lost.into());
+        run.warnings.clear();
+        if lost > TOLERATED_LOSS && had_no_faults && sent > 0 && self.missing.is_empty() {
+            run.warnings.push(format!("the real network lost {:.1}% of packets", 100.0 * lost));
+        }
+        for (key, machines, what) in [
+            ("missing", self.missing, "left no record, and their viewers are not in the figures"),
+            ("late", self.late, "started after the run had begun"),
+            ("stopped", self.stopped, "stopped with no host fault to explain it"),
+            ("never_crashed", self.never_crashed, "ran through a crash that the host faults list"),
+            ("overloaded", self.overloaded, "were overloaded, so the figures describe them too"),
+            ("unsure_of_time", self.unsure_of_time, "could not set their clocks by the others'"),
+        ] {
+            if !machines.is_empty() {
+                let named = &machines[..machines.len().min(MOST_NAMED)];
+                run.warnings.push(format!("{} host(s), such as {named:?}, {what}", machines.len()));
+            }
+            run.details.insert(format!("{key}_hosts"), json!(machines));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! A run on several hosts, all at loopback addresses. No test here needs the machine to be fast.
+#![cfg(target_os = "linux")]
+
+use std::fs;
+use std::net::UdpSocket;
+use std::path::Path;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::{Duration, SystemTime};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+const SCENARIO: &str = r#"
+duration_s = 32
+stream = { bitrate_kbps = 400, keyframe_every_s = 1 }
+origin = { cap_kbps = 20_000, region = "here" }
+network = { loss = 0.05, jitter_ms = 5, regions = ["here"], rtt_ms = [[60]] }
+viewers = [{ name = "all", count = 12, join_s = [0, 1], upload_kbps = [4000, 4000] }]
+"#;
+
+fn lab(folder: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_swarmcast-lab"));
+    command.args(arguments.split(' ')).current_dir(folder);
+    command
+}
+
+fn report(folder: &Path, arguments: &str) -> Value {
+    let Output { status, stderr, .. } =
+        lab(folder, &format!("{arguments} --report report.json")).output().unwrap();
+    let report = fs::read_to_string(folder.join("report.json")).unwrap();
+    assert!(status.success(), "{}{report}", String::from_utf8_lossy(&stderr));
+    serde_json::from_str(&report).unwrap()
+}
+
+fn with_scenario() -> TempDir {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("scenario.toml"), SCENARIO).unwrap();
+    folder
+}
+
+fn write_fault(folder: &Path, kind: &str, start_s: f64, end_s: f64) {
+    let fault = format!("host = 0\nkind = '{kind}'\nstart_s = {start_s}\nend_s = {end_s}");
+    fs::write(folder.join("faults.toml"), format!("hosts = 3\n[[faults]]\n{fault}")).unwrap();
+}
+
+fn wall_s() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
+}
+
+#[test]
+fn three_hosts_make_one_report_though_the_origins_dies_and_merge_says_what_is_amiss() {
+    let folder = with_scenario();
+    let folder = folder.path();
+    let sockets = [1, 2, 3].map(|last| UdpSocket::bind(format!("127.63.0.{last}:0")).unwrap());
+    let lines = sockets.map(|socket| format!("{}\n", socket.local_addr().unwrap()));
+    fs::write(folder.join("hosts"), lines.concat()).unwrap();
+    let start = (wall_s() + 4.0).floor();
+    let launch = |host: u32| -> Child {
+        let share = format!("--hosts hosts --host {host} --start {start} --record records/{host}");
+        let arguments = format!("run scenario.toml {share} --bundle --viewers-per-process 2");
+        lab(folder, &arguments).stdout(Stdio::null()).spawn().unwrap()
+    };
+    let reach = |run_s: f64| {
+        std::thread::sleep(Duration::from_secs_f64((start + run_s - wall_s()).max(0.0)));
+        wall_s() - start
+    };
+    let mut hosts = [0, 1, 2].map(launch);
+    let died = reach(10.0);
+    hosts[0].kill().unwrap();
+    hosts[0].wait().unwrap();
+    write_fault(folder, "crash", died, reach(20.0));
+    hosts[0] = launch(0);
+    hosts.iter_mut().for_each(|host| assert!(host.wait().unwrap().success()));
+
+    let excused = report(folder, "merge scenario.toml records --host-faults faults.toml");
+    assert_eq!(excused["viewers"]["asked"], 12 + 4, "{excused:#}");
+    assert!(excused["viewers"]["admitted"].as_u64() > Some(12), "{excused:#}");
+    assert_eq!(excused["run"]["stopped_hosts"], json!([]));
+
+    let unexplained = report(folder, "merge scenario.toml records");
+    assert_eq!(unexplained["run"]["stopped_hosts"], json!([0]));
+    assert!(unexplained["served"].as_f64() < Some(0.7), "{unexplained:#}");
+    assert!(unexplained["served"].as_f64() < excused["served"].as_f64(), "{excused:#}");
+
+    let short = report(folder, "merge scenario.toml records/0 records/2");
+    assert_eq!(short["run"]["missing_hosts"], json!([1]));
+    assert!(short["run"]["warnings"].to_string().contains("left no record"));
+
+    for wrong in ["records --seed 9", "records/1 records/2", "records records/1"] {
+        let status = lab(folder, &format!("merge scenario.toml {wrong}")).output().unwrap().status;
+        assert_eq!(status.code(), Some(2), "{wrong}");
+    }
+}
+
+#[test]
+fn the_simulator_counts_the_origin_as_down_whatever_befalls_its_host_and_no_promise_breaks() {
+    let folder = with_scenario();
+    for (kind, asked) in [("crash", 16), ("pause", 12), ("cut", 12)] {
+        write_fault(folder.path(), kind, 8.1, 17.5);
+        let report = report(folder.path(), "sim scenario.toml --quiet --host-faults faults.toml");
+        assert_eq!(report["viewers"]["asked"], asked, "{kind}");
+        assert!(report["served"].as_f64() > Some(0.9), "{kind}: {report:#}");
+        assert!(report["stalled"].as_f64() > Some(0.1), "{kind} went unnoticed: {report:#}");
+    }
+}
