@@ -3,6 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use rand::Rng;
 use swarmcast_codec::{MAX_BLOCKS, Shape};
 
 use crate::wire::{Message, Reader, bit};
@@ -64,6 +65,20 @@ pub struct Epoch {
 }
 
 impl Epoch {
+    /// A new epoch, whose tag cannot be taken for those of the epochs `around` it.
+    pub(crate) fn draw(
+        count: u64,
+        around: impl IntoIterator<Item = Self> + Copy,
+        rng: &mut impl Rng,
+    ) -> Self {
+        loop {
+            let epoch = Self { count, nonce: rng.random() };
+            if around.into_iter().all(|other| other.tag() != epoch.tag()) {
+                return epoch;
+            }
+        }
+    }
+
     /// One byte that tells it from the epochs around it, all but always. 0 stands for none yet.
     pub fn tag(&self) -> u8 {
         (self.nonce as u8).max(u8::from(self.count > 0))

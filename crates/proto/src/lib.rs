@@ -10,6 +10,7 @@ mod keys;
 mod lanes;
 pub mod link;
 mod origin;
+mod range;
 mod role;
 mod supply;
 mod ticket;

@@ -65,6 +65,12 @@ impl Cutter {
         self.closed.push_back(cut);
     }
 
+    /// Input has been lost, so what follows is of no use before the next keyframe.
+    pub fn await_keyframe(&mut self) {
+        self.close();
+        self.started = false;
+    }
+
     pub fn pop(&mut self) -> Option<Cut> {
         self.closed.pop_front()
     }

@@ -27,9 +27,13 @@ use crate::{
 const PACED_SHARE: f64 = 0.94;
 /// The most of the cap that the tracker and the time may take from the stream.
 const TRACKER_SHARE: f64 = 0.35;
-/// Only this soon after starting does the origin step past a later epoch, so that two origins with
-/// one key cannot leapfrog for ever.
-const CATCH_UP_PERIOD: Span = Span::secs(60);
+/// A run steps past a later epoch only this often, so that two origins with one key cannot
+/// leapfrog for ever. See `journal/20-epochs-and-time.md`.
+const MAX_CATCH_UPS: u8 = 8;
+/// Input is dropped while this many generations await the disk. Drivers stop reading long before.
+const MAX_BACKLOG: usize = 1_024;
+/// One address range may have a seat for every this many lanes: about one seat in seven.
+const LANES_A_RANGE: usize = 64;
 /// How long after the end the origin goes on serving, at least.
 const LINGER: Span = Span::secs(1);
 
@@ -66,7 +70,7 @@ pub struct OriginStats {
 /// The source of a stream, with a tracker built in.
 pub struct Origin {
     config: OriginConfig,
-    started: Instant,
+    catch_ups: u8,
     /// The number of the next generation.
     next: GenerationId,
     epoch_began: Instant,
@@ -95,15 +99,15 @@ impl Origin {
         let budget = config.cap.scaled(TRACKER_SHARE);
         let OriginConfig { wall_clock, fidelity, .. } = config;
         let (stream, paid) = (config.key.stream(), config.tickets.required);
-        let mut supply = Supply::new(rng.random(), now);
+        let mut supply = Supply::new(LANES_A_RANGE, rng.random(), now);
         let inspector = Inspector { stream, fidelity, calendar: (wall_clock, now) };
         supply.door = Some(Box::new(Door::new(inspector, paid)));
         let tracker =
             TrackerConfig { stream, budget, paid, wall_clock, seed: rng.random(), fidelity };
         let booth = Booth::new(config.key.clone(), config.tickets.clone());
         Self {
-            started: now,
-            next: GenerationId { epoch: Epoch { count, nonce: rng.random() }, seq: 0 },
+            catch_ups: 0,
+            next: GenerationId { epoch: Epoch::draw(count, config.last_epoch, &mut rng), seq: 0 },
             epoch_began: now,
             cutter: Cutter::default(),
             unrecorded: VecDeque::new(),
@@ -124,7 +128,9 @@ impl Origin {
     /// Takes whole transport packets. `keyframe` says that a player can start at the first of them.
     /// Input before the first keyframe is dropped.
     pub fn ingest(&mut self, now: Instant, packets: &[u8], keyframe: bool) {
-        if self.ended.is_none() {
+        if self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
+            self.cutter.await_keyframe();
+        } else if self.ended.is_none() {
             self.cutter.push(now, packets, keyframe);
             self.sign_cuts(now);
         }
@@ -216,11 +222,13 @@ impl Origin {
     /// would ignore us for ever unless we step past it.
     fn catch_up(&mut self, now: Instant, later: &Manifest) {
         if later.id.epoch > self.next.epoch
-            && now - self.started < CATCH_UP_PERIOD
+            && self.catch_ups < MAX_CATCH_UPS
             && self.ended.is_none()
             && later.is_signed_by(&self.config.key.stream(), self.config.fidelity)
         {
-            let epoch = Epoch { count: later.id.epoch.count + 1, nonce: self.rng.random() };
+            let later = later.id.epoch;
+            let epoch = Epoch::draw(later.count + 1, [later, self.next.epoch], &mut self.rng);
+            self.catch_ups += 1;
             (self.next, self.epoch_began) = (GenerationId { epoch, seq: 0 }, now);
             self.cutter = Cutter::default();
         }
@@ -267,8 +275,8 @@ impl Role for Origin {
         self.supply.children() < 2 * self.seats() + 16
     }
 
-    fn on_answered(&mut self, now: Instant, link: LinkId, _: &mut impl Net) {
-        self.supply.add(now, link);
+    fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        self.supply.add(now, link, net);
     }
 
     fn on_dialled(&mut self, _: Instant, _: LinkId, _: SocketAddr, _: &mut impl Net) {
@@ -282,7 +290,9 @@ impl Role for Origin {
     fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
         let Some(up) = Up::parse(message) else { return };
         self.supply.on_message(now, link, &up, &self.window, net);
-        if let Up::Newer(manifest) = up {
+        if let Up::Newer(manifest) = up
+            && self.supply.grant_favour(link)
+        {
             self.catch_up(now, &manifest);
         }
         self.supply.pump(now, &self.window, net);
@@ -290,7 +300,7 @@ impl Role for Origin {
 
     fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
         match Postcard::parse(postcard) {
-            Some(Postcard::AskTime(nonce)) if self.tracker.can_reply(now) => {
+            Some(Postcard::AskTime(nonce)) if self.tracker.can_reply(now, from) => {
                 self.timekeeper.ask(now, from, nonce);
                 self.tell_time(now, net);
             }
@@ -316,7 +326,7 @@ impl Role for Origin {
     }
 
     fn next_timer(&self) -> Instant {
-        let publish = if self.durable.is_empty() { Instant::NEVER } else { self.started };
+        let publish = if self.durable.is_empty() { Instant::NEVER } else { Instant::LONG_AGO };
         [
             publish,
             self.cutter.deadline(),

@@ -14,13 +14,14 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::Digest;
 
-use self::children::{Child, Children};
+use self::children::{Child, Children, Welcome};
 use self::pacer::Pacer;
 use self::pulls::Pulls;
 pub(crate) use self::stock::{Mix, Stock};
 use self::train::Train;
 use self::waves::{Due, Waves};
 use crate::generation::MAX_BLOCK_LEN;
+use crate::range::Range;
 use crate::ticket::Door;
 use crate::tuning::*;
 use crate::window::Window;
@@ -29,6 +30,9 @@ use crate::{Instant, Lanes, LinkId, Manifest, Net, Rate, Span};
 
 /// What a digest or a list of referrals costs a child's allowance, in packets.
 const FAVOUR: f32 = 2.0;
+/// The most replies to one child's reports between upkeeps. They go ahead of the stream, and one
+/// small report can earn dozens.
+const MAX_REPLIES: u8 = 8;
 /// The most messages of manifests that one child is sent on tuning in.
 const MAX_TUNING_MESSAGES: usize = 16;
 
@@ -61,9 +65,9 @@ pub(crate) struct Supply {
 }
 
 impl Supply {
-    pub fn new(seed: [u8; 32], now: Instant) -> Self {
+    pub fn new(lanes_a_range: usize, seed: [u8; 32], now: Instant) -> Self {
         Self {
-            children: Children::default(),
+            children: Children::new(lanes_a_range),
             waves: Waves::default(),
             repairs: Pulls::default(),
             bulk: Pulls::default(),
@@ -127,9 +131,9 @@ impl Supply {
         self.status.wary = wary;
     }
 
-    pub fn add(&mut self, now: Instant, link: LinkId) {
+    pub fn add(&mut self, now: Instant, link: LinkId, net: &impl Net) {
         if !self.door.as_mut().is_some_and(|door| door.holds(now, link)) {
-            self.children.add(now, link);
+            self.children.add(now, link, Range::of(net.address(link)));
         }
     }
 
@@ -138,8 +142,14 @@ impl Supply {
     fn on_pass(&mut self, now: Instant, link: LinkId, shown: &Shown, net: &mut impl Net) {
         if self.door.as_mut().is_some_and(|door| !door.check(now, link, shown, net)) {
             self.dismiss(now, link, net);
+        } else if self.door.as_ref().is_some_and(|door| door.is_relay(link)) {
+            // The broadcaster's relays may well share a range.
+            if self.children.get_mut(link).is_none_or(|child| child.range.is_some()) {
+                self.children.remove(link);
+                self.children.add(now, link, None);
+            }
         } else if self.children.get_mut(link).is_none() {
-            self.children.add(now, link);
+            self.children.add(now, link, Range::of(net.address(link)));
         }
     }
 
@@ -224,6 +234,10 @@ impl Supply {
             self.on_pass(now, link, shown, net);
         }
         let Some(child) = self.children.get_mut(link) else { return false };
+        if child.welcome == Welcome::Excess {
+            self.dismiss(now, link, net);
+            return false;
+        }
         child.heard = now;
         match up {
             Up::Report(report) => self.on_report(now, link, report, window, net),
@@ -267,10 +281,10 @@ impl Supply {
         if report.epoch != self.status.epoch
             && let Some(newest) = window.newest()
         {
-            return self.say(now, link, DownBody::Manifests(vec![newest.clone()]), net);
+            return self.reply(now, link, DownBody::Manifests(vec![newest.clone()]), net);
         }
         if renegotiated {
-            self.say(now, link, DownBody::Bare, net);
+            self.reply(now, link, DownBody::Bare, net);
         }
         let mut manifests = Vec::new();
         for pull in report.pulls.iter().take(Report::MAX_PULLS) {
@@ -280,11 +294,18 @@ impl Supply {
             }
             let held = seq.filter(|&seq| window.generation(seq).is_some());
             if pull.count > 0 && !held.is_some_and(|seq| self.accept(now, link, seq, pull)) {
-                self.say(now, link, DownBody::Declined(pull.ticket), net);
+                self.reply(now, link, DownBody::Declined(pull.ticket), net);
             }
         }
         if !manifests.is_empty() && self.grant_favour(link) {
             self.say(now, link, DownBody::Manifests(manifests), net);
+        }
+    }
+
+    fn reply(&mut self, now: Instant, link: LinkId, body: DownBody, net: &mut impl Net) {
+        if let Some(child) = self.children.get_mut(link).filter(|it| it.replies < MAX_REPLIES) {
+            child.replies += 1;
+            self.say(now, link, body, net);
         }
     }
 
@@ -350,6 +371,7 @@ impl Supply {
     pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
         let mut pushed_lanes = 0.0;
         for child in self.children.slots.iter_mut().flatten() {
+            child.replies = 0;
             let lanes = f32::from(child.lanes.count());
             child.allowance.fill(now, self.stream_pps * (0.25 + lanes / 16.0), PULL_BURST);
             if !child.wary && !self.status.wary {
@@ -360,7 +382,10 @@ impl Supply {
         self.bulk_depth = (idle_pps * PULL_HORIZON.as_secs_f64() as f32).ceil() as u32;
         self.waves.expire(now);
 
-        for link in self.children.select(|child| now - child.heard > DEAD) {
+        for link in self
+            .children
+            .select(|child| child.welcome == Welcome::Excess || now - child.heard > DEAD)
+        {
             self.remove(link);
             net.close(link);
         }

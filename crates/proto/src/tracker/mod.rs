@@ -2,6 +2,8 @@
 
 mod admission;
 mod pool;
+mod quota;
+mod ration;
 mod relays;
 mod survey;
 
@@ -12,10 +14,10 @@ use rand_chacha::ChaCha8Rng;
 
 use self::admission::Admission;
 use self::pool::Pool;
+use self::ration::{Ration, Standing};
 use self::relays::Relays;
 pub use self::survey::Audience;
 use self::survey::Survey;
-use crate::bucket::Bucket;
 use crate::ticket::{Booth, Gate, Inspector};
 use crate::tuning::{LANES, STRONG, UPKEEP};
 use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Verdict};
@@ -71,12 +73,7 @@ pub(crate) struct Seat {
 
 /// Soft state only: it shares nothing, and starts empty.
 pub struct Tracker {
-    budget: Rate,
-    /// Bytes that it may still send.
-    allowance: Bucket,
-    /// Bytes sent since the last upkeep, and the smoothed rate before that.
-    spent: u64,
-    egress: Rate,
+    ration: Ration,
     cookie_key: [u8; 32],
     gate: Gate,
     pool: Pool,
@@ -99,13 +96,14 @@ impl Tracker {
         let TrackerConfig { stream, fidelity, .. } = config;
         let inspector = Inspector { stream, fidelity, calendar: (config.wall_clock, now) };
         Self {
-            budget: config.budget,
-            allowance: Bucket::new(0.0, now),
-            spent: 0,
-            egress: Rate::ZERO,
+            ration: Ration::new(
+                config.budget,
+                blake3::derive_key("swarmcast ration", &secret),
+                now,
+            ),
             cookie_key: blake3::keyed_hash(&secret, &config.stream.0).into(),
             gate: Gate::new(inspector, config.paid, now),
-            pool: Pool::default(),
+            pool: Pool::of_viewers(),
             relays: Relays::new(),
             survey: Survey::new(),
             admission: Admission::default(),
@@ -149,7 +147,7 @@ impl Tracker {
 
     /// What it has been sending lately.
     pub(crate) fn egress(&self) -> Rate {
-        self.egress
+        self.ration.egress()
     }
 
     /// Called by the origin at each upkeep. Invitations take a while to be taken up, so they are
@@ -161,18 +159,15 @@ impl Tracker {
         self.origin = Some(seat);
     }
 
-    /// Whether the budget allows another reply. Requests beyond it are dropped, and asked again.
-    pub(crate) fn can_reply(&mut self, now: Instant) -> bool {
-        let per_sec = self.budget.as_bytes_per_sec() as f32;
-        self.allowance.fill(now, per_sec, per_sec / 40.0) >= 0.0
+    /// Whether the budget allows a reply to an unproven address.
+    pub(crate) fn can_reply(&mut self, now: Instant, to: SocketAddr) -> bool {
+        self.ration.admit(now, to, false).is_some()
     }
 
     pub(crate) fn post(&mut self, to: SocketAddr, postcard: &Postcard, net: &mut impl Net) {
         let postcard = postcard.write();
         net.post(to, &postcard);
-        let len = postcard.len() + 1 + UDP_OVERHEAD;
-        self.allowance.take(len as f32);
-        self.spent += len as u64;
+        self.ration.spend(postcard.len() + 1 + UDP_OVERHEAD);
     }
 
     pub(crate) fn handle(
@@ -192,12 +187,12 @@ impl Tracker {
         else {
             return;
         };
-        if !self.can_reply(now) {
-            return;
-        }
+
         let period = now.as_micros().div_euclid(COOKIE_PERIOD.as_micros());
         let cookie = self.cookie(from, period);
-        if caller.cookie != cookie && caller.cookie != self.cookie(from, period - 1) {
+        let proven = caller.cookie == cookie || caller.cookie == self.cookie(from, period - 1);
+        let Some(standing) = self.ration.admit(now, from, proven) else { return };
+        if !proven {
             return self.post(
                 from,
                 &Postcard::Cookie { token: caller.token, cookie, seen_as: from },
@@ -213,7 +208,8 @@ impl Tracker {
             }
             _ => match self.gate.admit(now, from, caller.cookie, shown.as_deref()) {
                 Some(Ok(relay)) => {
-                    self.answer(now, from, &postcard, relay, net).map(Postcard::Answer)
+                    let standing = if relay { Standing::Relay } else { standing };
+                    self.answer(now, from, &postcard, standing, net).map(Postcard::Answer)
                 }
                 Some(Err(why)) => Some(denied(why)),
                 None => None,
@@ -228,21 +224,22 @@ impl Tracker {
         now: Instant,
         from: SocketAddr,
         postcard: &Postcard,
-        relay: bool,
+        standing: Standing,
         net: &mut impl Net,
     ) -> Option<Answer> {
         let (Postcard::Ask(caller, _) | Postcard::Advertise(caller, _)) = *postcard else {
             return None;
         };
-        if !relay {
+        let relay = standing == Standing::Relay;
+        if standing == Standing::Proven {
             self.survey.note(caller.sample, self.advert_interval());
         }
         let mut answer = match *postcard {
             Postcard::Advertise(_, advert) if relay => {
                 self.relays.on_advert(now, from, &caller, advert)
             }
-            Postcard::Advertise(_, advert) => self.on_advert(now, from, &caller, advert),
-            Postcard::Ask(_, count) => self.on_ask(now, from, &caller, count.into(), relay, net),
+            Postcard::Advertise(_, advert) => self.on_advert(now, from, &caller, advert, standing),
+            Postcard::Ask(_, count) => self.on_ask(now, from, &caller, count.into(), standing, net),
             _ => return None,
         };
         if relay && !caller.fed_by_origin {
@@ -260,7 +257,8 @@ impl Tracker {
 
     /// How often `callers` may each call, so that answering them all stays cheap.
     fn routine_interval(&self, callers: f64, least: Span) -> Span {
-        let per_sec = self.budget.scaled(ROUTINE_SHARE).as_bytes_per_sec() / ROUTINE_REPLY_LEN;
+        let per_sec =
+            self.ration.budget().scaled(ROUTINE_SHARE).as_bytes_per_sec() / ROUTINE_REPLY_LEN;
         Span::from_secs_f64(callers / (per_sec as f64).clamp(1.0, MAX_ROUTINE_RATE))
             .clamp(least, Span::secs(60))
     }
@@ -275,6 +273,7 @@ impl Tracker {
         from: SocketAddr,
         caller: &Caller,
         advert: Advert,
+        standing: Standing,
     ) -> Answer {
         let again_in = self.advert_interval();
         let mut answer = Answer {
@@ -289,7 +288,9 @@ impl Tracker {
             answer.verdict = Verdict::Shed;
         } else {
             self.pool.advertise(now, from, caller, advert, again_in);
-            answer.origin = self.invite(caller);
+            if standing == Standing::Proven && self.pool.contains(from) {
+                answer.origin = self.invite(caller);
+            }
         }
         answer
     }
@@ -300,10 +301,12 @@ impl Tracker {
         from: SocketAddr,
         caller: &Caller,
         count: usize,
-        relay: bool,
+        standing: Standing,
         net: &mut impl Net,
     ) -> Answer {
         self.answered += 1;
+        // A range that asks more than its share is answered, but changes nothing for anyone else.
+        let (relay, counts) = (standing == Standing::Relay, standing >= Standing::Proven);
         let verdict = if relay || self.pool.contains(from) {
             Verdict::Admitted
         } else {
@@ -320,15 +323,19 @@ impl Tracker {
             if !relay {
                 self.pool.reserve(now, from, caller);
             }
-            answer.origin = self.invite(caller);
+            if counts && self.pool.contains(from) {
+                answer.origin = self.invite(caller);
+            }
             count.min(Answer::MAX_SUPPLIERS)
         } else {
             let patience = Span::millis(100) * i64::from(caller.age_s.clamp(3, 50));
             answer.again_in = self.routine_interval(self.admission.queued(), patience);
-            self.admission.turn_away(answer.again_in);
+            if counts {
+                self.admission.turn_away(answer.again_in);
+            }
             usize::from(caller.strength.is_none()) * 2
         };
-        let (lease, rng) = (verdict == Verdict::Admitted, &mut self.rng);
+        let (lease, rng) = (counts && verdict == Verdict::Admitted, &mut self.rng);
         let quota = if relay { count } else { self.relays.quota(count, self.pool.census()) };
         let mut suppliers = self.relays.pool.draw(now, from, caller, quota, lease, rng);
         suppliers.extend(self.pool.draw(now, from, caller, count - suppliers.len(), lease, rng));
@@ -380,10 +387,7 @@ impl Role for Tracker {
             return;
         }
         self.next_upkeep = now + UPKEEP;
-        let latest = Rate::of(std::mem::take(&mut self.spent), UPKEEP);
-        self.egress = Rate::bytes_per_sec(
-            (7 * self.egress.as_bytes_per_sec() + latest.as_bytes_per_sec()) / 8,
-        );
+        self.ration.upkeep();
         self.pool.sweep(now);
         self.relays.pool.sweep(now);
         self.gate.upkeep(now);

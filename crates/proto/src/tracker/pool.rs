@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
+use super::quota::Quota;
 use crate::tuning::LANES;
 use crate::wire::{Advert, Caller, Nat};
 use crate::{Contact, Instant, LinkKey, Span};
@@ -74,6 +75,8 @@ pub(super) struct Pool {
     /// The entries with room, by NAT and band.
     shelves: [Vec<u32>; SHELVES],
     census: Census,
+    /// Relays need none.
+    quota: Option<Quota>,
     swept: usize,
 }
 
@@ -99,6 +102,10 @@ fn affinity(caller: &Caller, shelf: usize) -> f32 {
 }
 
 impl Pool {
+    pub fn of_viewers() -> Self {
+        Self { quota: Some(Quota::default()), ..Self::default() }
+    }
+
     pub fn of_relays() -> Self {
         Self { trusting: true, ..Self::default() }
     }
@@ -157,7 +164,9 @@ impl Pool {
     }
 
     fn insert(&mut self, mut entry: Entry) {
-        if self.entries.len() == MAX_VIEWERS {
+        let len = self.entries.len();
+        let refuses = |quota: &mut Quota| !quota.take(entry.contact.address, entry.capacity, len);
+        if len == MAX_VIEWERS || self.quota.as_mut().is_some_and(refuses) {
             return;
         }
         let id = self.entries.len() as u32;
@@ -178,6 +187,7 @@ impl Pool {
         let Some(id) = self.index.remove(&address) else { return };
         self.unshelve(id);
         let entry = self.entries.swap_remove(id as usize);
+        self.quota.iter_mut().for_each(|quota| quota.give_back(address, entry.capacity));
         self.census.viewers -= usize::from(entry.advertised);
         self.census.expected -= usize::from(!entry.advertised);
         self.census.starving -= usize::from(entry.starving);

@@ -15,6 +15,10 @@ use crate::{Epoch, Fidelity, Instant, Span, StreamKey};
 const REFRESH: Span = Span::secs(600);
 /// Two clocks are taken to drift apart by no more than one part in this many.
 const DRIFT: i64 = 5_000;
+/// An answer that took longer than this may err by as much, so a better one is soon asked for.
+const SLOW: Span = Span::secs(1);
+/// The least time from an answer to the next request.
+const REST: Span = Span::millis(300);
 /// How many unanswered requests are remembered.
 const MAX_NONCES: usize = 8;
 
@@ -24,6 +28,8 @@ struct Reading {
     /// When the epoch began, at the earliest.
     began: Instant,
     taken: Instant,
+    /// It is good enough until then.
+    stale: Instant,
 }
 
 #[derive(Default)]
@@ -48,9 +54,8 @@ impl Clock {
 
     /// A request to send to the origin, if the time of `epoch` is unknown or stale.
     pub fn poll(&mut self, now: Instant, epoch: Epoch, rng: &mut impl Rng) -> Option<Postcard> {
-        let good = self
-            .reading
-            .is_some_and(|reading| reading.epoch >= epoch && now - reading.taken < REFRESH);
+        let fits = |reading: &Reading| reading.epoch == epoch || epoch == Epoch::default();
+        let good = self.reading.filter(fits).is_some_and(|reading| now < reading.stale);
         if good || self.next_request.is_some_and(|next| now < next) {
             return None;
         }
@@ -76,14 +81,16 @@ impl Clock {
         else {
             return;
         };
-        if self.reading.is_none_or(|reading| reading.epoch <= signed.epoch)
-            && fidelity.signatures.verify(stream, &signed.signed_bytes(stream), &signed.signature)
-        {
-            self.reading =
-                Some(Reading { epoch: signed.epoch, began: sent - signed.time, taken: sent });
-            self.round_trip = now - sent;
+        // Any epoch will do: the nonce shows that it is the origin's now, even if it is a lower one.
+        if fidelity.signatures.verify(stream, &signed.signed_bytes(stream), &signed.signature) {
+            // Both readings err early, so the later is the truer.
+            let began = (sent - signed.time)
+                .max(self.began(signed.epoch, sent).unwrap_or(Instant::LONG_AGO));
+            let stale = now + if now - sent > SLOW { SLOW } else { REFRESH };
+            self.reading = Some(Reading { epoch: signed.epoch, began, taken: sent, stale });
+            self.round_trip = (now - sent).min(SLOW);
             self.nonces.clear();
-            self.next_request = None;
+            self.next_request = Some(now + REST);
         }
     }
 }

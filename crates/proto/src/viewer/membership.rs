@@ -25,6 +25,8 @@ const DENIED_PAUSE: Span = Span::secs(5);
 struct Line {
     address: SocketAddr,
     cookie: u64,
+    /// Our secret with this tracker alone, so that one cannot speak for another.
+    token: u64,
     /// When to advertise there next, and when that was last done.
     next_advert: Instant,
     advertised: Instant,
@@ -48,7 +50,6 @@ pub(super) struct Membership {
     lines: Vec<Line>,
     /// The line that is asked next.
     current: usize,
-    token: u64,
     local: SocketAddr,
     /// Our public address, as a tracker sees it.
     public: Option<SocketAddr>,
@@ -80,6 +81,7 @@ impl Membership {
         let line = |&address| Line {
             address,
             cookie: 0,
+            token: rng.random(),
             next_advert: now,
             advertised: Instant::LONG_AGO,
             interval: Span::secs(2),
@@ -88,7 +90,6 @@ impl Membership {
         Self {
             lines: chosen.chain([&origin]).map(line).collect(),
             current: 0,
-            token: rng.random(),
             local,
             public: None,
             nat: Nat::Open,
@@ -112,9 +113,9 @@ impl Membership {
         self.nat
     }
 
-    /// Whether a postcard that carries `token` comes from one of our trackers.
-    pub fn is_genuine(&self, token: u64) -> bool {
-        token == self.token
+    /// The tracker that a postcard with `token` comes from, whatever its source says.
+    pub fn sender(&self, token: u64) -> Option<SocketAddr> {
+        self.lines.iter().find(|line| line.token == token).map(|line| line.address)
     }
 
     /// Whether trackers have stopped answering, or are not finding what we need.
@@ -125,7 +126,7 @@ impl Membership {
     /// Fills in what only this type knows of the [`Caller`].
     pub fn introduce(&self, now: Instant, caller: Caller) -> Caller {
         let age_s = ((now - self.since).as_millis() / 1_000).min(u16::MAX.into()) as u16;
-        Caller { token: self.token, nat: self.nat, admitted: self.admitted, age_s, ..caller }
+        Caller { nat: self.nat, admitted: self.admitted, age_s, ..caller }
     }
 
     /// Our uplink has been measured, which may move us up the queue.
@@ -145,6 +146,13 @@ impl Membership {
     /// Something has changed that a tracker would want to know before our turn comes.
     pub fn ask_soon(&mut self, now: Instant) {
         self.next_ask = self.next_ask.min(now);
+    }
+
+    /// Brings the next advert to the origin forward, since its answer may hold an invitation.
+    pub fn call_origin_soon(&mut self) {
+        if let Some(line) = self.lines.last_mut() {
+            line.next_advert = line.next_advert.min(line.advertised + ADVERT_PAUSE);
+        }
     }
 
     pub fn on_cookie(&mut self, now: Instant, from: SocketAddr, cookie: u64, seen_as: SocketAddr) {
@@ -211,8 +219,11 @@ impl Membership {
             self.unanswered = 0;
             self.next_ask = now + ASK_PAUSE.0 * (1 + i64::from(self.repeats) / 4);
         }
-        if answer.verdict != Verdict::Noted && answer.suppliers.len() < 2 {
-            self.current = (self.current + 1) % self.lines.len();
+        let turned_away = matches!(answer.verdict, Verdict::Queued(_) | Verdict::Full);
+        let no_help = answer.suppliers.len() < 2 || self.is_stuck();
+        if turned_away || (answer.verdict != Verdict::Noted && no_help) {
+            self.current =
+                (self.lines.iter().position(|line| line.address == from)? + 1) % self.lines.len();
         }
         match answer.verdict {
             Verdict::Admitted if !self.admitted => {
@@ -226,7 +237,6 @@ impl Membership {
             }
             Verdict::Queued(_) | Verdict::Full if !self.admitted => {
                 self.next_ask = now + again_in;
-                self.current = (self.current + 1) % self.lines.len();
                 Some(match answer.verdict {
                     _ if self.shed => State::Refused(Refusal::Shed),
                     Verdict::Queued(wait_s) => {
@@ -269,7 +279,7 @@ impl Membership {
         let line = &self.lines[self.current];
         let queues_at_origin = !self.admitted && self.is_origin(line.address);
         let sample = if queues_at_origin { self.diary.waiting(now) } else { Sample::default() };
-        let caller = Caller { cookie: line.cookie, sample, ..caller };
+        let caller = Caller { cookie: line.cookie, token: line.token, sample, ..caller };
         // Some will be gone, full or out of reach.
         let count = (need.suppliers + need.suppliers / 6 + usize::from(need.urgent)) as u8;
         let postcard = match redemption {
@@ -292,7 +302,7 @@ impl Membership {
                     (now, now + (line.interval / 4).max(ADVERT_PAUSE), room);
                 let sample =
                     if index == origin { self.diary.take_playback() } else { Sample::default() };
-                let caller = Caller { cookie: line.cookie, sample, ..caller };
+                let caller = Caller { cookie: line.cookie, token: line.token, sample, ..caller };
                 let postcard = Postcard::Advertise(caller, Advert { key: net.key(), room });
                 line.post(postcard, self.wallet.as_deref(), net);
             }

@@ -6,8 +6,9 @@ use rand::Rng;
 
 use super::leases;
 use super::membership::Membership;
-use super::suppliers::{Supplier, Suppliers, may_contact, slots};
-use crate::tuning::{DEAD, KEEPALIVE, UPKEEP};
+use super::suppliers::{Supplier, Suppliers, slots};
+use crate::range::{Range, may_contact};
+use crate::tuning::{DEAD, KEEPALIVE, QUIET, UPKEEP};
 use crate::wire::{Answer, Caller, Farewell, Nat, Up};
 use crate::{Contact, Instant, LinkId, Net, Span};
 
@@ -19,6 +20,8 @@ const REFERRALS: usize = 3;
 const REFERRAL_PAUSE: (Span, Span) = (Span::millis(600), Span::secs(3));
 /// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
 const ENOUGH_TO_GIVE: u8 = 6;
+/// A supplier with less than this percentage of its uplink leased is not short of it.
+const IDLE_LOAD: u8 = 70;
 
 pub(super) struct Mesh {
     pub suppliers: Suppliers,
@@ -26,13 +29,21 @@ pub(super) struct Mesh {
     origin: SocketAddr,
     /// When any supplier was last heard, if one has been since we last withdrew.
     heard: Option<Instant>,
-    /// Referrals that were asked for are welcome until then, and no more are asked for.
+    /// The supplier whose referrals are awaited, and when more may be asked for.
+    referrer: Option<LinkId>,
     referral_due: Instant,
 }
 
 impl Mesh {
     pub fn new(membership: Membership, origin: SocketAddr, now: Instant) -> Self {
-        Self { suppliers: Suppliers::new(), membership, origin, heard: None, referral_due: now }
+        Self {
+            suppliers: Suppliers::new(),
+            membership,
+            origin,
+            heard: None,
+            referrer: None,
+            referral_due: now,
+        }
     }
 
     pub fn set_origin(&mut self, origin: SocketAddr) {
@@ -53,7 +64,7 @@ impl Mesh {
 
     /// Whether a stranger may have us send to `address`.
     pub fn may_contact(&self, address: SocketAddr) -> bool {
-        may_contact(address.ip(), self.origin.ip())
+        may_contact(address, self.origin)
     }
 
     fn dial(&mut self, now: Instant, contacts: &[Contact], net: &mut impl Net) {
@@ -65,8 +76,8 @@ impl Mesh {
     }
 
     /// Dials whom a tracker names. A queued viewer needs only someone to probe.
-    pub fn follow(&mut self, now: Instant, answer: &Answer, net: &mut impl Net) {
-        if let Some(key) = answer.origin {
+    pub fn follow(&mut self, now: Instant, from: SocketAddr, answer: &Answer, net: &mut impl Net) {
+        if let Some(key) = answer.origin.filter(|_| from == self.origin) {
             self.suppliers.dial(now, Contact { address: self.origin, key }, true, net);
         }
         if self.membership.is_admitted() || self.suppliers.iter().count() < 2 {
@@ -74,7 +85,21 @@ impl Mesh {
         }
     }
 
-    pub fn on_dialled(&mut self, now: Instant, slot: usize, seen_as: SocketAddr) {
+    pub fn on_dialled(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        seen_as: SocketAddr,
+        net: &mut impl Net,
+    ) {
+        // A punch can draw a dial to any address, which would get round the limit for each range.
+        if self
+            .suppliers
+            .get(slot)
+            .is_some_and(|it| Range::of(net.address(it.link)) != Range::of(it.contact.address))
+        {
+            return self.release(now, slot, net);
+        }
         self.suppliers.on_dialled(now, slot);
         if self.suppliers.get(slot).is_some_and(|supplier| !supplier.is_origin) {
             self.membership.on_seen(seen_as);
@@ -102,6 +127,14 @@ impl Mesh {
     pub fn withdraw(&mut self, now: Instant, net: &mut impl Net) {
         self.release_all(now, |_| true, net);
         self.heard = None;
+    }
+
+    /// Whether most of our suppliers say that they have upload to spare.
+    pub fn sees_plenty(&self, now: Instant) -> bool {
+        let idle =
+            |it: &Supplier| it.is_live(now) && it.status.is_some_and(|it| it.load < IDLE_LOAD);
+        2 * self.suppliers.select(idle).count_ones()
+            > self.suppliers.select(|it| it.linked).count_ones()
     }
 
     /// A supplier that has been heard lately, at random.
@@ -138,8 +171,14 @@ impl Mesh {
         net: &mut impl Net,
     ) {
         let need = leases::need(&self.suppliers, now);
+        // An origin that has fallen silent may be back already, with a new key.
+        let origin = self.suppliers.select(|it| it.is_origin);
+        let silent = self.suppliers.select(|it| it.is_origin && now - it.heard >= QUIET);
+        if origin != 0 && origin == silent {
+            self.membership.call_origin_soon();
+        }
         let caller = Caller {
-            fed_by_origin: self.suppliers.iter().any(|(_, it)| it.is_origin),
+            fed_by_origin: origin != silent,
             starving: caller.starving || need.urgent,
             ..self.membership.introduce(now, caller)
         };
@@ -160,12 +199,20 @@ impl Mesh {
             && let Some(link) = self.any_supplier(now, rng)
         {
             net.send(link, &Up::Refer(self.membership.nat()).write(), 0);
+            self.referrer = Some(link);
             self.referral_due = now + if need.urgent { REFERRAL_PAUSE.0 } else { REFERRAL_PAUSE.1 };
         }
     }
 
-    pub fn on_referrals(&mut self, now: Instant, contacts: &[Contact], net: &mut impl Net) {
-        if now < self.referral_due {
+    /// Follows one list for each request, or a supplier could aim our dials at whom it liked.
+    pub fn on_referrals(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        contacts: &[Contact],
+        net: &mut impl Net,
+    ) {
+        if self.referrer.take_if(|&mut link| self.suppliers.slot_of(link) == Some(slot)).is_some() {
             self.dial(now, &contacts[..contacts.len().min(REFERRALS)], net);
         }
     }

@@ -5,6 +5,8 @@ use crate::{Instant, Span};
 
 /// The quickest delay seen is let rise by one tick this often, to follow clock drift.
 const DRIFT_PERIOD: Span = Span::secs(1);
+/// All links share one measure of jitter, so one supplier's wild stamps must not inflate it far.
+const MAX_STEP: Span = Span::millis(50);
 
 /// How much packets' delays vary by chance. It is much the same on all of a viewer's links.
 #[derive(Clone, Copy)]
@@ -52,7 +54,8 @@ impl Meter {
         let gap = status.stamp.since(self.latest);
         if !first && gap.as_millis().abs() < 40 {
             let step = Span::micros((excess - self.excess).as_micros().abs())
-                .min(jitter.step * 4 + Span::millis(2));
+                .min(jitter.step * 4 + Span::millis(2))
+                .min(MAX_STEP);
             jitter.step += (step - jitter.step) / 64;
         }
 

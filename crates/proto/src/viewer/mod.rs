@@ -144,7 +144,7 @@ impl Viewer {
 
     fn shun(&mut self, slot: usize, net: &mut impl Net) {
         self.events
-            .extend(self.mesh.suppliers.get(slot).map(|it| Event::Shunned(it.contact.address)));
+            .extend(self.mesh.suppliers.get(slot).map(|it| Event::Shunned(net.address(it.link))));
         self.mesh.suppliers.dismiss(slot, Farewell::Shunned, Instant::NEVER, net);
     }
 
@@ -153,6 +153,10 @@ impl Viewer {
     }
 
     fn on_answer(&mut self, now: Instant, from: SocketAddr, answer: &Answer, net: &mut impl Net) {
+        // A tracker's census is made of strangers' claims, so a shortage must be visible from here too.
+        if answer.verdict == Verdict::Shed && self.mesh.sees_plenty(now) {
+            return;
+        }
         if let Some(state) = self.mesh.membership.on_answer(now, from, answer) {
             self.set_state(state);
         }
@@ -160,7 +164,7 @@ impl Viewer {
         if answer.verdict == Verdict::Shed || only_waiting {
             self.withdraw(now, net);
         } else {
-            self.mesh.follow(now, answer, net);
+            self.mesh.follow(now, from, answer, net);
         }
     }
 
@@ -230,7 +234,7 @@ impl Viewer {
                     self.canvass(now, net);
                 }
             }
-            DownBody::Referrals(contacts) => self.mesh.on_referrals(now, &contacts, net),
+            DownBody::Referrals(contacts) => self.mesh.on_referrals(now, slot, &contacts, net),
             DownBody::Bye(_) => self.mesh.release(now, slot, net),
         }
     }
@@ -393,17 +397,19 @@ impl Role for Viewer {
         self.mesh.membership.is_admitted() && self.upload.has_place_for_a_child()
     }
 
-    fn on_answered(&mut self, now: Instant, link: LinkId, _: &mut impl Net) {
-        self.upload.supply.add(now, link);
+    fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        self.upload.supply.add(now, link, net);
     }
 
     fn on_dialled(&mut self, now: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net) {
         self.wake(now, net);
         let Some(slot) = self.mesh.suppliers.slot_of(link) else { return self.flush(now, net) };
-        self.mesh.on_dialled(now, slot, seen_as);
+        self.mesh.on_dialled(now, slot, seen_as, net);
         // The lease goes out first, ahead of any probe train.
         self.flush(now, net);
-        if self.mesh.suppliers.select(|it| it.linked).count_ones() <= 2 {
+        if self.mesh.suppliers.select(|it| it.linked).count_ones() <= 2
+            && self.mesh.suppliers.get(slot).is_some()
+        {
             self.settle_in(now, link, net);
         }
     }
@@ -428,7 +434,7 @@ impl Role for Viewer {
         self.flush(now, net);
     }
 
-    fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
+    fn on_postcard(&mut self, now: Instant, _: SocketAddr, postcard: &[u8], net: &mut impl Net) {
         self.wake(now, net);
         let membership = &mut self.mesh.membership;
         match Postcard::parse(postcard) {
@@ -436,20 +442,28 @@ impl Role for Viewer {
                 self.screen.clock.on_time(now, &time, &self.config.stream, self.config.fidelity);
                 self.show(now);
             }
-            Some(Postcard::Cookie { token, cookie, seen_as }) if membership.is_genuine(token) => {
-                membership.on_cookie(now, from, cookie, seen_as);
-                self.canvass(now, net);
+            Some(Postcard::Cookie { token, cookie, seen_as }) => {
+                if let Some(from) = membership.sender(token) {
+                    membership.on_cookie(now, from, cookie, seen_as);
+                    self.canvass(now, net);
+                }
             }
-            Some(Postcard::Answer(answer)) if membership.is_genuine(answer.token) => {
-                self.on_answer(now, from, &answer, net);
+            Some(Postcard::Answer(answer)) => {
+                if let Some(from) = membership.sender(answer.token) {
+                    self.on_answer(now, from, &answer, net);
+                }
             }
-            Some(Postcard::Pass(token, pass)) if membership.is_genuine(token) => {
+            Some(Postcard::Pass(token, pass)) if membership.sender(token).is_some() => {
                 self.on_pass(now, *pass, net);
             }
-            Some(Postcard::Denied(token, why)) if membership.is_genuine(token) => {
-                self.on_denied(now, from, why, net);
+            Some(Postcard::Denied(token, why)) => {
+                if let Some(from) = membership.sender(token) {
+                    self.on_denied(now, from, why, net);
+                }
             }
-            Some(Postcard::Introduce { token, viewer }) if membership.is_genuine(token) => {
+            Some(Postcard::Introduce { token, viewer })
+                if membership.sender(token).is_some() && self.mesh.may_contact(viewer) =>
+            {
                 net.punch(viewer)
             }
             _ => {}

@@ -1,9 +1,10 @@
 //! The neighbours that a viewer receives from, and what it has learnt of each.
 
 use std::collections::VecDeque;
-use std::net::IpAddr;
+use std::net::SocketAddr;
 
 use super::meter::{Jitter, Meter};
+use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{OWN_QUEUE, QUIET};
 use crate::wire::{Farewell, Pull, Report, Status, Up};
 use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Span};
@@ -12,8 +13,6 @@ use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Span};
 pub(super) const MAX_SUPPLIERS: usize = 24;
 /// How many former suppliers are remembered, so as not to dial them again.
 const MAX_AVOIDED: usize = 64;
-/// The most suppliers from one address range, so that whoever owns it cannot surround a viewer.
-const MAX_FROM_ONE_RANGE: usize = 3;
 
 /// A set of suppliers, one bit for each slot.
 pub(super) type Mask = u32;
@@ -92,27 +91,6 @@ pub(super) struct Suppliers {
     departed: Mask,
     pub jitter: Jitter,
     avoided: VecDeque<(LinkKey, Instant)>,
-}
-
-/// The /24 or /48 of a public address. Hosts on our own network are not rationed.
-fn public_range(ip: IpAddr) -> Option<u64> {
-    match ip.to_canonical() {
-        IpAddr::V4(ip) if ip.is_private() || ip.is_loopback() || ip.is_link_local() => None,
-        IpAddr::V4(ip) => Some(u64::from(ip.to_bits() >> 8)),
-        IpAddr::V6(ip)
-            if ip.is_unique_local() || ip.is_loopback() || ip.is_unicast_link_local() =>
-        {
-            None
-        }
-        IpAddr::V6(ip) => Some((ip.to_bits() >> 80) as u64 | 1 << 63),
-    }
-}
-
-/// Whether a stranger may send us to `ip`: into a private network only if the origin is in one too.
-pub(super) fn may_contact(ip: IpAddr, origin: IpAddr) -> bool {
-    let ip = ip.to_canonical();
-    let one_host = !ip.is_unspecified() && !ip.is_multicast() && ip != IpAddr::from([255; 4]);
-    one_host && (public_range(ip).is_some() || public_range(origin).is_none())
 }
 
 impl Suppliers {
@@ -204,15 +182,20 @@ impl Suppliers {
         self.iter().fold(0, |mask, (slot, supplier)| mask | Mask::from(test(supplier)) << slot)
     }
 
+    /// How many are in the range of `address`. Whoever owns one must not be able to surround a viewer.
+    fn kin_of(&self, address: SocketAddr) -> usize {
+        let range = Range::of(address);
+        self.iter()
+            .filter(|(_, it)| range.is_some() && Range::of(it.contact.address) == range)
+            .count()
+    }
+
     /// Dials a supplier, unless it is one already or is best avoided.
     pub fn dial(&mut self, now: Instant, contact: Contact, is_origin: bool, net: &mut impl Net) {
-        let range = public_range(contact.address.ip());
-        let neighbours =
-            self.select(|it| range.is_some() && public_range(it.contact.address.ip()) == range);
         if contact.key == net.key()
             || self.iter().any(|(_, it)| it.contact.key == contact.key)
             || self.avoided.iter().any(|&(key, until)| key == contact.key && now < until)
-            || (!is_origin && neighbours.count_ones() as usize >= MAX_FROM_ONE_RANGE)
+            || (!is_origin && self.kin_of(contact.address) >= LEAST_SHARE)
         {
             return;
         }

@@ -9,6 +9,8 @@ use crate::{Fidelity, Instant, LinkId, Net, Rate, Span};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
+/// One address range may have a child for every this many lanes: under half of the places.
+const LANES_A_RANGE: usize = 4;
 /// Beyond one child for every two lanes, this many may stand by.
 const SPARE_CHILDREN: usize = 6;
 
@@ -23,7 +25,7 @@ pub(super) struct Upload {
 impl Upload {
     pub fn new(limit: Option<Rate>, fidelity: Fidelity, seed: [u8; 32], now: Instant) -> Self {
         Self {
-            supply: Supply::new(seed, now),
+            supply: Supply::new(LANES_A_RANGE, seed, now),
             uplink: Uplink::new(now),
             prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
             limit: limit.map_or(Rate::bytes_per_sec(u64::MAX), |limit| limit.scaled(LIMIT_SHARE)),

@@ -147,7 +147,7 @@ pub enum Postcard {
 }
 
 /// Makes a request for the time over a third as long as the longest reply.
-const TIME_PADDING: usize = 32;
+const TIME_PADDING: usize = 40;
 
 impl Postcard {
     /// Parses a postcard.

@@ -1,0 +1,56 @@
+//! Address ranges: the unit in which trust is rationed, since keys and ports cost nothing.
+
+use std::net::{IpAddr, SocketAddr};
+
+/// However small a table, one range may have this many places in it.
+pub(crate) const LEAST_SHARE: usize = 3;
+
+/// A public /24 or /48.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Range(pub [u8; 6]);
+
+/// How far an address reaches.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    /// It names no one host.
+    Nobody,
+    Machine,
+    Private,
+    Public,
+}
+
+fn scope(ip: IpAddr) -> Scope {
+    match ip.to_canonical() {
+        ip if ip.is_loopback() => Scope::Machine,
+        IpAddr::V4(ip) => match ip.octets() {
+            [0 | 224.., ..] => Scope::Nobody,
+            // The inside of a carrier's NAT.
+            [100, 64..128, ..] => Scope::Private,
+            _ if ip.is_private() || ip.is_link_local() => Scope::Private,
+            _ => Scope::Public,
+        },
+        IpAddr::V6(ip) => match ip.segments()[0] {
+            0x2000..0x4000 => Scope::Public,
+            0xfc00..0xff00 => Scope::Private,
+            _ => Scope::Nobody,
+        },
+    }
+}
+
+impl Range {
+    /// `None` for hosts on our own network, which are not rationed.
+    pub fn of(address: SocketAddr) -> Option<Self> {
+        (scope(address.ip()) == Scope::Public).then(|| match address.ip().to_canonical() {
+            IpAddr::V4(ip) => {
+                let [a, b, c, _] = ip.octets();
+                Self([0, 0, 0, a, b, c])
+            }
+            IpAddr::V6(ip) => Self(std::array::from_fn(|index| ip.octets()[index])),
+        })
+    }
+}
+
+/// Whether a stranger may have us send to `address`: never anywhere more private than the origin.
+pub(crate) fn may_contact(address: SocketAddr, origin: SocketAddr) -> bool {
+    address.port() != 0 && scope(address.ip()) >= scope(origin.ip()).max(Scope::Machine)
+}

@@ -1,0 +1,205 @@
+//! Being aimed at third parties, and being surrounded by one address range.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::wire::*;
+use swarmcast_proto::*;
+
+use crate::rig::*;
+
+const FORBIDDEN: [&str; 12] = [
+    "127.0.0.1:53",
+    "10.0.0.1:53",
+    "192.168.1.1:1900",
+    "169.254.169.254:80",
+    "100.64.0.1:53",
+    "0.1.2.3:53",
+    "224.0.0.251:5353",
+    "255.255.255.255:67",
+    "[::1]:53",
+    "[fd00::1]:53",
+    "[::ffff:10.0.0.1]:53",
+    "64.9.9.9:0",
+];
+
+fn contacts(addresses: impl IntoIterator<Item = SocketAddr>) -> Vec<Contact> {
+    let contact = |address: SocketAddr| Contact {
+        address,
+        key: LinkKey(blake3::hash(address.to_string().as_bytes()).into()),
+    };
+    addresses.into_iter().map(contact).collect()
+}
+
+fn forbidden() -> [SocketAddr; 12] {
+    FORBIDDEN.map(|text| text.parse().unwrap())
+}
+
+/// Has a separate tracker send these postcards after each of its answers.
+fn corrupt_tracker(
+    swarm: &mut Swarm,
+    mut lie: impl FnMut(&Datagram, Answer) -> Vec<Datagram> + 'static,
+) {
+    let tracker = swarm.start_tracker(Rate::kbps(10_000));
+    swarm.meddler = Some(Box::new(move |datagram| match datagram.postcard() {
+        Some(Postcard::Answer(answer)) if datagram.from == tracker => {
+            [lie(&datagram, answer), vec![datagram]].concat()
+        }
+        _ => vec![datagram],
+    }));
+}
+
+#[test]
+fn a_tracker_cannot_send_viewers_into_private_networks() {
+    let mut swarm = Swarm::playing(0);
+    corrupt_tracker(&mut swarm, |real, answer| {
+        let introduce = |viewer| Postcard::Introduce { token: answer.token, viewer };
+        let lie = Postcard::Answer(Answer { suppliers: contacts(forbidden()), ..answer.clone() });
+        let lies = forbidden().map(introduce).into_iter().chain([lie]);
+        lies.map(|it| Datagram::post(real.from, real.to, &it)).collect()
+    });
+    swarm.gather(4);
+    assert_eq!(swarm.strays.first().map(|it| it.to), None);
+}
+
+#[test]
+fn nor_can_a_child() {
+    let mut swarm = Swarm::playing(4);
+    for (index, target) in forbidden().into_iter().chain([address(77, 1, 1)]).enumerate() {
+        let (at, on) = (address(300 + index as u16, 1, 1), swarm.audience[index % 4]);
+        swarm.squat(at, on, 1, &Up::Introduce(target).write(), Span::millis(100));
+    }
+    swarm.run(Span::secs(2));
+    assert!(!swarm.strays.is_empty() && swarm.strays.iter().all(|it| it.to == address(77, 1, 1)));
+}
+
+#[test]
+fn gossip_that_nobody_asked_for_aims_nothing_at_a_third_party() {
+    // With the tracker gone and few suppliers, viewers do ask for referrals.
+    let mut swarm = Swarm::playing(16);
+    swarm.audience.drain(..8).for_each(|gone| _ = swarm.hosts.remove(&gone));
+    swarm.meddler = Some(Box::new(|it| match it.postcard() {
+        Some(Postcard::Answer(_)) => vec![],
+        _ => vec![it],
+    }));
+    let mut target = 0;
+    swarm.corrupt(move |down| {
+        let mut victims = || {
+            target += 1;
+            address(1_000 + target % 50_000, 1, 80)
+        };
+        let body = DownBody::Referrals(contacts([victims(), victims(), forbidden()[1]]));
+        match down.body {
+            DownBody::Referrals(_) => vec![],
+            _ => vec![down.write().to_vec(), Down { status: down.status, body }.write().to_vec()],
+        }
+    });
+    swarm.run(Span::secs(20));
+    swarm.assert_all_play();
+    assert!(swarm.strays.iter().all(|it| it.to != forbidden()[1]));
+    // At most one lie for each request, every 0.6 s: two dials of five hellos.
+    let hellos_a_second = swarm.strays.len() / swarm.audience.len() / 20;
+    assert!(!swarm.strays.is_empty() && hellos_a_second <= 17, "{hellos_a_second}");
+}
+
+#[test]
+fn a_separate_tracker_can_neither_name_the_origins_key_nor_speak_as_the_origin() {
+    let mut swarm = Swarm::playing(0);
+    corrupt_tracker(&mut swarm, |real, answer| {
+        let lie = Answer { origin: Some(LinkKey([9; 32])), suppliers: vec![], ..answer };
+        [real.from, ORIGIN]
+            .map(|from| Datagram::post(from, real.to, &Postcard::Answer(lie.clone())))
+            .into()
+    });
+    // A dial for the false key would follow this punch, from the origin's host.
+    let (punch, decoy) = ([&[5][..], &[9; 32], &[0; 12]].concat(), address(1, 1, 7001));
+    let viewer = swarm.join();
+    swarm.run_with(Span::secs(6), |swarm| {
+        swarm.inject(Datagram { from: decoy, to: viewer, bytes: punch.clone() });
+    });
+    assert!(swarm.strays.is_empty());
+    swarm.assert_all_play();
+}
+
+#[test]
+fn a_tracker_cannot_shed_viewers_who_can_see_that_there_is_upload_to_spare() {
+    let mut swarm = Swarm::playing(0);
+    corrupt_tracker(&mut swarm, |real, answer| {
+        let lie = Postcard::Answer(Answer { verdict: Verdict::Shed, ..answer });
+        let routine = answer_is_routine(real);
+        routine.then(|| Datagram::post(real.from, real.to, &lie)).into_iter().collect()
+    });
+    let liar = swarm.meddler.take();
+    swarm.gather(8);
+    swarm.meddler = liar;
+    swarm.run(Span::secs(10));
+    swarm.assert_undisturbed();
+}
+
+fn answer_is_routine(datagram: &Datagram) -> bool {
+    matches!(datagram.postcard(), Some(Postcard::Answer(Answer { verdict: Verdict::Noted, .. })))
+}
+
+#[test]
+fn one_range_gets_only_three_of_a_viewers_supplier_slots_whatever_addresses_it_gives() {
+    let mut swarm = Swarm::playing(0);
+    (0..10).for_each(|host| _ = swarm.join_at(address(66, host, 5000), ORIGIN));
+    swarm.run(Span::secs(8));
+    let ring: Vec<_> = (swarm.audience.iter())
+        .map(|&address| Contact { address, key: swarm.hosts[&address].key() })
+        .collect();
+    for disguised in [false, true] {
+        // Disguised, each is named at an address in another range, and punches from its own.
+        let named = ring.iter().zip(500..).map(|(it, range)| Contact {
+            address: if disguised { address(range, 1, 1) } else { it.address },
+            ..*it
+        });
+        let (victim, named, ring) = (swarm.join(), named.collect::<Vec<_>>(), ring.clone());
+        swarm.meddler = Some(Box::new(move |real| match real.postcard() {
+            Some(Postcard::Answer(answer)) if real.to == victim => {
+                let lie = Answer { origin: None, suppliers: named.clone(), ..answer };
+                let punch = |it: &Contact| Datagram {
+                    from: it.address,
+                    to: victim,
+                    bytes: [&[5][..], &it.key.0, &[0; 12]].concat(),
+                };
+                let lie = Datagram::post(ORIGIN, victim, &Postcard::Answer(lie));
+                ring.iter().map(punch).chain([lie]).collect()
+            }
+            _ => vec![real],
+        }));
+        let mut most = 0;
+        swarm.run_with(Span::secs(3), |swarm| most = most.max(swarm.stats(victim).suppliers));
+        assert!(most <= 3 && (disguised || most > 0), "{most}");
+    }
+}
+
+#[test]
+fn one_range_cannot_fill_the_origins_seats_or_a_viewers_children() {
+    let mut swarm = Swarm::playing(6);
+    let epoch = swarm.newest().id().epoch.tag();
+    let boast = Report { epoch, lanes: Lanes::ALL, strength: 999, ..Report::default() };
+    let targets = [(address(66, 1, 1), ORIGIN), (address(66, 2, 1), swarm.audience[0])];
+    for (at, on) in targets {
+        swarm.squat(at, on, 100, &Up::Report(boast.clone()).write(), Span::millis(50));
+    }
+    swarm.gather(6);
+    swarm.run(Span::secs(10));
+    swarm.assert_undisturbed();
+    assert!(swarm.origin().0.role.stats().children >= 6);
+    // Squatters ask for every lane, and still the viewer that they sit on has room for others.
+    let sat_on = swarm.stats(targets[1].1);
+    assert!(sat_on.children >= swarm.squatter(targets[1].0).state.held.len() + 6, "{sat_on:?}");
+    for ((at, _), most) in targets.into_iter().zip([4, 29]) {
+        // A link that is being refused counts here until the refusal arrives.
+        let held = swarm.squatter(at).state.held.len();
+        assert!((1..=most).contains(&held), "{held}");
+    }
+}
+
+#[test]
+fn a_crowd_behind_one_carriers_address_all_get_to_watch() {
+    let mut swarm = Swarm::playing(20);
+    (0..30).for_each(|port| _ = swarm.join_at(address(66, 1, 5000 + port), ORIGIN));
+    swarm.run(Span::secs(15));
+    swarm.assert_all_play();
+}

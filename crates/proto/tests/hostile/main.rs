@@ -1,0 +1,9 @@
+//! Disasters and attacks, on virtual time with real cryptography. `docs/security.md` is the index.
+
+mod addresses;
+mod floods;
+mod forgeries;
+mod neighbours;
+mod origin_disasters;
+mod rig;
+mod viewer_faults;

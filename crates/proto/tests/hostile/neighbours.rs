@@ -1,0 +1,85 @@
+//! Linked neighbours that lie, frame others or take too much. The rig fails any honest one shunned.
+
+use swarmcast_codec::Digest;
+use swarmcast_proto::wire::*;
+use swarmcast_proto::*;
+
+use crate::rig::*;
+
+/// The message, with its payload spoilt if it has one.
+fn polluted(down: &Down, verified: bool) -> Vec<u8> {
+    let DownBody::Coded(coded) = down.body else { return down.write().to_vec() };
+    let mut payload = coded.payload.to_vec();
+    payload[0] ^= 0x55;
+    let coded = Coded { label: Label { verified, ..coded.label }, payload: &payload, ..coded };
+    Down { status: down.status, body: DownBody::Coded(coded) }.write().to_vec()
+}
+
+#[test]
+fn a_supplier_that_vouches_for_bad_packets_is_shunned() {
+    let mut swarm = Swarm::playing(10);
+    let liar = swarm.corrupt(|down| vec![polluted(&down, true)]);
+    swarm.run(Span::secs(15));
+    assert!(swarm.honest_events().any(|event| *event == Event::Shunned(liar)));
+    swarm.assert_all_play();
+}
+
+#[test]
+fn polluters_with_false_digests_cannot_get_those_who_relay_or_vouch_shunned() {
+    let mut swarm = Swarm::playing(10);
+    for _ in 0..3 {
+        swarm.corrupt(|mut down| {
+            if let DownBody::Digest(_, digest) = &mut down.body {
+                **digest = Digest(digest.0.map(|byte| byte ^ 1));
+            }
+            vec![polluted(&down, false)]
+        });
+    }
+    swarm.run(Span::secs(30));
+    assert!(swarm.audience.iter().any(|&viewer| swarm.stats(viewer).intake.polluted > 0));
+}
+
+#[test]
+fn a_supplier_that_lies_about_lengths_and_places_gets_nobody_else_shunned() {
+    let mut swarm = Swarm::playing(10);
+    swarm.corrupt(|down| {
+        let DownBody::Coded(coded) = down.body else { return vec![down.write().to_vec()] };
+        let seq = ShortSeq(coded.label.seq.0.wrapping_add(3));
+        let early = Coded { label: Label { seq, verified: false, ..coded.label }, ..coded };
+        vec![Down { status: down.status, body: DownBody::Coded(early) }.write().to_vec()]
+    });
+    swarm.run(Span::secs(20));
+    swarm.assert_all_play();
+}
+
+#[test]
+fn a_supplier_with_a_wild_clock_does_not_make_its_children_wait_for_everyone() {
+    let mut swarm = Swarm::playing(8);
+    let mut flip = 0;
+    // It withholds its data, so that its children must pull, and has them see seconds of jitter.
+    swarm.corrupt(move |down| {
+        let mut bare = |_| {
+            flip ^= 0x4000;
+            let status = Status { stamp: Stamp(down.status.stamp.0 ^ flip), ..down.status };
+            Down { status, body: DownBody::Bare }.write().to_vec()
+        };
+        (0..40).map(&mut bare).collect()
+    });
+    swarm.run(Span::secs(20));
+    swarm.assert_undisturbed();
+}
+
+#[test]
+fn a_child_cannot_spend_the_origins_cap_on_refusals_or_manifests() {
+    for wrong_epoch in [0, 1] {
+        let (mut swarm, hog) = (Swarm::playing(8), address(66, 1, 1));
+        let epoch = swarm.newest().id().epoch.tag() ^ wrong_epoch;
+        let pull = Pull { seq: ShortSeq(30_000), count: 1, manifest: true, ticket: 1 };
+        let report = Report { epoch, strength: 999, pulls: vec![pull; 32], ..Report::default() };
+        swarm.squat(hog, ORIGIN, 3, &Up::Report(report).write(), Span::millis(1));
+        swarm.run(Span::secs(15));
+        swarm.assert_undisturbed();
+        let taken = Rate::of(swarm.squatter(hog).state.bytes_heard as u64, Span::secs(15));
+        assert!(taken > Rate::ZERO && taken < CAP.scaled(0.1), "{taken:?}");
+    }
+}

@@ -1,0 +1,161 @@
+//! The origin dies, forgets, stalls or is doubled. The rig checks every promise throughout.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use swarmcast_proto::wire::{Down, DownBody, generation_of};
+use swarmcast_proto::*;
+
+use crate::rig::*;
+
+const HOUR_S: u64 = 3_600;
+
+/// Kills the origin, which loses its unsynced writes, and starts it again after `down`.
+fn restart(swarm: &mut Swarm, down: Span, last_epoch: Option<Epoch>, wall_clock: u64) {
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(down);
+    swarm.start_origin(ORIGIN, last_epoch, wall_clock);
+}
+
+/// Within 3 s of `keyframes` keyframe waits, every viewer has played something from a later epoch.
+#[track_caller]
+fn assert_resumes(swarm: &mut Swarm, old: Epoch, keyframes: i64, case: &str) {
+    swarm.run(Span::secs(3) + KEYFRAME_INTERVAL * keyframes);
+    for viewer in &swarm.audience {
+        let latest = swarm.hosts[viewer].played().next_back().unwrap().1;
+        assert!(latest.epoch > old, "{viewer} has not resumed: {case}");
+    }
+}
+
+#[test]
+fn killed_at_any_step_from_input_to_sending_the_origin_is_followed_again_within_three_seconds() {
+    // Steps of 10 ms across a generation catch it being cut, written, synced, confirmed and sent.
+    for step in 0..20 {
+        let mut swarm = Swarm::playing(8);
+        swarm.run(Span::millis(10) * step);
+        let (old, down) =
+            (swarm.newest().id().epoch, Span::millis([0, 700, 3_000][step as usize % 3]));
+        restart(&mut swarm, down, Some(old), WALL_CLOCK + 10);
+        assert_resumes(&mut swarm, old, 1, &format!("step {step}"));
+    }
+}
+
+#[test]
+fn so_it_is_with_an_old_or_empty_disk_and_a_clock_set_back_an_hour() {
+    let old_disk = Some(Epoch { count: WALL_CLOCK - 2 * HOUR_S, nonce: 1 });
+    for disk in [old_disk, None] {
+        for clock in [WALL_CLOCK + 10, WALL_CLOCK, WALL_CLOCK - HOUR_S] {
+            let mut swarm = Swarm::playing(8);
+            let old = swarm.newest().id().epoch;
+            restart(&mut swarm, Span::secs(1), disk, clock);
+            assert_resumes(&mut swarm, old, 1, &format!("{disk:?} at {clock}"));
+        }
+    }
+}
+
+#[test]
+fn an_origin_that_forgot_everything_catches_up_even_if_its_input_comes_minutes_later() {
+    let mut swarm = Swarm::playing(4);
+    let old = swarm.newest().id().epoch;
+    restart(&mut swarm, Span::secs(1), None, WALL_CLOCK - HOUR_S);
+    swarm.origin().1.camera_off = true;
+    swarm.run(Span::secs(120));
+    swarm.origin().1.camera_off = false;
+    assert_resumes(&mut swarm, old, 2, "late input");
+}
+
+#[test]
+fn a_run_that_told_the_time_but_recorded_nothing_does_not_outrank_the_next() {
+    let mut swarm = Swarm::default();
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.origin().1.camera_off = true;
+    swarm.join();
+    swarm.run(Span::secs(2));
+    restart(&mut swarm, Span::secs(1), None, WALL_CLOCK - HOUR_S);
+    swarm.run(Span::secs(8));
+    swarm.assert_all_play();
+}
+
+#[test]
+fn a_replayed_manifest_from_before_the_clock_went_back_does_not_end_the_broadcast() {
+    let earlier = Swarm::playing(0).newest().manifest().clone();
+    let mut swarm = Swarm::default();
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK - HOUR_S);
+    swarm.gather(6);
+    swarm.run(Span::secs(90));
+    swarm.corrupt(move |down| {
+        let replay = Down { status: down.status, body: DownBody::Manifests(vec![earlier.clone()]) };
+        vec![down.write().to_vec(), replay.write().to_vec()]
+    });
+    swarm.run(Span::secs(10));
+    swarm.assert_all_play();
+}
+
+#[test]
+fn the_cap_holds_while_the_origin_restarts_five_times_a_second() {
+    let mut swarm = Swarm::playing(12);
+    for _ in 0..25 {
+        let last = swarm.newest().id().epoch;
+        restart(&mut swarm, Span::ZERO, Some(last), WALL_CLOCK);
+        swarm.run(Span::millis(200));
+    }
+    swarm.run(Span::secs(6));
+    swarm.assert_all_play();
+}
+
+#[test]
+fn two_origins_with_one_key_never_share_a_number_and_stop_outbidding_each_other() {
+    let (mut swarm, twin) = (Swarm::default(), address(9, 1, 7000));
+    swarm.start_tracker(Rate::kbps(10_000));
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.start_origin(twin, None, WALL_CLOCK);
+    for viewer in 0..8 {
+        swarm.join_at(address(200 + viewer, 1, 5000), [ORIGIN, twin][usize::from(viewer % 2)]);
+    }
+    swarm.run(Span::secs(90));
+    let settled = swarm.newest().id().epoch;
+    swarm.run(Span::secs(20));
+    assert_eq!(swarm.newest().id().epoch, settled);
+    assert!(swarm.audience.iter().filter(|&&it| swarm.is_playing(it)).count() >= 4);
+}
+
+#[test]
+fn neither_data_nor_a_manifest_leaves_before_it_is_durable() {
+    let mut swarm = Swarm::playing(4);
+    let newest_sent = Rc::new(Cell::new(0));
+    let noted = newest_sent.clone();
+    swarm.origin().0.rewrite = Some(Box::new(move |message| {
+        noted.set(noted.get().max(generation_of(message).map_or(0, |(_, seq)| seq.into())));
+        vec![message.to_vec()]
+    }));
+    let check = |swarm: &mut Swarm| assert!(newest_sent.get() <= swarm.newest().id().seq);
+    swarm.run_with(Span::secs(2), check);
+    swarm.origin().1.disk_stalled = true;
+    swarm.run_with(Span::secs(12), check);
+    assert_eq!(newest_sent.get(), swarm.newest().id().seq);
+
+    swarm.origin().1.disk_stalled = false;
+    swarm.run_with(Span::secs(10), check);
+    swarm.assert_all_play();
+}
+
+#[test]
+fn a_disk_that_never_answers_does_not_fill_the_origins_memory() {
+    let mut swarm = Swarm::playing(0);
+    let (now, origin) = (swarm.now, &mut swarm.origin().0.role);
+    (0..10_000).for_each(|_| origin.ingest(now, &[0x47; 188], true));
+    assert!(std::iter::from_fn(|| origin.poll_record()).count() <= 1_024);
+}
+
+#[test]
+fn when_the_broadcast_ends_every_viewer_plays_all_of_it_and_is_told() {
+    let mut swarm = Swarm::playing(8);
+    let now = swarm.now;
+    swarm.origin().0.role.finish(now);
+    swarm.run(MAX_DELAY);
+    for viewer in &swarm.audience {
+        let host = &swarm.hosts[viewer];
+        assert_eq!(host.played().next_back().unwrap().1.seq + 1, swarm.newest().id().seq);
+        assert!(host.events.iter().any(|(_, event)| *event == Event::State(State::Ended)));
+    }
+}

@@ -1,0 +1,70 @@
+//! A machine with one node on it.
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::net::SocketAddr;
+
+use swarmcast_proto::link::{Node, Outbox};
+use swarmcast_proto::{Event, GenerationId, Instant, LinkKey, Origin, Tracker, Viewer};
+
+use super::rogue::{Squatter, Tapped};
+use super::studio::Studio;
+
+pub enum Program {
+    Origin(Box<Node<Tapped<Origin>>>, Studio),
+    Viewer(Box<Node<Tapped<Viewer>>>),
+    Tracker(Box<Node<Tracker>>),
+    Squatter(Box<Node<Squatter>>),
+}
+
+macro_rules! on_node {
+    ($program:expr, $node:ident => $call:expr) => {
+        match $program {
+            Program::Origin($node, _) => $call,
+            Program::Viewer($node) => $call,
+            Program::Tracker($node) => $call,
+            Program::Squatter($node) => $call,
+        }
+    };
+}
+
+pub struct Host {
+    pub program: Program,
+    /// While it is paused, datagrams wait in its socket.
+    pub paused: bool,
+    pub socket: Vec<(SocketAddr, Vec<u8>)>,
+    pub events: Vec<(Instant, Event)>,
+}
+
+impl Host {
+    pub fn new(program: Program) -> Self {
+        Self { program, paused: false, socket: Vec::new(), events: Vec::new() }
+    }
+
+    pub fn key(&self) -> LinkKey {
+        on_node!(&self.program, node => node.key())
+    }
+
+    /// Reads its socket and does what is due.
+    pub fn turn(&mut self, now: Instant, out: &mut Outbox) {
+        // Within a step no sender comes first by right, or a flood would always lose to honest callers.
+        self.socket.sort_by_cached_key(|(from, _)| {
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((from, now))
+        });
+        on_node!(&mut self.program, node => {
+            for (from, mut datagram) in self.socket.drain(..) {
+                node.handle_datagram(now, from, &mut datagram, out);
+            }
+            if node.next_timer() <= now {
+                node.handle_timer(now, out);
+            }
+        });
+    }
+
+    /// What it has played, and when.
+    pub fn played(&self) -> impl DoubleEndedIterator<Item = (Instant, GenerationId)> {
+        self.events.iter().filter_map(|(time, event)| match event {
+            Event::Play { generation, .. } => Some((*time, generation.id())),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,294 @@
+//! A small swarm on a perfect network, stepped a millisecond at a time.
+
+mod host;
+mod promises;
+mod rogue;
+mod studio;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use swarmcast_proto::link::{Node, NodeConfig, ORIGIN_LINKS, Outbox, VIEWER_LINKS};
+use swarmcast_proto::wire::{Down, Postcard};
+use swarmcast_proto::*;
+
+pub use self::host::{Host, Program};
+use self::promises::Promises;
+use self::rogue::{Squatter, Tapped};
+pub use self::studio::{KEYFRAME_INTERVAL, Studio};
+
+pub const MAX_DELAY: Span = Span::secs(8);
+pub const CAP: Rate = Rate::kbps(6_000);
+pub const ORIGIN: SocketAddr = address(1, 1, 7000);
+pub const WALL_CLOCK: u64 = 1_800_000_000;
+const LATENCY: Span = Span::millis(15);
+/// The link layer's first byte of a postcard.
+const POSTCARD: u8 = 4;
+
+/// A public address, in the /24 numbered `range`.
+pub const fn address(range: u16, host: u8, port: u16) -> SocketAddr {
+    let [high, low] = range.to_be_bytes();
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(64, high, low, host)), port)
+}
+
+pub fn key() -> SigningKey {
+    SigningKey::from_bytes(&[7; 32])
+}
+
+#[derive(Clone)]
+pub struct Datagram {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+    pub bytes: Vec<u8>,
+}
+
+impl Datagram {
+    pub fn post(from: SocketAddr, to: SocketAddr, postcard: &Postcard) -> Self {
+        Self { from, to, bytes: [&[POSTCARD], &postcard.write()[..]].concat() }
+    }
+
+    pub fn postcard(&self) -> Option<Postcard> {
+        Postcard::parse(self.bytes.strip_prefix(&[POSTCARD])?)
+    }
+}
+
+/// Someone on every path, who turns each datagram that a host sends into those that travel.
+pub type Meddler = Box<dyn FnMut(Datagram) -> Vec<Datagram>>;
+
+#[derive(Default)]
+pub struct Swarm {
+    pub now: Instant,
+    pub hosts: BTreeMap<SocketAddr, Host>,
+    /// The honest viewers, in order of arrival.
+    pub audience: Vec<SocketAddr>,
+    pub trackers: Vec<SocketAddr>,
+    pub promises: Promises,
+    pub meddler: Option<Meddler>,
+    /// What arrived at addresses where there is no host.
+    pub strays: Vec<Datagram>,
+    flying: VecDeque<(Instant, Datagram)>,
+    seeds: u64,
+}
+
+impl Swarm {
+    /// An origin and this many viewers, all playing.
+    pub fn playing(viewers: usize) -> Self {
+        let mut swarm = Self::default();
+        swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+        swarm.gather(viewers);
+        swarm
+    }
+
+    /// Brings in viewers one after another, and waits until they play.
+    pub fn gather(&mut self, viewers: usize) {
+        for _ in 0..viewers {
+            self.join();
+            self.run(Span::millis(200));
+        }
+        self.run(Span::secs(5));
+        self.assert_all_play();
+    }
+
+    fn seed(&mut self) -> [u8; 32] {
+        self.seeds += 1;
+        blake3::hash(&self.seeds.to_be_bytes()).into()
+    }
+
+    fn node<R: Role>(&mut self, role: R, cap: Option<Rate>) -> Box<Node<R>> {
+        let max_links = if cap.is_some() { ORIGIN_LINKS } else { VIEWER_LINKS };
+        let config = NodeConfig { stream: key().stream(), seed: self.seed(), cap, max_links };
+        Box::new(Node::new(role, config, self.now))
+    }
+
+    pub fn start_origin(&mut self, at: SocketAddr, last_epoch: Option<Epoch>, wall_clock: u64) {
+        let (seed, max_delay, fidelity) = (self.seed(), MAX_DELAY, Fidelity::REAL);
+        let config = OriginConfig {
+            key: key(),
+            tickets: TicketPolicy::default(),
+            cap: CAP,
+            max_delay,
+            last_epoch,
+            wall_clock,
+            seed,
+            fidelity,
+        };
+        let role = Tapped { role: Origin::new(config, self.now), rewrite: None };
+        let program = Program::Origin(self.node(role, Some(CAP)), Studio::default());
+        self.hosts.insert(at, Host::new(program));
+    }
+
+    pub fn start_tracker(&mut self, budget: Rate) -> SocketAddr {
+        let config = TrackerConfig {
+            stream: key().stream(),
+            budget,
+            paid: false,
+            wall_clock: WALL_CLOCK,
+            seed: self.seed(),
+            fidelity: Fidelity::REAL,
+        };
+        let program = Program::Tracker(self.node(Tracker::new(config, self.now), None));
+        let at = address(2 + self.trackers.len() as u16, 1, 7000);
+        self.hosts.insert(at, Host::new(program));
+        self.trackers.push(at);
+        at
+    }
+
+    /// An honest viewer, in a range of its own.
+    pub fn join(&mut self) -> SocketAddr {
+        self.join_at(address(100 + self.hosts.len() as u16, 1, 5000), ORIGIN)
+    }
+
+    pub fn join_at(&mut self, local: SocketAddr, origin: SocketAddr) -> SocketAddr {
+        let config = ViewerConfig {
+            stream: key().stream(),
+            origin,
+            trackers: self.trackers.clone(),
+            local,
+            max_delay: MAX_DELAY,
+            ticket: None,
+            max_upload: Some(Rate::kbps(4_000)),
+            seed: self.seed(),
+            fidelity: Fidelity::REAL,
+        };
+        let role = Tapped { role: Viewer::new(config, self.now), rewrite: None };
+        let program = Program::Viewer(self.node(role, None));
+        self.hosts.insert(local, Host::new(program));
+        self.audience.push(local);
+        local
+    }
+
+    /// Makes a liar of the viewer with the most children: `lie` rewrites all that it tells them.
+    pub fn corrupt(&mut self, mut lie: impl FnMut(Down) -> Vec<Vec<u8>> + 'static) -> SocketAddr {
+        let liar = *self.audience.iter().max_by_key(|&&it| self.stats(it).children).unwrap();
+        assert!(self.stats(liar).children > 0);
+        self.audience.retain(|&it| it != liar);
+        self.promises.liars.push(liar);
+        let Program::Viewer(node) = &mut self.host(liar).program else { unreachable!() };
+        node.role_mut().rewrite = Some(Box::new(move |message| {
+            Down::parse(message).map_or_else(|| vec![message.to_vec()], &mut lie)
+        }));
+        liar
+    }
+
+    /// See [`Squatter`].
+    pub fn squat(
+        &mut self,
+        at: SocketAddr,
+        on: SocketAddr,
+        links: usize,
+        says: &[u8],
+        every: Span,
+    ) {
+        let supplier = Contact { address: on, key: self.hosts[&on].key() };
+        let (message, state) = (says.to_vec(), Default::default());
+        let role = Squatter { supplier, links, message, period: every, state };
+        let program = Program::Squatter(self.node(role, None));
+        self.hosts.insert(at, Host::new(program));
+    }
+
+    pub fn squatter(&self, at: SocketAddr) -> &Squatter {
+        let Program::Squatter(node) = &self.hosts[&at].program else { panic!("no squatter") };
+        node.role()
+    }
+
+    pub fn host(&mut self, at: SocketAddr) -> &mut Host {
+        self.hosts.get_mut(&at).unwrap()
+    }
+
+    pub fn origin(&mut self) -> (&mut Tapped<Origin>, &mut Studio) {
+        let Program::Origin(node, studio) = &mut self.host(ORIGIN).program else { unreachable!() };
+        (node.role_mut(), studio)
+    }
+
+    pub fn stats(&self, viewer: SocketAddr) -> ViewerStats {
+        let Program::Viewer(node) = &self.hosts[&viewer].program else { panic!("no viewer") };
+        node.role().role.stats()
+    }
+
+    /// The newest durable generation.
+    pub fn newest(&self) -> &Generation {
+        self.promises.durable.values().next_back().unwrap()
+    }
+
+    /// Sends a datagram, with any source.
+    pub fn inject(&mut self, datagram: Datagram) {
+        self.flying.push_back((self.now + LATENCY, datagram));
+    }
+
+    pub fn run(&mut self, span: Span) {
+        self.run_with(span, |_| {});
+    }
+
+    /// Calls `each` every millisecond.
+    pub fn run_with(&mut self, span: Span, mut each: impl FnMut(&mut Self)) {
+        for _ in 0..span.as_millis() {
+            each(self);
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += Span::millis(1);
+        let (now, mut out, mut sent) = (self.now, Outbox::default(), Vec::new());
+        let arrived = self.flying.partition_point(|(due, _)| *due <= now);
+        for (_, datagram) in self.flying.drain(..arrived) {
+            match self.hosts.get_mut(&datagram.to) {
+                Some(host) => host.socket.push((datagram.from, datagram.bytes)),
+                None => self.strays.push(datagram),
+            }
+        }
+        for (&from, host) in self.hosts.iter_mut().filter(|(_, host)| !host.paused) {
+            out.clear();
+            host.turn(now, &mut out);
+            sent.extend(out.iter().map(|it| Datagram {
+                from,
+                to: it.to,
+                bytes: it.datagram.into(),
+            }));
+            match &mut host.program {
+                Program::Origin(node, studio) => {
+                    studio.step(now, &mut node.role_mut().role, &mut self.promises);
+                    let bytes = out.iter().map(|it| it.ip_len() as u64).sum();
+                    self.promises.on_origin_sent(now, from, bytes, CAP);
+                }
+                Program::Viewer(node) => {
+                    while let Some(event) = node.role_mut().role.poll_event() {
+                        self.promises.on_event(now, from, &event);
+                        host.events.push((now, event));
+                    }
+                }
+                Program::Tracker(_) | Program::Squatter(_) => {}
+            }
+        }
+        if let Some(meddler) = &mut self.meddler {
+            sent = sent.into_iter().flat_map(meddler).collect();
+        }
+        sent.into_iter().for_each(|datagram| self.inject(datagram));
+    }
+
+    pub fn is_playing(&self, viewer: SocketAddr) -> bool {
+        self.hosts[&viewer]
+            .played()
+            .next_back()
+            .is_some_and(|(at, _)| self.now - at < Span::secs(1))
+    }
+
+    #[track_caller]
+    pub fn assert_all_play(&self) {
+        let dark: Vec<_> = self.audience.iter().filter(|&&it| !self.is_playing(it)).collect();
+        assert!(dark.is_empty(), "{dark:?} of {} are not playing", self.audience.len());
+    }
+
+    /// The honest viewers are playing, and have never skipped or been turned away.
+    #[track_caller]
+    pub fn assert_undisturbed(&self) {
+        self.assert_all_play();
+        let harm =
+            |event: &Event| matches!(event, Event::Skip { .. } | Event::State(State::Refused(_)));
+        assert_eq!(self.honest_events().find(|event| harm(event)), None);
+    }
+
+    pub fn honest_events(&self) -> impl Iterator<Item = &Event> {
+        self.audience.iter().flat_map(|viewer| &self.hosts[viewer].events).map(|(_, event)| event)
+    }
+}

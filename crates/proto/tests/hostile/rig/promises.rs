@@ -1,0 +1,52 @@
+//! What must hold in every test, checked as it happens.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use swarmcast_proto::{Event, Generation, GenerationId, Instant, Rate, Span};
+
+use super::MAX_DELAY;
+use super::studio::filmed_at;
+
+#[derive(Default)]
+pub struct Promises {
+    /// Everything that any origin has signed.
+    signed: BTreeMap<GenerationId, Generation>,
+    pub durable: BTreeMap<GenerationId, Generation>,
+    played: BTreeMap<SocketAddr, GenerationId>,
+    /// What each origin's address has sent in the last second, and the sum.
+    egress: BTreeMap<SocketAddr, (VecDeque<(Instant, u64)>, u64)>,
+    /// The only addresses that may be shunned.
+    pub liars: Vec<SocketAddr>,
+}
+
+impl Promises {
+    pub fn on_signed(&mut self, generation: &Generation) {
+        let earlier = self.signed.insert(generation.id(), generation.clone());
+        assert!(earlier.is_none(), "{} was issued twice", generation.id());
+    }
+
+    pub fn on_event(&mut self, now: Instant, viewer: SocketAddr, event: &Event) {
+        match event {
+            Event::Play { generation, .. } => {
+                let id = generation.id();
+                assert_eq!(self.durable.get(&id).map(Generation::bytes), Some(generation.bytes()));
+                assert!(self.played.insert(viewer, id) < Some(id), "{id} is out of order");
+                assert!(now - filmed_at(generation) <= MAX_DELAY, "{id} was played late");
+            }
+            Event::Verified { id, .. } => assert!(self.durable.contains_key(id)),
+            Event::Shunned(address) => assert!(self.liars.contains(address), "{address} is honest"),
+            _ => {}
+        }
+    }
+
+    pub fn on_origin_sent(&mut self, now: Instant, origin: SocketAddr, bytes: u64, cap: Rate) {
+        let (recent, sum) = self.egress.entry(origin).or_default();
+        while recent.front().is_some_and(|&(time, _)| now - time >= Span::secs(1)) {
+            *sum -= recent.pop_front().map_or(0, |(_, bytes)| bytes);
+        }
+        recent.push_back((now, bytes));
+        *sum += bytes;
+        assert!(*sum <= cap.as_bytes_per_sec(), "the cap was broken");
+    }
+}

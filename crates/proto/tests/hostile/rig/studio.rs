@@ -1,0 +1,55 @@
+//! An origin's surroundings: a camera that writes the time into every packet, and a slow disk.
+
+use std::collections::VecDeque;
+
+use swarmcast_proto::{Generation, Instant, Origin, Span};
+
+use super::promises::Promises;
+
+const FRAME: Span = Span::millis(20);
+pub const KEYFRAME_INTERVAL: Span = Span::secs(1);
+/// 13 packets a frame is about 1 Mbit/s.
+const FRAME_LEN: usize = 13 * 188;
+/// From a write to its being durable, and as long again until the origin hears of it.
+const SYNC_TIME: Span = Span::millis(15);
+
+/// When a generation's first byte was made, by the bytes themselves.
+pub fn filmed_at(generation: &Generation) -> Instant {
+    Instant::from_micros(i64::from_be_bytes(*generation.bytes().first_chunk().unwrap()))
+}
+
+#[derive(Default)]
+pub struct Studio {
+    pub camera_off: bool,
+    pub disk_stalled: bool,
+    unsynced: VecDeque<(Instant, Generation)>,
+    unconfirmed: VecDeque<(Instant, Generation)>,
+}
+
+impl Studio {
+    pub fn step(&mut self, now: Instant, origin: &mut Origin, promises: &mut Promises) {
+        let micros = now.as_micros();
+        if !self.camera_off && micros % FRAME.as_micros() == 0 {
+            let mut frame = vec![0; FRAME_LEN];
+            blake3::Hasher::new().update(&micros.to_be_bytes()).finalize_xof().fill(&mut frame);
+            frame.chunks_mut(188).for_each(|it| it[..8].copy_from_slice(&micros.to_be_bytes()));
+            origin.ingest(now, &frame, micros % KEYFRAME_INTERVAL.as_micros() == 0);
+        }
+        while let Some(generation) = origin.poll_record() {
+            promises.on_signed(&generation);
+            self.unsynced.push_back((now + SYNC_TIME, generation));
+        }
+        let due = |queue: &mut VecDeque<(Instant, Generation)>| {
+            (queue.front()?.0 <= now).then(|| queue.pop_front())?.map(|(_, it)| it)
+        };
+        while !self.disk_stalled
+            && let Some(generation) = due(&mut self.unsynced)
+        {
+            promises.durable.insert(generation.id(), generation.clone());
+            self.unconfirmed.push_back((now + SYNC_TIME, generation));
+        }
+        while let Some(generation) = due(&mut self.unconfirmed) {
+            origin.recorded(now, generation.id());
+        }
+    }
+}

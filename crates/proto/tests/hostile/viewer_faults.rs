@@ -1,0 +1,82 @@
+//! Viewers that freeze, lose their line or move. The rig fails any generation that is played late.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::*;
+
+use crate::rig::*;
+
+/// Around the times at which neighbours give up, and at which what is held becomes too old.
+const ABSENCES_MS: [i64; 8] = [500, 2_100, 2_300, 5_000, 6_900, 7_600, 8_100, 40_000];
+
+/// The viewer plays again, and every generation that it missed was reported.
+#[track_caller]
+fn assert_carries_on(swarm: &mut Swarm, viewer: SocketAddr) {
+    swarm.run(Span::secs(6));
+    swarm.assert_all_play();
+    let mut next = None;
+    for (_, event) in &swarm.hosts[&viewer].events {
+        let (from, until) = match event {
+            Event::Play { generation, .. } => (generation.id().seq, generation.id().seq + 1),
+            Event::Skip { from, until, .. } => (from.seq, until.seq),
+            _ => continue,
+        };
+        assert_eq!(next.replace(until).unwrap_or(from), from, "an unreported gap");
+    }
+}
+
+#[test]
+fn a_viewer_that_wakes_to_a_socket_full_of_old_packets_plays_nothing_late() {
+    for absence in ABSENCES_MS.map(Span::millis) {
+        let mut swarm = Swarm::playing(6);
+        let sleeper = swarm.audience[3];
+        swarm.host(sleeper).paused = true;
+        swarm.run(absence);
+        swarm.host(sleeper).paused = false;
+        assert_carries_on(&mut swarm, sleeper);
+    }
+}
+
+#[test]
+fn a_viewer_that_was_cut_off_plays_nothing_late() {
+    for absence in ABSENCES_MS.map(Span::millis) {
+        let mut swarm = Swarm::playing(6);
+        let cut = swarm.audience[3];
+        swarm.meddler =
+            Some(Box::new(
+                move |it| if it.from == cut || it.to == cut { vec![] } else { vec![it] },
+            ));
+        swarm.run(absence);
+        swarm.meddler = None;
+        assert_carries_on(&mut swarm, cut);
+    }
+}
+
+#[test]
+fn a_viewer_whose_address_changes_misses_nothing_and_nor_do_its_children() {
+    let mut swarm = Swarm::playing(8);
+    let (old, new) = (swarm.audience[2], address(999, 9, 9999));
+    assert!(swarm.stats(old).children > 0);
+    let host = swarm.hosts.remove(&old).unwrap();
+    swarm.hosts.insert(new, host);
+    swarm.audience[2] = new;
+    swarm.run(Span::secs(12));
+    swarm.assert_undisturbed();
+    assert!(swarm.stats(new).children > 0);
+}
+
+#[test]
+fn a_viewer_that_joins_while_the_origin_is_frozen_is_not_left_with_a_wrong_clock() {
+    let mut swarm = Swarm::playing(4);
+    swarm.host(ORIGIN).paused = true;
+    swarm.join();
+    swarm.run(Span::secs(1));
+    // Its only requests for the time are those that lie in the origin's socket.
+    swarm.meddler = Some(Box::new(|it| if it.to == ORIGIN { vec![] } else { vec![it] }));
+    let newcomer = swarm.audience[4];
+    swarm.host(newcomer).paused = true;
+    swarm.run(Span::secs(9));
+    (swarm.host(ORIGIN).paused, swarm.host(newcomer).paused, swarm.meddler) = (false, false, None);
+    swarm.run(Span::secs(12));
+    swarm.assert_all_play();
+}
