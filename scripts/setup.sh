@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs whatever is missing of a C compiler, Rust, and the extras named: ffmpeg, linters, make.
+# Installs whatever is missing of a C compiler, Rust, and the extras named: ffmpeg, linters, make, routers.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -46,6 +46,11 @@ packages=()
 has cc || packages+=(gcc libc6-dev)
 if wants make && ! has make; then packages+=(make); fi
 if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
+if wants routers && [[ $(uname) == Linux ]]; then
+    for tool in tc:iproute2 nft:nftables tcpdump:tcpdump miniupnpd:miniupnpd-nftables; do
+        PATH=$PATH:/usr/sbin:/sbin has "${tool%:*}" || packages+=("${tool#*:}")
+    done
+fi
 ((${#packages[@]} == 0)) || apt_install "${packages[@]}"
 
 if ! has_rust; then

@@ -9,7 +9,9 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
-use crab_nat::{InternetProtocol, PortMapping, PortMappingOptions, PortMappingType, TimeoutConfig};
+use crab_nat::{
+    InternetProtocol, PortMapping, PortMappingOptions, PortMappingType, TimeoutConfig, natpmp,
+};
 use igd_next::{AddPortError, Gateway, PortMappingProtocol::UDP, SearchOptions};
 use tokio::runtime::{self, Runtime};
 
@@ -112,9 +114,12 @@ impl Router {
             lifetime_seconds: Some(LEASE_SECONDS),
             timeout_config: Some(PCP_PATIENCE),
         };
-        let (client, udp) = (self.local.ip(), InternetProtocol::Udp);
-        let asking = PortMapping::new(gateway.into(), client, udp, self.port, options);
-        self.runtime.block_on(asking).ok().map(Lease::Pcp)
+        let (gateway, udp) = (gateway.into(), InternetProtocol::Udp);
+        let by_pcp = PortMapping::new(gateway, self.local.ip(), udp, self.port, options);
+        // A router that knows only NAT-PMP should say so, but may say nothing.
+        let by_pmp = natpmp::port_mapping(gateway, udp, self.port, options);
+        let granted = self.runtime.block_on(by_pcp).ok();
+        granted.or_else(|| self.runtime.block_on(by_pmp).ok()).map(Lease::Pcp)
     }
 
     fn ask_by_upnp(&self) -> Option<Lease> {
@@ -147,8 +152,7 @@ impl Router {
                     (external_ip, mapping.external_port(), "PCP")
                 }
                 PortMappingType::NatPmp => {
-                    let asking =
-                        crab_nat::natpmp::external_address(mapping.gateway(), Some(PCP_PATIENCE));
+                    let asking = natpmp::external_address(mapping.gateway(), Some(PCP_PATIENCE));
                     (self.runtime.block_on(asking).ok()?.into(), mapping.external_port(), "NAT-PMP")
                 }
             },

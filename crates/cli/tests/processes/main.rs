@@ -4,6 +4,8 @@
 
 mod bad_input;
 mod broadcast;
+#[cfg(target_os = "linux")]
+mod homes;
 mod ingest;
 mod origin_faults;
 mod playback;

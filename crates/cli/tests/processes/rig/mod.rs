@@ -2,6 +2,8 @@
 
 mod encoder;
 mod footage;
+#[cfg(target_os = "linux")]
+pub mod internet;
 mod process;
 mod viewer;
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde::Deserialize;
 use tempfile::NamedTempFile;
@@ -31,17 +31,26 @@ pub struct Event {
 impl Viewer {
     /// Its standard output is a file.
     pub fn recording(link: &str, flags: &str) -> Self {
-        Self::start(link, flags, |file| file.reopen().unwrap().into())
+        Self::recording_with(swarmcast(), link, flags)
+    }
+
+    /// The same, from a `command` that runs `swarmcast`.
+    pub fn recording_with(command: Command, link: &str, flags: &str) -> Self {
+        Self::start(command, link, flags, |file| file.reopen().unwrap().into())
     }
 
     /// Its standard output is a pipe, which nobody reads yet.
     pub fn piped(link: &str) -> Self {
-        Self::start(link, "", |_| Stdio::piped())
+        Self::start(swarmcast(), link, "", |_| Stdio::piped())
     }
 
-    fn start(link: &str, flags: &str, stdout: impl FnOnce(&NamedTempFile) -> Stdio) -> Self {
+    fn start(
+        mut command: Command,
+        link: &str,
+        flags: &str,
+        stdout: impl FnOnce(&NamedTempFile) -> Stdio,
+    ) -> Self {
         let (events, output) = (NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
-        let mut command = swarmcast();
         command.args(["watch", link, "--output", "-", "--events"]).arg(events.path());
         command.args(flags.split_whitespace()).stdout(stdout(&output));
         Self { process: Process::spawn(&mut command), events, output }
