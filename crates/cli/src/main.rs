@@ -1,6 +1,7 @@
 //! The `swarmcast` command.
 
 mod address;
+mod browsers;
 mod config;
 mod events;
 mod json_log;

@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, bail, ensure};
 use swarmcast_node::monitor::{Figure, Reading};
-use swarmcast_node::{Driver, clock, fresh_seed};
+use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::link::{NodeConfig, RELAY_LINKS};
 use swarmcast_proto::{
     Event, Instant, Rate, Refusal, State, Ticket, Viewer, ViewerConfig, ViewerStats, WatchLink,
@@ -63,6 +63,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
     let (stream, cap) = (config.stream, Some(args.cap));
     let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_links: RELAY_LINKS };
+    let socket = WebRtc::new(socket, RELAY_LINKS, cap)?;
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     let (mut state, mut sent) = (State::Connecting, Meter::default());
     while !stop.is_asked() && !matches!(state, State::Ended | State::Refused(Refusal::Ticket(_))) {

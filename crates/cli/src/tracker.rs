@@ -4,27 +4,29 @@ use std::net::SocketAddr;
 
 use anyhow::Result;
 use swarmcast_node::monitor::{Figure, Reading};
-use swarmcast_node::{Driver, clock, fresh_seed};
+use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::link::NodeConfig;
 use swarmcast_proto::{Fidelity, Instant, Rate, Tracker, TrackerConfig, TrackerStats, WatchLink};
 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
-use crate::{address, json_log, link_file, reporter};
+use crate::{address, browsers, json_log, link_file, reporter};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The broadcast's watch link, or a file that holds it
     #[arg(value_parser = link_file::parse)]
     link: WatchLink,
-    /// The UDP address to listen on. Give it to the origin as --tracker
+    /// The address to listen on: UDP, and TCP for browsers. Give it to the origin as --tracker
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7351")]
     #[arg(value_parser = address::parse)]
     listen: SocketAddr,
     /// The most to send in any second, in kbit, Mbit or Gbit
     #[arg(long, value_name = "RATE", default_value = "100Mbit", value_parser = parse_rate)]
     cap: Rate,
+    #[command(flatten)]
+    browsers: browsers::Args,
     #[command(flatten)]
     reporter: reporter::Args,
     #[command(flatten)]
@@ -36,7 +38,10 @@ pub fn run(args: &Args) -> Result<()> {
     let stop = Stop::on_signals()?;
     let mut status = Status::start_as(args.log.log_format);
     let mut reporter = args.reporter.start(&status)?;
-    status.note(format!("Tracking on {}", address::reachable(socket.local_addr()?)));
+    let name = address::reachable(socket.local_addr()?).to_string();
+    status.note(format!("Tracking on {name}"));
+    let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
+    args.browsers.open(&mut socket, &name, &args.link, &status)?;
 
     let stream = args.link.stream;
     let config = TrackerConfig {

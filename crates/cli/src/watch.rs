@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use anyhow::{Result, anyhow, bail};
 use swarmcast_node::player::Cue;
 use swarmcast_node::{
-    Driver, Forward, PortMap, Throttled, Udp, any_port_like, clock, fresh_seed, local_ip_towards,
+    Driver, Forward, PortMap, Throttled, Udp, WebRtc, any_port_like, clock, fresh_seed,
+    local_ip_towards,
 };
 use swarmcast_proto::link::{NodeConfig, VIEWER_LINKS};
 use swarmcast_proto::wire::Nat;
@@ -71,6 +72,7 @@ pub fn run(args: &Args) -> Result<()> {
         cap: None,
         max_links: VIEWER_LINKS,
     };
+    let socket = WebRtc::new(socket, VIEWER_LINKS, None)?;
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     let mut progress = Progress::new();
     while !stop.is_asked() && !progress.is_over() && players.is_open() {
@@ -89,7 +91,7 @@ pub fn run(args: &Args) -> Result<()> {
         status.update(|elapsed| progress.describe(&driver, &players, elapsed));
     }
     driver.shut_down();
-    driver.socket_mut().drain();
+    driver.socket_mut().beneath().drain();
 
     let ended = progress.state == State::Ended;
     let tally = players.finish(if ended { MAX_DELAY } else { GRACE_AFTER_SIGNAL }, &stop)?;
@@ -181,7 +183,7 @@ impl Progress {
 
     fn describe(
         &mut self,
-        driver: &Driver<Viewer, Throttled<Udp>>,
+        driver: &Driver<Viewer, WebRtc<Throttled<Udp>>>,
         players: &Players,
         elapsed: Span,
     ) -> String {

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use swarmcast_proto::link::{Node, NodeConfig, Outbox};
+use swarmcast_proto::link::{Node, NodeConfig, Outbox, is_hello};
 use swarmcast_proto::{Instant, Role};
 
 use crate::{Socket, clock};
@@ -46,11 +46,15 @@ impl<R: Role, S: Socket> Driver<R, S> {
     /// Each call gets a new reading of the clock, since the process can be paused at any point.
     pub fn poll(&mut self, mut drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
         let Self { node, socket, outbox } = self;
+        let mut introductions = Vec::new();
         socket.receive(|from, datagram| {
-            let now = clock::now();
+            let (now, queued) = (clock::now(), outbox.iter().len());
             node.handle_datagram(now, from, datagram, outbox);
+            let dials = outbox.iter().skip(queued).filter(|it| is_hello(it.datagram));
+            introductions.extend(dials.map(|hello| (hello.to, from)));
             drain(node.role_mut(), now);
         })?;
+        introductions.into_iter().for_each(|(peer, by)| socket.introduce(peer, by));
         let now = clock::now();
         if node.next_timer() <= now {
             node.handle_timer(now, outbox);
@@ -74,6 +78,7 @@ impl<R: Role, S: Socket> Driver<R, S> {
     fn flush(&mut self) {
         self.socket.send(self.outbox.iter());
         self.outbox.clear();
+        self.node.charge(self.socket.take_overhead());
     }
 
     /// When [`Self::poll`] is next needed, if no datagram comes first.

@@ -10,6 +10,8 @@
 
 pub mod clock;
 mod driver;
+mod egress;
+pub mod gateway;
 mod ingest;
 pub mod key_file;
 pub mod log;
@@ -23,11 +25,14 @@ mod socket;
 mod throttle;
 pub mod ts;
 mod udp;
+mod webrtc;
 
 pub use driver::{Driver, fresh_seed};
+use egress::Egress;
 pub use ingest::{Ingest, IngestError, Input, Protocol};
 pub use port_map::{Forward, PortMap};
 pub use recorder::{Progress, Recorder};
 pub use socket::Socket;
 pub use throttle::{LEAST_UPLOAD_LIMIT, Throttled};
 pub use udp::{Udp, any_port_like, local_ip_towards};
+pub use webrtc::WebRtc;

@@ -19,6 +19,7 @@ mod tuning;
 mod units;
 mod viewer;
 mod watch_link;
+pub mod webrtc;
 mod window;
 pub mod wire;
 

@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use crate::webrtc::{TAB_PREFIX, is_private_tab};
+
 /// However small a table, one range may have this many places in it.
 pub(crate) const LEAST_SHARE: usize = 3;
 
@@ -30,7 +32,7 @@ fn scope(ip: IpAddr) -> Scope {
             _ => Scope::Public,
         },
         IpAddr::V6(ip) => match ip.segments()[0] {
-            0x2000..0x4000 => Scope::Public,
+            0x2000..0x4000 | TAB_PREFIX => Scope::Public,
             0xfc00..0xff00 => Scope::Private,
             _ => Scope::Nobody,
         },
@@ -40,7 +42,8 @@ fn scope(ip: IpAddr) -> Scope {
 impl Range {
     /// `None` for hosts on our own network, which are not rationed.
     pub fn of(address: SocketAddr) -> Option<Self> {
-        (scope(address.ip()) == Scope::Public).then(|| match address.ip().to_canonical() {
+        let is_rationed = scope(address.ip()) == Scope::Public && !is_private_tab(address);
+        is_rationed.then(|| match address.ip().to_canonical() {
             IpAddr::V4(ip) => {
                 let [a, b, c, _] = ip.octets();
                 Self([0, 0, 0, a, b, c])

@@ -81,6 +81,9 @@ pub trait Role {
     /// A postcard arrived.
     fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net);
 
+    /// The driver has sent this many bytes on top of the role's own.
+    fn on_overhead(&mut self, _bytes: u64) {}
+
     /// The time named by [`Self::next_timer`] has come. Calling it early or late is harmless.
     fn on_timer(&mut self, now: Instant, net: &mut impl Net);
 

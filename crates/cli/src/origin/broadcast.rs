@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use swarmcast_node::ts::Damage;
-use swarmcast_node::{Driver, Ingest, Input, Recorder, Udp, clock};
+use swarmcast_node::{Driver, Ingest, Input, Recorder, WebRtc, clock};
 use swarmcast_proto::{Instant, Origin, Rate, Span};
 
 use super::dashboard::{Flow, Snapshot};
@@ -15,7 +15,7 @@ use crate::status::{Meter, Status};
 const CHUNKS_PER_TURN: usize = 32;
 
 pub struct Broadcast {
-    driver: Driver<Origin, Udp>,
+    driver: Driver<Origin, WebRtc>,
     /// `None` once the input has ended.
     ingest: Option<Ingest>,
     recorder: Recorder,
@@ -27,7 +27,12 @@ pub struct Broadcast {
 }
 
 impl Broadcast {
-    pub fn new(driver: Driver<Origin, Udp>, ingest: Ingest, recorder: Recorder, cap: Rate) -> Self {
+    pub fn new(
+        driver: Driver<Origin, WebRtc>,
+        ingest: Ingest,
+        recorder: Recorder,
+        cap: Rate,
+    ) -> Self {
         let (damage, read, sent) = Default::default();
         Self { driver, ingest: Some(ingest), recorder, cap, damage, read_bytes: 0, read, sent }
     }

@@ -9,14 +9,14 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail};
 use swarmcast_node::log::{DataFolder, Log};
-use swarmcast_node::{Driver, Recorder, Udp, clock, fresh_seed, key_file};
+use swarmcast_node::{Driver, Recorder, Udp, WebRtc, clock, fresh_seed, key_file};
 use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS};
 use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKey, WatchLink};
 
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{MAX_DELAY, address, json_log, link_file, ticket};
+use crate::{MAX_DELAY, address, browsers, json_log, link_file, ticket};
 use broadcast::Broadcast;
 
 pub const EXAMPLE: &str = "\
@@ -33,7 +33,7 @@ pub struct Args {
     /// The folder for the key, the watch link and the log. It is made if missing
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
-    /// The UDP address to listen on. Port 0 picks a free one, and keeps it across restarts
+    /// The address to listen on: UDP, and TCP for browsers. Port 0 picks a free one, and keeps it across restarts
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7350")]
     #[arg(value_parser = address::parse)]
     listen: SocketAddr,
@@ -54,6 +54,8 @@ pub struct Args {
     /// The most disk that the log may take, in MB, GB or TB; the oldest goes first
     #[arg(long, value_name = "SIZE", default_value = "2GB", value_parser = parse_retention)]
     retain: u64,
+    #[command(flatten)]
+    browsers: browsers::Args,
     #[command(flatten)]
     tickets: ticket::PolicyArgs,
     #[command(flatten)]
@@ -96,6 +98,8 @@ pub fn run(args: &Args) -> Result<()> {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
     let recorder = Recorder::start(log, socket.waker());
+    let mut socket = WebRtc::new(socket, ORIGIN_LINKS, Some(args.cap))?;
+    args.browsers.open(&mut socket, &link.origin, &link, &status)?;
     let driver = Driver::new(Origin::new(config, clock::now()), node, socket);
     Broadcast::new(driver, ingest, recorder, args.cap).run(&stop, status, reporter)
 }

@@ -66,7 +66,7 @@ impl Segmenter {
         if full || (keyframe && self.open_duration >= SHORTEST) {
             self.cut();
         }
-        self.open_duration += steps.sum();
+        self.open_duration += steps.sum::<Duration>();
         self.open.extend_from_slice(bytes);
         self.last = Some(id);
     }

@@ -7,12 +7,16 @@ use super::egress::Egress;
 use super::packet::{self, Cookie, HELLOS_PER_PUNCH, Handshake, Hello, Token};
 use super::secrets::Secrets;
 use super::table::Link;
+use crate::webrtc::is_tab;
 use crate::{Contact, Instant, LinkId, LinkKey, Span};
 
 /// When a dial repeats its hello. See `journal/02-links.md`.
 const REPEATS: [Span; 4] =
     [Span::millis(250), Span::millis(500), Span::millis(900), Span::millis(1_400)];
 const GIVE_UP: Span = Span::secs(2);
+/// A dial through a data channel waits for that to open, so it goes on for longer, at a steady pace.
+const CHANNEL_GIVE_UP: Span = Span::secs(4);
+const CHANNEL_REPEAT: Span = Span::millis(250);
 /// The contact's address, and those of the latest punches.
 const MAX_ROUTES: usize = 4;
 /// A punch can overtake the introduction that makes us dial, but not by long.
@@ -49,14 +53,24 @@ struct Dial<C: Cipher> {
     hello: HelloBox,
     started: Instant,
     due: Instant,
+    by_channel: bool,
     routes: Vec<Route>,
 }
 
 impl<C: Cipher> Dial<C> {
     fn greet_all(&mut self, egress: &mut Egress) {
         self.routes.iter_mut().for_each(|route| route.greet(&self.hello, egress));
-        let next = REPEATS.into_iter().find(|&after| self.started + after > egress.now);
-        self.due = self.started + next.unwrap_or(GIVE_UP);
+        let next = match self.by_channel {
+            true => Some(egress.now + CHANNEL_REPEAT),
+            false => {
+                REPEATS.map(|after| self.started + after).into_iter().find(|&it| it > egress.now)
+            }
+        };
+        self.due = next.unwrap_or(Instant::NEVER).min(self.deadline());
+    }
+
+    fn deadline(&self) -> Instant {
+        self.started + if self.by_channel { CHANNEL_GIVE_UP } else { GIVE_UP }
     }
 
     /// Credits a punch to the route it came by, and returns that route's place.
@@ -76,6 +90,7 @@ impl<C: Cipher> Dial<C> {
 }
 
 pub(super) struct Dials<C: Cipher> {
+    pub in_tab: bool,
     pending: Vec<Dial<C>>,
     /// Punches that matched no dial, oldest first, with when they lapse.
     early_punches: Vec<(Instant, Contact)>,
@@ -83,7 +98,7 @@ pub(super) struct Dials<C: Cipher> {
 
 impl<C: Cipher> Dials<C> {
     pub fn new() -> Self {
-        Self { pending: Vec::new(), early_punches: Vec::new() }
+        Self { in_tab: false, pending: Vec::new(), early_punches: Vec::new() }
     }
 
     pub fn start(
@@ -96,7 +111,8 @@ impl<C: Cipher> Dials<C> {
     ) {
         let now = egress.now;
         let routes = vec![Route::new(address, u8::MAX, secrets)];
-        let mut dial = Dial { link, key, state, hello, started: now, due: now, routes };
+        let by_channel = self.in_tab || is_tab(address);
+        let mut dial = Dial { link, key, state, hello, started: now, due: now, by_channel, routes };
         for (lapses, punch) in self.early_punches.extract_if(.., |(_, punch)| punch.key == key) {
             if now < lapses {
                 dial.credit(punch.address, secrets);
@@ -152,7 +168,7 @@ impl<C: Cipher> Dials<C> {
 
     /// Forgets one dial that has run out of time.
     pub fn pop_failed(&mut self, now: Instant) -> Option<LinkId> {
-        let place = self.pending.iter().position(|dial| now >= dial.started + GIVE_UP)?;
+        let place = self.pending.iter().position(|dial| now >= dial.deadline())?;
         Some(self.remove(place).link)
     }
 

@@ -13,21 +13,38 @@ const BURST_PERCENT: u64 = 2;
 /// Two full IPv6 packets.
 const LEAST_BURST_BYTES: u64 = 2_600;
 
+/// Lets no sliding second hold more bytes than a cap allows.
+pub struct Gate(Bucket);
+
+impl Gate {
+    /// It starts empty, because a run that has just died may have spent its burst.
+    pub fn new(cap: Rate, now: Instant) -> Self {
+        let share = |percent| cap.as_bytes_per_sec().saturating_mul(percent) / 100;
+        let peak = share(PEAK_PERCENT);
+        let burst = share(BURST_PERCENT).max(LEAST_BURST_BYTES).min(peak / 2);
+        Self(Bucket::empty(peak - burst, burst, now))
+    }
+
+    /// Whether `bytes` may be sent now. If so, they are counted.
+    #[inline]
+    pub fn take(&mut self, now: Instant, bytes: usize) -> bool {
+        self.0.take(now, bytes)
+    }
+}
+
 pub(super) struct Meter {
     sent: u64,
-    gate: Option<Box<Bucket>>,
+    gate: Option<Box<Gate>>,
 }
 
 impl Meter {
-    /// The gate starts empty, because a run that has just died may have spent its burst.
     pub fn new(cap: Option<Rate>, now: Instant) -> Self {
-        let gate = cap.map(|cap| {
-            let share = |percent| cap.as_bytes_per_sec().saturating_mul(percent) / 100;
-            let peak = share(PEAK_PERCENT);
-            let burst = share(BURST_PERCENT).max(LEAST_BURST_BYTES).min(peak / 2);
-            Box::new(Bucket::empty(peak - burst, burst, now))
-        });
-        Self { sent: 0, gate }
+        Self { sent: 0, gate: cap.map(|cap| Box::new(Gate::new(cap, now))) }
+    }
+
+    /// Counts bytes that the driver has sent by itself, if there is a cap for them to count against.
+    pub fn charge(&mut self, bytes: u64) {
+        self.sent += if self.gate.is_some() { bytes } else { 0 };
     }
 
     #[inline]

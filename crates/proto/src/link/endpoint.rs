@@ -44,6 +44,10 @@ impl<C: Cipher> Links<C> {
         self.setup.cipher.key()
     }
 
+    pub fn set_in_tab(&mut self) {
+        self.setup.dials.in_tab = true;
+    }
+
     fn reschedule(&mut self) {
         self.due = self.setup.dials.next_timer().min(self.setup.answers.next_timer());
     }

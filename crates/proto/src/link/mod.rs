@@ -20,9 +20,11 @@ mod table;
 mod tests;
 
 pub use cipher::{AnswerBox, AnswerText, Cipher, HEADER_LEN, HelloBox, HelloText, TAG_LEN};
+pub use egress::Gate;
 pub use node::{Node, NodeConfig};
 pub use noise::Noise;
 pub use outbox::{Outbox, Transmit};
+pub use packet::{is_hello, postcard_in};
 
 /// [`NodeConfig::max_links`] for a viewer.
 pub const VIEWER_LINKS: usize = 512;

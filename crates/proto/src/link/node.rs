@@ -78,6 +78,19 @@ impl<R: Role, C: Cipher> Node<R, C> {
         self.split(now, out).1.close_all();
     }
 
+    /// Tells a capped node of bytes that its driver has added, such as WebRTC's headers and HTTP,
+    /// so that it paces itself to what is left.
+    pub fn charge(&mut self, bytes: u64) {
+        self.meter.charge(bytes);
+        self.role.on_overhead(bytes);
+    }
+
+    /// Says that the node runs in a tab, where every dial must first wait for a data channel.
+    pub fn in_tab(mut self) -> Self {
+        self.links.set_in_tab();
+        self
+    }
+
     /// The role.
     pub fn role(&self) -> &R {
         &self.role

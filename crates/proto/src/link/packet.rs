@@ -130,6 +130,16 @@ impl<'a> Handshake<'a> {
     }
 }
 
+/// Whether a datagram begins a dial.
+pub fn is_hello(datagram: &[u8]) -> bool {
+    datagram.first() == Some(&HELLO)
+}
+
+/// The postcard in a datagram, if it is one.
+pub fn postcard_in(datagram: &[u8]) -> Option<&[u8]> {
+    datagram.strip_prefix(&[POSTCARD])
+}
+
 pub(super) fn send_postcard(to: SocketAddr, postcard: &[u8], egress: &mut Egress) {
     egress.send(to, [&[POSTCARD], postcard], 0);
 }

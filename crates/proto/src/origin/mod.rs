@@ -309,6 +309,10 @@ impl Role for Origin {
         }
     }
 
+    fn on_overhead(&mut self, bytes: u64) {
+        self.tracker.on_overhead(bytes);
+    }
+
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         if now >= self.cutter.deadline() {
             self.cutter.close();

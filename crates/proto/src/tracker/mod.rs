@@ -20,6 +20,7 @@ pub use self::survey::Audience;
 use self::survey::Survey;
 use crate::ticket::{Booth, Gate, Inspector};
 use crate::tuning::{LANES, STRONG, UPKEEP};
+use crate::webrtc::{LONGEST_HOLD, is_tab};
 use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Verdict};
 use crate::{Fidelity, Instant, LinkId, LinkKey, Net, Rate, Role, Span, StreamKey, UDP_OVERHEAD};
 
@@ -31,6 +32,13 @@ const ROUTINE_SHARE: f64 = 0.08;
 const ROUTINE_REPLY_LEN: u64 = 45;
 /// However large the budget, adverts are asked for no faster than this, a second.
 const MAX_ROUTINE_RATE: f64 = 40_000.0;
+
+/// An advert over HTTP costs this many times one over UDP.
+const MAIL_COST: usize = 12;
+/// A tab waits for offers just after it advertises, so it is handed out only while one would reach it.
+const MAIL_WINDOW: Span = Span::micros(LONGEST_HOLD.as_micros() * 3 / 4);
+/// Long enough for its connection to close between adverts.
+const LEAST_MAIL_INTERVAL: Span = Span::secs(3);
 
 /// What a tracker is told.
 #[derive(Clone, Debug)]
@@ -264,7 +272,9 @@ impl Tracker {
     }
 
     fn advert_interval(&self) -> Span {
-        self.routine_interval(self.pool.census().viewers as f64, Span::secs(2))
+        let census = self.pool.census();
+        let cost = census.viewers + census.tabs * (MAIL_COST - 1);
+        self.routine_interval(cost as f64, Span::secs(2))
     }
 
     fn on_advert(
@@ -275,7 +285,8 @@ impl Tracker {
         advert: Advert,
         standing: Standing,
     ) -> Answer {
-        let again_in = self.advert_interval();
+        let by_mail = is_tab(from) && !(caller.fed_by_origin && self.origin.is_some());
+        let again_in = self.advert_interval().max(LEAST_MAIL_INTERVAL * i64::from(by_mail));
         let mut answer = Answer {
             token: caller.token,
             verdict: Verdict::Noted,
@@ -288,6 +299,9 @@ impl Tracker {
             answer.verdict = Verdict::Shed;
         } else {
             self.pool.advertise(now, from, caller, advert, again_in);
+            if by_mail {
+                self.pool.withdraw_at(from, now + MAIL_WINDOW);
+            }
             if standing == Standing::Proven && self.pool.contains(from) {
                 answer.origin = self.invite(caller);
             }
@@ -340,7 +354,7 @@ impl Tracker {
         let mut suppliers = self.relays.pool.draw(now, from, caller, quota, lease, rng);
         suppliers.extend(self.pool.draw(now, from, caller, count - suppliers.len(), lease, rng));
         for supplier in suppliers {
-            if supplier.nat != Nat::Open {
+            if supplier.nat != Nat::Open && !is_tab(from) && !is_tab(supplier.contact.address) {
                 let introduction = Postcard::Introduce { token: supplier.token, viewer: from };
                 self.post(supplier.contact.address, &introduction, net);
             }
@@ -380,6 +394,10 @@ impl Role for Tracker {
         if let Some(postcard) = Postcard::parse(postcard) {
             self.handle(now, from, postcard, net);
         }
+    }
+
+    fn on_overhead(&mut self, bytes: u64) {
+        self.ration.note_overhead(bytes);
     }
 
     fn on_timer(&mut self, now: Instant, _: &mut impl Net) {

@@ -7,6 +7,7 @@ use rand::Rng;
 
 use super::quota::Quota;
 use crate::tuning::LANES;
+use crate::webrtc::is_tab;
 use crate::wire::{Advert, Caller, Nat};
 use crate::{Contact, Instant, LinkKey, Span};
 
@@ -34,6 +35,8 @@ pub(super) struct Census {
     /// Viewers that were admitted and have yet to.
     pub expected: usize,
     pub starving: usize,
+    /// Those of either kind that are in browsers.
+    pub tabs: usize,
     /// The sum of their uplinks, in lanes.
     pub capacity: u64,
 }
@@ -163,6 +166,13 @@ impl Pool {
         });
     }
 
+    /// Stops handing out a viewer's advert at `time`.
+    pub fn withdraw_at(&mut self, address: SocketAddr, time: Instant) {
+        if let Some(&id) = self.index.get(&address) {
+            self.entries[id as usize].stale = time;
+        }
+    }
+
     fn insert(&mut self, mut entry: Entry) {
         let len = self.entries.len();
         let refuses = |quota: &mut Quota| !quota.take(entry.contact.address, entry.capacity, len);
@@ -177,6 +187,7 @@ impl Pool {
         }
         self.census.viewers += usize::from(entry.advertised);
         self.census.expected += usize::from(!entry.advertised);
+        self.census.tabs += usize::from(is_tab(entry.contact.address));
         self.census.starving += usize::from(entry.starving);
         self.census.capacity += u64::from(entry.capacity);
         self.index.insert(entry.contact.address, id);
@@ -190,6 +201,7 @@ impl Pool {
         self.quota.iter_mut().for_each(|quota| quota.give_back(address, entry.capacity));
         self.census.viewers -= usize::from(entry.advertised);
         self.census.expected -= usize::from(!entry.advertised);
+        self.census.tabs -= usize::from(is_tab(address));
         self.census.starving -= usize::from(entry.starving);
         self.census.capacity -= u64::from(entry.capacity);
         if let Some(moved) = self.entries.get(id as usize) {

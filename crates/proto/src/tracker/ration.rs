@@ -119,6 +119,11 @@ impl Ration {
         self.spent += bytes as u64;
     }
 
+    /// Counts the driver's own bytes towards [`Self::egress`]. The driver rations those itself.
+    pub fn note_overhead(&mut self, bytes: u64) {
+        self.spent += bytes;
+    }
+
     pub fn upkeep(&mut self) {
         let latest = Rate::of(std::mem::take(&mut self.spent), UPKEEP);
         self.egress = Rate::bytes_per_sec(

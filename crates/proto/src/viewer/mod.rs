@@ -42,7 +42,7 @@ use crate::tuning::UPKEEP;
 use crate::wire::{
     Answer, Caller, Denial, Down, DownBody, Farewell, Nat, Pass, Postcard, Report, Up, Verdict,
 };
-use crate::{GenerationId, Instant, Lanes, LinkId, Manifest, Net, Role, Span};
+use crate::{GenerationId, Instant, Lanes, LinkId, Manifest, Net, Rate, Role, Span};
 
 /// A manifest older than this, by the newest, is one that the children have had already.
 const NEWS: Span = Span::secs(1);
@@ -118,6 +118,11 @@ impl Viewer {
             lag: self.screen.lag(),
             wary: self.receiver.wariness.is_wary(self.next_upkeep),
         }
+    }
+
+    /// Changes [`ViewerConfig::max_upload`]. Children that no longer fit are let go.
+    pub fn set_max_upload(&mut self, limit: Option<Rate>) {
+        self.upload.set_limit(limit);
     }
 
     fn set_state(&mut self, state: State) {

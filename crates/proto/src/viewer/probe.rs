@@ -38,6 +38,10 @@ impl Prober {
         (self.length, self.pending) = (None, None);
     }
 
+    pub fn restart(&mut self, uploads: bool) {
+        self.length = uploads.then_some(SHORT_TRAIN);
+    }
+
     pub fn is_done(&self) -> bool {
         self.length.is_none()
     }

@@ -22,15 +22,26 @@ pub(super) struct Upload {
     bitrate: Rate,
 }
 
+fn planned(limit: Option<Rate>) -> Rate {
+    limit.map_or(Rate::bytes_per_sec(u64::MAX), |limit| limit.scaled(LIMIT_SHARE))
+}
+
 impl Upload {
     pub fn new(limit: Option<Rate>, fidelity: Fidelity, seed: [u8; 32], now: Instant) -> Self {
         Self {
             supply: Supply::new(LANES_A_RANGE, seed, now),
             uplink: Uplink::new(now),
             prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
-            limit: limit.map_or(Rate::bytes_per_sec(u64::MAX), |limit| limit.scaled(LIMIT_SHARE)),
+            limit: planned(limit),
             bitrate: crate::tuning::ASSUMED_BITRATE,
         }
+    }
+
+    pub fn set_limit(&mut self, limit: Option<Rate>) {
+        if std::mem::replace(&mut self.limit, planned(limit)) == Rate::ZERO {
+            self.prober.restart(limit != Some(Rate::ZERO));
+        }
+        self.apply();
     }
 
     pub fn estimate(&self) -> Rate {
@@ -107,6 +118,9 @@ impl Upload {
     pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
         if self.supply.leased() == 0 {
             self.uplink.idle();
+        }
+        if self.limit == Rate::ZERO {
+            self.supply.dismiss_all(now, net);
         }
         self.apply();
         self.supply.upkeep(now, net);

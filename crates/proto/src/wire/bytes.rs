@@ -15,6 +15,10 @@ impl<'a> Reader<'a> {
         Some(*head)
     }
 
+    pub fn bytes(&mut self, len: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..len)
+    }
+
     #[inline]
     pub fn u8(&mut self) -> Option<u8> {
         self.array().map(u8::from_be_bytes)

@@ -1,0 +1,40 @@
+//! A cap that several threads keep together.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use swarmcast_proto::link::Gate;
+use swarmcast_proto::{Instant, Rate};
+
+use crate::clock;
+
+/// Counts IP bytes, and refuses those that would break a cap. Clones share the count.
+#[derive(Clone)]
+pub(crate) struct Egress(Arc<Mutex<Account>>);
+
+struct Account {
+    gate: Option<Gate>,
+    sent: u64,
+}
+
+impl Egress {
+    pub fn new(cap: Option<Rate>) -> Self {
+        let gate = cap.map(|cap| Gate::new(cap, clock::now()));
+        Self(Arc::new(Mutex::new(Account { gate, sent: 0 })))
+    }
+
+    /// Whether `bytes` may be sent now. If so, they are counted.
+    pub fn take(&self, now: Instant, bytes: usize) -> bool {
+        let mut account = self.account();
+        let allowed = account.gate.as_mut().is_none_or(|gate| gate.take(now, bytes));
+        account.sent += if allowed { bytes as u64 } else { 0 };
+        allowed
+    }
+
+    pub fn sent(&self) -> u64 {
+        self.account().sent
+    }
+
+    fn account(&self) -> MutexGuard<'_, Account> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

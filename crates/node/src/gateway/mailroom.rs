@@ -1,0 +1,104 @@
+//! Letters between the gateway's thread and the driver's.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::Waker;
+use std::time::Duration;
+
+use swarmcast_proto::webrtc::Request;
+use swarmcast_proto::{Instant, Span};
+use tokio::sync::Notify;
+
+use crate::clock;
+
+/// Mail is kept this long after a tab's last request. By then a dial would have been given up.
+const BOX_LIFE: Span = Span::secs(4);
+const MOST_BOXES: usize = 1 << 17;
+/// Letters that the driver has yet to collect. More are dropped, as a full socket would.
+const MOST_INCOMING: usize = 1 << 14;
+
+/// A handle on every tab's mailbox.
+#[derive(Clone)]
+pub(crate) struct Mailroom {
+    shelves: Arc<Mutex<Shelves>>,
+    driver: Waker,
+}
+
+#[derive(Default)]
+struct Shelves {
+    incoming: Vec<(SocketAddr, Vec<u8>)>,
+    boxes: HashMap<SocketAddr, Mailbox>,
+    next_sweep: Instant,
+}
+
+#[derive(Default)]
+struct Mailbox {
+    letters: Vec<Vec<u8>>,
+    /// Each waiting request holds a clone.
+    bell: Arc<Notify>,
+    expires: Instant,
+}
+
+impl Mailroom {
+    pub(super) fn new(driver: Waker) -> Self {
+        Self { shelves: Arc::default(), driver }
+    }
+
+    /// What tabs have sent since the last call.
+    pub fn collect(&self) -> Vec<(SocketAddr, Vec<u8>)> {
+        std::mem::take(&mut self.shelves().incoming)
+    }
+
+    /// Whether a request from `tab` is open.
+    pub fn is_waiting(&self, tab: SocketAddr) -> bool {
+        self.shelves().boxes.get(&tab).is_some_and(|it| Arc::strong_count(&it.bell) > 1)
+    }
+
+    /// Leaves a letter for a tab, if it has a mailbox with room.
+    pub fn leave(&self, tab: SocketAddr, letter: &[u8]) {
+        if let Some(mailbox) = self.shelves().boxes.get_mut(&tab)
+            && mailbox.letters.len() < Request::MAX_LETTERS
+            && !mailbox.letters.iter().any(|it| it == letter)
+        {
+            mailbox.letters.push(letter.to_vec());
+            mailbox.bell.notify_one();
+        }
+    }
+
+    /// Hands a request's letters to the driver, and returns the tab's mail as soon as it has any.
+    pub(super) async fn exchange(&self, tab: SocketAddr, request: Request) -> Vec<Vec<u8>> {
+        let hold = Duration::from_micros(request.hold.as_micros() as u64);
+        let Some(bell) = self.accept(tab, request.letters) else { return Vec::new() };
+        let wait = async {
+            while self.shelves().boxes.get(&tab).is_some_and(|it| it.letters.is_empty()) {
+                bell.notified().await;
+            }
+            // Letters come in bunches, and each exchange costs several packets.
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        };
+        let _ = tokio::time::timeout(hold, wait).await;
+        let mut shelves = self.shelves();
+        shelves.boxes.get_mut(&tab).map_or_else(Vec::new, |it| std::mem::take(&mut it.letters))
+    }
+
+    fn accept(&self, tab: SocketAddr, letters: Vec<Vec<u8>>) -> Option<Arc<Notify>> {
+        let (now, mut shelves) = (clock::now(), self.shelves());
+        if now >= shelves.next_sweep {
+            shelves.boxes.retain(|_, mailbox| mailbox.expires > now);
+            shelves.next_sweep = now + BOX_LIFE / 4;
+        }
+        if shelves.boxes.len() >= MOST_BOXES || shelves.incoming.len() >= MOST_INCOMING {
+            return None;
+        }
+        shelves.incoming.extend(letters.into_iter().map(|letter| (tab, letter)));
+        self.driver.wake_by_ref();
+        let mailbox = shelves.boxes.entry(tab).or_default();
+        mailbox.expires = now + BOX_LIFE;
+        Some(mailbox.bell.clone())
+    }
+
+    fn shelves(&self) -> MutexGuard<'_, Shelves> {
+        self.shelves.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,46 @@
+//! The player's files, for a broadcaster with no web site of their own.
+
+use std::path::Path;
+use std::{fs, io};
+
+use hyper::body::Bytes;
+
+/// The bundle, and what each file is.
+const FILES: [(&str, &str); 3] = [
+    ("index.html", "text/html; charset=utf-8"),
+    ("swarmcast.js", "text/javascript"),
+    ("swarmcast.wasm", "application/wasm"),
+];
+/// Where `index.html` has room for the watch link.
+const LINK_SLOT: &str = "link=\"\"";
+
+/// The bundle in memory. Every browser takes gzip, and the cap is too dear for anything else.
+pub struct Page(Vec<File>);
+
+pub(super) struct File {
+    name: &'static str,
+    pub media_type: &'static str,
+    pub gzipped: Bytes,
+}
+
+impl Page {
+    /// Reads the bundle in `folder`, and sets it to play `link`.
+    pub fn load(folder: &Path, link: &str) -> io::Result<Self> {
+        let load = |(name, media_type): (&'static str, &'static str)| {
+            let mut bytes = fs::read(folder.join(name))?;
+            if name == FILES[0].0 {
+                let page = String::from_utf8_lossy(&bytes);
+                bytes = page.replace(LINK_SLOT, &format!("link=\"{link}\"")).into_bytes();
+            }
+            let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+            io::Write::write_all(&mut gzip, &bytes)?;
+            Ok(File { name, media_type, gzipped: gzip.finish()?.into() })
+        };
+        FILES.into_iter().map(load).collect::<io::Result<_>>().map(Self)
+    }
+
+    pub(super) fn file(&self, path: &str) -> Option<&File> {
+        let name = if path == "/" { FILES[0].0 } else { path.strip_prefix('/')? };
+        self.0.iter().find(|file| file.name == name)
+    }
+}

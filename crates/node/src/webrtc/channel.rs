@@ -1,0 +1,141 @@
+//! One connection to a tab: ICE-lite, then DTLS as its server, then [SCTP](super::sctp).
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use dimpl::{Config, Dtls, DtlsCertificate, Output};
+use swarmcast_proto::Instant;
+use swarmcast_proto::webrtc::{Candidate, Description};
+
+use super::sctp::{Association, Phase};
+use super::wire::Wire;
+use crate::fresh_seed;
+
+/// Room for the longest datagram inside DTLS and SCTP, so that none is ever split.
+const RECORD_LIMIT: usize = 1_400;
+/// A handshake's flights are repeated this soon. The default of a second would be most of a join.
+const FLIGHT_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// What all of a node's channels share.
+pub(super) struct Identity {
+    config: Arc<Config>,
+    certificate: DtlsCertificate,
+    fingerprint: [u8; 32],
+    pub candidates: Vec<Candidate>,
+}
+
+impl Identity {
+    pub fn new() -> io::Result<Self> {
+        // ICE has proved the tab's address, and the link inside will prove whatever else matters.
+        let config = Config::builder()
+            .mtu(RECORD_LIMIT)
+            .use_server_cookie(false)
+            .require_client_certificate(false)
+            .flight_start_rto(FLIGHT_TIMEOUT)
+            .build()
+            .map_err(io::Error::other)?;
+        let certificate =
+            dimpl::certificate::generate_self_signed_certificate().map_err(io::Error::other)?;
+        let fingerprint = certificate.fingerprint().try_into().expect("SHA-256 has 32 bytes");
+        Ok(Self { config: Arc::new(config), certificate, fingerprint, candidates: Vec::new() })
+    }
+}
+
+pub(super) struct Channel {
+    pub ours: Description,
+    /// Where the tab's checks come from, once one has.
+    pub path: Option<SocketAddr>,
+    /// Made only then, so that an offer alone costs little.
+    dtls: Option<Box<Dtls>>,
+    sctp: Association,
+}
+
+impl Channel {
+    pub fn new(identity: &Identity) -> io::Result<Self> {
+        let seed = fresh_seed()?;
+        let ours = Description {
+            ufrag: hex::encode(&seed[..4]),
+            password: hex::encode(&seed[4..16]),
+            fingerprint: identity.fingerprint,
+            candidates: identity.candidates.clone(),
+        };
+        let tag = u32::from_be_bytes([seed[16], seed[17], seed[18], seed[19]]);
+        Ok(Self { ours, path: None, dtls: None, sctp: Association::new(tag) })
+    }
+
+    pub fn phase(&self) -> Phase {
+        self.sctp.phase
+    }
+
+    /// Takes in a DTLS datagram.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        datagram: &[u8],
+        identity: &Identity,
+        wire: &mut Wire,
+        deliver: &mut impl FnMut(&[u8]),
+    ) {
+        let time = std::time::Instant::now();
+        let dtls = self.dtls.get_or_insert_with(|| {
+            Box::new(Dtls::new_12(identity.config.clone(), identity.certificate.clone(), time))
+        });
+        let outcome = dtls.handle_timeout(time).and_then(|()| dtls.handle_packet(datagram));
+        self.drain(now, outcome.is_ok(), wire, deliver);
+        self.acknowledge(now, wire);
+    }
+
+    pub fn send(&mut self, now: Instant, datagram: &[u8], wire: &mut Wire) {
+        if self.sctp.phase == Phase::Open {
+            let packet = self.sctp.packet(Some(datagram));
+            self.seal(now, &packet, wire);
+        }
+    }
+
+    pub fn upkeep(&mut self, now: Instant, wire: &mut Wire) {
+        if let Some(dtls) = self.dtls.as_mut().filter(|_| self.sctp.phase == Phase::Listening) {
+            let outcome = dtls.handle_timeout(std::time::Instant::now());
+            self.drain(now, outcome.is_ok(), wire, &mut |_| {});
+        }
+        self.acknowledge(now, wire);
+    }
+
+    pub fn close(mut self, now: Instant, wire: &mut Wire) {
+        let closing = self.dtls.as_mut().is_some_and(|dtls| dtls.close().is_ok());
+        self.drain(now, closing, wire, &mut |_| {});
+    }
+
+    fn acknowledge(&mut self, now: Instant, wire: &mut Wire) {
+        if let Some(packet) = self.sctp.poll(now) {
+            self.seal(now, &packet, wire);
+        }
+    }
+
+    fn seal(&mut self, now: Instant, packet: &[u8], wire: &mut Wire) {
+        let sealed = self.dtls.as_mut().is_some_and(|it| it.send_application_data(packet).is_ok());
+        self.drain(now, sealed, wire, &mut |_| {});
+    }
+
+    /// Collects what the last call into DTLS produced. An error ends this channel, and no more.
+    fn drain(
+        &mut self,
+        now: Instant,
+        succeeded: bool,
+        wire: &mut Wire,
+        deliver: &mut impl FnMut(&[u8]),
+    ) {
+        let mut buffer = [0; 2_048];
+        while succeeded && let Some((dtls, path)) = self.dtls.as_mut().zip(self.path) {
+            match dtls.poll_output(&mut buffer) {
+                Output::Timeout(_) => return,
+                Output::Packet(record) => wire.send(now, path, record),
+                Output::ApplicationData(packet) => self.sctp.receive(now, packet, deliver),
+                Output::CloseNotify | Output::BufferTooSmall { .. } => break,
+                _ => {}
+            }
+        }
+        self.sctp.phase = Phase::Closed;
+    }
+}

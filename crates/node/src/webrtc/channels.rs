@@ -1,0 +1,110 @@
+//! A node's channels, and finding the one that a STUN or DTLS datagram is for.
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+
+use swarmcast_proto::Instant;
+use swarmcast_proto::webrtc::{Description, Switchboard};
+
+use super::channel::{Channel, Identity};
+use super::sctp::Phase;
+use super::stun::Binding;
+use super::wire::Wire;
+
+pub(super) struct Channels {
+    pub identity: Identity,
+    /// By the tab's stand-in address.
+    all: BTreeMap<SocketAddr, Channel>,
+    by_ufrag: HashMap<String, SocketAddr>,
+    by_path: HashMap<SocketAddr, SocketAddr>,
+}
+
+/// Tells the switchboard if a channel has opened or closed since it was `before`.
+fn report(now: Instant, tab: SocketAddr, before: Phase, after: Phase, board: &mut Switchboard) {
+    match after {
+        Phase::Open if before != after => board.on_open(now, tab),
+        Phase::Closed => board.hang_up(tab),
+        _ => {}
+    }
+}
+
+impl Channels {
+    pub fn new() -> io::Result<Self> {
+        let (all, by_ufrag, by_path) = Default::default();
+        Ok(Self { identity: Identity::new()?, all, by_ufrag, by_path })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn get_mut(&mut self, tab: SocketAddr) -> Option<&mut Channel> {
+        self.all.get_mut(&tab)
+    }
+
+    pub fn add(&mut self, tab: SocketAddr) -> io::Result<Description> {
+        let channel = Channel::new(&self.identity)?;
+        let ours = channel.ours.clone();
+        self.by_ufrag.insert(ours.ufrag.clone(), tab);
+        self.all.insert(tab, channel);
+        Ok(ours)
+    }
+
+    pub fn remove(&mut self, now: Instant, tab: SocketAddr, wire: &mut Wire) {
+        let Some(channel) = self.all.remove(&tab) else { return };
+        self.by_ufrag.remove(&channel.ours.ufrag);
+        channel.path.and_then(|path| self.by_path.remove(&path));
+        channel.close(now, wire);
+    }
+
+    /// Opens our NAT, if we have one, to the checks of the tab that `theirs` describes.
+    pub fn punch(now: Instant, theirs: &Description, wire: &mut Wire) {
+        for candidate in &theirs.candidates {
+            if let Ok(ip) = candidate.host.parse::<IpAddr>() {
+                (0..2).for_each(|_| wire.send(now, (ip, candidate.port).into(), &[0]));
+            }
+        }
+    }
+
+    /// Answers a connectivity check. The first path checked is used until the tab chooses one.
+    pub fn on_check(&mut self, now: Instant, from: SocketAddr, check: &Binding, wire: &mut Wire) {
+        let Some(&tab) = check.ufrag().and_then(|ufrag| self.by_ufrag.get(ufrag)) else { return };
+        let Some(channel) = self.all.get_mut(&tab) else { return };
+        if !check.is_signed_with(&channel.ours.password) {
+            return;
+        }
+        if channel.path.is_none() || check.nominates() {
+            channel.path.replace(from).and_then(|old| self.by_path.remove(&old));
+            self.by_path.insert(from, tab);
+        }
+        check.reply(from, Some(&channel.ours.password)).inspect(|it| wire.send(now, from, it));
+    }
+
+    /// Takes in a DTLS datagram, and adds what it carried to `arrivals`.
+    pub fn on_record(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        record: &[u8],
+        (board, wire): (&mut Switchboard, &mut Wire),
+        arrivals: &mut Vec<(SocketAddr, Vec<u8>)>,
+    ) {
+        let Some(&tab) = self.by_path.get(&from) else { return };
+        let Some(channel) = self.all.get_mut(&tab) else { return };
+        let before = channel.phase();
+        channel.receive(now, record, &self.identity, wire, &mut |datagram| {
+            board.on_datagram(now, tab, datagram);
+            arrivals.push((tab, datagram.to_vec()));
+        });
+        report(now, tab, before, channel.phase(), board);
+    }
+
+    pub fn upkeep(&mut self, now: Instant, board: &mut Switchboard, wire: &mut Wire) {
+        for (&tab, channel) in &mut self.all {
+            let before = channel.phase();
+            channel.upkeep(now, wire);
+            report(now, tab, before, channel.phase(), board);
+        }
+    }
+}

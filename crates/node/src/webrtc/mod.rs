@@ -1,0 +1,203 @@
+//! A socket that reaches browser tabs as well as UDP ports.
+//!
+//! STUN, DTLS and the protocol's own datagrams share one port, and their first bytes tell them
+//! apart. What arrives from a tab, by channel or by mail, seems to come from its stand-in address.
+
+mod acquaintances;
+mod channel;
+mod channels;
+mod sctp;
+mod stun;
+mod wire;
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use swarmcast_proto::link::{Transmit, postcard_in};
+use swarmcast_proto::webrtc::{Step, Switchboard, is_signal, is_tab};
+use swarmcast_proto::{Instant, Rate, Span};
+
+use self::acquaintances::Acquaintances;
+use self::channels::Channels;
+use self::stun::Binding;
+use self::wire::Wire;
+use crate::gateway::{Gateway, GatewayConfig, Mailroom};
+use crate::{Egress, Socket, Udp, clock};
+
+/// How often channels' timers are looked at.
+const UPKEEP: Span = Span::millis(25);
+/// The share of a cap for telling tabs their addresses, which anyone may ask for.
+const STUN_SHARE: f64 = 0.05;
+
+/// A socket, with data channels on the same port and, for a tracker, a gateway beside it.
+pub struct WebRtc<S = Udp> {
+    socket: S,
+    wire: Wire,
+    cap: Option<Rate>,
+    channels: Channels,
+    switchboard: Switchboard,
+    /// A tracker's mailroom, and its allowance for STUN.
+    front: Option<(Mailroom, Egress)>,
+    acquaintances: Acquaintances,
+    /// The tabs that the node is about to dial, each with whoever named it.
+    introductions: Vec<(SocketAddr, SocketAddr)>,
+    /// IP bytes that the node knows of.
+    counted: u64,
+    next_upkeep: Instant,
+}
+
+impl WebRtc<Udp> {
+    /// Lets tabs make first contact here, by HTTP and STUN.
+    pub fn open_gateway(&mut self, config: GatewayConfig) -> io::Result<()> {
+        self.channels.identity.candidates = config.public.into_iter().map(Into::into).collect();
+        let (egress, waker) = (self.wire.egress.clone(), self.socket.waker());
+        let mailroom = Gateway::start(config, self.cap, egress, waker)?;
+        self.front = Some((mailroom, Egress::new(self.cap.map(|cap| cap.scaled(STUN_SHARE)))));
+        Ok(())
+    }
+}
+
+impl<S: Socket> WebRtc<S> {
+    /// Keeps up to `max_channels`, and everything that it sends within `cap`.
+    pub fn new(socket: S, max_channels: usize, cap: Option<Rate>) -> io::Result<Self> {
+        Ok(Self {
+            socket,
+            wire: Wire::new(Egress::new(cap)),
+            cap,
+            channels: Channels::new()?,
+            switchboard: Switchboard::new(max_channels),
+            front: None,
+            acquaintances: Acquaintances::default(),
+            introductions: Vec::new(),
+            counted: 0,
+            next_upkeep: Instant::ZERO,
+        })
+    }
+
+    /// The socket beneath.
+    pub fn beneath(&mut self) -> &mut S {
+        &mut self.socket
+    }
+
+    fn on_stun(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
+        let Some(request) = Binding::parse(datagram) else { return };
+        if request.ufrag().is_some() {
+            self.channels.on_check(now, from, &request, &mut self.wire);
+        } else if let Some((_, allowance)) = &self.front
+            && let Some(reply) = request.reply(from, None)
+            && allowance.take(now, Transmit { to: from, datagram: &reply, omitted: 0 }.ip_len())
+        {
+            self.wire.send(now, from, &reply);
+        }
+    }
+
+    /// Sends by whichever way reaches `to`. A tab that is waiting for mail may have lost its channel.
+    fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
+        if !is_tab(to) {
+            return self.wire.send(now, to, datagram);
+        }
+        let is_letter = is_signal(datagram) || postcard_in(datagram).is_some();
+        let is_open = self.switchboard.is_open(to);
+        if let Some((mailroom, _)) = self.front.as_ref().filter(|_| is_letter)
+            && (!is_open || mailroom.is_waiting(to))
+        {
+            mailroom.leave(to, datagram);
+        } else if let Some(channel) = self.channels.get_mut(to).filter(|_| is_open) {
+            channel.send(now, datagram, &mut self.wire);
+        } else {
+            let cause = self.introductions.iter().find(|(tab, _)| *tab == to).map(|it| it.1);
+            self.switchboard.dial(now, to, datagram, cause);
+        }
+    }
+
+    fn take_steps(&mut self, now: Instant) {
+        while let Some(step) = self.switchboard.poll() {
+            match step {
+                Step::Connect(tab, offer) => match self.channels.add(tab) {
+                    Ok(ours) => {
+                        offer.inspect(|theirs| Channels::punch(now, theirs, &mut self.wire));
+                        self.switchboard.on_described(now, tab, ours);
+                    }
+                    Err(_) => self.switchboard.hang_up(tab),
+                },
+                Step::Answered(_, theirs) => Channels::punch(now, &theirs, &mut self.wire),
+                Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.wire),
+                Step::Relay(to, _) if !is_tab(to) && !self.acquaintances.contains(to) => {}
+                Step::Send(to, datagram) | Step::Relay(to, datagram) => {
+                    self.route(now, to, &datagram)
+                }
+            }
+        }
+    }
+}
+
+impl<S: Socket> Socket for WebRtc<S> {
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        let upkeep = if self.channels.is_empty() { Instant::NEVER } else { self.next_upkeep };
+        self.socket.wait(timeout.min(clock::until(upkeep)))
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
+        let mut foreign = Vec::new();
+        self.socket.receive(|from, datagram| match datagram.first() {
+            _ if is_tab(from) => {}
+            Some(4..=14) => deliver(from, datagram),
+            _ => foreign.push((from, datagram.to_vec())),
+        })?;
+        let now = clock::now();
+        let mut arrivals = self.front.as_ref().map_or_else(Vec::new, |it| it.0.collect());
+        for (from, datagram) in foreign {
+            match datagram.first() {
+                Some(0..=3) => self.on_stun(now, from, &datagram),
+                Some(20..=63) => {
+                    let parts = (&mut self.switchboard, &mut self.wire);
+                    self.channels.on_record(now, from, &datagram, parts, &mut arrivals);
+                }
+                _ if self.acquaintances.contains(from) => arrivals.push((from, datagram)),
+                _ => {}
+            }
+        }
+        for (from, mut datagram) in arrivals {
+            if is_signal(&datagram) {
+                // The origin is called directly, so nobody can take a tab's place there.
+                let direct_only = self.front.is_some();
+                let welcome = |peer| is_tab(peer) && (peer == from || !direct_only);
+                self.switchboard.on_signal(now, from, &datagram, welcome);
+            } else {
+                deliver(from, &mut datagram);
+            }
+        }
+        Ok(())
+    }
+
+    fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
+        let now = clock::now();
+        for transmit in datagrams {
+            // Neighbours send short messages often, so the long ones need not pay for this.
+            if transmit.datagram.len() < 1_000 && !is_tab(transmit.to) {
+                self.acquaintances.add(now, transmit.to);
+            }
+            self.counted += transmit.ip_len() as u64;
+            self.route(now, transmit.to, transmit.datagram);
+        }
+        self.introductions.clear();
+        if now >= self.next_upkeep {
+            self.next_upkeep = now + UPKEEP;
+            self.channels.upkeep(now, &mut self.switchboard, &mut self.wire);
+            self.switchboard.upkeep(now);
+        }
+        self.take_steps(now);
+        self.wire.flush(&mut self.socket);
+    }
+
+    fn introduce(&mut self, tab: SocketAddr, by: SocketAddr) {
+        self.introductions.push((tab, by));
+    }
+
+    fn take_overhead(&mut self) -> u64 {
+        // What the node counted and never went out is not owed to it later.
+        let sent = self.wire.egress.sent();
+        sent.saturating_sub(std::mem::replace(&mut self.counted, sent))
+    }
+}

@@ -1,0 +1,36 @@
+//! The one way out for every datagram of a node that speaks WebRTC, whatever it is wrapped in.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use swarmcast_proto::Instant;
+use swarmcast_proto::link::Transmit;
+
+use crate::{Egress, Socket};
+
+pub(super) struct Wire {
+    pub egress: Egress,
+    bytes: Vec<u8>,
+    queued: Vec<(SocketAddr, Range<usize>)>,
+}
+
+impl Wire {
+    pub fn new(egress: Egress) -> Self {
+        Self { egress, bytes: Vec::new(), queued: Vec::new() }
+    }
+
+    /// Queues a datagram, unless it would break the cap.
+    pub fn send(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
+        if self.egress.take(now, Transmit { to, datagram, omitted: 0 }.ip_len()) {
+            self.queued.push((to, self.bytes.len()..self.bytes.len() + datagram.len()));
+            self.bytes.extend_from_slice(datagram);
+        }
+    }
+
+    pub fn flush(&mut self, socket: &mut impl Socket) {
+        let bytes = &self.bytes;
+        let transmit = |(to, range)| Transmit { to, datagram: &bytes[range], omitted: 0 };
+        socket.send(self.queued.drain(..).map(transmit));
+        self.bytes.clear();
+    }
+}

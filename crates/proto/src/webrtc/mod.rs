@@ -1,0 +1,20 @@
+//! What browsers need beyond UDP, with no I/O. `docs/browser.md` has the design.
+//!
+//! A data channel carries the same datagrams that UDP would, so a [`Node`](crate::link::Node) runs
+//! in a tab unchanged. The [`Switchboard`] opens a channel whenever its node dials through one.
+
+mod address;
+mod letters;
+mod signal;
+mod switchboard;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use address::{TAB_PREFIX, is_private_tab};
+pub use address::{TabSecret, is_tab, tab_address};
+pub use letters::{LONGEST_HOLD, Reply, Request};
+pub use signal::{Candidate, Description, is_signal};
+pub use switchboard::{Step, Switchboard};
+
+/// The most that DTLS and SCTP add to a datagram.
+pub const CHANNEL_OVERHEAD: usize = 37 + 28;

@@ -1,0 +1,150 @@
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use proptest::prelude::*;
+
+use super::signal::{Leg, Signal};
+use super::*;
+use crate::range::Range;
+use crate::{Instant, Span};
+
+const HELLO: &[u8] = &[6, 1, 2, 3];
+
+fn tab(number: u8) -> SocketAddr {
+    tab_address(&[number; 16], [203, 0, 113, number].into())
+}
+
+fn description(password: String) -> Description {
+    Description { ufrag: "user".into(), password, fingerprint: [7; 32], candidates: Vec::new() }
+}
+
+/// Tabs 1 and 2, which tab 0 can pass signals between.
+struct Trio {
+    now: Instant,
+    boards: BTreeMap<SocketAddr, Switchboard>,
+    /// Each end's connection: its own description and, once known, the peer's.
+    ends: BTreeMap<SocketAddr, (Description, Option<Description>)>,
+    made: usize,
+    /// How many of the next signals are lost.
+    losses: usize,
+}
+
+impl Trio {
+    fn new() -> Self {
+        let boards = (0..3).map(|number| (tab(number), Switchboard::new(8))).collect();
+        Self { now: Instant::ZERO, boards, ends: BTreeMap::new(), made: 0, losses: 0 }
+    }
+
+    fn board(&mut self, of: SocketAddr) -> &mut Switchboard {
+        self.boards.get_mut(&of).unwrap()
+    }
+
+    fn dial(&mut self, from: u8, to: u8) {
+        let now = self.now;
+        self.board(tab(from)).dial(now, tab(to), HELLO, Some(tab(0)));
+    }
+
+    fn run(&mut self, span: Span) {
+        let end = self.now + span;
+        while self.now < end {
+            self.now += Span::millis(10);
+            for at in (0..3).map(tab) {
+                let now = self.now;
+                self.board(at).upkeep(now);
+                self.board(at).poll().into_iter().for_each(|step| self.take(at, step));
+            }
+        }
+    }
+
+    fn take(&mut self, at: SocketAddr, step: Step) {
+        let now = self.now;
+        match step {
+            Step::Connect(peer, offer) => {
+                self.made += 1;
+                let ours = description(format!("password{}", self.made));
+                self.ends.insert(at, (ours.clone(), offer));
+                self.board(at).on_described(now, peer, ours);
+            }
+            Step::Answered(_, answer) => self.ends.get_mut(&at).unwrap().1 = Some(answer),
+            Step::HangUp(_) => _ = self.ends.remove(&at),
+            Step::Send(..) | Step::Relay(..) if self.losses > 0 => self.losses -= 1,
+            Step::Send(to, it) | Step::Relay(to, it) => {
+                self.board(to).on_signal(now, at, &it, |_| true)
+            }
+        }
+    }
+
+    fn is_connected(&self) -> bool {
+        let ends = self.ends.get(&tab(1)).zip(self.ends.get(&tab(2)));
+        ends.is_some_and(|(a, b)| a.1.as_ref() == Some(&b.0) && b.1.as_ref() == Some(&a.0))
+    }
+}
+
+#[test]
+fn a_call_goes_through_whoever_named_the_peer_even_if_signals_are_lost() {
+    for losses in 0..4 {
+        let mut trio = Trio { losses, ..Trio::new() };
+        trio.dial(1, 2);
+        trio.run(Span::secs(3));
+        assert!(trio.is_connected() && trio.made == 2, "with {losses} lost");
+    }
+}
+
+#[test]
+fn two_tabs_that_call_each_other_at_once_get_one_channel_and_both_hellos_go() {
+    let mut trio = Trio::new();
+    trio.dial(1, 2);
+    trio.dial(2, 1);
+    trio.run(Span::secs(1));
+    assert!(trio.is_connected());
+    for (at, peer) in [(tab(1), tab(2)), (tab(2), tab(1))] {
+        trio.board(at).on_open(Instant::ZERO, peer);
+        assert_eq!(trio.board(at).poll(), Some(Step::Send(peer, HELLO.to_vec())));
+    }
+}
+
+#[test]
+fn a_channel_lasts_only_while_a_link_uses_it() {
+    for (datagram, lasts) in [(&[9, 0], true), (&[4, 0], false)] {
+        let mut trio = Trio::new();
+        trio.dial(1, 2);
+        trio.run(Span::secs(1));
+        trio.board(tab(1)).on_open(Instant::ZERO, tab(2));
+        for _ in 0..10 {
+            let now = trio.now;
+            trio.board(tab(1)).on_datagram(now, tab(2), datagram);
+            trio.run(Span::secs(1));
+        }
+        assert_eq!(trio.board(tab(1)).is_open(tab(2)), lasts);
+    }
+}
+
+#[test]
+fn tabs_share_a_range_exactly_when_their_real_addresses_do() {
+    let range = |secret, ip: [u8; 4]| Range::of(tab_address(&[secret; 16], ip.into()));
+    assert!(range(1, [203, 0, 113, 1]).is_some());
+    assert_eq!(range(1, [203, 0, 113, 1]), range(2, [203, 0, 113, 2]));
+    assert_ne!(range(1, [203, 0, 113, 1]), range(1, [203, 0, 114, 1]));
+    assert_eq!(range(1, [192, 168, 0, 1]), None);
+}
+
+#[test]
+fn a_signal_cannot_smuggle_a_line_into_sdp() {
+    let parses = |password: &str| {
+        let description = description(password.into());
+        Signal::parse(&Signal { leg: Leg::Direct, is_answer: false, call: 0, description }.write())
+    };
+    assert!(parses("secret").is_some());
+    assert_eq!(parses("secret\r\na=candidate:1"), None);
+}
+
+proptest! {
+    #[test]
+    fn any_bytes_are_refused_or_read_back_the_same(mut bytes in prop::collection::vec(0..4u8, 1..60)) {
+        if let Some(request) = Request::parse(&bytes) {
+            prop_assert_eq!(request.write(), bytes.clone());
+        }
+        bytes[0] = 15;
+        Switchboard::new(1).on_signal(Instant::ZERO, tab(1), &bytes, |_| true);
+    }
+}

@@ -1,0 +1,15 @@
+//! The viewer in a browser tab.
+//!
+//! A [`Tab`] is the same [`Node`](swarmcast_proto::link::Node) that runs on a UDP port, with the
+//! choice of which channel or request carries each datagram. The page, in `web/`, is its [`Host`]:
+//! it owns the browser's objects and knows nothing of the protocol.
+
+mod channels;
+mod host;
+mod mailbox;
+mod screen;
+mod sdp;
+mod tab;
+
+pub use host::Host;
+pub use tab::{Stats, Tab};

@@ -1,0 +1,297 @@
+//! A viewer's node, and the way out for each of its datagrams.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use swarmcast_proto::link::{Node, NodeConfig, Outbox, postcard_in};
+use swarmcast_proto::webrtc::{Reply, Step, Switchboard, TabSecret, is_signal};
+use swarmcast_proto::{Fidelity, Instant, Rate, Span, Viewer, ViewerConfig, WatchLink};
+use wasm_bindgen::prelude::wasm_bindgen;
+
+use crate::channels::Channels;
+use crate::mailbox::Mailbox;
+use crate::screen::Screen;
+use crate::{Host, sdp};
+
+/// The promised 8 s, less what the player's own buffer may add.
+const MAX_DELAY: Span = Span::millis(7_000);
+/// Each peer connection costs a browser a socket and a megabyte or so.
+const MAX_CHANNELS: usize = 96;
+/// Of the owner's limit, what is left after WebRTC's headers and acknowledgements.
+const PAYLOAD_SHARE: f64 = 0.85;
+
+struct Tracker {
+    authority: String,
+    address: SocketAddr,
+    mailbox: Mailbox,
+}
+
+/// A member of the swarm. Times are milliseconds on the page's monotonic clock.
+#[wasm_bindgen]
+pub struct Tab {
+    host: Host,
+    config: ViewerConfig,
+    node: Node<Viewer>,
+    outbox: Outbox,
+    switchboard: Switchboard,
+    channels: Channels,
+    secret: TabSecret,
+    /// The origin's comes first.
+    trackers: Vec<Tracker>,
+    requests: u32,
+    screen: Screen,
+}
+
+/// A snapshot of a tab.
+#[wasm_bindgen]
+#[derive(Clone, Copy)]
+pub struct Stats {
+    /// Payload bytes received.
+    pub received: f64,
+    /// Payload bytes forwarded.
+    pub forwarded: f64,
+    /// Neighbours that it receives from.
+    pub suppliers: u32,
+    /// Neighbours that it sends to.
+    pub children: u32,
+    /// What it believes its uplink can carry, in kbit/s.
+    pub uplink: u32,
+    /// Lanes leased from its suppliers.
+    pub lanes: u8,
+    /// How many seconds old a generation usually is when it has been verified.
+    pub lag: f64,
+}
+
+fn instant(millis: f64) -> Instant {
+    Instant::from_micros((millis * 1e3) as i64)
+}
+
+fn upload_limit(kbps: Option<u32>) -> Option<Rate> {
+    kbps.map(|kbps| Rate::kbps(kbps.into()).scaled(PAYLOAD_SHARE))
+}
+
+/// A page cannot look a name up, so the node knows a named tracker by a documentation address.
+fn tracker_address(index: usize, authority: &str) -> SocketAddr {
+    let unresolved = || (Ipv4Addr::new(198, 51, 100, index as u8), 1).into();
+    authority.replace("localhost:", "127.0.0.1:").parse().unwrap_or_else(|_| unresolved())
+}
+
+/// Makes a node, and moves the config's seed on so that the next is a stranger to it.
+fn new_node(config: &mut ViewerConfig, now: Instant) -> Node<Viewer> {
+    let seed = blake3::derive_key("swarmcast tab link seed", &config.seed);
+    config.seed = blake3::derive_key("swarmcast tab viewer seed", &config.seed);
+    let links = NodeConfig { stream: config.stream, seed, cap: None, max_links: 2 * MAX_CHANNELS };
+    Node::new(Viewer::new(config.clone(), now), links, now).in_tab()
+}
+
+#[wasm_bindgen]
+impl Tab {
+    /// Asks to watch. Throws a line of text if the link is bad.
+    #[wasm_bindgen(constructor)]
+    pub fn new(
+        now: f64,
+        link: &str,
+        entropy: &[u8],
+        max_upload_kbps: Option<u32>,
+        host: Host,
+    ) -> Result<Tab, String> {
+        let link = link.parse::<WatchLink>().map_err(|error| error.to_string())?;
+        let trackers: Vec<_> = (std::iter::once(link.origin).chain(link.trackers).enumerate())
+            .map(|(index, authority)| Tracker {
+                address: tracker_address(index, &authority),
+                authority,
+                mailbox: Mailbox::default(),
+            })
+            .collect();
+        let mut config = ViewerConfig {
+            stream: link.stream,
+            origin: trackers[0].address,
+            trackers: trackers[1..].iter().map(|tracker| tracker.address).collect(),
+            local: (Ipv4Addr::UNSPECIFIED, 0).into(),
+            max_delay: MAX_DELAY,
+            max_upload: upload_limit(max_upload_kbps),
+            ticket: link.ticket,
+            seed: blake3::derive_key("swarmcast tab seed", entropy),
+            fidelity: Fidelity::REAL,
+        };
+        let secret = blake3::derive_key("swarmcast tab secret", entropy);
+        Ok(Self {
+            host,
+            node: new_node(&mut config, instant(now)),
+            config,
+            outbox: Outbox::default(),
+            switchboard: Switchboard::new(MAX_CHANNELS),
+            channels: Channels::default(),
+            secret: *secret.first_chunk().expect("a key has 32 bytes"),
+            trackers,
+            requests: 0,
+            screen: Screen::default(),
+        })
+    }
+
+    /// The origin's and each tracker's `host:port`. All of them answer STUN.
+    pub fn authorities(&self) -> Vec<String> {
+        self.trackers.iter().map(|tracker| tracker.authority.clone()).collect()
+    }
+
+    /// When [`Self::on_timer`] should next be called. Any other call may change it.
+    #[wasm_bindgen(js_name = nextTimer)]
+    pub fn next_timer(&self) -> f64 {
+        self.node.next_timer().as_micros() as f64 / 1e3
+    }
+
+    /// Does whatever is due.
+    #[wasm_bindgen(js_name = onTimer)]
+    pub fn on_timer(&mut self, now: f64) {
+        let now = instant(now);
+        self.node.handle_timer(now, &mut self.outbox);
+        self.switchboard.upkeep(now);
+        self.settle(now, None);
+    }
+
+    /// A datagram has come on a channel.
+    #[wasm_bindgen(js_name = onDatagram)]
+    pub fn on_datagram(&mut self, now: f64, channel: u32, mut datagram: Vec<u8>) {
+        if let Some(peer) = self.channels.peer(channel) {
+            self.switchboard.on_datagram(instant(now), peer, &datagram);
+            self.receive(instant(now), peer, &mut datagram);
+        }
+    }
+
+    /// A request has ended, with a body if it succeeded.
+    #[wasm_bindgen(js_name = onResponse)]
+    pub fn on_response(&mut self, now: f64, request: u32, body: Option<Vec<u8>>) {
+        let (now, reply) = (instant(now), body.and_then(|body| Reply::parse(&body)));
+        let finish = |it: &mut Tracker| {
+            it.mailbox.finish(now, request, reply.is_some()).then_some(it.address)
+        };
+        let Some(from) = self.trackers.iter_mut().find_map(finish) else { return };
+        for mut letter in reply.into_iter().flat_map(|reply| reply.letters) {
+            self.receive(now, from, &mut letter);
+        }
+        self.settle(now, None);
+    }
+
+    /// Our end of a connection is ready.
+    #[wasm_bindgen(js_name = onDescribed)]
+    pub fn on_described(&mut self, now: f64, channel: u32, sdp: &str) {
+        self.tell_switchboard(now, channel, |board, now, peer| match sdp::read(sdp) {
+            Some(ours) => board.on_described(now, peer, ours),
+            None => board.hang_up(peer),
+        });
+    }
+
+    /// A channel has opened.
+    #[wasm_bindgen(js_name = onOpen)]
+    pub fn on_open(&mut self, now: f64, channel: u32) {
+        self.tell_switchboard(now, channel, Switchboard::on_open);
+    }
+
+    /// A channel has closed or failed.
+    #[wasm_bindgen(js_name = onClosed)]
+    pub fn on_closed(&mut self, now: f64, channel: u32) {
+        self.tell_switchboard(now, channel, |board, _, peer| board.hang_up(peer));
+    }
+
+    /// Limits upload, WebRTC's headers included. With 0 it forwards nothing.
+    #[wasm_bindgen(js_name = setMaxUpload)]
+    pub fn set_max_upload(&mut self, kbps: Option<u32>) {
+        self.config.max_upload = upload_limit(kbps);
+        self.node.role_mut().set_max_upload(self.config.max_upload);
+    }
+
+    /// Joins again as a new viewer, because the page's clock has stood still and cannot be trusted.
+    pub fn restart(&mut self, now: f64) {
+        self.leave(now);
+        self.node = new_node(&mut self.config, instant(now));
+    }
+
+    /// Says goodbye to every neighbour.
+    pub fn leave(&mut self, now: f64) {
+        self.node.shut_down(instant(now), &mut self.outbox);
+        self.settle(instant(now), None);
+    }
+
+    /// A snapshot.
+    pub fn stats(&self) -> Stats {
+        let stats = self.node.role().stats();
+        Stats {
+            received: stats.intake.received as f64,
+            forwarded: stats.forwarded as f64,
+            suppliers: stats.suppliers as u32,
+            children: stats.children as u32,
+            uplink: stats.uplink.as_kbps() as u32,
+            lanes: stats.lanes_in,
+            lag: stats.lag.as_secs_f64(),
+        }
+    }
+}
+
+impl Tab {
+    fn tell_switchboard(
+        &mut self,
+        now: f64,
+        channel: u32,
+        news: impl FnOnce(&mut Switchboard, Instant, SocketAddr),
+    ) {
+        if let Some(peer) = self.channels.peer(channel) {
+            news(&mut self.switchboard, instant(now), peer);
+            self.settle(instant(now), None);
+        }
+    }
+
+    fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
+        if is_signal(datagram) {
+            // Trackers never dial, so an offer in one's name is a stranger's bid for our postcards.
+            let welcome = |peer| self.trackers.iter().all(|tracker| tracker.address != peer);
+            self.switchboard.on_signal(now, from, datagram, welcome);
+        } else {
+            self.node.handle_datagram(now, from, datagram, &mut self.outbox);
+        }
+        self.settle(now, Some(from));
+    }
+
+    /// Sends and shows whatever the last call left, which a datagram from `cause` may have led to.
+    fn settle(&mut self, now: Instant, cause: Option<SocketAddr>) {
+        let mut outbox = std::mem::take(&mut self.outbox);
+        outbox.iter().for_each(|it| self.route(now, it.to, it.datagram, cause));
+        outbox.clear();
+        self.outbox = outbox;
+        while let Some(step) = self.switchboard.poll() {
+            self.take_step(now, step);
+        }
+        for Tracker { authority, address, mailbox } in &mut self.trackers {
+            let awaits = self.switchboard.awaits(*address) && !self.switchboard.is_open(*address);
+            if let Some(request) = mailbox.poll(now, awaits, self.secret, self.requests) {
+                self.host.post(self.requests, authority, &request.write());
+                self.requests += 1;
+            }
+        }
+        while let Some(event) = self.node.role_mut().poll_event() {
+            self.screen.show(now, event, &self.host);
+        }
+    }
+
+    fn take_step(&mut self, now: Instant, step: Step) {
+        match step {
+            Step::Connect(peer, offer) => {
+                self.channels.connect(peer, offer, peer != self.config.origin, &self.host);
+            }
+            Step::Answered(peer, answer) => self.channels.accept(peer, answer, &self.host),
+            Step::HangUp(peer) => self.channels.hang_up(peer, &self.host),
+            Step::Relay(to, _) if !self.switchboard.is_open(to) => {}
+            Step::Send(to, datagram) | Step::Relay(to, datagram) => {
+                self.route(now, to, &datagram, None);
+            }
+        }
+    }
+
+    fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8], cause: Option<SocketAddr>) {
+        if self.switchboard.is_open(to) {
+            self.channels.send(to, datagram, &self.host);
+        } else if !is_signal(datagram) && postcard_in(datagram).is_none() {
+            self.switchboard.dial(now, to, datagram, cause);
+        } else if let Some(tracker) = self.trackers.iter_mut().find(|it| it.address == to) {
+            tracker.mailbox.push(now, datagram);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+// One viewing of one link: the swarm, the picture, and which state to show.
+
+import { Picture, canPlay } from "./picture.js";
+import { Sharing } from "./sharing.js";
+import { BadLink, Swarm } from "./swarm.js";
+import { describeSharing } from "./words.js";
+
+const REFRESH_MS = 500;
+/** How long the picture may stand still, a tracker be silent, and no channel open, unremarked. */
+const PATIENCE_MS = { picture: 2500, tracker: 6000, peer: 15000 };
+/** The last second or so of a broadcast is still on screen when the core has finished with it. */
+const ENDING_MS = 1500;
+
+export class Session {
+  #view;
+  #announce;
+  #membership = new AbortController();
+  #swarm;
+  #picture;
+  #sharing;
+  #began = performance.now();
+  /** What the core last said, and when. */
+  #standing = { state: "connecting", since: this.#began };
+  #needsTap = false;
+  #moved;
+  #forwarded = [];
+  #generations = { played: 0, skipped: 0 };
+
+  /** Runs until `signal` aborts. `announce(state, detail)` may be called with no change. */
+  constructor(view, options, announce, signal) {
+    [this.#view, this.#announce] = [view, announce];
+    const pictureListener = {
+      needsTap: () => (this.#needsTap = true),
+      undecodable: () => this.#finish("no-video"),
+    };
+    this.#picture = new Picture(view.video, view.part("canvas"), pictureListener, signal);
+    this.#sharing = new Sharing(view.part("select"), () => this.#applyLimit(), signal);
+    view.part(".start").addEventListener("click", () => this.#picture.resume(), { signal });
+    for (const event of ["loadeddata", "timeupdate"]) {
+      view.video.addEventListener(event, () => this.#notePicture(), { signal });
+    }
+    const refresher = setInterval(() => this.#refresh(), REFRESH_MS);
+    signal.addEventListener("abort", () => {
+      clearInterval(refresher);
+      this.#membership.abort();
+    });
+    this.#refresh();
+    this.#join(options);
+  }
+
+  get stats() {
+    return { ...this.#swarm?.stats, ...this.#generations, delay: this.#picture.delay };
+  }
+
+  async #join(options) {
+    if (typeof RTCPeerConnection !== "function") return this.#finish("no-webrtc");
+    if (!canPlay()) return this.#finish("no-video");
+    const listener = {
+      play: (...generation) => {
+        this.#generations.played += 1;
+        this.#picture.play(...generation);
+      },
+      skip: (generations) => {
+        this.#generations.skipped += generations;
+        this.#picture.skip();
+      },
+      setState: (state, detail) => queueMicrotask(() => this.#onState(state, detail)),
+    };
+    const { signal } = this.#membership;
+    try {
+      const maxUpload = this.#sharing.limit;
+      this.#swarm = await Swarm.join({ ...options, maxUpload, listener, signal });
+      this.#applyLimit();
+    } catch (error) {
+      if (error instanceof BadLink) this.#finish("bad-link", error.message);
+      else if (!signal.aborted) this.#finish("no-core");
+    }
+  }
+
+  #onState(state, detail) {
+    if (state.startsWith("ticket")) return this.#finish(state);
+    if (state === "ended") return setTimeout(() => this.#finish(state), ENDING_MS);
+    this.#standing = { state, detail, since: performance.now() };
+    this.#showState();
+  }
+
+  /** Nothing will change any more. */
+  #finish(state, detail) {
+    if (this.#membership.signal.aborted) return;
+    this.#membership.abort();
+    this.#view.showSharing("");
+    this.#announce(state, detail);
+  }
+
+  #applyLimit() {
+    if (this.#swarm) this.#swarm.maxUpload = this.#sharing.limit;
+    this.#showSharing();
+  }
+
+  #notePicture() {
+    const { readyState, HAVE_CURRENT_DATA, paused } = this.#view.video;
+    if (readyState >= HAVE_CURRENT_DATA) this.#moved = performance.now();
+    this.#needsTap &&= paused;
+    this.#showState();
+  }
+
+  #refresh() {
+    const sample = { at: performance.now(), bytes: this.#swarm?.stats?.forwarded ?? 0 };
+    this.#forwarded = [sample, ...this.#forwarded.slice(0, 4)];
+    this.#showSharing();
+    this.#showState();
+  }
+
+  #showSharing() {
+    if (this.#membership.signal.aborted) return;
+    const [latest, earliest] = [this.#forwarded[0], this.#forwarded.at(-1)];
+    const rate = (8000 * Math.max(0, latest.bytes - earliest.bytes)) / (latest.at - earliest.at || 1);
+    this.#view.showSharing(describeSharing(this.#sharing, this.#swarm?.stats.children ?? 0, rate));
+  }
+
+  #showState() {
+    if (this.#membership.signal.aborted) return;
+    const { state, detail } = this.#standing;
+    const isAdmitted = state === "connecting" || state === "live";
+    this.#announce(...(isAdmitted ? [this.#diagnose()] : [state, detail]));
+  }
+
+  /** The state of a viewer that nobody has turned away. */
+  #diagnose() {
+    const now = performance.now();
+    const reached = this.#swarm?.reached;
+    if (this.#needsTap) return "tap";
+    if (this.#moved) return now - this.#moved < PATIENCE_MS.picture ? "live" : "waiting";
+    if (!reached) return "connecting";
+    if (!reached.tracker) return now - this.#began > PATIENCE_MS.tracker ? "unreachable" : "connecting";
+    if (now - this.#standing.since < PATIENCE_MS.peer) return "connecting";
+    return reached.peer ? "waiting" : "blocked";
+  }
+}

@@ -1,0 +1,54 @@
+// How much the viewer lets the page upload.
+
+const STORAGE_KEY = "swarmcast-upload";
+
+function isMetered() {
+  const { saveData, metered, type } = navigator.connection ?? {};
+  return Boolean(saveData || metered || type === "cellular");
+}
+
+/** Storage may be forbidden, and then the choice lasts only as long as the page. */
+function withStorage(use) {
+  try {
+    return use(localStorage);
+  } catch {
+    return undefined;
+  }
+}
+
+/** Keeps a `<select>`, whose values are "auto" or kbit/s, and calls `changed` when the limit does. */
+export class Sharing {
+  #select;
+  /** Upload is off because data costs money here. A choice made at home does not undo that. */
+  spared = false;
+
+  constructor(select, changed, signal) {
+    this.#select = select;
+    const chosen = () => {
+      this.spared = false;
+      withStorage((storage) => storage.setItem(STORAGE_KEY, select.value));
+      changed();
+    };
+    let wasMetered = isMetered();
+    const moved = () => {
+      if (wasMetered === isMetered()) return;
+      wasMetered = isMetered();
+      this.#reset();
+      changed();
+    };
+    select.addEventListener("change", chosen, { signal });
+    navigator.connection?.addEventListener("change", moved, { signal });
+    this.#reset();
+  }
+
+  #reset() {
+    this.spared = isMetered();
+    this.#select.value = this.spared ? "0" : withStorage((it) => it.getItem(STORAGE_KEY));
+    this.#select.value ||= "auto";
+  }
+
+  /** In kbit/s, or `undefined` for whatever the line can spare. */
+  get limit() {
+    return this.#select.value === "auto" ? undefined : Number(this.#select.value);
+  }
+}

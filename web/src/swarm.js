@@ -1,0 +1,123 @@
+// The protocol core, joined to the browser's connections, requests and clocks.
+
+import init, { Tab } from "../core/core.js";
+import { Alarm } from "./alarm.js";
+import { Connection } from "./connection.js";
+
+const MODULE = new URL("swarmcast.wasm", document.currentScript?.src || location.href);
+const REQUEST_TIMEOUT_MS = 3000;
+/** If the wall clock gains this much on the page's, the machine has slept. */
+const SLEEP_MS = 500;
+
+let loading;
+
+export class BadLink extends Error {}
+
+/**
+ * A member of one broadcast's swarm, until `signal` aborts.
+ * `listener` has `play(bytes, keyframe, delay)`, `skip(generations)` and `setState(name, seconds)`.
+ */
+export class Swarm {
+  /** Whether a tracker has ever replied, and whether a channel has ever opened. */
+  reached = { tracker: false, peer: false };
+  #tab;
+  #alarm;
+  #signal;
+  #configuration;
+  #connections = new Map();
+  #clockGap = Date.now() - performance.now();
+
+  static async join(options) {
+    loading ??= init({ module_or_path: MODULE });
+    const algorithm = { name: "ECDSA", namedCurve: "P-256" };
+    const [certificate] = await Promise.all([
+      RTCPeerConnection.generateCertificate(algorithm),
+      loading,
+    ]);
+    options.signal.throwIfAborted();
+    return new Swarm(options, certificate);
+  }
+
+  constructor({ link, stun, maxUpload, listener, signal }, certificate) {
+    const host = {
+      ...listener,
+      connect: (...details) => this.#connect(...details),
+      accept: (channel, answer) => this.#connections.get(channel).accept(answer),
+      send: (channel, datagram) => this.#connections.get(channel).send(datagram),
+      post: (request, authority, body) => this.#post(request, authority, body.slice()),
+      hangUp: (channel) => {
+        this.#connections.get(channel).close();
+        this.#connections.delete(channel);
+      },
+    };
+    const entropy = crypto.getRandomValues(new Uint8Array(32));
+    try {
+      this.#tab = new Tab(performance.now(), link, entropy, maxUpload, host);
+    } catch (problem) {
+      throw new BadLink(problem);
+    }
+    const [origin, ...trackers] = this.#tab.authorities();
+    const builtIn = [origin, trackers[entropy[0] % trackers.length]].filter(Boolean);
+    const urls = stun ?? builtIn.map((authority) => `stun:${authority}`);
+    this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };
+    this.#signal = signal;
+    this.#alarm = new Alarm(() => this.#call("onTimer"), signal);
+    addEventListener("pagehide", () => this.#call("restart"), { signal });
+    signal.addEventListener("abort", () => queueMicrotask(() => this.#leave()));
+    this.#alarm.ringBy(0);
+  }
+
+  /** In kbit/s; `undefined` for whatever the line can spare. */
+  set maxUpload(kbps) {
+    if (!this.#signal.aborted) this.#tab.setMaxUpload(kbps);
+  }
+
+  get stats() {
+    if (this.#signal.aborted) return undefined;
+    const stats = this.#tab.stats();
+    const { received, forwarded, suppliers, children, uplink, lanes, lag } = stats;
+    stats.free();
+    return { received, forwarded, suppliers, children, uplink, lanes, lag };
+  }
+
+  #call(method, ...details) {
+    if (this.#signal.aborted) return;
+    const now = performance.now();
+    // The page's clock may stop during sleep, and old video would then pass for new.
+    const gap = Date.now() - now;
+    if (gap - this.#clockGap > SLEEP_MS && performance.now() - now < 1) this.#tab.restart(now);
+    this.#clockGap = gap;
+    this.#tab[method](now, ...details);
+    this.#alarm.ringBy(this.#tab.nextTimer());
+  }
+
+  #connect(channel, offer, gathers) {
+    const configuration = { ...this.#configuration, ...(gathers ? {} : { iceServers: [] }) };
+    const listener = {
+      described: (sdp) => this.#call("onDescribed", channel, sdp),
+      datagram: (bytes) => this.#call("onDatagram", channel, bytes),
+      closed: () => this.#call("onClosed", channel),
+      open: () => {
+        this.reached.peer = true;
+        this.#call("onOpen", channel);
+      },
+    };
+    this.#connections.set(channel, new Connection(configuration, offer, listener));
+  }
+
+  async #post(request, authority, body) {
+    const scheme = location.protocol === "https:" ? "https" : "http";
+    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+    const reply = await fetch(`${scheme}://${authority}/mail`, { method: "POST", body, signal })
+      .then((response) => (response.ok ? response.arrayBuffer() : undefined))
+      .catch(() => undefined);
+    this.reached.tracker ||= reply !== undefined;
+    this.#call("onResponse", request, reply && new Uint8Array(reply));
+  }
+
+  #leave() {
+    this.#tab.leave(performance.now());
+    this.#connections.forEach((connection) => connection.close());
+    this.#tab.free();
+  }
+}

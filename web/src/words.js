@@ -1,0 +1,84 @@
+// Everything that the player says. Each state has a mood, a badge, a heading and an explanation.
+
+const ASK = "Ask the broadcaster for a new link.";
+const ticket = (heading) => ["stopped", "No entry", heading, ASK];
+
+const STATES = {
+  connecting: ["busy", "Connecting", "Connecting…", "Finding other viewers to watch with."],
+  queued: ["busy", "In line", "You’re in line", "The picture will start as soon as there is room."],
+  live: ["live", "Live", "", ""],
+  tap: ["tap", "Live", "The broadcast is on", "Tap to watch."],
+  waiting: ["busy", "Waiting", "Waiting for the picture…", "It will carry on by itself."],
+  full: [
+    "stopped",
+    "Full",
+    "This broadcast is full",
+    "Keep this page open, and it will start if a place comes free.",
+  ],
+  shed: [
+    "stopped",
+    "Full",
+    "The broadcast has run out of room",
+    "Keep this page open, and it will carry on when a place comes free.",
+  ],
+  ended: ["ended", "Ended", "The broadcast has ended", "Thank you for watching."],
+  unreachable: [
+    "busy",
+    "Offline",
+    "Can’t reach the broadcast",
+    "It may not have started, or you may be offline. Still trying.",
+  ],
+  blocked: [
+    "busy",
+    "Blocked",
+    "Can’t connect to other viewers",
+    "Your network, VPN or an extension may be blocking WebRTC. Still trying.",
+  ],
+  "ticket-missing": [
+    "stopped",
+    "No entry",
+    "This broadcast needs a ticket",
+    "Open the link that came with your ticket.",
+  ],
+  "ticket-invalid": ticket("Your ticket isn’t for this broadcast"),
+  "ticket-expired": ticket("Your ticket has expired"),
+  "ticket-shared": ticket("Your ticket is in use in too many places"),
+  "bad-link": ["stopped", "Error", "This link doesn’t work", ASK],
+  "no-webrtc": [
+    "stopped",
+    "Error",
+    "This browser has no WebRTC",
+    "The video comes from other viewers through it. Turn it on, or try another browser.",
+  ],
+  "no-video": [
+    "stopped",
+    "Error",
+    "This browser can’t play this video",
+    "Update it, or try another browser.",
+  ],
+  "no-core": [
+    "stopped",
+    "Error",
+    "The player didn’t load",
+    "Reload the page. It needs a recent browser with WebAssembly turned on.",
+  ],
+};
+
+const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+
+/** `detail` is the seconds to wait in a queue, or what is wrong with a link. */
+export function describeState(state, detail) {
+  const [mood, badge, heading, explanation] = STATES[state];
+  const wait = detail < 90 ? `${Math.ceil(detail / 5) * 5} seconds` : `${Math.round(detail / 60)} minutes`;
+  const particular =
+    state === "queued" ? `The picture should start in about ${wait}.` : sentence(`${detail}`);
+  return { mood, badge, heading, explanation: detail ? particular : explanation };
+}
+
+export function describeSharing({ limit, spared }, viewers, bitsPerSecond) {
+  if (spared) return "Not uploading, to save your data";
+  if (limit === 0) return "Not uploading";
+  if (viewers === 0) return "You’ll pass the video on to other viewers";
+  const rate = (bitsPerSecond / 1e6).toFixed(1);
+  return `Uploading ${rate} Mbit/s to ${viewers} ${viewers === 1 ? "viewer" : "viewers"}`;
+}

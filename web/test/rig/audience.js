@@ -1,0 +1,103 @@
+// A crowd of browsers on home links, whose tabs close and open, and what their screens showed.
+
+import { readFileSync, readdirSync, readlinkSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { launch, newProfile, open, read } from "./browser.js";
+import { FRAMES_PER_S } from "./clip.js";
+
+export const LOSS = 0.05;
+/** A server's link: no limit of its own, and near the middle of the network. */
+export const SERVER = { delay_ms: 5, loss: LOSS };
+const ARRIVALS_MS = 8000;
+/** One tab closes this often, which for 16 viewers is three quarters of them a minute. */
+const CHURN_MS = 5000;
+const AWAY_MS = 2000;
+const STALL_MS = 500;
+
+/** Uplinks spread log-evenly from 0.5 to 20 Mbit/s and delays from 5 to 25 ms, in a mixed order. */
+export function homeLink(index, count) {
+  const spread = (step) => ((index * step + 5) % count) / (count - 1);
+  return { kbps: 500 * 40 ** spread(7), delay_ms: 5 + 20 * spread(3), loss: LOSS, filters: true };
+}
+
+/** CPU seconds used so far by every process on these hosts. */
+export function cpuSeconds(hosts) {
+  const namespaces = new Set(hosts.map(({ pid }) => readlinkSync(`/proc/${pid}/ns/net`)));
+  const ticks = readdirSync("/proc").flatMap((pid) => {
+    try {
+      if (!Number(pid) || !namespaces.has(readlinkSync(`/proc/${pid}/ns/net`))) return [];
+      return readFileSync(`/proc/${pid}/stat`, "utf8").split(") ").at(-1).split(" ").slice(11, 15);
+    } catch {
+      return [];
+    }
+  });
+  return ticks.reduce((sum, it) => sum + Number(it), 0) / 100;
+}
+
+/** A browser for each link, started and idle. */
+export function gather(network, links, browserArgs) {
+  const seat = async (link) => {
+    const host = await network.addHost(link);
+    const profile = await newProfile(await launch(host, browserArgs));
+    await profile.newPage();
+    return { link, host, profile };
+  };
+  return Promise.all(links.map(seat));
+}
+
+/** Has them watch `url` for `seconds`. Returns one visit for each tab that was opened. */
+export async function watch(seats, url, seconds) {
+  const [began, visits] = [Date.now(), []];
+  const at = (ms) => sleep(Math.max(0, began + ms - Date.now()));
+  const closings = seats.map(() => []);
+  for (let nth = 0, ms = ARRIVALS_MS + 2 * CHURN_MS; ms < seconds * 1000 - 12_000; ms += CHURN_MS) {
+    closings[(nth * 5) % seats.length].push({ ms, silently: nth++ % 2 === 1 });
+  }
+  const attend = async ({ link, host, profile }, index) => {
+    await at((ARRIVALS_MS * index) / seats.length);
+    for (const { ms, silently } of [...closings[index], { ms: seconds * 1000 }]) {
+      const page = await open(profile, url);
+      await at(ms);
+      visits.push({ link, closedAt: Date.now(), errors: page.errors, ...(await read(page)) });
+      if (silently === undefined) return;
+      await host.setCut(silently);
+      await page.close();
+      await at(ms + AWAY_MS);
+      await host.setCut(false);
+    }
+  };
+  await Promise.all(seats.map(attend));
+  return visits;
+}
+
+function percentiles(values) {
+  const sorted = values.toSorted((a, b) => a - b);
+  const at = (share) => Number(sorted[Math.floor(share * (sorted.length - 1))]?.toFixed(2));
+  return { p50: at(0.5), p90: at(0.9), max: at(1) };
+}
+
+/** Figures from what was on screen, for a clip whose first frame went in at `began`. */
+export function summarise(visits, began) {
+  const total = (of) => visits.reduce((sum, visit) => sum + of(visit), 0);
+  const first = ({ sightings }) => sightings[0]?.at ?? Infinity;
+  const watchedMs = (visit) => Math.max(0, visit.closedAt - first(visit));
+  // A frame is as old as it gets just before the next one seen, or the tab's closing, replaces it.
+  const spells = visits.flatMap(({ sightings, closedAt }) =>
+    sightings.map(({ at, frame }, index) => {
+      const until = sightings[index + 1]?.at ?? closedAt;
+      return { ms: until - at, age: (until - began) / 1000 - frame / FRAMES_PER_S };
+    }),
+  );
+  const stalls = spells.filter(({ ms }) => ms > STALL_MS);
+  const [played, skipped] = [total((it) => it.played), total((it) => it.skipped)];
+  return {
+    tabs: visits.length,
+    played: played / (played + skipped),
+    delay_s: percentiles(spells.map(({ age }) => age)),
+    first_picture_s: percentiles(visits.map((it) => (first(it) - it.openedAt) / 1000)),
+    after_loading_s: percentiles(visits.map((it) => (first(it) - it.playerAt) / 1000)),
+    stalls: stalls.length,
+    stalled: stalls.reduce((sum, { ms }) => sum + ms, 0) / total(watchedMs),
+    watched_s: total(watchedMs) / 1000,
+  };
+}

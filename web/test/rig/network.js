@@ -1,0 +1,70 @@
+// Hosts in network namespaces of their own, joined by router.py. Nothing can leave them.
+// Run under `unshare --map-root-user --net`, so that no privilege is needed.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+import { fileURLToPath } from "node:url";
+
+export const here = (path) => fileURLToPath(new URL(path, import.meta.url));
+
+class Host {
+  constructor(network, ip, pid) {
+    Object.assign(this, { network, ip, pid });
+  }
+
+  /** Starts a program on this host. It ends when the network does. */
+  spawn(command, args, options = {}) {
+    return this.network.spawn("nsenter", ["--net", "--target", this.pid, command, ...args], options);
+  }
+
+  /** IP bytes: `sent` in all, and the `peak` of any sliding second. */
+  traffic() {
+    return this.network.ask({ verb: "read", ip: this.ip });
+  }
+
+  setCut(cut) {
+    return this.network.ask({ verb: "cut", ip: this.ip, cut });
+  }
+}
+
+export class Network {
+  #children = [];
+  #router = this.spawn("python3", [here("router.py")], { stdio: ["pipe", "pipe", "inherit"] });
+  #replies = createInterface(this.#router.stdout)[Symbol.asyncIterator]();
+  #turn = Promise.resolve();
+  #hosts = 0;
+  #cleanUps = [];
+
+  /** `link` may have `kbps` up, `delay_ms` each way, `loss`, and `filters` like a home router's. */
+  async addHost(link = {}) {
+    const ip = `10.7.${++this.#hosts}.2`;
+    const holder = this.spawn("unshare", ["--net", "sh", "-c", "echo; exec cat"]);
+    await once(holder.stdout, "data");
+    await this.ask({ verb: "add", ip, pid: holder.pid, ...link });
+    return new Host(this, ip, holder.pid);
+  }
+
+  spawn(command, args, options = {}) {
+    const child = spawn("setpriv", ["--pdeathsig", "KILL", command, ...args], options);
+    child.stdin?.on("error", () => {});
+    this.#children.push(child);
+    return child;
+  }
+
+  ask(command) {
+    return (this.#turn = this.#turn.then(async () => {
+      this.#router.stdin.write(`${JSON.stringify(command)}\n`);
+      return JSON.parse((await this.#replies.next()).value);
+    }));
+  }
+
+  onClose(cleanUp) {
+    this.#cleanUps.push(cleanUp);
+  }
+
+  async close() {
+    await Promise.allSettled(this.#cleanUps.map(async (cleanUp) => cleanUp()));
+    this.#children.forEach((child) => child.kill("SIGKILL"));
+  }
+}

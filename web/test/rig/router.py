@@ -1,0 +1,107 @@
+"""The internet between network namespaces: uplinks, queues, delay, loss and home routers.
+
+Kernels without netem cannot delay packets, so each host's only interface is a TUN device that ends
+here. Commands come as JSON lines on standard input, and each gets one line in reply.
+"""
+
+import collections
+import fcntl
+import heapq
+import itertools
+import json
+import os
+import random
+import select
+import socket
+import struct
+import subprocess
+import sys
+import time
+
+TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
+QUEUE_S = 0.2
+
+
+class Host:
+    def __init__(self, pid, ip, kbps=None, delay_ms=0, loss=0, filters=False):
+        self.bytes_per_s = kbps * 125 if kbps else float("inf")
+        self.delay_s, self.loss, self.cut = delay_ms / 1000, loss, False
+        # Like a home router, it may let in only replies.
+        self.sent_to = set() if filters else None
+        self.free_at = 0
+        self.sent = self.peak = self.in_last_second = 0
+        self.last_second = collections.deque()
+        self.tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.ioctl(self.tun, TUNSETIFF, struct.pack("16sH22x", b"eth0", IFF_TUN_NO_PI))
+        subprocess.run(["ip", "link", "set", "eth0", "netns", str(pid)], check=True)
+        steps = (
+            f"addr add {ip}/16 dev eth0\nlink set eth0 up txqueuelen 5000\n"
+            "link set lo up\nroute add default dev eth0\n"
+        )
+        inside = ["nsenter", "--net", "--target", str(pid), "ip", "-batch", "-"]
+        subprocess.run(inside, input=steps, text=True, check=True)
+
+    def send(self, now, size):
+        """Counts a packet, and returns when it leaves the uplink, unless the queue is full."""
+        self.sent += size
+        self.in_last_second += size
+        self.last_second.append((now, size))
+        while self.last_second[0][0] <= now - 1:
+            self.in_last_second -= self.last_second.popleft()[1]
+        self.peak = max(self.peak, self.in_last_second)
+        if self.free_at - now > QUEUE_S:
+            return None
+        self.free_at = max(self.free_at, now) + size / self.bytes_per_s
+        return self.free_at
+
+
+class Router:
+    def __init__(self):
+        self.by_ip, self.by_tun, self.flights = {}, {}, []
+        self.order, self.dice = itertools.count(), random.Random(1)
+        self.poller = select.epoll()
+        self.poller.register(sys.stdin, select.EPOLLIN)
+
+    def obey(self, verb, ip, **details):
+        if verb == "add":
+            host = Host(ip=ip, **details)
+            self.by_ip[socket.inet_aton(ip)] = self.by_tun[host.tun] = host
+            self.poller.register(host.tun, select.EPOLLIN)
+        host = self.by_ip[socket.inet_aton(ip)]
+        if verb == "cut":
+            host.cut = details["cut"]
+        return {"sent": host.sent, "peak": host.peak}
+
+    def forward(self, sender, packet):
+        receiver = self.by_ip.get(packet[16:20]) if packet[0] == 0x45 else None
+        if receiver is None:
+            return
+        leaves = sender.send(time.monotonic(), len(packet))
+        if sender.sent_to is not None:
+            sender.sent_to.add(packet[16:24])
+        if leaves is None or sender.cut or self.dice.random() < min(sender.loss, receiver.loss):
+            return
+        arrives = leaves + sender.delay_s + receiver.delay_s
+        heapq.heappush(self.flights, (arrives, next(self.order), receiver, packet))
+
+    def deliver(self):
+        while self.flights and self.flights[0][0] <= time.monotonic():
+            _, _, host, packet = heapq.heappop(self.flights)
+            flow = packet[12:16] + packet[22:24] + packet[20:22]
+            if not host.cut and (host.sent_to is None or flow in host.sent_to):
+                os.write(host.tun, packet)
+
+    def run(self):
+        while True:
+            wait = max(0, self.flights[0][0] - time.monotonic()) if self.flights else -1
+            for ready, _ in self.poller.poll(wait):
+                if ready in self.by_tun:
+                    self.forward(self.by_tun[ready], os.read(ready, 2048))
+                elif line := sys.stdin.readline():
+                    print(json.dumps(self.obey(**json.loads(line))), flush=True)
+                else:
+                    return
+            self.deliver()
+
+
+Router().run()
