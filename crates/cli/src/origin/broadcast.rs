@@ -75,16 +75,16 @@ impl Broadcast {
     /// Returns whether it stopped with input perhaps left over.
     fn take_input(&mut self) -> Result<bool> {
         for _ in 0..CHUNKS_PER_TURN {
-            let ingest = self.ingest.as_ref().filter(|_| self.recorder.has_room());
+            let ingest = self.ingest.as_mut().filter(|_| self.recorder.has_room());
             let origin = self.driver.role_mut();
             match ingest.map_or(Ok(None), Ingest::poll)? {
                 None => return Ok(false),
-                Some(Input::Packets(chunk, damage)) => {
-                    origin.ingest(clock::now(), &chunk.packets, chunk.keyframe);
+                Some((came, Input::Packets(chunk, damage))) => {
+                    origin.ingest(came, &chunk.packets, chunk.keyframe);
                     self.read_bytes += chunk.packets.len() as u64;
                     self.damage = damage;
                 }
-                Some(Input::End(damage)) => {
+                Some((_, Input::End(damage))) => {
                     origin.finish(clock::now());
                     (self.ingest, self.damage) = (None, damage);
                 }

@@ -93,3 +93,21 @@ fn a_full_disk_stops_the_origin_and_nothing_unrecorded_is_played() {
     logged = rig.logged();
     viewers.iter().for_each(|viewer| assert_played_only_what_was_logged(viewer, &logged));
 }
+
+#[test]
+fn what_waited_in_the_pipe_of_a_paused_origin_is_not_played_as_if_it_were_new() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
+    let encoder = Encoder::start(&mut origin);
+    let mut viewers = rig.viewers(3);
+    watch_on(&viewers, 20);
+    origin.signal(Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    origin.signal(Signal::CONT);
+    watch_on(&viewers, 30);
+    let tape = encoder.finish();
+    for viewer in &mut viewers {
+        viewer.process.succeeds();
+        viewer.assert_kept_its_promises(&viewer.output(), &tape);
+    }
+}

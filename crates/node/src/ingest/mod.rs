@@ -1,5 +1,6 @@
 //! Reads the origin's input on a thread of its own: a pipe, a file, or one encoder after another.
 
+mod arrival;
 mod ffmpeg;
 mod file;
 mod flv;
@@ -14,9 +15,13 @@ use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::task::Waker;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use swarmcast_proto::Instant;
+
+use self::arrival::Arrivals;
 use self::schedule::Schedule;
+use crate::clock;
 use crate::ts::{Chunk, Damage, Reader, TsError};
 
 /// Small enough to pace a file smoothly.
@@ -68,6 +73,7 @@ pub enum Protocol {
 pub struct Ingest {
     inputs: Receiver<Result<Input, IngestError>>,
     notices: Receiver<String>,
+    arrivals: Arrivals,
 }
 
 impl Ingest {
@@ -98,7 +104,7 @@ impl Ingest {
         waker: Waker,
     ) -> Result<(Self, SocketAddr), IngestError> {
         let (ingest, inlet) = Self::new(waker);
-        let (sessions, arrivals) = mpsc::sync_channel(0);
+        let (sessions, admitted) = mpsc::sync_channel(0);
         let door = Door { sessions, notices: inlet.notices.clone() };
         let bound = match protocol {
             Protocol::Srt(passphrase) => srt::listen(address, passphrase, door),
@@ -106,7 +112,7 @@ impl Ingest {
             Protocol::Udp => udp::listen(address, door),
         }?;
         inlet.run(move |inlet| {
-            inlet.read_sessions(&arrivals, end_after);
+            inlet.read_sessions(&admitted, end_after);
             Ok(())
         });
         Ok((ingest, bound))
@@ -116,16 +122,19 @@ impl Ingest {
         let (inputs, notices) = (mpsc::sync_channel(QUEUE), mpsc::sync_channel(NOTICES));
         let inlet =
             Inlet { inputs: inputs.0, notices: notices.0, waker, damage: Damage::default() };
-        (Self { inputs: inputs.1, notices: notices.1 }, inlet)
+        (Self { inputs: inputs.1, notices: notices.1, arrivals: Arrivals::default() }, inlet)
     }
 
-    /// The next thing read, if any. Do not call it again after the end, or an error.
-    pub fn poll(&self) -> Result<Option<Input>, IngestError> {
-        match self.inputs.try_recv() {
-            Ok(item) => item.map(Some),
-            Err(TryRecvError::Empty) => Ok(None),
-            Err(TryRecvError::Disconnected) => Err(io::Error::other("its reader has gone").into()),
-        }
+    /// The next thing read, if any, and when it came, erring early. Call it at every turn of the
+    /// driver, but not after the end or an error.
+    pub fn poll(&mut self) -> Result<Option<(Instant, Input)>, IngestError> {
+        let input = match self.inputs.try_recv() {
+            Ok(item) => Some(item?),
+            Err(TryRecvError::Empty) => None,
+            Err(TryRecvError::Disconnected) => Err(io::Error::other("its reader has gone"))?,
+        };
+        let came = self.arrivals.date(clock::now(), input.is_some());
+        Ok(input.map(|input| (came, input)))
     }
 
     /// News of encoders coming, going and being refused, in sentences for the operator.
@@ -180,9 +189,9 @@ impl Inlet {
     }
 
     /// An encoder's mistake is its own: the broadcast waits for the next one.
-    fn read_sessions(&mut self, arrivals: &Receiver<Session>, end_after: Option<Duration>) {
+    fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
         let mut patience = Duration::MAX;
-        while let Ok(Session { stream, route }) = arrivals.recv_timeout(patience) {
+        while let Ok(Session { stream, route }) = admitted.recv_timeout(patience) {
             let _ = self.notices.try_send(format!("An encoder connected {route}."));
             let notice = match self.read(stream, None, false) {
                 Ok(()) => "The encoder has gone; viewers wait for it to come back.".into(),
@@ -201,7 +210,8 @@ impl Inlet {
         mut schedule: Option<Schedule>,
         mut started: bool,
     ) -> Result<(), IngestError> {
-        let (mut reader, mut buffer, began) = (Reader::default(), [0; READ_BYTES], Instant::now());
+        let (mut reader, mut buffer, began) =
+            (Reader::default(), [0; READ_BYTES], std::time::Instant::now());
         let earlier = self.damage;
         loop {
             let len = match input.read(&mut buffer) {

@@ -186,7 +186,7 @@ impl Origin {
     fn sign(&mut self, now: Instant, cut: Cut) {
         let manifest = Manifest {
             id: self.next,
-            time: cut.began - self.epoch_began,
+            time: (cut.began - self.epoch_began).max(Span::ZERO),
             bitrate: self.cutter.bitrate(now).min(Manifest::MAX_BITRATE),
             keyframe: cut.keyframe,
             last: cut.bytes.is_empty(),
