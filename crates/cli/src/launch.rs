@@ -15,7 +15,7 @@ pub enum Choice {
     Ffplay,
 }
 
-const VLC_FLAGS: &str = "--play-and-exit --no-one-instance --network-caching=500";
+const VLC_FLAGS: &str = "--play-and-exit --network-caching=500";
 
 /// Programs in order of preference, with the flags that make each start at once and leave at the end.
 const PROGRAMS: [(Choice, &str, &str); 4] = [

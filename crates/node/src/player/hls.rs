@@ -132,11 +132,6 @@ impl Segmenter {
     pub fn segment(&self, number: u64) -> Option<Arc<Vec<u8>>> {
         self.done.iter().find(|it| it.number == number).map(|it| it.bytes.clone())
     }
-
-    /// Whether no segment is to come after this one.
-    pub fn is_last(&self, number: u64) -> bool {
-        self.ended && self.done.back().is_none_or(|it| it.number <= number)
-    }
 }
 
 #[cfg(test)]
@@ -185,11 +180,10 @@ mod tests {
     #[test]
     fn old_segments_leave_and_the_breaks_among_them_are_still_counted() {
         let mut segmenter = segmented(&format!("KpRp{}", "Kp".repeat(20)));
-        assert!(!segmenter.is_last(21));
         segmenter.end();
         let playlist = segmenter.playlist().unwrap();
         assert!(playlist.contains("MEDIA-SEQUENCE:16\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
-        assert!(playlist.ends_with("hls/21.ts\n#EXT-X-ENDLIST\n") && segmenter.is_last(21));
+        assert!(playlist.ends_with("hls/21.ts\n#EXT-X-ENDLIST\n"));
         assert!(segmenter.segment(9).is_none() && segmenter.segment(10).is_some());
     }
 

@@ -45,7 +45,7 @@ struct Audience {
     recent: Vec<Cue>,
     closed: bool,
     segments: Segmenter,
-    /// When an HLS player that has more to fetch was last heard from.
+    /// When an HLS player was last heard from.
     hls_heard: Option<Instant>,
 }
 
@@ -141,7 +141,7 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
         Resource::Segment(number) => {
             let mut audience = shared.audience();
             let segment = audience.segments.segment(number);
-            audience.hls_heard = (!audience.segments.is_last(number)).then(clock::now);
+            audience.hls_heard = Some(clock::now());
             drop(audience);
             match segment {
                 Some(bytes) => request.answer(&mut stream, MPEG_TS, &bytes),

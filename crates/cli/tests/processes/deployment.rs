@@ -1,0 +1,64 @@
+//! The commands in `deploy/` start a swarm, and stop it cleanly on SIGTERM.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::rig::*;
+
+/// The arguments on the line of a file in `deploy/` that has them after `marker`.
+fn arguments_in(file: &str, marker: &str) -> String {
+    let text = fs::read_to_string(format!("{}/../../deploy/{file}", env!("CARGO_MANIFEST_DIR")));
+    let line = text.unwrap().split_once(marker).unwrap().1.lines().next().unwrap().to_owned();
+    line.replace(['[', ']', ',', '"'], " ")
+}
+
+fn unit(rig: &Rig, role: &str) -> Process {
+    let line = arguments_in(&format!("systemd/swarmcast-{role}.service"), "/bin/swarmcast ");
+    rig.spawn(&line.replace("%d/", "").replace("%S/swarmcast", "data"))
+}
+
+/// Its fixed ports are changed for free ones.
+fn pod(rig: &Rig, role: &str, link: &str) -> Process {
+    let line = arguments_in(&format!("kubernetes/{role}.yaml"), "args:");
+    let (before, port_and_after) = line.split_once("$(POD_IP):").unwrap();
+    let after = port_and_after.trim_start_matches(char::is_numeric);
+    rig.spawn(
+        &format!("{before}127.0.0.1:0{after} --listen 127.0.0.1:0").replace("/secret/link", link),
+    )
+}
+
+/// The shipped config file, edited as an operator would.
+fn configure(rig: &Rig) {
+    let mut config = String::from_utf8(rig.output_of("config")).unwrap();
+    for (shipped, edited) in [
+        ("\n#cap =", "\ncap ="),
+        ("\n#link = \"/etc/swarmcast/link", "\nlink = \"data/link"),
+        ("\n#link = \"/etc/swarmcast/relay-link", "\nlink = \"relay-link"),
+        ("\nlisten = ", "\nlisten = '127.0.0.1:0' # "),
+    ] {
+        config = config.replace(shipped, edited);
+    }
+    fs::write(rig.path("config"), config).unwrap();
+}
+
+#[test]
+fn the_units_and_manifests_start_their_servers_which_leave_cleanly_on_sigterm() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    configure(&rig);
+    let mut origin = unit(&rig, "origin");
+    origin.wait_to_say("Watch with");
+    let _encoder = Encoder::start(&mut origin);
+    fs::write(rig.path("relay-link"), rig.output_of("ticket --data data --relay")).unwrap();
+    let relays = [unit(&rig, "relay"), pod(&rig, "relay", "relay-link")];
+    let trackers = [unit(&rig, "tracker"), pod(&rig, "tracker", "data/link")];
+    relays.iter().for_each(|relay| relay.wait_to_say("relaying"));
+    trackers.iter().for_each(|tracker| tracker.wait_to_say("Tracking"));
+    watch_on(&[Viewer::recording(&rig.link(), "")], 10);
+
+    for mut server in relays.into_iter().chain(trackers).chain([origin]) {
+        server.signal(Signal::TERM);
+        server.succeeds();
+    }
+    assert!(!rig.logged().is_empty());
+}

@@ -1,0 +1,23 @@
+# From the repository's root:
+#   docker build -f deploy/Dockerfile -t swarmcast .                       with ffmpeg, for an origin
+#   docker build -f deploy/Dockerfile -t swarmcast:slim --target slim .    for trackers and relays
+# Run it with --network host: the swarm must see viewers' own addresses.
+
+FROM rust:1-bookworm AS build
+WORKDIR /src
+COPY . .
+RUN cargo build --release --locked --package swarmcast && strip target/release/swarmcast
+
+FROM debian:bookworm-slim AS slim
+COPY --from=build /src/target/release/swarmcast /usr/local/bin/
+RUN install -d -o 65532 -g 65532 /data
+WORKDIR /data
+USER 65532:65532
+ENTRYPOINT ["swarmcast"]
+
+FROM slim
+USER root
+RUN apt-get update && apt-get install -y --no-install-recommends ffmpeg && rm -rf /var/lib/apt/lists/*
+USER 65532:65532
+VOLUME /data
+CMD ["origin", "--config=/data/swarmcast.toml", "--data=/data"]
