@@ -3,7 +3,7 @@
 # A Rust that setup has only just installed is not on the caller's PATH yet.
 CARGO := . scripts/rust-path.sh && cargo
 
-.PHONY: build demo test soak bench
+.PHONY: build demo test soak fuzz bench
 
 build:
 	@scripts/setup.sh
@@ -24,6 +24,11 @@ test:
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)
+
+# make fuzz [SECONDS=600] [TARGETS="wire ts log watch_link neighbour"]
+fuzz:
+	@scripts/setup.sh c++
+	@scripts/fuzz.sh $(or $(SECONDS),600) $(TARGETS)
 
 bench:
 	@scripts/setup.sh ffmpeg

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Installs whatever is missing of a C compiler, Rust, and the extras named: ffmpeg, linters, make, routers.
+# Installs whatever is missing of a C compiler, Rust, and the extras named:
+# c++, ffmpeg, linters, make, routers.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -44,6 +45,7 @@ install_rust() {
 
 packages=()
 has cc || packages+=(gcc libc6-dev)
+if wants c++ && ! has c++; then packages+=(g++); fi
 if wants make && ! has make; then packages+=(make); fi
 if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
 if wants routers && [[ $(uname) == Linux ]]; then

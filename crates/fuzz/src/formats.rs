@@ -1,0 +1,60 @@
+//! The parsers that read what strangers write.
+
+use swarmcast_node::ts::{PACKET_BYTES, Packet, Reader};
+use swarmcast_proto::link::{Node, NodeConfig, Outbox};
+use swarmcast_proto::wire::{Down, Postcard, Up};
+use swarmcast_proto::{Fidelity, Instant, MAX_MESSAGE, Span, WatchLink};
+
+/// Whatever parses is written back to the same meaning, and no datagram earns a stranger more than
+/// three times its length from an origin.
+pub fn wire(input: &[u8]) {
+    let message = &input[..input.len().min(MAX_MESSAGE)];
+    if let Some(down) = Down::parse(message) {
+        assert_eq!(Down::parse(&down.write()).as_ref(), Some(&down));
+    }
+    if let Some(up) = Up::parse(message) {
+        assert_eq!(Up::parse(&up.write()), Some(up));
+    }
+    if let Some(postcard) = Postcard::parse(message) {
+        assert_eq!(Postcard::parse(&postcard.write()), Some(postcard));
+    }
+
+    let (now, mut out) = (Instant::ZERO, Outbox::default());
+    let config =
+        NodeConfig { stream: crate::key().stream(), seed: [1; 32], cap: None, max_links: 4 };
+    let mut node: Node<_> = Node::new(crate::origin(0, 1, Fidelity::REAL, now), config, now);
+    node.handle_datagram(now, ([64, 0, 0, 1], 1).into(), &mut input.to_vec(), &mut out);
+    node.handle_timer(now + Span::secs(1), &mut out);
+    assert!(out.iter().map(|it| it.datagram.len()).sum::<usize>() <= 3 * input.len());
+}
+
+/// Every input byte is passed on in a whole, unchanged packet, or counted as damage. The first byte
+/// chooses how much is read at a time.
+pub fn ts(input: &[u8]) {
+    let Some((&step, stream)) = input.split_first() else { return };
+    let (mut reader, mut chunks) = (Reader::default(), Vec::new());
+    for bytes in stream.chunks(1 + usize::from(step).pow(2) / 16) {
+        let Ok(ready) = reader.push(bytes) else { return };
+        chunks.extend(ready);
+    }
+    let Ok(last) = reader.finish() else { return };
+    let (mut rest, mut passed) = (stream, 0);
+    for chunk in chunks.into_iter().chain(last) {
+        let (packets, ragged) = chunk.packets.as_chunks::<PACKET_BYTES>();
+        assert!(ragged.is_empty());
+        for packet in packets {
+            let at = rest.windows(PACKET_BYTES).position(|it| it == packet).expect("in the input");
+            (rest, passed) = (&rest[at + PACKET_BYTES..], passed + PACKET_BYTES);
+            Packet(packet).clock();
+        }
+    }
+    assert_eq!(passed as u64 + reader.damage().bytes, stream.len() as u64);
+}
+
+/// Any text gives a link that prints back as itself, or an error that is safe to put on a terminal.
+pub fn watch_link(input: &[u8]) {
+    match String::from_utf8_lossy(input).parse::<WatchLink>() {
+        Ok(link) => assert_eq!(link.to_string().parse(), Ok(link)),
+        Err(error) => assert!(!error.to_string().contains(char::is_control)),
+    }
+}

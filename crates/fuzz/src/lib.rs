@@ -1,0 +1,36 @@
+//! Fuzz targets. Each takes any bytes, and panics if they break something that must always hold.
+//!
+//! `make fuzz` searches for such bytes; `make test` replays the inputs in `corpus/`.
+
+mod formats;
+mod log;
+mod neighbour;
+mod script;
+
+pub use formats::{ts, watch_link, wire};
+pub use log::log;
+pub use neighbour::neighbour;
+use swarmcast_proto::{
+    Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, Span, TicketPolicy,
+};
+
+const MAX_DELAY: Span = Span::secs(8);
+
+fn key() -> SigningKey {
+    SigningKey::from_bytes(&[7; 32])
+}
+
+/// An origin with an empty disk. Its cap is too small for three viewers to do without each other.
+fn origin(run: u8, wall_clock: u64, fidelity: Fidelity, now: Instant) -> Origin {
+    let config = OriginConfig {
+        key: key(),
+        tickets: TicketPolicy::default(),
+        cap: Rate::kbps(2_500),
+        max_delay: MAX_DELAY,
+        last_epoch: None,
+        wall_clock,
+        seed: [run; 32],
+        fidelity,
+    };
+    Origin::new(config, now)
+}
