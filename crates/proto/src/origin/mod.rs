@@ -37,8 +37,8 @@ const LANES_A_RANGE: usize = 64;
 /// How long after the end the origin goes on serving, at least.
 const LINGER: Span = Span::secs(1);
 
-/// What an origin is told.
-#[derive(Clone, Debug)]
+/// What an origin is told. Its seed is a secret, so it cannot be printed.
+#[derive(Clone)]
 pub struct OriginConfig {
     /// Signs the stream.
     pub key: SigningKey,

@@ -40,8 +40,8 @@ const MAIL_WINDOW: Span = Span::micros(LONGEST_HOLD.as_micros() * 3 / 4);
 /// Long enough for its connection to close between adverts.
 const LEAST_MAIL_INTERVAL: Span = Span::secs(3);
 
-/// What a tracker is told.
-#[derive(Clone, Debug)]
+/// What a tracker is told. Its seed is a secret, so it cannot be printed.
+#[derive(Clone)]
 pub struct TrackerConfig {
     /// The stream that it serves.
     pub stream: StreamKey,

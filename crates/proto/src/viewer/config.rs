@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use crate::{Fidelity, Rate, Span, StreamKey, Ticket};
 
 /// All that a viewer knows at the start. Its upload rate, its NAT and the time are not among it.
-#[derive(Clone, Debug)]
+/// Its seed is a secret, so it cannot be printed.
+#[derive(Clone)]
 pub struct ViewerConfig {
     /// Whose signature to trust.
     pub stream: StreamKey,

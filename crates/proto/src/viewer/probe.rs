@@ -17,6 +17,8 @@ const RESOLVED_GAP: Span = Span::millis(7);
 const LONG_TRAIN: (Span, u8, u8) = (Span::millis(100), 14, 36);
 /// Even that cannot resolve a shorter gap.
 const LEAST_GAP: Span = Span::micros(200);
+/// One supplier does the timing, so it must not be able to rule out uploading for good.
+const MOST_GAP: Span = Span::millis(60);
 const TIMEOUT: Span = Span::millis(700);
 
 pub(super) struct Prober {
@@ -66,7 +68,7 @@ impl Prober {
     /// The uplink's rate, if this answers our latest train.
     pub fn on_measured(&mut self, link: LinkId, train: u8, gap: Span) -> Option<Rate> {
         self.pending.take_if(|(asked, _)| *asked == link && train == self.train)?;
-        let gap = gap.max(LEAST_GAP);
+        let gap = gap.clamp(LEAST_GAP, MOST_GAP);
         let again = self.length == Some(SHORT_TRAIN) && gap < RESOLVED_GAP;
         let (lasting, least, most) = LONG_TRAIN;
         self.length = again.then(|| {

@@ -1,5 +1,7 @@
 //! Linked neighbours that lie, frame others or take too much. The rig fails any honest one shunned.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::Digest;
 use swarmcast_proto::wire::*;
 use swarmcast_proto::*;
@@ -54,19 +56,41 @@ fn a_supplier_that_lies_about_lengths_and_places_gets_nobody_else_shunned() {
 
 #[test]
 fn a_supplier_with_a_wild_clock_does_not_make_its_children_wait_for_everyone() {
-    let mut swarm = Swarm::playing(8);
-    let mut flip = 0;
-    // It withholds its data, so that its children must pull, and has them see seconds of jitter.
+    let (mut swarm, mut frozen) = (Swarm::playing(12), Status::default());
+    // Loss makes viewers pull, which they do once they have allowed for jitter.
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    swarm.meddler = Some(Box::new(move |it| if rng.random_bool(0.1) { vec![] } else { vec![it] }));
+    // The liar's clock moves in jumps of two seconds, and all else seems overtaken.
     swarm.corrupt(move |down| {
-        let mut bare = |_| {
-            flip ^= 0x4000;
-            let status = Status { stamp: Stamp(down.status.stamp.0 ^ flip), ..down.status };
-            Down { status, body: DownBody::Bare }.write().to_vec()
-        };
-        (0..40).map(&mut bare).collect()
+        let jumps = down.status.stamp.since(frozen.stamp).as_millis().abs() > 2_000;
+        frozen = if jumps { down.status } else { frozen };
+        let counter = frozen.counter.wrapping_sub(u8::from(!jumps));
+        let status = Status { stamp: frozen.stamp, counter, ..down.status };
+        let mut all = vec![Down { status, body: DownBody::Bare }.write().to_vec(); 60];
+        all.push(Down { status, ..down }.write().to_vec());
+        all
     });
-    swarm.run(Span::secs(20));
+    swarm.run_with(Span::secs(20), |swarm| {
+        let lag = swarm.audience.iter().map(|&viewer| swarm.stats(viewer).lag).max().unwrap();
+        assert!(lag < Span::secs(1), "{lag:?}");
+    });
     swarm.assert_undisturbed();
+}
+
+#[test]
+fn a_supplier_cannot_talk_a_newcomer_out_of_ever_uploading() {
+    let mut swarm = Swarm::playing(0);
+    swarm.origin().0.rewrite = Some(Box::new(|message| {
+        let mut down = Down::parse(message).unwrap();
+        if let DownBody::Measured { gap_us, .. } = &mut down.body {
+            *gap_us = u32::MAX;
+        }
+        vec![down.write().to_vec()]
+    }));
+    swarm.gather(1);
+    swarm.origin().0.rewrite = None;
+    swarm.gather(10);
+    assert!(swarm.stats(swarm.audience[0]).forwarded > 0);
 }
 
 #[test]
