@@ -3,6 +3,7 @@
 mod addresses;
 mod floods;
 mod forgeries;
+mod memory;
 mod neighbours;
 mod origin_disasters;
 mod rig;

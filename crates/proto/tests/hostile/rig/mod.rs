@@ -266,6 +266,13 @@ impl Swarm {
         sent.into_iter().for_each(|datagram| self.inject(datagram));
     }
 
+    /// Keeps a long test's own records small.
+    pub fn forget_the_past(&mut self) {
+        self.hosts.values_mut().for_each(|host| host.events.clear());
+        self.strays.clear();
+        self.promises.forget_before(self.now - MAX_DELAY * 2);
+    }
+
     pub fn is_playing(&self, viewer: SocketAddr) -> bool {
         self.hosts[&viewer]
             .played()

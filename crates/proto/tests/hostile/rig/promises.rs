@@ -21,6 +21,12 @@ pub struct Promises {
 }
 
 impl Promises {
+    pub fn forget_before(&mut self, time: Instant) {
+        for generations in [&mut self.signed, &mut self.durable] {
+            generations.retain(|_, generation| filmed_at(generation) >= time);
+        }
+    }
+
     pub fn on_signed(&mut self, generation: &Generation) {
         let earlier = self.signed.insert(generation.id(), generation.clone());
         assert!(earlier.is_none(), "{} was issued twice", generation.id());

@@ -1,0 +1,43 @@
+//! Nothing grows as a broadcast goes on and viewers come and go.
+
+use swarmcast_proto::*;
+
+use crate::rig::*;
+
+/// The heap bytes of the origin, a tracker and a viewer that stayed throughout.
+fn held_after(minutes: u16) -> [i64; 3] {
+    let mut swarm = Swarm::playing(0);
+    let tracker = swarm.start_tracker(Rate::kbps(10_000));
+    swarm.gather(6);
+    for newcomer in 0..minutes * 20 {
+        let crashed = swarm.audience.remove(1);
+        swarm.hosts.remove(&crashed);
+        swarm.join_at(address(1_000 + newcomer, 1, 5000), ORIGIN);
+        swarm.forget_the_past();
+        swarm.run(Span::secs(3));
+        assert!(swarm.is_playing(swarm.audience[0]));
+    }
+    // The checkers share the nodes' generations, and would keep them from being freed.
+    swarm.promises = Default::default();
+    [ORIGIN, tracker, swarm.audience[0]].map(|at| {
+        let Host { program, .. } = swarm.hosts.remove(&at).unwrap();
+        -allocation_counter::measure(|| drop(program)).bytes_current
+    })
+}
+
+fn assert_flat(minutes: u16) {
+    let (early, late) = (held_after(1), held_after(minutes));
+    println!("origin, tracker, viewer: {early:?} bytes, then {late:?}");
+    assert!(early.iter().zip(late).all(|(early, late)| late < early + early / 10));
+}
+
+#[test]
+fn no_node_holds_more_after_five_minutes_than_after_one() {
+    assert_flat(5);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_after_three_hours() {
+    assert_flat(180);
+}
