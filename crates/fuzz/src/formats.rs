@@ -2,6 +2,7 @@
 
 use swarmcast_node::ts::{PACKET_BYTES, Packet, Reader};
 use swarmcast_proto::link::{Node, NodeConfig, Outbox};
+use swarmcast_proto::webrtc::Request;
 use swarmcast_proto::wire::{Down, Postcard, Up};
 use swarmcast_proto::{Fidelity, Instant, MAX_MESSAGE, Span, WatchLink};
 
@@ -18,6 +19,11 @@ pub fn wire(input: &[u8]) {
     if let Some(postcard) = Postcard::parse(message) {
         assert_eq!(Postcard::parse(&postcard.write()), Some(postcard));
     }
+
+    if let Some(request) = Request::parse(input) {
+        assert_eq!(Request::parse(&request.write()), Some(request));
+    }
+    crate::port::knock(input);
 
     let (now, mut out) = (Instant::ZERO, Outbox::default());
     let config =

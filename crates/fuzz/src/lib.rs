@@ -5,6 +5,7 @@
 mod formats;
 mod log;
 mod neighbour;
+mod port;
 mod script;
 
 pub use formats::{ts, watch_link, wire};

@@ -27,6 +27,7 @@ pub use generation::{Epoch, Generation, GenerationId, Manifest};
 pub use keys::{Fidelity, Signature, Signatures, SigningKey, StreamKey};
 pub use lanes::Lanes;
 pub use origin::{Origin, OriginConfig, OriginStats};
+pub use range::Range;
 pub use role::{Contact, LINK_OVERHEAD, LinkId, LinkKey, MAX_MESSAGE, Net, Role, UDP_OVERHEAD};
 pub use ticket::{Claims, IssuerKey, MalformedTicket, Ticket, TicketPolicy};
 pub use tracker::{Audience, Tracker, TrackerConfig, TrackerStats};

@@ -9,7 +9,7 @@ pub(crate) const LEAST_SHARE: usize = 3;
 
 /// A public /24 or /48.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Range(pub [u8; 6]);
+pub struct Range(pub(crate) [u8; 6]);
 
 /// How far an address reaches.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

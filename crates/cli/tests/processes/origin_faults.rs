@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -110,4 +112,24 @@ fn what_waited_in_the_pipe_of_a_paused_origin_is_not_played_as_if_it_were_new() 
         viewer.process.succeeds();
         viewer.assert_kept_its_promises(&viewer.output(), &tape);
     }
+}
+
+#[test]
+fn idle_connections_cannot_take_the_descriptors_that_the_log_needs() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let script = "ulimit -n 200; exec \"$0\" origin --data data --listen 127.0.0.1:0 --cap 12Mbit";
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script]).arg(swarmcast().get_program()).current_dir(rig.path(""));
+    let mut origin = Process::spawn(shell.stdin(Stdio::piped()));
+    origin.wait_to_say("Watch with");
+    let (address, patience) = (rig.address().parse().unwrap(), Duration::from_secs(2));
+    let connect = |_| TcpStream::connect_timeout(&address, patience).ok();
+    let idle: Vec<_> = (0..250).map_while(connect).collect();
+    assert!(idle.len() > 100);
+
+    // The first generation needs a new segment file.
+    let encoder = Encoder::start(&mut origin);
+    watch_on(&rig.viewers(1), 7);
+    encoder.finish();
+    origin.succeeds();
 }

@@ -3,6 +3,7 @@
 mod mailroom;
 mod metered;
 mod page;
+mod places;
 mod tls;
 
 use std::convert::Infallible;
@@ -28,13 +29,14 @@ use tokio::time::timeout;
 pub(crate) use self::mailroom::Mailroom;
 use self::metered::{Budget, Metered};
 pub use self::page::Page;
+use self::places::Shares;
 pub use self::tls::Tls;
 use crate::Egress;
 
 /// The most of a cap that mail may take, and that the page's files may.
 const MAIL_SHARE: f64 = 0.35;
 const FILE_SHARE: f64 = 0.15;
-const MOST_CONNECTIONS: usize = 1 << 15;
+
 const LONGEST_BODY: usize = 16 << 10;
 /// A connection outlasts a reply just long enough for the next step of a join.
 const IDLE_TIME: Duration = Duration::from_millis(800);
@@ -88,18 +90,20 @@ impl Gateway {
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+        let most = places::affordable();
+        let (places, shares) = (Arc::new(Semaphore::new(most)), Shares::of(most));
         while let Ok(place) = places.clone().acquire_owned().await {
             let Ok((stream, from)) = listener.accept().await else {
                 // Out of descriptors, most likely; that passes.
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 continue;
             };
+            let Some(share) = shares.take(from) else { continue };
             let gateway = self.clone();
             tokio::spawn(async move {
                 // What goes wrong with one stranger's connection concerns nobody else.
                 let _ = timeout(LONGEST_CONNECTION, gateway.greet(stream, from.ip())).await;
-                drop(place);
+                drop((place, share));
             });
         }
     }

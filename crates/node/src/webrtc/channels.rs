@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use swarmcast_proto::Instant;
 use swarmcast_proto::webrtc::{Description, Switchboard};
+use swarmcast_proto::{Instant, Range};
 
 use super::channel::{Channel, Identity};
 use super::sctp::Phase;
@@ -61,7 +61,10 @@ impl Channels {
     /// Opens our NAT, if we have one, to the checks of the tab that `theirs` describes.
     pub fn punch(now: Instant, theirs: &Description, wire: &mut Wire) {
         for candidate in &theirs.candidates {
-            if let Ok(ip) = candidate.host.parse::<IpAddr>() {
+            // Anyone may send an offer, and no NAT stands between us and a private address.
+            if let Ok(ip) = candidate.host.parse::<IpAddr>()
+                && Range::of((ip, candidate.port).into()).is_some()
+            {
                 (0..2).for_each(|_| wire.send(now, (ip, candidate.port).into(), &[0]));
             }
         }
