@@ -124,6 +124,7 @@ fn idle_connections_cannot_take_the_descriptors_that_the_log_needs() {
     origin.wait_to_say("Watch with");
     let (address, patience) = (rig.address().parse().unwrap(), Duration::from_secs(2));
     let connect = |_| TcpStream::connect_timeout(&address, patience).ok();
+    wait_until("the port for browsers is open", || connect(0).is_some());
     let idle: Vec<_> = (0..250).map_while(connect).collect();
     assert!(idle.len() > 100);
 
