@@ -32,6 +32,6 @@ fuzz:
 
 bench:
 	@scripts/setup.sh ffmpeg
-	$(CARGO) bench --workspace --locked --bench '*'
 	$(CARGO) build --release --locked --package swarmcast
+	$(CARGO) bench --workspace --locked --bench '*'
 	scripts/footprint.sh

@@ -38,9 +38,13 @@ fn with_scenario() -> TempDir {
     folder
 }
 
-fn write_fault(folder: &Path, kind: &str, start_s: f64, end_s: f64) {
-    let fault = format!("host = 0\nkind = '{kind}'\nstart_s = {start_s}\nend_s = {end_s}");
-    fs::write(folder.join("faults.toml"), format!("hosts = 3\n[[faults]]\n{fault}")).unwrap();
+/// The origin's host and another, which has half of the viewers, fail together.
+fn write_faults(folder: &Path, kind: &str, start_s: f64, end_s: f64) {
+    let fault = |host| {
+        format!("{{ host = {host}, kind = '{kind}', start_s = {start_s}, end_s = {end_s} }}")
+    };
+    let text = format!("hosts = 3\nfaults = [{}, {}]", fault(0), fault(2));
+    fs::write(folder.join("faults.toml"), text).unwrap();
 }
 
 fn wall_s() -> f64 {
@@ -48,7 +52,7 @@ fn wall_s() -> f64 {
 }
 
 #[test]
-fn three_hosts_make_one_report_though_the_origins_dies_and_merge_says_what_is_amiss() {
+fn three_hosts_make_one_report_though_two_die_and_merge_says_what_is_amiss() {
     let folder = with_scenario();
     let folder = folder.path();
     let sockets = [1, 2, 3].map(|last| UdpSocket::bind(format!("127.63.0.{last}:0")).unwrap());
@@ -66,19 +70,21 @@ fn three_hosts_make_one_report_though_the_origins_dies_and_merge_says_what_is_am
     };
     let mut hosts = [0, 1, 2].map(launch);
     let died = reach(10.0);
-    hosts[0].kill().unwrap();
-    hosts[0].wait().unwrap();
-    write_fault(folder, "crash", died, reach(20.0));
-    hosts[0] = launch(0);
+    for host in [0, 2] {
+        hosts[host].kill().unwrap();
+        hosts[host].wait().unwrap();
+    }
+    write_faults(folder, "crash", died, reach(20.0));
+    (hosts[0], hosts[2]) = (launch(0), launch(2));
     hosts.iter_mut().for_each(|host| assert!(host.wait().unwrap().success()));
 
     let excused = report(folder, "merge scenario.toml records --host-faults faults.toml");
-    assert_eq!(excused["viewers"]["asked"], 12 + 4, "{excused:#}");
+    assert_eq!(excused["viewers"]["asked"], 12 + 6, "{excused:#}");
     assert!(excused["viewers"]["admitted"].as_u64() > Some(12), "{excused:#}");
     assert_eq!(excused["run"]["stopped_hosts"], json!([]));
 
     let unexplained = report(folder, "merge scenario.toml records");
-    assert_eq!(unexplained["run"]["stopped_hosts"], json!([0]));
+    assert_eq!(unexplained["run"]["stopped_hosts"], json!([0, 2]));
     assert!(unexplained["served"].as_f64() < Some(0.7), "{unexplained:#}");
     assert!(unexplained["served"].as_f64() < excused["served"].as_f64(), "{excused:#}");
 
@@ -95,8 +101,8 @@ fn three_hosts_make_one_report_though_the_origins_dies_and_merge_says_what_is_am
 #[test]
 fn the_simulator_counts_the_origin_as_down_whatever_befalls_its_host_and_no_promise_breaks() {
     let folder = with_scenario();
-    for (kind, asked) in [("crash", 16), ("pause", 12), ("cut", 12)] {
-        write_fault(folder.path(), kind, 8.1, 17.5);
+    for (kind, asked) in [("crash", 18), ("pause", 12), ("cut", 12)] {
+        write_faults(folder.path(), kind, 8.1, 17.5);
         let report = report(folder.path(), "sim scenario.toml --quiet --host-faults faults.toml");
         assert_eq!(report["viewers"]["asked"], asked, "{kind}");
         assert!(report["served"].as_f64() > Some(0.9), "{kind}: {report:#}");

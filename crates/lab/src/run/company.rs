@@ -47,7 +47,9 @@ struct Account {
 impl Company {
     pub fn new(world: &World, brief: Brief, viewers_per_process: NonZeroUsize) -> Self {
         let (post, mail) = mpsc::channel();
-        let machines = brief.neighbourhood.as_ref().map_or(1, |it| it.heading.machines as usize);
+        let machines = brief.neighbourhood.as_ref().map_or(1, |it| it.heading.machines);
+        // The first of several has no viewers.
+        let machines = (machines as usize - 1).max(1);
         let packs_each = world.viewers().len().div_ceil(viewers_per_process.get() * machines);
         Self {
             brief,

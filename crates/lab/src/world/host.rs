@@ -22,10 +22,12 @@ impl HostId {
         self.0 as usize
     }
 
-    /// Which of so many real machines plays it. Hosts are dealt out like cards.
+    /// Which of so many real machines plays it. The origin has the first to itself, if there is
+    /// another, and the rest are dealt out like cards.
     #[inline]
     pub fn machine(self, machines: u32) -> u32 {
-        self.0 % machines
+        let others = self.0.checked_sub(1).and_then(|nth| nth.checked_rem(machines - 1));
+        others.map_or(0, |other| 1 + other)
     }
 }
 

@@ -115,8 +115,8 @@ impl<'w> Outages<'w> {
                 self.settle(action.at, action.host);
             } else {
                 let (at, machine) = self.turns.pop_if(|(at, _)| *at < until)?;
-                let step = self.faults.machines as usize;
-                for host in self.world.hosts().skip(machine as usize).step_by(step) {
+                let machines = self.faults.machines;
+                for host in self.world.hosts().filter(|host| host.machine(machines) == machine) {
                     self.settle(at, host);
                 }
             }

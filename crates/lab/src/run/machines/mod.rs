@@ -29,7 +29,7 @@ use crate::scenario::{Fault, FaultKind, Pick, Scenario};
 #[group(conflicts_with_all = ["report", "html", "series", "svg"])]
 #[command(next_help_heading = "On many machines (see docs/many-machines.md)")]
 pub struct Share {
-    /// A file with one ADDRESS:PORT for each machine. The first runs the origin
+    /// A file with one ADDRESS:PORT for each machine. The first runs only the origin
     #[arg(long, value_name = "FILE", value_parser = Roster::read, required = false)]
     pub hosts: Roster,
     /// This machine's place in that list, from 0

@@ -1,0 +1,26 @@
+//! What the shipped programs cost, over loopback. Linux only.
+//!
+//! `cargo bench --bench cost -- [packed] [origin] [tracker]`, after `cargo build --release`.
+//! `scripts/footprint.sh` measures a viewer that has a process to itself.
+
+mod origin;
+mod packed;
+mod server;
+mod tracker;
+
+type Fallible<T = ()> = Result<T, Box<dyn std::error::Error + Send + Sync>>;
+
+fn main() -> Fallible {
+    let chosen: Vec<_> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
+    let is_chosen = |name| chosen.is_empty() || chosen.iter().any(|word| word == name);
+    if is_chosen("packed") {
+        packed::measure()?;
+    }
+    if is_chosen("origin") {
+        origin::measure()?;
+    }
+    if is_chosen("tracker") {
+        tracker::measure()?;
+    }
+    Ok(())
+}

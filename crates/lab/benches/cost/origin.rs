@@ -1,0 +1,196 @@
+//! How much of a 1 Gbit/s cap the origin fills, and on how many cores.
+//!
+//! Its children lease and pull as viewers do, over real links, but decode nothing. What it sends is
+//! counted as they read it, so a machine too busy to read in time can overstate the peak.
+
+use std::io::Write;
+use std::iter::{repeat, repeat_with};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use std::{fs, thread};
+
+use swarmcast_lab::source::{PACKET_LEN, Source};
+use swarmcast_node::{Driver, Udp, clock, fresh_seed};
+use swarmcast_proto::link::NodeConfig;
+use swarmcast_proto::wire::{Caller, Down, Postcard, Pull, Report, Status, Up, Wants};
+use swarmcast_proto::{
+    Contact, Instant, LINK_OVERHEAD, Lanes, LinkId, LinkKey, Net, Role, Span, StreamKey,
+    UDP_OVERHEAD, WatchLink,
+};
+
+use crate::Fallible;
+use crate::server::Server;
+
+const STREAM: &str = r#"
+duration_s = 24
+stream = { bitrate_kbps = 2000 }
+origin = { cap_kbps = 1_000_000, region = "here" }
+network = { loss = 0, regions = ["here"], rtt_ms = [[0]] }
+"#;
+const CAP_BYTES: f64 = 1e9 / 8.0;
+const SETTLED: Span = Span::secs(10);
+const END: Span = Span::secs(22);
+/// About as many as such an origin has seats for.
+const CHILDREN_EACH: i64 = 240;
+const THREADS: usize = 6;
+const REPORT_EVERY: Span = Span::millis(100);
+const BIN: Span = Span::millis(10);
+
+pub fn measure() -> Fallible {
+    let folder = tempfile::tempdir()?;
+    let data = folder.path().join("data");
+    let arguments = ["origin", "--input", "-", "--data", data.to_str().ok_or("an odd path")?];
+    let mut origin = Server::start(&arguments, &folder.path().join("log"))?;
+    let (mut input, began) = (origin.process.stdin.take().expect("it is piped"), clock::now());
+    let source = Source::new(&STREAM.parse()?);
+    thread::spawn(move || {
+        (0..source.frames()).try_for_each(|frame| {
+            thread::sleep(clock::until(began + (Source::time_of(frame) - Instant::ZERO)));
+            let tables = if source.is_keyframe(frame) { tables() } else { Vec::new() };
+            input.write_all(&[tables, source.frame(frame)].concat())
+        })
+    });
+    thread::sleep(Duration::from_secs(3));
+    let stream = fs::read_to_string(data.join("link"))?.parse::<WatchLink>()?.stream;
+    let contact = Contact { address: origin.address, key: ask_for_key(origin.address)? };
+
+    allow_many_sockets()?;
+    let bins: Vec<_> = (0..bin_of(END)).map(|_| AtomicU64::new(0)).collect();
+    let meter = Meter { began, bins: &bins };
+    let cores = thread::scope(|scope| -> Fallible<f64> {
+        let flock = || scope.spawn(move || run_children(stream, contact, meter));
+        let flocks: Vec<_> = repeat_with(flock).take(THREADS).collect();
+        thread::sleep(clock::until(began + SETTLED));
+        let before = origin.cpu_s()?;
+        flocks.into_iter().try_for_each(|flock| flock.join().expect("children do not panic"))?;
+        Ok((origin.cpu_s()? - before) / (END - SETTLED).as_secs_f64())
+    })?;
+    let bins: Vec<_> = bins.into_iter().map(|bin| bin.into_inner() as f64 / CAP_BYTES).collect();
+    let seconds = bins.windows(bin_of(Span::secs(1))).map(|second| second.iter().sum());
+    println!(
+        "origin:  {:.1}% of 1 Gbit/s on {cores:.2} cores, {:.1}% in its busiest second \
+         (target: 90% on 2, never over 100%)",
+        100.0 * bins[bin_of(SETTLED)..].iter().sum::<f64>() / (END - SETTLED).as_secs_f64(),
+        100.0 * seconds.fold(0.0, f64::max),
+    );
+    Ok(())
+}
+
+/// The program tables that a muxer puts before a keyframe, for one H.264 track. They have no checksums.
+fn tables() -> Vec<u8> {
+    let association = [0x47, 0x40, 0, 0x10, 0, 0, 0xb0, 13, 0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0];
+    let map = [0x47, 0x50, 0, 0x10, 0, 2, 0xb0, 18, 0, 1, 0xc1, 0, 0, 0xe1, 0, 0xf0, 0];
+    let track = [0x1b, 0xe1, 0, 0xf0, 0];
+    let packets = [association.to_vec(), [&map[..], &track].concat()];
+    let padded = |packet: Vec<u8>| packet.into_iter().chain(repeat(0xff)).take(PACKET_LEN);
+    packets.into_iter().flat_map(padded).collect()
+}
+
+fn allow_many_sockets() -> Fallible {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
+}
+
+/// The origin's tracker tells it to a viewer for which there is a seat.
+fn ask_for_key(origin: SocketAddr) -> Fallible<LinkKey> {
+    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+    socket.set_read_timeout(Some(Duration::from_secs(5)))?;
+    let (mut caller, mut reply) = (Caller { strength: Some(100), ..Caller::default() }, [0; 1500]);
+    for _ in 0..2 {
+        socket.send_to(&crate::tracker::datagram(&Postcard::Ask(caller, 1)), origin)?;
+        let len = socket.recv(&mut reply)?;
+        match Postcard::parse(&reply[1..len]) {
+            Some(Postcard::Cookie { cookie, .. }) => caller.cookie = cookie,
+            Some(Postcard::Answer(answer)) => return Ok(answer.origin.ok_or("it has no seat")?),
+            _ => {}
+        }
+    }
+    Err("the origin did not answer".into())
+}
+
+fn run_children(stream: StreamKey, origin: Contact, meter: Meter) -> Fallible {
+    let mut children = Vec::new();
+    for nth in 0..CHILDREN_EACH {
+        let next_report = clock::now() + Span::secs(2) / CHILDREN_EACH * nth;
+        let child = Child { origin, meter, link: None, status: None, ticket: 0, next_report };
+        let config = NodeConfig { stream, seed: fresh_seed()?, cap: None, max_links: 1 };
+        children.push(Driver::new(child, config, Udp::bind((Ipv4Addr::LOCALHOST, 0).into())?));
+    }
+    while clock::now() < meter.began + END {
+        let next_round = clock::now() + BIN;
+        children.iter_mut().try_for_each(|child| child.poll(|_, _| {}))?;
+        thread::sleep(clock::until(next_round));
+    }
+    Ok(())
+}
+
+fn bin_of(elapsed: Span) -> usize {
+    (elapsed.as_micros() / BIN.as_micros()) as usize
+}
+
+/// IP bytes that all the children received, in each [`BIN`].
+#[derive(Clone, Copy)]
+struct Meter<'a> {
+    began: Instant,
+    bins: &'a [AtomicU64],
+}
+
+struct Child<'a> {
+    origin: Contact,
+    meter: Meter<'a>,
+    link: Option<LinkId>,
+    /// The origin's latest, once the link is up.
+    status: Option<Status>,
+    ticket: u8,
+    next_report: Instant,
+}
+
+impl Role for Child<'_> {
+    fn would_answer(&self, _: SocketAddr) -> bool {
+        false
+    }
+
+    fn on_answered(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {}
+
+    fn on_dialled(&mut self, _: Instant, _: LinkId, _: SocketAddr, _: &mut impl Net) {
+        self.status = Some(Status::default());
+    }
+
+    fn on_closed(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {
+        (self.link, self.status) = (None, None);
+    }
+
+    fn on_message(&mut self, now: Instant, _: LinkId, message: &[u8], _: &mut impl Net) {
+        if let Some(bin) = self.meter.bins.get(bin_of(now - self.meter.began)) {
+            bin.fetch_add((message.len() + LINK_OVERHEAD + UDP_OVERHEAD) as u64, Relaxed);
+        }
+        self.status = Down::parse(message).map(|down| down.status);
+    }
+
+    fn on_postcard(&mut self, _: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {}
+
+    fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        if now < self.next_report {
+            return;
+        }
+        self.next_report = now + REPORT_EVERY;
+        self.link = self.link.or_else(|| net.dial(self.origin));
+        let Some((link, Status { epoch, have, .. })) = self.link.zip(self.status) else { return };
+        self.ticket = self.ticket % u8::MAX + 1;
+        let report = Report {
+            epoch,
+            lanes: Lanes::ALL.lowest(8),
+            wants: Wants { from: have.newest, except: 0 },
+            strength: 100,
+            pulls: vec![Pull { seq: have.newest, count: 2, manifest: false, ticket: self.ticket }],
+            ..Report::default()
+        };
+        net.send(link, &Up::Report(report).write(), 0);
+    }
+
+    fn next_timer(&self) -> Instant {
+        self.next_report
+    }
+}

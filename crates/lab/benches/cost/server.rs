@@ -1,0 +1,56 @@
+//! A `swarmcast` process, and what the kernel says that it has used.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+
+use crate::Fallible;
+
+/// Dropping it kills the process.
+pub struct Server {
+    pub process: Child,
+    pub address: SocketAddr,
+}
+
+impl Server {
+    /// Starts it with `arguments`, a cap of 1 Gbit/s and a free port, and logs to `log`.
+    pub fn start(arguments: &[&str], log: &Path) -> Fallible<Self> {
+        let address = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+        let program = Path::new(env!("CARGO_BIN_EXE_swarmcast-lab")).with_file_name("swarmcast");
+        let process = Command::new(program)
+            .args(arguments)
+            .args(["--cap", "1Gbit", "--listen", &address.to_string()])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(fs::File::create(log)?)
+            .spawn()
+            .map_err(|error| format!("{error}; run `cargo build --release` first"))?;
+        Ok(Self { process, address })
+    }
+
+    /// Over all its threads, in the kernel as well.
+    pub fn cpu_s(&self) -> Fallible<f64> {
+        let mut nanos = 0.0;
+        for thread in fs::read_dir(format!("/proc/{}/task", self.process.id()))? {
+            nanos += first_number(&fs::read_to_string(thread?.path().join("schedstat"))?)?;
+        }
+        Ok(nanos / 1e9)
+    }
+
+    pub fn peak_mb(&self) -> Fallible<f64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
+        Ok(first_number(status.split_once("VmHWM:").ok_or("it has ended")?.1)? * 1024.0 / 1e6)
+    }
+}
+
+fn first_number(text: &str) -> Fallible<f64> {
+    Ok(text.split_whitespace().next().unwrap_or_default().parse()?)
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
