@@ -1,8 +1,9 @@
 //! Whom a node has written to lately. It passes signals on only to them, so it is no open relay.
 
-use std::collections::HashSet;
+use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
+use rustc_hash::FxHashSet;
 use swarmcast_proto::{Instant, Span};
 
 /// An address is remembered for one to two of these. Adverts are at most this far apart.
@@ -12,8 +13,10 @@ const MOST: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Acquaintances {
-    recent: HashSet<SocketAddr>,
-    older: HashSet<SocketAddr>,
+    /// Addresses are kept as secret hashes, a quarter of their size: a tracker knows a million.
+    hasher: RandomState,
+    recent: FxHashSet<u64>,
+    older: FxHashSet<u64>,
     period_ends: Instant,
 }
 
@@ -22,10 +25,11 @@ impl Acquaintances {
         if now >= self.period_ends || self.recent.len() == MOST {
             (self.older, self.period_ends) = (std::mem::take(&mut self.recent), now + PERIOD);
         }
-        self.recent.insert(address);
+        self.recent.insert(self.hasher.hash_one(address));
     }
 
     pub fn contains(&self, address: SocketAddr) -> bool {
-        self.recent.contains(&address) || self.older.contains(&address)
+        let hash = self.hasher.hash_one(address);
+        self.recent.contains(&hash) || self.older.contains(&hash)
     }
 }

@@ -58,6 +58,7 @@ pub trait Cipher: Send + Sized {
     fn seal(session: &Self::Session, counter: u64, header: &[u8], body: &mut [u8], tag: &mut [u8]);
 
     /// Decrypts `body` in place, and says whether the other end of `session` sealed it.
+    /// If not, `body` is left as rubbish.
     fn open(
         session: &Self::Session,
         counter: u64,

@@ -3,6 +3,7 @@
 //! A [`Node`] wraps a [`Role`](crate::Role). Its driver hands it datagrams and the time, and sends
 //! what it leaves in an [`Outbox`].
 
+mod aead;
 mod answers;
 mod bucket;
 mod cipher;

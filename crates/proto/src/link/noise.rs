@@ -1,12 +1,12 @@
 //! The real [`Cipher`]: a Noise NK handshake, then ChaCha20-Poly1305.
 
-use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit, Nonce};
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::{Builder, HandshakeState, types};
 
+use super::aead;
 use super::cipher::{AnswerBox, AnswerText, Cipher, HelloBox, HelloText, TAG_LEN};
 use crate::{LinkKey, StreamKey};
 
@@ -23,16 +23,15 @@ pub struct Noise {
 /// A link's two keys. They are taken out of `snow` because its transport can neither work in place
 /// nor authenticate a header.
 pub struct Keys {
-    sending: ChaCha20Poly1305,
-    receiving: ChaCha20Poly1305,
+    sending: [u8; 32],
+    receiving: [u8; 32],
 }
 
 impl Keys {
     fn of(handshake: &mut HandshakeState) -> Self {
         let (up, down) = handshake.dangerously_get_raw_split();
         let (sending, receiving) = if handshake.is_initiator() { (up, down) } else { (down, up) };
-        let cipher = |key: [u8; 32]| ChaCha20Poly1305::new(&key.into());
-        Self { sending: cipher(sending), receiving: cipher(receiving) }
+        Self { sending, receiving }
     }
 }
 
@@ -92,13 +91,12 @@ impl Cipher for Noise {
     }
 
     fn seal(keys: &Keys, counter: u64, header: &[u8], body: &mut [u8], tag: &mut [u8]) {
-        let sealed = keys.sending.encrypt_inout_detached(&nonce(counter), header, body.into());
-        tag.copy_from_slice(&sealed.expect("a datagram is far below ChaCha20's length limit"));
+        tag.copy_from_slice(&aead::seal(&keys.sending, nonce(counter), header, body));
     }
 
     fn open(keys: &Keys, counter: u64, header: &[u8], body: &mut [u8], tag: &[u8]) -> bool {
         let Ok(tag) = tag.try_into() else { return false };
-        keys.receiving.decrypt_inout_detached(&nonce(counter), header, body.into(), tag).is_ok()
+        aead::open(&keys.receiving, nonce(counter), header, body, tag)
     }
 }
 
@@ -112,8 +110,8 @@ fn read<const N: usize>(handshake: &mut HandshakeState, message: &[u8]) -> Optio
     (handshake.read_message(message, &mut text).ok()? == N).then_some(text)
 }
 
-fn nonce(counter: u64) -> Nonce {
-    let mut nonce = Nonce::default();
+fn nonce(counter: u64) -> [u8; 12] {
+    let mut nonce = [0; 12];
     nonce[4..].copy_from_slice(&counter.to_le_bytes());
     nonce
 }

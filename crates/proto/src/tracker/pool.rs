@@ -1,6 +1,6 @@
 //! The viewers that a tracker knows of, and drawing suppliers from among them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 
 use rand::Rng;
@@ -67,6 +67,14 @@ impl Entry {
     fn appeal(&self) -> f32 {
         f32::from(self.room).powi(3) / f32::from(self.capacity.max(1)).powi(2)
     }
+}
+
+/// An entry that has come up in a draw.
+#[derive(Clone, Copy)]
+struct Lot {
+    id: u32,
+    stale: Instant,
+    appeal: f32,
 }
 
 #[derive(Default)]
@@ -259,26 +267,28 @@ impl Pool {
             (1..SHELVES).for_each(|shelf| weights[shelf] += weights[shelf - 1]);
         }
 
+        let mut lots = VecDeque::new();
         for attempt in 0..2 * count {
-            let weights = if attempt < opens { &open_only } else { &weights };
+            if lots.is_empty() {
+                let weights_of = |attempt| if attempt < opens { &open_only } else { &weights };
+                lots =
+                    self.draw_lots((attempt..attempt + count - drawn.len()).map(weights_of), rng);
+            }
             let fresh = |entry: &Entry| {
                 entry.contact.address != address
                     && entry.contact.address.is_ipv4() == address.is_ipv4()
                     && drawn.iter().all(|it| it.token != entry.token)
             };
-            let mut best: Option<u32> = None;
-            for _ in 0..CHOICES {
-                let Some(id) = self.sample(weights, rng) else { continue };
-                let entry = &self.entries[id as usize];
-                if entry.stale <= now {
-                    self.unshelve(id);
-                } else if fresh(entry)
-                    && best.is_none_or(|best| entry.appeal() > self.entries[best as usize].appeal())
-                {
-                    best = Some(id);
+            let mut best: Option<Lot> = None;
+            for lot in lots.drain(..CHOICES).flatten() {
+                let entry = &self.entries[lot.id as usize];
+                if lot.stale <= now {
+                    self.unshelve(lot.id);
+                } else if fresh(entry) && best.is_none_or(|best| lot.appeal > best.appeal) {
+                    best = Some(lot);
                 }
             }
-            let Some(id) = best else { continue };
+            let Some(Lot { id, .. }) = best else { continue };
             let entry = &mut self.entries[id as usize];
             drawn.push(*entry);
             entry.room = entry.room.saturating_sub(if lease { DEBIT } else { 0 });
@@ -292,9 +302,25 @@ impl Pool {
         drawn
     }
 
-    fn sample(&self, cumulative: &[f32; SHELVES], rng: &mut impl Rng) -> Option<u32> {
+    /// [`CHOICES`] lots under each of `weights`. In a large pool every one misses the cache twice,
+    /// so they are all fetched before any is judged, and the waits overlap.
+    fn draw_lots<'a>(
+        &self,
+        weights: impl Iterator<Item = &'a [f32; SHELVES]>,
+        rng: &mut impl Rng,
+    ) -> VecDeque<Option<Lot>> {
+        let places: Vec<_> =
+            weights.flat_map(|it| [it; CHOICES]).map(|it| self.sample(it, rng)).collect();
+        let lot = |&id: &u32| {
+            let entry = &self.entries[id as usize];
+            Lot { id, stale: entry.stale, appeal: entry.appeal() }
+        };
+        places.into_iter().map(|place| place.map(lot)).collect()
+    }
+
+    fn sample(&self, cumulative: &[f32; SHELVES], rng: &mut impl Rng) -> Option<&u32> {
         let point = rng.random::<f32>() * cumulative[SHELVES - 1];
         let shelf = self.shelves.get(cumulative.partition_point(|&sum| sum <= point))?;
-        (!shelf.is_empty()).then(|| shelf[rng.random_range(0..shelf.len() as u32) as usize])
+        (!shelf.is_empty()).then(|| &shelf[rng.random_range(0..shelf.len() as u32) as usize])
     }
 }

@@ -1,0 +1,79 @@
+//! ChaCha20-Poly1305, by `ring`'s assembly where there is any, and in portable Rust in WebAssembly.
+//!
+//! The portable crate took a third of a busy origin's time (`journal/32-cost.md`).
+
+#[cfg(not(target_family = "wasm"))]
+pub(super) use assembly::{open, seal};
+#[cfg(target_family = "wasm")]
+pub(super) use portable::{open, seal};
+
+type Key = [u8; 32];
+type Nonce = [u8; 12];
+type Tag = [u8; super::cipher::TAG_LEN];
+
+const SHORT: &str = "a datagram is far below ChaCha20's length limit";
+
+#[cfg(not(target_family = "wasm"))]
+mod assembly {
+    use ring::aead::{self, Aad, CHACHA20_POLY1305, LessSafeKey, UnboundKey};
+
+    use super::{Key, Nonce, SHORT, Tag};
+
+    /// Making one is a copy, and keeping one would cost a link a kilobyte of room meant for AES.
+    fn cipher(key: &Key) -> LessSafeKey {
+        LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key).expect("the key has 32 bytes"))
+    }
+
+    pub fn seal(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8]) -> Tag {
+        let nonce = aead::Nonce::assume_unique_for_key(nonce);
+        let tag = cipher(key).seal_in_place_separate_tag(nonce, Aad::from(header), body);
+        tag.expect(SHORT).as_ref().try_into().expect("a tag has 16 bytes")
+    }
+
+    pub fn open(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8], tag: Tag) -> bool {
+        let (nonce, header) = (aead::Nonce::assume_unique_for_key(nonce), Aad::from(header));
+        cipher(key).open_in_place_separate_tag(nonce, header, tag.into(), body, 0..).is_ok()
+    }
+}
+
+#[cfg(any(test, target_family = "wasm"))]
+mod portable {
+    use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit};
+
+    use super::{Key, Nonce, SHORT, Tag};
+
+    pub fn seal(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8]) -> Tag {
+        let cipher = ChaCha20Poly1305::new(key.into());
+        cipher.encrypt_inout_detached(&nonce.into(), header, body.into()).expect(SHORT).into()
+    }
+
+    pub fn open(key: &Key, nonce: Nonce, header: &[u8], body: &mut [u8], tag: Tag) -> bool {
+        let cipher = ChaCha20Poly1305::new(key.into());
+        cipher.decrypt_inout_detached(&nonce.into(), header, body.into(), &tag.into()).is_ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_browser_and_a_native_node_seal_alike_and_refuse_alike(
+            key: Key, nonce: Nonce, header: [u8; 6],
+            text in prop::collection::vec(any::<u8>(), 0..1300),
+        ) {
+            let (mut sealed, mut twin) = (text.clone(), text.clone());
+            let tag = assembly::seal(&key, nonce, &header, &mut sealed);
+            prop_assert_eq!(tag, portable::seal(&key, nonce, &header, &mut twin));
+            prop_assert_eq!(&sealed, &twin);
+            for open in [assembly::open, portable::open] {
+                prop_assert!(!open(&key, nonce, &header[1..], &mut sealed.clone(), tag));
+                let mut opened = sealed.clone();
+                prop_assert!(open(&key, nonce, &header, &mut opened, tag) && opened == text);
+            }
+        }
+    }
+}
