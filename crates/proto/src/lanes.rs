@@ -9,7 +9,7 @@ use std::ops::{BitAnd, BitOr, Sub};
 use swarmcast_codec::MAX_BLOCKS;
 
 use crate::Rate;
-use crate::tuning::LANES;
+use crate::tuning::{LANE_OVERHEAD, LANES};
 
 /// A set of lanes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,7 +58,9 @@ impl Lanes {
 
     /// What one lane of a stream costs its supplier, headers included.
     pub fn price(bitrate: Rate) -> Rate {
-        bitrate.scaled(1.1 / MAX_BLOCKS as f64).max(Rate::kbps(1))
+        let payload = bitrate.as_bytes_per_sec() / MAX_BLOCKS as u64;
+        let least = Rate::bytes_per_sec(payload + LANE_OVERHEAD.as_bytes_per_sec());
+        bitrate.scaled(1.1 / MAX_BLOCKS as f64).max(least)
     }
 }
 

@@ -12,6 +12,8 @@ pub const FEW_BLOCKS: usize = 16;
 pub const LONGEST_GENERATION_TIME: Span = Span::millis(300);
 /// What lanes are priced at before the stream's rate is known.
 pub const ASSUMED_BITRATE: Rate = Rate::kbps(2_000);
+/// What a lane costs beside its payload, at least: manifests and control do not shrink (journal 31).
+pub const LANE_OVERHEAD: Rate = Rate::bytes_per_sec(290);
 /// Data is accepted this far beyond the newest signed generation, since it can outrun manifests.
 pub const UNSIGNED_LEAD: u32 = 16;
 
@@ -55,6 +57,10 @@ pub const SEED_LEASE: u8 = 8;
 
 /// A pull of at most this many packets is a repair, and goes ahead of pushes.
 pub const REPAIR: u8 = 4;
+/// A supplier accepts the repairs that it can send in this time.
+pub const REPAIR_HORIZON: Span = Span::millis(75);
+/// Below this many packets a second, a generation has fewer than [`FEW_BLOCKS`] (journal 31).
+pub const SLOW_STREAM_PPS: f32 = 53.0;
 /// A supplier accepts the larger pulls that it can send in this time...
 pub const PULL_HORIZON: Span = Span::millis(250);
 /// ...and forgets what it has not sent in this time.

@@ -312,7 +312,9 @@ impl Supply {
     /// Queues as much of a pull as can go soon. A child that has run down its allowance loses
     /// the right to go ahead of pushes, so that a hog only gets what nobody has leased.
     fn accept(&mut self, now: Instant, link: LinkId, seq: u32, pull: &Pull) -> bool {
-        let repair_depth = (self.capacity() / 2.0) as u32 + u32::from(REPAIR);
+        let repair_depth = (self.capacity() * self.stream_pps / 32.0
+            * REPAIR_HORIZON.as_secs_f64() as f32) as u32
+            + u32::from(REPAIR);
         let Some(child) = self.children.get_mut(link) else { return false };
         let allowance = child.allowance.level();
         let (queue, room) = if pull.count <= REPAIR && allowance > PULL_BURST / 4.0 {
@@ -419,9 +421,14 @@ impl Supply {
             } else if let Err(wake) = self.pacer.permit(now, net.sent()) {
                 self.wake = wake;
             } else {
-                let due = (self.repairs.next(now))
-                    .or_else(|| self.waves.next(now, self.status.epoch, &self.children))
-                    .or_else(|| self.bulk.next(now));
+                // In a slow stream most pulls are as short as repairs, and would starve the pushes.
+                let pushes_first = self.stream_pps < SLOW_STREAM_PPS && self.waves.is_backed_up();
+                let due = (pushes_first
+                    .then(|| self.waves.next(now, self.status.epoch, &self.children))
+                    .flatten())
+                .or_else(|| self.repairs.next(now))
+                .or_else(|| self.waves.next(now, self.status.epoch, &self.children))
+                .or_else(|| self.bulk.next(now));
                 if self.waves.ended {
                     self.refresh_have(stock.window());
                 }

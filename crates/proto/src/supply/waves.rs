@@ -109,6 +109,11 @@ impl Waves {
         self.waves.iter().any(|wave| wave.seq == seq)
     }
 
+    /// Whether a wave is waiting for an earlier one.
+    pub fn is_backed_up(&self) -> bool {
+        self.waves.iter().filter(|wave| wave.round < wave.released).count() > 1
+    }
+
     pub fn has_work(&self) -> bool {
         self.waves.iter().any(|wave| wave.round < wave.released)
     }
