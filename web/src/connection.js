@@ -4,14 +4,16 @@
 const CHANNEL = { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 };
 /** If no STUN server has answered by now, we make do with local addresses. */
 const GATHERING_MS = 1000;
-/** A channel this far behind would deliver stream data too late, and hold up reports. */
-const MOST_BUFFERED_BYTES = 6000;
-const LONGEST_REPORT_BYTES = 400;
+/** While its oldest datagram has waited this long, a channel takes no more: they would be late. */
+const LONGEST_WAIT_MS = 250;
 
 export class Connection {
   #peer;
   #channel;
   #listener;
+  /** The datagrams that the browser may still hold, oldest first, and their total length. */
+  #waiting = [];
+  #waitingBytes = 0;
 
   /** `listener` has `described(sdp)`, `open()`, `datagram(bytes)` and `closed()`. */
   constructor(configuration, offer, listener) {
@@ -43,10 +45,15 @@ export class Connection {
 
   send(datagram) {
     const channel = this.#channel;
-    const limit = MOST_BUFFERED_BYTES * (datagram.length > LONGEST_REPORT_BYTES ? 1 : 2);
-    if (channel.readyState !== "open" || channel.bufferedAmount > limit) return;
+    const [waiting, now] = [this.#waiting, performance.now()];
+    while (waiting.length > 0 && this.#waitingBytes - waiting[0].length >= channel.bufferedAmount) {
+      this.#waitingBytes -= waiting.shift().length;
+    }
+    if (channel.readyState !== "open" || now - waiting[0]?.since > LONGEST_WAIT_MS) return;
     try {
       channel.send(datagram);
+      waiting.push({ since: now, length: datagram.length });
+      this.#waitingBytes += datagram.length;
     } catch {
       // It closed this very moment, and will say so.
     }

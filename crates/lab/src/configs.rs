@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS, RELAY_LINKS, VIEWER_LINKS};
+use swarmcast_proto::webrtc::PLAYER_BUFFER;
 use swarmcast_proto::{
     Claims, Epoch, Fidelity, OriginConfig, Rate, SigningKey, StreamKey, Ticket, TicketPolicy,
     TrackerConfig, ViewerConfig,
@@ -97,7 +98,7 @@ impl<'w> Configs<'w> {
             origin: world.server_address(HostId::ORIGIN),
             trackers: world.trackers().map(|id| world.server_address(id)).collect(),
             local,
-            max_delay: world.scenario.stream.max_delay,
+            max_delay: world.scenario.stream.max_delay - PLAYER_BUFFER * world.is_tab(host).into(),
             max_upload: world.relay_cap(host),
             ticket: self.ticket(host),
             seed,

@@ -110,6 +110,10 @@ impl<R: Role> Role for Wiretap<R> {
         self.role.on_postcard(now, from, postcard, &mut Tapped(net, &mut self.notes));
     }
 
+    fn on_overhead(&mut self, bytes: u64) {
+        self.role.on_overhead(bytes);
+    }
+
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         self.role.on_timer(now, &mut Tapped(net, &mut self.notes));
     }

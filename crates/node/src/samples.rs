@@ -22,7 +22,7 @@ pub fn origin_with(script: &str) -> Origin {
     };
     let (mut origin, mut now) = (Origin::new(config, Instant::ZERO), Instant::ZERO);
     for letter in script.chars() {
-        origin.ingest(now, &[0x47; 200 * 188], letter == 'K');
+        origin.ingest(now, &[0x47; 180 * 188], letter == 'K');
         now += Span::millis(150);
     }
     origin.finish(now);

@@ -9,10 +9,11 @@ use swarmcast_codec::{MAX_BLOCKS, Shape};
 use crate::wire::{Message, Reader, bit};
 use crate::{Fidelity, Rate, Signature, SigningKey, Span, StreamKey};
 
-/// The longest block: what is left of a message after its status, label and coefficients.
-pub(crate) const MAX_BLOCK_LEN: usize = 1175;
-/// The longest generation, which is also 200 transport packets.
-pub(crate) const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN;
+/// The longest block. With its headers and an acknowledgement it fills one of a browser's SCTP
+/// packets; any more and it would be split in two. See `journal/41-data-channels.md`.
+pub(crate) const MAX_BLOCK_LEN: usize = 1058;
+/// The longest generation: 180 whole transport packets.
+pub(crate) const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN / 188 * 188;
 
 /// How many blocks a generation of `len` bytes has.
 #[inline]

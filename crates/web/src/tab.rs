@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use swarmcast_proto::link::{Node, NodeConfig, Outbox, postcard_in};
-use swarmcast_proto::webrtc::{Reply, Step, Switchboard, TabSecret, is_signal};
+use swarmcast_proto::webrtc::{PLAYER_BUFFER, Reply, Step, Switchboard, TabSecret, is_signal};
 use swarmcast_proto::{Fidelity, Instant, Rate, Span, Viewer, ViewerConfig, WatchLink};
 use wasm_bindgen::prelude::wasm_bindgen;
 
@@ -12,8 +12,8 @@ use crate::mailbox::Mailbox;
 use crate::screen::Screen;
 use crate::{Host, sdp};
 
-/// The promised 8 s, less what the player's own buffer may add.
-const MAX_DELAY: Span = Span::millis(7_000);
+/// No picture is shown further behind the origin than this.
+const MAX_DELAY: Span = Span::secs(8);
 /// Each peer connection costs a browser a socket and a megabyte or so.
 const MAX_CHANNELS: usize = 96;
 /// Of the owner's limit, what is left after WebRTC's headers and acknowledgements.
@@ -107,7 +107,7 @@ impl Tab {
             origin: trackers[0].address,
             trackers: trackers[1..].iter().map(|tracker| tracker.address).collect(),
             local: (Ipv4Addr::UNSPECIFIED, 0).into(),
-            max_delay: MAX_DELAY,
+            max_delay: MAX_DELAY - PLAYER_BUFFER,
             max_upload: upload_limit(max_upload_kbps),
             ticket: link.ticket,
             seed: blake3::derive_key("swarmcast tab seed", entropy),

@@ -4,7 +4,7 @@ use crate::observation::Fingerprint;
 use crate::source::Source;
 
 /// The longest block. Stated here, not imported, so that a slip in the protocol shows.
-const MAX_BLOCK_LEN: usize = 1_175;
+const MAX_BLOCK_LEN: usize = 1_058;
 
 /// What a viewer must put out for the generation of `len` bytes at `offset` in the source, when
 /// only `block_limit` bytes of each block are carried.

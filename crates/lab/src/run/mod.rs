@@ -47,6 +47,9 @@ pub enum RunError {
     /// The user asked for it to stop.
     #[error("interrupted; every process has been stopped")]
     Interrupted,
+    /// The scenario has browsers, which only the simulator models.
+    #[error("transport = \"webrtc\" is only simulated; `make crowd` runs real browsers")]
+    Browsers,
     /// A node failed, and has said why on standard error.
     #[error("the process of host {0} ended by itself, which no fault of the scenario explains")]
     NodeFailed(u32),
@@ -73,7 +76,7 @@ pub enum RunError {
 /// Runs `scenario`, which was parsed from `text`. The nodes' processes are copies of this program,
 /// which must answer the argument [`stage::COMMAND`] by calling [`stage::perform`].
 pub fn run(scenario: &Scenario, text: &str, options: &Options) -> Result<Report, RunError> {
-    let world = world_of(scenario);
+    let world = native_world_of(scenario)?;
     let record = Conductor::new(&world, text, options, None)?.conduct()?;
     Ok(record.into_report(scenario))
 }
@@ -85,7 +88,11 @@ pub fn run_share(
     options: &Options,
     share: &Share,
 ) -> Result<(), RunError> {
-    Conductor::new(&world_of(scenario), text, options, Some(share))?.conduct().map(drop)
+    Conductor::new(&native_world_of(scenario)?, text, options, Some(share))?.conduct().map(drop)
+}
+
+fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
+    Some(world_of(scenario)).filter(|world| !world.has_tabs()).ok_or(RunError::Browsers)
 }
 
 /// Nodes see the same addresses as in the simulator. Only their sockets know about loopback.

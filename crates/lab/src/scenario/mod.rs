@@ -122,6 +122,17 @@ pub struct Group {
     pub clock_error: Between<Span>,
     /// What these viewers do.
     pub behaviour: Behaviour,
+    /// What carries their datagrams.
+    pub transport: Transport,
+}
+
+/// What carries a viewer's datagrams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Transport {
+    /// It is the native program.
+    Udp,
+    /// It is a browser tab.
+    WebRtc,
 }
 
 /// A kind of address translation.

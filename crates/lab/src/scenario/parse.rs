@@ -8,7 +8,7 @@ use swarmcast_proto::{Instant, Rate, Span};
 use super::field::{Field, Parsed, Table, document};
 use super::{
     Behaviour, Between, Disk, Fault, FaultKind, Group, Harm, Nat, Network, OriginHost, Pick, Quota,
-    Scenario, ScenarioError, Stream, Victims,
+    Scenario, ScenarioError, Stream, Transport, Victims,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -115,6 +115,8 @@ fn group_names(scenario: &Scenario) -> Vec<&str> {
 fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
     const NATS: &[(&str, Nat)] =
         &[("none", Nat::None), ("cone", Nat::Cone), ("symmetric", Nat::Symmetric)];
+    const TRANSPORTS: &[(&str, Transport)] =
+        &[("udp", Transport::Udp), ("webrtc", Transport::WebRtc)];
     const BEHAVIOURS: &[(&str, Behaviour)] = &[
         ("honest", Behaviour::Honest),
         ("freeload", Behaviour::Freeload),
@@ -125,9 +127,12 @@ fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
     ];
     let table = field.table()?.only(
         "name count join_s upload_kbps download_kbps buffer_ms access_ms cross_traffic extra_loss \
-         regions nat clock_error_s behaviour",
+         regions nat clock_error_s behaviour transport",
     )?;
     let regions = &scenario.network.regions;
+    let nat = table.maybe("nat", |nat| nat.choice(NATS))?.unwrap_or(Nat::None);
+    // The model gives a tab one port, so it cannot put one behind a symmetric NAT.
+    let transports = &TRANSPORTS[..if nat == Nat::Symmetric { 1 } else { 2 }];
     Ok(Group {
         name: new_name(&table.need("name")?, &group_names(scenario))?,
         count: table.need("count")?.whole(10_000_000)? as usize,
@@ -139,11 +144,12 @@ fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
         cross_traffic: table.number_or("cross_traffic", 0.0, SHARE)?,
         extra_loss: table.number_or("extra_loss", 0.0, SHARE)?,
         regions: spread(&table, regions)?,
-        nat: table.maybe("nat", |nat| nat.choice(NATS))?.unwrap_or(Nat::None),
+        nat,
         clock_error: table.range_or("clock_error_s", [0.0, 0.0], -1e9..=1e9)?.map(secs),
         behaviour: table
             .maybe("behaviour", |behaviour| behaviour.choice(BEHAVIOURS))?
             .unwrap_or(Behaviour::Honest),
+        transport: table.maybe("transport", |it| it.choice(transports))?.unwrap_or(Transport::Udp),
     })
 }
 
@@ -167,6 +173,7 @@ fn relays(field: Field, scenario: &Scenario) -> Parsed<Group> {
         nat: Nat::None,
         clock_error: exactly(0.0).map(secs),
         behaviour: Behaviour::Relay(kbps(cap)),
+        transport: Transport::Udp,
     })
 }
 

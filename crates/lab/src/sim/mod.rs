@@ -7,6 +7,7 @@
 mod bag;
 mod engine;
 mod lockstep;
+mod port;
 mod post;
 mod prefetch;
 mod program;
@@ -15,6 +16,7 @@ mod shard;
 mod shipped;
 mod station;
 mod trace;
+mod tunnel;
 mod windows;
 
 use std::fs::File;

@@ -15,6 +15,14 @@ pub struct Outlet<'a> {
     pub tally: &'a mut Tally,
 }
 
+/// What a WebRTC driver has sent for its node.
+#[derive(Clone, Copy)]
+pub struct Carried {
+    pub ip_bytes: u32,
+    /// The part of that which the node has not counted.
+    pub overhead: u64,
+}
+
 /// One process, from its start until it leaves or crashes.
 pub trait Program: Send {
     /// Handles a datagram, and says when [`Self::on_timer`] is next due.
@@ -31,6 +39,9 @@ pub trait Program: Send {
 
     /// Something was done to its host. This is for the record: the node must not find out.
     fn on_change(&mut self, _now: Instant, _change: Change, _outlet: &mut Outlet<'_>) {}
+
+    /// In a world with tabs, this is what leaves the host, rather than what was in the outbox.
+    fn on_carried(&mut self, _now: Instant, _carried: Carried) {}
 
     /// Takes the readings that are due once a second.
     fn sample(&mut self, _now: Instant, _uplink: Rate, _outlet: &mut Outlet<'_>) {}

@@ -3,9 +3,11 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use swarmcast_proto::link::Outbox;
 use swarmcast_proto::{Instant, Span};
 
 use super::bag::Label;
+use super::port::{Account, Port, WebRtc};
 use super::post::Outgoing;
 use super::prefetch;
 use super::program::{Cast, Launch, Outlet, Program};
@@ -26,15 +28,6 @@ pub struct Surroundings<'a, 'w> {
     pub packets: &'a mut u64,
 }
 
-/// Which of the report's sums a host's packets go into.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Account {
-    /// The origin's are in the ledger.
-    None,
-    Bytes,
-    BytesAndWaits,
-}
-
 pub struct Station<'w> {
     program: Option<Box<dyn Program + 'w>>,
     /// When the program's timer fires; never while it is paused or not running.
@@ -43,6 +36,8 @@ pub struct Station<'w> {
     unread: Option<Vec<(SocketAddr, Vec<u8>)>>,
     account: Account,
     line: Line,
+    /// Every running program has one, in a world that has any tabs.
+    webrtc: Option<Box<WebRtc>>,
     actions: VecDeque<Action>,
     id: HostId,
     uploaded_at_last_reading: u64,
@@ -63,6 +58,7 @@ impl<'w> Station<'w> {
             unread: None,
             account,
             line: Line::new(world, id),
+            webrtc: None,
             actions: VecDeque::new(),
             id,
             uploaded_at_last_reading: 0,
@@ -162,7 +158,8 @@ impl<'w> Station<'w> {
     pub fn stop(&mut self, now: Instant, cause: Option<Change>, around: &mut Surroundings<'_, 'w>) {
         if let Some(program) = self.program.take() {
             program.end(now, cause, &mut around.outlet);
-            self.transmit(now, around);
+            self.transmit(now, None, around);
+            self.webrtc = None;
         }
         (self.timer, self.unread) = (Instant::NEVER, None);
     }
@@ -183,6 +180,8 @@ impl<'w> Station<'w> {
                 let (host, local, ledger) = (self.id, self.line.local(), around.outlet.ledger);
                 let launch = Launch { now, host, local, dice: &mut self.dice, ledger };
                 self.program = Some(around.cast.launch(launch));
+                self.webrtc =
+                    around.world.has_tabs().then(|| WebRtc::new(around.world, host, now).into());
                 self.timer = now;
                 self.sample(now, around);
             }
@@ -214,35 +213,68 @@ impl<'w> Station<'w> {
         datagram: &mut [u8],
         around: &mut Surroundings<'_, 'w>,
     ) {
-        if let Some(program) = &mut self.program {
+        let from = match self.webrtc {
+            None => Some(from),
+            Some(_) => self.unwrap(now, from, datagram, around),
+        };
+        if let Some((program, from)) = self.program.as_mut().zip(from) {
             self.timer = program.on_datagram(now, from, datagram, &mut around.outlet);
-            self.transmit(now, around);
         }
+        self.transmit(now, from, around);
     }
 
     #[inline]
     fn fire_timer(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
         let program = self.program.as_mut().expect("only a running program has a timer");
         self.timer = program.on_timer(now, &mut around.outlet);
-        self.transmit(now, around);
+        self.transmit(now, None, around);
     }
 
+    /// Sends what the program has left in the outbox, which a datagram from `cause` may have led to.
     #[inline]
-    fn transmit(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
-        let Outlet { outbox, tally, .. } = &mut around.outlet;
-        for transmit in outbox.iter() {
-            let sent = self.line.send(around.world, now, transmit.to, transmit.ip_len());
-            *around.packets += 1;
-            if self.account != Account::None {
-                tally.traffic.sent(transmit.ip_len() as u64);
-            }
-            if let (Account::BytesAndWaits, Some(waited)) = (self.account, sent.waited) {
-                tally.traffic.waited(waited);
-            }
-            if let Some(flight) = sent.flight {
-                around.outgoing.post(&flight, &transmit);
-            }
+    fn transmit(
+        &mut self,
+        now: Instant,
+        cause: Option<SocketAddr>,
+        around: &mut Surroundings<'_, 'w>,
+    ) {
+        if self.webrtc.is_some() {
+            return self.wrap(now, cause, around);
         }
+        let (mut port, outbox) = around.port(now, &mut self.line, self.account);
+        outbox.iter().for_each(|transmit| _ = port.send(&transmit));
         outbox.clear();
+    }
+
+    fn unwrap(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+        around: &mut Surroundings<'_, 'w>,
+    ) -> Option<SocketAddr> {
+        let (port, _) = around.port(now, &mut self.line, self.account);
+        self.webrtc.as_mut()?.receive(from, datagram, port)
+    }
+
+    fn wrap(&mut self, now: Instant, cause: Option<SocketAddr>, around: &mut Surroundings<'_, 'w>) {
+        let Some(webrtc) = &mut self.webrtc else { return };
+        let (port, outbox) = around.port(now, &mut self.line, self.account);
+        let (carried, due) = webrtc.send(outbox, cause, port);
+        self.timer = self.timer.min(due);
+        self.program.iter_mut().for_each(|program| program.on_carried(now, carried));
+    }
+}
+
+impl Surroundings<'_, '_> {
+    #[inline]
+    fn port<'a>(
+        &'a mut self,
+        now: Instant,
+        line: &'a mut Line,
+        account: Account,
+    ) -> (Port<'a>, &'a mut Outbox) {
+        let Self { world, outgoing, outlet: Outlet { outbox, tally, .. }, packets, .. } = self;
+        (Port { now, world, line, account, tally, outgoing, packets }, outbox)
     }
 }

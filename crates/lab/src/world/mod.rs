@@ -25,7 +25,7 @@ use swarmcast_proto::{Instant, Rate, SigningKey, Span};
 pub use timeline::{Action, Change, Timeline};
 pub use victims::Meters;
 
-use crate::scenario::{Behaviour, FaultKind, Scenario};
+use crate::scenario::{Behaviour, FaultKind, Scenario, Transport};
 
 /// Where the origin and the trackers listen.
 const SERVER_PORT: u16 = 7400;
@@ -99,6 +99,17 @@ impl World {
     /// What was drawn for a host.
     pub fn host(&self, id: HostId) -> &Host {
         &self.hosts[id.index()]
+    }
+
+    /// Whether any viewer is in a browser.
+    pub fn has_tabs(&self) -> bool {
+        self.scenario.groups.iter().any(|group| group.transport == Transport::WebRtc)
+    }
+
+    /// Whether a host's viewer is.
+    pub fn is_tab(&self, id: HostId) -> bool {
+        matches!(self.host(id).kind, HostKind::Viewer { group }
+            if self.scenario.groups[group].transport == Transport::WebRtc)
     }
 
     /// What the relay on a host may send, if there is one.

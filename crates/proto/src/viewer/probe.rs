@@ -6,7 +6,7 @@
 use crate::wire::{Probe, Up};
 use crate::{Fidelity, Instant, LinkId, Net, Rate, Span};
 
-const FILLER: usize = 1_200;
+const FILLER: usize = 1_100;
 /// A probe's size on the wire.
 const PACKET: u64 = FILLER as u64 + 53;
 /// The first train must fit in the smallest queue.

@@ -16,5 +16,7 @@ pub use letters::{LONGEST_HOLD, Reply, Request};
 pub use signal::{Candidate, Description, is_signal};
 pub use switchboard::{Step, Switchboard};
 
+/// A tab plays this much sooner than it must, to leave time for the browser's own buffer.
+pub const PLAYER_BUFFER: crate::Span = crate::Span::secs(1);
 /// The most that DTLS and SCTP add to a datagram.
 pub const CHANNEL_OVERHEAD: usize = 37 + 28;

@@ -73,9 +73,12 @@ impl<'w, C: Cipher> Shipped<'w, C> {
     fn viewer(&self, mut launch: Launch<'_>, group: usize) -> ViewerProgram<C> {
         let (world, host, local) = (self.world, launch.host, launch.local);
         let behaviour = world.scenario.groups[group].behaviour;
-        let viewer = self.node(&mut launch, |seed, now| {
+        let mut viewer = self.node(&mut launch, |seed, now| {
             Actor::new(behaviour, self.configs.viewer(host, local, seed), now)
         });
+        if world.is_tab(host) {
+            viewer.node = viewer.node.in_tab();
+        }
         ViewerProgram { viewer, life: Life::new(launch.now, group, launch.ledger) }
     }
 }

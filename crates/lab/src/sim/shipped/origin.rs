@@ -9,7 +9,8 @@ use swarmcast_proto::{Audience, Instant, Origin, Rate};
 use super::clocked::Clocked;
 use super::disk::Log;
 use crate::observation::OriginObservation;
-use crate::sim::program::{Outlet, Program};
+use crate::sim::program::{Carried, Outlet, Program};
+use crate::sim::tunnel::stand_in;
 use crate::source::Source;
 use crate::wiretap::{Overheard, Wiretap};
 use crate::world::{Change, HostId, Purpose, World};
@@ -45,12 +46,11 @@ impl Site {
         for overheard in origin.drain() {
             match overheard {
                 Overheard::Released(released) => self.seen.push((now, released)),
-                Overheard::Fed(SocketAddr::V4(address)) => {
-                    if let Some(host) = world.host_at(address) {
+                Overheard::Fed(address) => {
+                    if let Some(host) = world.host_at(stand_in::real(address)) {
                         self.last_fed[host.index()] = Some(now);
                     }
                 }
-                Overheard::Fed(SocketAddr::V6(_)) => {}
             }
         }
     }
@@ -68,7 +68,7 @@ impl<C: Cipher> OriginProgram<'_, C> {
         let timer =
             self.origin.settle(now, outlet.outbox, |role| site.drain(now, role, self.world));
         let ip_bytes = outlet.outbox.iter().map(|transmit| transmit.ip_len() as u32).sum();
-        if ip_bytes > 0 {
+        if ip_bytes > 0 && !self.world.has_tabs() {
             site.seen.push((now, OriginObservation::Sent { ip_bytes }));
         }
         timer.min(site.log.next_sync()).min(Source::time_of(self.next_frame))
@@ -108,6 +108,13 @@ where
             self.next_frame += 1;
         }
         self.settle(now, &mut site, outlet)
+    }
+
+    fn on_carried(&mut self, now: Instant, Carried { ip_bytes, overhead }: Carried) {
+        if ip_bytes > 0 {
+            self.site.lock().seen.push((now, OriginObservation::Sent { ip_bytes }));
+            self.origin.node.charge(overhead);
+        }
     }
 
     fn sample(&mut self, now: Instant, _: Rate, _: &mut Outlet<'_>) {

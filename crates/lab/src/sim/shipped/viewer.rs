@@ -8,7 +8,7 @@ use swarmcast_proto::{Instant, Rate, ViewerStats};
 use super::clocked::Clocked;
 use crate::behaviour::Actor;
 use crate::observation::ViewerObservation;
-use crate::sim::program::{Outlet, Program};
+use crate::sim::program::{Carried, Outlet, Program};
 use crate::tally::Life;
 use crate::world::Change;
 
@@ -62,6 +62,10 @@ where
             _ => return,
         };
         self.observe(now, seen, outlet);
+    }
+
+    fn on_carried(&mut self, _: Instant, carried: Carried) {
+        self.viewer.node.charge(carried.overhead);
     }
 
     fn sample(&mut self, now: Instant, uplink: Rate, outlet: &mut Outlet<'_>) {

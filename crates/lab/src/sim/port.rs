@@ -1,0 +1,119 @@
+//! A station's way out: up its line, into the report's sums, and on to the receiver's shard.
+
+use std::net::{SocketAddr, SocketAddrV4};
+
+use swarmcast_proto::Instant;
+use swarmcast_proto::link::{Gate, Outbox, Transmit};
+
+use super::post::Outgoing;
+use super::program::Carried;
+use super::tunnel::{Tunnel, Wire, stand_in};
+use crate::tally::Tally;
+use crate::world::{HostId, Line, Sent, World};
+
+/// Which of the report's sums a host's packets go into.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Account {
+    /// The origin's are in the ledger.
+    None,
+    Bytes,
+    BytesAndWaits,
+}
+
+pub struct Port<'a> {
+    pub now: Instant,
+    pub world: &'a World,
+    pub line: &'a mut Line,
+    pub account: Account,
+    pub tally: &'a mut Tally,
+    pub outgoing: &'a mut Outgoing,
+    pub packets: &'a mut u64,
+}
+
+impl Port<'_> {
+    #[inline]
+    pub fn send(&mut self, transmit: &Transmit<'_>) -> Sent {
+        let sent = self.line.send(self.world, self.now, transmit.to, transmit.ip_len());
+        *self.packets += 1;
+        if self.account != Account::None {
+            self.tally.traffic.sent(transmit.ip_len() as u64);
+        }
+        if let (Account::BytesAndWaits, Some(waited)) = (self.account, sent.waited) {
+            self.tally.traffic.waited(waited);
+        }
+        if let Some(flight) = &sent.flight {
+            self.outgoing.post(flight, transmit);
+        }
+        sent
+    }
+}
+
+/// What the real WebRTC driver puts between a node and its port.
+pub struct WebRtc {
+    tunnel: Tunnel,
+    meter: Meter,
+}
+
+/// Counts bytes as they really are, and holds a capped node to its cap in those too.
+struct Meter {
+    gate: Option<Gate>,
+    ip_bytes: usize,
+}
+
+struct MeteredPort<'a>(&'a mut Meter, Port<'a>);
+
+impl WebRtc {
+    pub fn new(world: &World, id: HostId, now: Instant) -> Self {
+        let cap = (id == HostId::ORIGIN).then_some(world.scenario.origin.cap);
+        let gate = cap.or(world.relay_cap(id)).map(|cap| Gate::new(cap, now));
+        Self { tunnel: Tunnel::new(world, id, now), meter: Meter { gate, ip_bytes: 0 } }
+    }
+
+    /// If a packet is for the node, says whom the node should take it to be from.
+    pub fn receive(
+        &mut self,
+        from: SocketAddr,
+        bytes: &[u8],
+        port: Port<'_>,
+    ) -> Option<SocketAddr> {
+        let (now, from) = (port.now, stand_in::real(from));
+        let from_tab = port.world.host_at(from).is_some_and(|host| port.world.is_tab(host));
+        self.tunnel.receive(now, (from, from_tab), bytes, &mut MeteredPort(&mut self.meter, port))
+    }
+
+    /// Empties the outbox. Says what has really been sent since the last call, and when to call next.
+    pub fn send(
+        &mut self,
+        outbox: &mut Outbox,
+        cause: Option<SocketAddr>,
+        port: Port<'_>,
+    ) -> (Carried, Instant) {
+        let (now, wire) = (port.now, &mut MeteredPort(&mut self.meter, port));
+        let counted: usize = outbox.iter().map(|transmit| transmit.ip_len()).sum();
+        outbox.iter().for_each(|transmit| self.tunnel.send(now, transmit, cause, wire));
+        outbox.clear();
+        let due = self.tunnel.settle(now, wire);
+        let ip_bytes = std::mem::take(&mut self.meter.ip_bytes);
+        (
+            Carried {
+                ip_bytes: ip_bytes as u32,
+                overhead: ip_bytes.saturating_sub(counted) as u64,
+            },
+            due,
+        )
+    }
+}
+
+impl Wire for MeteredPort<'_> {
+    fn send(&mut self, to: SocketAddrV4, datagram: &[u8], extra: usize) -> Option<Instant> {
+        let Self(meter, port) = self;
+        let (now, transmit) = (port.now, Transmit { to: to.into(), datagram, omitted: extra });
+        if meter.gate.as_mut().is_some_and(|gate| !gate.take(now, transmit.ip_len())) {
+            return None;
+        }
+        meter.ip_bytes += transmit.ip_len();
+        let Sent { waited, flight } = port.send(&transmit);
+        let arrives = flight?.arrives;
+        Some(arrives + (arrives - now - waited?))
+    }
+}

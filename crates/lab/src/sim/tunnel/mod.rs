@@ -1,0 +1,260 @@
+//! WebRTC between a simulated node and its line, for `transport = "webrtc"`.
+//!
+//! The signalling is the shipped [`Switchboard`]. What lies beneath it is a model, with the sizes
+//! that were measured on Chromium; `docs/results-browser.md` says what it leaves out.
+
+mod channel;
+pub mod stand_in;
+mod window;
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, SocketAddrV4};
+
+use swarmcast_proto::link::{Transmit, postcard_in};
+use swarmcast_proto::webrtc::{
+    CHANNEL_OVERHEAD, Candidate, Description, Step, Switchboard, is_signal, is_tab,
+};
+use swarmcast_proto::{Instant, Span};
+
+use self::channel::{ASK_ADDRESS, Channel, FLIGHT, Stage, TELL_ADDRESS};
+use crate::world::{HostId, HostKind, World};
+
+const UPKEEP: Span = Span::millis(100);
+const MAX_CALLS: (usize, usize) = (96, 30_000);
+/// What acknowledging a datagram costs a browser, and a native node, which lets it ride with data.
+const ACK_BYTES: (usize, usize) = (75, 20);
+const STUN_BYTES: usize = 30;
+const FLIGHT_BYTES: usize = 600;
+/// What HTTP and TCP add to a letter on its way to a tracker, and from one.
+const MAIL_BYTES: (usize, usize) = (500, 220);
+/// Setting up and closing a connection, and ending the request that waited for offers.
+const CONNECTION_BYTES: usize = 450;
+const CONNECTION_LIFE: Span = Span::millis(1_800);
+
+/// The way out to a host's line.
+pub trait Wire {
+    /// Sends a datagram with `extra` bytes more. Says when a reply could be back, unless it is lost.
+    fn send(&mut self, to: SocketAddrV4, datagram: &[u8], extra: usize) -> Option<Instant>;
+}
+
+pub struct Tunnel {
+    id: HostId,
+    in_tab: bool,
+    is_tracker: bool,
+    origin: SocketAddr,
+    switchboard: Switchboard,
+    channels: BTreeMap<SocketAddr, Channel>,
+    /// When each tab was last sent mail.
+    mailed: BTreeMap<SocketAddr, Instant>,
+    /// Acknowledgements that have yet to be charged to the uplink.
+    owed_bytes: usize,
+    calls_made: u64,
+    next_upkeep: Instant,
+    /// No channel needs attention before this.
+    due: Instant,
+}
+
+fn is_letter(datagram: &[u8]) -> bool {
+    is_signal(datagram) || postcard_in(datagram).is_some()
+}
+
+impl Tunnel {
+    pub fn new(world: &World, id: HostId, now: Instant) -> Self {
+        let in_tab = world.is_tab(id);
+        Self {
+            id,
+            in_tab,
+            is_tracker: !matches!(world.host(id).kind, HostKind::Viewer { .. }),
+            origin: world.server_address(HostId::ORIGIN),
+            switchboard: Switchboard::new(if in_tab { MAX_CALLS.0 } else { MAX_CALLS.1 }),
+            channels: BTreeMap::new(),
+            mailed: BTreeMap::new(),
+            owed_bytes: 0,
+            calls_made: now.as_micros() as u64,
+            next_upkeep: now,
+            due: Instant::NEVER,
+        }
+    }
+
+    /// Takes in a packet. If it is for the node, says whom the node should take it to be from.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        (real, from_tab): (SocketAddrV4, bool),
+        datagram: &[u8],
+        wire: &mut impl Wire,
+    ) -> Option<SocketAddr> {
+        let from = if from_tab { stand_in::of(real) } else { real.into() };
+        let is_open = self.switchboard.is_open(from);
+        self.owed_bytes +=
+            usize::from(is_open) * if self.in_tab { ACK_BYTES.0 } else { ACK_BYTES.1 };
+        match *datagram {
+            [ASK_ADDRESS] => _ = wire.send(real, &[TELL_ADDRESS], STUN_BYTES),
+            [TELL_ADDRESS] => self.on_address(now),
+            [FLIGHT, flight] => self.on_flight(now, from, flight, wire),
+            _ if is_signal(datagram) => self.switchboard.on_signal(now, from, datagram, |_| true),
+            _ if is_open || is_letter(datagram) || !(from_tab || self.in_tab) => {
+                self.switchboard.on_datagram(now, from, datagram);
+                return Some(from);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Sends one of the node's datagrams, which one from `cause` may have led to.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        Transmit { to, datagram, omitted }: Transmit<'_>,
+        cause: Option<SocketAddr>,
+        wire: &mut impl Wire,
+    ) {
+        let real = stand_in::real(to);
+        if !self.in_tab && !is_tab(to) {
+            wire.send(real, datagram, omitted);
+        } else if let Some(channel) =
+            self.channels.get_mut(&to).filter(|it| it.stage == Stage::Open)
+        {
+            let extra = omitted + CHANNEL_OVERHEAD;
+            match &mut channel.window {
+                Some(window) => {
+                    window.push(now, datagram.len() + omitted, (datagram.to_vec(), extra))
+                }
+                None => _ = wire.send(real, datagram, extra + std::mem::take(&mut self.owed_bytes)),
+            }
+            pump(now, to, channel, &mut self.owed_bytes, wire);
+            self.due = self.due.min(channel.next_timer());
+        } else if !is_letter(datagram) {
+            self.switchboard.dial(now, to, datagram, cause);
+        } else if self.in_tab && !is_tab(to) && real.port() == self.origin.port() {
+            wire.send(real, datagram, MAIL_BYTES.0);
+        } else if self.is_tracker {
+            let connects = self.mailed.insert(to, now).is_none_or(|it| now - it > CONNECTION_LIFE);
+            wire.send(real, datagram, MAIL_BYTES.1 + usize::from(connects) * CONNECTION_BYTES);
+        }
+    }
+
+    /// Does what is due, and says when to call it next. Call it after the other two as well.
+    pub fn settle(&mut self, now: Instant, wire: &mut impl Wire) -> Instant {
+        if now >= self.next_upkeep {
+            self.next_upkeep = now + UPKEEP;
+            self.switchboard.upkeep(now);
+        }
+        while let Some(step) = self.switchboard.poll() {
+            self.take_step(now, step, wire);
+        }
+        if now >= self.due {
+            for (&peer, channel) in &mut self.channels {
+                if now >= channel.repeat_at {
+                    speak(now, peer, channel, channel.stage, self.origin, wire);
+                }
+                pump(now, peer, channel, &mut self.owed_bytes, wire);
+            }
+            self.due =
+                self.channels.values().map(Channel::next_timer).fold(Instant::NEVER, Instant::min);
+        }
+        self.due
+    }
+
+    fn take_step(&mut self, now: Instant, step: Step, wire: &mut impl Wire) {
+        let (peer, stage) = match step {
+            Step::Connect(peer, offer) => {
+                let channel = Channel::new(offer.is_none(), self.in_tab && is_tab(peer));
+                self.channels.insert(peer, channel);
+                if !self.in_tab || peer == self.origin {
+                    self.describe(now, peer);
+                    (peer, Stage::Described)
+                } else {
+                    (peer, Stage::Gathering)
+                }
+            }
+            Step::Answered(peer, _) => (peer, Stage::Calling(0)),
+            Step::HangUp(peer) => return drop(self.channels.remove(&peer)),
+            Step::Send(to, datagram) | Step::Relay(to, datagram) => {
+                return self.send(
+                    now,
+                    Transmit { to, datagram: &datagram, omitted: 0 },
+                    None,
+                    wire,
+                );
+            }
+        };
+        if let Some(channel) = self.channels.get_mut(&peer) {
+            speak(now, peer, channel, stage, self.origin, wire);
+            self.due = self.due.min(channel.next_timer());
+        }
+    }
+
+    /// Each connection has a socket of its own, and so needs an answer of its own.
+    fn on_address(&mut self, now: Instant) {
+        let waiting = self.channels.iter_mut().filter(|(_, it)| it.stage == Stage::Gathering);
+        if let Some((&peer, channel)) = waiting.min_by_key(|(_, it)| it.repeat_at) {
+            channel.enter(now, Stage::Described);
+            // So that the next `settle` opens our NAT to the peer.
+            (channel.repeat_at, self.due) = (now, now);
+            self.describe(now, peer);
+        }
+    }
+
+    /// Describes our end, at the length that a real description has.
+    fn describe(&mut self, now: Instant, peer: SocketAddr) {
+        self.calls_made += 1;
+        let hosts = if self.in_tab { &[42, 13][..] } else { &[] };
+        let ours = Description {
+            ufrag: "user".into(),
+            password: format!("{:08x}{:016x}", self.id.0, self.calls_made),
+            fingerprint: [0; 32],
+            candidates: hosts
+                .iter()
+                .map(|&len| Candidate { host: "0".repeat(len), port: 1 })
+                .collect(),
+        };
+        self.switchboard.on_described(now, peer, ours);
+    }
+
+    fn on_flight(&mut self, now: Instant, from: SocketAddr, flight: u8, wire: &mut impl Wire) {
+        let Some(channel) = self.channels.get_mut(&from) else { return };
+        if let Some(reply) = channel.on_flight(now, flight) {
+            wire.send(stand_in::real(from), &[FLIGHT, reply], FLIGHT_BYTES);
+        }
+        self.due = self.due.min(channel.next_timer());
+        if channel.stage == Stage::Open && !self.switchboard.is_open(from) {
+            self.switchboard.on_open(now, from);
+        }
+    }
+}
+
+/// Enters a stage of the handshake, or repeats it.
+fn speak(
+    now: Instant,
+    peer: SocketAddr,
+    channel: &mut Channel,
+    stage: Stage,
+    origin: SocketAddr,
+    wire: &mut impl Wire,
+) {
+    channel.enter(now, stage);
+    match stage {
+        Stage::Gathering => wire.send(stand_in::real(origin), &[ASK_ADDRESS], STUN_BYTES),
+        Stage::Calling(flight) => wire.send(stand_in::real(peer), &[FLIGHT, flight], FLIGHT_BYTES),
+        Stage::Described if !channel.is_caller => {
+            wire.send(stand_in::real(peer), &[FLIGHT, u8::MAX], STUN_BYTES)
+        }
+        Stage::Described | Stage::Open => None,
+    };
+}
+
+fn pump(
+    now: Instant,
+    to: SocketAddr,
+    channel: &mut Channel,
+    owed: &mut usize,
+    wire: &mut impl Wire,
+) {
+    if let Some(window) = &mut channel.window {
+        window.pump(now, |(datagram, extra)| {
+            wire.send(stand_in::real(to), &datagram, extra + std::mem::take(owed))
+        });
+    }
+}

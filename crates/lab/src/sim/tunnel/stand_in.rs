@@ -1,0 +1,25 @@
+//! Between a tab's real address, which the simulated network routes, and the one that nodes know.
+
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+
+use swarmcast_proto::webrtc::tab_address;
+
+/// A true stand-in address, but with the real one where the hash of the tab's secret would be.
+pub fn of(real: SocketAddrV4) -> SocketAddr {
+    let SocketAddr::V6(stand_in) = tab_address(&[0; 16], (*real.ip()).into()) else {
+        unreachable!("stand-in addresses are IPv6");
+    };
+    let mut octets = stand_in.ip().octets();
+    octets[12..].copy_from_slice(&real.ip().octets());
+    (octets, real.port()).into()
+}
+
+/// Undoes [`of`], and leaves a native node's address as it is.
+pub fn real(address: SocketAddr) -> SocketAddrV4 {
+    match address {
+        SocketAddr::V4(real) => real,
+        SocketAddr::V6(it) => {
+            SocketAddrV4::new(Ipv4Addr::from_bits(it.ip().to_bits() as u32), it.port())
+        }
+    }
+}

@@ -1,0 +1,76 @@
+// What one data channel carries between two Chromiums at 5% loss. The lab's model is fitted to this.
+
+import { readFileSync } from "node:fs";
+import { LOSS } from "../test/rig/audience.js";
+import { launch } from "../test/rig/browser.js";
+import { Network, here } from "../test/rig/network.js";
+
+const ROUND_TRIPS_MS = [30, 100, 200];
+/** Datagrams every 150 ms: a thin lease, a thick one, and more than any channel here can take. */
+const BURSTS = [3, 6, 40];
+const SIZES = process.argv.length > 2 ? process.argv.slice(2).map(Number) : [1136, 1252];
+const SECONDS = 30;
+
+/** In the page: one end, made by the player's own code. Resolves to its description. */
+function connect(offer) {
+  window.delays = [];
+  return new Promise((described) => {
+    window.opened = new Promise((open) => {
+      const datagram = (bytes) => delays.push(Date.now() - new DataView(bytes.buffer).getFloat64(0));
+      window.end = new Connection({ iceServers: [{ urls: "stun:10.7.0.1" }] }, offer, { described, open, datagram, closed() {} });
+    });
+  });
+}
+
+/** In the page: sends bursts, and resolves to how many datagrams it offered. */
+async function offerLoad({ size, burst, seconds }) {
+  const [datagram, began] = [new Uint8Array(size), Date.now()];
+  let offered = 0;
+  for (; Date.now() - began < seconds * 1000; await new Promise((it) => setTimeout(it, 4))) {
+    for (const due = Math.ceil((Date.now() - began) / 150) * burst; offered < due; offered++) {
+      new DataView(datagram.buffer).setFloat64(0, Date.now());
+      end.send(datagram);
+    }
+  }
+  return offered;
+}
+
+async function measure(network, roundTrip) {
+  const source = readFileSync(here("../../src/connection.js"), "utf8").replace("export class", "window.Connection = class");
+  const openPage = async () => {
+    const host = await network.addHost({ delay_ms: roundTrip / 4, loss: LOSS });
+    const page = await (await launch(host, ["--disable-features=WebRtcHideLocalIpsWithMdns"])).newPage();
+    await page.addScriptTag({ content: source });
+    return { host, page };
+  };
+  const [sender, receiver] = await Promise.all([openPage(), openPage()]);
+  const rows = [];
+  for (const [size, burst] of SIZES.flatMap((size) => BURSTS.map((burst) => [size, burst]))) {
+    const answer = await receiver.page.evaluate(connect, await sender.page.evaluate(connect));
+    const began = Date.now();
+    await sender.page.evaluate((answer) => (end.accept(answer), opened), answer);
+    const opening_ms = Date.now() - began;
+    const sent = () => Promise.all([sender, receiver].map(async (it) => (await it.host.traffic()).sent));
+    const before = await sent();
+    const offered = await sender.page.evaluate(offerLoad, { size, burst, seconds: SECONDS });
+    const [out, back] = (await sent()).map((bytes, index) => bytes - before[index]);
+    const delays = (await receiver.page.evaluate(() => delays)).sort((a, b) => a - b);
+    const queued = (share) => delays[Math.floor(share * delays.length)] - delays[0];
+    rows.push({
+      ...{ roundTrip, size, burst, opening_ms },
+      kbps: Math.round((delays.length * size * 8) / SECONDS / 1000),
+      delivered: Number((delays.length / offered).toFixed(3)),
+      ...{ queue_p50: queued(0.5), queue_p90: queued(0.9), queue_p99: queued(0.99) },
+      ...{ bytes_out: Math.round(out / delays.length), bytes_back: Math.round(back / delays.length) },
+    });
+    await Promise.all([sender, receiver].map(({ page }) => page.evaluate(() => end.close())));
+  }
+  return rows;
+}
+
+const network = new Network();
+try {
+  console.table((await Promise.all(ROUND_TRIPS_MS.map((it) => measure(network, it)))).flat());
+} finally {
+  await network.close();
+}
