@@ -8,8 +8,9 @@ const STALL: Span = Span::millis(220);
 /// How long the input thread gets to wake up too, and hand over the backlog.
 const SETTLING: Span = Span::millis(100);
 
+/// Tells when input came, from when it was looked for.
 #[derive(Default)]
-pub(super) struct Arrivals {
+pub struct Arrivals {
     looked: Option<Instant>,
     /// When a stall began, and when its backlog may be over.
     backlog: Option<(Instant, Instant)>,

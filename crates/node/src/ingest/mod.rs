@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use swarmcast_proto::Instant;
 
-use self::arrival::Arrivals;
+pub use self::arrival::Arrivals;
 use self::schedule::Schedule;
 use crate::clock;
 use crate::ts::{Chunk, Damage, Reader, TsError};

@@ -8,7 +8,7 @@ use std::task::Wake;
 use std::thread::{self, Thread};
 
 use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
-use swarmcast_node::{Progress, Recorder, clock, fresh_seed};
+use swarmcast_node::{Arrivals, Progress, Recorder, clock, fresh_seed};
 use swarmcast_proto::{Instant, Origin, Span};
 
 use super::Fallible;
@@ -28,6 +28,7 @@ pub struct OriginProgram<'w> {
     recorder: Recorder,
     source: Source,
     next_frame: u32,
+    arrivals: Arrivals,
     worst_frame_lag: Span,
     /// What it has been seen to do since that was last handed in.
     seen: Vec<Stamped<OriginObservation>>,
@@ -72,6 +73,7 @@ impl<'w> OriginProgram<'w> {
             recorder,
             source,
             next_frame,
+            arrivals: Arrivals::default(),
             worst_frame_lag: Span::ZERO,
             restarted,
             fed: BTreeMap::new(),
@@ -86,9 +88,14 @@ impl<'w> OriginProgram<'w> {
             self.next_frame = keyframe;
         }
         let due = Source::frame_from(now).min(self.source.frames());
-        while self.next_frame < due && self.recorder.has_room() {
+        while self.recorder.has_room() {
+            let found = self.next_frame < due;
+            let came = self.arrivals.date(clock::now(), found);
+            if !found {
+                break;
+            }
             let (frame, origin) = (self.next_frame, &mut self.driver.role_mut().role);
-            origin.ingest(clock::now(), &self.source.frame(frame), self.source.is_keyframe(frame));
+            origin.ingest(came, &self.source.frame(frame), self.source.is_keyframe(frame));
             let lag = self.setting.clock.now() - Source::time_of(frame);
             self.worst_frame_lag = self.worst_frame_lag.max(lag);
             self.next_frame += 1;
