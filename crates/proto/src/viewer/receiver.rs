@@ -158,6 +158,12 @@ impl Receiver {
         let opened = *self.opened.get_or_insert(seq);
         self.open(now, seq..opened, suppliers);
         self.open_through(now, self.window.seqs().end.saturating_sub(1), suppliers);
+        // If the end was signed before we tuned in, no packet will ever come to conclude it.
+        let end = self.window.newest().filter(|newest| newest.last);
+        if let Some(end) = end.and_then(|end| Generation::check(end, Vec::new(), self.fidelity)) {
+            self.chases.retain(|(seq, _)| *seq != end.id().seq);
+            self.window.add_generation(end);
+        }
     }
 
     /// Gives up the generations before `seq`.

@@ -80,3 +80,37 @@ fn a_viewer_that_joins_while_the_origin_is_frozen_is_not_left_with_a_wrong_clock
     swarm.run(Span::secs(12));
     swarm.assert_all_play();
 }
+
+#[test]
+fn a_viewer_that_joins_as_the_broadcast_ends_is_told_so() {
+    let mut swarm = Swarm::playing(3);
+    let now = swarm.now;
+    swarm.origin().0.role.finish(now);
+    swarm.run(Span::millis(300));
+    let latecomer = swarm.join();
+    swarm.run(MAX_DELAY);
+    let last = swarm.hosts[&latecomer].events.last().map(|(_, event)| event);
+    assert_eq!(last, Some(&Event::State(State::Ended)));
+}
+
+/// Half of a swarm dies, and the rest play on. Returns how many suppliers they end up with.
+fn suppliers_after_deaths(meddler: Option<Meddler>) -> usize {
+    let mut swarm = Swarm::playing(40);
+    swarm.meddler = meddler;
+    for _ in 0..20 {
+        let victim = swarm.audience.swap_remove(swarm.audience.len() / 2);
+        swarm.hosts.remove(&victim);
+        swarm.run(Span::millis(500));
+    }
+    swarm.run(MAX_DELAY);
+    swarm.assert_undisturbed();
+    swarm.audience.iter().map(|&viewer| swarm.stats(viewer).suppliers).sum()
+}
+
+#[test]
+fn with_no_tracker_in_reach_viewers_replace_dead_suppliers_through_their_neighbours() {
+    let drop_postcards = |it: Datagram| Vec::from_iter(it.postcard().is_none().then_some(it));
+    let (helped, alone) =
+        (suppliers_after_deaths(None), suppliers_after_deaths(Some(Box::new(drop_postcards))));
+    assert!(alone * 10 >= helped * 9, "{alone} suppliers, against {helped} with a tracker");
+}
