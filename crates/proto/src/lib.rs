@@ -5,6 +5,8 @@
 //! the same code.
 
 mod bucket;
+#[cfg(test)]
+mod fixtures;
 mod generation;
 mod keys;
 mod lanes;
@@ -34,3 +36,6 @@ pub use tracker::{Audience, Tracker, TrackerConfig, TrackerStats};
 pub use units::{Instant, Rate, Span};
 pub use viewer::{Event, Intake, Refusal, SkipReason, State, Viewer, ViewerConfig, ViewerStats};
 pub use watch_link::{WatchLink, WatchLinkError};
+
+#[cfg(test)]
+mod window_tests;

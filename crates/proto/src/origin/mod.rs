@@ -342,3 +342,6 @@ impl Role for Origin {
         .fold(self.next_upkeep, Instant::min)
     }
 }
+
+#[cfg(test)]
+mod cutter_tests;

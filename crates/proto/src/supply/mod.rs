@@ -475,3 +475,6 @@ impl Supply {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -417,3 +417,8 @@ impl Role for Tracker {
         self.next_upkeep
     }
 }
+
+#[cfg(test)]
+mod admission_tests;
+#[cfg(test)]
+mod pool_tests;

@@ -495,3 +495,6 @@ impl Role for Viewer {
         parts.into_iter().fold(self.next_upkeep, Instant::min)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -16,3 +16,6 @@ pub use pass::{Challenge, Denial, Pass, Redemption, Shown};
 pub use postcard::{Advert, Answer, Caller, Postcard, SignedTime, Verdict};
 pub use sample::Sample;
 pub use up::{Feedback, Probe, Pull, Report, Up};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,105 @@
+//! What the tests of the core's parts share: a signed stream, and a network that only takes notes.
+
+use std::net::SocketAddr;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::generation::MAX_GENERATION_LEN;
+use crate::window::Window;
+use crate::*;
+
+pub const EPOCH: Epoch = Epoch { count: 1_000, nonce: 11 };
+pub const NEXT_EPOCH: Epoch = Epoch { count: 1_001, nonce: 12 };
+pub const MAX_DELAY: Span = Span::secs(8);
+pub const BITRATE: Rate = Rate::kbps(2_000);
+/// The stream has a generation this often...
+pub const PERIOD: Span = Span::millis(100);
+/// ...and a keyframe in one of this many.
+pub const KEYFRAME_EVERY: u32 = 20;
+
+pub fn at(millis: i64) -> Instant {
+    Instant::ZERO + Span::millis(millis)
+}
+
+pub fn rng() -> ChaCha8Rng {
+    ChaCha8Rng::seed_from_u64(1)
+}
+
+pub fn key() -> SigningKey {
+    SigningKey::from_bytes(&[7; 32])
+}
+
+/// A public address, in a range of its own.
+pub fn address(host: u16) -> SocketAddr {
+    let [high, low] = host.to_be_bytes();
+    ([64, high, low, 1], 5000).into()
+}
+
+/// Generation `seq` of `epoch`, with `len` random bytes. An empty one ends the broadcast.
+pub fn generation(epoch: Epoch, seq: u32, len: usize) -> Generation {
+    let mut bytes = vec![0; len];
+    ChaCha8Rng::seed_from_u64(seq.into()).fill(&mut bytes[..]);
+    let manifest = Manifest {
+        id: GenerationId { epoch, seq },
+        time: PERIOD * i64::from(seq),
+        bitrate: BITRATE,
+        keyframe: len > 0 && seq.is_multiple_of(KEYFRAME_EVERY),
+        last: len == 0,
+        len: 0,
+        hash: [0; 32],
+        signature: [0; 64],
+    };
+    Generation::sign(manifest, bytes, &key(), Fidelity::REAL)
+}
+
+/// A generation with the most blocks that there can be.
+pub fn full_generation(seq: u32) -> Generation {
+    generation(EPOCH, seq, MAX_GENERATION_LEN)
+}
+
+pub fn verify(window: &mut Window, generation: Generation) {
+    window.add_manifest(generation.manifest().clone());
+    window.add_generation(generation);
+}
+
+/// Keeps what is sent on links, and delivers nothing.
+#[derive(Default)]
+pub struct Notepad {
+    pub messages: Vec<(LinkId, Vec<u8>)>,
+    pub closed: Vec<LinkId>,
+    sent: u64,
+    dials: u16,
+}
+
+impl Net for Notepad {
+    fn key(&self) -> LinkKey {
+        LinkKey([0xff; 32])
+    }
+
+    fn sent(&self) -> u64 {
+        self.sent
+    }
+
+    fn dial(&mut self, _: Contact) -> Option<LinkId> {
+        self.dials += 1;
+        Some(LinkId(self.dials - 1))
+    }
+
+    fn punch(&mut self, _: SocketAddr) {}
+
+    fn close(&mut self, link: LinkId) {
+        self.closed.push(link);
+    }
+
+    fn address(&self, link: LinkId) -> SocketAddr {
+        address(link.0)
+    }
+
+    fn send(&mut self, link: LinkId, message: &[u8], omitted: usize) {
+        self.sent += (message.len() + omitted + LINK_OVERHEAD + UDP_OVERHEAD) as u64;
+        self.messages.push((link, message.to_vec()));
+    }
+
+    fn post(&mut self, _: SocketAddr, _: &[u8]) {}
+}

@@ -1,0 +1,67 @@
+use super::cutter::{Cut, Cutter};
+use crate::fixtures::at;
+use crate::generation::{MAX_BLOCK_LEN, MAX_GENERATION_LEN};
+use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
+use crate::{Instant, Rate};
+
+fn finish(mut cutter: Cutter) -> Vec<Cut> {
+    cutter.close();
+    std::iter::from_fn(|| cutter.pop()).collect()
+}
+
+#[test]
+fn every_keyframe_begins_a_generation_and_nothing_before_the_first_is_kept() {
+    let mut cutter = Cutter::default();
+    for (byte, keyframe) in [(0, false), (1, true), (2, false), (3, true)] {
+        cutter.push(at(byte.into()), &[byte], keyframe);
+    }
+    let cuts: Vec<_> =
+        finish(cutter).into_iter().map(|cut| (cut.began, cut.keyframe, cut.bytes)).collect();
+    assert_eq!(cuts, [(at(1), true, vec![1, 2]), (at(3), true, vec![3])]);
+}
+
+#[test]
+fn a_large_keyframe_spreads_over_generations_of_whole_packets_and_only_the_first_is_flagged() {
+    let frame: Vec<u8> = (0..188 * 450).map(|index| (index % 251) as u8).collect();
+    let mut cutter = Cutter::default();
+    cutter.push(at(0), &frame, true);
+    let cuts = finish(cutter);
+    assert_eq!(cuts.iter().map(|cut| cut.keyframe).collect::<Vec<_>>(), [true, false, false]);
+    assert!(
+        cuts.iter().all(|it| it.bytes.len() <= MAX_GENERATION_LEN && it.bytes.len() % 188 == 0)
+    );
+    assert_eq!(cuts.into_iter().flat_map(|cut| cut.bytes).collect::<Vec<_>>(), frame);
+}
+
+#[test]
+fn a_thin_generation_waits_longer_for_blocks_but_not_for_ever() {
+    let mut cutter = Cutter::default();
+    assert_eq!(cutter.deadline(), Instant::NEVER);
+    cutter.push(at(0), &[0; 188], true);
+    assert_eq!(cutter.deadline(), at(0) + LONGEST_GENERATION_TIME);
+    cutter.push(at(1), &[0; FEW_BLOCKS * MAX_BLOCK_LEN], false);
+    assert_eq!(cutter.deadline(), at(0) + GENERATION_TIME);
+    cutter.push(at(0) + GENERATION_TIME, &[0; 188], false);
+    assert_eq!(finish(cutter).len(), 2);
+}
+
+#[test]
+fn after_lost_input_nothing_is_kept_until_a_keyframe() {
+    let mut cutter = Cutter::default();
+    cutter.push(at(0), &[1], true);
+    cutter.await_keyframe();
+    cutter.push(at(1), &[2], false);
+    cutter.push(at(2), &[3], true);
+    assert_eq!(finish(cutter).into_iter().flat_map(|cut| cut.bytes).collect::<Vec<_>>(), [1, 3]);
+}
+
+#[test]
+fn the_bitrate_follows_a_change_in_the_input() {
+    let mut cutter = Cutter::default();
+    for (frames, kbps) in [(0..750, 2_000), (750..1_500, 500)] {
+        let now = at(frames.end * 40);
+        frames.for_each(|n| cutter.push(at(n * 40), &vec![0; kbps as usize * 5], n % 50 == 0));
+        let ratio = cutter.bitrate(now).ratio(Rate::kbps(kbps));
+        assert!((0.9..1.1).contains(&ratio), "{ratio} of {kbps} kbit/s");
+    }
+}

@@ -1,0 +1,108 @@
+use super::admission::Admission;
+use super::pool::Census;
+use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, UPKEEP};
+use crate::wire::{Caller, Verdict};
+
+const VIEWERS: usize = 10_000;
+const STREAM: u16 = LANES as u16;
+
+/// A swarm whose viewers need this share of its upload.
+fn loaded(load: f64) -> Census {
+    let capacity = (VIEWERS as f64 * f64::from(LANES) / load) as u64;
+    Census { viewers: VIEWERS, capacity, ..Census::default() }
+}
+
+fn caller(strength: u16, age_s: u16) -> Caller {
+    Caller { strength: Some(strength), age_s, ..Caller::default() }
+}
+
+fn admits(caller: Caller, census: Census) -> bool {
+    Admission::default().judge(&caller, census) == Verdict::Admitted
+}
+
+/// A full swarm at which `queued` viewers have been waiting, with one let in at each upkeep or none.
+fn with_queue(queued: i64, moving: bool) -> Admission {
+    let mut admission = Admission::default();
+    for _ in 0..200 {
+        admission.turn_away(UPKEEP * queued);
+        if moving {
+            admission.judge(&caller(0, 5), loaded(0.1));
+        }
+        admission.upkeep(loaded(1.0), 0);
+    }
+    admission
+}
+
+#[test]
+fn a_weak_viewer_is_let_in_only_while_there_is_upload_to_spare() {
+    assert!(admits(caller(0, 0), loaded(ADMIT_LOAD - 0.01)));
+    assert!(!admits(caller(0, 0), loaded(ADMIT_LOAD + 0.01)));
+}
+
+#[test]
+fn those_just_admitted_count_before_they_advertise() {
+    assert!(!admits(caller(0, 0), Census { expected: VIEWERS / 10, ..loaded(ADMIT_LOAD - 0.01) }));
+}
+
+#[test]
+fn the_last_places_go_to_the_stronger_and_to_those_who_have_waited() {
+    let nearly_full = loaded(ADMIT_LOAD + ADMIT_PRIORITY / 4.0);
+    assert!(!admits(caller(0, 0), nearly_full));
+    assert!(admits(caller(STREAM, 0), nearly_full));
+    assert!(admits(caller(0, 60), nearly_full));
+    assert!(!admits(caller(0, u16::MAX), loaded(ADMIT_LOAD + ADMIT_PRIORITY + 0.01)));
+}
+
+#[test]
+fn a_viewer_that_brings_more_than_it_takes_is_let_into_any_swarm() {
+    assert!(admits(caller(3 * STREAM, 0), loaded(2.0)));
+}
+
+#[test]
+fn a_current_viewer_gets_new_suppliers_however_full_the_swarm_is() {
+    assert!(admits(Caller { admitted: true, ..caller(0, 0) }, loaded(2.0)));
+}
+
+#[test]
+fn the_smallest_origin_admits_one_viewer() {
+    let mut admission = Admission::default();
+    admission.upkeep(Census::default(), LANES.into());
+    assert_eq!(admission.judge(&caller(0, 0), Census::default()), Verdict::Admitted);
+    let taken = Census { expected: 1, ..Census::default() };
+    assert_ne!(admission.judge(&caller(0, 0), taken), Verdict::Admitted);
+}
+
+#[test]
+fn the_wait_is_the_queues_length_over_the_rate_at_which_it_moves() {
+    let mut admission = with_queue(500, true);
+    let Verdict::Queued(wait_s) = admission.judge(&caller(0, 0), loaded(1.0)) else { panic!() };
+    assert!((f64::from(wait_s) - 500.0 * UPKEEP.as_secs_f64()).abs() <= 1.0, "{wait_s}");
+    assert!((admission.queued() - 500.0).abs() < 5.0);
+}
+
+#[test]
+fn a_queue_that_does_not_move_gives_no_estimate_and_then_refuses() {
+    let mut admission = with_queue(500, false);
+    assert_eq!(admission.judge(&caller(0, 1), loaded(1.0)), Verdict::Queued(0));
+    assert_eq!(admission.judge(&caller(0, 600), loaded(1.0)), Verdict::Full);
+}
+
+#[test]
+fn a_starving_swarm_sheds_its_newest_weak_viewers_first_and_stops_when_it_fits() {
+    let starving = Census { starving: VIEWERS / 2, ..loaded(SHED_LOAD + 0.2) };
+    let mut admission = Admission::default();
+    admission.upkeep(starving, 0);
+    assert!(admission.sheds(&caller(0, 1), starving));
+    assert!(!admission.sheds(&caller(0, 600), starving));
+    (0..300).for_each(|_| admission.upkeep(starving, 0));
+    assert!(admission.sheds(&caller(0, 600), starving));
+    assert!(!admission.sheds(&caller(3 * STREAM, 1), starving));
+    assert!(!admission.sheds(&caller(0, 1), loaded(SHED_LOAD - 0.01)));
+}
+
+#[test]
+fn nobody_is_shed_from_a_swarm_that_only_looks_overloaded() {
+    let mut admission = Admission::default();
+    admission.upkeep(loaded(2.0), 0);
+    assert!(!admission.sheds(&caller(0, 1), loaded(2.0)));
+}

@@ -1,0 +1,120 @@
+use std::collections::BTreeMap;
+
+use rand::Rng;
+
+use super::pool::{Entry, Pool};
+use crate::fixtures::{address, at, rng};
+use crate::wire::{Advert, Caller, Nat};
+use crate::{Instant, LinkKey, Span};
+
+const INTERVAL: Span = Span::secs(2);
+const ASKER: u16 = 9_999;
+
+fn member() -> Caller {
+    Caller { strength: Some(60), admitted: true, ..Caller::default() }
+}
+
+fn advertise(pool: &mut Pool, now: Instant, host: u16, caller: Caller, room: u16) {
+    let (caller, key) = (Caller { token: host.into(), ..caller }, LinkKey([host as u8; 32]));
+    pool.advertise(now, address(host), &caller, Advert { key, room }, INTERVAL);
+}
+
+/// A hundred viewers, each described by its number.
+fn pool_of(describe: impl Fn(u16) -> (Caller, u16)) -> Pool {
+    let mut pool = Pool::of_viewers();
+    for host in 0..100 {
+        let (caller, room) = describe(host);
+        advertise(&mut pool, at(0), host, caller, room);
+    }
+    pool
+}
+
+/// The share of many draws that pass `test`.
+fn share(pool: &mut Pool, caller: Caller, test: impl Fn(&Entry) -> bool) -> f64 {
+    let mut rng = rng();
+    let drawn: Vec<_> = (0..100)
+        .flat_map(|_| pool.draw(at(1), address(ASKER), &caller, 8, false, &mut rng))
+        .collect();
+    assert!(drawn.len() > 700);
+    drawn.iter().filter(|entry| test(entry)).count() as f64 / drawn.len() as f64
+}
+
+#[test]
+fn a_draw_names_neither_the_asker_nor_anyone_twice_nor_anyone_without_room() {
+    let mut pool = pool_of(|host| (member(), if host < 4 { 30 } else { 0 }));
+    let drawn = pool.draw(at(1), address(0), &member(), 16, false, &mut rng());
+    let mut hosts: Vec<_> = drawn.iter().map(|entry| entry.token).collect();
+    hosts.sort_unstable();
+    assert_eq!(hosts, [1, 2, 3]);
+}
+
+#[test]
+fn a_crowd_cannot_pile_onto_one_advert() {
+    let (mut pool, mut rng) = (pool_of(|host| (member(), if host == 0 { 20 } else { 0 })), rng());
+    let draw = |_| pool.draw(at(1), address(ASKER), &member(), 1, true, &mut rng);
+    assert!((2..=20).contains(&(0..100).flat_map(draw).count()));
+}
+
+#[test]
+fn nobody_is_given_a_supplier_that_its_nat_cannot_reach() {
+    let mut pool =
+        pool_of(|host| (Caller { nat: Nat::ALL[usize::from(host % 3)], ..member() }, 30));
+    for nat in Nat::ALL {
+        assert_eq!(share(&mut pool, Caller { nat, ..member() }, |it| nat.can_reach(it.nat)), 1.0);
+    }
+}
+
+#[test]
+fn most_suppliers_are_near_and_a_few_are_far() {
+    let mut pool = pool_of(|host| (Caller { distance: (host % 2 * 60) as u8, ..member() }, 30));
+    let near = share(&mut pool, member(), |entry| entry.token % 2 == 0);
+    assert!((0.65..0.99).contains(&near), "{near}");
+}
+
+#[test]
+fn idle_uplinks_are_handed_out_before_busy_ones() {
+    let mut pool = pool_of(|host| (member(), if host % 2 == 0 { 45 } else { 5 }));
+    assert!(share(&mut pool, member(), |entry| entry.token % 2 == 0) > 0.7);
+}
+
+#[test]
+fn a_viewer_that_misses_its_advert_is_not_handed_out_and_is_then_forgotten() {
+    let mut pool = pool_of(|_| (member(), 30));
+    let overdue = at(0) + INTERVAL * 2;
+    assert!(pool.draw(overdue, address(ASKER), &member(), 8, false, &mut rng()).is_empty());
+    advertise(&mut pool, at(60_000), 5, member(), 30);
+    (0..60).for_each(|_| pool.sweep(at(60_000)));
+    assert_eq!((pool.census().viewers, pool.contains(address(5))), (1, true));
+}
+
+#[test]
+fn the_census_and_the_shelves_stay_true_through_any_comings_and_goings() {
+    let (mut pool, mut rng) = (Pool::of_viewers(), rng());
+    // Each present viewer's uplink, and whether it has advertised.
+    let mut truth = BTreeMap::new();
+    for _ in 0..5_000 {
+        let (host, strength) = (rng.random_range(0..40u16), rng.random_range(0..100));
+        let caller = Caller { strength: Some(strength), distance: rng.random(), ..member() };
+        match rng.random_range(0..3) {
+            0 => {
+                pool.reserve(at(0), address(host), &caller);
+                truth.entry(host).or_insert((strength, false));
+            }
+            1 => {
+                advertise(&mut pool, at(0), host, caller, strength / 4);
+                truth.insert(host, (strength, true));
+            }
+            _ => {
+                pool.remove(address(host));
+                truth.remove(&host);
+            }
+        }
+        for entry in pool.draw(at(0), address(ASKER), &caller, 1, true, &mut rng) {
+            assert!(truth[&(entry.token as u16)].1);
+        }
+        let census = pool.census();
+        assert_eq!(census.viewers, truth.values().filter(|it| it.1).count());
+        assert_eq!(census.viewers + census.expected, truth.len());
+        assert_eq!(census.capacity, truth.values().map(|it| u64::from(it.0)).sum::<u64>());
+    }
+}

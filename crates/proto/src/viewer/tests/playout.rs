@@ -1,0 +1,222 @@
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::fixtures::*;
+use crate::viewer::playout::{Playout, Timeline};
+use crate::window::Window;
+use crate::{Epoch, Event, GenerationId, Instant, SkipReason, Span, State};
+
+/// How long after its birth a generation is verified, unless a test says otherwise.
+const LAG: Span = Span::millis(500);
+
+/// A viewer's playout, with generations coming in as a test decides.
+struct Cinema {
+    playout: Playout,
+    window: Window,
+    now: Instant,
+    epoch: Epoch,
+    began: Instant,
+    /// Every generation before this one has had its manifest delivered.
+    signed: u32,
+    last: Option<u32>,
+    corrupt: Option<u32>,
+    events: Vec<(Instant, Event)>,
+}
+
+impl Cinema {
+    /// A viewer that asks to watch this long into the stream.
+    fn asked_at(millis: i64) -> Self {
+        Self {
+            playout: Playout::new(MAX_DELAY, at(millis)),
+            window: Window::new(MAX_DELAY),
+            now: at(millis),
+            epoch: EPOCH,
+            began: at(0),
+            signed: 0,
+            last: None,
+            corrupt: None,
+            events: Vec::new(),
+        }
+    }
+
+    fn born(&self, seq: u32) -> Instant {
+        self.began + PERIOD * i64::from(seq)
+    }
+
+    /// Manifests come at birth. Each generation comes at the age that `lag` gives, or never.
+    fn run(&mut self, span: Span, lag: impl Fn(u32) -> Option<Span>) {
+        let (until, epoch, last) = (self.now + span, self.epoch, self.last);
+        let make = |seq| generation(epoch, seq, if Some(seq) == last { 0 } else { 10 });
+        while self.now < until {
+            self.now += Span::millis(10);
+            while self.born(self.signed) <= self.now && last.is_none_or(|it| self.signed <= it) {
+                self.window.add_manifest(make(self.signed).manifest().clone());
+                self.signed += 1;
+            }
+            for seq in self.window.seqs() {
+                let has_come = lag(seq).is_some_and(|lag| self.born(seq) + lag <= self.now);
+                if has_come && self.window.generation(seq).is_none() {
+                    self.window.add_generation(make(seq));
+                }
+            }
+            self.show();
+        }
+    }
+
+    fn run_well(&mut self, secs: i64) {
+        self.run(Span::secs(secs), |_| Some(LAG));
+    }
+
+    fn show(&mut self) {
+        let (timeline, mut events) =
+            (Timeline { window: &self.window, began: self.began }, VecDeque::new());
+        self.playout.tune(self.now, timeline, false, true);
+        self.playout.advance(
+            self.now,
+            Some(timeline),
+            |seq| Some(seq) == self.corrupt,
+            &mut events,
+        );
+        self.events.extend(events.into_iter().map(|event| (self.now, event)));
+    }
+
+    fn plays(&self) -> impl Iterator<Item = (Instant, GenerationId)> {
+        self.events.iter().filter_map(|(at, event)| match event {
+            Event::Play { generation, .. } => Some((*at, generation.id())),
+            _ => None,
+        })
+    }
+
+    fn first_played(&self) -> u32 {
+        self.plays().next().expect("something was played").1.seq
+    }
+
+    /// What was skipped, having checked that every generation from the first played is accounted
+    /// for once and in order, that none was late, and that play goes on.
+    #[track_caller]
+    fn skips(&self) -> Vec<(Range<u32>, SkipReason)> {
+        let (mut next, mut skips) = (self.plays().next().unwrap().1, Vec::new());
+        for (at, event) in &self.events {
+            if let Event::Play { generation, deadline, .. } = event {
+                let began = if next.epoch == self.epoch { self.began } else { Instant::ZERO };
+                assert_eq!(generation.id(), next);
+                assert!(
+                    at <= deadline && *deadline <= began + generation.manifest().time + MAX_DELAY
+                );
+                next.seq += 1;
+            } else if let Event::Skip { from, until, reason } = *event {
+                assert!(from == next && from < until, "{event:?} where {next} was due");
+                skips.push((from.seq..until.seq, reason));
+                next = until;
+            }
+        }
+        assert!(self.last.is_some() || self.now - self.plays().last().unwrap().0 < PERIOD * 2);
+        skips
+    }
+}
+
+#[test]
+fn whenever_a_viewer_asks_it_starts_at_a_keyframe_no_later_than_the_next() {
+    for asked_ms in (20_000..22_000).step_by(250) {
+        let mut cinema = Cinema::asked_at(asked_ms);
+        cinema.run_well(8);
+        let first = cinema.first_played();
+        assert!(first.is_multiple_of(KEYFRAME_EVERY), "{first}");
+        assert!(cinema.born(first) < at(asked_ms) + PERIOD * i64::from(KEYFRAME_EVERY));
+        assert_eq!(cinema.skips(), []);
+    }
+}
+
+#[test]
+fn a_recent_keyframe_is_used_rather_than_waiting_for_the_next() {
+    let mut cinema = Cinema::asked_at(21_000);
+    cinema.run_well(8);
+    assert!(cinema.born(cinema.first_played()) < at(21_000));
+}
+
+#[test]
+fn a_start_that_cannot_be_fetched_is_given_up_for_a_later_keyframe() {
+    let mut cinema = Cinema::asked_at(21_000);
+    cinema.run(Span::secs(5), |seq| (seq > 210).then_some(LAG));
+    assert_eq!((cinema.first_played(), cinema.skips()), (220, vec![]));
+}
+
+#[test]
+fn generations_that_arrive_in_any_order_are_played_in_order_and_evenly() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run(Span::secs(20), |seq| Some(Span::millis(i64::from(seq * 7 % 10) * 100)));
+    assert_eq!(cinema.skips(), []);
+    let times: Vec<_> = cinema.plays().map(|(at, _)| at).collect();
+    assert!(times.windows(2).all(|it| (PERIOD / 2..PERIOD * 2).contains(&(it[1] - it[0]))));
+}
+
+#[test]
+fn a_slow_generation_is_waited_for_while_it_can_still_be_played() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run(Span::secs(20), |seq| Some(if seq == 50 { MAX_DELAY - Span::secs(1) } else { LAG }));
+    assert_eq!(cinema.skips(), []);
+}
+
+#[test]
+fn one_that_never_comes_or_never_verifies_is_reported_and_costs_no_other() {
+    let mut cinema = Cinema { corrupt: Some(70), ..Cinema::asked_at(0) };
+    cinema.run(Span::secs(20), |seq| (seq != 50 && seq != 70).then_some(LAG));
+    assert_eq!(cinema.skips(), [(50..51, SkipReason::Late), (70..71, SkipReason::Corrupt)]);
+}
+
+#[test]
+fn what_grew_too_old_during_a_freeze_is_skipped_although_it_is_here() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(10);
+    let played = cinema.plays().count();
+    cinema.now += MAX_DELAY;
+    cinema.show();
+    assert_eq!(cinema.plays().count(), played);
+    cinema.run_well(5);
+    assert!(!cinema.skips().is_empty());
+}
+
+#[test]
+fn after_a_short_outage_play_resumes_where_it_stopped() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(30);
+    cinema.now += Span::secs(2);
+    cinema.playout.retune(cinema.now);
+    cinema.run_well(5);
+    assert_eq!(cinema.skips(), []);
+}
+
+#[test]
+fn after_a_long_outage_it_resumes_at_a_keyframe_and_reports_the_gap_once() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(10);
+    cinema.now += Span::secs(30);
+    cinema.playout.retune(cinema.now);
+    cinema.run_well(8);
+    let [(gap, SkipReason::Outage)] = &cinema.skips()[..] else { panic!("{:?}", cinema.skips()) };
+    assert!(gap.end.is_multiple_of(KEYFRAME_EVERY));
+}
+
+#[test]
+fn when_the_origin_restarts_what_is_ready_is_played_and_then_the_new_epoch_from_its_start() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(10);
+    let unready =
+        cinema.window.seqs().find(|&seq| cinema.window.generation(seq).is_none() && seq > 50);
+    let timeline = Timeline { window: &cinema.window, began: cinema.began };
+    cinema.playout.end_epoch(cinema.now, Some(timeline));
+    (cinema.epoch, cinema.began, cinema.signed) = (NEXT_EPOCH, cinema.now, 0);
+    cinema.run_well(8);
+    assert_eq!(
+        cinema.skips(),
+        [(Range { start: unready.unwrap(), end: 0 }, SkipReason::OriginRestart)]
+    );
+}
+
+#[test]
+fn the_end_is_announced_once_after_everything_before_it_has_been_played() {
+    let mut cinema = Cinema { last: Some(55), ..Cinema::asked_at(0) };
+    cinema.run_well(20);
+    assert_eq!((cinema.skips(), cinema.plays().count()), (vec![], 55));
+    assert_eq!(cinema.events[55..], [(cinema.events[55].0, Event::State(State::Ended))]);
+}

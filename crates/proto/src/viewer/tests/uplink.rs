@@ -1,0 +1,243 @@
+//! A viewer's whole sending half, on a drop-tail uplink whose rate it is not told.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use swarmcast_codec::MAX_BLOCKS;
+
+use crate::fixtures::*;
+use crate::generation::MAX_GENERATION_LEN;
+use crate::supply::Supply;
+use crate::tuning::{KEEPALIVE, UPKEEP};
+use crate::viewer::suppliers::Suppliers;
+use crate::viewer::upload::Upload;
+use crate::window::Window;
+use crate::wire::{Down, DownBody, Report, Up};
+use crate::*;
+
+const CHILDREN: u16 = 12;
+/// The link to the supplier that times the probes.
+const PARENT: LinkId = LinkId(CHILDREN);
+const ONE_WAY: Span = Span::millis(25);
+const JITTER_US: i64 = 5_000;
+const BUFFER: Span = Span::millis(200);
+
+/// A drop-tail queue in front of a wire.
+#[derive(Clone, Copy)]
+struct Bottleneck {
+    rate: Rate,
+    free: Instant,
+}
+
+impl Bottleneck {
+    fn of(kbps: u64) -> Self {
+        Self { rate: Rate::kbps(kbps), free: at(0) }
+    }
+
+    /// When a message has passed, unless it is dropped.
+    fn pass(&mut self, now: Instant, message: &[u8]) -> Option<Instant> {
+        let bytes = message.len() + LINK_OVERHEAD + UDP_OVERHEAD;
+        (self.free - now <= BUFFER).then(|| {
+            self.free = self.free.max(now) + self.rate.time_for(bytes as u64);
+            self.free
+        })
+    }
+}
+
+/// A viewer with the whole stream to give, and children that would take more than it can send.
+struct Home {
+    now: Instant,
+    upload: Upload,
+    window: Window,
+    net: Notepad,
+    uplink: Bottleneck,
+    /// The first child's.
+    downlink: Bottleneck,
+    loss: f64,
+    parent: Supply,
+    children: Vec<Suppliers>,
+    /// By arrival and a number to break ties: the link, whether it is inbound, and the message.
+    flying: BTreeMap<(Instant, u64), (LinkId, bool, Vec<u8>)>,
+    rng: ChaCha8Rng,
+}
+
+impl Home {
+    /// It has had two seconds in which to probe.
+    fn probed(kbps: u64, loss: f64) -> Self {
+        let mut home = Self {
+            now: at(0),
+            upload: Upload::new(None, Fidelity::REAL, [1; 32], at(0)),
+            window: Window::new(MAX_DELAY),
+            net: Notepad::default(),
+            uplink: Bottleneck::of(kbps),
+            downlink: Bottleneck::of(1_000_000),
+            loss,
+            parent: Supply::new(1, [2; 32], at(0)),
+            children: Vec::new(),
+            flying: BTreeMap::new(),
+            rng: rng(),
+        };
+        home.parent.add(at(0), PARENT, &home.net);
+        home.run(2);
+        home
+    }
+
+    /// It has also been busy for ten seconds.
+    fn busy(kbps: u64, loss: f64) -> Self {
+        let mut home = Self::probed(kbps, loss);
+        for link in (0..CHILDREN).map(LinkId) {
+            let mut child = Suppliers::new();
+            let contact = Contact { address: address(0), key: LinkKey([0; 32]) };
+            child.dial(home.now, contact, false, &mut Notepad::default());
+            child.on_dialled(home.now, 0);
+            child.get_mut(0).unwrap().lanes = Lanes::ALL;
+            home.children.push(child);
+            home.upload.supply.add(home.now, link, &home.net);
+        }
+        home.run(10);
+        home
+    }
+
+    fn run(&mut self, secs: i64) {
+        for _ in 0..secs * 1_000 {
+            self.now += Span::millis(1);
+            self.upload.note(self.now, &self.net);
+            while let Some(entry) = self.flying.first_entry().filter(|it| it.key().0 <= self.now) {
+                match entry.remove_entry() {
+                    (_, (link, true, message)) => self.hear(link, &message),
+                    ((arrived, _), (link, false, message)) => self.deliver(arrived, link, &message),
+                }
+            }
+            self.send();
+            self.answer();
+        }
+    }
+
+    fn hear(&mut self, link: LinkId, message: &[u8]) {
+        let Self { now, upload, net, .. } = self;
+        if let Some(up @ Up::Report(Report { feedback, .. })) = Up::parse(message) {
+            upload.supply.on_message(*now, link, &up, &self.window, net);
+            upload.on_feedback(*now, link, feedback);
+        } else if let DownBody::Measured { train, gap_us } = Down::parse(message).unwrap().body {
+            upload.on_measured(*now, link, train, Span::micros(gap_us.into()), net);
+        }
+    }
+
+    fn deliver(&mut self, now: Instant, link: LinkId, message: &[u8]) {
+        if let Some(down) = Down::parse(message) {
+            self.children[usize::from(link.0)].on_status(now, 0, &down.status);
+        } else {
+            let probe = Up::parse(message).unwrap();
+            self.parent.on_message(now, link, &probe, &self.window, &mut Notepad::default());
+        }
+    }
+
+    fn send(&mut self) {
+        let Self { now, upload, net, window, .. } = self;
+        let (now, seq) = (*now, window.seqs().end);
+        // A keyframe brings three generations at once, as it does in real video.
+        let turn = if seq % 13 < 3 { seq - seq % 13 } else { seq };
+        if now >= at(0) + BITRATE.time_for(MAX_GENERATION_LEN as u64) * i64::from(turn) {
+            let generation = full_generation(seq);
+            if seq == 0 {
+                upload.supply.begin_epoch(now, generation.manifest(), net);
+            }
+            verify(window, generation);
+            upload.supply.start_wave(now, seq, MAX_BLOCKS);
+            upload.supply.on_verified(now, seq, window, net);
+        }
+        if now.as_micros() % UPKEEP.as_micros() == 0 {
+            if upload.wants_to_probe(now) {
+                upload.probe(now, PARENT, net);
+            }
+            upload.upkeep(now, net);
+        }
+        upload.supply.pump(now, window, net);
+        for (link, message) in std::mem::take(&mut net.messages) {
+            let mut passed = self.uplink.pass(now, &message);
+            if link == LinkId(0) {
+                passed = passed.and_then(|passed| self.downlink.pass(passed, &message));
+            }
+            passed.into_iter().for_each(|passed| self.fly(passed, link, false, &message));
+        }
+    }
+
+    fn answer(&mut self) {
+        let mut net = Notepad::default();
+        self.parent.pump(self.now, &self.window, &mut net);
+        for (link, child) in (0..).zip(&mut self.children) {
+            let pause = KEEPALIVE + Span::millis(3) * i64::from(link);
+            child.due |= child.select(|it| self.now - it.reported >= pause);
+            let mut own = Notepad::default();
+            child.report(
+                self.now,
+                |_| Report { epoch: EPOCH.tag(), ..Report::default() },
+                &mut own,
+            );
+            net.messages.extend(own.messages.into_iter().map(|(_, it)| (LinkId(link), it)));
+        }
+        net.messages.into_iter().for_each(|(link, it)| self.fly(self.now, link, true, &it));
+    }
+
+    fn fly(&mut self, left: Instant, link: LinkId, inbound: bool, message: &[u8]) {
+        if !self.rng.random_bool(self.loss) {
+            let arrival = left + ONE_WAY + Span::micros(self.rng.random_range(0..JITTER_US));
+            self.flying.insert((arrival, self.rng.random()), (link, inbound, message.to_vec()));
+        }
+    }
+
+    /// Runs on, checking each second that the estimate is close to the uplink's rate.
+    #[track_caller]
+    fn assert_knows_its_uplink(&mut self, secs: i64) {
+        for _ in 0..secs {
+            let ratio = self.upload.estimate().ratio(self.uplink.rate);
+            assert!(
+                (0.7..1.2).contains(&ratio),
+                "{ratio} of {} kbit/s",
+                self.uplink.rate.as_kbps()
+            );
+            self.run(1);
+        }
+    }
+}
+
+#[test]
+fn any_home_uplink_is_found_within_two_seconds_through_loss_and_jitter() {
+    for kbps in [500, 1_000, 2_000, 5_000, 10_000, 20_000] {
+        let mut home = Home::probed(kbps, 0.05);
+        assert!(home.upload.strength().is_some());
+        home.assert_knows_its_uplink(1);
+    }
+}
+
+#[test]
+fn random_loss_is_not_taken_for_congestion() {
+    for kbps in [1_000, 5_000, 20_000] {
+        Home::busy(kbps, 0.05).assert_knows_its_uplink(20);
+    }
+}
+
+#[test]
+fn a_sudden_drop_is_followed_and_the_households_queue_drains() {
+    let mut home = Home::busy(10_000, 0.05);
+    home.uplink.rate = Rate::kbps(3_000);
+    home.run(3);
+    home.assert_knows_its_uplink(10);
+    assert!(home.uplink.free - home.now < BUFFER / 2);
+}
+
+#[test]
+fn room_that_appears_is_found() {
+    let mut home = Home::busy(3_000, 0.05);
+    home.uplink.rate = Rate::kbps(6_000);
+    home.run(30);
+    home.assert_knows_its_uplink(5);
+}
+
+#[test]
+fn one_childs_poor_downlink_does_not_lower_the_estimate() {
+    let mut home = Home::busy(10_000, 0.05);
+    home.downlink.rate = Rate::kbps(100);
+    home.assert_knows_its_uplink(20);
+}

@@ -1,0 +1,273 @@
+use std::net::{IpAddr, SocketAddr};
+
+use proptest::collection::vec;
+use proptest::option::of as maybe;
+use proptest::prelude::*;
+use proptest::sample::select;
+use swarmcast_codec::Digest;
+
+use super::*;
+use crate::fixtures::{EPOCH, full_generation, generation, key};
+use crate::generation::{Layout, MAX_GENERATION_LEN};
+use crate::*;
+
+fn address() -> impl Strategy<Value = SocketAddr> {
+    let ip = prop_oneof![
+        any::<[u8; 4]>().prop_map(IpAddr::from),
+        any::<[u8; 16]>().prop_map(IpAddr::from)
+    ];
+    (ip, any::<u16>()).prop_map(SocketAddr::from)
+}
+
+fn contacts() -> impl Strategy<Value = Vec<Contact>> {
+    let contact = |(address, key)| Contact { address, key: LinkKey(key) };
+    vec((address(), any::<[u8; 32]>()).prop_map(contact), 0..=Answer::MAX_SUPPLIERS)
+}
+
+fn nat() -> impl Strategy<Value = Nat> {
+    select(&Nat::ALL[..])
+}
+
+fn farewell() -> impl Strategy<Value = Farewell> {
+    select(&[Farewell::Surplus, Farewell::Shunned][..])
+}
+
+fn epoch() -> impl Strategy<Value = Epoch> {
+    (0..1u64 << 40, any::<u64>()).prop_map(|(count, nonce)| Epoch { count, nonce })
+}
+
+fn time() -> impl Strategy<Value = Span> {
+    (0..1i64 << 48).prop_map(Span::micros)
+}
+
+prop_compose! {
+    fn manifest()(
+        epoch in epoch(), time in time(), rate in 0..1u64 << 24,
+        (seq, len, keyframe, last, hash, signature) in any::<(u32, u16, bool, bool, [u8; 32], Signature)>(),
+    ) -> Manifest {
+        let (id, bitrate) = (GenerationId { epoch, seq }, Rate::bytes_per_sec(rate));
+        Manifest { id, time, len, bitrate, keyframe, last, hash, signature }
+    }
+}
+
+prop_compose! {
+    fn status()(
+        nat in nat(), [epoch, counter, run, granted, limit, load, spare, lag] in any::<[u8; 8]>(),
+        (stamp, newest, recent, wary) in any::<(u16, u16, u32, bool)>(),
+    ) -> Status {
+        let (stamp, have) = (Stamp(stamp), Have { newest: ShortSeq(newest), recent, run });
+        Status { epoch, stamp, counter, have, granted, limit, load, spare, lag, wary, nat }
+    }
+}
+
+prop_compose! {
+    fn shown()(
+        (holder, issued_s, expires_s, relay, paid) in any::<([u8; 32], u64, u64, bool, bool)>(),
+        [signature, proof] in any::<[Signature; 2]>(),
+    ) -> Box<Shown> {
+        Box::new(Shown { pass: Pass { holder, issued_s, expires_s, relay, paid, signature }, proof })
+    }
+}
+
+prop_compose! {
+    fn pull()(count in 0..128u8, (seq, manifest, ticket) in any::<(u16, bool, u8)>()) -> Pull {
+        Pull { seq: ShortSeq(seq), count, manifest, ticket }
+    }
+}
+
+prop_compose! {
+    fn report()(
+        pulls in vec(pull(), 0..=Report::MAX_PULLS), pass in maybe(shown()),
+        [epoch, excess, received, lost] in any::<[u8; 4]>(), [from, strength, stamp] in any::<[u16; 3]>(),
+        (lanes, except, wary, newcomer) in any::<(u64, u32, bool, bool)>(),
+    ) -> Report {
+        let (lanes, wants) = (Lanes::from_bits(lanes), Wants { from: ShortSeq(from), except });
+        let feedback = Feedback { stamp: Stamp(stamp), excess, received, lost };
+        Report { epoch, lanes, wants, wary, newcomer, strength, feedback, pass, pulls }
+    }
+}
+
+prop_compose! {
+    fn caller()(
+        nat in nat(), [admitted, fed_by_origin, starving] in any::<[bool; 3]>(),
+        (cookie, token, distance, strength, delay) in any::<(u64, u64, u8, Option<u16>, u8)>(),
+        [age_s, played, missed, waited_cs] in any::<[u16; 4]>(),
+    ) -> Caller {
+        let sample = Sample { played, missed, delay, waited_cs };
+        Caller { cookie, token, nat, distance, strength, age_s, admitted, fed_by_origin, starving, sample }
+    }
+}
+
+prop_compose! {
+    fn answer()(
+        suppliers in contacts(), kind in 0..5usize,
+        (token, wait_s, again_ms, origin) in any::<(u64, u8, u16, Option<[u8; 32]>)>(),
+    ) -> Answer {
+        use Verdict::*;
+        let verdict = [Noted, Admitted, Queued(wait_s), Full, Shed][kind];
+        let (again_in, origin) = (Span::millis(again_ms.into()), origin.map(LinkKey));
+        Answer { token, verdict, again_in, origin, suppliers }
+    }
+}
+
+prop_compose! {
+    fn signed_time()(
+        epoch in epoch(), time in time(), signature in any::<Signature>(),
+        nonces in vec(any::<u64>(), 0..=SignedTime::MAX_NONCES),
+    ) -> SignedTime {
+        SignedTime { epoch, time, nonces, signature }
+    }
+}
+
+fn control() -> impl Strategy<Value = DownBody<'static>> {
+    prop_oneof![
+        Just(DownBody::Bare),
+        vec(manifest(), 0..=Down::MAX_MANIFESTS).prop_map(DownBody::Manifests),
+        any::<u8>().prop_map(DownBody::Declined),
+        any::<(u8, u32)>().prop_map(|(train, gap_us)| DownBody::Measured { train, gap_us }),
+        any::<(u16, [u8; 256])>()
+            .prop_map(|(seq, digest)| DownBody::Digest(ShortSeq(seq), Box::new(Digest(digest)))),
+        contacts().prop_map(DownBody::Referrals),
+        farewell().prop_map(DownBody::Bye),
+    ]
+}
+
+fn up() -> impl Strategy<Value = Up> {
+    prop_oneof![
+        report().prop_map(Up::Report),
+        (any::<[u8; 2]>(), 0..=MAX_MESSAGE - 3)
+            .prop_map(|([train, left], filler)| Up::Probe(Probe { train, left, filler })),
+        any::<u8>().prop_map(Up::Tune),
+        any::<(u16, [u8; 16])>().prop_map(|(seq, seed)| Up::Audit(ShortSeq(seq), seed)),
+        nat().prop_map(Up::Refer),
+        address().prop_map(Up::Introduce),
+        manifest().prop_map(|manifest| Up::Newer(Box::new(manifest))),
+        farewell().prop_map(Up::Bye),
+    ]
+}
+
+fn call() -> impl Strategy<Value = Postcard> {
+    let advert =
+        any::<([u8; 32], u16)>().prop_map(|(key, room)| Advert { key: LinkKey(key), room });
+    prop_oneof![
+        (caller(), any::<u8>()).prop_map(|(caller, count)| Postcard::Ask(caller, count)),
+        (caller(), advert).prop_map(|(caller, advert)| Postcard::Advertise(caller, advert)),
+    ]
+}
+
+fn postcard() -> impl Strategy<Value = Postcard> {
+    let denial = select(&[Denial::Missing, Denial::Invalid, Denial::Expired, Denial::Shared][..]);
+    prop_oneof![
+        any::<u64>().prop_map(Postcard::AskTime),
+        signed_time().prop_map(Postcard::Time),
+        call(),
+        (any::<[u64; 2]>(), address()).prop_map(|([token, cookie], seen_as)| Postcard::Cookie {
+            token,
+            cookie,
+            seen_as
+        }),
+        answer().prop_map(Postcard::Answer),
+        (any::<u64>(), address()).prop_map(|(token, viewer)| Postcard::Introduce { token, viewer }),
+        (any::<u64>(), shown()).prop_map(|(token, it)| Postcard::Pass(token, Box::new(it.pass))),
+        (any::<u64>(), denial).prop_map(|(token, why)| Postcard::Denied(token, why)),
+        (shown(), call()).prop_map(|(shown, call)| Postcard::Show(shown, Box::new(call))),
+    ]
+}
+
+proptest! {
+    #[test]
+    fn a_suppliers_control_messages_read_back_as_written(status in status(), body in control()) {
+        let down = Down { status, body };
+        let message = down.write();
+        prop_assert!(!carries_stream(&message));
+        prop_assert_eq!(Down::parse(&message), Some(down));
+    }
+
+    #[test]
+    fn a_coded_packet_of_any_generation_fits_a_message_and_reads_back(
+        status in status(),
+        len in prop_oneof![1..=MAX_GENERATION_LEN, Just(MAX_GENERATION_LEN)],
+        bytes in vec(any::<u8>(), MAX_MESSAGE),
+        (seq, verified, ticket, left) in any::<(u16, bool, u8, u8)>(),
+    ) {
+        let shape = Layout::of(len as u16, Fidelity::REAL).unwrap().shape;
+        let label = Label { seq: ShortSeq(seq), len: len as u16, verified, ticket, left };
+        let (coefficients, rest) = bytes.split_at(shape.blocks());
+        let coded = Coded { label, coefficients, payload: &rest[..shape.block_len()] };
+        let down = Down { status, body: DownBody::Coded(coded) };
+        let message = down.write();
+        prop_assert!(carries_stream(&message));
+        prop_assert_eq!(Down::parse(&message), Some(down));
+    }
+
+    #[test]
+    fn a_childs_messages_read_back_as_written_and_never_as_a_suppliers(up in up()) {
+        let message = up.write();
+        prop_assert_eq!(Down::parse(&message), None);
+        prop_assert_eq!(Up::parse(&message), Some(up));
+    }
+
+    #[test]
+    fn postcards_read_back_as_written(postcard in postcard()) {
+        prop_assert_eq!(Postcard::parse(&postcard.write()), Some(postcard));
+    }
+
+    #[test]
+    fn a_short_place_widens_to_the_true_one_across_the_wrap(
+        near in 1u32 << 15..1 << 31,
+        offset in any::<i16>(),
+    ) {
+        let seq = near.wrapping_add_signed(offset.into());
+        prop_assert_eq!(ShortSeq::of(seq).widen(near), Some(seq));
+    }
+
+    #[test]
+    fn stamps_measure_up_to_eight_seconds_either_way_across_the_wrap(
+        start in 0i64..1 << 40,
+        micros in -8_000_000i64..8_000_000,
+    ) {
+        let stamp = |micros| Stamp::at(Instant::from_micros(micros));
+        prop_assert!((stamp(start + micros).since(stamp(start)).as_micros() - micros).abs() < 256);
+    }
+}
+
+#[test]
+fn wants_leave_out_the_past_and_the_exceptions_across_the_wrap() {
+    let wants = Wants { from: ShortSeq::of(65_534), except: 0b110 | 1 << 31 };
+    let unwanted: Vec<_> = (65_532..65_600).filter(|&seq| !wants.contains(seq)).collect();
+    assert_eq!(unwanted, [65_532, 65_533, 65_535, 65_536, 65_565]);
+}
+
+#[test]
+fn a_request_for_the_time_without_its_padding_is_ignored() {
+    let request = Postcard::AskTime(1).write();
+    assert_eq!(Postcard::parse(&request[..request.len() - 1]), None);
+}
+
+#[test]
+fn a_generation_with_a_wrong_byte_or_dirty_padding_does_not_verify() {
+    let truth = generation(EPOCH, 1, 2_001);
+    let blocks = truth.blocks().unwrap().1;
+    let check = |blocks| Generation::check(truth.manifest(), blocks, Fidelity::REAL);
+    assert_eq!(check(blocks.to_vec()).as_ref(), Some(&truth));
+    for index in [0, 2_000, 2_001] {
+        let mut wrong = blocks.to_vec();
+        wrong[index] ^= 1;
+        assert_eq!(check(wrong), None, "byte {index}");
+    }
+}
+
+/// Spelt out from `docs/protocol.md`, since a round trip cannot notice both ends changing.
+#[test]
+fn a_manifest_is_laid_out_and_signed_as_specified() {
+    let generation = full_generation(20);
+    let (manifest, stream) = (generation.manifest(), key().stream());
+    let fields =
+        "01 00000003e8 000000000000000b 00000014 0000001e8480 92e0 03d090".replace(' ', "");
+    let hash = blake3::hash(generation.bytes());
+    let fields = [&hex::decode(fields).unwrap()[..], hash.as_bytes()].concat();
+    let signed = [b"swarmcast manifest", &stream.0[..], &fields].concat();
+    assert!(Fidelity::REAL.signatures.verify(&stream, &signed, &manifest.signature));
+    let message = Up::Newer(Box::new(manifest.clone())).write();
+    assert_eq!(*message, [&[14], &fields[..], &manifest.signature].concat());
+}
