@@ -120,6 +120,7 @@ fn simulate(
     let ledger = Ledger::new(&world.scenario, fidelity.block_limit);
     let outcome = engine::run(world, cast, ledger, settings, publish);
     run.dashboard = cast.dashboard();
+    run.details.insert("shunned".into(), cast.shunned());
     run.details.insert("threads".into(), settings.threads.into());
     run.details.insert("packets".into(), outcome.packets.into());
     Ok(outcome)

@@ -84,6 +84,11 @@ pub trait Cast: Sync {
         Vec::new()
     }
 
+    /// How often polluters were shunned, and how often anyone else was.
+    fn shunned(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+
     /// When the origin last sent this host stream data.
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant>;
 }

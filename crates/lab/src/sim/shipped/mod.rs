@@ -1,6 +1,7 @@
 //! The shipped origin, tracker and viewer, as programs on simulated hosts.
 
 mod clocked;
+mod court;
 mod disk;
 mod origin;
 mod viewer;
@@ -8,6 +9,7 @@ mod viewer;
 use std::marker::PhantomData;
 
 pub use clocked::{Clock, Clocked};
+use court::Court;
 use origin::{OriginProgram, Site};
 use parking_lot::Mutex;
 use swarmcast_proto::link::Cipher;
@@ -31,13 +33,14 @@ pub struct Shipped<'w, C> {
     world: &'w World,
     configs: Configs<'w>,
     site: Mutex<Site>,
+    court: Court<'w>,
     cipher: PhantomData<fn() -> C>,
 }
 
 impl<'w, C: Cipher> Shipped<'w, C> {
     pub fn new(world: &'w World, fidelity: Fidelity) -> Self {
         let (configs, site) = (Configs::new(world, fidelity), Mutex::new(Site::new(world)));
-        Self { world, configs, site, cipher: PhantomData }
+        Self { world, configs, site, court: Court::new(world), cipher: PhantomData }
     }
 
     /// Puts a role on a node with a clock of its own. `role` gets a seed and that clock's reading.
@@ -70,7 +73,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         self.node(&mut launch, |seed, now| Tracker::new(self.configs.tracker(seed), now))
     }
 
-    fn viewer(&self, mut launch: Launch<'_>, group: usize) -> ViewerProgram<C> {
+    fn viewer(&self, mut launch: Launch<'_>, group: usize) -> ViewerProgram<'_, C> {
         let (world, host, local) = (self.world, launch.host, launch.local);
         let behaviour = world.scenario.groups[group].behaviour;
         let mut viewer = self.node(&mut launch, |seed, now| {
@@ -79,7 +82,11 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         if world.is_tab(host) {
             viewer.node = viewer.node.in_tab();
         }
-        ViewerProgram { viewer, life: Life::new(launch.now, group, launch.ledger) }
+        ViewerProgram {
+            viewer,
+            life: Life::new(launch.now, group, launch.ledger),
+            court: &self.court,
+        }
     }
 }
 
@@ -103,6 +110,10 @@ where
 
     fn dashboard(&self) -> Vec<(Instant, Audience)> {
         self.site.lock().dashboard.clone()
+    }
+
+    fn shunned(&self) -> serde_json::Value {
+        self.court.record()
     }
 
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant> {

@@ -3,21 +3,23 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::link::Cipher;
-use swarmcast_proto::{Instant, Rate, ViewerStats};
+use swarmcast_proto::{Event, Instant, Rate, ViewerStats};
 
 use super::clocked::Clocked;
+use super::court::Court;
 use crate::behaviour::Actor;
 use crate::observation::ViewerObservation;
 use crate::sim::program::{Carried, Outlet, Program};
 use crate::tally::Life;
 use crate::world::Change;
 
-pub struct ViewerProgram<C: Cipher> {
+pub struct ViewerProgram<'w, C: Cipher> {
     pub viewer: Clocked<Actor, C>,
     pub life: Life,
+    pub court: &'w Court<'w>,
 }
 
-impl<C: Cipher> ViewerProgram<C> {
+impl<C: Cipher> ViewerProgram<'_, C> {
     fn observe(&mut self, now: Instant, seen: ViewerObservation, outlet: &mut Outlet<'_>) {
         self.life.observe(now, seen, outlet.ledger, outlet.tally);
     }
@@ -28,7 +30,7 @@ impl<C: Cipher> ViewerProgram<C> {
     }
 }
 
-impl<C: Cipher> Program for ViewerProgram<C>
+impl<C: Cipher> Program for ViewerProgram<'_, C>
 where
     Self: Send,
 {
@@ -49,6 +51,8 @@ where
             while let Some(event) = viewer.poll_event() {
                 if let Some(seen) = ViewerObservation::of(&event) {
                     self.life.observe(now, seen, outlet.ledger, outlet.tally);
+                } else if let Event::Shunned(address) = event {
+                    self.court.on_shunned(address);
                 }
             }
         })
