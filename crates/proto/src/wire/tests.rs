@@ -7,7 +7,7 @@ use proptest::sample::select;
 use swarmcast_codec::Digest;
 
 use super::*;
-use crate::fixtures::{EPOCH, full_generation, generation, key};
+use crate::fixtures::{EPOCH, generation, key};
 use crate::generation::{Layout, MAX_GENERATION_LEN};
 use crate::*;
 
@@ -260,10 +260,10 @@ fn a_generation_with_a_wrong_byte_or_dirty_padding_does_not_verify() {
 /// Spelt out from `docs/protocol.md`, since a round trip cannot notice both ends changing.
 #[test]
 fn a_manifest_is_laid_out_and_signed_as_specified() {
-    let generation = full_generation(20);
+    let generation = generation(EPOCH, 20, 2_001);
     let (manifest, stream) = (generation.manifest(), key().stream());
     let fields =
-        "01 00000003e8 000000000000000b 00000014 0000001e8480 92e0 03d090".replace(' ', "");
+        "01 00000003e8 000000000000000b 00000014 0000001e8480 07d1 03d090".replace(' ', "");
     let hash = blake3::hash(generation.bytes());
     let fields = [&hex::decode(fields).unwrap()[..], hash.as_bytes()].concat();
     let signed = [b"swarmcast manifest", &stream.0[..], &fields].concat();
