@@ -76,16 +76,16 @@ pub fn run(args: &Args) -> Result<()> {
             }
         })?;
         reporter.update(&mut status, (driver.sent(), args.cap), |_| {
-            reading(state, &driver.role().stats(), args.cap)
+            reading(state, &driver.role().stats())
         });
         relocation.follow(driver.role_mut(), &status);
         status.update(|elapsed| {
             let stats = driver.role().stats();
             format!(
                 "{}: out {} of {} to {} viewers, sent {}",
-                reading(state, &stats, args.cap).state,
+                reading(state, &stats).state,
                 megabits(sent.read(driver.sent(), elapsed)),
-                megabits(stats.uplink.min(args.cap)),
+                megabits(stats.uplink),
                 stats.children,
                 megabytes(driver.sent()),
             )
@@ -100,7 +100,7 @@ pub fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn reading(state: State, stats: &ViewerStats, cap: Rate) -> Reading {
+fn reading(state: State, stats: &ViewerStats) -> Reading {
     let ready = state == State::Live && stats.suppliers > 0;
     let figures = vec![
         Figure::new("children", "Neighbours that it sends to", stats.children as f64),
@@ -110,11 +110,7 @@ fn reading(state: State, stats: &ViewerStats, cap: Rate) -> Reading {
             "How old a generation is once verified",
             stats.lag.as_secs_f64(),
         ),
-        reporter::rate(
-            "uplink_bytes_per_second",
-            "What it finds it can send",
-            stats.uplink.min(cap),
-        ),
+        reporter::rate("uplink_bytes_per_second", "What it finds it can send", stats.uplink),
     ];
     Reading {
         state: if ready { "relaying" } else { "connecting" },

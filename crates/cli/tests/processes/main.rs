@@ -8,6 +8,7 @@ mod deployment;
 #[cfg(target_os = "linux")]
 mod homes;
 mod ingest;
+mod match_day;
 mod origin_faults;
 mod playback;
 mod recording;

@@ -1,1 +1,183 @@
+//! Tickets and passes on their own. `tests/hostile/tickets.rs` tries them on a whole swarm.
 
+use std::net::SocketAddr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use proptest::prelude::*;
+
+use super::*;
+use crate::wire::Postcard;
+use crate::{LinkKey, SigningKey, Span};
+
+const TODAY_S: u64 = 1_800_000_000;
+const EDDSA: &str = r#"{"alg":"EdDSA"}"#;
+const START: Instant = Instant::ZERO;
+
+fn origin() -> SigningKey {
+    SigningKey::from_bytes(&[1; 32])
+}
+
+fn shop() -> SigningKey {
+    SigningKey::from_bytes(&[2; 32])
+}
+
+/// `STREAM` in the payload stands for the stream's key.
+fn signed(key: &SigningKey, header: &str, payload: &str) -> Ticket {
+    let payload = payload.replace("STREAM", &hex::encode(origin().stream().0));
+    let text = format!("{}.{}", BASE64.encode(header), BASE64.encode(payload));
+    let signature = Fidelity::REAL.signatures.sign(key, text.as_bytes());
+    format!("{text}.{}", BASE64.encode(signature)).parse().unwrap()
+}
+
+fn check(ticket: &Ticket) -> Result<Claims, Denial> {
+    ticket.check(&origin().stream(), &[IssuerKey(shop().stream().0)], TODAY_S, Fidelity::REAL)
+}
+
+fn for_an_hour() -> Ticket {
+    signed(&origin(), EDDSA, r#"{"aud":"STREAM","exp":1800003600}"#)
+}
+
+fn inspector() -> Inspector {
+    Inspector { stream: origin().stream(), fidelity: Fidelity::REAL, calendar: (TODAY_S, START) }
+}
+
+fn gate() -> Gate {
+    let mut gate = Gate::new(inspector(), true, START);
+    gate.booth = Some(Booth::new(origin(), TicketPolicy { required: true, issuers: Vec::new() }));
+    gate
+}
+
+fn host(number: u8) -> SocketAddr {
+    ([192, 0, 2, number], 7000).into()
+}
+
+fn wallet(secret: u8) -> Wallet {
+    Wallet::new(for_an_hour(), origin().stream(), Fidelity::REAL, &[secret; 32])
+}
+
+fn pass_for(wallet: &Wallet) -> Pass {
+    gate().redeem(START, host(1), &wallet.redemption().unwrap()).unwrap().unwrap()
+}
+
+fn wallet_with_a_pass(secret: u8) -> Wallet {
+    let mut wallet = wallet(secret);
+    assert!(wallet.take(START, pass_for(&wallet)));
+    wallet
+}
+
+#[test]
+fn a_ticket_from_a_common_jwt_library_is_good() {
+    // Made by PyJWT 2.15 with the shop's key. It has two claims that mean nothing to us.
+    let ticket = "eyJhbGciOiJFZERTQSIsInR5cCI6IkpXVCJ9.eyJhdWQiOiI4YTg4ZTNkZDc0MDlmMTk1ZmQ1MmRiMmQzY2\
+        JhNWQ3MmNhNjcwOWJmMWQ5NDEyMWJmMzc0ODgwMWI0MGY2ZjVjIiwiZXhwIjoxODAwMDAzNjAwLCJzdWIiOiJvcmRlci0x\
+        NyIsImlhdCI6MTgwMDAwMDAwMCwicGxhbiI6ImdvbGQifQ.-D-JLS_6KCKfbJfpOzmoSSfUzq7ZsAvtaTq_h9J7CYUa7td\
+        3YxhsJz3i46diqQrGSA-LR0Z_U9mtplav0sZ5AA";
+    let claims =
+        Claims { expires_s: TODAY_S + 3_600, subject: Some("order-17".into()), relay: false };
+    assert_eq!(check(&ticket.parse().unwrap()), Ok(claims));
+}
+
+#[test]
+fn a_ticket_must_be_for_this_stream_at_this_time() {
+    for (payload, verdict) in [
+        (r#"{"aud":["other","STREAM"],"exp":1800000001.5,"nbf":1800000030}"#, Ok(())),
+        (r#"{"aud":"STREAM","exp":1800000000}"#, Err(Denial::Expired)),
+        (r#"{"aud":"STREAM","exp":-1}"#, Err(Denial::Expired)),
+        (r#"{"aud":"STREAM","exp":1800003600,"nbf":1800000600}"#, Err(Denial::Invalid)),
+        (r#"{"aud":"STREAM"}"#, Err(Denial::Invalid)),
+        (r#"{"aud":"STREAM","exp":"1800003600"}"#, Err(Denial::Invalid)),
+        (r#"{"aud":"STREAM","exp":1,"exp":1800003600}"#, Err(Denial::Invalid)),
+        (r#"{"aud":"other","exp":1800003600}"#, Err(Denial::Invalid)),
+        (r#"{"exp":1800003600}"#, Err(Denial::Invalid)),
+    ] {
+        assert_eq!(check(&signed(&shop(), EDDSA, payload)).map(|_| ()), verdict, "{payload}");
+    }
+}
+
+#[test]
+fn only_known_keys_and_the_one_algorithm_are_accepted() {
+    let payload = r#"{"aud":"STREAM","exp":1800003600}"#;
+    for (key, header) in [
+        (SigningKey::from_bytes(&[3; 32]), EDDSA),
+        (shop(), r#"{"alg":"none"}"#),
+        (shop(), r#"{"alg":"HS256"}"#),
+        (shop(), r#"{"alg":"EdDSA","crit":["b64"]}"#),
+    ] {
+        assert_eq!(check(&signed(&key, header, payload)), Err(Denial::Invalid), "{header}");
+    }
+}
+
+#[test]
+fn only_the_origins_own_key_can_name_a_relay() {
+    let claims = Claims { expires_s: TODAY_S + 1, subject: None, relay: true };
+    let by = |key| check(&Ticket::mint(&claims, &origin().stream(), &key, Fidelity::REAL).unwrap());
+    assert_eq!((by(origin()), by(shop())), (Ok(claims.clone()), Err(Denial::Invalid)));
+}
+
+#[test]
+fn one_ticket_works_from_five_networks_however_often_it_is_used_there() {
+    let (mut gate, redemption) = (gate(), wallet(7).redemption().unwrap());
+    let mut from = |number| gate.redeem(START, host(number), &redemption).unwrap().map(|_| ());
+    assert!([1, 2, 3, 4, 5, 1, 5].into_iter().all(|number| from(number).is_ok()));
+    assert_eq!(from(6), Err(Denial::Shared));
+}
+
+#[test]
+fn a_wallet_takes_only_a_pass_that_the_origin_made_for_it() {
+    let (mut ours, theirs) = (wallet(7), wallet(8));
+    assert!(!ours.take(START, pass_for(&theirs)));
+    assert!(!ours.take(START, Pass { paid: false, ..pass_for(&ours) }));
+    assert!(ours.take(START, pass_for(&ours)));
+}
+
+#[test]
+fn whoever_is_shown_a_pass_cannot_show_it_on() {
+    let (us, them) = (LinkKey([1; 32]), LinkKey([2; 32]));
+    let shown = wallet_with_a_pass(7).show_supplier(us, false).unwrap();
+    let at = |challenge| inspector().inspect(START, &shown, challenge);
+    assert_eq!(at(Challenge::Supplier(us)), Ok(()));
+    assert_eq!(
+        [at(Challenge::Supplier(them)), at(Challenge::Tracker(1))],
+        [Err(Denial::Invalid); 2]
+    );
+}
+
+#[test]
+fn a_tracker_admits_a_pass_only_from_its_holder_and_until_it_expires() {
+    let (mut gate, shown) = (gate(), wallet_with_a_pass(7).show_tracker(11).unwrap());
+    assert_eq!(gate.admit(START, host(1), 11, Some(&shown)), Some(Ok(false)));
+    assert_eq!(gate.admit(START, host(1), 11, None), Some(Err(Denial::Missing)));
+    assert_eq!(gate.admit(START, host(2), 22, Some(&shown)), Some(Err(Denial::Invalid)));
+    let promoted = Shown { pass: Pass { relay: true, ..shown.pass }, ..*shown };
+    assert_eq!(gate.admit(START, host(3), 11, Some(&promoted)), Some(Err(Denial::Invalid)));
+    let later = START + Span::secs(3_600);
+    assert_eq!(gate.admit(later, host(1), 11, Some(&shown)), Some(Err(Denial::Expired)));
+}
+
+#[test]
+fn a_flood_of_bad_passes_is_checked_only_so_fast_and_known_callers_are_not_held_up() {
+    let (mut gate, shown) = (gate(), wallet_with_a_pass(7).show_tracker(11).unwrap());
+    gate.admit(START, host(1), 11, Some(&shown));
+    let checked = (0..10_000).filter_map(|_| gate.admit(START, host(2), 22, Some(&shown))).count();
+    assert!((1..=300).contains(&checked), "{checked}");
+    assert_eq!(gate.admit(START, host(1), 11, Some(&shown)), Some(Ok(false)));
+}
+
+proptest! {
+    #[test]
+    fn a_ticket_with_any_one_character_changed_is_no_good(place: prop::sample::Index, new in "[ -~]") {
+        let mut text = for_an_hour().as_str().to_owned();
+        let place = place.index(text.len());
+        prop_assume!(text[place..=place] != new);
+        text.replace_range(place..=place, &new);
+        prop_assert!(text.parse().ok().is_none_or(|ticket| check(&ticket).is_err()));
+    }
+
+    #[test]
+    fn the_longest_ticket_crosses_the_wire_whole(text in "[a-z]{1,20}\\.[A-Z_]{916}\\.[0-9-]{86}") {
+        let redemption = crate::wire::Redemption { holder: [5; 32], ticket: text.parse().unwrap() };
+        let postcard = Postcard::Redeem(Default::default(), Box::new(redemption));
+        prop_assert_eq!(Postcard::parse(&postcard.write()), Some(postcard));
+    }
+}

@@ -240,7 +240,7 @@ impl Tracker {
         };
         let relay = standing == Standing::Relay;
         if standing == Standing::Proven {
-            self.survey.note(caller.sample, self.advert_interval());
+            self.survey.note(&caller, self.advert_interval());
         }
         let mut answer = match *postcard {
             Postcard::Advertise(_, advert) if relay => {

@@ -2,7 +2,7 @@
 //! about any one viewer, so it is the same size for ten of them as for a million.
 
 use crate::tuning::UPKEEP;
-use crate::wire::Sample;
+use crate::wire::{Caller, Sample};
 use crate::{Rate, Span};
 
 /// What is left of a sample's weight after one upkeep. It makes the figures three-second averages.
@@ -46,28 +46,35 @@ pub(super) struct Survey {
     /// Generations played, by the delay in the sample.
     played: [f32; 256],
     missed: f32,
+    /// The waiting told since the last upkeep, and the queue that it has added up to.
     waited_s: f32,
+    queued: f32,
 }
 
 impl Survey {
     pub fn new() -> Self {
-        Self { played: [0.0; 256], missed: 0.0, waited_s: 0.0 }
+        Self { played: [0.0; 256], missed: 0.0, waited_s: 0.0, queued: 0.0 }
     }
 
     /// A caller has sent a sample, and is to call again after about `interval`.
-    pub fn note(&mut self, sample: Sample, interval: Span) {
+    pub fn note(&mut self, &Caller { sample, distance, .. }: &Caller, interval: Span) {
         let covers_s = 2.0 * interval.as_secs_f64() as f32 + 15.0;
         let (played, missed) = (f32::from(sample.played), f32::from(sample.missed));
         let weight = (covers_s * MOST_GENERATIONS_PER_SEC / (played + missed)).min(1.0);
-        self.played[usize::from(sample.delay)] += played * weight;
+        // A viewer's clock errs late by the trip of its request for the time: half its distance.
+        let error = (2 * i64::from(distance) + Sample::DELAY_UNIT_MS / 2) / Sample::DELAY_UNIT_MS;
+        self.played[usize::from(sample.delay.saturating_sub(error as u8))] += played * weight;
         self.missed += missed * weight;
         self.waited_s += (f32::from(sample.waited_cs) / 100.0).min(covers_s);
     }
 
     pub fn upkeep(&mut self) {
-        let weights = self.played.iter_mut().chain([&mut self.missed, &mut self.waited_s]);
+        let weights = self.played.iter_mut().chain([&mut self.missed, &mut self.queued]);
         // Left to fade for ever, they would turn subnormal and slow.
         weights.for_each(|weight| *weight = if *weight < 1e-6 { 0.0 } else { *weight * FADE });
+        // Little's law: each second of waiting told in a second is one viewer in the queue.
+        self.queued +=
+            (1.0 - FADE) * std::mem::take(&mut self.waited_s) / UPKEEP.as_secs_f64() as f32;
     }
 
     /// The figures that samples give.
@@ -84,8 +91,7 @@ impl Survey {
             Some(Span::millis(bin as i64 * Sample::DELAY_UNIT_MS))
         };
         Audience {
-            // Little's law: each second of waiting told in a second is one viewer in the queue.
-            queued: f64::from(self.waited_s * (1.0 - FADE)) / UPKEEP.as_secs_f64(),
+            queued: self.queued.into(),
             on_time: (due >= LEAST_WEIGHT).then(|| f64::from(played / due)),
             delay_p50: delay(0.5),
             delay_p99: delay(0.99),

@@ -9,13 +9,14 @@ pub(super) struct Diary {
     missed: u32,
     /// The delays of those played, summed.
     delays: Span,
-    /// Any wait before this has been told.
-    wait_told: Instant,
+    /// When the origin was last told of our wait, and up to what moment.
+    asked: Instant,
+    told_until: Instant,
 }
 
 impl Diary {
     pub fn new(now: Instant) -> Self {
-        Self { played: 0, missed: 0, delays: Span::ZERO, wait_told: now }
+        Self { played: 0, missed: 0, delays: Span::ZERO, asked: now, told_until: now }
     }
 
     /// What a viewer misses while it is paused or cut off says nothing about the swarm.
@@ -46,12 +47,25 @@ impl Diary {
     /// For a request to be admitted. A wait is told again until the origin answers, because a busy
     /// origin drops requests just when the queue is longest.
     pub fn waiting(&self, now: Instant) -> Sample {
-        let waited_cs = ((now - self.wait_told).as_millis() / 10).clamp(0, u16::MAX.into()) as u16;
+        let waited_cs = ((self.horizon(now) - self.told_until).as_millis() / 10)
+            .clamp(0, u16::MAX.into()) as u16;
         Sample { waited_cs, ..Sample::default() }
     }
 
-    /// There is nothing to tell of any wait before `until`.
-    pub fn wait_was_told(&mut self, until: Instant) {
-        self.wait_told = until;
+    /// The origin has answered the request that was sent when we `asked`.
+    pub fn wait_was_told(&mut self, asked: Instant) {
+        if asked > self.asked {
+            (self.told_until, self.asked) = (self.horizon(asked), asked);
+        }
+    }
+
+    /// There is no wait to tell of.
+    pub fn end_wait(&mut self, now: Instant) {
+        (self.told_until, self.asked) = (now, now);
+    }
+
+    /// A wait is told half-way to the next request, so as not to fall behind as requests thin out.
+    fn horizon(&self, now: Instant) -> Instant {
+        now + (now - self.asked) / 2
     }
 }

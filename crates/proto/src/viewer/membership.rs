@@ -191,7 +191,7 @@ impl Membership {
         let stands = self.is_origin(from);
         if stands {
             (self.admitted, self.unanswered, self.next_ask) = (false, 0, now + DENIED_PAUSE);
-            self.diary.wait_was_told(now);
+            self.diary.end_wait(now);
         }
         stands
     }
@@ -208,7 +208,7 @@ impl Membership {
     pub fn on_answer(&mut self, now: Instant, from: SocketAddr, answer: &Answer) -> Option<State> {
         let again_in = answer.again_in.clamp(Span::millis(200), Span::secs(60));
         if self.admitted {
-            self.diary.wait_was_told(now);
+            self.diary.end_wait(now);
         } else if self.is_origin(from) {
             self.diary.wait_was_told(self.asked);
         }

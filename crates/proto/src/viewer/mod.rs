@@ -18,6 +18,7 @@ mod playout;
 mod probe;
 mod receiver;
 mod screen;
+mod spill;
 mod suppliers;
 mod uplink;
 mod upload;
@@ -178,7 +179,7 @@ impl Viewer {
         if wallet.take(now, pass) {
             self.upload.supply.door = wallet.door().map(Box::new);
             if let Some(uplink) = self.config.max_upload.filter(|_| pass.relay) {
-                self.upload.assume(uplink);
+                self.upload.assume(now, uplink);
             }
             self.mesh.membership.on_pass(now);
             self.canvass(now, net);

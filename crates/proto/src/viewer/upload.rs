@@ -1,6 +1,7 @@
 //! A viewer's sending half: the [`Supply`], kept within an uplink that nobody has told it about.
 
 use super::probe::Prober;
+use super::spill::Spill;
 use super::uplink::Uplink;
 use crate::supply::Supply;
 use crate::tuning::LANES;
@@ -18,6 +19,8 @@ pub(super) struct Upload {
     pub supply: Supply,
     uplink: Uplink,
     prober: Prober,
+    /// Only a relay has one.
+    spill: Option<Box<Spill>>,
     limit: Rate,
     bitrate: Rate,
 }
@@ -32,6 +35,7 @@ impl Upload {
             supply: Supply::new(LANES_A_RANGE, seed, now),
             uplink: Uplink::new(now),
             prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
+            spill: None,
             limit: planned(limit),
             bitrate: crate::tuning::ASSUMED_BITRATE,
         }
@@ -45,7 +49,7 @@ impl Upload {
     }
 
     pub fn estimate(&self) -> Rate {
-        self.uplink.estimate()
+        self.uplink.estimate().min(self.limit)
     }
 
     /// The uplink in lanes, once it has been measured.
@@ -69,9 +73,10 @@ impl Upload {
         self.uplink.note(now, net.sent());
     }
 
-    /// Starts from the owner's word, since no probe can resolve a relay's uplink. Queues that
-    /// children see still bring the estimate down.
-    pub fn assume(&mut self, uplink: Rate) {
+    /// Starts from the owner's word, since no probe can resolve a relay's uplink. Queues and
+    /// losses that children see still bring the estimate down.
+    pub fn assume(&mut self, now: Instant, uplink: Rate) {
+        self.spill = Some(Box::new(Spill::new(self.limit, now)));
         self.prober.skip();
         self.uplink.on_probed(uplink);
         self.apply();
@@ -105,6 +110,7 @@ impl Upload {
     }
 
     pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback) {
+        self.spill.iter_mut().for_each(|spill| spill.on_feedback(link, feedback));
         self.uplink.on_feedback(now, link, feedback, self.supply.children());
         self.apply();
     }
@@ -116,6 +122,9 @@ impl Upload {
     }
 
     pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
+        if let Some(spill) = &mut self.spill {
+            self.limit = spill.limit(now, net.sent());
+        }
         if self.supply.leased() == 0 {
             self.uplink.idle();
         }

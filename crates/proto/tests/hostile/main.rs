@@ -7,4 +7,5 @@ mod memory;
 mod neighbours;
 mod origin_disasters;
 mod rig;
+mod tickets;
 mod viewer_faults;

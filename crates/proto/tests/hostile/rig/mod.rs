@@ -62,6 +62,9 @@ pub struct Swarm {
     /// The honest viewers, in order of arrival.
     pub audience: Vec<SocketAddr>,
     pub trackers: Vec<SocketAddr>,
+    /// Whether servers that start from now on ask for tickets, and what viewers bring.
+    pub paid: bool,
+    pub ticket: Option<Ticket>,
     pub promises: Promises,
     pub meddler: Option<Meddler>,
     /// What arrived at addresses where there is no host.
@@ -104,7 +107,7 @@ impl Swarm {
         let (seed, max_delay, fidelity) = (self.seed(), MAX_DELAY, Fidelity::REAL);
         let config = OriginConfig {
             key: key(),
-            tickets: TicketPolicy::default(),
+            tickets: TicketPolicy { required: self.paid, issuers: Vec::new() },
             cap: CAP,
             max_delay,
             last_epoch,
@@ -121,7 +124,7 @@ impl Swarm {
         let config = TrackerConfig {
             stream: key().stream(),
             budget,
-            paid: false,
+            paid: self.paid,
             wall_clock: WALL_CLOCK,
             seed: self.seed(),
             fidelity: Fidelity::REAL,
@@ -145,7 +148,7 @@ impl Swarm {
             trackers: self.trackers.clone(),
             local,
             max_delay: MAX_DELAY,
-            ticket: None,
+            ticket: self.ticket.clone(),
             max_upload: Some(Rate::kbps(4_000)),
             seed: self.seed(),
             fidelity: Fidelity::REAL,

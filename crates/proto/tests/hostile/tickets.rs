@@ -1,0 +1,180 @@
+//! Watching a paid stream without paying, and posing as a relay.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::wire::*;
+use swarmcast_proto::*;
+
+use crate::rig::*;
+
+const GATECRASHER: SocketAddr = address(900, 1, 5000);
+
+fn ticket(name: usize, valid_s: u64, relay: bool) -> Option<Ticket> {
+    let claims = Claims { expires_s: WALL_CLOCK + valid_s, subject: Some(name.to_string()), relay };
+    Ticket::mint(&claims, &key().stream(), &key(), Fidelity::REAL).ok()
+}
+
+/// A separate tracker and eight viewers, who have all paid.
+fn paid_swarm() -> Swarm {
+    let mut swarm = Swarm::default();
+    swarm.paid = true;
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.start_tracker(Rate::kbps(10_000));
+    for name in 0..8 {
+        swarm.ticket = ticket(name, 3_600, false);
+        swarm.join();
+        swarm.run(Span::millis(200));
+    }
+    swarm.gather(0);
+    swarm
+}
+
+fn greedy_report(swarm: &Swarm, pass: Option<Box<Shown>>) -> Message {
+    let id = swarm.newest().id();
+    let wants = Wants { from: ShortSeq::of(id.seq), except: 0 };
+    Up::Report(Report {
+        epoch: id.epoch.tag(),
+        lanes: Lanes::ALL,
+        wants,
+        pass,
+        ..Report::default()
+    })
+    .write()
+}
+
+/// How many bytes `supplier` sends in three seconds to a stranger who keeps saying `message`.
+fn bytes_given(swarm: &mut Swarm, supplier: SocketAddr, message: &[u8]) -> usize {
+    swarm.squat(GATECRASHER, supplier, 1, message, Span::millis(100));
+    swarm.run(Span::secs(3));
+    swarm.squatter(GATECRASHER).state.bytes_heard
+}
+
+/// A pass, as someone on the path to a tracker would see it.
+fn overhear_a_pass(swarm: &mut Swarm) -> Box<Shown> {
+    let (sender, overheard) = std::sync::mpsc::channel();
+    swarm.meddler = Some(Box::new(move |datagram| {
+        if let Some(Postcard::Show(shown, _)) = datagram.postcard() {
+            let _ = sender.send(shown);
+        }
+        vec![datagram]
+    }));
+    swarm.run(Span::secs(3));
+    overheard.try_recv().unwrap()
+}
+
+#[test]
+fn neither_the_origin_nor_a_viewer_says_a_word_to_a_caller_without_a_pass_of_its_own() {
+    let mut free = Swarm::playing(3);
+    let report = greedy_report(&free, None);
+    assert!(bytes_given(&mut free, ORIGIN, &report) > 10_000, "a free stream should be given out");
+
+    let mut swarm = paid_swarm();
+    let stolen = overhear_a_pass(&mut swarm);
+    for supplier in [ORIGIN, swarm.audience[7]] {
+        for message in [
+            greedy_report(&swarm, None),
+            greedy_report(&swarm, Some(stolen.clone())),
+            Up::Refer(Nat::Open).write(),
+            Up::Tune(80).write(),
+        ] {
+            assert_eq!(bytes_given(&mut swarm, supplier, &message), 0, "{:?}", Up::parse(&message));
+        }
+    }
+    swarm.assert_undisturbed();
+}
+
+#[test]
+fn no_tracker_names_anyone_to_a_caller_without_a_pass_of_its_own() {
+    let mut swarm = paid_swarm();
+    let stolen = overhear_a_pass(&mut swarm);
+    for tracker in [ORIGIN, swarm.trackers[0]] {
+        let mut reply_to = |postcard| {
+            swarm.strays.clear();
+            swarm.inject(Datagram::post(GATECRASHER, tracker, &postcard));
+            swarm.run(Span::millis(100));
+            swarm.strays.iter().map(|it| it.postcard().unwrap()).collect::<Vec<_>>()
+        };
+        let [Postcard::Cookie { cookie, .. }] = reply_to(Postcard::Ask(Caller::default(), 8))[..]
+        else {
+            panic!("no cookie")
+        };
+        let ask = Postcard::Ask(Caller { cookie, admitted: true, ..Caller::default() }, 8);
+        assert_eq!(reply_to(ask.clone()), [Postcard::Denied(0, Denial::Missing)]);
+        let with_stolen = Postcard::Show(stolen.clone(), Box::new(ask));
+        assert_eq!(reply_to(with_stolen), [Postcard::Denied(0, Denial::Invalid)]);
+    }
+}
+
+#[test]
+fn a_viewer_is_told_when_its_ticket_runs_out_and_the_others_play_on() {
+    let mut swarm = paid_swarm();
+    swarm.ticket = ticket(8, 15, false);
+    let brief = swarm.join();
+    swarm.run(Span::secs(6));
+    assert!(swarm.is_playing(brief));
+    swarm.audience.pop();
+    swarm.run(Span::secs(8));
+    let expired = Event::State(State::Refused(Refusal::Ticket(Denial::Expired)));
+    assert!(swarm.hosts[&brief].events.iter().any(|(_, event)| *event == expired));
+    assert!(!swarm.is_playing(brief));
+    swarm.assert_undisturbed();
+}
+
+#[test]
+fn a_viewer_that_ignores_the_end_of_its_ticket_is_cut_off_by_its_suppliers() {
+    let mut swarm = paid_swarm();
+    swarm.ticket = ticket(8, 15, false);
+    let cheat = swarm.join();
+    swarm.audience.pop();
+    // A viewer's calendar starts when its pass comes, so one that is held back makes it run late.
+    let (sender, receiver) = std::sync::mpsc::channel();
+    swarm.meddler = Some(Box::new(move |datagram| match datagram.postcard() {
+        Some(Postcard::Pass(..)) => sender.send(datagram).map(|()| vec![]).unwrap(),
+        _ => vec![datagram],
+    }));
+    swarm.run(Span::secs(4));
+    swarm.meddler = None;
+    swarm.inject(receiver.try_recv().unwrap());
+    swarm.run(Span::secs(3));
+    assert!(swarm.stats(cheat).lanes_in > 0);
+    // The ticket ran out at 15 s, and the cheat believes in it until after 18 s.
+    swarm.run(Instant::ZERO + Span::millis(16_500) - swarm.now);
+    let before = swarm.stats(cheat).intake.received;
+    swarm.run(Span::secs(1));
+    assert_eq!(swarm.stats(cheat).intake.received, before);
+}
+
+#[test]
+fn those_who_have_paid_play_again_after_the_origin_restarts() {
+    let mut swarm = paid_swarm();
+    let epoch = swarm.newest().id().epoch;
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(Span::secs(5));
+    swarm.start_origin(ORIGIN, Some(epoch), WALL_CLOCK + 12);
+    swarm.run(Span::secs(8));
+    swarm.assert_all_play();
+}
+
+#[test]
+fn relays_in_one_address_range_all_get_a_seat_at_a_full_origin_and_viewers_tickets_make_no_relay() {
+    let mut swarm = Swarm::playing(14);
+    swarm.ticket = ticket(0, 3_600, false);
+    swarm.join();
+    swarm.ticket = ticket(1, 3_600, true);
+    let relays: Vec<_> =
+        (1..=6).map(|host| swarm.join_at(address(800, host, 7353), ORIGIN)).collect();
+    swarm.run(Span::secs(6));
+    assert_eq!(swarm.origin().0.role.audience().relays, 6);
+
+    let (sender, fed) = std::sync::mpsc::channel();
+    swarm.meddler = Some(Box::new(move |datagram| {
+        if datagram.from == ORIGIN && datagram.bytes.len() > 1_000 {
+            sender.send(datagram.to).unwrap();
+        }
+        vec![datagram]
+    }));
+    swarm.run(Span::secs(1));
+    let fed: Vec<_> = fed.try_iter().collect();
+    assert_eq!(relays.iter().filter(|relay| fed.contains(relay)).count(), 6);
+    swarm.assert_undisturbed();
+}
