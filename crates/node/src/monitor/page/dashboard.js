@@ -12,8 +12,9 @@ const LOST = "The origin is not answering. These are the last figures that it ga
 const byId = (id) => document.getElementById(id);
 let readings = [];
 let heard = performance.now();
-// Where the pointer is on any plot, from 0 at the left to 1 at the right.
+// The time that the pointer is at, and how each panel turns a place into a time.
 let pointer = null;
+const timeAt = new Map();
 
 // A token may come after the # of the address, which browsers never send.
 const offered = new URLSearchParams(location.hash.slice(1)).get("token");
@@ -27,7 +28,7 @@ function currentView() {
   const chosen = document.querySelector("#spans :checked").value * 1000;
   const from = until - Math.min(chosen, Math.max(LEAST_SPAN_MS, until - readings[0].time_ms));
   const shown = readings.filter((it) => it.time_ms >= from);
-  const pointed = pointer !== null && shown.find((it) => it.time_ms >= from + pointer * (until - from));
+  const pointed = pointer !== null && shown.find((it) => it.time_ms >= pointer);
   return { readings: shown, from, until, pointed };
 }
 
@@ -43,16 +44,21 @@ function drawPanel(panel, view) {
   const text = ({ read }) => (read(reading) === null ? "–" : panel.format(read(reading)));
   section.querySelector("strong").textContent = panel.headline?.(reading) ?? text(panel.lines[0]);
   section.querySelector(".headline span").textContent = panel.aside(reading);
-  const entry = (line) => listItem(`${line.name} ${text(line)}`, `${line.colour} ${line.limit ? "limit" : ""}`);
+  const entry = (line) =>
+    listItem(`${line.name} ${text(line)}`, `${line.colour} ${line.limit ? "limit" : ""}`);
   section.querySelector(".legend").replaceChildren(...panel.lines.map(entry));
-  plot(section.querySelector("svg"), panel, view);
+  timeAt.set(panel.id, plot(section.querySelector("svg"), panel, view));
 }
 
 function draw() {
   const locked = !byId("unlock").hidden;
   const lost = !locked && performance.now() - heard > LOST_AFTER_MS;
   const latest = locked ? undefined : readings.at(-1);
-  byId("state").textContent = lost ? "no answer" : locked ? "locked" : (latest?.state ?? "connecting");
+  byId("state").textContent = lost
+    ? "no answer"
+    : locked
+      ? "locked"
+      : (latest?.state ?? "connecting");
   byId("state").className = lost ? "lost" : latest?.ready ? "ready" : "";
   const warnings = lost ? [LOST] : (latest?.warnings.map((it) => it.text) ?? []);
   // Left alone when it has not changed, so that a screen reader does not say it again.
@@ -96,8 +102,8 @@ for (const { id, title } of panels) {
   section.querySelector("h2").textContent = title;
   svg.ariaLabel = `${title} over time`;
   svg.onpointermove = svg.onpointerleave = ({ type, clientX }) => {
-    const { left, width } = svg.getBoundingClientRect();
-    pointer = type === "pointermove" ? (clientX - left) / width : null;
+    const place = clientX - svg.getBoundingClientRect().left;
+    pointer = type === "pointermove" ? timeAt.get(id)(place) : null;
     draw();
   };
   byId("panels").append(section);

@@ -61,11 +61,17 @@ export const panels = [
     least: 4e6,
     headline: (it) => rate(Math.abs(spare(it))),
     aside: (it) =>
-      (spare(it) < 0 ? "short" : "spare") + (it.relays ? `, with ${several(it.relays, "relay")}` : ""),
+      (spare(it) < 0 ? "short" : "spare") +
+      (it.relays ? `, with ${several(it.relays, "relay")}` : ""),
     lines: [
       { name: "Needed", colour: "blue", read: (it) => bits(it.demand_bytes_per_second) },
       { name: "Available", colour: "green", read: (it) => bits(it.supply_bytes_per_second) },
-      { name: "Queue starts", colour: "amber", limit: true, read: (it) => bits(it.queue_at_bytes_per_second) },
+      {
+        name: "Queue starts",
+        colour: "amber",
+        limit: true,
+        read: (it) => bits(it.queue_at_bytes_per_second),
+      },
     ],
   },
   {

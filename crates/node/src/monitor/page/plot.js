@@ -1,6 +1,8 @@
 // Draws a panel's lines over time, in SVG.
 
-const MARGIN = { top: 18, right: 2, bottom: 20, left: 2 };
+const MARGIN = { top: 8, right: 2, bottom: 20 };
+// About how wide a character of a label is.
+const CHARACTER_PX = 6.6;
 const GRID_LINES = 4;
 // Readings further apart than this are not joined: the origin was down in between.
 const GAP_MS = 4000;
@@ -42,11 +44,11 @@ function runsOf(read, readings, x, y) {
 }
 
 function timeLabels({ from, until }, x, width, height) {
-  const step = 1000 * TIME_STEPS_S.find((it) => (it * 1000 * width) / (until - from) > 64 || it === 3600);
+  const step = 1000 * TIME_STEPS_S.find((it) => x(from + it * 1000) - x(from) > 60 || it === 3600);
   const style = { timeStyle: step < 60_000 ? "medium" : "short", hourCycle: "h23" };
   const labels = [];
   for (let time = Math.ceil(from / step) * step; time <= until; time += step) {
-    if (x(time) < 26 || x(time) > width - 26) continue;
+    if (x(time) < x(from) + 14 || x(time) > width - 26) continue;
     const place = { x: x(time), y: height - 4, "text-anchor": "middle" };
     labels.push(element("text", place, new Date(time).toLocaleTimeString([], style)));
   }
@@ -54,11 +56,14 @@ function timeLabels({ from, until }, x, width, height) {
 }
 
 // `view` has the readings to show, the times at the two edges, and perhaps a reading to point at.
+// Returns a function from a distance across the plot to a time.
 export function plot(svg, panel, view) {
   const { width, height } = svg.getBoundingClientRect();
   const { readings, from, until, pointed } = view;
   const grid = gridFor(panel, readings);
-  const [left, right] = [MARGIN.left, width - MARGIN.right];
+  const labels = grid.map(panel.format);
+  const left = 10 + CHARACTER_PX * Math.max(...labels.map((it) => it.length));
+  const right = width - MARGIN.right;
   const floor = height - MARGIN.bottom;
   const x = (time) => left + ((right - left) * (time - from)) / (until - from);
   const y = (value) => floor - ((floor - MARGIN.top) * (value - grid[0])) / (grid.at(-1) - grid[0]);
@@ -72,9 +77,18 @@ export function plot(svg, panel, view) {
       return index ? [line] : [element("path", { d: outline, class: `area ${colour}` }), line];
     }),
   );
-  const values = grid.slice(1).map((it) => element("text", { x: left, y: y(it) - 5 }, panel.format(it)));
+  const values = grid.map((it, index) => {
+    return element("text", { x: left - 7, y: y(it) + 4, "text-anchor": "end" }, labels[index]);
+  });
   const cursor = [pointed].filter(Boolean).map(({ time_ms }) => {
     return element("line", { class: "cursor", x1: x(time_ms), x2: x(time_ms), y1: 0, y2: floor });
   });
-  svg.replaceChildren(...rules, ...lines, ...values, ...timeLabels(view, x, width, height), ...cursor);
+  svg.replaceChildren(
+    ...rules,
+    ...lines,
+    ...values,
+    ...timeLabels(view, x, width, height),
+    ...cursor,
+  );
+  return (place) => from + ((until - from) * (place - left)) / (right - left);
 }
