@@ -7,6 +7,7 @@ mod log;
 mod neighbour;
 mod port;
 mod script;
+mod ticket;
 
 pub use formats::{ts, watch_link, wire};
 pub use log::log;
@@ -14,6 +15,7 @@ pub use neighbour::neighbour;
 use swarmcast_proto::{
     Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, Span, TicketPolicy,
 };
+pub use ticket::ticket;
 
 const MAX_DELAY: Span = Span::secs(8);
 

@@ -37,3 +37,8 @@ fn no_text_upsets_the_watch_link_parser() {
 fn no_neighbour_makes_a_viewer_break_a_promise() {
     replay("neighbour", swarmcast_fuzz::neighbour);
 }
+
+#[test]
+fn no_ticket_is_accepted_for_more_than_it_says() {
+    replay("ticket", swarmcast_fuzz::ticket);
+}
