@@ -20,8 +20,9 @@ fn documented() -> String {
 
 #[test]
 fn every_shipped_scenario_parses() {
-    let files: Vec<_> = fs::read_dir(format!("{ROOT}/scenarios"))
-        .unwrap()
+    let files: Vec<_> = ["scenarios", "scenarios/extra"]
+        .into_iter()
+        .flat_map(|folder| fs::read_dir(format!("{ROOT}/{folder}")).unwrap())
         .map(|file| file.unwrap().path())
         .collect();
     assert!(files.len() >= 7);

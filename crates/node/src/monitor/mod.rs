@@ -2,6 +2,7 @@
 //!
 //! Its loop hands a [`Reading`] to the [`Monitor`] once a second, and never waits for a client.
 
+mod connections;
 mod exposition;
 mod history;
 mod reading;
@@ -28,7 +29,7 @@ impl Monitor {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        thread::spawn(move || runtime.block_on(axum::serve(listener, router).into_future()));
+        thread::spawn(move || runtime.block_on(connections::serve(listener, router)));
         Ok(Self(history))
     }
 

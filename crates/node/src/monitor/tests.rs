@@ -93,3 +93,18 @@ fn figures_need_the_token_if_there_is_one_and_else_an_address_that_no_website_ca
         }
     }
 }
+
+#[test]
+fn callers_who_say_nothing_are_limited_in_number_and_then_dropped() {
+    let (monitor, address) = serve(Access::Open);
+    monitor.record(reading(1.0));
+    let connect = |_| TcpStream::connect(address).unwrap();
+    let mut idle: Vec<_> = (0..connections::MOST_CONNECTIONS).map(connect).collect();
+    get(address, "/readings", LOCAL);
+    // It was answered only because an idle caller had been sent away.
+    let is_closed = |stream: &mut TcpStream| {
+        stream.set_nonblocking(true).unwrap();
+        stream.read(&mut [0]).is_ok()
+    };
+    assert!(idle.iter_mut().any(is_closed));
+}

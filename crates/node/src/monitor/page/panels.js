@@ -14,6 +14,12 @@ function rate(bitsPerSecond) {
 }
 
 const spare = (it) => bits(it.supply_bytes_per_second - it.demand_bytes_per_second);
+const spareWord = (it) =>
+  spare(it) < 0
+    ? "short"
+    : it.demand_bytes_per_second > it.queue_at_bytes_per_second
+      ? "in reserve"
+      : "spare";
 const several = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 // The first line of a panel is filled, and gives the headline unless the panel has its own.
@@ -60,9 +66,7 @@ export const panels = [
     format: rate,
     least: 4e6,
     headline: (it) => rate(Math.abs(spare(it))),
-    aside: (it) =>
-      (spare(it) < 0 ? "short" : "spare") +
-      (it.relays ? `, with ${several(it.relays, "relay")}` : ""),
+    aside: (it) => spareWord(it) + (it.relays ? `, with ${several(it.relays, "relay")}` : ""),
     lines: [
       { name: "Needed", colour: "blue", read: (it) => bits(it.demand_bytes_per_second) },
       { name: "Available", colour: "green", read: (it) => bits(it.supply_bytes_per_second) },

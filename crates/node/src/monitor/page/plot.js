@@ -62,7 +62,7 @@ export function plot(svg, panel, view) {
   const { readings, from, until, pointed } = view;
   const grid = gridFor(panel, readings);
   const labels = grid.map(panel.format);
-  const left = 10 + CHARACTER_PX * Math.max(...labels.map((it) => it.length));
+  const left = 13 + CHARACTER_PX * Math.max(...labels.map((it) => it.length));
   const right = width - MARGIN.right;
   const floor = height - MARGIN.bottom;
   const x = (time) => left + ((right - left) * (time - from)) / (until - from);
