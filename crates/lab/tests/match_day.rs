@@ -79,10 +79,14 @@ fn the_dashboard_is_within_a_tenth_of_the_truth_in_a_swarm_with_a_queue() {
 
 #[test]
 fn the_dashboard_is_within_a_tenth_of_the_upload_that_there_is() {
-    let report = overloaded("", "relays = [{ name = 'relays', count = 2, cap_kbps = 200_000 }]");
+    let report = simulate(
+        "",
+        "viewers = [{ name = 'all', count = 200, join_s = [0, 20], upload_kbps = [2000, 8000] }]
+        relays = [{ name = 'relays', count = 2, cap_kbps = 200_000 }]",
+    );
     assert_eq!(report.series.0[40].queued, 0, "everyone's upload should be in the swarm");
     // The mean of a log-uniform draw from a to b is (b - a) / ln(b / a).
-    let viewers = 150.0 * 6_000.0 / 4f64.ln() + 250.0 * 500.0 / 2f64.ln();
+    let viewers = 200.0 * 6_000.0 / 4f64.ln();
     let supply = shown(&report, 35..50, |it| it.supply.as_kbps() as f64);
     assert_within_a_tenth("supply", supply, viewers + 400_000.0 + 12_000.0);
     assert_eq!(shown(&report, 35..50, |it| it.relays as f64), 2.0);

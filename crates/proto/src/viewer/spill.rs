@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::tuning::NEWCOMER_LOAD;
 use crate::wire::Feedback;
 use crate::{Instant, LinkId, Rate, Span};
 
@@ -49,8 +50,10 @@ impl Spill {
             let loss = std::mem::take(&mut self.lost) / voters.max(1) as f64;
             let offered = Rate::of(sent - self.sent_before, now - self.began);
             let spilt = voters >= QUORUM && loss > HEAVY_LOSS;
+            // The link carried what got through with time to spare, since waves come in bursts.
+            let carried = offered.scaled(1.0 / f64::from(NEWCOMER_LOAD)).min(self.limit);
             let limit =
-                if spilt { offered.scaled(1.0 - loss) } else { self.limit.scaled(RECOVERY) };
+                if spilt { carried.scaled(1.0 - loss) } else { self.limit.scaled(RECOVERY) };
             self.limit = limit.clamp(self.promised.scaled(FLOOR), self.promised);
             (self.began, self.sent_before) = (now, sent);
         }
