@@ -16,7 +16,7 @@ demo:
 	@exec scripts/demo.sh
 
 test:
-	@scripts/setup.sh ffmpeg routers linters
+	@scripts/setup.sh chromium ffmpeg routers linters
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) test --workspace --locked --no-fail-fast

@@ -48,6 +48,7 @@ has cc || packages+=(gcc libc6-dev)
 if wants c++ && ! has c++; then packages+=(g++); fi
 if wants make && ! has make; then packages+=(make); fi
 if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
+if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants routers && [[ $(uname) == Linux ]]; then
     for tool in tc:iproute2 nft:nftables tcpdump:tcpdump miniupnpd:miniupnpd-nftables; do
         PATH=$PATH:/usr/sbin:/sbin has "${tool%:*}" || packages+=("${tool#*:}")

@@ -124,6 +124,7 @@ impl Upload {
     pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
         if let Some(spill) = &mut self.spill {
             self.limit = spill.limit(now, net.sent());
+            self.uplink.drift_up();
         }
         if self.supply.leased() == 0 {
             self.uplink.idle();
