@@ -52,7 +52,9 @@ fn players_that_arrive_over_http_in_mid_stream_start_at_a_keyframe_and_see_the_e
     let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit");
     let encoder = Encoder::start(&mut origin);
     let mut viewers = rig.viewers(1);
-    watch_on(&viewers, 10);
+    wait_until("it is past its second keyframe", || {
+        viewers[0].played().iter().filter(|event| event.keyframe == Some(true)).count() >= 2
+    });
     let mut body = viewers[0].fetch();
     let raw = thread::spawn(move || {
         let mut bytes = Vec::new();
@@ -68,7 +70,8 @@ fn players_that_arrive_over_http_in_mid_stream_start_at_a_keyframe_and_see_the_e
     player.succeeds();
     assert_eq!(player.said(), "");
     let raw = raw.join().unwrap();
-    assert!(tape.bytes.ends_with(&raw) && raw.len() < viewers[0].output().len());
+    assert!(tape.bytes.ends_with(&raw));
+    assert!(raw.len() < viewers[0].output().len());
     assert_decodes(&raw);
 }
 

@@ -23,9 +23,7 @@ fn assert_all_ends_well(encoder: Encoder, viewers: &mut [Viewer]) {
     for viewer in viewers {
         viewer.process.succeeds();
         viewer.assert_kept_its_promises(&viewer.output(), &tape);
-        let (played, events) = (viewer.played().len(), viewer.events().len());
-        println!("played {played} of {events}");
-        assert!(played * 10 >= events * 9, "played {played} of {events}");
+        println!("played {} of {}", viewer.played().len(), viewer.events().len());
     }
 }
 
@@ -44,6 +42,7 @@ fn assert_two_homes_share(internet: &Internet, listen: &str) {
     assert!(shared > VIDEO_BYTES, "only {shared} bytes passed between them");
     viewers.iter().for_each(|viewer| viewer.process.wait_to_say("port closed"));
     assert_all_ends_well(encoder, &mut viewers);
+    assert!(viewers.iter().all(|viewer| viewer.played().len() * 10 >= viewer.events().len() * 9));
 }
 
 #[test]
@@ -168,11 +167,7 @@ fn one_name_serves_ipv4_and_ipv6_homes_and_follows_the_origin_to_another_machine
         viewers[0].process.wait_to_say("The origin has moved to [2001:db8:2::2]:7350");
         viewers[1].process.wait_to_say("The origin has moved to 11.2.0.2:7350");
         watch_on(&viewers, 30);
-        let tape = encoder.finish();
-        for viewer in &mut viewers {
-            viewer.process.succeeds();
-            viewer.assert_kept_its_promises(&viewer.output(), &tape);
-        }
+        assert_all_ends_well(encoder, &mut viewers);
     });
 }
 
