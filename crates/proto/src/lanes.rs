@@ -9,7 +9,7 @@ use std::ops::{BitAnd, BitOr, Sub};
 use swarmcast_codec::MAX_BLOCKS;
 
 use crate::Rate;
-use crate::tuning::{LANE_OVERHEAD, LANES};
+use crate::tuning::{LANE_OVERHEAD, MAX_LANES};
 
 /// A set of lanes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,8 +18,8 @@ pub struct Lanes(u64);
 impl Lanes {
     /// No lane.
     pub const NONE: Self = Self(0);
-    /// All that one viewer leases.
-    pub const ALL: Self = Self((1 << LANES) - 1);
+    /// All that one viewer may lease.
+    pub const ALL: Self = Self((1 << MAX_LANES) - 1);
 
     /// The lanes whose bits are set.
     pub fn from_bits(bits: u64) -> Self {
@@ -47,7 +47,7 @@ impl Lanes {
     pub fn carrying(seq: u32, blocks: usize) -> Self {
         let phase = seq as usize % MAX_BLOCKS * 13;
         let carries = |lane: &u32| (*lane as usize * blocks + phase) % MAX_BLOCKS < blocks;
-        Self((0..LANES.into()).filter(carries).fold(0, |bits, lane| bits | 1 << lane))
+        Self((0..MAX_LANES.into()).filter(carries).fold(0, |bits, lane| bits | 1 << lane))
     }
 
     /// The two lanes that carry the manifest of generation `seq`.
@@ -56,11 +56,10 @@ impl Lanes {
         Self(1 << lane | 1 << ((lane + 15) % 32))
     }
 
-    /// What one lane of a stream costs its supplier, headers included.
+    /// What one lane of a stream costs its supplier, headers and manifests included.
     pub fn price(bitrate: Rate) -> Rate {
-        let payload = bitrate.as_bytes_per_sec() / MAX_BLOCKS as u64;
-        let least = Rate::bytes_per_sec(payload + LANE_OVERHEAD.as_bytes_per_sec());
-        bitrate.scaled(1.1 / MAX_BLOCKS as f64).max(least)
+        let payload = bitrate.scaled(1.0 / MAX_BLOCKS as f64);
+        payload.scaled(1.105).max(payload + LANE_OVERHEAD)
     }
 }
 
@@ -101,7 +100,7 @@ mod tests {
 
     #[test]
     fn every_lane_takes_its_turn_at_short_generations() {
-        for lane in 0..LANES {
+        for lane in 0..MAX_LANES {
             let turns = (0..32).filter(|&seq| Lanes::carrying(seq, 5).bits() >> lane & 1 == 1);
             assert_eq!(turns.count(), 5);
         }

@@ -5,6 +5,7 @@
 //! the same code.
 
 mod bucket;
+mod cadence;
 #[cfg(test)]
 mod fixtures;
 mod generation;

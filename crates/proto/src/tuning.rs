@@ -1,8 +1,8 @@
-//! Every tunable of the protocol, with its reason.
+//! The protocol's tunables, each with its reason. Each heading names the journal entry that chose them.
 
 use crate::{Rate, Span};
 
-// Generations
+// Generations (journal/10-scheduling.md)
 
 /// A generation is cut at this age if it has [`FEW_BLOCKS`]: each hop's delay grows with it.
 pub const GENERATION_TIME: Span = Span::millis(150);
@@ -17,62 +17,81 @@ pub const LANE_OVERHEAD: Rate = Rate::bytes_per_sec(290);
 /// Data is accepted this far beyond the newest signed generation, since it can outrun manifests.
 pub const UNSIGNED_LEAD: u32 = 16;
 
-// Links
+// Links (journal/13-neighbours.md)
 
 /// How often links, leases and trackers are looked after.
 pub const UPKEEP: Span = Span::millis(100);
-/// Each end of a link says something this often.
+/// Each end of a link says something this often. After three such silences a neighbour is no
+/// longer counted on, or pushed to.
 pub const KEEPALIVE: Span = Span::millis(300);
-/// After this much silence a neighbour is no longer counted on, or pushed to.
-pub const QUIET: Span = Span::millis(900);
-/// After this much it is dropped.
-pub const DEAD: Span = Span::millis(2_200);
+/// Below this bitrate links are fewer and quieter, or their upkeep would rival the stream.
+pub const SLOW_STREAM: Rate = Rate::kbps(1_500);
 
-// Leases
+// Leases (journal/13-neighbours.md)
 
-/// Lanes that a viewer leases: a generation's 32, and two against loss.
+/// The lanes that a viewer is taken to need: a generation's 32, and two against loss.
 pub const LANES: u8 = 34;
+/// The most that it leases, however lossy its link.
+pub const MAX_LANES: u8 = 38;
 /// A supplier can push this many packets soon after it has as many; more must wait for its rank.
 pub const THIN_LEASE: u8 = 4;
 /// How many suppliers a viewer keeps.
 pub const SUPPLIERS: usize = 12;
 /// The share of an uplink that newcomers may lease up to.
-pub const NEWCOMER_LOAD: f32 = 0.80;
+pub const NEWCOMER_LOAD: f32 = 0.87;
 /// The share that current viewers may lease up to. The rest is for repairs.
-pub const VIEWER_LOAD: f32 = 0.86;
+pub const VIEWER_LOAD: f32 = 0.91;
 /// Above this share, leases are taken back.
-pub const OVERLOAD: f32 = 0.92;
+pub const OVERLOAD: f32 = 0.97;
+/// A supplier of viewers behind symmetric NATs leases to others only below the first share, and
+/// above the second takes back all but a lane from them (journal/15-nat.md).
+pub const YIELD_LOAD: (f32, f32) = (0.55, 0.8);
+/// The origin keeps this share out of leases. It alone can rescue a generation that nobody has
+/// completed, and a keyframe must not queue there for long.
+pub const ORIGIN_RESERVE: f32 = 0.25;
 /// The origin ranks viewers by uplink only up to this many lanes, so that boasting wins nothing.
 pub const STRONG: u16 = 100;
 /// A supplier that delivers less than this share of what it should is replaced.
 pub const POOR_DELIVERY: f32 = 0.5;
 
-pub const HOLD: Span = Span::millis(120);
-pub const HOLD_STEP: Span = Span::millis(0);
-pub const MIX_LEAD: u8 = 8;
-pub const MIX_STEP: u8 = 2;
+/// The origin's leases are thicker, so that each of its children has something to mix at once.
 pub const SEED_LEASE: u8 = 8;
 
-// Pulls
+// Pushes (journal/10-scheduling.md)
+
+/// A generation's first packets wait this long for others to mix with. Sent on at once, the few
+/// that left the origin first would flood the mesh, and a quarter of all packets would be useless.
+pub const HOLD: Span = Span::millis(100);
+/// Above this rank nothing is held: one round of pushes goes for every [`MIX_STEP`] more.
+pub const MIX_LEAD: u8 = 8;
+/// See [`MIX_LEAD`].
+pub const MIX_STEP: u8 = 2;
+
+// Pulls (journal/10-scheduling.md)
 
 /// A pull of at most this many packets is a repair, and goes ahead of pushes.
 pub const REPAIR: u8 = 4;
 /// A supplier accepts the repairs that it can send in this time.
 pub const REPAIR_HORIZON: Span = Span::millis(75);
-/// Below this many packets a second, a generation has fewer than [`FEW_BLOCKS`] (journal 31).
-pub const SLOW_STREAM_PPS: f32 = 53.0;
+
 /// A supplier accepts the larger pulls that it can send in this time...
 pub const PULL_HORIZON: Span = Span::millis(250);
 /// ...and forgets what it has not sent in this time.
 pub const PULL_LIFE: Span = Span::millis(400);
 /// The most packets that a child may pull from one supplier in a burst.
 pub const PULL_BURST: f32 = 96.0;
+/// In the long run it may pull this many lanes' worth, plus this share of its lease...
+pub const PULL_LANES: f32 = 1.5;
+/// See [`PULL_LANES`].
+pub const PULL_SHARE: f32 = 0.5;
+/// ...or this share, if nothing is pushed on that lease or the supplier is the origin.
+pub const WARY_PULL_SHARE: f32 = 4.0;
 /// Pushes that are still missing this long after the last progress are written off.
 pub const PUSH_PATIENCE: Span = Span::millis(200);
 /// A viewer pulls no faster than this many times the stream's rate, to spare its downlink.
 pub const CATCH_UP: f64 = 3.5;
 
-// Uplink
+// Uplink (journal/11-uplink.md)
 
 /// What an uplink is taken for until it has been measured.
 pub const UNMEASURED_UPLINK: Rate = Rate::kbps(300);
@@ -81,25 +100,38 @@ pub const OWN_QUEUE: Span = Span::millis(30);
 /// Bursts leave this much faster than the estimate, which is how it finds more room.
 pub const PACE_GAIN: f64 = 1.15;
 
-// Pollution
+// Pollution (journal/16-pollution.md)
 
-/// How long a viewer takes only verified data after pollution first reaches it. Relapses double it.
-pub const WARY_FOR: Span = Span::secs(20);
+/// The alarm has fifteen steps, each this long.
+pub const WARY_STEP: Span = Span::secs(4);
+/// For each of these uplinks, in lanes, that a wary viewer falls short of, it waits for one more
+/// holder before it pulls a generation...
+pub const STRENGTH_STEPS: [u16; 2] = [70, 30];
+/// ...or for this long.
+pub const COURTESY: Span = Span::millis(500);
 
-// Playout
+// Playout (journal/12-join-storm.md)
 
 /// How far the delay stays above the slowest recent generation.
-pub const PLAYOUT_MARGIN: Span = Span::millis(200);
+pub const PLAYOUT_MARGIN: Span = Span::millis(150);
+/// Where generations' ages vary widely, this share of the excess is added.
+pub const SPREAD_MARGIN: f64 = 0.3;
+/// The slowest generation is expected this much later than the usual one.
+pub const HEADROOM: Span = Span::millis(350);
+/// A keyframe from before the viewer asked is used if it is at most this much older than the delay...
+pub const HEAD_START: Span = Span::millis(1_500);
+/// ...less this much when suppliers are scarce, since fetching the past then slows everyone's join.
+pub const SCARCITY: Span = Span::millis(2_000);
 /// Nothing is played closer than this to the limit, to allow for the driver and the origin's input.
 pub const DEADLINE_MARGIN: Span = Span::millis(250);
 /// The delay shrinks by at most this share of the time that passes.
 pub const DELAY_DECAY: f64 = 0.04;
 
-// Admission
+// Admission (journal/14-admission.md)
 
 /// A viewer that uploads less than it watches is admitted while the swarm's load is below this...
-pub const ADMIT_LOAD: f64 = 0.76;
+pub const ADMIT_LOAD: f64 = 0.82;
 /// ...plus up to this much for its strength and its wait.
 pub const ADMIT_PRIORITY: f64 = 0.05;
 /// Above this load, if viewers are starving, the newest weak ones are shed.
-pub const SHED_LOAD: f64 = 0.92;
+pub const SHED_LOAD: f64 = 1.0;

@@ -92,6 +92,8 @@ operator!(Sub::sub, Instant, Instant => Span);
 operator!(Add::add, Span, Span => Span);
 operator!(Sub::sub, Span, Span => Span);
 
+operator!(Add::add, Rate, Rate => Rate);
+
 impl AddAssign<Span> for Instant {
     #[inline]
     fn add_assign(&mut self, span: Span) {
@@ -158,6 +160,11 @@ impl Rate {
     /// This rate times `factor`.
     pub fn scaled(self, factor: f64) -> Self {
         Self((self.0 as f64 * factor) as u64)
+    }
+
+    /// This rate less `other`, or zero.
+    pub fn less(self, other: Self) -> Self {
+        Self(self.0.saturating_sub(other.0))
     }
 
     /// How many times `other` fits in this rate.

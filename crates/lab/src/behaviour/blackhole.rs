@@ -47,7 +47,7 @@ impl Child {
             load: 0,
             spare: u8::MAX,
             lag: 1,
-            wary: false,
+            wary: 0,
             ..truth
         }
     }

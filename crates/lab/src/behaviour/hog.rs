@@ -55,7 +55,7 @@ impl Supplier {
         self.back = places.find(|back| self.have.recent >> back & 1 == 1)?;
         self.ticket = self.ticket % u8::MAX + 1;
         let seq = ShortSeq(self.have.newest.0.wrapping_sub(self.back));
-        Some(Pull { seq, count, manifest: true, ticket: self.ticket })
+        Some(Pull { seq, count, manifest: true, backlog: false, ticket: self.ticket })
     }
 }
 

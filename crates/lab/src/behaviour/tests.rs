@@ -63,7 +63,8 @@ fn a_sly_polluter_gives_up_its_key_when_shunned_but_not_when_merely_dropped() {
 fn a_blackhole_grants_every_lane_and_claims_every_generation_but_sends_none() {
     let mut hole = Blackhole::new(Instant::ZERO);
     hole.incoming(LinkId(0), &status_with(Have { newest: ShortSeq(90), recent: 1, run: 0 }));
-    let pulls = vec![Pull { seq: ShortSeq(90), count: 5, manifest: false, ticket: 1 }];
+    let pulls =
+        vec![Pull { seq: ShortSeq(90), count: 5, manifest: false, backlog: false, ticket: 1 }];
     let asked = Report { lanes: Lanes::ALL.lowest(11), pulls, ..Report::default() };
     let heard = hole.incoming(LINK, &Up::Report(asked).write()).unwrap();
     assert_eq!(Up::parse(&heard), Some(Up::Report(Report::default())));

@@ -11,11 +11,12 @@ use rand_chacha::ChaCha8Rng;
 
 use self::cutter::{Cut, Cutter};
 use self::timekeeper::Timekeeper;
+use crate::cadence::Cadence;
 use crate::generation::blocks_for;
 use crate::supply::Supply;
 use crate::ticket::{Booth, Door, Inspector};
 use crate::tracker::Seat;
-use crate::tuning::{SEED_LEASE, STRONG, UPKEEP, VIEWER_LOAD};
+use crate::tuning::{STRONG, UPKEEP};
 use crate::window::Window;
 use crate::wire::{Postcard, Up};
 use crate::{
@@ -99,7 +100,7 @@ impl Origin {
         let budget = config.cap.scaled(TRACKER_SHARE);
         let OriginConfig { wall_clock, fidelity, .. } = config;
         let (stream, paid) = (config.key.stream(), config.tickets.required);
-        let mut supply = Supply::new(LANES_A_RANGE, rng.random(), now);
+        let mut supply = Supply::new(LANES_A_RANGE, rng.random(), now).of_origin();
         let inspector = Inspector { stream, fidelity, calendar: (wall_clock, now) };
         supply.door = Some(Box::new(Door::new(inspector, paid)));
         let tracker =
@@ -236,7 +237,7 @@ impl Origin {
 
     /// Thin leases to many viewers spread a generation fastest.
     fn seats(&self) -> usize {
-        ((self.supply.capacity() * VIEWER_LOAD) as usize / usize::from(SEED_LEASE)).max(1)
+        (self.supply.lanes() as usize / usize::from(Cadence::of(self.window.bitrate()).seed)).max(1)
     }
 
     fn upkeep(&mut self, now: Instant, net: &mut impl Net) {

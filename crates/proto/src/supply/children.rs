@@ -1,9 +1,10 @@
 //! The viewers that a node supplies, and the lanes that it has leased to them.
 
 use crate::bucket::Bucket;
+use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{
-    LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, QUIET, STRONG, THIN_LEASE, VIEWER_LOAD,
+    MAX_LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, STRONG, VIEWER_LOAD, YIELD_LOAD,
 };
 use crate::wire::{Report, Wants};
 use crate::{Instant, Lanes, LinkId};
@@ -36,8 +37,10 @@ pub(super) struct Child {
     pub wants: Wants,
     pub wary: bool,
     pub newcomer: bool,
+    cornered: bool,
     pub strength: u16,
-    pub heard: Instant,
+    /// When it will have been silent for too long to be pushed to.
+    pub quiet_at: Instant,
     pub spoke: Instant,
     /// Messages sent to it.
     pub counter: u8,
@@ -48,10 +51,19 @@ pub(super) struct Child {
 }
 
 impl Child {
+    fn weight(&self) -> u32 {
+        u32::from(self.strength) + 8
+    }
+
+    /// It goes on asking when it has been told that it can have no more.
+    pub fn is_greedy(&self) -> bool {
+        self.allowance.level() < -PULL_BURST
+    }
+
     /// Whether it wants to hear of a generation unasked.
     #[inline]
     pub fn awaits(&self, now: Instant, epoch: u8, seq: u32) -> bool {
-        self.epoch == epoch && self.wants.contains(seq) && now - self.heard < QUIET
+        self.epoch == epoch && self.wants.contains(seq) && now < self.quiet_at
     }
 }
 
@@ -62,6 +74,11 @@ pub(super) struct Ledger {
     pub capacity: f32,
     pub leased: u32,
     pub children: u32,
+    /// The sum of their [`Child::weight`]s at the last upkeep.
+    weight: u32,
+    /// Some children can reach few other suppliers, so the rest must make way for them.
+    any_cornered: bool,
+    pub cadence: Cadence,
 }
 
 impl Ledger {
@@ -75,21 +92,33 @@ impl Ledger {
         self.leased as f32 / self.capacity.max(1.0)
     }
 
-    /// No child keeps more than an equal share, unless that is thin anyway.
     #[inline]
-    fn fair_share(&self) -> u8 {
-        ((self.capacity * VIEWER_LOAD / self.children.max(1) as f32) as u8).clamp(THIN_LEASE, LANES)
+    fn must_yield(&self, child: &Child) -> bool {
+        self.any_cornered && !child.cornered
+    }
+
+    /// No child keeps more than its share, unless that is thin anyway. The strong get more: in a
+    /// small swarm they must have all of a generation before they can carry the rest.
+    #[inline]
+    fn fair_share(&self, child: &Child) -> u8 {
+        let share = self.capacity * VIEWER_LOAD * child.weight() as f32 / self.weight.max(1) as f32;
+        if child.is_greedy() || (self.must_yield(child) && self.load() > YIELD_LOAD.1) {
+            1
+        } else {
+            (share as u8).clamp(self.cadence.thin, MAX_LANES)
+        }
     }
 
     /// The most lanes that `child` may hold.
     #[inline]
     pub fn limit(&self, child: &Child) -> u8 {
         let room = self.room(match child.welcome {
+            Welcome::Fair if self.must_yield(child) => YIELD_LOAD.0,
             Welcome::Fair if child.newcomer => NEWCOMER_LOAD,
             Welcome::Fair => VIEWER_LOAD,
             Welcome::Extra | Welcome::Excess => EXTRA_LOAD.0,
         });
-        (u32::from(child.lanes.count()) + room).min(self.fair_share().into()) as u8
+        (u32::from(child.lanes.count()) + room).min(self.fair_share(child).into()) as u8
     }
 
     fn lease(&mut self, child: &mut Child, lanes: Lanes) {
@@ -104,11 +133,13 @@ pub(super) struct Children {
     pub ledger: Ledger,
     /// One address range may have a child for every this many lanes of the uplink.
     lanes_a_range: usize,
+    /// They are the origin's, whose pushes even the wary can take.
+    pub of_origin: bool,
 }
 
 impl Children {
     pub fn new(lanes_a_range: usize) -> Self {
-        Self { slots: Vec::new(), ledger: Ledger::default(), lanes_a_range }
+        Self { slots: Vec::new(), ledger: Ledger::default(), lanes_a_range, of_origin: false }
     }
 
     #[inline]
@@ -148,8 +179,9 @@ impl Children {
             wants: Wants::default(),
             wary: false,
             newcomer: true,
+            cornered: false,
             strength: STRONG,
-            heard: now,
+            quiet_at: now + self.ledger.cadence.quiet(),
             spoke: now,
             counter: 0,
             replies: 0,
@@ -171,6 +203,7 @@ impl Children {
         child.wants = report.wants;
         child.wary = report.wary;
         child.newcomer = report.newcomer;
+        child.cornered = report.cornered;
         child.strength = report.strength.min(STRONG);
         let changed = child.lanes != report.lanes;
         if changed {
@@ -183,6 +216,8 @@ impl Children {
     /// Takes lanes back, the largest leases first, until the uplink can carry the rest.
     /// Returns the children that lost some.
     pub fn trim(&mut self) -> Vec<LinkId> {
+        self.ledger.any_cornered = !self.of_origin && self.iter().any(|child| child.cornered);
+        self.ledger.weight = self.iter().map(Child::weight).sum();
         let (ledger, mut trimmed) = (&mut self.ledger, Vec::new());
         for child in self.slots.iter_mut().flatten().filter(|it| it.welcome == Welcome::Extra) {
             if ledger.load() > EXTRA_LOAD.1 && child.lanes != Lanes::NONE {
@@ -195,20 +230,21 @@ impl Children {
         } else {
             u32::MAX
         };
-        let (mut ceiling, mut fair) = (ledger.fair_share(), true);
-        loop {
+        for ceiling in (0..=MAX_LANES).rev() {
             for child in self.slots.iter_mut().flatten() {
-                if child.lanes.count() > ceiling && (fair || ledger.leased > allowed) {
-                    ledger.lease(child, child.lanes.lowest(ceiling));
+                let fair = ledger.fair_share(child);
+                let kept = if ledger.leased > allowed { fair.min(ceiling) } else { fair };
+                if child.lanes.count() > kept {
+                    ledger.lease(child, child.lanes.lowest(kept));
                     trimmed.push(child.link);
                 }
             }
             if ledger.leased <= allowed {
-                trimmed.sort_unstable();
-                trimmed.dedup();
-                return trimmed;
+                break;
             }
-            (ceiling, fair) = (ceiling - 1, false);
         }
+        trimmed.sort_unstable();
+        trimmed.dedup();
+        trimmed
     }
 }

@@ -20,12 +20,13 @@ use self::pulls::Pulls;
 pub(crate) use self::stock::{Mix, Stock};
 use self::train::Train;
 use self::waves::{Due, Waves};
+use crate::cadence::Cadence;
 use crate::generation::MAX_BLOCK_LEN;
 use crate::range::Range;
 use crate::ticket::Door;
 use crate::tuning::*;
 use crate::window::Window;
-use crate::wire::{Down, DownBody, Farewell, Message, Nat, Probe, Pull, Report, Shown, Status, Up};
+use crate::wire::{Down, DownBody, Farewell, Message, Nat, Probe, Report, Shown, Status, Up};
 use crate::{Instant, Lanes, LinkId, Manifest, Net, Rate, Span};
 
 /// What a digest or a list of referrals costs a child's allowance, in packets.
@@ -46,8 +47,7 @@ pub(crate) struct Output {
 pub(crate) struct Supply {
     children: Children,
     waves: Waves,
-    repairs: Pulls,
-    bulk: Pulls,
+    pulls: Pulls,
     trains: Vec<(LinkId, Train)>,
     pacer: Pacer,
     /// When the pacer lets the next packet go, if one is waiting.
@@ -56,8 +56,7 @@ pub(crate) struct Supply {
     status: Status,
     /// Packets a second of one stream.
     stream_pps: f32,
-    /// How many packets of large pulls may wait.
-    bulk_depth: u32,
+
     pub output: Output,
     /// Checks passes: at the origin, and at every viewer of a paid stream.
     pub door: Option<Box<Door>>,
@@ -69,18 +68,23 @@ impl Supply {
         Self {
             children: Children::new(lanes_a_range),
             waves: Waves::default(),
-            repairs: Pulls::default(),
-            bulk: Pulls::default(),
+            pulls: Pulls::new(now),
             trains: Vec::new(),
             pacer: Pacer::new(now),
             wake: Instant::NEVER,
             status: Status::default(),
             stream_pps: 0.0,
-            bulk_depth: 0,
+
             output: Output::default(),
             door: None,
             rng: ChaCha8Rng::from_seed(seed),
         }
+    }
+
+    /// Makes it the origin's.
+    pub fn of_origin(mut self) -> Self {
+        self.children.of_origin = true;
+        self
     }
 
     pub fn children(&self) -> usize {
@@ -89,7 +93,17 @@ impl Supply {
 
     /// The uplink, in lanes.
     pub fn capacity(&self) -> f32 {
-        self.children.ledger.capacity
+        self.children.ledger.capacity / self.leasable()
+    }
+
+    /// The share of the uplink that leases are reckoned against.
+    fn leasable(&self) -> f32 {
+        if self.children.of_origin { 1.0 - ORIGIN_RESERVE } else { 1.0 }
+    }
+
+    /// The most lanes that it will lease.
+    pub fn lanes(&self) -> u32 {
+        (self.children.ledger.capacity * VIEWER_LOAD) as u32
     }
 
     pub fn leased(&self) -> u32 {
@@ -119,13 +133,15 @@ impl Supply {
 
     /// Sets what may be leased, and how fast it is sent.
     pub fn set_uplink(&mut self, capacity: Rate, pace: Rate, bitrate: Rate) {
-        self.children.ledger.capacity = capacity.ratio(Lanes::price(bitrate)) as f32;
+        self.children.ledger.capacity =
+            capacity.ratio(Lanes::price(bitrate)) as f32 * self.leasable();
+        self.children.ledger.cadence = Cadence::of(bitrate);
         self.stream_pps = bitrate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.pacer.set_rate(pace);
     }
 
     /// Sets what children are told of a viewer. While `wary` it pushes nothing.
-    pub fn describe(&mut self, nat: Nat, lag: Span, wary: bool) {
+    pub fn describe(&mut self, nat: Nat, lag: Span, wary: u8) {
         self.status.nat = nat;
         self.status.lag = (lag.as_millis() / 32).clamp(0, 255) as u8;
         self.status.wary = wary;
@@ -172,7 +188,7 @@ impl Supply {
 
     /// Drops what belonged to the last epoch, and tells every child of the new one.
     pub fn begin_epoch(&mut self, now: Instant, first: &Manifest, net: &mut impl Net) {
-        (self.waves, self.repairs, self.bulk) = Default::default();
+        (self.waves, self.pulls) = (Waves::default(), Pulls::new(now));
         self.status.epoch = first.id.epoch.tag();
         self.status.have = Default::default();
         self.pass_on(now, first, Lanes::ALL, net);
@@ -180,9 +196,8 @@ impl Supply {
 
     /// Sends a new manifest to the children that lease any of `lanes`.
     pub fn pass_on(&mut self, now: Instant, manifest: &Manifest, lanes: Lanes, net: &mut impl Net) {
-        for link in self
-            .children
-            .select(|child| child.lanes & lanes != Lanes::NONE && now - child.heard < QUIET)
+        for link in
+            self.children.select(|child| child.lanes & lanes != Lanes::NONE && now < child.quiet_at)
         {
             self.say(now, link, DownBody::Manifests(vec![manifest.clone()]), net);
         }
@@ -190,8 +205,8 @@ impl Supply {
 
     /// Starts to push a generation, of which something has just arrived.
     pub fn start_wave(&mut self, now: Instant, seq: u32, blocks: usize) {
-        if !self.status.wary {
-            self.waves.start(now, seq, blocks);
+        if self.status.wary == 0 {
+            self.waves.start(now + self.children.ledger.cadence.hold, seq, blocks);
         }
     }
 
@@ -207,9 +222,12 @@ impl Supply {
     pub fn on_verified(&mut self, now: Instant, seq: u32, stock: &impl Stock, net: &mut impl Net) {
         self.on_progress(now, seq, stock);
         self.refresh_have(stock.window());
+        if self.children.of_origin {
+            return;
+        }
         let Status { wary, epoch, .. } = self.status;
         for link in
-            self.children.select(|child| (wary || child.wary) && child.awaits(now, epoch, seq))
+            self.children.select(|child| (wary > 0 || child.wary) && child.awaits(now, epoch, seq))
         {
             self.say(now, link, DownBody::Bare, net);
         }
@@ -233,12 +251,13 @@ impl Supply {
         if let Up::Report(Report { pass: Some(shown), .. }) = up {
             self.on_pass(now, link, shown, net);
         }
+        let quiet_at = now + self.children.ledger.cadence.quiet();
         let Some(child) = self.children.get_mut(link) else { return false };
         if child.welcome == Welcome::Excess {
             self.dismiss(now, link, net);
             return false;
         }
-        child.heard = now;
+        child.quiet_at = quiet_at;
         match up {
             Up::Report(report) => self.on_report(now, link, report, window, net),
             Up::Probe(probe) => self.on_probe(now, link, *probe),
@@ -292,8 +311,14 @@ impl Supply {
             if pull.manifest && manifests.len() < Down::MAX_MANIFESTS {
                 manifests.extend(seq.and_then(|seq| window.manifest(seq)).cloned());
             }
+            let Some(child) = self.children.get_mut(link).filter(|_| pull.count > 0) else {
+                continue;
+            };
             let held = seq.filter(|&seq| window.generation(seq).is_some());
-            if pull.count > 0 && !held.is_some_and(|seq| self.accept(now, link, seq, pull)) {
+            if held.is_some_and(|seq| self.pulls.accept(now, link, seq, pull, &mut child.allowance))
+            {
+                self.wake = self.wake.min(now);
+            } else if !child.is_greedy() {
                 self.reply(now, link, DownBody::Declined(pull.ticket), net);
             }
         }
@@ -307,32 +332,6 @@ impl Supply {
             child.replies += 1;
             self.say(now, link, body, net);
         }
-    }
-
-    /// Queues as much of a pull as can go soon. A child that has run down its allowance loses
-    /// the right to go ahead of pushes, so that a hog only gets what nobody has leased.
-    fn accept(&mut self, now: Instant, link: LinkId, seq: u32, pull: &Pull) -> bool {
-        let repair_depth = (self.capacity() * self.stream_pps / 32.0
-            * REPAIR_HORIZON.as_secs_f64() as f32) as u32
-            + u32::from(REPAIR);
-        let Some(child) = self.children.get_mut(link) else { return false };
-        let allowance = child.allowance.level();
-        let (queue, room) = if pull.count <= REPAIR && allowance > PULL_BURST / 4.0 {
-            let room = repair_depth.saturating_sub(self.repairs.packets());
-            (&mut self.repairs, room)
-        } else {
-            let room = self.bulk_depth.saturating_sub(self.bulk.packets());
-            (&mut self.bulk, room)
-        };
-        let count = u32::from(pull.count).min(room).min(allowance as u32) as u8;
-        if count > 0 {
-            child.allowance.take(count.into());
-            queue.push(link, seq, pull.ticket, count, now + PULL_LIFE);
-            if self.wake == Instant::NEVER {
-                self.wake = now;
-            }
-        }
-        count > 0
     }
 
     fn on_probe(&mut self, now: Instant, link: LinkId, probe: Probe) {
@@ -371,22 +370,28 @@ impl Supply {
 
     /// Drops dead children, takes back what the uplink cannot carry, and keeps links alive.
     pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
+        let cadence = self.children.ledger.cadence;
         let mut pushed_lanes = 0.0;
         for child in self.children.slots.iter_mut().flatten() {
             child.replies = 0;
             let lanes = f32::from(child.lanes.count());
-            child.allowance.fill(now, self.stream_pps * (0.25 + lanes / 16.0), PULL_BURST);
-            if !child.wary && !self.status.wary {
-                pushed_lanes += lanes;
-            }
+            let pulls_only = (child.wary && !self.children.of_origin) || self.status.wary > 0;
+            let pullable = PULL_LANES
+                + lanes
+                    * if pulls_only || self.children.of_origin {
+                        WARY_PULL_SHARE
+                    } else {
+                        PULL_SHARE
+                    };
+            child.allowance.fill(now, self.stream_pps * pullable / 32.0, PULL_BURST);
+            pushed_lanes += if pulls_only { 0.0 } else { lanes };
         }
-        let idle_pps = (self.capacity() - pushed_lanes) * self.stream_pps / 32.0;
-        self.bulk_depth = (idle_pps * PULL_HORIZON.as_secs_f64() as f32).ceil() as u32;
+        let idle = (self.capacity() - pushed_lanes).max(0.0);
+        self.pulls.set_room(now, self.capacity(), idle, self.stream_pps);
         self.waves.expire(now);
 
-        for link in self
-            .children
-            .select(|child| child.welcome == Welcome::Excess || now - child.heard > DEAD)
+        let silent = |child: &Child| now > child.quiet_at + (cadence.dead() - cadence.quiet());
+        for link in self.children.select(|child| child.welcome == Welcome::Excess || silent(child))
         {
             self.remove(link);
             net.close(link);
@@ -397,7 +402,7 @@ impl Supply {
         for link in self.children.trim() {
             self.say(now, link, DownBody::Bare, net);
         }
-        for link in self.children.select(|child| now - child.spoke >= KEEPALIVE) {
+        for link in self.children.select(|child| now - child.spoke >= cadence.keepalive) {
             self.say(now, link, DownBody::Bare, net);
         }
     }
@@ -407,8 +412,8 @@ impl Supply {
     pub fn pump(&mut self, now: Instant, stock: &impl Stock, net: &mut impl Net) {
         while let Some(index) = self.trains.iter().position(|(_, train)| train.ends() <= now) {
             let (link, train) = self.trains.swap_remove(index);
-            if let Some(gap_us) = train.gap_us() {
-                self.say(now, link, DownBody::Measured { train: train.id, gap_us }, net);
+            if let Some(timing) = train.timing() {
+                self.say(now, link, DownBody::Measured(timing), net);
             }
         }
         if self.waves.next_release <= now {
@@ -416,19 +421,14 @@ impl Supply {
             self.wake = self.wake.min(now);
         }
         while self.wake <= now {
-            if self.repairs.packets() + self.bulk.packets() == 0 && !self.waves.has_work() {
+            if self.pulls.is_empty() && !self.waves.has_work() {
                 self.wake = Instant::NEVER;
             } else if let Err(wake) = self.pacer.permit(now, net.sent()) {
                 self.wake = wake;
             } else {
-                // In a slow stream most pulls are as short as repairs, and would starve the pushes.
-                let pushes_first = self.stream_pps < SLOW_STREAM_PPS && self.waves.is_backed_up();
-                let due = (pushes_first
-                    .then(|| self.waves.next(now, self.status.epoch, &self.children))
-                    .flatten())
-                .or_else(|| self.repairs.next(now))
-                .or_else(|| self.waves.next(now, self.status.epoch, &self.children))
-                .or_else(|| self.bulk.next(now));
+                let due = (self.pulls.next_repair(now))
+                    .or_else(|| self.waves.next(now, self.status.epoch, &self.children))
+                    .or_else(|| self.pulls.next_bulk(now));
                 if self.waves.ended {
                     self.refresh_have(stock.window());
                 }
@@ -469,8 +469,7 @@ impl Supply {
             granted: child.lanes.count(),
             limit: ledger.limit(child),
             load: (ledger.load() * 100.0) as u8,
-            spare: (self.bulk_depth.saturating_sub(self.bulk.packets()) as f32)
-                .min(child.allowance.level()) as u8,
+            spare: self.pulls.spare(child.allowance.level()),
             ..self.status
         })
     }

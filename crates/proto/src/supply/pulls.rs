@@ -1,9 +1,20 @@
-//! Pulls waiting to be served.
+//! Which pulls a supplier takes on, and the order in which it serves them.
+//!
+//! Pulls get what leases leave over. One is taken whole or not at all, and finished before the
+//! next: a whole generation can be passed on, while two halves cannot.
 
 use std::collections::VecDeque;
 
 use super::waves::Due;
+use crate::bucket::Bucket;
+use crate::tuning::{PULL_BURST, PULL_HORIZON, PULL_LIFE, REPAIR, REPAIR_HORIZON};
+use crate::wire::Pull;
 use crate::{Instant, LinkId};
+
+/// A child with any allowance left may overdraw it by one generation and its losses.
+const WHOLE: f32 = 36.0;
+/// How many recent generations' promises are remembered.
+const REMEMBERED: usize = 32;
 
 struct Credit {
     link: LinkId,
@@ -13,27 +24,15 @@ struct Credit {
     expires: Instant,
 }
 
-/// First come, first served, and one child finished before the next: a whole generation can be
-/// passed on, while two halves cannot.
 #[derive(Default)]
-pub(super) struct Pulls {
+struct Queue {
     credits: VecDeque<Credit>,
     packets: u32,
 }
 
-impl Pulls {
-    /// How many packets are owed.
-    pub fn packets(&self) -> u32 {
-        self.packets
-    }
-
-    pub fn push(&mut self, link: LinkId, seq: u32, ticket: u8, count: u8, expires: Instant) {
-        self.credits.push_back(Credit { link, seq, ticket, left: count, expires });
-        self.packets += u32::from(count);
-    }
-
+impl Queue {
     #[inline]
-    pub fn next(&mut self, now: Instant) -> Option<Due> {
+    fn next(&mut self, now: Instant) -> Option<Due> {
         loop {
             let credit = self.credits.front_mut()?;
             if credit.left > 0 && credit.expires > now {
@@ -49,5 +48,123 @@ impl Pulls {
             self.packets -= u32::from(credit.left);
             self.credits.pop_front();
         }
+    }
+}
+
+pub(super) struct Pulls {
+    /// Small pulls, which go ahead of pushes, and how many more of their packets may.
+    repairs: Queue,
+    express: Bucket,
+    bulk: Queue,
+    /// How many packets of large pulls may wait.
+    depth: f32,
+    /// How many packets of one generation the uplink could carry if it carried all alike.
+    share: f32,
+    /// Packets promised of each recent generation, by the low bits of its place.
+    promised: [(u16, u16); REMEMBERED],
+}
+
+impl Pulls {
+    pub fn new(now: Instant) -> Self {
+        let (repairs, bulk) = Default::default();
+        Self {
+            repairs,
+            express: Bucket::new(0.0, now),
+            bulk,
+            depth: 0.0,
+            share: 0.0,
+            promised: Default::default(),
+        }
+    }
+
+    /// Sets the uplink in lanes, and the lanes that pushes leave of it.
+    pub fn set_room(&mut self, now: Instant, capacity: f32, idle: f32, stream_pps: f32) {
+        let idle_pps = idle * stream_pps / 32.0;
+        self.express.fill(
+            now,
+            idle_pps,
+            capacity * stream_pps / 32.0 * REPAIR_HORIZON.as_secs_f64() as f32
+                + f32::from(2 * REPAIR),
+        );
+        self.depth = (idle_pps * PULL_HORIZON.as_secs_f64() as f32).max(1.0);
+        self.share = idle;
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.repairs.packets + self.bulk.packets == 0
+    }
+
+    /// The packets of large pulls that can be taken on, if `depth` may be waiting already.
+    #[inline]
+    fn room(&self, depth: f32) -> f32 {
+        let queued = self.bulk.packets as f32;
+        // What waits longer than this is forgotten before it is sent.
+        let in_time =
+            self.depth * (PULL_LIFE.as_secs_f64() / PULL_HORIZON.as_secs_f64()) as f32 - queued;
+        if queued < depth { (depth - queued).max(WHOLE.min(in_time)) } else { 0.0 }
+    }
+
+    /// What a child with this allowance is told that it can pull.
+    #[inline]
+    pub fn spare(&self, allowance: f32) -> u8 {
+        let repairs = if self.express.level() > 0.0 { f32::from(REPAIR) } else { 0.0 };
+        if allowance < 1.0 {
+            0
+        } else {
+            self.room(self.depth).min(allowance + WHOLE).max(repairs) as u8
+        }
+    }
+
+    /// Queues a pull if it can go soon. A child that asks with no allowance runs up a debt, which
+    /// a hog never pays off.
+    pub fn accept(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        seq: u32,
+        pull: &Pull,
+        allowance: &mut Bucket,
+    ) -> bool {
+        if allowance.level() < 1.0 {
+            allowance.take(f32::from(allowance.level() > -2.0 * PULL_BURST));
+            return false;
+        }
+        let (queue, count) = if pull.count <= REPAIR && self.express.level() > 0.0 {
+            self.express.take(pull.count.into());
+            (&mut self.repairs, pull.count)
+        } else {
+            // A generation that has had its share must leave room for the next.
+            let (known, promised) = self.promised[seq as usize % REMEMBERED];
+            let promised = if known == seq as u16 { promised } else { 0 };
+            let depth =
+                if !pull.backlog && f32::from(promised) > self.share * 0.7 { 0.25 } else { 1.0 };
+            let count =
+                pull.count.min(self.room(self.depth * depth).min(allowance.level() + WHOLE) as u8);
+            self.promised[seq as usize % REMEMBERED] =
+                (seq as u16, promised.saturating_add(count.into()));
+            (&mut self.bulk, count)
+        };
+        if count > 0 {
+            allowance.take(count.into());
+            queue.packets += u32::from(count);
+            queue.credits.push_back(Credit {
+                link,
+                seq,
+                ticket: pull.ticket,
+                left: count,
+                expires: now + PULL_LIFE,
+            });
+        }
+        count > 0
+    }
+
+    #[inline]
+    pub fn next_repair(&mut self, now: Instant) -> Option<Due> {
+        self.repairs.next(now)
+    }
+
+    #[inline]
+    pub fn next_bulk(&mut self, now: Instant) -> Option<Due> {
+        self.bulk.next(now)
     }
 }

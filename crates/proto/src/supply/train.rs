@@ -1,6 +1,6 @@
 //! Timing a child's probe train.
 
-use crate::wire::Probe;
+use crate::wire::{Probe, Timing};
 use crate::{Instant, Span};
 
 /// A train is over once nothing of it has come for this long. Its tail is often dropped.
@@ -26,21 +26,20 @@ impl Train {
         for (sum, term) in self.sums.iter_mut().zip([1.0, x, y, x * x, x * y, y * y]) {
             *sum += term;
         }
-        self.ends = now + if probe.left == 0 { TAIL / 6 } else { TAIL };
+        self.ends = now + if probe.left == 0 { TAIL / 3 } else { TAIL };
     }
 
     pub fn ends(&self) -> Instant {
         self.ends
     }
 
-    /// Microseconds a packet, erring slow by one standard error.
-    pub fn gap_us(&self) -> Option<u32> {
+    pub fn timing(&self) -> Option<Timing> {
         let [n, x, y, xx, xy, yy] = self.sums;
         let (xx, xy, yy) = (xx - x * x / n, xy - x * y / n, yy - y * y / n);
         (n >= 3.0 && xx > 0.0).then(|| {
             let slope = xy / xx;
             let error = ((yy - slope * xy).max(0.0) / (n - 2.0) / xx).sqrt();
-            (slope.max(0.0) + error) as u32
+            Timing { train: self.id, gap_us: slope as u32, error_us: error as u32 }
         })
     }
 }

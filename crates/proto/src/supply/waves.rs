@@ -1,7 +1,7 @@
 //! Pushing: each generation goes round the children in a wave, one packet to each in every round.
 
 use super::Stock;
-use super::children::Children;
+use super::children::{Child, Children};
 use crate::tuning::*;
 use crate::{Instant, Lanes, LinkId, Span};
 
@@ -11,7 +11,8 @@ const WAVE_LIFE: Span = Span::millis(2_000);
 struct Wave {
     seq: u32,
     carrying: Lanes,
-    began: Instant,
+    /// Until then only what is well mixed may go.
+    held_until: Instant,
     /// The rows that can be mixed, or `None` once the generation is verified.
     rank: Option<u8>,
     /// Rounds that may go so far.
@@ -21,9 +22,27 @@ struct Wave {
     cursor: usize,
     /// Some child is due a packet in the next round.
     more: bool,
+    /// The lanes of the wary children passed so far in this round. See [`Wave::quota`].
+    pooled: u8,
 }
 
 impl Wave {
+    /// How many packets a child is due. A wary one can pass on nothing short of a whole generation,
+    /// so the origin pools the lanes of such children and gives them whole ones by turns.
+    fn quota(&mut self, child: &Child, by_turns: bool) -> u8 {
+        if !child.wary {
+            return (child.lanes & self.carrying).count();
+        }
+        if !by_turns {
+            return 0;
+        }
+        let turn = u32::from(MAX_LANES);
+        let before = (self.seq % turn * 23 + u32::from(self.pooled)) % turn;
+        self.pooled = ((u32::from(self.pooled) + u32::from(child.lanes.count())) % turn) as u8;
+        let whole = (Lanes::ALL.lowest(LANES + 1) & self.carrying).count();
+        if before + u32::from(child.lanes.count()) >= turn { whole } else { 0 }
+    }
+
     /// Works out how many rounds may go, and returns when time alone will let another.
     fn release(&mut self, now: Instant) -> Instant {
         let Some(rank) = self.rank else {
@@ -31,13 +50,11 @@ impl Wave {
             return Instant::NEVER;
         };
         self.released = self.released.max(rank.saturating_sub(MIX_LEAD) / MIX_STEP).min(rank);
-        while self.released < rank.min(THIN_LEASE) {
-            let due = self.began + HOLD + HOLD_STEP * i64::from(self.released);
-            if now < due {
-                return due;
-            }
-            self.released += 1;
+        let thin = rank.min(THIN_LEASE);
+        if self.released < thin && now < self.held_until {
+            return self.held_until;
         }
+        self.released = self.released.max(thin);
         Instant::NEVER
     }
 }
@@ -68,7 +85,7 @@ impl Default for Waves {
 }
 
 impl Waves {
-    pub fn start(&mut self, now: Instant, seq: u32, blocks: usize) {
+    pub fn start(&mut self, held_until: Instant, seq: u32, blocks: usize) {
         let Err(at) = self.waves.binary_search_by_key(&seq, |wave| wave.seq) else { return };
         let carrying = Lanes::carrying(seq, blocks);
 
@@ -77,12 +94,13 @@ impl Waves {
             Wave {
                 seq,
                 carrying,
-                began: now,
+                held_until,
                 rank: Some(0),
                 released: 0,
                 round: 0,
                 cursor: 0,
                 more: false,
+                pooled: 0,
             },
         );
     }
@@ -109,18 +127,13 @@ impl Waves {
         self.waves.iter().any(|wave| wave.seq == seq)
     }
 
-    /// Whether a wave is waiting for an earlier one.
-    pub fn is_backed_up(&self) -> bool {
-        self.waves.iter().filter(|wave| wave.round < wave.released).count() > 1
-    }
-
     pub fn has_work(&self) -> bool {
         self.waves.iter().any(|wave| wave.round < wave.released)
     }
 
     pub fn expire(&mut self, now: Instant) {
         let before = self.waves.len();
-        self.waves.retain(|wave| now - wave.began < WAVE_LIFE);
+        self.waves.retain(|wave| now - wave.held_until < WAVE_LIFE);
         self.ended |= self.waves.len() < before;
     }
 
@@ -131,15 +144,15 @@ impl Waves {
             while let Some(slot) = children.slots.get(wave.cursor) {
                 wave.cursor += 1;
                 let Some(child) = slot else { continue };
-                let quota = (child.lanes & wave.carrying).count();
-                if quota > wave.round && !child.wary && child.awaits(now, epoch, wave.seq) {
+                let quota = wave.quota(child, children.of_origin);
+                if quota > wave.round && child.awaits(now, epoch, wave.seq) {
                     let left = quota - wave.round - 1;
                     wave.more |= left > 0;
                     return Some(Due { link: child.link, seq: wave.seq, ticket: 0, left });
                 }
             }
             if std::mem::take(&mut wave.more) {
-                (wave.round, wave.cursor) = (wave.round + 1, 0);
+                (wave.round, wave.cursor, wave.pooled) = (wave.round + 1, 0, 0);
             } else {
                 self.waves.remove(index);
                 self.ended = true;

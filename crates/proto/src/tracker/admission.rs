@@ -4,12 +4,14 @@
 use super::pool::Census;
 use crate::Span;
 use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, UPKEEP};
-use crate::wire::{Caller, Verdict};
+use crate::wire::{Caller, Nat, Verdict};
 
 /// A wait this long earns all the priority that there is.
 const FULL_PRIORITY_WAIT_S: f64 = 30.0;
 /// A viewer is refused, rather than queued, once it has waited this long with no end in sight.
 const PATIENCE_S: u16 = 30;
+/// With all its viewers falling behind, a swarm's load is taken to be this much above their figures.
+const STRAIN: f64 = 0.4;
 /// Nobody is shed unless this share of viewers say that they are falling behind.
 const STARVING_SHARE: f64 = 0.1;
 /// The weight of one upkeep in the rates below, which makes them averages over two seconds.
@@ -35,7 +37,8 @@ impl Admission {
     }
 
     fn load(&self, viewers: usize, census: Census) -> f64 {
-        viewers as f64 * f64::from(LANES)
+        let strain = 1.0 + STRAIN * census.starving as f64 / (census.viewers + 10) as f64;
+        strain * viewers as f64 * f64::from(LANES)
             / (census.capacity + u64::from(self.origin_capacity)).max(1) as f64
     }
 
@@ -53,10 +56,15 @@ impl Admission {
             ADMIT_LOAD + ADMIT_PRIORITY * priority
         };
         let alone = self.origin_capacity > 0 && census.viewers + census.expected == 0;
-        if caller.admitted
-            || alone
-            || self.load(census.viewers + census.expected + 1, census) <= limit
-        {
+        let joined = Census {
+            capacity: census.capacity + u64::from(caller.strength.unwrap_or(0)),
+            ..census
+        };
+        let load = self.load(census.viewers + census.expected + 1, joined);
+        let reachable = Census { capacity: census.open_capacity, ..census };
+        let stranded =
+            caller.nat == Nat::Symmetric && self.load(census.symmetric + 1, reachable) > ADMIT_LOAD;
+        if caller.admitted || alone || (load <= limit && !stranded) {
             self.drained += f64::from(!caller.admitted && caller.strength.is_some());
             return Verdict::Admitted;
         }

@@ -360,6 +360,10 @@ impl Tracker {
             }
             answer.suppliers.push(supplier.contact);
         }
+        // With no viewer to probe, a strong newcomer could never show that it is one.
+        if count > 0 && answer.suppliers.is_empty() && caller.strength.is_none() {
+            answer.origin = answer.origin.or(self.origin.map(|seat| seat.key));
+        }
         answer
     }
 

@@ -39,6 +39,9 @@ pub(super) struct Census {
     pub tabs: usize,
     /// The sum of their uplinks, in lanes.
     pub capacity: u64,
+    /// Viewers behind a symmetric NAT, and the uplinks of the open viewers, who alone can supply them.
+    pub symmetric: usize,
+    pub open_capacity: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +64,10 @@ pub(super) struct Entry {
 impl Entry {
     fn shelf(&self) -> usize {
         self.nat as usize * BANDS + usize::from(self.band)
+    }
+
+    fn open_capacity(&self) -> u64 {
+        if self.nat == Nat::Open { self.capacity.into() } else { 0 }
     }
 
     /// Large and idle uplinks first.
@@ -97,11 +104,13 @@ fn band_of(caller: &Caller) -> u8 {
 
 /// How much a caller is to be matched with each viewer on a shelf. Open viewers are the only ones
 /// that those behind a symmetric NAT can reach, so the two are kept for each other.
-fn affinity(caller: &Caller, shelf: usize) -> f32 {
+fn affinity(caller: &Caller, shelf: usize, census: Census) -> f32 {
+    let spoken_for =
+        (census.symmetric * usize::from(LANES)) as f32 / census.open_capacity.max(1) as f32;
     let reach = match (caller.nat, Nat::ALL[shelf / BANDS]) {
         (ours, theirs) if !ours.can_reach(theirs) => 0.0,
         (Nat::Open, Nat::Symmetric) => 4.0,
-        (Nat::Open | Nat::Cone, Nat::Open) => 0.4,
+        (Nat::Open | Nat::Cone, Nat::Open) => (0.5 - spoken_for).max(0.03),
         _ => 1.0,
     };
     let nearness = match usize::from(band_of(caller)).abs_diff(shelf % BANDS) {
@@ -135,7 +144,7 @@ impl Pool {
             self.insert(Entry {
                 contact: Contact { address, key: LinkKey([0; 32]) },
                 token: 0,
-                nat: Nat::Open,
+                nat: caller.nat,
                 band: 0,
                 advertised: false,
                 starving: false,
@@ -198,6 +207,8 @@ impl Pool {
         self.census.tabs += usize::from(is_tab(entry.contact.address));
         self.census.starving += usize::from(entry.starving);
         self.census.capacity += u64::from(entry.capacity);
+        self.census.symmetric += usize::from(entry.nat == Nat::Symmetric);
+        self.census.open_capacity += entry.open_capacity();
         self.index.insert(entry.contact.address, id);
         self.entries.push(entry);
     }
@@ -212,6 +223,8 @@ impl Pool {
         self.census.tabs -= usize::from(is_tab(address));
         self.census.starving -= usize::from(entry.starving);
         self.census.capacity -= u64::from(entry.capacity);
+        self.census.symmetric -= usize::from(entry.nat == Nat::Symmetric);
+        self.census.open_capacity -= entry.open_capacity();
         if let Some(moved) = self.entries.get(id as usize) {
             self.index.insert(moved.contact.address, id);
             if let Some(place) = moved.shelved {
@@ -256,13 +269,20 @@ impl Pool {
         rng: &mut impl Rng,
     ) -> Vec<Entry> {
         let mut drawn: Vec<Entry> = Vec::with_capacity(count);
-        let mut weights: [f32; SHELVES] =
-            std::array::from_fn(|shelf| self.shelves[shelf].len() as f32 * affinity(caller, shelf));
+        let mut weights: [f32; SHELVES] = std::array::from_fn(|shelf| {
+            self.shelves[shelf].len() as f32 * affinity(caller, shelf, self.census)
+        });
         // A new viewer behind a NAT learns which kind it is from an open supplier.
         let mut open_only = weights;
         open_only[BANDS..].fill(0.0);
-        let opens =
-            if caller.admitted || open_only.iter().all(|&weight| weight == 0.0) { 0 } else { 2 };
+        let opens = if caller.admitted
+            || caller.nat != Nat::Cone
+            || open_only.iter().all(|&weight| weight == 0.0)
+        {
+            0
+        } else {
+            2
+        };
         for weights in [&mut weights, &mut open_only] {
             (1..SHELVES).for_each(|shelf| weights[shelf] += weights[shelf - 1]);
         }

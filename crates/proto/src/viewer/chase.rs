@@ -6,16 +6,14 @@
 use rand::Rng;
 
 use super::assembly::Assembly;
-use super::suppliers::{MAX_SUPPLIERS, Mask, Supplier, Suppliers, slots};
-use crate::bucket::Bucket;
-use crate::tuning::{PULL_LIFE, PUSH_PATIENCE, REPAIR};
+use super::errand::{Errand, Means, SERVICE};
+use super::suppliers::{MAX_SUPPLIERS, Mask, Suppliers, slots};
+use crate::tuning::{PUSH_PATIENCE, REPAIR};
 use crate::wire::{Label, Pull, ShortSeq, Up};
 use crate::{Instant, Lanes, Net, Span};
 
 /// How soon to try again when nobody could be asked.
 const RETRY: Span = Span::millis(40);
-/// Beyond the round trip, how long a repair, a manifest or a digest may take.
-const SERVICE: Span = Span::millis(60);
 
 /// What one supplier has pushed.
 #[derive(Clone, Copy, Default)]
@@ -25,33 +23,11 @@ struct Pushed {
     left: Option<u8>,
 }
 
-struct Pending {
-    slot: u8,
-    ticket: u8,
-    /// Packets that may still come.
-    coming: u8,
-    answered: bool,
-    sent: Instant,
-    due: Instant,
-}
-
 /// The search for an honest digest of a generation that has failed its hash.
 pub(super) struct Audit {
     pub seed: [u8; 16],
     pub asked: Mask,
     due: Instant,
-}
-
-/// What a review may spend, and how pressed it is.
-pub(super) struct Means<'a, R> {
-    pub suppliers: &'a mut Suppliers,
-    /// Packets of large pulls that our downlink can take now.
-    pub intake: &'a mut Bucket,
-    /// We take no pushes.
-    pub wary: bool,
-    /// Generations before this one are about to be played.
-    pub urgent_before: u32,
-    pub rng: &'a mut R,
 }
 
 pub(super) struct Chase {
@@ -72,7 +48,7 @@ pub(super) struct Chase {
     pub next_review: Instant,
     next_manifest_request: Instant,
     pushed: [Pushed; MAX_SUPPLIERS],
-    pulls: Vec<Pending>,
+    pulls: Vec<Errand>,
 }
 
 impl Chase {
@@ -130,7 +106,7 @@ impl Chase {
         }
     }
 
-    fn pending(&mut self, slot: usize, ticket: u8) -> Option<&mut Pending> {
+    fn pending(&mut self, slot: usize, ticket: u8) -> Option<&mut Errand> {
         self.pulls.iter_mut().find(|pull| (usize::from(pull.slot), pull.ticket) == (slot, ticket))
     }
 
@@ -253,78 +229,34 @@ impl Chase {
         coming
     }
 
-    /// The holder that is likely to send `count` packets soonest.
-    fn best(&self, count: u8, holders: Mask, means: &mut Means<impl Rng>) -> Option<usize> {
-        let mut expected_ms = |slot: usize, supplier: &Supplier| {
-            let status = supplier.status.filter(|status| count <= REPAIR || status.spare > 0)?;
-            let shortfall = f32::from(count.saturating_sub(status.spare)) / f32::from(count.max(1));
-            Some(
-                supplier.round_trip.as_millis() as f32
-                    + 300.0 * (1.0 - supplier.delivery)
-                    + 100.0 * f32::from(supplier.strikes)
-                    + 150.0 * (shortfall + (self.tried >> slot & 1) as f32)
-                    + 0.6 * f32::from(status.load)
-                    + 30.0 * means.rng.random::<f32>(),
-            )
-        };
-        let scored = slots(holders)
-            .filter_map(|slot| Some((slot, expected_ms(slot, means.suppliers.get(slot)?)?)));
-        scored.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
-    }
-
     fn pull(&mut self, now: Instant, deficit: u8, mut holders: Mask, means: &mut Means<impl Rng>) {
-        // A loss costs a round trip, which is worth a spare packet only in bulk or near the deadline.
-        let mut count =
-            deficit + deficit / 20 + u8::from(self.seq < means.urgent_before && deficit != REPAIR);
-        if count > REPAIR && means.intake.level() <= 0.0 {
-            return self.wake_by(now + RETRY);
+        let mut count = means.size(self.seq, deficit);
+        let our_turn = self.progress + means.courtesy(holders);
+        if count > REPAIR && (now < our_turn || means.intake.level() <= 0.0) {
+            return self.wake_by(our_turn.max(now + RETRY));
         }
-        let grace = means.suppliers.jitter.grace();
         while count > 0 {
-            let Some(slot) = self.best(count, holders, means) else {
+            let slot = means.best(count, holders, self.tried);
+            let Some(errand) = slot.and_then(|slot| means.place(slot, self.seq, count)) else {
                 return self.wake_by(now + RETRY);
             };
-            let Some(supplier) = means.suppliers.get_mut(slot) else { return };
-            let Some(status) = &mut supplier.status else { return };
-            let asked = if count <= REPAIR { count } else { count.min(status.spare) };
-            status.spare = status.spare.saturating_sub(asked);
-            supplier.ticket = supplier.ticket % u8::MAX + 1;
-            let ticket = supplier.ticket;
-            supplier.pulls.push(Pull {
-                seq: ShortSeq::of(self.seq),
-                count: asked,
-                manifest: false,
-                ticket,
-            });
-            let due = now
-                + supplier.round_trip
-                + grace
-                + if asked <= REPAIR { SERVICE } else { PULL_LIFE };
-            self.pulls.push(Pending {
-                slot: slot as u8,
-                ticket,
-                coming: asked,
-                answered: false,
-                sent: now,
-                due,
-            });
-            self.wake_by(due);
-            means.suppliers.due |= 1 << slot;
-            means.intake.take(asked.into());
-            holders &= !(1 << slot);
-            count -= asked;
+            holders &= !(1 << errand.slot);
+            count -= errand.coming;
+            self.wake_by(errand.due);
+            self.pulls.push(errand);
         }
     }
 
     fn request_manifest(&mut self, now: Instant, holders: Mask, means: &mut Means<impl Rng>) {
         if now >= self.next_manifest_request
-            && let Some(slot) = self.best(1, holders, means)
+            && let Some(slot) = means.best(0, holders, self.tried)
             && let Some(supplier) = means.suppliers.get_mut(slot)
         {
             supplier.pulls.push(Pull {
                 seq: ShortSeq::of(self.seq),
                 count: 0,
                 manifest: true,
+                backlog: false,
                 ticket: 1,
             });
             self.next_manifest_request = now + supplier.round_trip + SERVICE;
@@ -346,7 +278,7 @@ impl Chase {
         };
         let fresh = if holders & !asked == 0 { holders } else { holders & !asked };
         if now >= due
-            && let Some(slot) = self.best(1, fresh, means)
+            && let Some(slot) = means.best(0, fresh, self.tried)
             && let Some((supplier, audit)) = means.suppliers.get(slot).zip(self.audit.as_mut())
         {
             net.send(supplier.link, &Up::Audit(ShortSeq::of(self.seq), audit.seed).write(), 0);

@@ -1,12 +1,10 @@
 //! How far behind the origin to play: steadily, and just behind the slowest recent generation.
 
-use crate::tuning::{DELAY_DECAY, PLAYOUT_MARGIN};
+use crate::tuning::{DELAY_DECAY, HEADROOM, PLAYOUT_MARGIN, SPREAD_MARGIN};
 use crate::{Instant, Span};
 
 /// The slowest generation is remembered for one to two of these.
 const MEMORY: Span = Span::secs(5);
-/// Until it has its own figures, a viewer expects to be this much later than its suppliers usually are.
-const HEADROOM: Span = Span::millis(500);
 /// The delay grows by at most this share of the time that passes, unless play stalls.
 const GROWTH: f64 = 0.25;
 
@@ -32,7 +30,9 @@ impl Delay {
     }
 
     pub fn target(&self) -> Span {
-        (self.slowest[0].max(self.slowest[1]) + PLAYOUT_MARGIN).min(self.ceiling)
+        let slowest = self.slowest[0].max(self.slowest[1]);
+        let spread = (slowest - self.usual_age() - HEADROOM).max(Span::ZERO);
+        (slowest + PLAYOUT_MARGIN + spread.scaled(SPREAD_MARGIN)).min(self.ceiling)
     }
 
     pub fn usual_age(&self) -> Span {

@@ -1,11 +1,9 @@
 //! Which supplier carries each of a viewer's lanes, and which suppliers are worth keeping.
 
 use super::suppliers::{MAX_SUPPLIERS, Supplier, Suppliers};
-use crate::tuning::{LANES, POOR_DELIVERY, SUPPLIERS, THIN_LEASE};
+use crate::tuning::POOR_DELIVERY;
 use crate::{Instant, Lanes, Span};
 
-/// Asked of a supplier before it has said what it can give.
-const OPENING_BID: u8 = 3;
 /// A lane moves only for a gain of more than this, in the units of [`cost`].
 const HYSTERESIS: f32 = 0.9;
 /// A new supplier has this long to give something.
@@ -13,21 +11,26 @@ const TRIAL: Span = Span::millis(1_200);
 /// A supplier that ignores this many pulls in a row is replaced.
 const MAX_STRIKES: u8 = 4;
 
+/// Asked of a supplier before it has said what it can give.
+fn opening_bid(thin: u8) -> u8 {
+    thin * 3 / 4
+}
+
 /// How bad it is for a supplier's `nth` lane to be with it. One unit is one more lane there.
-fn cost(supplier: &Supplier, nth: u8) -> f32 {
+fn cost(supplier: &Supplier, nth: u8, thin: u8) -> f32 {
     let Some(status) = supplier.status else { return f32::from(nth) + 2.0 };
     if supplier.is_origin {
         return -1.0;
     }
-    let thick = if nth > THIN_LEASE { 2.0 } else { 0.0 };
+    let thick = if nth > thin { 2.0 } else { 0.0 };
     f32::from(nth) + thick + 0.03 * f32::from(status.load) + 6.0 * (1.0 - supplier.delivery)
 }
 
-fn limit(supplier: &Supplier, now: Instant, dialling: bool) -> u8 {
+fn limit(supplier: &Supplier, now: Instant, dialling: bool, thin: u8) -> u8 {
     match supplier.status {
-        None if supplier.linked && now - supplier.since < TRIAL / 2 => OPENING_BID,
+        None if supplier.linked && now - supplier.since < TRIAL / 2 => opening_bid(thin),
         Some(status) if supplier.is_live(now) && dialling && !supplier.is_origin => {
-            status.limit.min(THIN_LEASE.max(supplier.lanes.count()))
+            status.limit.min(thin.max(supplier.lanes.count()))
         }
         Some(status) if supplier.is_live(now) => status.limit,
         _ => 0,
@@ -37,24 +40,26 @@ fn limit(supplier: &Supplier, now: Instant, dialling: bool) -> u8 {
 /// Gives back what suppliers will not grant, finds homes for free lanes, and moves a few to better ones.
 pub(super) fn assign(suppliers: &mut Suppliers, now: Instant) {
     let dialling = suppliers.iter().any(|(_, it)| !it.linked && now - it.since < TRIAL / 3);
+    let (demand, thin) = (suppliers.demand(), suppliers.cadence.thin);
     let mut limits = [0; MAX_SUPPLIERS];
-    let (mut free, mut changed) = (Lanes::ALL, 0);
+    let (mut free, mut changed) = (demand, 0);
     for (slot, supplier) in suppliers.iter_mut() {
-        limits[slot] = limit(supplier, now, dialling);
-        if supplier.lanes.count() > limits[slot] {
-            supplier.lanes = supplier.lanes.lowest(limits[slot]);
+        limits[slot] = limit(supplier, now, dialling, thin);
+        let kept = (supplier.lanes & demand).lowest(limits[slot]);
+        if kept != supplier.lanes {
+            supplier.lanes = kept;
             changed |= 1 << slot;
         }
         free = free - supplier.lanes;
     }
 
-    for _ in 0..free.count() + THIN_LEASE {
+    for _ in 0..free.count() + thin {
         let open = suppliers.iter().filter(|(slot, it)| it.lanes.count() < limits[*slot]);
-        let offers = open.map(|(slot, it)| (slot, cost(it, it.lanes.count() + 1)));
+        let offers = open.map(|(slot, it)| (slot, cost(it, it.lanes.count() + 1, thin)));
         let Some((best, best_cost)) = offers.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
         if free == Lanes::NONE {
             let held = suppliers.iter_mut().filter(|(_, it)| it.lanes != Lanes::NONE);
-            let costs = held.map(|(slot, it)| (slot, cost(it, it.lanes.count()), it));
+            let costs = held.map(|(slot, it)| (slot, cost(it, it.lanes.count(), thin), it));
             let worst = costs.max_by(|a, b| a.1.total_cmp(&b.1));
             let Some((slot, _, worst)) = worst.filter(|it| it.1 > best_cost + HYSTERESIS) else {
                 break;
@@ -88,21 +93,28 @@ pub(super) struct Need {
 fn target(suppliers: &Suppliers) -> usize {
     let direct: u8 =
         suppliers.iter().filter(|(_, it)| it.is_origin).map(|(_, it)| it.lanes.count()).sum();
-    (SUPPLIERS * usize::from(LANES - direct)).div_ceil(LANES.into()).max(3)
+    let demand = suppliers.demand().count();
+    (suppliers.cadence.suppliers * usize::from(demand.saturating_sub(direct)))
+        .div_ceil(demand.into())
+        .max(3)
 }
 
 pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
-    let (mut counted, mut leased, mut thin) = (0, 0, 0);
+    let (mut counted, mut leased, mut thinly) = (0, 0, 0);
+    let (demand, thin) = (suppliers.demand().count(), suppliers.cadence.thin);
     for (_, supplier) in suppliers.iter() {
         let hopeful = supplier.status.is_none() && now - supplier.since < TRIAL / 2;
-        let lanes = if hopeful { OPENING_BID } else { supplier.lanes.count() };
+        let lanes = if hopeful { opening_bid(thin) } else { supplier.lanes.count() };
         counted += usize::from(hopeful || supplier.is_live(now));
         leased += lanes;
-        thin += if supplier.is_origin { lanes } else { lanes.min(THIN_LEASE) };
+        thinly += if supplier.is_origin { lanes } else { lanes.min(thin) };
     }
-    let short = usize::from(LANES.saturating_sub(thin)).div_ceil(OPENING_BID.into());
+    let short = usize::from(demand.saturating_sub(thinly)).div_ceil(opening_bid(thin).into());
     let wanted = target(suppliers).saturating_sub(counted).max(short);
-    Need { suppliers: wanted.min(MAX_SUPPLIERS - suppliers.iter().count()), urgent: leased < LANES }
+    Need {
+        suppliers: wanted.min(MAX_SUPPLIERS - suppliers.iter().count()),
+        urgent: leased < demand,
+    }
 }
 
 /// A supplier that is better let go: one that cheats or lags far behind the rest, or is idle and

@@ -15,6 +15,7 @@ use crate::{Instant, Net, Span};
 const SEPARATE_TRACKERS: usize = 2;
 /// The least time between requests for suppliers: when lanes have none, and otherwise.
 const ASK_PAUSE: (Span, Span) = (Span::millis(350), Span::millis(1_500));
+const SETTLING: Span = Span::secs(3);
 /// The least time between adverts, however much has changed.
 const ADVERT_PAUSE: Span = Span::millis(500);
 /// How long to wait for a tracker whose round trip is not known, and beyond it for one whose is.
@@ -107,6 +108,11 @@ impl Membership {
 
     pub fn is_admitted(&self) -> bool {
         self.admitted
+    }
+
+    /// Whether we have been in for long enough to have found suppliers, if there are any.
+    pub fn has_settled(&self, now: Instant) -> bool {
+        self.admitted && now - self.since > SETTLING
     }
 
     pub fn nat(&self) -> Nat {

@@ -7,10 +7,11 @@ use rand::Rng;
 use super::leases;
 use super::membership::Membership;
 use super::suppliers::{Supplier, Suppliers, slots};
+use crate::cadence::Cadence;
 use crate::range::{Range, may_contact};
-use crate::tuning::{DEAD, KEEPALIVE, QUIET, UPKEEP};
+use crate::tuning::UPKEEP;
 use crate::wire::{Answer, Caller, Farewell, Nat, Up};
-use crate::{Contact, Instant, LinkId, Net, Span};
+use crate::{Contact, Instant, LinkId, Net, Rate, Span};
 
 /// How long a supplier that was let go is left alone.
 const COOLING_OFF: Span = Span::secs(4);
@@ -59,7 +60,7 @@ impl Mesh {
     /// Whether we have been frozen or cut off for so long that every neighbour has given up on us.
     #[inline]
     pub fn is_lost(&self, now: Instant) -> bool {
-        self.heard.is_some_and(|heard| now - heard > DEAD)
+        self.heard.is_some_and(|heard| now - heard > self.suppliers.cadence.dead())
     }
 
     /// Whether a stranger may have us send to `address`.
@@ -139,13 +140,21 @@ impl Mesh {
 
     /// A supplier that has been heard lately, at random.
     pub fn any_supplier(&self, now: Instant, rng: &mut impl Rng) -> Option<LinkId> {
-        let linked = self.suppliers.select(|it| it.linked && now - it.heard < KEEPALIVE * 2);
+        let linked = self
+            .suppliers
+            .select(|it| it.linked && now + self.suppliers.cadence.keepalive < it.quiet_at);
         let slot = slots(linked).nth(rng.random_range(0..linked.count_ones().max(1)) as usize)?;
         Some(self.suppliers.get(slot)?.link)
     }
 
-    pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
-        self.release_all(now, |it| it.linked && now - it.heard > DEAD, net);
+    pub fn upkeep(&mut self, now: Instant, bitrate: Rate, net: &mut impl Net) {
+        let cadence = Cadence::of(bitrate);
+        self.suppliers.cadence = cadence;
+        self.release_all(
+            now,
+            |it| it.linked && now - it.quiet_at > cadence.dead() - cadence.quiet(),
+            net,
+        );
         if let Some(slot) =
             leases::dispensable(&self.suppliers, now).filter(|_| self.membership.is_admitted())
         {
@@ -155,8 +164,11 @@ impl Mesh {
         self.suppliers.due |= self.suppliers.select(|it| {
             // A lease that has not been confirmed in a round trip was probably lost on the way.
             let confirmed = it.status.is_some_and(|status| status.granted == it.lanes.count());
-            let patience =
-                if confirmed { KEEPALIVE } else { (it.round_trip + UPKEEP / 2).min(KEEPALIVE) };
+            let patience = if confirmed {
+                cadence.keepalive
+            } else {
+                (it.round_trip + UPKEEP / 2).min(cadence.keepalive)
+            };
             it.linked && now - it.reported >= patience
         });
     }
@@ -173,13 +185,13 @@ impl Mesh {
         let need = leases::need(&self.suppliers, now);
         // An origin that has fallen silent may be back already, with a new key.
         let origin = self.suppliers.select(|it| it.is_origin);
-        let silent = self.suppliers.select(|it| it.is_origin && now - it.heard >= QUIET);
+        let silent = self.suppliers.select(|it| it.is_origin && now >= it.quiet_at);
         if origin != 0 && origin == silent {
             self.membership.call_origin_soon();
         }
         let caller = Caller {
             fed_by_origin: origin != silent,
-            starving: caller.starving || need.urgent,
+            starving: caller.starving || (need.urgent && self.membership.has_settled(now)),
             ..self.membership.introduce(now, caller)
         };
         self.membership.ask(now, need, caller, net);

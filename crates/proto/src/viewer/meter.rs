@@ -35,6 +35,7 @@ pub(super) struct Meter {
     counter: u8,
     received: u8,
     expected: u8,
+    surplus: u8,
 }
 
 impl Meter {
@@ -79,7 +80,10 @@ impl Meter {
     pub fn take_feedback(&mut self, jitter: Jitter) -> Feedback {
         let (received, expected) =
             (std::mem::take(&mut self.received), std::mem::take(&mut self.expected));
+        let lost = expected.saturating_sub(received).saturating_sub(self.surplus);
+        // More than were expected means that some were overtaken, and were called lost last time.
+        self.surplus = self.surplus.saturating_add(received).saturating_sub(expected).min(8);
         let excess = (self.queue(jitter).as_millis() / 4).min(255) as u8;
-        Feedback { stamp: self.latest, excess, received, lost: expected.saturating_sub(received) }
+        Feedback { stamp: self.latest, excess, received, lost }
     }
 }

@@ -9,6 +9,7 @@ mod clock;
 mod config;
 mod delay;
 mod diary;
+mod errand;
 mod event;
 mod leases;
 mod membership;
@@ -31,6 +32,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::config::ViewerConfig;
+use self::errand::Outlook;
 pub use self::event::{Event, Intake, Refusal, SkipReason, State, ViewerStats};
 use self::membership::Membership;
 use self::mesh::Mesh;
@@ -232,10 +234,10 @@ impl Viewer {
                 }
                 self.show(now);
             }
-            DownBody::Declined(ticket) => self.receiver.on_declined(now, slot, ticket),
-            DownBody::Measured { train, gap_us } => {
+            DownBody::Declined(ticket) => self.receiver.on_declined(now, slot, ticket, suppliers),
+            DownBody::Measured(timing) => {
                 let Some(link) = suppliers.get(slot).map(|supplier| supplier.link) else { return };
-                if self.upload.on_measured(now, link, train, Span::micros(gap_us.into()), net) {
+                if self.upload.on_measured(now, link, timing, self.receiver.window.bitrate(), net) {
                     self.mesh.membership.on_measured(now);
                     self.canvass(now, net);
                 }
@@ -269,7 +271,7 @@ impl Viewer {
             self.upload.supply.pass_on(now, &manifest, Lanes::announcing(seq), net);
         }
         self.receiver.window.add_manifest(manifest);
-        self.upload.set_bitrate(self.receiver.window.bitrate());
+
         if restarted {
             self.tune_in(now, seq, net);
         }
@@ -280,7 +282,7 @@ impl Viewer {
     #[inline]
     fn on_outcome(&mut self, now: Instant, outcome: Outcome, net: &mut impl Net) {
         let (seq, supply) = (outcome.seq, &mut self.upload.supply);
-        if let Some(blocks) = outcome.began.filter(|_| self.screen.is_live(seq)) {
+        if let Some(blocks) = outcome.began.filter(|_| seq >= self.screen.live_from()) {
             supply.start_wave(now, seq, blocks);
         }
         if let Some(generation) = outcome.verified {
@@ -347,15 +349,18 @@ impl Viewer {
         if self.mesh.membership.wallet.as_ref().is_some_and(|wallet| wallet.has_expired(now)) {
             self.on_denied(now, self.config.origin, Denial::Expired, net);
         }
-        self.mesh.upkeep(now, net);
+        self.mesh.upkeep(now, self.receiver.window.bitrate(), net);
         if (self.screen.wants_manifests(&self.receiver) || self.upload.wants_to_probe(now))
             && let Some(link) = self.mesh.any_supplier(now, &mut self.rng)
         {
             self.settle_in(now, link, net);
         }
-        let wary = self.receiver.wariness.is_wary(now);
+        self.receiver
+            .wariness
+            .follow(now, self.mesh.suppliers.iter().filter_map(|(_, it)| Some(it.status?.wary)));
+        let wary = self.receiver.wariness.level(now);
         self.upload.supply.describe(self.mesh.membership.nat(), self.screen.lag(), wary);
-        self.upload.upkeep(now, net);
+        self.upload.upkeep(now, self.receiver.window.bitrate(), self.mesh.suppliers.loss(), net);
         self.ask_time(now, net);
         self.canvass(now, net);
         self.show(now);
@@ -377,12 +382,17 @@ impl Viewer {
         let suppliers = &mut self.mesh.suppliers;
         slots(suppliers.take_departed()).for_each(|slot| self.receiver.forget(now, slot));
         if now >= self.receiver.next_review() {
-            let urgent_before = self.screen.urgent_before(now, &self.receiver.window);
-            self.receiver.review(now, urgent_before, suppliers, &mut self.rng, net);
+            let outlook = Outlook {
+                urgent_before: self.screen.urgent_before(now, &self.receiver.window),
+                live_from: self.screen.live_from(),
+                strength: self.upload.presumed_strength(),
+            };
+            self.receiver.review(now, outlook, suppliers, &mut self.rng, net);
         }
         if suppliers.due != 0 {
             let report = Report {
                 newcomer: self.state != State::Live,
+                cornered: self.mesh.membership.nat() == Nat::Symmetric,
                 strength: self.upload.presumed_strength(),
                 ..Report::default()
             };

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::delay::Delay;
 use super::event::{Event, SkipReason, State};
-use crate::tuning::DEADLINE_MARGIN;
+use crate::tuning::{DEADLINE_MARGIN, HEAD_START, SCARCITY};
 use crate::window::Window;
 use crate::{Generation, GenerationId, Instant, Manifest, Span};
 
@@ -16,8 +16,6 @@ const PREROLL: u32 = 3;
 const CLOCK_SLACK: Span = Span::millis(400);
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: Span = Span::millis(900);
-/// A keyframe from before the viewer asked is used if it is at most this much older than the delay.
-const HEAD_START: Span = Span::millis(1_500);
 
 /// The window, and when its epoch began.
 #[derive(Clone, Copy)]
@@ -140,7 +138,7 @@ impl Playout {
         now: Instant,
         timeline: Timeline,
         impatient: bool,
-        plenty: bool,
+        plenty: impl Fn(u32) -> bool,
     ) -> Option<u32> {
         let asked = self.tuning_since()?;
         let window = timeline.window;
@@ -175,7 +173,8 @@ impl Playout {
         let delay = self.delay.target();
         let start = (wanted.filter(|it| age(it) + FETCH_TIME >= delay))
             .or(earlier.filter(|it| {
-                age(it) <= delay + if plenty { HEAD_START } else { Span::millis(-500) }
+                age(it)
+                    <= delay + if plenty(it.id.seq) { HEAD_START } else { HEAD_START - SCARCITY }
             }))
             .or(wanted)
             .or(window.newest().filter(|it| it.last))?;

@@ -3,7 +3,7 @@
 //! Ramping up on useful data would need new children at every doubling, which takes seconds; and
 //! in a join storm the wait is set by how soon newcomers upload.
 
-use crate::wire::{Probe, Up};
+use crate::wire::{Probe, Timing, Up};
 use crate::{Fidelity, Instant, LinkId, Net, Rate, Span};
 
 const FILLER: usize = 1_100;
@@ -66,14 +66,23 @@ impl Prober {
     }
 
     /// The uplink's rate, if this answers our latest train.
-    pub fn on_measured(&mut self, link: LinkId, train: u8, gap: Span) -> Option<Rate> {
-        self.pending.take_if(|(asked, _)| *asked == link && train == self.train)?;
-        let gap = gap.clamp(LEAST_GAP, MOST_GAP);
-        let again = self.length == Some(SHORT_TRAIN) && gap < RESOLVED_GAP;
+    pub fn on_measured(&mut self, link: LinkId, timing: Timing) -> Option<Rate> {
+        self.pending.take_if(|(asked, _)| *asked == link && timing.train == self.train)?;
+        let (gap, error) =
+            (Span::micros(timing.gap_us.into()), Span::micros(timing.error_us.into()));
+        let vague = error * 5 > gap;
         let (lasting, least, most) = LONG_TRAIN;
-        self.length = again.then(|| {
-            (lasting.as_micros() / gap.as_micros()).clamp(least.into(), most.into()) as u8
-        });
-        Some(Rate::of(PACKET, if again { gap.max(RESOLVED_GAP / 2) } else { gap }))
+        let fitting = lasting.as_micros() / (gap - error).max(LEAST_GAP).as_micros();
+        let fitting = |most: u8| fitting.clamp(least.into(), most.into()) as u8;
+        self.length = match self.length {
+            Some(SHORT_TRAIN) if vague || gap < RESOLVED_GAP => Some(fitting(most)),
+            // Under heavy jitter, one last try.
+            Some(sent) if vague && sent <= most && fitting(2 * most) > most => {
+                Some(fitting(2 * most))
+            }
+            _ => None,
+        };
+        let least_gap = if self.is_done() { LEAST_GAP } else { RESOLVED_GAP / 2 };
+        Some(Rate::of(PACKET, (gap + error / 2).clamp(least_gap, MOST_GAP)))
     }
 }

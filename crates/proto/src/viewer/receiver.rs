@@ -4,7 +4,8 @@ use rand::Rng;
 use swarmcast_codec::Digest;
 
 use super::assembly::Assembly;
-use super::chase::{Chase, Means};
+use super::chase::Chase;
+use super::errand::{Means, Outlook};
 use super::event::{Event, Intake};
 use super::suppliers::{Mask, Supplier, Suppliers, slots};
 use super::wariness::Wariness;
@@ -20,6 +21,9 @@ use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, Span};
 const MAX_CHASES: usize = 512;
 /// The most packets pulled in one burst.
 const INTAKE_BURST: f32 = 40.0;
+
+/// How long a supplier that has declined a pull is left alone.
+const BACK_OFF: Span = Span::millis(50);
 
 /// What came of a packet, a manifest or a digest.
 #[derive(Default)]
@@ -117,7 +121,7 @@ impl Receiver {
             return Report { wary, ..report };
         }
         let push_from = *supplier.push_from.get_or_insert(self.window.seqs().end);
-        let announces = wary || supplier.status.is_some_and(|status| status.wary);
+        let announces = wary || supplier.status.is_some_and(|status| status.wary > 0);
         let wants = self.wants(if announces { 0 } else { push_from });
         Report { epoch: self.window.epoch().tag(), wants, wary, ..report }
     }
@@ -337,7 +341,7 @@ impl Receiver {
     fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Mask {
         let chase = &mut self.chases[index].1;
         let Some(assembly) = &mut chase.assembly else { return 0 };
-        self.wariness.on_bad_hash();
+        self.wariness.on_bad_hash(now);
         let culprit = assembly.sole_culprit();
         chase.written_off = true;
         if culprit.is_some() || assembly.is_hopeless() {
@@ -385,16 +389,27 @@ impl Receiver {
         None
     }
 
-    pub fn on_declined(&mut self, now: Instant, slot: usize, ticket: u8) {
+    pub fn on_declined(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        ticket: u8,
+        suppliers: &mut Suppliers,
+    ) {
+        suppliers
+            .get_mut(slot)
+            .into_iter()
+            .for_each(|supplier| supplier.busy_until = now + BACK_OFF);
         self.chases.iter_mut().for_each(|(_, chase)| chase.on_declined(now, slot, ticket));
         self.next_review = now;
     }
 
-    /// Pulls what the generations that are due for a review lack, oldest first.
+    /// Pulls what the generations that are due for a review lack: those about to be played, then
+    /// the newest, which children are waiting for too, and last the backlog.
     pub fn review(
         &mut self,
         now: Instant,
-        urgent_before: u32,
+        outlook: Outlook,
         suppliers: &mut Suppliers,
         rng: &mut impl Rng,
         net: &mut impl Net,
@@ -403,10 +418,14 @@ impl Receiver {
             self.window.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
         let wary = self.wariness.is_wary(now);
-        let mut means =
-            Means { suppliers, intake: &mut self.bulk_intake, wary, urgent_before, rng };
+        let Outlook { urgent_before, live_from, .. } = outlook;
+        let mut means = Means { now, suppliers, intake: &mut self.bulk_intake, wary, outlook, rng };
         self.next_review = Instant::NEVER;
-        for (seq, chase) in &mut self.chases {
+        let split = self.chases.partition_point(|(seq, _)| *seq < live_from);
+        let (backlog, live) = self.chases.split_at_mut(split);
+        let split = live.partition_point(|(seq, _)| *seq < urgent_before);
+        let (urgent, fresh) = live.split_at_mut(split);
+        for (seq, chase) in urgent.iter_mut().chain(fresh.iter_mut().rev()).chain(backlog) {
             if chase.next_review <= now {
                 chase.review(now, self.window.manifest(*seq).is_some(), &mut means, net);
             }

@@ -46,9 +46,9 @@ impl Screen {
         self.lag() > self.max_delay / 2
     }
 
-    /// Whether a generation came after we tuned in, and is not just being caught up on.
-    pub fn is_live(&self, seq: u32) -> bool {
-        seq >= self.live_from
+    /// The first generation that came after we tuned in, and is not just being caught up on.
+    pub fn live_from(&self) -> u32 {
+        self.live_from
     }
 
     fn timeline<'a>(&self, now: Instant, window: &'a Window) -> Option<Timeline<'a>> {
@@ -93,7 +93,7 @@ impl Screen {
 
     pub fn on_verified(&mut self, now: Instant, manifest: &Manifest) {
         if let Some(began) =
-            self.clock.began(manifest.id.epoch, now).filter(|_| self.is_live(manifest.id.seq))
+            self.clock.began(manifest.id.epoch, now).filter(|_| manifest.id.seq >= self.live_from)
         {
             self.playout.delay.on_verified(now, now - (began + manifest.time));
         }
@@ -114,7 +114,7 @@ impl Screen {
             self.playout.delay.expect(now, suppliers.usual_lag());
             let impatient = self.tuning_requests >= TUNING_REQUESTS;
             if let Some(start) =
-                self.playout.tune(now, timeline, impatient, suppliers.have_plenty())
+                self.playout.tune(now, timeline, impatient, |seq| suppliers.have_plenty(seq))
             {
                 receiver.tune_to(now, start, suppliers);
             }

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use super::meter::{Jitter, Meter};
+use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
-use crate::tuning::{OWN_QUEUE, QUIET};
+use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR};
 use crate::wire::{Farewell, Pull, Report, Status, Up};
 use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Span};
 
@@ -13,6 +14,9 @@ use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Span};
 pub(super) const MAX_SUPPLIERS: usize = 24;
 /// How many former suppliers are remembered, so as not to dial them again.
 const MAX_AVOIDED: usize = 64;
+
+/// Loss is averaged over about this many packets.
+const LOSS_MEMORY: f32 = 3_000.0;
 
 /// A set of suppliers, one bit for each slot.
 pub(super) type Mask = u32;
@@ -34,7 +38,8 @@ pub(super) struct Supplier {
     pub linked: bool,
     /// When it was dialled or, once linked, when that happened.
     pub since: Instant,
-    pub heard: Instant,
+    /// When it will have been silent for too long to be counted on.
+    pub quiet_at: Instant,
     pub reported: Instant,
     /// The latest that it has said of itself.
     pub status: Option<Status>,
@@ -47,6 +52,8 @@ pub(super) struct Supplier {
     pub delivery: f32,
     /// Pulls in a row that it has ignored.
     pub strikes: u8,
+    /// It has declined a pull, and is not asked for another before this.
+    pub busy_until: Instant,
     /// Its packets have been part of a verified generation, so they may be passed on unverified.
     pub trusted: bool,
     /// Pulls for the next report.
@@ -59,7 +66,7 @@ impl Supplier {
     /// Whether it can be counted on.
     #[inline]
     pub fn is_live(&self, now: Instant) -> bool {
-        self.status.is_some() && now - self.heard < QUIET
+        self.status.is_some() && now < self.quiet_at
     }
 
     /// The lanes that it has agreed to.
@@ -71,7 +78,7 @@ impl Supplier {
     #[inline]
     pub fn quota(&self, seq: u32, carrying: Lanes) -> u8 {
         let pushes = self.push_from.is_some_and(|from| seq >= from)
-            && self.status.is_some_and(|it| !it.wary);
+            && self.status.is_some_and(|it| it.wary == 0);
         if pushes { (self.granted() & carrying).count() } else { 0 }
     }
 
@@ -90,6 +97,12 @@ pub(super) struct Suppliers {
     /// Slots that have been emptied, and must not be reused before the receiver has heard.
     departed: Mask,
     pub jitter: Jitter,
+    pub cadence: Cadence,
+    /// Recent packets sent to us, and those of them that were lost.
+    sent: f32,
+    lost: f32,
+    /// How many lanes to lease.
+    demand: u8,
     avoided: VecDeque<(LinkKey, Instant)>,
 }
 
@@ -99,6 +112,10 @@ impl Suppliers {
             links: [None; MAX_SUPPLIERS],
             slots: Vec::new(),
             due: 0,
+            cadence: Cadence::default(),
+            sent: 100.0,
+            lost: 5.0,
+            demand: crate::tuning::LANES,
             departed: 0,
             jitter: Jitter::new(),
             avoided: VecDeque::new(),
@@ -140,9 +157,14 @@ impl Suppliers {
         lags.get(lags.len() / 2).map_or(Span::ZERO, |&lag| Span::millis(32) * i64::from(lag))
     }
 
-    /// Whether upload seems plentiful: the tracker could name enough suppliers.
-    pub fn have_plenty(&self) -> bool {
-        self.iter().count() >= 10usize || self.iter().any(|(_, it)| it.is_origin)
+    /// Whether fetching from generation `seq` on will be quick: the tracker could name enough
+    /// suppliers, and most of them hold it with upload to spare. Early in a storm they do not.
+    pub fn have_plenty(&self, seq: u32) -> bool {
+        let enough = self.iter().count() * 6 >= self.cadence.suppliers * 5;
+        let known = self.select(|it| it.status.is_some()).count_ones();
+        let able = self
+            .select(|it| it.status.is_some_and(|it| it.have.contains(seq) && it.spare > REPAIR));
+        (enough || self.iter().any(|(_, it)| it.is_origin)) && 3 * able.count_ones() >= 2 * known
     }
 
     /// Asks them all to push from generation `seq` on.
@@ -173,8 +195,29 @@ impl Suppliers {
                 ..begin(supplier)
             };
             supplier.reported = now;
-            net.send(supplier.link, &Up::Report(report).write(), 0);
+            let (link, feedback) = (supplier.link, report.feedback);
+            net.send(link, &Up::Report(report).write(), 0);
+            self.note_loss(feedback.received.into(), feedback.lost.min(feedback.received).into());
         }
+    }
+
+    fn note_loss(&mut self, received: f32, lost: f32) {
+        let kept = (LOSS_MEMORY / self.sent).min(1.0);
+        (self.sent, self.lost) = (self.sent * kept + received + lost, self.lost * kept + lost);
+        let ideal = 32.0 / (1.0 - self.loss());
+        if (ideal - f32::from(self.demand)).abs() > 0.7 {
+            self.demand = (ideal.round() as u8).clamp(32, MAX_LANES);
+        }
+    }
+
+    /// The share of what is sent to us that is lost.
+    pub fn loss(&self) -> f32 {
+        self.lost / self.sent
+    }
+
+    /// The lanes to lease: a generation's worth, after loss.
+    pub fn demand(&self) -> Lanes {
+        Lanes::ALL.lowest(self.demand)
     }
 
     /// Those that pass `test`.
@@ -215,7 +258,7 @@ impl Suppliers {
             is_origin,
             linked: false,
             since: now,
-            heard: now,
+            quiet_at: now + self.cadence.quiet(),
             reported: now,
             status: None,
             lanes: Lanes::NONE,
@@ -223,6 +266,7 @@ impl Suppliers {
             round_trip: Span::ZERO,
             delivery: 0.9,
             strikes: 0,
+            busy_until: now,
             trusted: is_origin,
             pulls: Vec::new(),
             ticket: 0,
@@ -231,9 +275,10 @@ impl Suppliers {
     }
 
     pub fn on_dialled(&mut self, now: Instant, slot: usize) {
+        let quiet_at = now + self.cadence.quiet();
         if let Some(supplier) = self.get_mut(slot) {
             supplier.round_trip = (now - supplier.since).min(Span::millis(400));
-            (supplier.linked, supplier.since, supplier.heard) = (true, now, now);
+            (supplier.linked, supplier.since, supplier.quiet_at) = (true, now, quiet_at);
             self.due |= 1 << slot;
         }
     }
@@ -247,7 +292,7 @@ impl Suppliers {
         status: &Status,
     ) -> Option<Option<Status>> {
         let supplier = self.slots.get_mut(slot)?.as_mut()?;
-        supplier.heard = now;
+        supplier.quiet_at = now + self.cadence.quiet();
         if !supplier.meter.note(now, status, &mut self.jitter) {
             return None;
         }

@@ -2,7 +2,8 @@
 //!
 //! Bytes sent over a stretch, divided by that stretch plus the queue that the last of them met, is
 //! a rate that the link has really carried. With no queue it is a lower bound; with one, it is the
-//! link's rate. Loss alone is never taken for congestion.
+//! link's rate. Loss counts only when it is far above the usual: children that arrive while
+//! the queue is full take that for the path's own delay, and then loss is the only sign left.
 
 use crate::tuning::{OWN_QUEUE, PACE_GAIN, UNMEASURED_UPLINK};
 use crate::wire::{Feedback, Stamp};
@@ -18,6 +19,34 @@ const ROUND: (Span, Span) = (Span::millis(70), Span::millis(450));
 /// The estimate never falls below this.
 const FLOOR: Rate = Rate::kbps(40);
 
+/// Loss is judged over this many packets, or failing that this long.
+const LOSS_SAMPLE: (u32, Span) = (150, Span::secs(3));
+/// This much more than the usual loss is a queue overflowing.
+const OVERFLOW: f64 = 0.15;
+
+/// Packets reported since some moment.
+#[derive(Default)]
+struct Tally {
+    began: Instant,
+    received: u32,
+    lost: u32,
+}
+
+impl Tally {
+    fn add(&mut self, feedback: Feedback) {
+        self.received += u32::from(feedback.received);
+        // One child with a poor downlink must not speak for all.
+        self.lost += u32::from(feedback.lost).min(4 * u32::from(feedback.received));
+    }
+
+    /// The share that was delivered, after which it starts again.
+    fn take(&mut self, now: Instant) -> f64 {
+        let Self { received, lost, .. } =
+            std::mem::replace(self, Self { began: now, received: 0, lost: 0 });
+        f64::from(received) / f64::from((received + lost).max(1))
+    }
+}
+
 /// One packet's wait in the queue.
 #[derive(Clone, Copy)]
 struct Sample {
@@ -27,11 +56,9 @@ struct Sample {
 
 #[derive(Default)]
 struct Round {
-    began: Instant,
+    tally: Tally,
     witnesses: Vec<LinkId>,
     shortest: Option<Sample>,
-    received: u32,
-    lost: u32,
 }
 
 pub(super) struct Uplink {
@@ -41,6 +68,12 @@ pub(super) struct Uplink {
     /// The last round's sample, if it met a queue of ours.
     congested: Option<Sample>,
     round: Round,
+    losses: Tally,
+    /// The share of packets that get through when no queue overflows.
+    usually_delivered: f64,
+    /// The last sample's share, over that.
+    last_delivered: f64,
+
     /// The low bits of the bytes sent by each mark, and the latest mark.
     sent_by: [u32; MARKS],
     mark: i64,
@@ -56,7 +89,10 @@ impl Uplink {
             estimate: UNMEASURED_UPLINK,
             probed: UNMEASURED_UPLINK,
             congested: None,
-            round: Round { began: now, ..Round::default() },
+            round: Round { tally: Tally { began: now, ..Tally::default() }, ..Round::default() },
+            losses: Tally { began: now, ..Tally::default() },
+            usually_delivered: 1.0,
+            last_delivered: 1.0,
             sent_by: [0; MARKS],
             mark: mark_at(now),
         }
@@ -76,6 +112,10 @@ impl Uplink {
 
     pub fn on_probed(&mut self, rate: Rate) {
         (self.estimate, self.probed) = (rate, rate);
+    }
+
+    pub fn expect_loss(&mut self, loss: f32) {
+        self.usually_delivered = f64::from(1.0 - loss);
     }
 
     /// With no child there is nothing to learn from, so a low estimate is slowly forgotten.
@@ -135,9 +175,9 @@ impl Uplink {
         {
             return;
         }
+        self.judge_losses(now, sample, feedback);
         let round = &mut self.round;
-        round.received += u32::from(feedback.received);
-        round.lost += u32::from(feedback.lost);
+        round.tally.add(feedback);
         if round.shortest.is_none_or(|shortest| sample.queue < shortest.queue) {
             round.shortest = Some(sample);
         }
@@ -145,12 +185,32 @@ impl Uplink {
             round.witnesses.push(link);
         }
         let enough = round.witnesses.len() >= WITNESSES.min(children);
-        if now - round.began >= if enough { ROUND.0 } else { ROUND.1 } {
-            let delivered = f64::from(round.received) / f64::from(round.received + round.lost);
+        if now - round.tally.began >= if enough { ROUND.0 } else { ROUND.1 } {
+            let delivered = round.tally.take(now) / self.usually_delivered;
             let shortest = round.shortest.take().unwrap_or(sample);
             round.witnesses.clear();
-            (round.began, round.received, round.lost) = (now, 0, 0);
+
             self.conclude(shortest, delivered);
+        }
+    }
+
+    fn judge_losses(&mut self, now: Instant, sample: Sample, feedback: Feedback) {
+        self.losses.add(feedback);
+        let packets = self.losses.received + self.losses.lost;
+        if packets < LOSS_SAMPLE.0
+            && (packets < LOSS_SAMPLE.0 / 5 || now - self.losses.began < LOSS_SAMPLE.1)
+        {
+            return;
+        }
+        let delivered = self.losses.take(now) / self.usually_delivered;
+        // One bad sample may be a burst of ordinary loss.
+        let before = std::mem::replace(&mut self.last_delivered, delivered);
+        if delivered.max(before) < 1.0 - OVERFLOW || delivered < 1.0 - 2.5 * OVERFLOW {
+            let carried = self.carried_before(sample, [256, 512, 1_024]).scaled(delivered);
+            self.estimate = self
+                .estimate
+                .min(carried.max(self.estimate.scaled(delivered.min(0.9).powi(2))))
+                .max(FLOOR);
         }
     }
 
@@ -158,7 +218,9 @@ impl Uplink {
         // On a slow link even a lone packet takes a while.
         if sample.queue <= OWN_QUEUE + self.estimate.time_for(1280) {
             self.congested = None;
-            self.estimate = self.estimate.max(self.carried_before(sample, [144, 256, 400]));
+            self.estimate = self
+                .estimate
+                .max(self.carried_before(sample, [144, 256, 400]).scaled(delivered.min(1.0)));
             return;
         }
         let carried = match self.congested {
@@ -167,7 +229,7 @@ impl Uplink {
             None => self.carried_before(sample, [64, 144, 256]),
         };
         // Once the queue is ours, loss far above the usual is that queue overflowing.
-        let carried = carried.scaled((delivered / 0.8).min(1.0));
+        let carried = carried.scaled((delivered / (1.0 - OVERFLOW)).min(1.0));
         let halfway = Rate::bytes_per_sec(
             (carried.as_bytes_per_sec() + self.estimate.as_bytes_per_sec()) / 2,
         );

@@ -3,10 +3,11 @@
 use super::probe::Prober;
 use super::spill::Spill;
 use super::uplink::Uplink;
+use crate::cadence::Cadence;
 use crate::supply::Supply;
 use crate::tuning::LANES;
-use crate::wire::Feedback;
-use crate::{Fidelity, Instant, LinkId, Net, Rate, Span};
+use crate::wire::{Feedback, Timing};
+use crate::{Fidelity, Instant, LinkId, Net, Rate};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
@@ -96,12 +97,13 @@ impl Upload {
         &mut self,
         now: Instant,
         link: LinkId,
-        train: u8,
-        gap: Span,
+        timing: Timing,
+        bitrate: Rate,
         net: &mut impl Net,
     ) -> bool {
-        let Some(rate) = self.prober.on_measured(link, train, gap) else { return false };
+        let Some(rate) = self.prober.on_measured(link, timing) else { return false };
         self.uplink.on_probed(rate);
+        self.bitrate = bitrate;
         self.apply();
         if !self.prober.is_done() {
             self.probe(now, link, net);
@@ -115,13 +117,10 @@ impl Upload {
         self.apply();
     }
 
-    /// Lanes are priced by the stream's rate.
-    pub fn set_bitrate(&mut self, bitrate: Rate) {
+    /// Lanes are priced by `bitrate`. The `loss` on the way in stands for the usual on the way out.
+    pub fn upkeep(&mut self, now: Instant, bitrate: Rate, loss: f32, net: &mut impl Net) {
         self.bitrate = bitrate;
-        self.apply();
-    }
-
-    pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
+        self.uplink.expect_loss(loss);
         if let Some(spill) = &mut self.spill {
             self.limit = spill.limit(now, net.sent());
             self.uplink.drift_up();
@@ -138,6 +137,10 @@ impl Upload {
 
     fn apply(&mut self) {
         let (capacity, pace) = (self.uplink.estimate(), self.uplink.pace());
-        self.supply.set_uplink(capacity.min(self.limit), pace.min(self.limit), self.bitrate);
+        self.supply.set_uplink(
+            capacity.min(self.limit).less(Cadence::of(self.bitrate).upkeep_rate()),
+            pace.min(self.limit),
+            self.bitrate,
+        );
     }
 }

@@ -28,8 +28,8 @@ pub struct Status {
     pub spare: u8,
     /// How old generations are when it has verified them, in units of 32 ms.
     pub lag: u8,
-    /// It fears pollution, and pushes nothing.
-    pub wary: bool,
+    /// How much longer it will fear pollution and push nothing, from 0 to [`Status::MAX_WARY`].
+    pub wary: u8,
     /// Its NAT.
     pub nat: Nat,
 }
@@ -60,6 +60,17 @@ pub struct Coded<'a> {
     pub payload: &'a [u8],
 }
 
+/// How far apart the packets of a probe train arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    /// Which train.
+    pub train: u8,
+    /// The gap, in microseconds.
+    pub gap_us: u32,
+    /// Its standard error.
+    pub error_us: u32,
+}
+
 /// What follows the [`Status`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DownBody<'a> {
@@ -71,13 +82,8 @@ pub enum DownBody<'a> {
     Manifests(Vec<Manifest>),
     /// The pull with this ticket will not be served.
     Declined(u8),
-    /// A probe train arrived with this many microseconds between its packets.
-    Measured {
-        /// Which train.
-        train: u8,
-        /// The gap.
-        gap_us: u32,
-    },
+    /// How a probe train arrived.
+    Measured(Timing),
     /// The answer to [`Up::Audit`](super::Up::Audit).
     Digest(ShortSeq, Box<Digest>),
     /// Other suppliers with room, who have been told to expect the child.
@@ -106,15 +112,18 @@ impl<'a> Down<'a> {
     pub fn parse(message: &'a [u8]) -> Option<Self> {
         let from = &mut Reader(message);
         let flags = from.u8()?;
+        let (epoch, stamp, counter) = (from.u8()?, Stamp(from.u16()?), from.u8()?);
+        let have = Have { newest: ShortSeq(from.u16()?), recent: from.u32()?, run: from.u8()? };
+        let lease = from.u16()?;
         let status = Status {
-            wary: bit(flags, 4),
+            wary: (lease >> 12) as u8,
             nat: Nat::from_bits(flags >> 5)?,
-            epoch: from.u8()?,
-            stamp: Stamp(from.u16()?),
-            counter: from.u8()?,
-            have: Have { newest: ShortSeq(from.u16()?), recent: from.u32()?, run: from.u8()? },
-            granted: from.u8()?,
-            limit: from.u8()?,
+            epoch,
+            stamp,
+            counter,
+            have,
+            granted: (lease >> 6 & 63) as u8,
+            limit: (lease & 63) as u8,
             load: from.u8()?,
             spare: from.u8()?,
             lag: from.u8()?,
@@ -134,7 +143,11 @@ impl<'a> Down<'a> {
             }
             2 => DownBody::Manifests(from.list(Manifest::read)?),
             3 => DownBody::Declined(from.u8()?),
-            4 => DownBody::Measured { train: from.u8()?, gap_us: from.u32()? },
+            4 => DownBody::Measured(Timing {
+                train: from.u8()?,
+                gap_us: from.u32()?,
+                error_us: from.u32()?,
+            }),
             5 => DownBody::Digest(ShortSeq(from.u16()?), Box::new(Digest(from.array()?))),
             6 => DownBody::Referrals(from.list(read_contact)?),
             7 => DownBody::Bye(Farewell::read(from)?),
@@ -157,7 +170,9 @@ impl<'a> Down<'a> {
                 manifests.iter().for_each(|manifest| manifest.write(to));
             }
             DownBody::Declined(ticket) => _ = status.write(3, to).u8(*ticket),
-            DownBody::Measured { train, gap_us } => _ = status.write(4, to).u8(*train).u32(*gap_us),
+            DownBody::Measured(it) => {
+                _ = status.write(4, to).u8(it.train).u32(it.gap_us).u32(it.error_us)
+            }
             DownBody::Digest(seq, digest) => _ = status.write(5, to).u16(seq.0).bytes(&digest.0),
             DownBody::Referrals(contacts) => {
                 status.write(6, to);
@@ -170,15 +185,24 @@ impl<'a> Down<'a> {
 }
 
 impl Status {
+    /// The highest [`Self::wary`].
+    pub const MAX_WARY: u8 = 15;
+
     #[inline]
     fn write<'m>(&self, kind: u8, to: &'m mut Message) -> &'m mut Message {
-        to.u8(kind | u8::from(self.wary) << 4 | (self.nat as u8) << 5)
+        to.u8(kind | (self.nat as u8) << 5)
             .u8(self.epoch)
             .u16(self.stamp.0)
             .u8(self.counter)
             .u16(self.have.newest.0)
             .u32(self.have.recent)
-            .bytes(&[self.have.run, self.granted, self.limit, self.load, self.spare, self.lag])
+            .u8(self.have.run)
+            .u16(
+                u16::from(self.wary) << 12
+                    | u16::from(self.granted & 63) << 6
+                    | u16::from(self.limit & 63),
+            )
+            .bytes(&[self.load, self.spare, self.lag])
     }
 
     /// Writes all that comes before a coded packet's coefficients, so that it can be coded in place.

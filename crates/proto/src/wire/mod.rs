@@ -10,7 +10,7 @@ mod up;
 
 pub use bytes::Message;
 pub(crate) use bytes::{Reader, bit};
-pub use down::{Coded, Down, DownBody, Label, Status, carries_stream, generation_of};
+pub use down::{Coded, Down, DownBody, Label, Status, Timing, carries_stream, generation_of};
 pub use fields::{Farewell, Have, Nat, ShortSeq, Stamp, Wants};
 pub use pass::{Challenge, Denial, Pass, Redemption, Shown};
 pub use postcard::{Advert, Answer, Caller, Postcard, SignedTime, Verdict};

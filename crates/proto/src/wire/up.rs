@@ -26,10 +26,12 @@ pub struct Feedback {
 pub struct Pull {
     /// The generation.
     pub seq: ShortSeq,
-    /// How many packets, below 128.
+    /// How many packets, below 64.
     pub count: u8,
     /// Send the manifest too.
     pub manifest: bool,
+    /// The child is catching up on the past, which can wait.
+    pub backlog: bool,
     /// Names the pull in the answers. Never 0.
     pub ticket: u8,
 }
@@ -47,6 +49,8 @@ pub struct Report {
     pub wary: bool,
     /// It is not watching yet, so it may not use the reserve.
     pub newcomer: bool,
+    /// It is behind a symmetric NAT, and can reach only open suppliers.
+    pub cornered: bool,
     /// Its own uplink, in lanes.
     pub strength: u16,
     /// For the supplier's rate control.
@@ -103,6 +107,7 @@ impl Up {
             8 => Self::Report(Report {
                 wary: bit(flags, 4),
                 newcomer: bit(flags, 5),
+                cornered: bit(flags, 6),
                 epoch: from.u8()?,
                 lanes: Lanes::from_bits(from.uint::<5>()?),
                 wants: Wants { from: ShortSeq(from.u16()?), except: from.u32()? },
@@ -116,7 +121,13 @@ impl Up {
                 pass: if bit(flags, 7) { Some(Shown::read(from)?) } else { None },
                 pulls: from.list(|from| {
                     let (seq, count, ticket) = (ShortSeq(from.u16()?), from.u8()?, from.u8()?);
-                    Some(Pull { seq, count: count & 127, manifest: bit(count, 7), ticket })
+                    Some(Pull {
+                        seq,
+                        count: count & 63,
+                        backlog: bit(count, 6),
+                        manifest: bit(count, 7),
+                        ticket,
+                    })
                 })?,
             }),
             9 => Self::Probe(Probe { train: from.u8()?, left: from.u8()?, filler: from.0.len() }),
@@ -137,7 +148,11 @@ impl Up {
             Self::Report(report) => {
                 let Feedback { stamp, excess, received, lost } = report.feedback;
                 let shows = u8::from(report.pass.is_some()) << 7;
-                to.u8(8 | shows | u8::from(report.wary) << 4 | u8::from(report.newcomer) << 5)
+                to.u8(8
+                    | shows
+                    | u8::from(report.wary) << 4
+                    | u8::from(report.newcomer) << 5
+                    | u8::from(report.cornered) << 6)
                     .u8(report.epoch)
                     .uint::<5>(report.lanes.bits())
                     .u16(report.wants.from.0)
@@ -150,7 +165,7 @@ impl Up {
                 }
                 for pull in &report.pulls {
                     to.u16(pull.seq.0)
-                        .u8(pull.count | u8::from(pull.manifest) << 7)
+                        .u8(pull.count | u8::from(pull.backlog) << 6 | u8::from(pull.manifest) << 7)
                         .u8(pull.ticket);
                 }
             }

@@ -98,7 +98,8 @@ fn a_child_cannot_spend_the_origins_cap_on_refusals_or_manifests() {
     for wrong_epoch in [0, 1] {
         let (mut swarm, hog) = (Swarm::playing(8), address(66, 1, 1));
         let epoch = swarm.newest().id().epoch.tag() ^ wrong_epoch;
-        let pull = Pull { seq: ShortSeq(30_000), count: 1, manifest: true, ticket: 1 };
+        let pull =
+            Pull { seq: ShortSeq(30_000), count: 1, manifest: true, backlog: false, ticket: 1 };
         let report = Report { epoch, strength: 999, pulls: vec![pull; 32], ..Report::default() };
         swarm.squat(hog, ORIGIN, 3, &Up::Report(report).write(), Span::millis(1));
         swarm.run(Span::secs(15));

@@ -1,0 +1,57 @@
+//! How many links a viewer keeps and how often they speak, scaled to the stream.
+
+use crate::tuning::{
+    ASSUMED_BITRATE, HOLD, KEEPALIVE, SEED_LEASE, SLOW_STREAM, SUPPLIERS, THIN_LEASE,
+};
+use crate::{Rate, Span};
+
+/// Both ends of a link work it out from the bitrate in the manifests, so they agree closely enough.
+#[derive(Clone, Copy)]
+pub(crate) struct Cadence {
+    /// How many suppliers to keep.
+    pub suppliers: usize,
+    /// The most lanes that it is good to lease from one viewer.
+    pub thin: u8,
+    /// Each end says something this often.
+    pub keepalive: Span,
+    /// How long the first packets of a generation wait for others to mix with.
+    pub hold: Span,
+    /// The lanes that the origin gives to each of its children, when it has many.
+    pub seed: u8,
+}
+
+impl Cadence {
+    pub fn of(bitrate: Rate) -> Self {
+        let slowness = SLOW_STREAM.ratio(bitrate).sqrt().clamp(1.0, 2.0);
+        Self {
+            suppliers: (SUPPLIERS as f64 / slowness.sqrt()).round() as usize,
+            thin: (f64::from(THIN_LEASE) * slowness.sqrt()).round() as u8,
+            keepalive: KEEPALIVE.scaled(slowness),
+            hold: HOLD.scaled(slowness),
+            seed: (f64::from(SEED_LEASE) * slowness).round() as u8,
+        }
+    }
+
+    /// After this much silence a neighbour is no longer counted on, or pushed to.
+    #[inline]
+    pub fn quiet(self) -> Span {
+        self.keepalive * 3
+    }
+
+    /// After this much it is dropped.
+    #[inline]
+    pub fn dead(self) -> Span {
+        self.quiet() + Span::millis(1_300)
+    }
+
+    /// What the reports to a viewer's suppliers take of its uplink.
+    pub fn upkeep_rate(self) -> Rate {
+        Rate::of(75 * self.suppliers as u64, self.keepalive)
+    }
+}
+
+impl Default for Cadence {
+    fn default() -> Self {
+        Self::of(ASSUMED_BITRATE)
+    }
+}

@@ -1,0 +1,120 @@
+//! Placing pulls: how much to ask for, whom to ask, and how long to wait for it.
+
+use rand::Rng;
+
+use super::suppliers::{Mask, Supplier, Suppliers, slots};
+use crate::bucket::Bucket;
+use crate::tuning::{COURTESY, PULL_LIFE, REPAIR, STRENGTH_STEPS};
+use crate::wire::{Pull, ShortSeq, Status};
+use crate::{Instant, Span};
+
+/// Beyond the round trip, how long a repair, a manifest or a digest may take.
+pub(super) const SERVICE: Span = Span::millis(60);
+
+/// A pull that has been placed.
+pub(super) struct Errand {
+    pub slot: u8,
+    pub ticket: u8,
+    /// Packets that may still come.
+    pub coming: u8,
+    pub answered: bool,
+    pub sent: Instant,
+    pub due: Instant,
+}
+
+/// What a review may spend, and how pressed it is.
+pub(super) struct Means<'a, R> {
+    pub now: Instant,
+    pub suppliers: &'a mut Suppliers,
+    /// Packets of large pulls that our downlink can take now.
+    pub intake: &'a mut Bucket,
+    /// We take no pushes.
+    pub wary: bool,
+    pub outlook: Outlook,
+    pub rng: &'a mut R,
+}
+
+/// What the rest of the viewer knows that bears on pulling.
+#[derive(Clone, Copy)]
+pub(super) struct Outlook {
+    /// Generations before this one are about to be played.
+    pub urgent_before: u32,
+    /// Generations before this one are from before we tuned in.
+    pub live_from: u32,
+    /// Our uplink, in lanes.
+    pub strength: u16,
+}
+
+impl<R: Rng> Means<'_, R> {
+    /// How many packets to ask for. A loss costs a round trip, which is worth a spare packet only
+    /// in bulk or near the deadline.
+    pub fn size(&self, seq: u32, deficit: u8) -> u8 {
+        let likely_lost = (f32::from(deficit) * self.suppliers.loss() + 0.3) as u8;
+        deficit + likely_lost + u8::from(seq < self.outlook.urgent_before && deficit != REPAIR)
+    }
+
+    /// How long to leave a generation that only these `holders` have to stronger viewers. The
+    /// first copies should go to those who can pass them on fastest.
+    pub fn courtesy(&self, holders: Mask) -> Span {
+        let steps =
+            STRENGTH_STEPS.iter().filter(|&&step| self.outlook.strength < step).count() as u32;
+        if self.wary && holders.count_ones() <= steps {
+            COURTESY * i64::from(steps)
+        } else {
+            Span::ZERO
+        }
+    }
+
+    /// The holder that is likely to send `count` packets soonest. Those `tried` come last.
+    pub fn best(&mut self, count: u8, holders: Mask, tried: Mask) -> Option<usize> {
+        let mut expected_ms = |slot: usize, supplier: &Supplier| {
+            let able = |status: &Status| {
+                count == 0 || (status.spare > 0 && self.now >= supplier.busy_until)
+            };
+            let status = supplier.status.filter(able)?;
+            let shortfall = f32::from(count.saturating_sub(status.spare)) / f32::from(count.max(1));
+            Some(
+                supplier.round_trip.as_millis() as f32
+                    + 300.0 * (1.0 - supplier.delivery)
+                    + 100.0 * f32::from(supplier.strikes)
+                    + 150.0 * (shortfall + (tried >> slot & 1) as f32)
+                    + 0.6 * f32::from(status.load)
+                    + 30.0 * self.rng.random::<f32>(),
+            )
+        };
+        let scored = slots(holders)
+            .filter_map(|slot| Some((slot, expected_ms(slot, self.suppliers.get(slot)?)?)));
+        scored.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
+    }
+
+    /// Asks a supplier for as many of `count` packets as it can spare.
+    pub fn place(&mut self, slot: usize, seq: u32, count: u8) -> Option<Errand> {
+        let grace = self.suppliers.jitter.grace();
+        let supplier = self.suppliers.get_mut(slot)?;
+        let status = supplier.status.as_mut()?;
+        let is_repair = count <= REPAIR;
+        let count = if is_repair { count } else { count.min(status.spare) };
+        status.spare = status.spare.saturating_sub(count).max(is_repair.into());
+        supplier.ticket = supplier.ticket % u8::MAX + 1;
+        let (ticket, backlog) = (supplier.ticket, seq < self.outlook.live_from);
+        supplier.pulls.push(Pull {
+            seq: ShortSeq::of(seq),
+            count,
+            manifest: false,
+            backlog,
+            ticket,
+        });
+        let service = if count <= REPAIR { SERVICE + supplier.round_trip / 4 } else { PULL_LIFE };
+        let due = self.now + supplier.round_trip + grace + service;
+        self.suppliers.due |= 1 << slot;
+        self.intake.take(count.into());
+        Some(Errand {
+            slot: slot as u8,
+            ticket,
+            coming: count,
+            answered: false,
+            sent: self.now,
+            due,
+        })
+    }
+}
