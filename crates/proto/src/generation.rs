@@ -9,16 +9,23 @@ use swarmcast_codec::{MAX_BLOCKS, Shape};
 use crate::wire::{Message, Reader, bit};
 use crate::{Fidelity, Rate, Signature, SigningKey, Span, StreamKey};
 
-/// The longest block. With its headers and an acknowledgement it fills one of a browser's SCTP
-/// packets; any more and it would be split in two. See `journal/41-data-channels.md`.
-pub(crate) const MAX_BLOCK_LEN: usize = 1058;
-/// The longest generation: 180 whole transport packets.
-pub(crate) const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN / 188 * 188;
+/// The longest block: what is left of a message after its status, label and coefficients.
+pub(crate) const MAX_BLOCK_LEN: usize = 1175;
+/// The longest generation: 200 whole transport packets.
+pub(crate) const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN;
+
+/// The longest block of a stream. A `narrow` one, with its headers and an acknowledgement, fills one
+/// of a browser's SCTP packets; any more and it would be split in two. See
+/// `journal/41-data-channels.md`.
+#[inline]
+pub(crate) fn max_block_len(narrow: bool) -> usize {
+    if narrow { 1058 } else { MAX_BLOCK_LEN }
+}
 
 /// How many blocks a generation of `len` bytes has.
 #[inline]
-pub(crate) fn blocks_for(len: u16) -> usize {
-    usize::from(len).div_ceil(MAX_BLOCK_LEN)
+pub(crate) fn blocks_for(len: u16, narrow: bool) -> usize {
+    usize::from(len).div_ceil(max_block_len(narrow))
 }
 
 /// How a generation is divided for coding.
@@ -26,6 +33,8 @@ pub(crate) fn blocks_for(len: u16) -> usize {
 pub(crate) struct Layout {
     /// Its length in stream bytes.
     pub len: u16,
+    /// Its blocks are short enough for browsers.
+    pub narrow: bool,
     /// What is coded of it.
     pub shape: Shape,
     /// The bytes of each block that [`Fidelity::block_limit`] leaves out.
@@ -35,11 +44,16 @@ pub(crate) struct Layout {
 impl Layout {
     /// `None` if there are no bytes, or too many.
     #[inline]
-    pub fn of(len: u16, fidelity: Fidelity) -> Option<Self> {
-        let blocks = blocks_for(len);
+    pub fn of(len: u16, narrow: bool, fidelity: Fidelity) -> Option<Self> {
+        let blocks = blocks_for(len, narrow);
         let block_len = len.div_ceil(blocks.max(1) as u16);
         let kept = usize::from(block_len).min(fidelity.block_limit);
-        Some(Self { len, shape: Shape::new(blocks, kept)?, omitted: block_len - kept as u16 })
+        Some(Self {
+            len,
+            narrow,
+            shape: Shape::new(blocks, kept)?,
+            omitted: block_len - kept as u16,
+        })
     }
 
     /// The payload bytes that one packet is charged for.
@@ -124,6 +138,8 @@ pub struct Manifest {
     pub keyframe: bool,
     /// It is empty, and marks the end of the broadcast.
     pub last: bool,
+    /// Its blocks are short enough for browsers.
+    pub narrow: bool,
     /// BLAKE3 of its bytes.
     pub hash: [u8; 32],
     /// The origin's signature over all of the above.
@@ -139,6 +155,10 @@ impl Manifest {
         fidelity.signatures.verify(stream, &self.signed_bytes(stream), &self.signature)
     }
 
+    pub(crate) fn layout(&self, fidelity: Fidelity) -> Option<Layout> {
+        Layout::of(self.len, self.narrow, fidelity)
+    }
+
     fn signed_bytes(&self, stream: &StreamKey) -> Message {
         let mut to = Message::default();
         self.write_fields(to.bytes(b"swarmcast manifest").bytes(&stream.0));
@@ -148,7 +168,9 @@ impl Manifest {
     fn write_fields<'m>(&self, to: &'m mut Message) -> &'m mut Message {
         self.id
             .epoch
-            .write(to.u8(u8::from(self.keyframe) | u8::from(self.last) << 1))
+            .write(to.u8(u8::from(self.keyframe)
+                | u8::from(self.last) << 1
+                | u8::from(self.narrow) << 2))
             .u32(self.id.seq)
             .uint::<6>(self.time.as_micros() as u64)
             .u16(self.len)
@@ -161,10 +183,11 @@ impl Manifest {
     }
 
     pub(crate) fn read(from: &mut Reader) -> Option<Self> {
-        let flags = from.u8().filter(|&flags| flags < 4)?;
+        let flags = from.u8().filter(|&flags| flags < 8)?;
         Some(Self {
             keyframe: bit(flags, 0),
             last: bit(flags, 1),
+            narrow: bit(flags, 2),
             id: GenerationId { epoch: Epoch::read(from)?, seq: from.u32()? },
             time: Span::micros(from.uint::<6>()? as i64),
             len: from.u16()?,
@@ -202,7 +225,7 @@ impl Generation {
     ) -> Self {
         assert!(bytes.len() <= MAX_GENERATION_LEN);
         manifest.len = bytes.len() as u16;
-        let layout = Layout::of(manifest.len, fidelity);
+        let layout = manifest.layout(fidelity);
         if let Some(layout) = layout {
             bytes.resize(layout.shape.blocks() * layout.block_len(), 0);
             let kept =
@@ -218,7 +241,7 @@ impl Generation {
 
     /// Checks decoded blocks against a manifest whose signature has been checked.
     pub(crate) fn check(manifest: &Manifest, blocks: Vec<u8>, fidelity: Fidelity) -> Option<Self> {
-        let layout = Layout::of(manifest.len, fidelity);
+        let layout = manifest.layout(fidelity);
         if blocks.len() != layout.map_or(0, |layout| layout.shape.len()) {
             return None;
         }

@@ -14,7 +14,8 @@ fn dice() -> Dice {
 }
 
 fn recoded_packet() -> Vec<u8> {
-    let label = Label { seq: ShortSeq(9), len: 100, verified: false, ticket: 0, left: 0 };
+    let label =
+        Label { seq: ShortSeq(9), len: 100, narrow: false, verified: false, ticket: 0, left: 0 };
     let body = DownBody::Coded(Coded { label, coefficients: &[1], payload: &PAYLOAD });
     Down { status: Status::default(), body }.write().to_vec()
 }

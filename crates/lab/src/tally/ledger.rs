@@ -122,7 +122,8 @@ impl Ledger {
     }
 
     fn enter(&mut self, at: Instant, id: GenerationId, len: u32, issued: Fingerprint) {
-        let expected = |offset| check::bytes::expected(&self.source, offset, len, self.block_limit);
+        let expected =
+            |offset| check::bytes::expected(&self.source, offset, len, self.block_limit, issued);
         let next = self.entries.last().map(|last| (last.id.epoch, last.id.seq.wrapping_add(1)));
         let is_next = next == Some((id.epoch, id.seq)) && !self.crashed_since_issue;
         let offset = if is_next && (!self.expects_gap || expected(self.offset) == issued) {

@@ -2,10 +2,13 @@
 
 use std::collections::VecDeque;
 
-use crate::generation::{MAX_BLOCK_LEN, MAX_GENERATION_LEN};
+use swarmcast_codec::MAX_BLOCKS;
+
+use crate::generation::{MAX_BLOCK_LEN, max_block_len};
 use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
 use crate::{Instant, Rate, Span};
 
+const TS_PACKET_LEN: usize = 188;
 /// The stream's rate is averaged over this long, which spans several keyframes.
 const RATE_WINDOW: Span = Span::secs(8);
 
@@ -14,6 +17,7 @@ pub(super) struct Cut {
     /// When its first byte came.
     pub began: Instant,
     pub keyframe: bool,
+    pub narrow: bool,
     pub bytes: Vec<u8>,
 }
 
@@ -26,6 +30,8 @@ pub(super) struct Cutter {
     recent: VecDeque<(Instant, usize)>,
     /// A keyframe has come, so there is somewhere to start playing.
     started: bool,
+    /// See [`Manifest::narrow`](crate::Manifest::narrow).
+    pub narrow: bool,
 }
 
 impl Cutter {
@@ -34,15 +40,20 @@ impl Cutter {
             self.close();
         }
         self.started |= keyframe;
+
         while self.started && !packets.is_empty() {
             let keyframe = std::mem::take(&mut keyframe);
-            let open =
-                self.open.get_or_insert_with(|| Cut { began: now, keyframe, bytes: Vec::new() });
-            let (taken, rest) =
-                packets.split_at(packets.len().min(MAX_GENERATION_LEN - open.bytes.len()));
+            let open = self.open.get_or_insert_with(|| Cut {
+                began: now,
+                keyframe,
+                narrow: self.narrow,
+                bytes: Vec::new(),
+            });
+            let most = MAX_BLOCKS * max_block_len(open.narrow) / TS_PACKET_LEN * TS_PACKET_LEN;
+            let (taken, rest) = packets.split_at(packets.len().min(most - open.bytes.len()));
             open.bytes.extend_from_slice(taken);
             packets = rest;
-            if open.bytes.len() == MAX_GENERATION_LEN {
+            if open.bytes.len() == most {
                 self.close();
             }
         }
@@ -69,6 +80,11 @@ impl Cutter {
     pub fn await_keyframe(&mut self) {
         self.close();
         self.started = false;
+    }
+
+    /// Drops what is not yet signed, and waits for a keyframe again.
+    pub fn restart(&mut self) {
+        *self = Self { narrow: self.narrow, ..Self::default() };
     }
 
     pub fn pop(&mut self) -> Option<Cut> {

@@ -143,7 +143,7 @@ impl Origin {
             self.ended = Some(now);
             self.cutter.close();
             self.sign_cuts(now);
-            self.sign(now, Cut { began: now, keyframe: false, bytes: Vec::new() });
+            self.sign(now, Cut { began: now, keyframe: false, narrow: false, bytes: Vec::new() });
         }
     }
 
@@ -190,6 +190,7 @@ impl Origin {
             time: (cut.began - self.epoch_began).max(Span::ZERO),
             bitrate: self.cutter.bitrate(now).min(Manifest::MAX_BITRATE),
             keyframe: cut.keyframe,
+            narrow: cut.narrow,
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
@@ -212,7 +213,7 @@ impl Origin {
             self.supply.begin_epoch(now, &manifest, net);
         }
         let seq = manifest.id.seq;
-        self.supply.start_wave(now, seq, blocks_for(manifest.len));
+        self.supply.start_wave(now, seq, blocks_for(manifest.len, manifest.narrow));
         self.window.add_manifest(manifest);
         self.window.add_generation(generation);
         self.supply.on_verified(now, seq, &self.window, net);
@@ -231,7 +232,7 @@ impl Origin {
             let epoch = Epoch::draw(later.count + 1, [later, self.next.epoch], &mut self.rng);
             self.catch_ups += 1;
             (self.next, self.epoch_began) = (GenerationId { epoch, seq: 0 }, now);
-            self.cutter = Cutter::default();
+            self.cutter.restart();
         }
     }
 
@@ -300,6 +301,8 @@ impl Role for Origin {
     }
 
     fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
+        // Shorter blocks cost 1% more bytes, so they are used only once a browser has come.
+        self.cutter.narrow |= crate::webrtc::is_tab(from);
         match Postcard::parse(postcard) {
             Some(Postcard::AskTime(nonce)) if self.tracker.can_reply(now, from) => {
                 self.timekeeper.ask(now, from, nonce);

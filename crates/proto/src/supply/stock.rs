@@ -52,6 +52,7 @@ pub(super) fn code(
     let label = |layout: Layout, verified| Label {
         seq: ShortSeq::of(due.seq),
         len: layout.len,
+        narrow: layout.narrow,
         verified,
         ticket: due.ticket,
         left: due.left,

@@ -142,8 +142,8 @@ impl Receiver {
                 (chase.next_review, self.next_review) = (now, now);
             }
             self.chases.insert(at, (seq, chase));
-            if let Some(len) = self.window.manifest(seq).map(|manifest| manifest.len) {
-                self.set_len(at, len);
+            if let Some(manifest) = self.window.manifest(seq) {
+                self.set_layout(at, manifest.layout(self.fidelity));
             }
         }
     }
@@ -193,12 +193,12 @@ impl Receiver {
         }
     }
 
-    /// Fixes a generation's length. Packets that gave another were lies.
-    fn set_len(&mut self, index: usize, len: u16) {
+    /// Fixes a generation's layout. Packets that gave another were lies.
+    fn set_layout(&mut self, index: usize, layout: Option<Layout>) {
         let (seq, chase) = &mut self.chases[index];
-        if chase.assembly.as_ref().is_none_or(|assembly| assembly.layout().len != len) {
+        if chase.assembly.as_ref().is_none_or(|assembly| Some(assembly.layout()) != layout) {
             self.intake.polluted += chase.assembly.as_ref().map_or(0, Assembly::held);
-            let layout = Layout::of(len, self.fidelity);
+
             chase.carrying =
                 Lanes::carrying(*seq, layout.map_or(0, |layout| layout.shape.blocks()));
             chase.assembly = layout.map(|layout| Assembly::new(layout, self.spare.take()));
@@ -234,8 +234,8 @@ impl Receiver {
         rng: &mut impl Rng,
     ) -> Option<Outcome> {
         self.open_through(now, seq, suppliers);
-        let (index, len) = (self.find(seq)?, self.window.manifest(seq)?.len);
-        self.set_len(index, len);
+        let index = self.find(seq)?;
+        self.set_layout(index, self.window.manifest(seq)?.layout(self.fidelity));
         if self.chases[index].1.holders != 0 {
             (self.chases[index].1.next_review, self.next_review) = (now, now);
         }
@@ -253,7 +253,7 @@ impl Receiver {
         suppliers: &mut Suppliers,
         rng: &mut impl Rng,
     ) -> Option<Outcome> {
-        let layout = Layout::of(coded.label.len, self.fidelity)
+        let layout = Layout::of(coded.label.len, coded.label.narrow, self.fidelity)
             .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
         self.intake.received += size;
@@ -265,7 +265,7 @@ impl Receiver {
             return None;
         };
         if self.chases[index].1.assembly.is_none() && self.window.manifest(seq).is_none() {
-            self.set_len(index, layout.len);
+            self.set_layout(index, Some(layout));
         }
 
         let chase = &mut self.chases[index].1;

@@ -41,6 +41,8 @@ pub struct Label {
     pub seq: ShortSeq,
     /// That generation's length, which fixes the number and size of its blocks.
     pub len: u16,
+    /// [`Manifest::narrow`].
+    pub narrow: bool,
     /// The sender verified the generation, and so answers for this packet.
     pub verified: bool,
     /// The pull that it answers, or 0 for a push.
@@ -132,13 +134,15 @@ impl<'a> Down<'a> {
             0 => DownBody::Bare,
             CODED => {
                 let label = Label {
+                    narrow: bit(flags, 4),
                     verified: bit(flags, 7),
                     seq: ShortSeq(from.u16()?),
                     len: from.u16()?,
                     ticket: from.u8()?,
                     left: from.u8()?,
                 };
-                let (coefficients, payload) = from.0.split_at_checked(blocks_for(label.len))?;
+                let (coefficients, payload) =
+                    from.0.split_at_checked(blocks_for(label.len, label.narrow))?;
                 DownBody::Coded(Coded { label, coefficients, payload })
             }
             2 => DownBody::Manifests(from.list(Manifest::read)?),
@@ -208,7 +212,7 @@ impl Status {
     /// Writes all that comes before a coded packet's coefficients, so that it can be coded in place.
     #[inline]
     pub(crate) fn write_coded<'m>(&self, label: &Label, to: &'m mut Message) -> &'m mut Message {
-        self.write(CODED | u8::from(label.verified) << 7, to)
+        self.write(CODED | u8::from(label.narrow) << 4 | u8::from(label.verified) << 7, to)
             .u16(label.seq.0)
             .u16(label.len)
             .bytes(&[label.ticket, label.left])

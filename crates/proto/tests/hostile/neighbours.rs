@@ -82,7 +82,7 @@ fn a_supplier_cannot_talk_a_newcomer_out_of_ever_uploading() {
     let mut swarm = Swarm::playing(0);
     swarm.origin().0.rewrite = Some(Box::new(|message| {
         let mut down = Down::parse(message).unwrap();
-        if let DownBody::Measured { gap_us, .. } = &mut down.body {
+        if let DownBody::Measured(swarmcast_proto::wire::Timing { gap_us, .. }) = &mut down.body {
             *gap_us = u32::MAX;
         }
         vec![down.write().to_vec()]
