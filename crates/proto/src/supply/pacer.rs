@@ -1,10 +1,12 @@
 //! One pacer for the whole uplink.
 
 use crate::bucket::Bucket;
-use crate::{Instant, Rate, Span};
+use crate::{Instant, MAX_MESSAGE, Rate, Span};
 
 /// The longest burst. Waking for less would cost a timer for every packet.
 const BURST: Span = Span::millis(10);
+/// The longest wait, since the rate may have risen by then.
+const LONGEST_WAIT: Span = Span::millis(200);
 
 /// Spaces out stream data. It is charged for everything that the node sends, so control traffic
 /// comes first without ever waiting.
@@ -32,7 +34,11 @@ impl Pacer {
         match self.bytes.fill(now, self.bytes_per_sec, burst) {
             0.0.. => Ok(()),
             level => {
-                Err(now + Span::from_secs_f64(f64::from(-level / self.bytes_per_sec)) + BURST / 2)
+                // While upload is off, control traffic would run up a debt without end.
+                let most_debt = self.bytes_per_sec + MAX_MESSAGE as f32;
+                self.bytes.take((level + most_debt).min(0.0));
+                let wait = Span::from_secs_f64(f64::from(-level / self.bytes_per_sec));
+                Err(now + wait.min(LONGEST_WAIT) + BURST / 2)
             }
         }
     }

@@ -310,3 +310,18 @@ fn a_probe_train_is_timed_truly_although_its_middle_and_tail_are_lost() {
     let timed = |it: Down| matches!(it.body, DownBody::Measured { train: 3, gap_us: 4_990..5_010 });
     assert!(shop.heard().map(|(_, down)| down).any(timed));
 }
+
+#[test]
+fn a_viewer_whose_upload_was_off_for_long_has_no_debt_to_work_off_when_it_is_turned_on() {
+    let mut shop = Shop::new(0, &[]);
+    shop.publish(1);
+    // An hour of its own reports.
+    shop.net.send(LinkId(0), &[], 10_000_000);
+    shop.net.messages.clear();
+    shop.run(SECOND);
+    shop.set_capacity(100);
+    shop.join(2, false);
+    shop.publish(2);
+    shop.run(SECOND / 2);
+    assert_eq!(shop.packets().iter().filter(|(_, it)| it.seq == ShortSeq(2)).count(), 2);
+}
