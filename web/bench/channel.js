@@ -17,7 +17,7 @@ function connect(offer) {
   return new Promise((described) => {
     window.opened = new Promise((open) => {
       const datagram = (bytes) => delays.push(Date.now() - new DataView(bytes.buffer).getFloat64(0));
-      window.end = new Connection({ iceServers: [{ urls: "stun:10.7.0.1" }] }, offer, { described, open, datagram, closed() {} });
+      window.end = new Connection({ iceServers: [{ urls: "stun:198.18.0.1" }] }, offer, { described, open, datagram, closed() {} });
     });
   });
 }

@@ -22,7 +22,7 @@ try {
   const origin = await Origin.start(await network.addHost(SERVER), frames);
   const folder = scratchFolder(network);
   for (const [index, link] of links.slice(0, natives).entries()) {
-    await start(await network.addHost(link), ["watch", origin.link, "--events", `${folder}/${index}`]);
+    await start(await network.addHost({ ...link, filters: false }), ["watch", origin.link, "--events", `${folder}/${index}`]);
   }
 
   const visits = await watch(seats, `${site.url}/#${origin.link}`, SECONDS);

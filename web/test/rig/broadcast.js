@@ -13,7 +13,7 @@ export const DIST = here("../../dist");
 
 export function scratchFolder(network) {
   const folder = mkdtempSync(`${tmpdir()}/swarmcast-web-`);
-  network.onClose(() => rmSync(folder, { recursive: true, force: true }));
+  network.onClose(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
   return folder;
 }
 

@@ -5,7 +5,7 @@ import { chromium } from "playwright-core";
 import { BARCODE_BITS } from "./clip.js";
 import { here } from "./network.js";
 
-/** Runs in the page. Notes the wall time and number of a frame on screen, ten times a second. */
+/** Runs in the page. Notes the wall time and number of a frame on screen, five times a second. */
 function watchScreen(bits) {
   window.sightings = [];
   const context = new OffscreenCanvas(bits, 1).getContext("2d", { willReadFrequently: true });
@@ -33,8 +33,6 @@ export async function launch(host, args = []) {
     executablePath: here("chromium.sh"),
     env: { ...process.env, RIG_HOST: host.pid },
     args: ["--disable-gpu", "--disable-quic", ...args],
-    // Hidden tabs should be throttled as they are for viewers.
-    ignoreDefaultArgs: ["--disable-background-timer-throttling", "--disable-renderer-backgrounding"],
   });
   host.network.onClose(() => browser.close());
   return browser;
@@ -60,7 +58,8 @@ export const read = (page) =>
   page.evaluate(() => {
     const player = document.querySelector("swarmcast-player");
     const { sightings, playerAt } = window;
-    return { ...player?.stats, state: player?.state, sightings, playerAt, openedAt: performance.timeOrigin };
+    const muted = player?.shadowRoot?.querySelector("video").muted;
+    return { ...player?.stats, state: player?.state, muted, sightings, playerAt, openedAt: performance.timeOrigin };
   });
 
 /** Waits until what the page shows passes `test`, however busy the machine, and returns it. */
@@ -69,7 +68,7 @@ export async function until(page, test) {
     const seen = await read(page);
     if (test(seen)) return seen;
     if (Date.now() - began > 90_000) {
-      const last = JSON.stringify({ ...seen, sightings: seen.sightings.slice(-2) });
+      const last = JSON.stringify({ ...seen, sightings: seen.sightings?.slice(-2) });
       throw new Error(`never ${test}: ${last} ${page.errors ?? ""}`);
     }
   }

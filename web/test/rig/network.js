@@ -38,7 +38,8 @@ export class Network {
 
   /** `link` may have `kbps` up, `delay_ms` each way, `loss`, and `filters` like a home router's. */
   async addHost(link = {}) {
-    const ip = `10.7.${++this.#hosts}.2`;
+    // The range set aside for benchmarks, which nodes take for the public internet.
+    const ip = `198.18.${++this.#hosts}.2`;
     const holder = this.spawn("unshare", ["--net", "sh", "-c", "echo; exec cat"]);
     await once(holder.stdout, "data");
     await this.ask({ verb: "add", ip, pid: holder.pid, ...link });
@@ -64,7 +65,7 @@ export class Network {
   }
 
   async close() {
-    await Promise.allSettled(this.#cleanUps.map(async (cleanUp) => cleanUp()));
     this.#children.forEach((child) => child.kill("SIGKILL"));
+    await Promise.allSettled(this.#cleanUps.map(async (cleanUp) => cleanUp()));
   }
 }

@@ -32,8 +32,9 @@ class Host:
         self.sent = self.peak = self.in_last_second = 0
         self.last_second = collections.deque()
         self.tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-        fcntl.ioctl(self.tun, TUNSETIFF, struct.pack("16sH22x", b"eth0", IFF_TUN_NO_PI))
-        subprocess.run(["ip", "link", "set", "eth0", "netns", str(pid)], check=True)
+        name = f"host{pid}"
+        fcntl.ioctl(self.tun, TUNSETIFF, struct.pack("16sH22x", name.encode(), IFF_TUN_NO_PI))
+        subprocess.run(["ip", "link", "set", name, "netns", str(pid), "name", "eth0"], check=True)
         steps = (
             f"addr add {ip}/16 dev eth0\nlink set eth0 up txqueuelen 5000\n"
             "link set lo up\nroute add default dev eth0\n"

@@ -1,0 +1,81 @@
+// Each origin here can send less than two streams, so whoever else plays is fed by a viewer.
+
+import assert from "node:assert/strict";
+import { existsSync, readFileSync } from "node:fs";
+import { test } from "node:test";
+import { BareTab } from "./rig/bare.js";
+import { scratchFolder, start } from "./rig/broadcast.js";
+import { open, read, until } from "./rig/browser.js";
+import { Stage, expectMotion } from "./rig/stage.js";
+
+const MEGABYTE = 1e6;
+
+async function narrowBroadcast(stage) {
+  const origin = await stage.origin("--cap", "4Mbit");
+  return { origin, url: `${await stage.site()}/#${origin.link}` };
+}
+
+async function expectForwarding(page) {
+  const { forwarded } = await until(page, (seen) => seen.forwarded >= 0);
+  await until(page, (seen) => seen.forwarded > forwarded + MEGABYTE);
+}
+
+test("a tab feeds another until its viewer turns upload off", async (t) => {
+  const stage = new Stage(t);
+  const { url } = await narrowBroadcast(stage);
+  const giver = await stage.visit(url);
+  await expectMotion(giver);
+  await expectMotion(await stage.visit(url));
+  await giver.getByText(/Uploading \d\.\d Mbit\/s to 1 viewer/).waitFor();
+  await expectForwarding(giver);
+
+  await giver.getByLabel("Upload limit").selectOption("Upload off");
+  const { forwarded, received } = await until(giver, ({ children }) => children === 0);
+  const later = await until(giver, (seen) => seen.received > received + MEGABYTE);
+  assert.equal(later.forwarded, forwarded);
+});
+
+test("a tab that may not play sound plays without, and goes on forwarding when hidden", async (t) => {
+  const stage = new Stage(t);
+  const { url } = await narrowBroadcast(stage);
+  const giver = await BareTab.open(await stage.host({ filters: true }), url);
+  await until(giver, ({ state, muted }) => state === "live" && muted);
+  await giver.hide();
+  const taker = await stage.visit(url);
+  await expectForwarding(giver);
+  await expectMotion(taker);
+});
+
+test("on a metered connection a tab uploads nothing until its viewer says so", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin();
+  const url = `${await stage.site()}/#${origin.link}`;
+  const profile = await stage.profile();
+  await profile.addInitScript(() => Object.defineProperty(navigator.connection, "type", { value: "cellular" }));
+  const [phone, other] = [await open(profile, url), await stage.visit(url)];
+  await Promise.all([phone, other].map(expectMotion));
+  await phone.getByText("Not uploading, to save your data").waitFor();
+  assert.equal((await read(phone)).forwarded + (await read(phone)).children, 0);
+
+  await phone.getByLabel("Upload limit").selectOption("Up to 0.5 Mbit/s");
+  await stage.visit(url);
+  await stage.visit(url);
+  await until(phone, ({ forwarded }) => forwarded > 0);
+  const [before, began] = [await profile.host.traffic(), Date.now()];
+  await phone.waitForTimeout(5000);
+  const kbps = (((await profile.host.traffic()).sent - before.sent) * 8) / (Date.now() - began);
+  assert(kbps < 500, `${kbps} kbit/s`);
+});
+
+test("a tab and a native viewer, both behind routers, feed each other", async (t) => {
+  const stage = new Stage(t);
+  const { origin, url } = await narrowBroadcast(stage);
+  const page = await stage.visit(url);
+  await expectMotion(page);
+  const events = `${scratchFolder(stage.network)}/events`;
+  await start(await stage.host({ filters: true }), ["watch", origin.link, "--events", events]);
+  await expectForwarding(page);
+  await until(page, () => existsSync(events) && readFileSync(events, "utf8").includes("played"));
+  await until(page, ({ suppliers }) => suppliers === 2);
+  await expectMotion(page);
+});

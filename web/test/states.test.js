@@ -1,0 +1,41 @@
+import { test } from "node:test";
+import { open } from "./rig/browser.js";
+import { Stage, expectMotion, expectState } from "./rig/stage.js";
+
+const KEY = "ab".repeat(32);
+
+test("the page says what is wrong with a link, a browser or a network", async (t) => {
+  const stage = new Stage(t);
+  const [site, profile] = [await stage.site(), await stage.profile()];
+  const visit = async (link, script = "") => {
+    const page = await profile.newPage();
+    await page.addInitScript(script);
+    await page.goto(`${site}/#${link}`);
+    return page;
+  };
+  await expectState(await visit(`swarmcast://abc@198.18.99.2:7350`), "bad-link", "64 hexadecimal digits");
+  const nowhere = `swarmcast://${KEY}@198.18.99.2:7350`;
+  await expectState(await visit(nowhere, "delete window.RTCPeerConnection"), "no-webrtc", "has no WebRTC");
+  await expectState(await visit(nowhere, "delete window.WebAssembly"), "no-core", "WebAssembly");
+
+  // With its clock held still, it goes on connecting for as long as the pictures take.
+  await expectState(await visit(nowhere, "performance.now = () => 1"), "connecting", "Finding other viewers");
+  await expectState(await visit(nowhere), "unreachable", "Still trying");
+  const deaf = "RTCPeerConnection.prototype.setRemoteDescription = async () => {}";
+  await expectState(await visit((await stage.origin()).link, deaf), "blocked", "blocking WebRTC");
+});
+
+test("a viewer that the swarm has no room for is queued, then refused, then let in", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin("--cap", "4Mbit");
+  const [url, profile] = [`${await stage.site()}/#${origin.link}`, await stage.profile()];
+  await profile.addInitScript(() => localStorage.setItem("swarmcast-upload", "0"));
+  const first = await open(profile, url);
+  await expectMotion(first);
+  const second = await open(profile, url);
+  await expectState(second, "queued", "in line");
+  await expectState(second, "full", "This broadcast is full");
+  await expectMotion(first);
+  await first.close();
+  await expectMotion(second);
+});

@@ -1,0 +1,93 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { DIST, scratchFolder } from "./rig/broadcast.js";
+import { open, until } from "./rig/browser.js";
+import { Stage, expectMotion, expectState } from "./rig/stage.js";
+
+test("the origin's own page plays over HTTPS, with sound and full screen, to the end", async (t) => {
+  const stage = new Stage(t);
+  const pem = `${scratchFolder(stage.network)}/site.pem`;
+  const request = `req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout ${pem} -out ${pem}`;
+  execFileSync("openssl", request.split(" "), { stdio: "ignore" });
+  const origin = await stage.origin("--page", DIST, "--tls-cert", pem);
+  const page = await stage.visit(`https://${origin.host.ip}:7350/`);
+  await expectMotion(page);
+  await expectState(page, "live", "Live");
+
+  const video = page.locator("video");
+  if (await video.evaluate((it) => it.muted)) await page.getByText("Turn on sound").click();
+  assert(await video.evaluate((it) => !it.muted && it.webkitAudioDecodedByteCount > 0));
+  await page.getByLabel("Full screen").click();
+  await page.waitForFunction(() => document.fullscreenElement);
+  await page.getByLabel("Full screen").click();
+
+  // What the origin counts against its cap is no less than what it really sent.
+  const { sent } = await origin.host.traffic();
+  const line = origin.process.log.length;
+  origin.end();
+  await expectState(page, "ended", "The broadcast has ended");
+  await until(page, () => origin.process.log.slice(line).some((it) => /published/.test(it)));
+  const counted = /([\d.]+) MB sent/.exec(origin.process.log.at(-1))[1] * 1e6;
+  assert(counted + 50_000 >= sent, `${counted} counted of ${sent}`);
+});
+
+test("a script tag and an element embed it, and it talks to nobody but the broadcaster", async (t) => {
+  const stage = new Stage(t);
+  const [origin, scripts, folder] = [await stage.origin(), await stage.site(), scratchFolder(stage.network)];
+  writeFileSync(
+    `${folder}/index.html`,
+    `<script src="${scripts}/swarmcast.js" async></script>
+     <swarmcast-player link="${origin.link}"></swarmcast-player>`,
+  );
+  const [site, profile, contacted] = [await stage.site(folder), await stage.profile(), new Set()];
+  const note = (url) => url.match(/^(?:https?:\/\/|stun:)([^:/]+)/)?.slice(1).forEach((it) => contacted.add(it));
+  profile.on("request", (request) => note(request.url()));
+  await profile.exposeFunction("note", note);
+  await profile.addInitScript(() => {
+    window.RTCPeerConnection = class extends RTCPeerConnection {
+      constructor(options) {
+        super(options);
+        options.iceServers.flatMap(({ urls }) => urls).forEach((url) => note(url));
+      }
+    };
+  });
+  const page = await open(profile, site);
+  await expectMotion(page);
+  await until(await open(profile, site), ({ suppliers }) => suppliers > 1);
+  assert.deepEqual(contacted, new Set([site.slice(7), scripts.slice(7), origin.host.ip]));
+
+  const listing = ["--net", "--target", `${origin.host.pid}`, "ss", "-Ht", "state", "established"];
+  await until(page, () => execFileSync("nsenter", listing).length === 0);
+});
+
+test("the picture comes back, still in order, after an outage and after the origin restarts", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin();
+  const profile = await stage.profile();
+  const page = await open(profile, `${await stage.site()}/#${origin.link}`);
+  await expectMotion(page);
+
+  await profile.host.setCut(true);
+  await expectState(page, "waiting", "Waiting for the picture");
+  await page.waitForTimeout(6000);
+  await profile.host.setCut(false);
+  assert((await expectMotion(page)).skipped > 0);
+
+  await origin.crash();
+  await until(page, ({ state }) => state === "waiting");
+  await origin.resume();
+  assert.equal((await expectMotion(page)).state, "live");
+});
+
+test("a paid broadcast plays only with a ticket", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin("--require-tickets", "--page", DIST);
+  const [profile, url] = [await stage.profile(), `http://${origin.host.ip}:7350/`];
+  const refused = await open(profile, url);
+  await expectState(refused, "ticket-missing", "needs a ticket");
+  assert.equal((await until(refused, () => true)).played, 0);
+  const [ticket] = /ticket=\S+/.exec(origin.run("ticket"));
+  await expectMotion(await open(profile, `${url}#${ticket}`));
+});
