@@ -98,6 +98,11 @@ pub(super) struct Pool {
     swept: usize,
 }
 
+/// Whether two viewers speak the same version of IP. A browser tries both.
+fn share_a_network(one: SocketAddr, other: SocketAddr) -> bool {
+    one.is_ipv4() == other.is_ipv4() || is_tab(one) || is_tab(other)
+}
+
 fn band_of(caller: &Caller) -> u8 {
     (caller.distance / BAND_WIDTH).min(BANDS as u8 - 1)
 }
@@ -296,7 +301,7 @@ impl Pool {
             }
             let fresh = |entry: &Entry| {
                 entry.contact.address != address
-                    && entry.contact.address.is_ipv4() == address.is_ipv4()
+                    && share_a_network(entry.contact.address, address)
                     && drawn.iter().all(|it| it.token != entry.token)
             };
             let mut best: Option<Lot> = None;
