@@ -38,7 +38,7 @@ pub const THIN_LEASE: u8 = 4;
 /// How many suppliers a viewer keeps.
 pub const SUPPLIERS: usize = 12;
 /// The share of an uplink that newcomers may lease up to.
-pub const NEWCOMER_LOAD: f32 = 0.87;
+pub const NEWCOMER_LOAD: f32 = 0.89;
 /// The share that current viewers may lease up to. The rest is for repairs.
 pub const VIEWER_LOAD: f32 = 0.91;
 /// Above this share, leases are taken back.
@@ -98,7 +98,7 @@ pub const UNMEASURED_UPLINK: Rate = Rate::kbps(300);
 /// A queue this long, seen by several children, is our own.
 pub const OWN_QUEUE: Span = Span::millis(30);
 /// Bursts leave this much faster than the estimate, which is how it finds more room.
-pub const PACE_GAIN: f64 = 1.15;
+pub const PACE_GAIN: f64 = 1.08;
 
 // Pollution (journal/16-pollution.md)
 
@@ -124,7 +124,7 @@ pub const HEAD_START: Span = Span::millis(1_500);
 pub const SCARCITY: Span = Span::millis(2_000);
 /// Nothing is played closer than this to the limit, to allow for the driver and the origin's input.
 pub const DEADLINE_MARGIN: Span = Span::millis(250);
-/// The delay shrinks by at most this share of the time that passes.
+/// The delay shrinks by this share of the time that passes, and by more when it is seconds too long.
 pub const DELAY_DECAY: f64 = 0.04;
 
 // Admission (journal/14-admission.md)

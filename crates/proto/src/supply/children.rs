@@ -204,7 +204,7 @@ impl Children {
         child.wary = report.wary;
         child.newcomer = report.newcomer;
         child.cornered = report.cornered;
-        child.strength = report.strength.min(STRONG);
+        child.strength = if child.is_greedy() { 0 } else { report.strength.min(STRONG) };
         let changed = child.lanes != report.lanes;
         if changed {
             let limit = self.ledger.limit(child);

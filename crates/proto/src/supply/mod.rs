@@ -282,6 +282,11 @@ impl Supply {
         true
     }
 
+    /// Whether a child's word on delay and loss is worth taking.
+    pub fn believes(&mut self, link: LinkId) -> bool {
+        self.children.get_mut(link).is_some_and(|child| !child.is_greedy())
+    }
+
     /// Charges a child for a small service, if it can pay.
     pub fn grant_favour(&mut self, link: LinkId) -> bool {
         let child = self.children.get_mut(link).filter(|child| child.allowance.level() >= FAVOUR);

@@ -13,6 +13,8 @@ use crate::{Instant, LinkId};
 
 /// A child with any allowance left may overdraw it by one generation and its losses.
 const WHOLE: f32 = 36.0;
+/// What asking with no allowance left costs, in packets.
+const FINE: f32 = 6.0;
 /// How many recent generations' promises are remembered.
 const REMEMBERED: usize = 32;
 
@@ -126,7 +128,7 @@ impl Pulls {
         allowance: &mut Bucket,
     ) -> bool {
         if allowance.level() < 1.0 {
-            allowance.take(f32::from(allowance.level() > -2.0 * PULL_BURST));
+            allowance.take(if allowance.level() > -2.0 * PULL_BURST { FINE } else { 0.0 });
             return false;
         }
         let (queue, count) = if pull.count <= REPAIR && self.express.level() > 0.0 {

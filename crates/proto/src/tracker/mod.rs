@@ -337,7 +337,8 @@ impl Tracker {
             if !relay {
                 self.pool.reserve(now, from, caller);
             }
-            if counts && self.pool.contains(from) {
+            // In a crowd seats go by adverts, which come from all alike, and not to who asks most.
+            if counts && self.pool.contains(from) && !self.is_crowded() {
                 answer.origin = self.invite(caller);
             }
             count.min(Answer::MAX_SUPPLIERS)
@@ -367,11 +368,16 @@ impl Tracker {
         answer
     }
 
+    /// Whether the origin can choose among many more viewers than it has seats for.
+    fn is_crowded(&self) -> bool {
+        self.origin.is_some_and(|seat| self.pool.census().viewers > 2 * seat.seats)
+    }
+
     /// The origin's key, if it has a seat for this viewer or would rather have it than another.
     fn invite(&mut self, caller: &Caller) -> Option<LinkKey> {
         let seat = self.origin.filter(|_| !caller.fed_by_origin && self.invitations >= 1.0)?;
         let strength = caller.strength.unwrap_or(0).min(STRONG);
-        let crowded = self.pool.census().viewers > 2 * seat.seats;
+        let crowded = self.is_crowded();
         let fills =
             seat.vacant > 0 && (!crowded || strength >= STRONG / 2 || seat.vacant > seat.seats / 2);
         (fills || strength > seat.weakest + seat.weakest / 2 + 4).then(|| {

@@ -66,9 +66,9 @@ impl Delay {
             self.current = age.min(self.ceiling);
         }
         let elapsed = (now - std::mem::replace(&mut self.adjusted, now)).min(Span::millis(300));
-        self.current = self.target().clamp(
-            self.current - elapsed.scaled(DELAY_DECAY),
-            self.current + elapsed.scaled(GROWTH),
-        );
+        let decay = DELAY_DECAY * (self.current - self.target()).as_secs_f64().clamp(1.0, 2.5);
+        self.current = self
+            .target()
+            .clamp(self.current - elapsed.scaled(decay), self.current + elapsed.scaled(GROWTH));
     }
 }

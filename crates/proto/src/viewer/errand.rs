@@ -76,7 +76,7 @@ impl<R: Rng> Means<'_, R> {
             Some(
                 supplier.round_trip.as_millis() as f32
                     + 300.0 * (1.0 - supplier.delivery)
-                    + 100.0 * f32::from(supplier.strikes)
+                    + f32::from(supplier.strikes) * if supplier.proven { 100.0 } else { 1_000.0 }
                     + 150.0 * (shortfall + (tried >> slot & 1) as f32)
                     + 0.6 * f32::from(status.load)
                     + 30.0 * self.rng.random::<f32>(),
@@ -106,6 +106,9 @@ impl<R: Rng> Means<'_, R> {
         });
         let service = if count <= REPAIR { SERVICE + supplier.round_trip / 4 } else { PULL_LIFE };
         let due = self.now + supplier.round_trip + grace + service;
+        if !supplier.proven {
+            supplier.busy_until = due;
+        }
         self.suppliers.due |= 1 << slot;
         self.intake.take(count.into());
         Some(Errand {

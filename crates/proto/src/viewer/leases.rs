@@ -29,7 +29,9 @@ fn cost(supplier: &Supplier, nth: u8, thin: u8) -> f32 {
 fn limit(supplier: &Supplier, now: Instant, dialling: bool, thin: u8) -> u8 {
     match supplier.status {
         None if supplier.linked && now - supplier.since < TRIAL / 2 => opening_bid(thin),
-        Some(status) if supplier.is_live(now) && dialling && !supplier.is_origin => {
+        Some(status)
+            if supplier.is_live(now) && (dialling || !supplier.proven) && !supplier.is_origin =>
+        {
             status.limit.min(thin.max(supplier.lanes.count()))
         }
         Some(status) if supplier.is_live(now) => status.limit,

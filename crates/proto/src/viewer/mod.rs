@@ -304,7 +304,9 @@ impl Viewer {
             return;
         }
         match *up {
-            Up::Report(ref report) => self.upload.on_feedback(now, link, report.feedback),
+            Up::Report(ref report) if supply.believes(link) => {
+                self.upload.on_feedback(now, link, report.feedback)
+            }
             Up::Refer(nat) if supply.grant_favour(link) => {
                 let contacts = self.mesh.refer(now, link, nat, &mut self.rng, net);
                 supply.say(now, link, DownBody::Referrals(contacts), net);

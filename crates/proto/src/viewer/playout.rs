@@ -14,6 +14,8 @@ const SKIP_LEAD: Span = Span::millis(60);
 const PREROLL: u32 = 3;
 /// A keyframe this close before the viewer asked may really have come after: our clock errs early.
 const CLOCK_SLACK: Span = Span::millis(400);
+/// Play does not start from a keyframe older than this share of the limit: there would be no slack.
+const FETCHABLE: f64 = 0.65;
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: Span = Span::millis(900);
 
@@ -143,7 +145,7 @@ impl Playout {
         let asked = self.tuning_since()?;
         let window = timeline.window;
         let age = |manifest: &Manifest| now - timeline.born(manifest);
-        let fetchable = |manifest: &&Manifest| age(manifest) < self.limit.scaled(0.7);
+        let fetchable = |manifest: &&Manifest| age(manifest) < self.limit.scaled(FETCHABLE);
         let resume = self.expected.filter(|id| id.epoch == window.epoch()).map(|id| id.seq);
         if let Some(head) =
             resume.filter(|&seq| window.manifest(seq).is_some_and(|it| fetchable(&it)))

@@ -257,6 +257,7 @@ impl Receiver {
             .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
         self.intake.received += size;
+        suppliers.get_mut(slot)?.on_data(now);
         let seq = self.window.widen(coded.label.seq).filter(|_| same_epoch);
         seq.inspect(|&seq| self.open_through(now, seq, suppliers));
         let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.find(seq)?))) else {

@@ -54,6 +54,8 @@ pub(super) struct Supplier {
     pub strikes: u8,
     /// It has declined a pull, and is not asked for another before this.
     pub busy_until: Instant,
+    /// It has sent stream data. Until it has, its promises count for little.
+    pub proven: bool,
     /// Its packets have been part of a verified generation, so they may be passed on unverified.
     pub trusted: bool,
     /// Pulls for the next report.
@@ -82,9 +84,16 @@ impl Supplier {
         if pushes { (self.granted() & carrying).count() } else { 0 }
     }
 
+    #[inline]
+    pub fn on_data(&mut self, now: Instant) {
+        if !self.proven {
+            (self.proven, self.busy_until) = (true, now);
+        }
+    }
+
     /// Moves [`Self::delivery`] towards the outcome of one push or pull.
     pub fn judge(&mut self, delivered: f32) {
-        self.delivery += 0.1 * (delivered.min(1.0) - self.delivery);
+        self.delivery += if self.proven { 0.1 } else { 0.2 } * (delivered.min(1.0) - self.delivery);
     }
 }
 
@@ -267,6 +276,7 @@ impl Suppliers {
             delivery: 0.9,
             strikes: 0,
             busy_until: now,
+            proven: is_origin,
             trusted: is_origin,
             pulls: Vec::new(),
             ticket: 0,
