@@ -14,11 +14,15 @@ const LANES_A_FAIR_CHILD: usize = 64;
 /// Extra children may lease up to the first share of the uplink, and lose their lanes above the
 /// second. Both leave room for newcomers.
 const EXTRA_LOAD: (f32, f32) = (NEWCOMER_LOAD - 0.08, NEWCOMER_LOAD - 0.04);
+/// A relay's share of an uplink is that of this many strong viewers.
+const RELAY_WEIGHT: u32 = 6;
 
 /// How a child stands, given how many of its address range came before it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Welcome {
     Fair,
+    /// It is one of the broadcaster's relays, on which thousands may depend.
+    Relay,
     /// It gets only what others leave: enough for a crowd behind a carrier's NAT, and no use for
     /// squeezing anyone out.
     Extra,
@@ -52,7 +56,8 @@ pub(super) struct Child {
 
 impl Child {
     fn weight(&self) -> u32 {
-        u32::from(self.strength) + 8
+        (u32::from(self.strength) + 8)
+            * if self.welcome == Welcome::Relay { RELAY_WEIGHT } else { 1 }
     }
 
     /// It goes on asking when it has been told that it can have no more.
@@ -115,7 +120,7 @@ impl Ledger {
         let room = self.room(match child.welcome {
             Welcome::Fair if self.must_yield(child) => YIELD_LOAD.0,
             Welcome::Fair if child.newcomer => NEWCOMER_LOAD,
-            Welcome::Fair => VIEWER_LOAD,
+            Welcome::Fair | Welcome::Relay => VIEWER_LOAD,
             Welcome::Extra | Welcome::Excess => EXTRA_LOAD.0,
         });
         (u32::from(child.lanes.count()) + room).min(self.fair_share(child).into()) as u8
@@ -187,6 +192,13 @@ impl Children {
             replies: 0,
             allowance: Bucket::new(PULL_BURST, now),
         });
+    }
+
+    /// A child has shown a relay's pass. The broadcaster's relays may well share a range.
+    pub fn promote(&mut self, link: LinkId) {
+        if let Some(child) = self.get_mut(link) {
+            (child.welcome, child.range) = (Welcome::Relay, None);
+        }
     }
 
     pub fn remove(&mut self, link: LinkId) {

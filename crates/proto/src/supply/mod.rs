@@ -119,7 +119,7 @@ impl Supply {
     pub fn weakest(&self) -> Option<(LinkId, u16)> {
         self.children
             .iter()
-            .filter(|child| !self.door.as_ref().is_some_and(|door| door.is_relay(child.link)))
+            .filter(|child| child.welcome != Welcome::Relay)
             .map(|child| (child.link, child.strength))
             .min_by_key(|&(_, strength)| strength)
     }
@@ -157,15 +157,13 @@ impl Supply {
     #[cold]
     fn on_pass(&mut self, now: Instant, link: LinkId, shown: &Shown, net: &mut impl Net) {
         if self.door.as_mut().is_some_and(|door| !door.check(now, link, shown, net)) {
-            self.dismiss(now, link, net);
-        } else if self.door.as_ref().is_some_and(|door| door.is_relay(link)) {
-            // The broadcaster's relays may well share a range.
-            if self.children.get_mut(link).is_none_or(|child| child.range.is_some()) {
-                self.children.remove(link);
-                self.children.add(now, link, None);
-            }
-        } else if self.children.get_mut(link).is_none() {
+            return self.dismiss(now, link, net);
+        }
+        if self.children.get_mut(link).is_none() {
             self.children.add(now, link, Range::of(net.address(link)));
+        }
+        if self.door.as_ref().is_some_and(|door| door.is_relay(link)) {
+            self.children.promote(link);
         }
     }
 

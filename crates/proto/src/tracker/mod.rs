@@ -293,6 +293,7 @@ impl Tracker {
             again_in,
             origin: None,
             suppliers: vec![],
+            relays: 0,
         };
         if self.admission.sheds(caller, self.pool.census()) {
             self.pool.remove(from);
@@ -332,6 +333,7 @@ impl Tracker {
             again_in: Span::ZERO,
             origin: None,
             suppliers: vec![],
+            relays: 0,
         };
         let count = if verdict == Verdict::Admitted {
             if !relay {
@@ -353,6 +355,7 @@ impl Tracker {
         let (lease, rng) = (counts && verdict == Verdict::Admitted, &mut self.rng);
         let quota = if relay { count } else { self.relays.quota(count, self.pool.census()) };
         let mut suppliers = self.relays.pool.draw(now, from, caller, quota, lease, rng);
+        answer.relays = suppliers.len().min(15) as u8;
         suppliers.extend(self.pool.draw(now, from, caller, count - suppliers.len(), lease, rng));
         for supplier in suppliers {
             if supplier.nat != Nat::Open && !is_tab(from) && !is_tab(supplier.contact.address) {

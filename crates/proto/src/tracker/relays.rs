@@ -48,6 +48,7 @@ impl Relays {
             again_in: INTERVAL,
             origin: None,
             suppliers: vec![],
+            relays: 0,
         }
     }
 }

@@ -22,6 +22,12 @@ fn cost(supplier: &Supplier, nth: u8, thin: u8) -> f32 {
     if supplier.is_origin {
         return -1.0;
     }
+    if supplier.is_relay {
+        // It can give thick leases, and is to be about as busy as viewers are. See journal 61.
+        return f32::from(nth) / 8.0
+            + 0.05 * f32::from(status.load)
+            + 6.0 * (1.0 - supplier.delivery);
+    }
     let thick = if nth > thin { 2.0 } else { 0.0 };
     f32::from(nth) + thick + 0.03 * f32::from(status.load) + 6.0 * (1.0 - supplier.delivery)
 }
@@ -109,7 +115,7 @@ pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
         let lanes = if hopeful { opening_bid(thin) } else { supplier.lanes.count() };
         counted += usize::from(hopeful || supplier.is_live(now));
         leased += lanes;
-        thinly += if supplier.is_origin { lanes } else { lanes.min(thin) };
+        thinly += if supplier.is_origin || supplier.is_relay { lanes } else { lanes.min(thin) };
     }
     let short = usize::from(demand.saturating_sub(thinly)).div_ceil(opening_bid(thin).into());
     let wanted = target(suppliers).saturating_sub(counted).max(short);

@@ -84,6 +84,9 @@ impl Mesh {
         if self.membership.is_admitted() || self.suppliers.iter().count() < 2 {
             self.dial(now, &answer.suppliers, net);
         }
+        for relay in answer.suppliers.iter().take(answer.relays.into()) {
+            self.suppliers.iter_mut().for_each(|(_, it)| it.is_relay |= it.contact == *relay);
+        }
     }
 
     pub fn on_dialled(

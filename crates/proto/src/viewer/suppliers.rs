@@ -34,6 +34,8 @@ pub(super) struct Supplier {
     pub link: LinkId,
     pub contact: Contact,
     pub is_origin: bool,
+    /// A tracker has named it as one of the broadcaster's relays.
+    pub is_relay: bool,
     /// The dial has gone through.
     pub linked: bool,
     /// When it was dialled or, once linked, when that happened.
@@ -265,6 +267,7 @@ impl Suppliers {
             link,
             contact,
             is_origin,
+            is_relay: false,
             linked: false,
             since: now,
             quiet_at: now + self.cadence.quiet(),

@@ -124,14 +124,6 @@ impl Uplink {
         self.estimate = self.estimate.max(self.estimate.scaled(1.02).min(self.probed));
     }
 
-    /// One cut can leave a relay counted far below its link, at a cost to hundreds of viewers. While
-    /// there is no queue, it drifts back towards what its owner said.
-    pub fn drift_up(&mut self) {
-        if self.congested.is_none() {
-            self.estimate = self.estimate.max(self.estimate.scaled(1.001).min(self.probed));
-        }
-    }
-
     /// Notes the node's `sent` bytes. Call it before sending more.
     #[inline]
     pub fn note(&mut self, now: Instant, sent: u64) {

@@ -74,8 +74,8 @@ impl Upload {
         self.uplink.note(now, net.sent());
     }
 
-    /// Starts from the owner's word, since no probe can resolve a relay's uplink. Queues and
-    /// losses that children see still bring the estimate down.
+    /// Starts from the owner's word, since no probe can resolve a relay's uplink. From then on
+    /// only the [`Spill`] corrects it.
     pub fn assume(&mut self, now: Instant, uplink: Rate) {
         self.spill = Some(Box::new(Spill::new(self.limit, now)));
         self.prober.skip();
@@ -112,8 +112,10 @@ impl Upload {
     }
 
     pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback) {
-        self.spill.iter_mut().for_each(|spill| spill.on_feedback(link, feedback));
-        self.uplink.on_feedback(now, link, feedback, self.supply.children());
+        match &mut self.spill {
+            Some(spill) => spill.on_feedback(link, feedback),
+            None => self.uplink.on_feedback(now, link, feedback, self.supply.children()),
+        }
         self.apply();
     }
 
@@ -123,7 +125,6 @@ impl Upload {
         self.uplink.expect_loss(loss);
         if let Some(spill) = &mut self.spill {
             self.limit = spill.limit(now, net.sent());
-            self.uplink.drift_up();
         }
         if self.supply.leased() == 0 {
             self.uplink.idle();

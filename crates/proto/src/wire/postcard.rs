@@ -70,6 +70,8 @@ pub struct Answer {
     pub origin: Option<LinkKey>,
     /// At most [`Answer::MAX_SUPPLIERS`] viewers with room.
     pub suppliers: Vec<Contact>,
+    /// The first this many of them, below 16, are the broadcaster's relays.
+    pub relays: u8,
 }
 
 impl Answer {
@@ -256,18 +258,19 @@ impl Answer {
             token: from.uint::<8>()?,
             again_in: Span::millis(i64::from(from.u16()?)),
             origin: if bit(flags, 3) { Some(LinkKey(from.array()?)) } else { None },
+            relays: flags >> 4,
             suppliers: from.list(read_contact).filter(|all| all.len() <= Self::MAX_SUPPLIERS)?,
         })
     }
 
     fn write(&self, to: &mut Message) {
-        let origin = u8::from(self.origin.is_some()) << 3;
+        let flags = u8::from(self.origin.is_some()) << 3 | self.relays << 4;
         match self.verdict {
-            Verdict::Noted => to.u8(origin),
-            Verdict::Admitted => to.u8(origin | 1),
-            Verdict::Queued(seconds) => to.u8(origin | 2).u8(seconds),
-            Verdict::Full => to.u8(origin | 3),
-            Verdict::Shed => to.u8(origin | 4),
+            Verdict::Noted => to.u8(flags),
+            Verdict::Admitted => to.u8(flags | 1),
+            Verdict::Queued(seconds) => to.u8(flags | 2).u8(seconds),
+            Verdict::Full => to.u8(flags | 3),
+            Verdict::Shed => to.u8(flags | 4),
         }
         .uint::<8>(self.token)
         .u16(self.again_in.as_millis().clamp(0, u16::MAX.into()) as u16);

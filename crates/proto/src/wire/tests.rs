@@ -106,7 +106,7 @@ prop_compose! {
         use Verdict::*;
         let verdict = [Noted, Admitted, Queued(wait_s), Full, Shed][kind];
         let (again_in, origin) = (Span::millis(again_ms.into()), origin.map(LinkKey));
-        Answer { token, verdict, again_in, origin, suppliers }
+        Answer { token, verdict, again_in, origin, relays: (token % 16) as u8, suppliers }
     }
 }
 
