@@ -13,12 +13,14 @@ use crate::{Instant, LinkId, Rate, Span};
 const PERIOD: Span = Span::millis(500);
 /// Fewer children than this may share a bad path, or a bad intention.
 const QUORUM: usize = 16;
-/// Loss above this is not the network's usual.
-const HEAVY_LOSS: f64 = 0.15;
+/// Loss below the first is the network's usual. Above the second it is not.
+const LOSS: (f64, f64) = (0.08, 0.15);
+/// Newcomers catching up can fill their own downlinks for a moment, so one bad period is not enough.
+const BAD_PERIODS: u8 = 2;
 /// A deep queue grows long before it spills, so a wait this long counts as this much loss.
 const LONG_QUEUE: (Span, f64) = (Span::millis(80), 0.25);
-/// After a spill the limit rises by this much in a period, which doubles it in about two minutes.
-const RECOVERY: f64 = 1.003;
+/// While loss is usual, the limit rises by this much in a period if this share of it is in use.
+const RECOVERY: (f64, f64) = (1.03, 0.7);
 /// The limit stays above this share of what was promised, in case the loss is not of our making.
 const FLOOR: f64 = 0.05;
 
@@ -30,22 +32,14 @@ pub(super) struct Spill {
     voters: BTreeSet<LinkId>,
     /// The sum of the shares that they lost.
     lost: f64,
-    /// The limit has just been cut, and the votes are still about the time before.
-    settling: bool,
+    /// Bad periods in a row since the last cut.
+    bad: u8,
 }
 
 impl Spill {
     pub fn new(promised: Rate, now: Instant) -> Self {
         let voters = BTreeSet::new();
-        Self {
-            promised,
-            limit: promised,
-            began: now,
-            sent_before: 0,
-            voters,
-            lost: 0.0,
-            settling: false,
-        }
+        Self { promised, limit: promised, began: now, sent_before: 0, voters, lost: 0.0, bad: 0 }
     }
 
     pub fn on_feedback(&mut self, link: LinkId, Feedback { received, lost, excess, .. }: Feedback) {
@@ -61,14 +55,20 @@ impl Spill {
         if now - self.began >= PERIOD {
             let voters = std::mem::take(&mut self.voters).len();
             let loss = std::mem::take(&mut self.lost) / voters.max(1) as f64;
-            let offered = Rate::of(sent - self.sent_before, now - self.began);
-            let spilt = voters >= QUORUM && loss > HEAVY_LOSS && !self.settling;
-            // Waves come in bursts at the limit, so the link's rate lies between that and the mean.
-            let carried = self.limit.scaled(offered.ratio(self.limit).min(1.0).sqrt());
-            let limit =
-                if spilt { carried.scaled(1.0 - loss) } else { self.limit.scaled(RECOVERY) };
-            self.limit = limit.clamp(self.promised.scaled(FLOOR), self.promised);
-            (self.began, self.sent_before, self.settling) = (now, sent, spilt);
+            let used = Rate::of(sent - self.sent_before, now - self.began).ratio(self.limit);
+            self.bad = if voters >= QUORUM && loss > LOSS.1 { self.bad + 1 } else { 0 };
+            let factor = if self.bad == BAD_PERIODS {
+                self.bad = 0;
+                // Waves come in bursts at the limit, so the link's rate lies between that and the mean.
+                used.min(1.0).sqrt() * (1.0 - loss)
+            } else if loss < LOSS.0 && used > RECOVERY.1 {
+                RECOVERY.0
+            } else {
+                1.0
+            };
+            self.limit =
+                self.limit.scaled(factor).clamp(self.promised.scaled(FLOOR), self.promised);
+            (self.began, self.sent_before) = (now, sent);
         }
         self.limit
     }
@@ -80,25 +80,36 @@ mod tests {
 
     const PROMISED: Rate = Rate::kbps(1_000_000);
 
-    /// The limit after a period in which 200 Mbit/s were sent and these links said this.
-    fn limit_after(links: impl Iterator<Item = u16>, lost: u8, excess: u8) -> Rate {
-        let mut spill = Spill::new(PROMISED, Instant::ZERO);
-        let feedback = Feedback { received: 20 - lost, lost, excess, ..Feedback::default() };
-        links.for_each(|link| spill.on_feedback(LinkId(link), feedback));
-        spill.limit(Instant::ZERO + PERIOD, Rate::kbps(200_000).bytes_in(PERIOD))
+    /// The limit after a period for each of `votes`, a loss in 20 and a queue, at 200 Mbit/s.
+    fn limit_after(links: impl Iterator<Item = u16> + Clone, votes: &[(u8, u8)]) -> Rate {
+        let (mut spill, mut limit) = (Spill::new(PROMISED, Instant::ZERO), PROMISED);
+        for (&(lost, excess), periods) in votes.iter().zip(1..) {
+            let feedback = Feedback { received: 20 - lost, lost, excess, ..Feedback::default() };
+            links.clone().for_each(|link| spill.on_feedback(LinkId(link), feedback));
+            let sent = Rate::kbps(200_000).bytes_in(PERIOD * periods);
+            limit = spill.limit(Instant::ZERO + PERIOD * periods, sent);
+        }
+        limit
     }
 
     #[test]
-    fn heavy_loss_or_a_long_queue_at_many_children_brings_the_limit_down() {
-        for (lost, excess) in [(5, 0), (1, 50)] {
-            let kbps = limit_after(0..40, lost, excess).as_kbps();
+    fn lasting_loss_or_queues_at_many_children_bring_the_limit_down() {
+        for vote in [(5, 0), (1, 50)] {
+            let kbps = limit_after(0..40, &[vote; 2]).as_kbps();
             assert!((200_000..400_000).contains(&kbps), "{kbps}");
         }
     }
 
     #[test]
-    fn usual_loss_does_not_and_nor_do_a_few_children_however_loud() {
-        assert_eq!(limit_after(0..40, 1, 5), PROMISED);
-        assert_eq!(limit_after((0..1_000).map(|report| report % 10), 19, 255), PROMISED);
+    fn usual_loss_does_not_and_nor_does_a_bad_moment_or_a_few_children_however_loud() {
+        assert_eq!(limit_after(0..40, &[(1, 5); 4]), PROMISED);
+        assert_eq!(limit_after(0..40, &[(5, 0), (1, 0), (5, 0)]), PROMISED);
+        assert_eq!(limit_after((0..1_000).map(|report| report % 10), &[(19, 255); 4]), PROMISED);
+    }
+
+    #[test]
+    fn a_limit_that_is_in_use_rises_again_once_the_loss_has_passed() {
+        let after = |calm| limit_after(0..40, &[vec![(5, 0); 4], vec![(1, 0); calm]].concat());
+        assert!(after(10) > after(0).scaled(1.25));
     }
 }
