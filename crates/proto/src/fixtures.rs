@@ -46,6 +46,7 @@ pub fn generation(epoch: Epoch, seq: u32, len: usize) -> Generation {
         bitrate: BITRATE,
         keyframe: len > 0 && seq.is_multiple_of(KEYFRAME_EVERY),
         last: len == 0,
+        narrow: false,
         len: 0,
         hash: [0; 32],
         signature: [0; 64],

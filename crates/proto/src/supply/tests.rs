@@ -3,10 +3,13 @@
 use swarmcast_codec::{Decoder, MAX_BLOCKS, encode};
 
 use super::{Mix, Stock, Supply};
+use crate::cadence::Cadence;
 use crate::fixtures::*;
 use crate::tuning::*;
 use crate::window::Window;
-use crate::wire::{Down, DownBody, Label, Probe, Pull, Report, ShortSeq, Status, Up, Wants};
+use crate::wire::{
+    Down, DownBody, Label, Probe, Pull, Report, ShortSeq, Status, Timing, Up, Wants,
+};
 use crate::{Instant, Lanes, LinkId, Net, Rate, Span};
 
 /// Generation 0 is verified. Generation 1 is there as far as a test has had it arrive.
@@ -81,7 +84,8 @@ impl Shop {
     }
 
     fn pull(&mut self, child: u16, seq: u32, count: u8) {
-        let pull = Pull { seq: ShortSeq::of(seq), count, manifest: false, ticket: 7 };
+        let pull =
+            Pull { seq: ShortSeq::of(seq), count, manifest: false, backlog: false, ticket: 7 };
         self.report(child, |report| report.pulls.push(pull));
     }
 
@@ -186,7 +190,7 @@ fn nothing_is_pushed_to_a_child_that_is_wary_silent_sated_or_in_another_epoch() 
     shop.reports[1] = None;
     shop.report(2, |report| report.wants = Wants { from: ShortSeq(2), except: 0 });
     shop.report(3, |report| report.epoch = NEXT_EPOCH.tag());
-    shop.run(QUIET);
+    shop.run(Cadence::of(BITRATE).quiet());
     shop.publish(1);
     shop.run(SECOND);
     assert_eq!(shop.recipients(), [4]);
@@ -249,7 +253,7 @@ fn a_hog_gets_less_than_a_stream_and_takes_nothing_from_the_leases_or_repairs_of
     for seq in 1..=100 {
         shop.publish(seq);
         for tick in 0..15 {
-            (0..8).for_each(|_| shop.pull(0, seq, if tick % 2 == 0 { REPAIR } else { 127 }));
+            (0..8).for_each(|_| shop.pull(0, seq, if tick % 2 == 0 { REPAIR } else { 63 }));
             if tick == 7 && seq > 10 {
                 shop.pull(2, seq, 1);
             }
@@ -258,6 +262,19 @@ fn a_hog_gets_less_than_a_stream_and_takes_nothing_from_the_leases_or_repairs_of
     }
     assert!(shop.count(0) < 100 * MAX_BLOCKS, "{}", shop.count(0));
     assert_eq!([shop.count(1), shop.count(2)], [100 * 20, 90]);
+}
+
+#[test]
+fn a_child_that_keeps_asking_past_its_allowance_loses_its_lease_and_is_not_even_declined() {
+    let mut shop = Shop::new(100, &[20]);
+    for _ in 0..300 {
+        (0..8).for_each(|_| shop.pull(0, 0, REPAIR));
+        shop.run(Span::millis(10));
+    }
+    assert!(shop.supply.leased() <= 1);
+    shop.net.messages.clear();
+    shop.pull(0, 0, REPAIR);
+    assert!(shop.heard().all(|(_, down)| down.body == DownBody::Bare));
 }
 
 #[test]
@@ -293,7 +310,7 @@ fn when_the_uplink_shrinks_the_thickest_leases_are_cut_and_their_holders_told_at
 fn a_dead_childs_lanes_are_freed() {
     let mut shop = Shop::new(100, &[4, 3]);
     shop.reports[0] = None;
-    shop.run(DEAD + UPKEEP * 2);
+    shop.run(Cadence::of(BITRATE).dead() + UPKEEP * 2);
     assert_eq!((shop.supply.leased(), &shop.net.closed[..]), (3, &[LinkId(0)][..]));
 }
 
@@ -307,7 +324,9 @@ fn a_probe_train_is_timed_truly_although_its_middle_and_tail_are_lost() {
         shop.run(Span::millis(5));
     }
     shop.run(SECOND);
-    let timed = |it: Down| matches!(it.body, DownBody::Measured { train: 3, gap_us: 4_990..5_010 });
+    let timed = |it: Down| {
+        matches!(it.body, DownBody::Measured(Timing { train: 3, gap_us: 4_990..5_010, .. }))
+    };
     assert!(shop.heard().map(|(_, down)| down).any(timed));
 }
 

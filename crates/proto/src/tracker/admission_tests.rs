@@ -1,7 +1,7 @@
 use super::admission::Admission;
 use super::pool::Census;
 use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, UPKEEP};
-use crate::wire::{Caller, Verdict};
+use crate::wire::{Caller, Nat, Verdict};
 
 const VIEWERS: usize = 10_000;
 const STREAM: u16 = LANES as u16;
@@ -61,6 +61,15 @@ fn a_viewer_that_brings_more_than_it_takes_is_let_into_any_swarm() {
 #[test]
 fn a_current_viewer_gets_new_suppliers_however_full_the_swarm_is() {
     assert!(admits(Caller { admitted: true, ..caller(0, 0) }, loaded(2.0)));
+}
+
+#[test]
+fn a_viewer_behind_a_symmetric_nat_waits_if_the_open_viewers_are_spoken_for() {
+    let cornered = Caller { nat: Nat::Symmetric, ..caller(0, 0) };
+    let census =
+        |symmetric| Census { symmetric, open_capacity: 100 * u64::from(LANES), ..loaded(0.1) };
+    assert!(admits(cornered, census(10)));
+    assert!(!admits(cornered, census(100)));
 }
 
 #[test]

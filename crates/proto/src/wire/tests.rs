@@ -4,11 +4,11 @@ use proptest::collection::vec;
 use proptest::option::of as maybe;
 use proptest::prelude::*;
 use proptest::sample::select;
-use swarmcast_codec::Digest;
+use swarmcast_codec::{Digest, MAX_BLOCKS};
 
 use super::*;
 use crate::fixtures::{EPOCH, generation, key};
-use crate::generation::{Layout, MAX_GENERATION_LEN};
+use crate::generation::{Layout, MAX_GENERATION_LEN, blocks_for};
 use crate::*;
 
 fn address() -> impl Strategy<Value = SocketAddr> {
@@ -42,18 +42,19 @@ fn time() -> impl Strategy<Value = Span> {
 
 prop_compose! {
     fn manifest()(
-        epoch in epoch(), time in time(), rate in 0..1u64 << 24,
+        epoch in epoch(), time in time(), narrow in any::<bool>(), rate in 0..1u64 << 24,
         (seq, len, keyframe, last, hash, signature) in any::<(u32, u16, bool, bool, [u8; 32], Signature)>(),
     ) -> Manifest {
         let (id, bitrate) = (GenerationId { epoch, seq }, Rate::bytes_per_sec(rate));
-        Manifest { id, time, len, bitrate, keyframe, last, hash, signature }
+        Manifest { id, time, len, bitrate, keyframe, last, narrow, hash, signature }
     }
 }
 
 prop_compose! {
     fn status()(
-        nat in nat(), [epoch, counter, run, granted, limit, load, spare, lag] in any::<[u8; 8]>(),
-        (stamp, newest, recent, wary) in any::<(u16, u16, u32, bool)>(),
+        nat in nat(), [epoch, counter, run, load, spare, lag] in any::<[u8; 6]>(),
+        granted in 0..64u8, limit in 0..64u8, wary in 0..=Status::MAX_WARY,
+        (stamp, newest, recent) in any::<(u16, u16, u32)>(),
     ) -> Status {
         let (stamp, have) = (Stamp(stamp), Have { newest: ShortSeq(newest), recent, run });
         Status { epoch, stamp, counter, have, granted, limit, load, spare, lag, wary, nat }
@@ -70,8 +71,10 @@ prop_compose! {
 }
 
 prop_compose! {
-    fn pull()(count in 0..128u8, (seq, manifest, ticket) in any::<(u16, bool, u8)>()) -> Pull {
-        Pull { seq: ShortSeq(seq), count, manifest, ticket }
+    fn pull()(
+        count in 0..64u8, (seq, manifest, backlog, ticket) in any::<(u16, bool, bool, u8)>(),
+    ) -> Pull {
+        Pull { seq: ShortSeq(seq), count, manifest, backlog, ticket }
     }
 }
 
@@ -79,11 +82,11 @@ prop_compose! {
     fn report()(
         pulls in vec(pull(), 0..=Report::MAX_PULLS), pass in maybe(shown()),
         [epoch, excess, received, lost] in any::<[u8; 4]>(), [from, strength, stamp] in any::<[u16; 3]>(),
-        (lanes, except, wary, newcomer) in any::<(u64, u32, bool, bool)>(),
+        (lanes, except, wary, newcomer, cornered) in any::<(u64, u32, bool, bool, bool)>(),
     ) -> Report {
         let (lanes, wants) = (Lanes::from_bits(lanes), Wants { from: ShortSeq(from), except });
         let feedback = Feedback { stamp: Stamp(stamp), excess, received, lost };
-        Report { epoch, lanes, wants, wary, newcomer, strength, feedback, pass, pulls }
+        Report { epoch, lanes, wants, wary, newcomer, cornered, strength, feedback, pass, pulls }
     }
 }
 
@@ -124,7 +127,11 @@ fn control() -> impl Strategy<Value = DownBody<'static>> {
         Just(DownBody::Bare),
         vec(manifest(), 0..=Down::MAX_MANIFESTS).prop_map(DownBody::Manifests),
         any::<u8>().prop_map(DownBody::Declined),
-        any::<(u8, u32)>().prop_map(|(train, gap_us)| DownBody::Measured { train, gap_us }),
+        any::<(u8, u32, u32)>().prop_map(|(train, gap_us, error_us)| DownBody::Measured(Timing {
+            train,
+            gap_us,
+            error_us
+        })),
         any::<(u16, [u8; 256])>()
             .prop_map(|(seq, digest)| DownBody::Digest(ShortSeq(seq), Box::new(Digest(digest)))),
         contacts().prop_map(DownBody::Referrals),
@@ -188,10 +195,11 @@ proptest! {
         status in status(),
         len in prop_oneof![1..=MAX_GENERATION_LEN, Just(MAX_GENERATION_LEN)],
         bytes in vec(any::<u8>(), MAX_MESSAGE),
-        (seq, verified, ticket, left) in any::<(u16, bool, u8, u8)>(),
+        (seq, narrow, verified, ticket, left) in any::<(u16, bool, bool, u8, u8)>(),
     ) {
-        let shape = Layout::of(len as u16, Fidelity::REAL).unwrap().shape;
-        let label = Label { seq: ShortSeq(seq), len: len as u16, verified, ticket, left };
+        let narrow = narrow && blocks_for(len as u16, true) <= MAX_BLOCKS;
+        let shape = Layout::of(len as u16, narrow, Fidelity::REAL).unwrap().shape;
+        let label = Label { seq: ShortSeq(seq), len: len as u16, narrow, verified, ticket, left };
         let (coefficients, rest) = bytes.split_at(shape.blocks());
         let coded = Coded { label, coefficients, payload: &rest[..shape.block_len()] };
         let down = Down { status, body: DownBody::Coded(coded) };

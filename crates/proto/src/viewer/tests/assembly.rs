@@ -47,7 +47,14 @@ impl Bench {
         encode(layout.shape, blocks, &coefficients, &mut payload);
         payload[self.rng.random_range(0..1_000)] ^= u8::from(packet != Packet::Good);
         let verified = packet != Packet::Tainted;
-        let label = Label { seq: ShortSeq(1), len: layout.len, verified, ticket: 0, left: 0 };
+        let label = Label {
+            seq: ShortSeq(1),
+            len: layout.len,
+            narrow: false,
+            verified,
+            ticket: 0,
+            left: 0,
+        };
         let coded = Coded { label, coefficients: &coefficients, payload: &payload };
         self.assembly.absorb(&coded, sender, trusted);
     }

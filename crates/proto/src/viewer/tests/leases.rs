@@ -1,5 +1,5 @@
 use crate::fixtures::{Notepad, address, at};
-use crate::tuning::{LANES, QUIET, SUPPLIERS, THIN_LEASE};
+use crate::tuning::{LANES, SUPPLIERS, THIN_LEASE};
 use crate::viewer::leases::{assign, dispensable, need};
 use crate::viewer::suppliers::{Supplier, Suppliers};
 use crate::wire::Status;
@@ -58,7 +58,7 @@ fn lanes_that_nobody_will_carry_make_the_search_for_suppliers_urgent() {
 
 #[test]
 fn a_silent_suppliers_lanes_move_at_once_and_those_who_take_them_are_told() {
-    let mut suppliers = with_first(|it| it.heard = NOW - QUIET);
+    let mut suppliers = with_first(|it| it.quiet_at = NOW);
     suppliers.due = 0;
     assign(&mut suppliers, NOW);
     assert_eq!(suppliers.get(0).unwrap().lanes, Lanes::NONE);

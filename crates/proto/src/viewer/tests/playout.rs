@@ -70,7 +70,7 @@ impl Cinema {
     fn show(&mut self) {
         let (timeline, mut events) =
             (Timeline { window: &self.window, began: self.began }, VecDeque::new());
-        self.playout.tune(self.now, timeline, false, true);
+        self.playout.tune(self.now, timeline, false, |_| true);
         self.playout.advance(
             self.now,
             Some(timeline),
@@ -132,6 +132,13 @@ fn a_recent_keyframe_is_used_rather_than_waiting_for_the_next() {
     let mut cinema = Cinema::asked_at(21_000);
     cinema.run_well(8);
     assert!(cinema.born(cinema.first_played()) < at(21_000));
+}
+
+#[test]
+fn a_viewer_that_was_kept_waiting_starts_at_the_first_keyframe_after_it_asked() {
+    let mut cinema = Cinema { now: at(25_000), ..Cinema::asked_at(21_000) };
+    cinema.run_well(8);
+    assert_eq!((cinema.first_played(), cinema.skips()), (220, vec![]));
 }
 
 #[test]

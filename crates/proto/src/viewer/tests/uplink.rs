@@ -119,8 +119,8 @@ impl Home {
         if let Some(up @ Up::Report(Report { feedback, .. })) = Up::parse(message) {
             upload.supply.on_message(*now, link, &up, &self.window, net);
             upload.on_feedback(*now, link, feedback);
-        } else if let DownBody::Measured { train, gap_us } = Down::parse(message).unwrap().body {
-            upload.on_measured(*now, link, train, Span::micros(gap_us.into()), net);
+        } else if let DownBody::Measured(timing) = Down::parse(message).unwrap().body {
+            upload.on_measured(*now, link, timing, BITRATE, net);
         }
     }
 
@@ -151,7 +151,7 @@ impl Home {
             if upload.wants_to_probe(now) {
                 upload.probe(now, PARENT, net);
             }
-            upload.upkeep(now, net);
+            upload.upkeep(now, BITRATE, self.loss as f32, net);
         }
         upload.supply.pump(now, window, net);
         for (link, message) in std::mem::take(&mut net.messages) {

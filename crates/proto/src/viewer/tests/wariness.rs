@@ -1,37 +1,56 @@
+use std::iter::{once, repeat_n};
+
 use crate::fixtures::at;
-use crate::tuning::WARY_FOR;
+use crate::tuning::{UPKEEP, WARY_STEP};
 use crate::viewer::wariness::Wariness;
+use crate::wire::Status;
 use crate::{Instant, Span};
 
-/// Pollution spreads to the viewer again and again. Returns how long that makes it wary.
-fn attack(wariness: &mut Wariness, now: Instant) -> Span {
+fn full_alarm() -> Span {
+    WARY_STEP * Status::MAX_WARY.into()
+}
+
+/// Pollution has spread to the viewer again and again.
+fn attacked(now: Instant) -> Wariness {
+    let mut wariness = Wariness::new();
     (0..4).for_each(|_| wariness.on_spreading(now));
-    Span::secs((0..).find(|&secs| !wariness.is_wary(now + Span::secs(secs))).unwrap())
+    wariness
 }
 
 #[test]
 fn pollution_that_comes_only_now_and_then_is_mended_without_slowing_down() {
     let mut wariness = Wariness::new();
     for now in (0..5).map(|minute| at(minute * 60_000)) {
+        wariness.on_bad_hash(now);
         wariness.on_spreading(now);
         assert!(!wariness.is_wary(now));
     }
 }
 
 #[test]
-fn an_attack_makes_a_viewer_wary_for_a_while_and_for_longer_if_it_resumes() {
-    let mut wariness = Wariness::new();
-    assert_eq!(attack(&mut wariness, at(0)), WARY_FOR);
-    assert_eq!(attack(&mut wariness, at(1_000) + WARY_FOR), WARY_FOR * 2);
-    assert_eq!(attack(&mut wariness, at(3_600_000)), WARY_FOR);
+fn an_attack_makes_a_viewer_wary_until_polluters_have_been_gone_for_a_while() {
+    let (mut wariness, last_seen) = (attacked(at(0)), at(0) + full_alarm() / 2);
+    wariness.on_bad_hash(last_seen);
+    assert!(wariness.is_wary(last_seen + full_alarm() - UPKEEP));
+    assert!(!wariness.is_wary(last_seen + full_alarm()));
 }
 
 #[test]
-fn however_long_an_attack_lasts_the_viewer_tries_recoded_data_again_within_minutes() {
-    let (mut wariness, mut now) = (Wariness::new(), at(0));
-    for _ in 0..12 {
-        let period = attack(&mut wariness, now);
-        assert!(period <= Span::secs(900));
-        now += period;
+fn many_alarmed_suppliers_make_a_viewer_wary_but_one_cannot() {
+    let mut wariness = Wariness::new();
+    wariness.follow(at(0), repeat_n(0, 11).chain([Status::MAX_WARY]));
+    assert!(!wariness.is_wary(at(0)));
+    wariness.follow(at(0), repeat_n(0, 4).chain([Status::MAX_WARY; 8]));
+    assert!(wariness.is_wary(at(0)));
+}
+
+#[test]
+fn two_viewers_that_supply_each_other_do_not_keep_an_alarm_alive() {
+    let (mut first, mut second, mut now) = (attacked(at(0)), Wariness::new(), at(0));
+    while now < at(0) + full_alarm() {
+        second.follow(now, once(first.level(now)));
+        first.follow(now, once(second.level(now)));
+        now += UPKEEP;
     }
+    assert_eq!([first.level(now), second.level(now)], [0, 0]);
 }
