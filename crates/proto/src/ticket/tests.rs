@@ -134,7 +134,7 @@ fn a_wallet_takes_only_a_pass_that_the_origin_made_for_it() {
 #[test]
 fn whoever_is_shown_a_pass_cannot_show_it_on() {
     let (us, them) = (LinkKey([1; 32]), LinkKey([2; 32]));
-    let shown = wallet_with_a_pass(7).show_supplier(us, false).unwrap();
+    let shown = wallet_with_a_pass(7).show_supplier(us, false, false).unwrap();
     let at = |challenge| inspector().inspect(START, &shown, challenge);
     assert_eq!(at(Challenge::Supplier(us)), Ok(()));
     assert_eq!(

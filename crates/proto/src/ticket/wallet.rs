@@ -52,9 +52,17 @@ impl Wallet {
         Some(self.show(pass, Challenge::Tracker(cookie)))
     }
 
-    /// The pass, for the supplier with this key, if it has a reason to look.
-    pub fn show_supplier(&self, key: LinkKey, is_origin: bool) -> Option<Box<Shown>> {
-        let pass = self.pass.filter(|pass| pass.paid || (pass.relay && is_origin))?;
+    /// The pass, for the supplier with this key, if it has a reason to look. On a free stream the
+    /// origin speaks whether it has seen a relay's pass or not, so the relay goes on showing it.
+    pub fn show_supplier(
+        &self,
+        key: LinkKey,
+        is_origin: bool,
+        has_spoken: bool,
+    ) -> Option<Box<Shown>> {
+        let pass = self
+            .pass
+            .filter(|pass| if pass.paid { !has_spoken } else { pass.relay && is_origin })?;
         Some(self.show(pass, Challenge::Supplier(key)))
     }
 

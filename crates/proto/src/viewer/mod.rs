@@ -400,8 +400,13 @@ impl Viewer {
             };
             let wallet = self.mesh.membership.wallet.as_deref();
             let begin = |supplier: &mut Supplier| {
-                let pass = (wallet.filter(|_| supplier.status.is_none()))
-                    .and_then(|it| it.show_supplier(supplier.contact.key, supplier.is_origin));
+                let pass = wallet.and_then(|it| {
+                    it.show_supplier(
+                        supplier.contact.key,
+                        supplier.is_origin,
+                        supplier.status.is_some(),
+                    )
+                });
                 self.receiver.complete(now, supplier, Report { pass, ..report.clone() })
             };
             suppliers.report(now, begin, net);
