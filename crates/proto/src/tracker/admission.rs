@@ -82,7 +82,9 @@ impl Admission {
 
     /// Whether a current viewer must go, so that the others can watch.
     pub fn sheds(&self, caller: &Caller, census: Census) -> bool {
-        f64::from(caller.age_s) < self.shed_age_s
+        // A separate tracker cannot count the origin's upload, which may be most of a small swarm's.
+        (self.origin_capacity > 0 || !caller.fed_by_origin)
+            && f64::from(caller.age_s) < self.shed_age_s
             && !Self::gives_more(caller)
             && self.load(census.viewers, census) > SHED_LOAD
     }

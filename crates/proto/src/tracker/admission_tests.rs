@@ -115,3 +115,16 @@ fn nobody_is_shed_from_a_swarm_that_only_looks_overloaded() {
     admission.upkeep(loaded(2.0), 0);
     assert!(!admission.sheds(&caller(0, 1), loaded(2.0)));
 }
+
+#[test]
+fn only_a_tracker_that_knows_the_origins_upload_sheds_those_whom_the_origin_supplies() {
+    let starving = Census { starving: VIEWERS / 2, ..loaded(SHED_LOAD + 0.2) };
+    for (origin_capacity, sheds) in [(0, false), (100, true)] {
+        let mut admission = Admission::default();
+        admission.upkeep(starving, origin_capacity);
+        assert_eq!(
+            admission.sheds(&Caller { fed_by_origin: true, ..caller(0, 1) }, starving),
+            sheds
+        );
+    }
+}
