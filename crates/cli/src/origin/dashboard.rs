@@ -194,10 +194,10 @@ mod tests {
         let full = (50.0 * Audience::QUEUE_LOAD) as u64;
         assert_eq!(shortage(&swarm(full - 2, 30.0)), None);
         assert_eq!(shortage(&swarm(full + 1, 0.2)).unwrap().code, "supply_tight");
-        let Warning { code, text } = shortage(&swarm(40, 60.0)).unwrap();
+        let Warning { code, text } = shortage(&swarm(50, 50.0)).unwrap();
         let lack = format!("{:.1} Mbit/s", 200.0 / Audience::QUEUE_LOAD - 100.0);
         assert_eq!(code, "supply_short");
-        assert!(text.contains("60 viewers are waiting") && text.contains(&lack), "{text}");
+        assert!(text.contains("50 viewers are waiting") && text.contains(&lack), "{text}");
     }
 
     #[test]
