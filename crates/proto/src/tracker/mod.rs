@@ -379,12 +379,6 @@ impl Tracker {
     /// The origin's key, if it has a seat for this viewer or would rather have it than another.
     fn invite(&mut self, caller: &Caller) -> Option<LinkKey> {
         let seat = self.origin.filter(|_| !caller.fed_by_origin && self.invitations >= 1.0)?;
-        if crate::variant::is("any_seat") {
-            return (seat.vacant > 0).then(|| {
-                self.invitations -= 1.0;
-                seat.key
-            });
-        }
         let strength = caller.strength.unwrap_or(0).min(STRONG);
         let crowded = self.is_crowded();
         let fills =

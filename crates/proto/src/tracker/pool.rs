@@ -123,12 +123,6 @@ fn affinity(caller: &Caller, shelf: usize, census: Census) -> f32 {
         1 => 3.0,
         _ => 1.0,
     };
-    if crate::variant::is("anywhere") {
-        return reach;
-    }
-    if crate::variant::is("no_matching") {
-        return nearness;
-    }
     reach * nearness
 }
 

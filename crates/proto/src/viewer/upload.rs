@@ -102,9 +102,7 @@ impl Upload {
         net: &mut impl Net,
     ) -> bool {
         let Some(rate) = self.prober.on_measured(link, timing) else { return false };
-        if !crate::variant::is("ramp") {
-            self.uplink.on_probed(rate);
-        }
+        self.uplink.on_probed(rate);
         self.bitrate = bitrate;
         self.apply();
         if !self.prober.is_done() {
@@ -114,18 +112,10 @@ impl Upload {
     }
 
     pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback) {
-<<<<<<< HEAD
         match &mut self.spill {
             Some(spill) => spill.on_feedback(link, feedback),
             None => self.uplink.on_feedback(now, link, feedback, self.supply.children()),
         }
-=======
-        self.spill.iter_mut().for_each(|spill| spill.on_feedback(link, feedback));
-        if crate::variant::is("probe_only") {
-            return;
-        }
-        self.uplink.on_feedback(now, link, feedback, self.supply.children());
->>>>>>> f6be907 (Build the rival designs that the journal compares, chosen at compile time)
         self.apply();
     }
 
