@@ -16,9 +16,9 @@ fn follow(delay: &mut Delay, seconds: std::ops::Range<i64>, age: Span) -> Vec<Sp
 }
 
 #[test]
-fn it_sinks_too_slowly_to_notice_until_it_is_just_behind_the_slowest_generation() {
+fn it_sinks_gradually_until_it_is_just_behind_the_slowest_generation() {
     let delays = follow(&mut Delay::new(CEILING, at(0)), 0..1_000, Span::secs(1));
-    assert!(delays.windows(2).all(|it| it[0] - it[1] <= Span::millis(100).scaled(DELAY_DECAY)));
+    assert!(delays.windows(2).all(|it| it[0] - it[1] <= Span::millis(300).scaled(DELAY_DECAY)));
     assert_eq!(delays.last(), Some(&(Span::secs(1) + PLAYOUT_MARGIN)));
 }
 

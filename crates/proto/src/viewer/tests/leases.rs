@@ -16,6 +16,7 @@ fn leased(limits: &[u8]) -> Suppliers {
         suppliers.dial(at(0), contact, false, &mut net);
         suppliers.on_dialled(at(50), slot);
         suppliers.on_status(NOW, slot, &Status { limit, ..Status::default() });
+        suppliers.get_mut(slot).unwrap().on_data(NOW);
     }
     settle(&mut suppliers);
     suppliers
@@ -48,6 +49,14 @@ fn every_lane_is_leased_once_and_thinly() {
 #[test]
 fn one_strong_supplier_makes_up_for_weak_ones() {
     assert_eq!(settle(&mut leased(&[1, 2, LANES])), [1, 2, LANES - 3]);
+}
+
+#[test]
+fn a_supplier_gets_only_a_thin_lease_until_it_has_delivered() {
+    let mut suppliers = leased(&[LANES]);
+    let supplier = suppliers.get_mut(0).unwrap();
+    (supplier.proven, supplier.lanes) = (false, Lanes::NONE);
+    assert_eq!(settle(&mut suppliers), [THIN_LEASE]);
 }
 
 #[test]
