@@ -25,7 +25,7 @@ The page draws its own SVG. A plotting library would have had to be committed, o
 `crates/lab/tests/match_day.rs`: 400 simulated viewers, 5% loss, means over 15 s, seed 1. Each cell is
 shown / true.
 
-| | First try | Clock corrected | As shipped, no separate tracker | As shipped, two |
+| | First try | Clock corrected | Waits told ahead, no separate tracker | The same, two |
 |---|---|---|---|---|
 | Watching | 261 / 261 | 261 / 261 | 262 / 259 | 263 / 263 |
 | Queue | 127 / 139 | 127 / 139 | 148 / 141 | 139 / 137 |
