@@ -2,15 +2,22 @@
 
 # A Rust that setup has only just installed is not on the caller's PATH yet.
 CARGO := . scripts/rust-path.sh && cargo
+# Runs a command in a network of its own, from which nothing can leave.
+SEALED := PATH="$$PATH:/usr/sbin:/sbin" unshare --map-root-user --net
 
-.PHONY: build demo test soak fuzz bench
+.PHONY: build web crowd compare demo test soak fuzz bench
 
 build:
 	@scripts/setup.sh
 	@$(CARGO) build --release --locked
 
+# The browser player, in web/dist.
+web:
+	@scripts/setup.sh web
+	@scripts/web.sh
+
 # make demo [INPUT=match.mp4] [VIEWERS=30] [DURATION=seconds]
-demo:
+demo: web
 	@scripts/setup.sh ffmpeg
 	@$(CARGO) build --release --locked --package swarmcast
 	@exec scripts/demo.sh
@@ -20,6 +27,26 @@ test:
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) test --workspace --locked --no-fail-fast
+	$(MAKE) browser-test
+
+.PHONY: browser-rig browser-test
+browser-rig: web
+	@scripts/setup.sh chromium ffmpeg namespaces
+	@$(CARGO) build --locked --package swarmcast
+
+browser-test: browser-rig
+	cd web && npm run lint
+	$(SEALED) node --test --test-concurrency=3 web/test/*.test.js
+
+# 16 real browsers on lossy home links, and then a mixed swarm. It needs about 8 idle cores.
+crowd: browser-rig
+	$(SEALED) node web/test/crowd.js
+	$(SEALED) node web/test/crowd.js 6
+
+# make compare [ROUNDS=3] [DURATION=75]: the same crowd, against p2p-media-loader.
+compare: browser-rig
+	cd web/bench && npm ci --no-audit --no-fund
+	$(SEALED) node web/bench/compare.js
 
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build

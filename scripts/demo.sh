@@ -24,7 +24,7 @@ report() {
         }'
 }
 
-start_origin "$cap" "${INPUT:-}"
+start_origin "$cap" "${INPUT:-}" --page web/dist
 start_viewer
 until url=$(grep -so 'http://[^ ]*' "$work/viewer-0.log"); do
     kill -0 "${viewers[0]}" 2>/dev/null || { cat "$work/viewer-0.log" >&2; exit 1; }
@@ -37,6 +37,7 @@ cat <<END
 
 Broadcasting 2 Mbit/s to $count viewers from an origin capped at $cap/s, enough for about four.
 
+  Open:   $(grep -o 'browser: .*' "$work/origin.log" | cut -d' ' -f2)   (the tab joins the swarm)
   Watch:  ffplay $url   (or mpv, or VLC)
   Join:   $swarmcast watch $(<"$work/data/link")
 

@@ -43,6 +43,18 @@ install_rust() {
     fi
 }
 
+# Debian's Rust can build the target's library from source, where rustup cannot fetch it.
+install_wasm_target() {
+    local target=wasm32-unknown-unknown
+    [[ -d $(rustc --print target-libdir --target $target) ]] && return
+    [[ -d /usr/lib/rustlib/src/rust/library && -x /usr/bin/cargo && $(compgen -c wasm-ld) ]] && return
+    if has rustup; then
+        echo "Installing the WebAssembly target with rustup."
+        rustup target add $target && return
+    fi
+    apt_install rustc-web cargo-web rust-web-src lld-22
+}
+
 packages=()
 has cc || packages+=(gcc libc6-dev)
 if wants c++ && ! has c++; then packages+=(g++); fi
@@ -51,6 +63,12 @@ if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants routers && [[ $(uname) == Linux ]]; then
     for tool in tc:iproute2 nft:nftables tcpdump:tcpdump miniupnpd:miniupnpd-nftables; do
+        PATH=$PATH:/usr/sbin:/sbin has "${tool%:*}" || packages+=("${tool#*:}")
+    done
+fi
+if wants web && ! has npm; then packages+=(nodejs npm); fi
+if wants namespaces; then
+    for tool in ip:iproute2 python3:python3 openssl:openssl; do
         PATH=$PATH:/usr/sbin:/sbin has "${tool%:*}" || packages+=("${tool#*:}")
     done
 fi
@@ -67,3 +85,5 @@ elif wants linters && ! has_linters; then
         exit 1
     fi
 fi
+
+if wants web; then install_wasm_target; fi

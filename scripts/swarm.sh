@@ -22,7 +22,7 @@ check_origin() {
     exit 1
 }
 
-# start_origin CAP [FILE]: without a file, a moving test picture and a tone.
+# start_origin CAP [FILE [FLAG...]]: without a file, a moving test picture and a tone.
 start_origin() {
     local source=(-re -f lavfi -i "testsrc2=size=1280x720:rate=25" -re -f lavfi -i sine)
     if [[ -n ${2:-} ]]; then
@@ -35,7 +35,7 @@ start_origin() {
         -force_key_frames 'expr:gte(t,n_forced)' -b:v 1800k -maxrate 1800k -bufsize 900k \
         -c:a aac -ac 2 -b:a 96k -f mpegts - >"$work/input" 2>"$work/encoder.log" &
     "$swarmcast" origin --data "$work/data" --listen 127.0.0.1:0 --cap "$1" --retain 50MB \
-        --input - <"$work/input" 2>"$work/origin.log" &
+        "${@:3}" --input - <"$work/input" 2>"$work/origin.log" &
     origin=$!
     until [[ -s $work/data/link ]]; do
         check_origin

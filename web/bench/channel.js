@@ -16,8 +16,14 @@ function connect(offer) {
   window.delays = [];
   return new Promise((described) => {
     window.opened = new Promise((open) => {
-      const datagram = (bytes) => delays.push(Date.now() - new DataView(bytes.buffer).getFloat64(0));
-      window.end = new Connection({ iceServers: [{ urls: "stun:198.18.0.1" }] }, offer, { described, open, datagram, closed() {} });
+      const datagram = (bytes) =>
+        delays.push(Date.now() - new DataView(bytes.buffer).getFloat64(0));
+      window.end = new Connection({ iceServers: [{ urls: "stun:198.18.0.1" }] }, offer, {
+        described,
+        open,
+        datagram,
+        closed() {},
+      });
     });
   });
 }
@@ -36,10 +42,15 @@ async function offerLoad({ size, burst, seconds }) {
 }
 
 async function measure(network, roundTrip) {
-  const source = readFileSync(here("../../src/connection.js"), "utf8").replace("export class", "window.Connection = class");
+  const source = readFileSync(here("../../src/connection.js"), "utf8").replace(
+    "export class",
+    "window.Connection = class",
+  );
   const openPage = async () => {
     const host = await network.addHost({ delay_ms: roundTrip / 4, loss: LOSS });
-    const page = await (await launch(host, ["--disable-features=WebRtcHideLocalIpsWithMdns"])).newPage();
+    const page = await (
+      await launch(host, ["--disable-features=WebRtcHideLocalIpsWithMdns"])
+    ).newPage();
     await page.addScriptTag({ content: source });
     return { host, page };
   };
@@ -50,7 +61,8 @@ async function measure(network, roundTrip) {
     const began = Date.now();
     await sender.page.evaluate((answer) => (end.accept(answer), opened), answer);
     const opening_ms = Date.now() - began;
-    const sent = () => Promise.all([sender, receiver].map(async (it) => (await it.host.traffic()).sent));
+    const sent = () =>
+      Promise.all([sender, receiver].map(async (it) => (await it.host.traffic()).sent));
     const before = await sent();
     const offered = await sender.page.evaluate(offerLoad, { size, burst, seconds: SECONDS });
     const [out, back] = (await sent()).map((bytes, index) => bytes - before[index]);
@@ -61,7 +73,10 @@ async function measure(network, roundTrip) {
       kbps: Math.round((delays.length * size * 8) / SECONDS / 1000),
       delivered: Number((delays.length / offered).toFixed(3)),
       ...{ queue_p50: queued(0.5), queue_p90: queued(0.9), queue_p99: queued(0.99) },
-      ...{ bytes_out: Math.round(out / delays.length), bytes_back: Math.round(back / delays.length) },
+      ...{
+        bytes_out: Math.round(out / delays.length),
+        bytes_back: Math.round(back / delays.length),
+      },
     });
     await Promise.all([sender, receiver].map(({ page }) => page.evaluate(() => end.close())));
   }

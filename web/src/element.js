@@ -38,7 +38,9 @@ class SwarmcastPlayer extends HTMLElement {
   }
 
   #options() {
-    const [link, ticket, stun] = ["link", "ticket", "stun"].map((it) => this.getAttribute(it)?.trim());
+    const [link, ticket, stun] = ["link", "ticket", "stun"].map((it) =>
+      this.getAttribute(it)?.trim(),
+    );
     const suffix = ticket ? `${link?.includes("?") ? "&" : "?"}ticket=${ticket}` : "";
     return { link: (link ?? "") + suffix, stun: stun ? stun.split(/[\s,]+/) : undefined };
   }

@@ -114,7 +114,8 @@ export class Session {
   #showSharing() {
     if (this.#membership.signal.aborted) return;
     const [latest, earliest] = [this.#forwarded[0], this.#forwarded.at(-1)];
-    const rate = (8000 * Math.max(0, latest.bytes - earliest.bytes)) / (latest.at - earliest.at || 1);
+    const rate =
+      (8000 * Math.max(0, latest.bytes - earliest.bytes)) / (latest.at - earliest.at || 1);
     this.#view.showSharing(describeSharing(this.#sharing, this.#swarm?.stats.children ?? 0, rate));
   }
 
@@ -132,7 +133,8 @@ export class Session {
     if (this.#needsTap) return "tap";
     if (this.#moved) return now - this.#moved < PATIENCE_MS.picture ? "live" : "waiting";
     if (!reached) return "connecting";
-    if (!reached.tracker) return now - this.#began > PATIENCE_MS.tracker ? "unreachable" : "connecting";
+    if (!reached.tracker)
+      return now - this.#began > PATIENCE_MS.tracker ? "unreachable" : "connecting";
     if (now - this.#standing.since < PATIENCE_MS.peer) return "connecting";
     return reached.peer ? "waiting" : "blocked";
   }

@@ -53,7 +53,8 @@ export class View {
   #showSound() {
     const [{ muted }, offer] = [this.video, this.part(".unmute")];
     this.part(".mute").setAttribute("aria-pressed", muted);
-    offer.hidden = !muted || "seen" in offer.dataset || this.part(".player").dataset.mood !== "live";
+    offer.hidden =
+      !muted || "seen" in offer.dataset || this.part(".player").dataset.mood !== "live";
   }
 
   #toggleFullscreen() {

@@ -69,7 +69,8 @@ const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 /** `detail` is the seconds to wait in a queue, or what is wrong with a link. */
 export function describeState(state, detail) {
   const [mood, badge, heading, explanation] = STATES[state];
-  const wait = detail < 90 ? `${Math.ceil(detail / 5) * 5} seconds` : `${Math.round(detail / 60)} minutes`;
+  const wait =
+    detail < 90 ? `${Math.ceil(detail / 5) * 5} seconds` : `${Math.round(detail / 60)} minutes`;
   const particular =
     state === "queued" ? `The picture should start in about ${wait}.` : sentence(`${detail}`);
   return { mood, badge, heading, explanation: detail ? particular : explanation };

@@ -22,18 +22,32 @@ try {
   const origin = await Origin.start(await network.addHost(SERVER), frames);
   const folder = scratchFolder(network);
   for (const [index, link] of links.slice(0, natives).entries()) {
-    await start(await network.addHost({ ...link, filters: false }), ["watch", origin.link, "--events", `${folder}/${index}`]);
+    await start(await network.addHost({ ...link, filters: false }), [
+      "watch",
+      origin.link,
+      "--events",
+      `${folder}/${index}`,
+    ]);
   }
 
   const visits = await watch(seats, `${site.url}/#${origin.link}`, SECONDS);
   const { sent, peak } = await origin.host.traffic();
-  const figures = { ...summarise(visits, origin.began), origin_mb: sent / 1e6, origin_peak: peak / CAP_BYTES };
-  const events = links.slice(0, natives).flatMap((_, it) => readFileSync(`${folder}/${it}`, "utf8").trim().split("\n"));
+  const figures = {
+    ...summarise(visits, origin.began),
+    origin_mb: sent / 1e6,
+    origin_peak: peak / CAP_BYTES,
+  };
+  const events = links
+    .slice(0, natives)
+    .flatMap((_, it) => readFileSync(`${folder}/${it}`, "utf8").trim().split("\n"));
   const nativePlayed = events.filter((line) => line.includes('"played"')).length / events.length;
   console.table(visits.map((it) => tabulate(it, origin.began)));
   console.log(figures, natives ? { native_played: nativePlayed } : "");
 
-  assert.deepEqual(visits.flatMap((visit) => visit.errors ?? []), []);
+  assert.deepEqual(
+    visits.flatMap((visit) => visit.errors ?? []),
+    [],
+  );
   assert(figures.origin_peak <= 1, "the origin keeps to its cap");
   assert(figures.played >= 0.99 && !(nativePlayed < 0.99), "99% of generations play");
   assert(figures.first_picture_s.max < Infinity, "every tab gets a picture");

@@ -51,7 +51,9 @@ test("on a metered connection a tab uploads nothing until its viewer says so", a
   const origin = await stage.origin();
   const url = `${await stage.site()}/#${origin.link}`;
   const profile = await stage.profile();
-  await profile.addInitScript(() => Object.defineProperty(navigator.connection, "type", { value: "cellular" }));
+  await profile.addInitScript(() =>
+    Object.defineProperty(navigator.connection, "type", { value: "cellular" }),
+  );
   const [phone, other] = [await open(profile, url), await stage.visit(url)];
   await Promise.all([phone, other].map(expectMotion));
   await phone.getByText("Not uploading, to save your data").waitFor();

@@ -13,13 +13,25 @@ test("the page says what is wrong with a link, a browser or a network", async (t
     await page.goto(`${site}/#${link}`);
     return page;
   };
-  await expectState(await visit(`swarmcast://abc@198.18.99.2:7350`), "bad-link", "64 hexadecimal digits");
+  await expectState(
+    await visit(`swarmcast://abc@198.18.99.2:7350`),
+    "bad-link",
+    "64 hexadecimal digits",
+  );
   const nowhere = `swarmcast://${KEY}@198.18.99.2:7350`;
-  await expectState(await visit(nowhere, "delete window.RTCPeerConnection"), "no-webrtc", "has no WebRTC");
+  await expectState(
+    await visit(nowhere, "delete window.RTCPeerConnection"),
+    "no-webrtc",
+    "has no WebRTC",
+  );
   await expectState(await visit(nowhere, "delete window.WebAssembly"), "no-core", "WebAssembly");
 
   // With its clock held still, it goes on connecting for as long as the pictures take.
-  await expectState(await visit(nowhere, "performance.now = () => 1"), "connecting", "Finding other viewers");
+  await expectState(
+    await visit(nowhere, "performance.now = () => 1"),
+    "connecting",
+    "Finding other viewers",
+  );
   await expectState(await visit(nowhere), "unreachable", "Still trying");
   const deaf = "RTCPeerConnection.prototype.setRemoteDescription = async () => {}";
   await expectState(await visit((await stage.origin()).link, deaf), "blocked", "blocking WebRTC");

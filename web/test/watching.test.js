@@ -35,14 +35,22 @@ test("the origin's own page plays over HTTPS, with sound and full screen, to the
 
 test("a script tag and an element embed it, and it talks to nobody but the broadcaster", async (t) => {
   const stage = new Stage(t);
-  const [origin, scripts, folder] = [await stage.origin(), await stage.site(), scratchFolder(stage.network)];
+  const [origin, scripts, folder] = [
+    await stage.origin(),
+    await stage.site(),
+    scratchFolder(stage.network),
+  ];
   writeFileSync(
     `${folder}/index.html`,
     `<script src="${scripts}/swarmcast.js" async></script>
      <swarmcast-player link="${origin.link}"></swarmcast-player>`,
   );
   const [site, profile, contacted] = [await stage.site(folder), await stage.profile(), new Set()];
-  const note = (url) => url.match(/^(?:https?:\/\/|stun:)([^:/]+)/)?.slice(1).forEach((it) => contacted.add(it));
+  const note = (url) =>
+    url
+      .match(/^(?:https?:\/\/|stun:)([^:/]+)/)
+      ?.slice(1)
+      .forEach((it) => contacted.add(it));
   profile.on("request", (request) => note(request.url()));
   await profile.exposeFunction("note", note);
   await profile.addInitScript(() => {

@@ -16,7 +16,9 @@ export class BareTab {
   static async open(host, url) {
     const tab = new BareTab(host);
     const { targetId } = await tab.#send("Target.createTarget", { url });
-    tab.#session = (await tab.#send("Target.attachToTarget", { targetId, flatten: true })).sessionId;
+    tab.#session = (
+      await tab.#send("Target.attachToTarget", { targetId, flatten: true })
+    ).sessionId;
     return tab;
   }
 
@@ -35,7 +37,9 @@ export class BareTab {
   }
 
   #send(method, params, sessionId) {
-    this.#pipe.write(`${JSON.stringify({ id: this.#waiting.length, method, params, sessionId })}\0`);
+    this.#pipe.write(
+      `${JSON.stringify({ id: this.#waiting.length, method, params, sessionId })}\0`,
+    );
     return new Promise((resolve) => this.#waiting.push(resolve));
   }
 

@@ -20,7 +20,9 @@ function watchScreen(bits) {
     video.requestVideoFrameCallback(() => look(video));
   };
   const finder = setInterval(() => {
-    const video = (document.querySelector("swarmcast-player")?.shadowRoot ?? document).querySelector("video");
+    const video = (
+      document.querySelector("swarmcast-player")?.shadowRoot ?? document
+    ).querySelector("video");
     if (!video) return;
     clearInterval(finder);
     window.playerAt = Date.now();
@@ -57,9 +59,17 @@ export async function open(profile, url) {
 export const read = (page) =>
   page.evaluate(() => {
     const player = document.querySelector("swarmcast-player");
-    const { sightings, playerAt } = window;
+    const { sightings, playerAt, downloaded } = window;
     const muted = player?.shadowRoot?.querySelector("video").muted;
-    return { ...player?.stats, state: player?.state, muted, sightings, playerAt, openedAt: performance.timeOrigin };
+    return {
+      ...player?.stats,
+      state: player?.state,
+      muted,
+      sightings,
+      playerAt,
+      downloaded,
+      openedAt: performance.timeOrigin,
+    };
   });
 
 /** Waits until what the page shows passes `test`, however busy the machine, and returns it. */

@@ -15,7 +15,10 @@ function encode(path, seconds, keyframeSeconds) {
   const bit = (index) =>
     `drawbox=x=iw*${index}/${BARCODE_BITS}:y=ih-16:w=iw/${BARCODE_BITS}:h=16:c=white:t=fill` +
     `:enable='mod(floor(n/${2 ** index}),2)'`;
-  const barcode = ["drawbox=y=ih-16:c=black:t=fill", ...Array.from({ length: BARCODE_BITS }, (_, it) => bit(it))];
+  const barcode = [
+    "drawbox=y=ih-16:c=black:t=fill",
+    ...Array.from({ length: BARCODE_BITS }, (_, it) => bit(it)),
+  ];
   const command = `-nostdin -loglevel error -y -f lavfi -i testsrc2=size=960x540:rate=${FRAMES_PER_S}
     -f lavfi -i sine -t ${seconds} -vf ${barcode.join(",")} -c:v libx264 -preset veryfast -threads 4
     -tune zerolatency -pix_fmt yuv420p -g ${keyframeSeconds * FRAMES_PER_S} -sc_threshold 0

@@ -15,7 +15,11 @@ class Host {
 
   /** Starts a program on this host. It ends when the network does. */
   spawn(command, args, options = {}) {
-    return this.network.spawn("nsenter", ["--net", "--target", this.pid, command, ...args], options);
+    return this.network.spawn(
+      "nsenter",
+      ["--net", "--target", this.pid, command, ...args],
+      options,
+    );
   }
 
   /** IP bytes: `sent` in all, and the `peak` of any sliding second. */

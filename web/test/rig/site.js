@@ -10,12 +10,19 @@ const gzipped = new Map();
 
 createServer((request, response) => {
   const name = normalize(request.url.split("?")[0]).replace(/^\/$/, "index.html");
-  const path = process.argv.slice(2).map((folder) => join(folder, name)).find(existsSync);
+  const path = process.argv
+    .slice(2)
+    .map((folder) => join(folder, name))
+    .find(existsSync);
   const type = COMPRESSED[extname(name)];
   response.setHeader("Access-Control-Allow-Origin", "*");
   if (!path) return response.writeHead(404).end();
   if (!type) return response.setHeader("Cache-Control", "no-store").end(readFileSync(path));
   if (!gzipped.has(path)) gzipped.set(path, gzipSync(readFileSync(path)));
-  const headers = { "Content-Type": type, "Content-Encoding": "gzip", "Cache-Control": "max-age=600" };
+  const headers = {
+    "Content-Type": type,
+    "Content-Encoding": "gzip",
+    "Cache-Control": "max-age=600",
+  };
   response.writeHead(200, headers).end(gzipped.get(path));
 }).listen(80, () => console.log("ready"));

@@ -45,7 +45,10 @@ export async function expectMotion(page) {
   const before = (await until(page, () => true)).sightings.length;
   const seen = await until(page, ({ sightings }) => sightings.length >= before + 10);
   const frames = seen.sightings.map(({ frame }) => frame);
-  assert.deepEqual(frames, frames.toSorted((a, b) => a - b));
+  assert.deepEqual(
+    frames,
+    frames.toSorted((a, b) => a - b),
+  );
   assert(frames.at(-1) > frames[before]);
   assert.equal(page.errors, undefined);
   return seen;

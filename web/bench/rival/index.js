@@ -1,0 +1,43 @@
+// A broadcast by HLS, with p2p-media-loader in the viewers' browsers.
+
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { build } from "esbuild";
+import { scratchFolder, start, startSite } from "../../test/rig/broadcast.js";
+import { playClip } from "../../test/rig/clip.js";
+import { here } from "../../test/rig/network.js";
+
+const SEGMENTER = `-loglevel error -analyzeduration 200k -f mpegts -i - -c copy -f hls -hls_time 1
+  -hls_list_size 12 -hls_flags delete_segments+temp_file`;
+
+/** Bundles the page as a broadcaster would, and returns its folder. */
+export async function buildPage(network) {
+  const folder = scratchFolder(network);
+  const core = here(
+    "../../bench/node_modules/p2p-media-loader-core/dist/p2p-media-loader-core.es.js",
+  );
+  await build({
+    entryPoints: [here("../../bench/rival/page.js")],
+    outfile: `${folder}/page.js`,
+    alias: { "p2p-media-loader-core": core },
+    bundle: true,
+    minify: true,
+  });
+  writeFileSync(
+    `${folder}/index.html`,
+    '<!doctype html><link rel="icon" href="data:,"><body><script src="page.js"></script>',
+  );
+  return folder;
+}
+
+/** One host serves the segments, the tracker and STUN, just as ours does all three. It has no cap. */
+export async function startOrigin(host, frames) {
+  const folder = scratchFolder(host.network);
+  await startSite(host, folder);
+  await once(host.spawn(process.execPath, [here("../../bench/rival/tracker.js")]).stdout, "data");
+  await start(host, ["tracker", `swarmcast://${"00".repeat(32)}@${host.ip}:1`]);
+  const segmenter = host.spawn("ffmpeg", [...SEGMENTER.split(/\s+/), `${folder}/live.m3u8`]);
+  const began = Date.now();
+  playClip(frames, segmenter.stdin, began);
+  return { link: host.ip, began };
+}
