@@ -35,6 +35,8 @@ const MAX_CATCH_UPS: u8 = 8;
 const MAX_BACKLOG: usize = 1_024;
 /// One address range may have a seat for every this many lanes: about one seat in seven.
 const LANES_A_RANGE: usize = 64;
+/// The longest that a keyframe waits for the origin to have a child.
+const KEYFRAME_HOLD: Span = Span::millis(1_500);
 /// How long after the end the origin goes on serving, at least.
 const LINGER: Span = Span::secs(1);
 
@@ -82,6 +84,10 @@ pub struct Origin {
     recording: VecDeque<Generation>,
     /// Durable, and to be sent at the next timer.
     durable: Vec<Generation>,
+    /// Those wait for a child.
+    is_holding: bool,
+    /// It has had a child, or an earlier run.
+    had_audience: bool,
     window: Window,
     supply: Supply,
     tracker: Tracker,
@@ -114,6 +120,8 @@ impl Origin {
             unrecorded: VecDeque::new(),
             recording: VecDeque::new(),
             durable: Vec::new(),
+            is_holding: false,
+            had_audience: config.last_epoch.is_some(),
             window: Window::new(config.max_delay),
             supply,
             tracker: Tracker::new(tracker, now).with_booth(booth),
@@ -203,6 +211,17 @@ impl Origin {
             &self.config.key,
             self.config.fidelity,
         ));
+    }
+
+    /// After an outage it takes viewers a moment to come back. A keyframe sent to nobody in that
+    /// moment would cost the whole swarm its picture until the next.
+    fn awaits_children(&self, now: Instant, generation: &Generation) -> bool {
+        let manifest = generation.manifest();
+        let age = now - (self.epoch_began + manifest.time);
+        manifest.keyframe
+            && self.had_audience
+            && self.supply.leased() == 0
+            && (Span::ZERO..KEYFRAME_HOLD).contains(&age)
     }
 
     fn publish(&mut self, now: Instant, generation: Generation, net: &mut impl Net) {
@@ -325,7 +344,10 @@ impl Role for Origin {
         if now >= self.next_upkeep {
             self.upkeep(now, net);
         }
-        for generation in std::mem::take(&mut self.durable) {
+        self.had_audience |= self.supply.leased() > 0;
+        let ready = self.durable.iter().take_while(|it| !self.awaits_children(now, it)).count();
+        self.is_holding = ready < self.durable.len();
+        for generation in self.durable.drain(..ready).collect::<Vec<_>>() {
             self.publish(now, generation, net);
         }
         self.tracker.on_timer(now, net);
@@ -334,7 +356,11 @@ impl Role for Origin {
     }
 
     fn next_timer(&self) -> Instant {
-        let publish = if self.durable.is_empty() { Instant::NEVER } else { Instant::LONG_AGO };
+        let publish = if self.durable.is_empty() || self.is_holding {
+            Instant::NEVER
+        } else {
+            Instant::LONG_AGO
+        };
         [
             publish,
             self.cutter.deadline(),
