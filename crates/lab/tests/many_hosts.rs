@@ -109,3 +109,23 @@ fn the_simulator_counts_the_origin_as_down_whatever_befalls_its_host_and_no_prom
         assert!(report["stalled"].as_f64() > Some(0.1), "{kind} went unnoticed: {report:#}");
     }
 }
+
+#[test]
+fn a_tight_swarm_has_its_picture_back_from_the_first_keyframe_after_the_origin_returns() {
+    let folder = TempDir::new().unwrap();
+    let scenario = r#"
+        duration_s = 50
+        stream = { bitrate_kbps = 2000 }
+        origin = { cap_kbps = 12_000, region = "here" }
+        network = { loss = 0.05, regions = ["here"], rtt_ms = [[150]] }
+        viewers = [{ name = "all", count = 150, join_s = [0, 8], upload_kbps = [500, 14_000] }]
+    "#;
+    fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
+    for kind in ["crash", "cut"] {
+        let fault = format!("{{ host = 0, kind = '{kind}', start_s = 21, end_s = 27.95 }}");
+        fs::write(folder.path().join("faults.toml"), format!("hosts = 2\nfaults = [{fault}]"))
+            .unwrap();
+        let report = report(folder.path(), "sim scenario.toml --quiet --host-faults faults.toml");
+        assert!(report["served"].as_f64() > Some(0.98), "{kind}: {report:#}");
+    }
+}

@@ -184,7 +184,13 @@ impl Role for Child<'_> {
             lanes: Lanes::ALL.lowest(8),
             wants: Wants { from: have.newest, except: 0 },
             strength: 100,
-            pulls: vec![Pull { seq: have.newest, count: 2, manifest: false, ticket: self.ticket }],
+            pulls: vec![Pull {
+                seq: have.newest,
+                count: 2,
+                manifest: false,
+                backlog: false,
+                ticket: self.ticket,
+            }],
             ..Report::default()
         };
         net.send(link, &Up::Report(report).write(), 0);

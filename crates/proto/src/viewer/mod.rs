@@ -49,6 +49,8 @@ use crate::{GenerationId, Instant, Lanes, LinkId, Manifest, Net, Rate, Role, Spa
 
 /// A manifest older than this, by the newest, is one that the children have had already.
 const NEWS: Span = Span::secs(1);
+/// After a gap of this share of the greatest delay, a viewer starts again at a new keyframe.
+const LONG_OUTAGE: f64 = 0.7;
 
 /// One member of the audience.
 pub struct Viewer {
@@ -263,6 +265,14 @@ impl Viewer {
         }
 
         let restarted = epoch > window.epoch() && self.receiver.is_tuned();
+        // Fetching all that a cut-off origin made meanwhile would starve what it makes now.
+        let is_after_outage = |newest: &Manifest| {
+            manifest.time - newest.time > self.config.max_delay.scaled(LONG_OUTAGE)
+                && seq > newest.id.seq + 1
+        };
+        let resumed = epoch == window.epoch()
+            && self.receiver.is_tuned()
+            && window.newest().is_some_and(is_after_outage);
         if epoch > window.epoch() {
             self.screen.end_epoch(now, window);
             self.receiver.tune_out(&mut self.events);
@@ -272,7 +282,11 @@ impl Viewer {
         }
         self.receiver.window.add_manifest(manifest);
 
-        if restarted {
+        if resumed {
+            self.receiver.tune_out(&mut self.events);
+            self.screen.tune_out();
+        }
+        if restarted || resumed {
             self.tune_in(now, seq, net);
         }
         let outcome = self.receiver.on_manifest(now, seq, &mut self.mesh.suppliers, &mut self.rng);
