@@ -51,6 +51,8 @@ use crate::{GenerationId, Instant, Lanes, LinkId, Manifest, Net, Rate, Role, Spa
 const NEWS: Span = Span::secs(1);
 /// After a gap of this share of the greatest delay, a viewer starts again at a new keyframe.
 const LONG_OUTAGE: f64 = 0.7;
+/// The first that a viewer hears of a new epoch may be this many generations into it.
+const NEWS_LAG: u32 = 8;
 
 /// One member of the audience.
 pub struct Viewer {
@@ -287,7 +289,7 @@ impl Viewer {
             self.screen.tune_out();
         }
         if restarted || resumed {
-            self.tune_in(now, seq, net);
+            self.tune_in(now, if restarted { seq.saturating_sub(NEWS_LAG) } else { seq }, net);
         }
         let outcome = self.receiver.on_manifest(now, seq, &mut self.mesh.suppliers, &mut self.rng);
         outcome.into_iter().for_each(|outcome| self.on_outcome(now, outcome, net));
