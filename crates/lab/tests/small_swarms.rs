@@ -45,7 +45,7 @@ fn assert_watched_undisturbed(report: &Report) {
 /// Returns how often an attacker was shunned.
 #[track_caller]
 fn assert_harmless(behaviour: &str) -> u64 {
-    let attackers = group("attackers", 5, [5, 15], &format!("{HOMES}\nbehaviour = '{behaviour}'"));
+    let attackers = group("attackers", 15, [5, 15], &format!("{HOMES}\nbehaviour = '{behaviour}'"));
     let report = simulate(&[audience(), attackers], None);
     assert_watched_undisturbed(&report);
     report.run.details["shunned"]["polluters"].as_u64().unwrap()
@@ -91,12 +91,13 @@ fn hogs_cost_no_playback() {
 }
 
 #[test]
-fn a_weak_crowd_waits_and_those_already_watching_do_not_suffer() {
+fn most_of_a_weak_crowd_waits_so_that_nobody_who_is_watching_suffers() {
     let crowd = group("crowd", 400, [20, 25], "upload_kbps = [200, 600]");
     let report = simulate(&[audience(), crowd], None);
     assert_watched_undisturbed(&report);
     let admitted = report.figure("groups.crowd.viewers.admitted").flatten().unwrap();
-    assert!((1.0..400.0).contains(&admitted), "{admitted} were admitted");
+    assert!((1.0..200.0).contains(&admitted), "{admitted} were admitted");
+    assert!(report.figure("groups.crowd.on_time").flatten() >= Some(0.99));
 }
 
 #[test]

@@ -27,18 +27,19 @@ const BUFFER: Span = Span::millis(200);
 #[derive(Clone, Copy)]
 struct Bottleneck {
     rate: Rate,
+    buffer: Span,
     free: Instant,
 }
 
 impl Bottleneck {
     fn of(kbps: u64) -> Self {
-        Self { rate: Rate::kbps(kbps), free: at(0) }
+        Self { rate: Rate::kbps(kbps), buffer: BUFFER, free: at(0) }
     }
 
     /// When a message has passed, unless it is dropped.
     fn pass(&mut self, now: Instant, message: &[u8]) -> Option<Instant> {
         let bytes = message.len() + LINK_OVERHEAD + UDP_OVERHEAD;
-        (self.free - now <= BUFFER).then(|| {
+        (self.free - now <= self.buffer).then(|| {
             self.free = self.free.max(now) + self.rate.time_for(bytes as u64);
             self.free
         })
@@ -225,6 +226,15 @@ fn a_sudden_drop_is_followed_and_the_households_queue_drains() {
     home.run(3);
     home.assert_knows_its_uplink(10);
     assert!(home.uplink.free - home.now < BUFFER / 2);
+}
+
+#[test]
+fn a_buffer_too_deep_to_overflow_is_kept_short_all_the_same() {
+    let mut home = Home::busy(10_000, 0.05);
+    (home.uplink.rate, home.uplink.buffer) = (Rate::kbps(6_000), Span::secs(60));
+    home.run(5);
+    home.assert_knows_its_uplink(10);
+    assert!(home.uplink.free - home.now < BUFFER);
 }
 
 #[test]
