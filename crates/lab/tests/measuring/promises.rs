@@ -48,7 +48,8 @@ fn shortened_payloads_are_checked_by_the_start_of_every_block() {
     let source = broadcast.ledger.source();
     // 2,444 bytes make three blocks of 815.
     let starts = [188, 1_003, 1_818].map(|start| source.bytes(start..start + 8)).concat();
-    assert_eq!(check::bytes::expected(source, 188, 2_444, 8), Fingerprint::of(&starts));
+    let issued = Fingerprint::of(&[]);
+    assert_eq!(check::bytes::expected(source, 188, 2_444, 8, issued), Fingerprint::of(&starts));
 }
 
 #[test]
