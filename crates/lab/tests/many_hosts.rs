@@ -111,7 +111,7 @@ fn the_simulator_counts_the_origin_as_down_whatever_befalls_its_host_and_no_prom
 }
 
 #[test]
-fn a_tight_swarm_loses_at_most_a_keyframe_interval_when_the_origin_returns_just_before_a_keyframe() {
+fn a_tight_swarm_has_its_picture_back_from_the_first_keyframe_after_the_origin_returns() {
     let folder = TempDir::new().unwrap();
     let scenario = r#"
         duration_s = 50
@@ -126,8 +126,6 @@ fn a_tight_swarm_loses_at_most_a_keyframe_interval_when_the_origin_returns_just_
         fs::write(folder.path().join("faults.toml"), format!("hosts = 2\nfaults = [{fault}]"))
             .unwrap();
         let report = report(folder.path(), "sim scenario.toml --quiet --host-faults faults.toml");
-        // Two seconds, and what was in flight as it went, of the thirty that a viewer wants.
-        let lost = report["diagnosis"]["mid_stream"].as_f64().unwrap();
-        assert!(lost < 2.5 / 30.0, "{kind}: {report:#}");
+        assert!(report["served"].as_f64() > Some(0.98), "{kind}: {report:#}");
     }
 }
