@@ -181,12 +181,12 @@ impl Role for Child<'_> {
         self.ticket = self.ticket % u8::MAX + 1;
         let report = Report {
             epoch,
-            lanes: Lanes::ALL.lowest(8),
+            lanes: Lanes::ALL,
             wants: Wants { from: have.newest, except: 0 },
             strength: 100,
             pulls: vec![Pull {
                 seq: have.newest,
-                count: 2,
+                count: if self.ticket.is_multiple_of(4) { 8 } else { 2 },
                 manifest: false,
                 backlog: false,
                 ticket: self.ticket,
