@@ -140,6 +140,8 @@ pub struct Manifest {
     pub last: bool,
     /// Its blocks are short enough for browsers.
     pub narrow: bool,
+    /// The origin has hundreds of children, so packets differ from the first hop on.
+    pub broad: bool,
     /// BLAKE3 of its bytes.
     pub hash: [u8; 32],
     /// The origin's signature over all of the above.
@@ -170,7 +172,8 @@ impl Manifest {
             .epoch
             .write(to.u8(u8::from(self.keyframe)
                 | u8::from(self.last) << 1
-                | u8::from(self.narrow) << 2))
+                | u8::from(self.narrow) << 2
+                | u8::from(self.broad) << 3))
             .u32(self.id.seq)
             .uint::<6>(self.time.as_micros() as u64)
             .u16(self.len)
@@ -183,11 +186,12 @@ impl Manifest {
     }
 
     pub(crate) fn read(from: &mut Reader) -> Option<Self> {
-        let flags = from.u8().filter(|&flags| flags < 8)?;
+        let flags = from.u8().filter(|&flags| flags < 16)?;
         Some(Self {
             keyframe: bit(flags, 0),
             last: bit(flags, 1),
             narrow: bit(flags, 2),
+            broad: bit(flags, 3),
             id: GenerationId { epoch: Epoch::read(from)?, seq: from.u32()? },
             time: Span::micros(from.uint::<6>()? as i64),
             len: from.u16()?,

@@ -38,11 +38,11 @@ pub const THIN_LEASE: u8 = 4;
 /// How many suppliers a viewer keeps.
 pub const SUPPLIERS: usize = 12;
 /// The share of an uplink that newcomers may lease up to.
-pub const NEWCOMER_LOAD: f32 = 0.89;
+pub const NEWCOMER_LOAD: f32 = 0.92;
 /// The share that current viewers may lease up to. The rest is for repairs.
-pub const VIEWER_LOAD: f32 = 0.91;
+pub const VIEWER_LOAD: f32 = 0.95;
 /// Above this share, leases are taken back.
-pub const OVERLOAD: f32 = 0.97;
+pub const OVERLOAD: f32 = 1.00;
 /// A supplier of viewers behind symmetric NATs leases to others only below the first share, and
 /// above the second takes back all but a lane from them (journal/15-nat.md).
 pub const YIELD_LOAD: (f32, f32) = (0.55, 0.8);
@@ -62,6 +62,10 @@ pub const SEED_LEASE: u8 = 8;
 /// A generation's first packets wait this long for others to mix with. Sent on at once, the few
 /// that left the origin first would flood the mesh, and a quarter of all packets would be useless.
 pub const HOLD: Span = Span::millis(100);
+/// An origin that can carry this many streams has so many children that its leases can be thin...
+pub const BROAD_ORIGIN: f64 = 100.0;
+/// ...and this share of the hold is enough.
+pub const BROAD_HOLD: f64 = 0.35;
 /// Above this rank nothing is held: one round of pushes goes for every [`MIX_STEP`] more.
 pub const MIX_LEAD: u8 = 8;
 /// See [`MIX_LEAD`].
@@ -88,6 +92,10 @@ pub const PULL_SHARE: f32 = 0.5;
 pub const WARY_PULL_SHARE: f32 = 4.0;
 /// Pushes that are still missing this long after the last progress are written off.
 pub const PUSH_PATIENCE: Span = Span::millis(200);
+/// With no holder in sight and no progress for this long, a viewer pulls from suppliers' parts...
+pub const STALL: Span = Span::millis(150);
+/// ...but only this often: if the origin sent too little, they have nothing new either.
+pub const SIDEWAYS_ROUNDS: u8 = 3;
 /// A viewer pulls no faster than this many times the stream's rate, to spare its downlink.
 pub const CATCH_UP: f64 = 3.5;
 
@@ -130,7 +138,7 @@ pub const DELAY_DECAY: f64 = 0.04;
 // Admission (journal/14-admission.md)
 
 /// A viewer that uploads less than it watches is admitted while the swarm's load is below this...
-pub const ADMIT_LOAD: f64 = 0.82;
+pub const ADMIT_LOAD: f64 = 0.86;
 /// ...plus up to this much for its strength and its wait.
 pub const ADMIT_PRIORITY: f64 = 0.05;
 /// Above this load, if viewers are starving, the newest weak ones are shed.

@@ -16,7 +16,7 @@ use crate::generation::blocks_for;
 use crate::supply::Supply;
 use crate::ticket::{Booth, Door, Inspector};
 use crate::tracker::Seat;
-use crate::tuning::{STRONG, UPKEEP};
+use crate::tuning::{BROAD_ORIGIN, STRONG, UPKEEP};
 use crate::window::Window;
 use crate::wire::{Postcard, Up};
 use crate::{
@@ -199,6 +199,7 @@ impl Origin {
             bitrate: self.cutter.bitrate(now).min(Manifest::MAX_BITRATE),
             keyframe: cut.keyframe,
             narrow: cut.narrow,
+            broad: self.is_broad(),
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
@@ -232,7 +233,7 @@ impl Origin {
             self.supply.begin_epoch(now, &manifest, net);
         }
         let seq = manifest.id.seq;
-        self.supply.start_wave(now, seq, blocks_for(manifest.len, manifest.narrow));
+        self.supply.start_wave(now, seq, blocks_for(manifest.len, manifest.narrow), &self.window);
         self.window.add_manifest(manifest);
         self.window.add_generation(generation);
         self.supply.on_verified(now, seq, &self.window, net);
@@ -255,9 +256,16 @@ impl Origin {
         }
     }
 
+    fn is_broad(&self) -> bool {
+        self.config.cap.ratio(self.window.bitrate()) >= BROAD_ORIGIN
+    }
+
     /// Thin leases to many viewers spread a generation fastest.
     fn seats(&self) -> usize {
-        (self.supply.lanes() as usize / usize::from(Cadence::of(self.window.bitrate()).seed)).max(1)
+        let cadence = Cadence::of(self.window.bitrate());
+        (self.supply.lanes() as usize
+            / usize::from(if self.is_broad() { cadence.thin } else { cadence.seed }))
+        .max(1)
     }
 
     fn upkeep(&mut self, now: Instant, net: &mut impl Net) {

@@ -202,9 +202,12 @@ impl Supply {
     }
 
     /// Starts to push a generation, of which something has just arrived.
-    pub fn start_wave(&mut self, now: Instant, seq: u32, blocks: usize) {
+    pub fn start_wave(&mut self, now: Instant, seq: u32, blocks: usize, window: &Window) {
         if self.status.wary == 0 {
-            self.waves.start(now + self.children.ledger.cadence.hold, seq, blocks);
+            let broad = window.newest().is_some_and(|newest| newest.broad);
+            let hold =
+                self.children.ledger.cadence.hold.scaled(if broad { BROAD_HOLD } else { 1.0 });
+            self.waves.start(now + hold, seq, blocks);
         }
     }
 
@@ -243,9 +246,10 @@ impl Supply {
         now: Instant,
         link: LinkId,
         up: &Up,
-        window: &Window,
+        stock: &impl Stock,
         net: &mut impl Net,
     ) -> bool {
+        let window = stock.window();
         if let Up::Report(Report { pass: Some(shown), .. }) = up {
             self.on_pass(now, link, shown, net);
         }
@@ -257,7 +261,7 @@ impl Supply {
         }
         child.quiet_at = quiet_at;
         match up {
-            Up::Report(report) => self.on_report(now, link, report, window, net),
+            Up::Report(report) => self.on_report(now, link, report, stock, net),
             Up::Probe(probe) => self.on_probe(now, link, *probe),
             Up::Tune(tenths) => {
                 self.on_tune(now, link, Span::millis(100) * i64::from(*tenths), window, net)
@@ -296,9 +300,10 @@ impl Supply {
         now: Instant,
         link: LinkId,
         report: &Report,
-        window: &Window,
+        stock: &impl Stock,
         net: &mut impl Net,
     ) {
+        let window = stock.window();
         let renegotiated = self.children.update(link, report);
         if report.epoch != self.status.epoch
             && let Some(newest) = window.newest()
@@ -317,7 +322,11 @@ impl Supply {
             let Some(child) = self.children.get_mut(link).filter(|_| pull.count > 0) else {
                 continue;
             };
-            let held = seq.filter(|&seq| window.generation(seq).is_some());
+            let held = seq.filter(|&seq| {
+                window.generation(seq).is_some()
+                    || (pull.count <= REPAIR
+                        && stock.partial(seq).is_some_and(|mix| mix.is_half_full()))
+            });
             if held.is_some_and(|seq| self.pulls.accept(now, link, seq, pull, &mut child.allowance))
             {
                 self.wake = self.wake.min(now);

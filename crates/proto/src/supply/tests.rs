@@ -94,7 +94,7 @@ impl Shop {
         let generation = full_generation(1);
         let (layout, blocks) = generation.blocks().unwrap();
         if self.store.arriving.is_none() {
-            self.supply.start_wave(self.now, 1, MAX_BLOCKS);
+            self.supply.start_wave(self.now, 1, MAX_BLOCKS, &self.store.window);
         }
         let decoder = self.store.arriving.get_or_insert_with(|| Decoder::new(layout.shape));
         for (index, block) in blocks.chunks(layout.block_len()).enumerate().take(rank) {
@@ -107,7 +107,7 @@ impl Shop {
     /// Generation `seq` is verified, all at once unless it was arriving.
     fn publish(&mut self, seq: u32) {
         if self.store.arriving.take().is_none() {
-            self.supply.start_wave(self.now, seq, MAX_BLOCKS);
+            self.supply.start_wave(self.now, seq, MAX_BLOCKS, &self.store.window);
         }
         verify(&mut self.store.window, full_generation(seq));
         self.supply.on_verified(self.now, seq, &self.store, &mut self.net);

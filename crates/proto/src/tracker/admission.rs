@@ -12,6 +12,10 @@ const FULL_PRIORITY_WAIT_S: f64 = 30.0;
 const PATIENCE_S: u16 = 30;
 /// With all its viewers falling behind, a swarm's load is taken to be this much above their figures.
 const STRAIN: f64 = 0.4;
+/// The origin's rate is known and steady, so it needs less of the margin that viewers' uplinks do.
+const CERTAINTY: f64 = 1.08;
+/// One uplink may fall this far short; among many, such shortfalls cancel out.
+const WOBBLE: f64 = 0.9;
 /// Nobody is shed unless this share of viewers say that they are falling behind.
 const STARVING_SHARE: f64 = 0.1;
 /// The weight of one upkeep in the rates below, which makes them averages over two seconds.
@@ -37,9 +41,11 @@ impl Admission {
     }
 
     fn load(&self, viewers: usize, census: Census) -> f64 {
+        let dependable = 1.0 - WOBBLE / ((census.viewers + 1) as f64).sqrt();
         let strain = 1.0 + STRAIN * census.starving as f64 / (census.viewers + 10) as f64;
         strain * viewers as f64 * f64::from(LANES)
-            / (census.capacity + u64::from(self.origin_capacity)).max(1) as f64
+            / (census.capacity as f64 * dependable + f64::from(self.origin_capacity) * CERTAINTY)
+                .max(1.0)
     }
 
     /// Whether a viewer brings more upload than it takes.
@@ -82,8 +88,8 @@ impl Admission {
 
     /// Whether a current viewer must go, so that the others can watch.
     pub fn sheds(&self, caller: &Caller, census: Census) -> bool {
-        // A separate tracker cannot count the origin's upload, which may be most of a small swarm's.
-        (self.origin_capacity > 0 || !caller.fed_by_origin)
+        // A separate tracker cannot count the origin's upload or the relays', so it must not judge.
+        self.origin_capacity > 0
             && f64::from(caller.age_s) < self.shed_age_s
             && !Self::gives_more(caller)
             && self.load(census.viewers, census) > SHED_LOAD

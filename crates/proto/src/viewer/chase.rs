@@ -8,7 +8,7 @@ use rand::Rng;
 use super::assembly::Assembly;
 use super::errand::{Errand, Means, SERVICE};
 use super::suppliers::{MAX_SUPPLIERS, Mask, Suppliers, slots};
-use crate::tuning::{PUSH_PATIENCE, REPAIR};
+use crate::tuning::{PUSH_PATIENCE, REPAIR, SIDEWAYS_ROUNDS, STALL};
 use crate::wire::{Label, Pull, ShortSeq, Up};
 use crate::{Instant, Lanes, Net, Span};
 
@@ -47,6 +47,7 @@ pub(super) struct Chase {
     pub progress: Instant,
     pub next_review: Instant,
     next_manifest_request: Instant,
+    sideways_rounds: u8,
     pushed: [Pushed; MAX_SUPPLIERS],
     pulls: Vec<Errand>,
 }
@@ -65,6 +66,7 @@ impl Chase {
             progress: now,
             next_review: Instant::NEVER,
             next_manifest_request: now,
+            sideways_rounds: 0,
             pushed: Default::default(),
             pulls: Vec::new(),
         }
@@ -82,9 +84,7 @@ impl Chase {
     ) {
         let grace = suppliers.jitter.grace();
         self.progress = now;
-        if self.holders != 0 {
-            self.next_review = now + grace;
-        }
+        self.next_review = now + if self.holders == 0 { STALL } else { grace };
         if label.ticket == 0 {
             let pushed = &mut self.pushed[slot];
             pushed.useful = pushed.useful.saturating_add(useful.into());
@@ -163,7 +163,7 @@ impl Chase {
             if self.holders != 0 {
                 self.next_review = now + PUSH_PATIENCE;
             }
-            return;
+            return self.pull_sideways(now, means);
         }
         if !has_manifest {
             self.request_manifest(now, holders, means);
@@ -180,6 +180,35 @@ impl Chase {
         };
         if missing > pulled + pushed {
             self.pull(now, (missing - pulled - pushed) as u8, holders, means);
+        }
+    }
+
+    /// When every viewer lacks a few packets, as after a mass failure, nobody can verify. But each
+    /// lacks different ones, so a little from each supplier's part completes ours.
+    fn pull_sideways(&mut self, now: Instant, means: &mut Means<impl Rng>) {
+        let Some(assembly) = self.assembly.as_ref().filter(|it| !it.has_failed() && !means.wary)
+        else {
+            return;
+        };
+        let missing = assembly.missing();
+        if 2 * missing > assembly.layout().shape.blocks() || self.sideways_rounds == SIDEWAYS_ROUNDS
+        {
+            return;
+        }
+        if now < self.progress + STALL {
+            return self.wake_by(self.progress + STALL);
+        }
+        let mut wanted = missing.saturating_sub(self.pulls_coming(now, means.suppliers)) as u8;
+        let mut others = means.suppliers.select(|it| it.is_live(now) && it.proven);
+        self.sideways_rounds += u8::from(wanted > 0);
+        while wanted > 0
+            && let Some(slot) = means.best(1, others, self.tried)
+            && let Some(errand) = means.place(slot, self.seq, wanted.min(REPAIR - 1))
+        {
+            others &= !(1 << slot);
+            wanted -= errand.coming;
+            self.wake_by(errand.due);
+            self.pulls.push(errand);
         }
     }
 

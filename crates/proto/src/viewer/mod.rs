@@ -299,7 +299,7 @@ impl Viewer {
     fn on_outcome(&mut self, now: Instant, outcome: Outcome, net: &mut impl Net) {
         let (seq, supply) = (outcome.seq, &mut self.upload.supply);
         if let Some(blocks) = outcome.began.filter(|_| seq >= self.screen.live_from()) {
-            supply.start_wave(now, seq, blocks);
+            supply.start_wave(now, seq, blocks, &self.receiver.window);
         }
         if let Some(generation) = outcome.verified {
             supply.on_verified(now, seq, &self.receiver, net);
@@ -316,7 +316,7 @@ impl Viewer {
 
     fn on_up(&mut self, now: Instant, link: LinkId, up: &Up, net: &mut impl Net) {
         let supply = &mut self.upload.supply;
-        if !supply.on_message(now, link, up, &self.receiver.window, net) {
+        if !supply.on_message(now, link, up, &self.receiver, net) {
             return;
         }
         match *up {

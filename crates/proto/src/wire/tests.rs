@@ -46,7 +46,7 @@ prop_compose! {
         (seq, len, keyframe, last, hash, signature) in any::<(u32, u16, bool, bool, [u8; 32], Signature)>(),
     ) -> Manifest {
         let (id, bitrate) = (GenerationId { epoch, seq }, Rate::bytes_per_sec(rate));
-        Manifest { id, time, len, bitrate, keyframe, last, narrow, hash, signature }
+        Manifest { id, time, len, bitrate, keyframe, last, narrow, broad: id.seq % 2 == 1, hash, signature }
     }
 }
 

@@ -145,7 +145,7 @@ impl Home {
                 upload.supply.begin_epoch(now, generation.manifest(), net);
             }
             verify(window, generation);
-            upload.supply.start_wave(now, seq, MAX_BLOCKS);
+            upload.supply.start_wave(now, seq, MAX_BLOCKS, window);
             upload.supply.on_verified(now, seq, window, net);
         }
         if now.as_micros() % UPKEEP.as_micros() == 0 {
