@@ -25,6 +25,7 @@ spec:
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
           ports:
             - {name: swarm, containerPort: 7351, protocol: UDP}
+            - {name: browsers, containerPort: 7351}
             - {name: metrics, containerPort: 7391}
           livenessProbe: {httpGet: {path: /healthz, port: metrics}, periodSeconds: 5}
           # No CPU limit: throttling would hold packets for tens of milliseconds.
