@@ -15,8 +15,11 @@ key, so a wrong key must be refused, and the code that a stranger can reach must
 
 I took `rml_rtmp` and fenced it. A stranger may send 12 KiB, on a thread with a 16 MiB stack; with that limit
 lifted, the test's nested command overflowed the stack and killed the origin. At most 64 strangers are kept, and the
-oldest is dropped for a new one, so idle connections cannot keep the encoder out. Messages go to ffmpeg as FLV, to be
-repacked as MPEG-TS. ffmpeg and GStreamer have both published this way; OBS itself has not been tried.
+oldest is dropped for a new one, so idle connections cannot keep the encoder out. At first that list kept refused
+connections open, and a stranger that was still writing hung; one run of the test in about fifteen showed it.
+
+Messages go to ffmpeg as FLV, to be repacked as MPEG-TS. ffmpeg and GStreamer have both published this way; OBS
+itself has not been tried.
 
 ## SRT
 

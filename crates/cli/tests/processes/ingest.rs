@@ -1,9 +1,10 @@
 //! Real ffmpeg publishes in each way that the origin offers, and plays what a viewer serves.
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
+use std::time::{Duration, Instant};
 
 use crate::rig::*;
 
@@ -89,7 +90,7 @@ fn udp_is_taken_and_players_outlast_the_encoder() {
 
 #[test]
 fn an_mp4_is_broadcast_whole_at_its_own_pace_without_being_re_encoded() {
-    let (rig, began) = (Rig::new(), std::time::Instant::now());
+    let (rig, began) = (Rig::new(), Instant::now());
     let footage = Footage::shoot(&rig, 1);
     let shot = began.elapsed();
     rig.spawn(&format!("{ORIGIN} --input take-1.mp4")).succeeds();
@@ -112,8 +113,9 @@ fn strangers_on_the_rtmp_port_keep_no_encoder_out_and_the_broadcast_ends_after_i
     let _silent: Vec<_> = (0..100).map(|_| connect()).collect();
     for depth in [2_000, 1_000_000] {
         let mut stranger = connect();
-        // It is cut off in mid-sentence, if all is well.
-        let _ = stranger.write_all(&nested_command(depth));
+        stranger.set_write_timeout(Some(Duration::from_secs(60))).unwrap();
+        let outcome = stranger.write_all(&nested_command(depth)).map_err(|error| error.kind());
+        assert_ne!(outcome, Err(ErrorKind::WouldBlock), "it was neither read nor cut off");
         let _ = stranger.shutdown(std::net::Shutdown::Write);
         let _ = stranger.read_to_end(&mut Vec::new());
     }

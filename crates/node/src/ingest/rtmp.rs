@@ -5,7 +5,7 @@ use std::error::Error;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::ChildStdin;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -37,10 +37,11 @@ struct Server {
     callers: Mutex<Callers>,
 }
 
+/// Held weakly, so that a connection is closed as soon as its thread is done with it.
 #[derive(Default)]
 struct Callers {
-    strangers: VecDeque<Arc<TcpStream>>,
-    publisher: Option<Arc<TcpStream>>,
+    strangers: VecDeque<Weak<TcpStream>>,
+    publisher: Option<Weak<TcpStream>>,
 }
 
 pub fn listen(address: SocketAddr, key: String, door: Door) -> Result<SocketAddr, IngestError> {
@@ -68,31 +69,30 @@ impl Server {
     fn greet(self: &Arc<Self>, stream: TcpStream, peer: SocketAddr) -> io::Result<()> {
         let stream = Arc::new(stream);
         let strangers = &mut self.callers().strangers;
-        strangers.retain(|stranger| Arc::strong_count(stranger) > 1);
+        strangers.retain(|stranger| stranger.strong_count() > 0);
         if strangers.len() >= MOST_STRANGERS {
             hang_up(strangers.pop_front());
         }
-        strangers.push_back(stream.clone());
+        strangers.push_back(Arc::downgrade(&stream));
         let mut caller = Caller { server: self.clone(), stream, peer, read: 0, repacker: None };
         let thread = thread::Builder::new().stack_size(STACK_BYTES);
         thread.spawn(move || {
             // A publisher's leaving is reported when its stream ends, and a stranger's is no news.
             let _ = caller.serve();
-            hang_up(Some(caller.stream));
         })?;
         Ok(())
     }
 
     /// Whoever showed the key last publishes: the one before may be a connection that has died.
     fn promote(&self, stream: &Arc<TcpStream>) {
-        let mut callers = self.callers();
-        callers.strangers.retain(|stranger| !Arc::ptr_eq(stranger, stream));
-        hang_up(callers.publisher.replace(stream.clone()));
+        let (mut callers, stream) = (self.callers(), Arc::downgrade(stream));
+        callers.strangers.retain(|stranger| !stranger.ptr_eq(&stream));
+        hang_up(callers.publisher.replace(stream));
     }
 }
 
-fn hang_up(stream: Option<Arc<TcpStream>>) {
-    let _ = stream.map(|stream| stream.shutdown(Shutdown::Both));
+fn hang_up(stream: Option<Weak<TcpStream>>) {
+    let _ = stream.and_then(|it| it.upgrade()).map(|it| it.shutdown(Shutdown::Both));
 }
 
 struct Caller {
