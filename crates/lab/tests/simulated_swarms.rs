@@ -27,6 +27,16 @@ fn swarms_keep_every_promise_under_random_faults_and_recover_afterwards() {
 }
 
 #[test]
+fn browsers_carry_a_stream_over_links_that_each_take_a_fifth_of_it() {
+    let tabs = SMALL_SWARM.replace("count = 20", "count = 40, transport = 'webrtc'");
+    let [native, tabs] = [SMALL_SWARM, &tabs].map(|it| simulate(it, Default::default()));
+    let figure = |report: &Report, key| report.figure(key).flatten().unwrap();
+    assert_eq!(tabs.violations.total(), 0);
+    assert!(figure(&tabs, "on_time") >= 0.99, "{}", figure(&tabs, "on_time"));
+    assert!(figure(&tabs, "wire_cost") > figure(&native, "wire_cost") + 0.1);
+}
+
+#[test]
 fn one_seed_gives_one_report_whatever_the_number_of_threads() {
     let on = |threads| {
         let options = sim::Options { threads: NonZeroUsize::new(threads), ..Default::default() };

@@ -46,6 +46,11 @@ impl Actor {
         Self { tactic, viewer: Viewer::new(config, now) }
     }
 
+    /// See [`Viewer::in_tab`].
+    pub fn in_tab(self) -> Self {
+        Self { viewer: self.viewer.in_tab(), ..self }
+    }
+
     /// See [`Viewer::poll_event`].
     #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {

@@ -20,7 +20,7 @@ use hyper::{Method, StatusCode, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use swarmcast_proto::Rate;
 use swarmcast_proto::link::postcard_in;
-use swarmcast_proto::webrtc::{Reply, Request, is_signal, tab_address};
+use swarmcast_proto::webrtc::{MAIL_SHARE, Reply, Request, is_signal, tab_address};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -33,8 +33,7 @@ use self::places::Shares;
 pub use self::tls::Tls;
 use crate::Egress;
 
-/// The most of a cap that mail may take, and that the page's files may.
-const MAIL_SHARE: f64 = 0.35;
+/// The most of a cap that the page's files may take.
 const FILE_SHARE: f64 = 0.15;
 
 const LONGEST_BODY: usize = 16 << 10;

@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use swarmcast_proto::link::{Transmit, postcard_in};
-use swarmcast_proto::webrtc::{Step, Switchboard, is_signal, is_tab};
+use swarmcast_proto::webrtc::{STUN_SHARE, Step, Switchboard, is_signal, is_tab};
 use swarmcast_proto::{Instant, Rate, Span};
 
 use self::acquaintances::Acquaintances;
@@ -27,8 +27,6 @@ use crate::{Egress, Socket, Udp, clock};
 
 /// How often channels' timers are looked at.
 const UPKEEP: Span = Span::millis(25);
-/// The share of a cap for telling tabs their addresses, which anyone may ask for.
-const STUN_SHARE: f64 = 0.05;
 
 /// A socket, with data channels on the same port and, for a tracker, a gateway beside it.
 pub struct WebRtc<S = Udp> {

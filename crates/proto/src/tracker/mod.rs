@@ -6,6 +6,7 @@ mod quota;
 mod ration;
 mod relays;
 mod survey;
+mod tabs;
 
 use std::net::SocketAddr;
 
@@ -20,7 +21,7 @@ pub use self::survey::Audience;
 use self::survey::Survey;
 use crate::ticket::{Booth, Gate, Inspector};
 use crate::tuning::{LANES, STRONG, UPKEEP};
-use crate::webrtc::{LONGEST_HOLD, is_tab};
+use crate::webrtc::is_tab;
 use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Verdict};
 use crate::{Fidelity, Instant, LinkId, LinkKey, Net, Rate, Role, Span, StreamKey, UDP_OVERHEAD};
 
@@ -32,13 +33,6 @@ const ROUTINE_SHARE: f64 = 0.08;
 const ROUTINE_REPLY_LEN: u64 = 45;
 /// However large the budget, adverts are asked for no faster than this, a second.
 const MAX_ROUTINE_RATE: f64 = 40_000.0;
-
-/// An advert over HTTP costs this many times one over UDP.
-const MAIL_COST: usize = 12;
-/// A tab waits for offers just after it advertises, so it is handed out only while one would reach it.
-const MAIL_WINDOW: Span = Span::micros(LONGEST_HOLD.as_micros() * 3 / 4);
-/// Long enough for its connection to close between adverts.
-const LEAST_MAIL_INTERVAL: Span = Span::secs(3);
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -176,6 +170,7 @@ impl Tracker {
         let postcard = postcard.write();
         net.post(to, &postcard);
         self.ration.spend(postcard.len() + 1 + UDP_OVERHEAD);
+        self.ration.set_aside(if is_tab(to) { tabs::LETTER_BYTES } else { 0 });
     }
 
     pub(crate) fn handle(
@@ -273,7 +268,7 @@ impl Tracker {
 
     fn advert_interval(&self) -> Span {
         let census = self.pool.census();
-        let cost = census.viewers + census.tabs * (MAIL_COST - 1);
+        let cost = census.viewers + census.tabs * (tabs::ADVERT_COST - 1);
         self.routine_interval(cost as f64, Span::secs(2))
     }
 
@@ -286,7 +281,7 @@ impl Tracker {
         standing: Standing,
     ) -> Answer {
         let by_mail = is_tab(from) && !(caller.fed_by_origin && self.origin.is_some());
-        let again_in = self.advert_interval().max(LEAST_MAIL_INTERVAL * i64::from(by_mail));
+        let again_in = self.advert_interval().max(tabs::LEAST_ADVERT_INTERVAL * i64::from(by_mail));
         let mut answer = Answer {
             token: caller.token,
             verdict: Verdict::Noted,
@@ -301,7 +296,7 @@ impl Tracker {
         } else {
             self.pool.advertise(now, from, caller, advert, again_in);
             if by_mail {
-                self.pool.withdraw_at(from, now + MAIL_WINDOW);
+                self.pool.withdraw_at(from, now + tabs::OFFER_WINDOW);
             }
             if standing == Standing::Proven && self.pool.contains(from) {
                 answer.origin = self.invite(caller);
@@ -335,6 +330,8 @@ impl Tracker {
             suppliers: vec![],
             relays: 0,
         };
+        let spent = self.ration.egress().ratio(self.ration.budget());
+        let thrifty = tabs::calls_for_thrift(from, self.pool.census(), spent);
         let count = if verdict == Verdict::Admitted {
             if !relay {
                 self.pool.reserve(now, from, caller);
@@ -343,14 +340,17 @@ impl Tracker {
             if counts && self.pool.contains(from) && !self.is_crowded() {
                 answer.origin = self.invite(caller);
             }
-            count.min(Answer::MAX_SUPPLIERS)
+            answer.again_in = if thrifty { tabs::REST.0 } else { Span::ZERO };
+            count.min(if thrifty { tabs::few_suppliers(caller) } else { Answer::MAX_SUPPLIERS })
         } else {
             let patience = Span::millis(100) * i64::from(caller.age_s.clamp(3, 50));
-            answer.again_in = self.routine_interval(self.admission.queued(), patience);
+            let (cost, patience) =
+                if thrifty { (tabs::REFUSAL_COST, tabs::REST.1) } else { (1.0, patience) };
+            answer.again_in = self.routine_interval(self.admission.queued() * cost, patience);
             if counts {
                 self.admission.turn_away(answer.again_in);
             }
-            usize::from(caller.strength.is_none()) * 2
+            usize::from(caller.strength.is_none()) * if thrifty { 1 } else { 2 }
         };
         let (lease, rng) = (counts && verdict == Verdict::Admitted, &mut self.rng);
         let quota = if relay { count } else { self.relays.quota(count, self.pool.census()) };
@@ -358,7 +358,9 @@ impl Tracker {
         answer.relays = suppliers.len().min(15) as u8;
         suppliers.extend(self.pool.draw(now, from, caller, count - suppliers.len(), lease, rng));
         for supplier in suppliers {
-            if supplier.nat != Nat::Open && !is_tab(from) && !is_tab(supplier.contact.address) {
+            if is_tab(from) || is_tab(supplier.contact.address) {
+                self.ration.set_aside(tabs::CALL_BYTES);
+            } else if supplier.nat != Nat::Open {
                 let introduction = Postcard::Introduce { token: supplier.token, viewer: from };
                 self.post(supplier.contact.address, &introduction, net);
             }

@@ -109,7 +109,7 @@ fn band_of(caller: &Caller) -> u8 {
 
 /// How much a caller is to be matched with each viewer on a shelf. Open viewers are the only ones
 /// that those behind a symmetric NAT can reach, so the two are kept for each other.
-fn affinity(caller: &Caller, shelf: usize, census: Census) -> f32 {
+fn affinity(caller: &Caller, shelf: usize, census: Census, in_tab: bool) -> f32 {
     let spoken_for =
         (census.symmetric * usize::from(LANES)) as f32 / census.open_capacity.max(1) as f32;
     let reach = match (caller.nat, Nat::ALL[shelf / BANDS]) {
@@ -119,6 +119,9 @@ fn affinity(caller: &Caller, shelf: usize, census: Census) -> f32 {
         _ => 1.0,
     };
     let nearness = match usize::from(band_of(caller)).abs_diff(shelf % BANDS) {
+        // What a link between browsers can carry falls with its round trip.
+        0 if in_tab => 150.0,
+        1 if in_tab => 12.0,
         0 => 6.0,
         1 => 3.0,
         _ => 1.0,
@@ -275,7 +278,7 @@ impl Pool {
     ) -> Vec<Entry> {
         let mut drawn: Vec<Entry> = Vec::with_capacity(count);
         let mut weights: [f32; SHELVES] = std::array::from_fn(|shelf| {
-            self.shelves[shelf].len() as f32 * affinity(caller, shelf, self.census)
+            self.shelves[shelf].len() as f32 * affinity(caller, shelf, self.census, is_tab(address))
         });
         // A new viewer behind a NAT learns which kind it is from an open supplier.
         let mut open_only = weights;

@@ -124,6 +124,11 @@ impl Ration {
         self.spent += bytes;
     }
 
+    /// Sets aside what the driver is going to send on account of an answer.
+    pub fn set_aside(&mut self, bytes: usize) {
+        self.allowance.take(bytes as f32);
+    }
+
     pub fn upkeep(&mut self) {
         let latest = Rate::of(std::mem::take(&mut self.spent), UPKEEP);
         self.egress = Rate::bytes_per_sec(

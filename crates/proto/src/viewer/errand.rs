@@ -69,7 +69,8 @@ impl<R: Rng> Means<'_, R> {
     pub fn best(&mut self, count: u8, holders: Mask, tried: Mask) -> Option<usize> {
         let mut expected_ms = |slot: usize, supplier: &Supplier| {
             let able = |status: &Status| {
-                count == 0 || (status.spare > 0 && self.now >= supplier.busy_until)
+                let has_room = supplier.narrows.as_ref().is_none_or(|narrows| narrows.has_room());
+                count == 0 || (status.spare > 0 && self.now >= supplier.busy_until && has_room)
             };
             let status = supplier.status.filter(able)?;
             let shortfall = f32::from(count.saturating_sub(status.spare)) / f32::from(count.max(1));
@@ -94,6 +95,7 @@ impl<R: Rng> Means<'_, R> {
         let status = supplier.status.as_mut()?;
         let is_repair = count <= REPAIR;
         let count = if is_repair { count } else { count.min(status.spare) };
+        let count = supplier.narrows.as_mut().map_or(count, |narrows| narrows.allow(count));
         status.spare = status.spare.saturating_sub(count).max(is_repair.into());
         supplier.ticket = supplier.ticket % u8::MAX + 1;
         let (ticket, backlog) = (supplier.ticket, seq < self.outlook.live_from);

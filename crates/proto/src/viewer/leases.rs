@@ -8,8 +8,14 @@ use crate::{Instant, Lanes, Span};
 const HYSTERESIS: f32 = 0.9;
 /// A new supplier has this long to give something.
 const TRIAL: Span = Span::millis(1_200);
+/// A data channel is slow to open and dear to replace, so its supplier has this long.
+const CHANNEL_TRIAL: Span = Span::secs(3);
 /// A supplier that ignores this many pulls in a row is replaced.
 const MAX_STRIKES: u8 = 4;
+
+fn trial(supplier: &Supplier) -> Span {
+    if supplier.by_channel { CHANNEL_TRIAL } else { TRIAL }
+}
 
 /// Asked of a supplier before it has said what it can give.
 fn opening_bid(thin: u8) -> u8 {
@@ -33,7 +39,7 @@ fn cost(supplier: &Supplier, nth: u8, thin: u8) -> f32 {
 }
 
 fn limit(supplier: &Supplier, now: Instant, dialling: bool, thin: u8) -> u8 {
-    match supplier.status {
+    let offered = match supplier.status {
         None if supplier.linked && now - supplier.since < TRIAL / 2 => opening_bid(thin),
         Some(status)
             if supplier.is_live(now) && (dialling || !supplier.proven) && !supplier.is_origin =>
@@ -42,7 +48,8 @@ fn limit(supplier: &Supplier, now: Instant, dialling: bool, thin: u8) -> u8 {
         }
         Some(status) if supplier.is_live(now) => status.limit,
         _ => 0,
-    }
+    };
+    supplier.narrows.as_ref().map_or(offered, |narrows| offered.min(narrows.lanes))
 }
 
 /// Gives back what suppliers will not grant, finds homes for free lanes, and moves a few to better ones.
@@ -111,7 +118,7 @@ pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
     let (mut counted, mut leased, mut thinly) = (0, 0, 0);
     let (demand, thin) = (suppliers.demand().count(), suppliers.cadence.thin);
     for (_, supplier) in suppliers.iter() {
-        let hopeful = supplier.status.is_none() && now - supplier.since < TRIAL / 2;
+        let hopeful = supplier.status.is_none() && now - supplier.since < trial(supplier) / 2;
         let lanes = if hopeful { opening_bid(thin) } else { supplier.lanes.count() };
         counted += usize::from(hopeful || supplier.is_live(now));
         leased += lanes;
@@ -129,7 +136,7 @@ pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
 /// either has nothing to give or is not needed.
 pub(super) fn dispensable(suppliers: &Suppliers, now: Instant) -> Option<usize> {
     let tried =
-        suppliers.iter().filter(|(_, it)| it.linked && !it.is_origin && now - it.since > TRIAL);
+        suppliers.iter().filter(|(_, it)| it.linked && !it.is_origin && now - it.since > trial(it));
     let count = suppliers.iter().count();
     let mean = suppliers.iter().map(|(_, it)| it.delivery).sum::<f32>() / count as f32;
     let bad =

@@ -223,7 +223,7 @@ impl Membership {
             (line.interval, line.next_advert) = (again_in, line.advertised + again_in);
         } else {
             self.unanswered = 0;
-            self.next_ask = now + ASK_PAUSE.0 * (1 + i64::from(self.repeats) / 4);
+            self.next_ask = now + again_in.max(ASK_PAUSE.0 * (1 + i64::from(self.repeats) / 4));
         }
         let turned_away = matches!(answer.verdict, Verdict::Queued(_) | Verdict::Full);
         let no_help = answer.suppliers.len() < 2 || self.is_stuck();

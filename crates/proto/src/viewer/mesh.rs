@@ -153,6 +153,7 @@ impl Mesh {
     pub fn upkeep(&mut self, now: Instant, bitrate: Rate, net: &mut impl Net) {
         let cadence = Cadence::of(bitrate);
         self.suppliers.cadence = cadence;
+        self.suppliers.review_narrows(now, bitrate);
         self.release_all(
             now,
             |it| it.linked && now - it.quiet_at > cadence.dead() - cadence.quiet(),
@@ -202,11 +203,10 @@ impl Mesh {
             return;
         }
         if self.heard.is_some() && caller.strength.is_some() {
-            let room = if self.suppliers.granted() >= ENOUGH_TO_GIVE {
-                room.min(u16::MAX.into())
-            } else {
-                0
-            };
+            // A tab's suppliers come slowly, so the first one must do.
+            let enough = if self.suppliers.in_tab { ENOUGH_TO_GIVE / 2 } else { ENOUGH_TO_GIVE };
+            let room =
+                if self.suppliers.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
             self.membership.advertise(now, caller, room as u16, net);
         }
         if self.membership.is_stuck()

@@ -15,6 +15,7 @@ mod leases;
 mod membership;
 mod mesh;
 mod meter;
+mod narrows;
 mod playout;
 mod probe;
 mod receiver;
@@ -130,6 +131,14 @@ impl Viewer {
     /// Changes [`ViewerConfig::max_upload`]. Children that no longer fit are let go.
     pub fn set_max_upload(&mut self, limit: Option<Rate>) {
         self.upload.set_limit(limit);
+    }
+
+    /// Says that it runs in a browser, whose links are narrow and whose player has its own buffer.
+    pub fn in_tab(mut self) -> Self {
+        self.mesh.suppliers.in_tab = true;
+        self.upload.enter_tab();
+        self.screen.enter_tab();
+        self
     }
 
     fn set_state(&mut self, state: State) {

@@ -18,6 +18,10 @@ const CLOCK_SLACK: Span = Span::millis(400);
 const FETCHABLE: f64 = 0.65;
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: Span = Span::millis(900);
+/// A tab that has not started by this long after the next keyframe starts from that one instead.
+const TAB_PATIENCE: Span = Span::millis(500);
+/// A tab hands generations over this much early, which is what its player starts with in hand.
+const TAB_LEAD: Span = Span::millis(500);
 
 /// The window, and when its epoch began.
 #[derive(Clone, Copy)]
@@ -61,6 +65,8 @@ pub(super) struct Playout {
     /// The last epoch's verified generations that are still to be played, with their times.
     leftovers: VecDeque<(Generation, Instant)>,
     pub delay: Delay,
+    /// Its links are too narrow to catch up over, and its player has a buffer to fill.
+    pub in_tab: bool,
     /// The most that a generation's age may be when it is handed over.
     limit: Span,
     wake: Instant,
@@ -74,6 +80,7 @@ impl Playout {
             expected: None,
             leftovers: VecDeque::new(),
             delay: Delay::new(limit - SKIP_LEAD * 2, now),
+            in_tab: false,
             limit,
             wake: Instant::NEVER,
         }
@@ -252,7 +259,7 @@ impl Playout {
         let age =
             window.manifest(head).map_or(self.limit, |manifest| now - timeline.born(manifest));
         let hurry = age > (self.delay.current() + Span::secs(1)).min(self.limit - Span::secs(1));
-        let needed = head..if hurry { head + 1 } else { head + PREROLL };
+        let needed = head..if hurry && !self.in_tab { head + 1 } else { head + PREROLL };
         let ready = |seqs: std::ops::Range<u32>| {
             seqs.into_iter().all(|seq| window.generation(seq).is_some())
         };
@@ -264,7 +271,9 @@ impl Playout {
             // The stream has overtaken the fetching of its past. That past is worth a wait only if
             // the viewer asked for it.
             let asked_for = now - age >= asked - CLOCK_SLACK && age < self.limit.scaled(0.75);
-            if !asked_for && ready(later.id.seq..later.id.seq + PREROLL) {
+            if self.in_tab && now - timeline.born(later) > TAB_PATIENCE {
+                self.phase = Phase::Starting { asked, head: later.id.seq };
+            } else if !asked_for && ready(later.id.seq..later.id.seq + PREROLL) {
                 self.phase = Phase::Playing { head: later.id.seq };
             }
         }
@@ -279,8 +288,9 @@ impl Playout {
         gap: SkipReason,
         events: &mut VecDeque<Event>,
     ) -> bool {
-        if now < born + self.delay.current() {
-            self.wake = born + self.delay.current();
+        let due = born + self.delay.current() - if self.in_tab { TAB_LEAD } else { Span::ZERO };
+        if now < due {
+            self.wake = due;
             return false;
         }
         let id = generation.id();

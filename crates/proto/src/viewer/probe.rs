@@ -3,6 +3,7 @@
 //! Ramping up on useful data would need new children at every doubling, which takes seconds; and
 //! in a join storm the wait is set by how soon newcomers upload.
 
+use super::narrows::FIRST_WINDOW;
 use crate::wire::{Probe, Timing, Up};
 use crate::{Fidelity, Instant, LinkId, Net, Rate, Span};
 
@@ -17,6 +18,7 @@ const RESOLVED_GAP: Span = Span::millis(7);
 const LONG_TRAIN: (Span, u8, u8) = (Span::millis(100), 14, 36);
 /// Even that cannot resolve a shorter gap.
 const LEAST_GAP: Span = Span::micros(200);
+const LEAST_TAB_GAP: Span = Span::micros(500);
 /// One supplier does the timing, so it must not be able to rule out uploading for good.
 const MOST_GAP: Span = Span::millis(60);
 const TIMEOUT: Span = Span::millis(700);
@@ -28,11 +30,19 @@ pub(super) struct Prober {
     /// The link that a train is on, and when to give up on it.
     pending: Option<(LinkId, Instant)>,
     fidelity: Fidelity,
+    /// A browser sends only its first window back to back, so a tab has just one train, of that length.
+    pub in_tab: bool,
 }
 
 impl Prober {
     pub fn new(uploads: bool, fidelity: Fidelity) -> Self {
-        Self { length: uploads.then_some(SHORT_TRAIN), train: 0, pending: None, fidelity }
+        Self {
+            length: uploads.then_some(SHORT_TRAIN),
+            train: 0,
+            pending: None,
+            fidelity,
+            in_tab: false,
+        }
     }
 
     /// The uplink is known by other means.
@@ -56,7 +66,8 @@ impl Prober {
         self.train = self.train.wrapping_add(1);
         self.pending = Some((link, now + TIMEOUT));
         let filler = FILLER.min(self.fidelity.block_limit);
-        for left in (0..self.length.unwrap_or(0)).rev() {
+        let length = if self.in_tab { FIRST_WINDOW } else { self.length.unwrap_or(0) };
+        for left in (0..length).rev() {
             net.send(
                 link,
                 &Up::Probe(Probe { train: self.train, left, filler }).write(),
@@ -70,6 +81,10 @@ impl Prober {
         self.pending.take_if(|(asked, _)| *asked == link && timing.train == self.train)?;
         let (gap, error) =
             (Span::micros(timing.gap_us.into()), Span::micros(timing.error_us.into()));
+        if self.in_tab {
+            self.length = None;
+            return Some(Rate::of(PACKET, gap.clamp(LEAST_TAB_GAP, MOST_GAP)));
+        }
         let vague = error * 5 > gap;
         let (lasting, least, most) = LONG_TRAIN;
         let fitting = lasting.as_micros() / (gap - error).max(LEAST_GAP).as_micros();

@@ -33,6 +33,10 @@ impl Screen {
         Self { clock: Clock::default(), playout, max_delay, live_from: 0, tuning_requests: 0 }
     }
 
+    pub fn enter_tab(&mut self) {
+        self.playout.in_tab = true;
+    }
+
     pub fn next_timer(&self) -> Instant {
         self.playout.next_timer()
     }
@@ -122,7 +126,9 @@ impl Screen {
         let timeline = self.timeline(now, &receiver.window);
         self.playout.advance(now, timeline, |seq| receiver.is_corrupt(seq), events);
         // Until play begins, even generations before the start are finished, for the children's sake.
-        let played = self.playout.head().filter(|_| self.playout.is_playing()).unwrap_or(0);
+        // A tab cannot spare the pulls.
+        let lets_go = self.playout.is_playing() || self.playout.in_tab;
+        let played = self.playout.head().filter(|_| lets_go).unwrap_or(0);
         receiver.abandon_before(played.max(receiver.window.seqs().start), events);
     }
 }

@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use super::meter::{Jitter, Meter};
+use super::narrows::Narrows;
 use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR};
+use crate::webrtc::is_tab;
 use crate::wire::{Farewell, Pull, Report, Status, Up};
-use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Span};
+use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Rate, Span};
 
 /// The most suppliers, dials included. Sets of them fit in a [`Mask`].
 pub(super) const MAX_SUPPLIERS: usize = 24;
@@ -64,6 +66,10 @@ pub(super) struct Supplier {
     pub pulls: Vec<Pull>,
     pub ticket: u8,
     pub meter: Meter,
+    /// One end is in a browser, so the dial waits for a data channel.
+    pub by_channel: bool,
+    /// Both ends are, so the link has limits of its own.
+    pub narrows: Option<Box<Narrows>>,
 }
 
 impl Supplier {
@@ -109,6 +115,7 @@ pub(super) struct Suppliers {
     departed: Mask,
     pub jitter: Jitter,
     pub cadence: Cadence,
+    pub in_tab: bool,
     /// Recent packets sent to us, and those of them that were lost.
     sent: f32,
     lost: f32,
@@ -124,6 +131,7 @@ impl Suppliers {
             slots: Vec::new(),
             due: 0,
             cadence: Cadence::default(),
+            in_tab: false,
             sent: 100.0,
             lost: 5.0,
             demand: crate::tuning::LANES,
@@ -221,6 +229,16 @@ impl Suppliers {
         }
     }
 
+    /// Works out afresh what each link between browsers can carry.
+    pub fn review_narrows(&mut self, now: Instant, bitrate: Rate) {
+        let (loss, in_tab) = (self.loss(), self.in_tab);
+        for (_, it) in self.iter_mut().take_while(|_| in_tab) {
+            if let Some(narrows) = it.narrows.as_mut().filter(|_| it.status.is_some()) {
+                narrows.review(now, it.round_trip, loss, it.lanes.count(), bitrate);
+            }
+        }
+    }
+
     /// The share of what is sent to us that is lost.
     pub fn loss(&self) -> f32 {
         self.lost / self.sent
@@ -284,6 +302,8 @@ impl Suppliers {
             pulls: Vec::new(),
             ticket: 0,
             meter: Meter::default(),
+            by_channel: self.in_tab || is_tab(contact.address),
+            narrows: (self.in_tab && is_tab(contact.address)).then(|| Narrows::new(now).into()),
         });
     }
 
@@ -309,8 +329,13 @@ impl Suppliers {
         if !supplier.meter.note(now, status, &mut self.jitter) {
             return None;
         }
+        if supplier.status.is_none() && supplier.by_channel {
+            // The dial took many round trips, but this answers our first report.
+            supplier.round_trip = supplier.round_trip.min(now - supplier.since);
+        }
         // A queue at the supplier is news that should not wait for the next routine report.
         if supplier.meter.queue(self.jitter) > OWN_QUEUE * 2
+            && supplier.narrows.is_none()
             && now - supplier.reported > Span::millis(120)
         {
             self.due |= 1 << slot;

@@ -11,6 +11,10 @@ use crate::{Fidelity, Instant, LinkId, Net, Rate};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
+/// A tab leases only this share of what it finds, less this share of the stream's rate: its browser
+/// adds headers and acknowledgements that it never sees.
+const TAB_SHARE: f64 = 0.93;
+const TAB_ACKS: f64 = 0.03;
 /// One address range may have a child for every this many lanes: under half of the places.
 const LANES_A_RANGE: usize = 4;
 /// Beyond one child for every two lanes, this many may stand by.
@@ -24,6 +28,7 @@ pub(super) struct Upload {
     spill: Option<Box<Spill>>,
     limit: Rate,
     bitrate: Rate,
+    in_tab: bool,
 }
 
 fn planned(limit: Option<Rate>) -> Rate {
@@ -39,7 +44,12 @@ impl Upload {
             spill: None,
             limit: planned(limit),
             bitrate: crate::tuning::ASSUMED_BITRATE,
+            in_tab: false,
         }
+    }
+
+    pub fn enter_tab(&mut self) {
+        (self.in_tab, self.prober.in_tab) = (true, true);
     }
 
     pub fn set_limit(&mut self, limit: Option<Rate>) {
@@ -138,6 +148,10 @@ impl Upload {
 
     fn apply(&mut self) {
         let (capacity, pace) = (self.uplink.estimate(), self.uplink.pace());
+        let capacity = match self.in_tab {
+            true => capacity.scaled(TAB_SHARE).less(self.bitrate.scaled(TAB_ACKS)),
+            false => capacity,
+        };
         self.supply.set_uplink(
             capacity.min(self.limit).less(Cadence::of(self.bitrate).upkeep_rate()),
             pace.min(self.limit),

@@ -18,5 +18,9 @@ pub use switchboard::{Step, Switchboard};
 
 /// A tab plays this much sooner than it must, to leave time for the browser's own buffer.
 pub const PLAYER_BUFFER: crate::Span = crate::Span::secs(1);
+/// The most of its cap that a tracker spends on mail, and on telling tabs their public addresses.
+pub const MAIL_SHARE: f64 = 0.3;
+/// See [`MAIL_SHARE`].
+pub const STUN_SHARE: f64 = 0.1;
 /// The most that DTLS and SCTP add to a datagram.
 pub const CHANNEL_OVERHEAD: usize = 37 + 28;

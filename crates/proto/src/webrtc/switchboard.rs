@@ -13,7 +13,7 @@ use crate::link::{is_hello, postcard_in};
 use crate::{Instant, Span};
 
 /// An unanswered offer is repeated this often.
-const REPEAT: Span = Span::millis(600);
+const REPEAT: Span = Span::millis(900);
 /// How long a channel may take to open.
 const SETUP_TIME: Span = Span::secs(5);
 /// Links speak several times a second, so a channel that is silent this long carries none.

@@ -77,7 +77,8 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         let (world, host, local) = (self.world, launch.host, launch.local);
         let behaviour = world.scenario.groups[group].behaviour;
         let mut viewer = self.node(&mut launch, |seed, now| {
-            Actor::new(behaviour, self.configs.viewer(host, local, seed), now)
+            let actor = Actor::new(behaviour, self.configs.viewer(host, local, seed), now);
+            if world.is_tab(host) { actor.in_tab() } else { actor }
         });
         if world.is_tab(host) {
             viewer.node = viewer.node.in_tab();

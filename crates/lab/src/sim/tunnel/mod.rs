@@ -10,9 +10,10 @@ mod window;
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
-use swarmcast_proto::link::{Transmit, postcard_in};
+use swarmcast_proto::link::{Gate, Transmit, postcard_in};
 use swarmcast_proto::webrtc::{
-    CHANNEL_OVERHEAD, Candidate, Description, Step, Switchboard, is_signal, is_tab,
+    CHANNEL_OVERHEAD, Candidate, Description, MAIL_SHARE, STUN_SHARE, Step, Switchboard, is_signal,
+    is_tab,
 };
 use swarmcast_proto::{Instant, Span};
 
@@ -40,7 +41,8 @@ pub trait Wire {
 pub struct Tunnel {
     id: HostId,
     in_tab: bool,
-    is_tracker: bool,
+    /// A tracker's allowances for mail and for STUN.
+    front: Option<(Gate, Gate)>,
     origin: SocketAddr,
     switchboard: Switchboard,
     channels: BTreeMap<SocketAddr, Channel>,
@@ -61,10 +63,17 @@ fn is_letter(datagram: &[u8]) -> bool {
 impl Tunnel {
     pub fn new(world: &World, id: HostId, now: Instant) -> Self {
         let in_tab = world.is_tab(id);
+        let cap = match world.host(id).kind {
+            HostKind::Origin => Some(world.scenario.origin.cap),
+            HostKind::Tracker => Some(world.host(id).upload),
+            HostKind::Viewer { .. } => None,
+        };
         Self {
             id,
             in_tab,
-            is_tracker: !matches!(world.host(id).kind, HostKind::Viewer { .. }),
+            front: cap.map(|cap| {
+                (Gate::new(cap.scaled(MAIL_SHARE), now), Gate::new(cap.scaled(STUN_SHARE), now))
+            }),
             origin: world.server_address(HostId::ORIGIN),
             switchboard: Switchboard::new(if in_tab { MAX_CALLS.0 } else { MAX_CALLS.1 }),
             channels: BTreeMap::new(),
@@ -89,7 +98,7 @@ impl Tunnel {
         self.owed_bytes +=
             usize::from(is_open) * if self.in_tab { ACK_BYTES.0 } else { ACK_BYTES.1 };
         match *datagram {
-            [ASK_ADDRESS] => _ = wire.send(real, &[TELL_ADDRESS], STUN_BYTES),
+            [ASK_ADDRESS] => self.tell_address(now, real, wire),
             [TELL_ADDRESS] => self.on_address(now),
             [FLIGHT, flight] => self.on_flight(now, from, flight, wire),
             _ if is_signal(datagram) => self.switchboard.on_signal(now, from, datagram, |_| true),
@@ -129,9 +138,12 @@ impl Tunnel {
             self.switchboard.dial(now, to, datagram, cause);
         } else if self.in_tab && !is_tab(to) && real.port() == self.origin.port() {
             wire.send(real, datagram, MAIL_BYTES.0);
-        } else if self.is_tracker {
+        } else if let Some((mail, _)) = &mut self.front {
             let connects = self.mailed.insert(to, now).is_none_or(|it| now - it > CONNECTION_LIFE);
-            wire.send(real, datagram, MAIL_BYTES.1 + usize::from(connects) * CONNECTION_BYTES);
+            let extra = MAIL_BYTES.1 + usize::from(connects) * CONNECTION_BYTES;
+            if mail.take(now, datagram.len() + extra) {
+                wire.send(real, datagram, extra);
+            }
         }
     }
 
@@ -183,6 +195,12 @@ impl Tunnel {
         if let Some(channel) = self.channels.get_mut(&peer) {
             speak(now, peer, channel, stage, self.origin, wire);
             self.due = self.due.min(channel.next_timer());
+        }
+    }
+
+    fn tell_address(&mut self, now: Instant, to: SocketAddrV4, wire: &mut impl Wire) {
+        if self.front.as_mut().is_some_and(|(_, stun)| stun.take(now, 2 * STUN_BYTES)) {
+            wire.send(to, &[TELL_ADDRESS], STUN_BYTES);
         }
     }
 

@@ -1,0 +1,40 @@
+//! What browser tabs cost a tracker, and how it saves on them. See `journal/40-signalling.md`.
+//!
+//! A postcard over HTTP costs many times one over UDP, and for each tab that a tracker names, or
+//! names a supplier to, it must pass on an offer and an answer.
+
+use std::net::SocketAddr;
+
+use super::pool::Census;
+use crate::Span;
+use crate::webrtc::{LONGEST_HOLD, is_tab};
+use crate::wire::Caller;
+
+/// What is set aside for a postcard by mail, and for a call's signals.
+pub(super) const LETTER_BYTES: usize = 250;
+pub(super) const CALL_BYTES: usize = 600;
+/// An advert by mail, with its connection and its wait for offers, costs this many over UDP.
+pub(super) const ADVERT_COST: usize = 20;
+/// Long enough for a tab's connection to close between adverts.
+pub(super) const LEAST_ADVERT_INTERVAL: Span = Span::secs(3);
+/// A tab waits for offers just after it advertises, so it is handed out only while one would reach it.
+pub(super) const OFFER_WINDOW: Span = Span::micros(LONGEST_HOLD.as_micros() * 3 / 4);
+
+/// Above this share of its budget, a tracker is sparing with tabs.
+const BUSY: f64 = 0.4;
+/// It then names this many suppliers to a newcomer, and to others. Neighbours name the rest.
+const FEW_SUPPLIERS: (usize, usize) = (9, 4);
+/// It asks not to be asked again this soon, by those admitted and by those queued.
+pub(super) const REST: (Span, Span) = (Span::millis(1_200), Span::secs(8));
+/// Turning a tab away costs this many times what it does over UDP.
+pub(super) const REFUSAL_COST: f64 = 4.0;
+
+/// Whether to be sparing with a caller, when `spent` is the share of the budget in use.
+pub(super) fn calls_for_thrift(from: SocketAddr, census: Census, spent: f64) -> bool {
+    spent > BUSY && (is_tab(from) || 4 * census.tabs > census.viewers)
+}
+
+/// The most suppliers that a sparing tracker names.
+pub(super) fn few_suppliers(caller: &Caller) -> usize {
+    if caller.admitted { FEW_SUPPLIERS.1 } else { FEW_SUPPLIERS.0 }
+}
