@@ -45,8 +45,10 @@ impl Identity {
 
 pub(super) struct Channel {
     pub ours: Description,
-    /// Where the tab's checks come from, once one has.
-    pub path: Option<SocketAddr>,
+    /// Where the tab's checks have come from. These could be forged.
+    pub checked: Vec<SocketAddr>,
+    /// Where its first DTLS record came from. The handshake proves this address, so it never moves.
+    path: Option<SocketAddr>,
     /// Made only then, so that an offer alone costs little.
     dtls: Option<Box<Dtls>>,
     sctp: Association,
@@ -62,7 +64,7 @@ impl Channel {
             candidates: identity.candidates.clone(),
         };
         let tag = u32::from_be_bytes([seed[16], seed[17], seed[18], seed[19]]);
-        Ok(Self { ours, path: None, dtls: None, sctp: Association::new(tag) })
+        Ok(Self { ours, checked: Vec::new(), path: None, dtls: None, sctp: Association::new(tag) })
     }
 
     pub fn phase(&self) -> Phase {
@@ -73,11 +75,12 @@ impl Channel {
     pub fn receive(
         &mut self,
         now: Instant,
-        datagram: &[u8],
+        (from, datagram): (SocketAddr, &[u8]),
         identity: &Identity,
         wire: &mut Wire,
         deliver: &mut impl FnMut(&[u8]),
     ) {
+        self.path.get_or_insert(from);
         let time = std::time::Instant::now();
         let dtls = self.dtls.get_or_insert_with(|| {
             Box::new(Dtls::new_12(identity.config.clone(), identity.certificate.clone(), time))

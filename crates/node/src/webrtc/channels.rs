@@ -12,6 +12,9 @@ use super::sctp::Phase;
 use super::stun::Binding;
 use super::wire::Wire;
 
+/// A tab checks from each of its networks.
+const MOST_PATHS: usize = 4;
+
 pub(super) struct Channels {
     pub identity: Identity,
     /// By the tab's stand-in address.
@@ -54,7 +57,7 @@ impl Channels {
     pub fn remove(&mut self, now: Instant, tab: SocketAddr, wire: &mut Wire) {
         let Some(channel) = self.all.remove(&tab) else { return };
         self.by_ufrag.remove(&channel.ours.ufrag);
-        channel.path.and_then(|path| self.by_path.remove(&path));
+        channel.checked.iter().for_each(|path| _ = self.by_path.remove(path));
         channel.close(now, wire);
     }
 
@@ -70,15 +73,15 @@ impl Channels {
         }
     }
 
-    /// Answers a connectivity check. The first path checked is used until the tab chooses one.
+    /// Answers a connectivity check.
     pub fn on_check(&mut self, now: Instant, from: SocketAddr, check: &Binding, wire: &mut Wire) {
         let Some(&tab) = check.ufrag().and_then(|ufrag| self.by_ufrag.get(ufrag)) else { return };
         let Some(channel) = self.all.get_mut(&tab) else { return };
         if !check.is_signed_with(&channel.ours.password) {
             return;
         }
-        if channel.path.is_none() || check.nominates() {
-            channel.path.replace(from).and_then(|old| self.by_path.remove(&old));
+        if channel.checked.len() < MOST_PATHS && !self.by_path.contains_key(&from) {
+            channel.checked.push(from);
             self.by_path.insert(from, tab);
         }
         check.reply(from, Some(&channel.ours.password)).inspect(|it| wire.send(now, from, it));
@@ -96,7 +99,7 @@ impl Channels {
         let Some(&tab) = self.by_path.get(&from) else { return };
         let Some(channel) = self.all.get_mut(&tab) else { return };
         let before = channel.phase();
-        channel.receive(now, record, &self.identity, wire, &mut |datagram| {
+        channel.receive(now, (from, record), &self.identity, wire, &mut |datagram| {
             board.on_datagram(now, tab, datagram);
             arrivals.push((tab, datagram.to_vec()));
         });

@@ -113,7 +113,7 @@ impl Association {
             }
             (COOKIE_ECHO, Phase::Greeted | Phase::Open) => {
                 (self.phase, self.due) = (Phase::Open, now);
-                self.unacked_bytes = 0;
+                self.chunks.clear();
                 self.add(COOKIE_ACK, 0, &[]);
             }
             (DATA, Phase::Open) => {
@@ -210,3 +210,7 @@ impl Association {
         packet
     }
 }
+
+#[cfg(test)]
+#[path = "sctp_tests.rs"]
+mod tests;

@@ -7,9 +7,6 @@ use stun_codec::rfc5389::attributes::{Fingerprint, MessageIntegrity, Username, X
 use stun_codec::rfc5389::{Attribute, methods};
 use stun_codec::{Message, MessageClass, MessageDecoder, MessageEncoder};
 
-/// ICE's mark on a check of the path that the tab has chosen.
-const USE_CANDIDATE: u16 = 0x25;
-
 /// A binding request.
 pub(super) struct Binding(Message<Attribute>);
 
@@ -28,12 +25,6 @@ impl Binding {
     pub fn is_signed_with(&self, password: &str) -> bool {
         (self.0.get_attribute::<MessageIntegrity>())
             .is_some_and(|integrity| integrity.check_short_term_credential(password).is_ok())
-    }
-
-    pub fn nominates(&self) -> bool {
-        self.0
-            .unknown_attributes()
-            .any(|it| stun_codec::Attribute::get_type(it).as_u16() == USE_CANDIDATE)
     }
 
     /// The reply to a request that came `from` there.

@@ -3,8 +3,10 @@
 //! A browser's SCTP halves its window at every loss, whatever the uplink has to spare, so such a
 //! link has a limit of its own. What is asked beyond it only queues, ahead of fresher packets.
 
+use swarmcast_codec::MAX_BLOCKS;
+
 use crate::bucket::Bucket;
-use crate::generation::MAX_GENERATION_LEN;
+use crate::generation::max_block_len;
 use crate::{Instant, Rate, Span};
 
 /// The share of a link that leases may take, and that they and pulls may together.
@@ -51,7 +53,8 @@ impl Narrows {
         // Reno's mean window, which is what Chromium was measured to keep.
         let window = loss.max(LEAST_LOSS).sqrt().recip().max(LEAST_WINDOW);
         let per_sec = window / self.round_trip.as_secs_f64() as f32;
-        let lane_per_sec = bitrate.as_bytes_per_sec() as f32 / MAX_GENERATION_LEN as f32;
+        let lane_per_sec =
+            bitrate.as_bytes_per_sec() as f32 / (MAX_BLOCKS * max_block_len(true)) as f32;
         self.lanes = ((per_sec * LEASED_SHARE / lane_per_sec).round() as u8).max(1);
         let spare = per_sec * USED_SHARE - f32::from(leased) * lane_per_sec;
         self.pulls.fill(now, spare.max(lane_per_sec / 2.0), window * PULL_WINDOWS);
@@ -61,7 +64,6 @@ impl Narrows {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::generation::MAX_BLOCK_LEN;
 
     /// The kbit/s that would be asked of a link, by lease and by pull, of a 2 Mbit/s stream.
     fn most_asked(round_trip_ms: i64, loss: f32) -> u64 {
@@ -71,7 +73,7 @@ mod tests {
             narrows.review(now, Span::millis(round_trip_ms), loss, leased, Rate::kbps(2_000));
             pulled += u64::from(narrows.allow(u8::MAX));
         }
-        let pulls = Rate::of(pulled * MAX_BLOCK_LEN as u64, Span::secs(100));
+        let pulls = Rate::of(pulled * max_block_len(true) as u64, Span::secs(100));
         u64::from(narrows.lanes) * 2_000 / 32 + pulls.as_kbps()
     }
 
