@@ -1,7 +1,7 @@
 //! How many links a viewer keeps and how often they speak, scaled to the stream.
 
 use crate::tuning::{
-    ASSUMED_BITRATE, HOLD, KEEPALIVE, SEED_LEASE, SLOW_STREAM, SUPPLIERS, THIN_LEASE,
+    ASSUMED_BITRATE, HOLD, KEEPALIVE, SEED_LEASE, SLOW_STREAM, STALL, SUPPLIERS, THIN_LEASE,
 };
 use crate::{Rate, Span};
 
@@ -16,6 +16,8 @@ pub(crate) struct Cadence {
     pub keepalive: Span,
     /// How long the first packets of a generation wait for others to mix with.
     pub hold: Span,
+    /// How long a generation may make no progress before suppliers' parts are pulled from.
+    pub stall: Span,
     /// The lanes that the origin gives to each of its children, when it has many.
     pub seed: u8,
 }
@@ -28,6 +30,7 @@ impl Cadence {
             thin: (f64::from(THIN_LEASE) * slowness.sqrt()).round() as u8,
             keepalive: KEEPALIVE.scaled(slowness),
             hold: HOLD.scaled(slowness),
+            stall: STALL.scaled(slowness * slowness),
             seed: (f64::from(SEED_LEASE) * slowness).round() as u8,
         }
     }

@@ -55,8 +55,8 @@ pub(super) struct Child {
 }
 
 impl Child {
-    fn weight(&self) -> u32 {
-        (u32::from(self.strength) + 8)
+    fn weight(&self, of_origin: bool) -> u32 {
+        (if of_origin { u32::from(self.strength) + 8 } else { u32::from(STRONG) })
             * if self.welcome == Welcome::Relay { RELAY_WEIGHT } else { 1 }
     }
 
@@ -84,6 +84,8 @@ pub(super) struct Ledger {
     /// Some children can reach few other suppliers, so the rest must make way for them.
     any_cornered: bool,
     pub cadence: Cadence,
+    /// The uplink is the origin's.
+    pub of_origin: bool,
 }
 
 impl Ledger {
@@ -102,11 +104,12 @@ impl Ledger {
         self.any_cornered && !child.cornered
     }
 
-    /// No child keeps more than its share, unless that is thin anyway. The strong get more: in a
+    /// No child keeps more than its share, unless that is thin anyway. The origin favours the strong: in a
     /// small swarm they must have all of a generation before they can carry the rest.
     #[inline]
     fn fair_share(&self, child: &Child) -> u8 {
-        let share = self.capacity * VIEWER_LOAD * child.weight() as f32 / self.weight.max(1) as f32;
+        let share = self.capacity * VIEWER_LOAD * child.weight(self.of_origin) as f32
+            / self.weight.max(1) as f32;
         if child.is_greedy() || (self.must_yield(child) && self.load() > YIELD_LOAD.1) {
             1
         } else {
@@ -138,13 +141,11 @@ pub(super) struct Children {
     pub ledger: Ledger,
     /// One address range may have a child for every this many lanes of the uplink.
     lanes_a_range: usize,
-    /// They are the origin's, whose pushes even the wary can take.
-    pub of_origin: bool,
 }
 
 impl Children {
     pub fn new(lanes_a_range: usize) -> Self {
-        Self { slots: Vec::new(), ledger: Ledger::default(), lanes_a_range, of_origin: false }
+        Self { slots: Vec::new(), ledger: Ledger::default(), lanes_a_range }
     }
 
     #[inline]
@@ -228,8 +229,9 @@ impl Children {
     /// Takes lanes back, the largest leases first, until the uplink can carry the rest.
     /// Returns the children that lost some.
     pub fn trim(&mut self) -> Vec<LinkId> {
-        self.ledger.any_cornered = !self.of_origin && self.iter().any(|child| child.cornered);
-        self.ledger.weight = self.iter().map(Child::weight).sum();
+        self.ledger.any_cornered =
+            !self.ledger.of_origin && self.iter().any(|child| child.cornered);
+        self.ledger.weight = self.iter().map(|child| child.weight(self.ledger.of_origin)).sum();
         let (ledger, mut trimmed) = (&mut self.ledger, Vec::new());
         for child in self.slots.iter_mut().flatten().filter(|it| it.welcome == Welcome::Extra) {
             if ledger.load() > EXTRA_LOAD.1 && child.lanes != Lanes::NONE {

@@ -34,6 +34,8 @@ const FAVOUR: f32 = 2.0;
 /// The most replies to one child's reports between upkeeps. They go ahead of the stream, and one
 /// small report can earn dozens.
 const MAX_REPLIES: u8 = 8;
+/// What it costs to be declined again and again.
+const NAGGING: f32 = 16.0;
 /// The most messages of manifests that one child is sent on tuning in.
 const MAX_TUNING_MESSAGES: usize = 16;
 
@@ -83,7 +85,7 @@ impl Supply {
 
     /// Makes it the origin's.
     pub fn of_origin(mut self) -> Self {
-        self.children.of_origin = true;
+        self.children.ledger.of_origin = true;
         self
     }
 
@@ -98,7 +100,7 @@ impl Supply {
 
     /// The share of the uplink that leases are reckoned against.
     fn leasable(&self) -> f32 {
-        if self.children.of_origin { 1.0 - ORIGIN_RESERVE } else { 1.0 }
+        if self.children.ledger.of_origin { 1.0 - ORIGIN_RESERVE } else { 1.0 }
     }
 
     /// The most lanes that it will lease.
@@ -223,7 +225,7 @@ impl Supply {
     pub fn on_verified(&mut self, now: Instant, seq: u32, stock: &impl Stock, net: &mut impl Net) {
         self.on_progress(now, seq, stock);
         self.refresh_have(stock.window());
-        if self.children.of_origin {
+        if self.children.ledger.of_origin {
             return;
         }
         let Status { wary, epoch, .. } = self.status;
@@ -331,6 +333,8 @@ impl Supply {
             {
                 self.wake = self.wake.min(now);
             } else if !child.is_greedy() {
+                // An honest child backs off when it is declined.
+                child.allowance.take(if child.replies >= MAX_REPLIES / 2 { NAGGING } else { 0.0 });
                 self.reply(now, link, DownBody::Declined(pull.ticket), net);
             }
         }
@@ -387,10 +391,11 @@ impl Supply {
         for child in self.children.slots.iter_mut().flatten() {
             child.replies = 0;
             let lanes = f32::from(child.lanes.count());
-            let pulls_only = (child.wary && !self.children.of_origin) || self.status.wary > 0;
+            let pulls_only =
+                (child.wary && !self.children.ledger.of_origin) || self.status.wary > 0;
             let pullable = PULL_LANES
                 + lanes
-                    * if pulls_only || self.children.of_origin {
+                    * if pulls_only || self.children.ledger.of_origin {
                         WARY_PULL_SHARE
                     } else {
                         PULL_SHARE

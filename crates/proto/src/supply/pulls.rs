@@ -13,7 +13,7 @@ use crate::{Instant, LinkId};
 
 /// A child with any allowance left may overdraw it by one generation and its losses.
 const WHOLE: f32 = 36.0;
-/// What asking with no allowance left costs, in packets.
+/// What asking beyond that costs, in packets.
 const FINE: f32 = 6.0;
 /// How many recent generations' promises are remembered.
 const REMEMBERED: usize = 32;
@@ -117,7 +117,7 @@ impl Pulls {
         }
     }
 
-    /// Queues a pull if it can go soon. A child that asks with no allowance runs up a debt, which
+    /// Queues a pull if it can go soon. A child that asks for more than it was offered runs up a debt, which
     /// a hog never pays off.
     pub fn accept(
         &mut self,
@@ -127,7 +127,7 @@ impl Pulls {
         pull: &Pull,
         allowance: &mut Bucket,
     ) -> bool {
-        if allowance.level() < 1.0 {
+        if allowance.level() + WHOLE < f32::from(pull.count.min(REPAIR)) {
             allowance.take(if allowance.level() > -2.0 * PULL_BURST { FINE } else { 0.0 });
             return false;
         }

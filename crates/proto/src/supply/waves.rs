@@ -144,7 +144,7 @@ impl Waves {
             while let Some(slot) = children.slots.get(wave.cursor) {
                 wave.cursor += 1;
                 let Some(child) = slot else { continue };
-                let quota = wave.quota(child, children.of_origin);
+                let quota = wave.quota(child, children.ledger.of_origin);
                 if quota > wave.round && child.awaits(now, epoch, wave.seq) {
                     let left = quota - wave.round - 1;
                     wave.more |= left > 0;

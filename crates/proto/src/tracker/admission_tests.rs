@@ -100,10 +100,10 @@ fn a_queue_that_does_not_move_gives_no_estimate_and_then_refuses() {
 fn a_starving_swarm_sheds_its_newest_weak_viewers_first_and_stops_when_it_fits() {
     let starving = Census { starving: VIEWERS / 2, ..loaded(SHED_LOAD + 0.2) };
     let mut admission = Admission::default();
-    admission.upkeep(starving, 0);
+    admission.upkeep(starving, 1);
     assert!(admission.sheds(&caller(0, 1), starving));
     assert!(!admission.sheds(&caller(0, 600), starving));
-    (0..300).for_each(|_| admission.upkeep(starving, 0));
+    (0..300).for_each(|_| admission.upkeep(starving, 1));
     assert!(admission.sheds(&caller(0, 600), starving));
     assert!(!admission.sheds(&caller(3 * STREAM, 1), starving));
     assert!(!admission.sheds(&caller(0, 1), loaded(SHED_LOAD - 0.01)));
@@ -112,19 +112,16 @@ fn a_starving_swarm_sheds_its_newest_weak_viewers_first_and_stops_when_it_fits()
 #[test]
 fn nobody_is_shed_from_a_swarm_that_only_looks_overloaded() {
     let mut admission = Admission::default();
-    admission.upkeep(loaded(2.0), 0);
+    admission.upkeep(loaded(2.0), 1);
     assert!(!admission.sheds(&caller(0, 1), loaded(2.0)));
 }
 
 #[test]
-fn only_a_tracker_that_knows_the_origins_upload_sheds_those_whom_the_origin_supplies() {
+fn only_a_tracker_that_knows_the_origins_upload_sheds() {
     let starving = Census { starving: VIEWERS / 2, ..loaded(SHED_LOAD + 0.2) };
     for (origin_capacity, sheds) in [(0, false), (100, true)] {
         let mut admission = Admission::default();
         admission.upkeep(starving, origin_capacity);
-        assert_eq!(
-            admission.sheds(&Caller { fed_by_origin: true, ..caller(0, 1) }, starving),
-            sheds
-        );
+        assert_eq!(admission.sheds(&caller(0, 1), starving), sheds);
     }
 }

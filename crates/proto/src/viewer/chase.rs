@@ -8,7 +8,7 @@ use rand::Rng;
 use super::assembly::Assembly;
 use super::errand::{Errand, Means, SERVICE};
 use super::suppliers::{MAX_SUPPLIERS, Mask, Suppliers, slots};
-use crate::tuning::{PUSH_PATIENCE, REPAIR, SIDEWAYS_ROUNDS, STALL};
+use crate::tuning::{PUSH_PATIENCE, REPAIR, SIDEWAYS_ROUNDS};
 use crate::wire::{Label, Pull, ShortSeq, Up};
 use crate::{Instant, Lanes, Net, Span};
 
@@ -84,7 +84,7 @@ impl Chase {
     ) {
         let grace = suppliers.jitter.grace();
         self.progress = now;
-        self.next_review = now + if self.holders == 0 { STALL } else { grace };
+        self.next_review = now + if self.holders == 0 { suppliers.cadence.stall } else { grace };
         if label.ticket == 0 {
             let pushed = &mut self.pushed[slot];
             pushed.useful = pushed.useful.saturating_add(useful.into());
@@ -195,8 +195,9 @@ impl Chase {
         {
             return;
         }
-        if now < self.progress + STALL {
-            return self.wake_by(self.progress + STALL);
+        let stalled = self.progress + means.suppliers.cadence.stall;
+        if now < stalled {
+            return self.wake_by(stalled);
         }
         let mut wanted = missing.saturating_sub(self.pulls_coming(now, means.suppliers)) as u8;
         let mut others = means.suppliers.select(|it| it.is_live(now) && it.proven);

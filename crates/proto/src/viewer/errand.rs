@@ -5,7 +5,7 @@ use rand::Rng;
 use super::suppliers::{Mask, Supplier, Suppliers, slots};
 use crate::bucket::Bucket;
 use crate::tuning::{COURTESY, PULL_LIFE, REPAIR, STRENGTH_STEPS};
-use crate::wire::{Pull, ShortSeq, Status};
+use crate::wire::{Pull, ShortSeq};
 use crate::{Instant, Span};
 
 /// Beyond the round trip, how long a repair, a manifest or a digest may take.
@@ -68,12 +68,10 @@ impl<R: Rng> Means<'_, R> {
     /// The holder that is likely to send `count` packets soonest. Those `tried` come last.
     pub fn best(&mut self, count: u8, holders: Mask, tried: Mask) -> Option<usize> {
         let mut expected_ms = |slot: usize, supplier: &Supplier| {
-            let able = |status: &Status| {
-                let has_room = supplier.narrows.as_ref().is_none_or(|narrows| narrows.has_room());
-                count == 0 || (status.spare > 0 && self.now >= supplier.busy_until && has_room)
-            };
-            let status = supplier.status.filter(able)?;
-            let shortfall = f32::from(count.saturating_sub(status.spare)) / f32::from(count.max(1));
+            let has_room = supplier.narrows.as_ref().is_none_or(|narrows| narrows.has_room());
+            let spare = supplier.spare(self.now);
+            let status = supplier.status.filter(|_| count == 0 || (spare > 0 && has_room))?;
+            let shortfall = f32::from(count.saturating_sub(spare)) / f32::from(count.max(1));
             Some(
                 supplier.round_trip.as_millis() as f32
                     + 300.0 * (1.0 - supplier.delivery)
@@ -92,11 +90,9 @@ impl<R: Rng> Means<'_, R> {
     pub fn place(&mut self, slot: usize, seq: u32, count: u8) -> Option<Errand> {
         let grace = self.suppliers.jitter.grace();
         let supplier = self.suppliers.get_mut(slot)?;
-        let status = supplier.status.as_mut()?;
-        let is_repair = count <= REPAIR;
-        let count = if is_repair { count } else { count.min(status.spare) };
+        let count = count.min(supplier.spare(self.now));
         let count = supplier.narrows.as_mut().map_or(count, |narrows| narrows.allow(count));
-        status.spare = status.spare.saturating_sub(count).max(is_repair.into());
+        supplier.debit(self.now, count);
         supplier.ticket = supplier.ticket % u8::MAX + 1;
         let (ticket, backlog) = (supplier.ticket, seq < self.outlook.live_from);
         supplier.pulls.push(Pull {

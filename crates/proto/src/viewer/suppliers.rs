@@ -62,6 +62,8 @@ pub(super) struct Supplier {
     pub proven: bool,
     /// Its packets have been part of a verified generation, so they may be passed on unverified.
     pub trusted: bool,
+    /// Packets pulled too recently for its status to allow for them, and until when that lasts.
+    unsettled: (u8, Instant),
     /// Pulls for the next report.
     pub pulls: Vec<Pull>,
     pub ticket: u8,
@@ -77,6 +79,21 @@ impl Supplier {
     #[inline]
     pub fn is_live(&self, now: Instant) -> bool {
         self.status.is_some() && now < self.quiet_at
+    }
+
+    /// How many more packets can be pulled from it. Asking for more would mark us as a hog.
+    pub fn spare(&self, now: Instant) -> u8 {
+        let offered =
+            self.status.filter(|_| now >= self.busy_until).map_or(0, |status| status.spare);
+        offered.saturating_sub(self.in_flight(now))
+    }
+
+    fn in_flight(&self, now: Instant) -> u8 {
+        if now < self.unsettled.1 { self.unsettled.0 } else { 0 }
+    }
+
+    pub fn debit(&mut self, now: Instant, count: u8) {
+        self.unsettled = (self.in_flight(now).saturating_add(count), now + self.round_trip);
     }
 
     /// The lanes that it has agreed to.
@@ -296,6 +313,7 @@ impl Suppliers {
             round_trip: Span::ZERO,
             delivery: 0.9,
             strikes: 0,
+            unsettled: (0, now),
             busy_until: now,
             proven: is_origin,
             trusted: is_origin,
