@@ -10,6 +10,7 @@ use super::suppliers::{Supplier, Suppliers, slots};
 use crate::cadence::Cadence;
 use crate::range::{Range, may_contact};
 use crate::tuning::UPKEEP;
+use crate::window::Window;
 use crate::wire::{Answer, Caller, Farewell, Nat, Up};
 use crate::{Contact, Instant, LinkId, Net, Rate, Span};
 
@@ -23,6 +24,8 @@ const REFERRAL_PAUSE: (Span, Span) = (Span::millis(600), Span::secs(3));
 const ENOUGH_TO_GIVE: u8 = 6;
 /// A supplier with less than this percentage of its uplink leased is not short of it.
 const IDLE_LOAD: u8 = 70;
+/// With no new manifest for this long, a viewer looks for a few suppliers more than it needs.
+const STALE: (Span, usize) = (Span::secs(2), 3);
 
 pub(super) struct Mesh {
     pub suppliers: Suppliers,
@@ -30,6 +33,8 @@ pub(super) struct Mesh {
     origin: SocketAddr,
     /// When any supplier was last heard, if one has been since we last withdrew.
     heard: Option<Instant>,
+    /// When a new manifest last came.
+    news: Instant,
     /// The supplier whose referrals are awaited, and when more may be asked for.
     referrer: Option<LinkId>,
     referral_due: Instant,
@@ -42,8 +47,34 @@ impl Mesh {
             membership,
             origin,
             heard: None,
+            news: Instant::NEVER,
             referrer: None,
             referral_due: now,
+        }
+    }
+
+    pub fn on_news(&mut self, now: Instant) {
+        self.news = now;
+    }
+
+    /// Viewers that were cut off together fill each other's lanes with nothing, and lack no supplier.
+    fn is_stale(&self, now: Instant) -> bool {
+        now - self.news > STALE.0
+    }
+
+    /// If the stream has stopped for us, asks for manifests from suppliers that are too far ahead of
+    /// our `window` for anything else that they say to be believed.
+    pub fn seek_news(&self, now: Instant, window: &Window, net: &mut impl Net) {
+        if !self.is_stale(now) {
+            return;
+        }
+        for (_, supplier) in self.suppliers.iter() {
+            if supplier
+                .status
+                .is_some_and(|it| it.have.recent != 0 && window.widen(it.have.newest).is_none())
+            {
+                net.send(supplier.link, &Up::Tune(0).write(), 0);
+            }
         }
     }
 
@@ -186,7 +217,10 @@ impl Mesh {
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
-        let need = leases::need(&self.suppliers, now);
+        let mut need = leases::need(&self.suppliers, now);
+        if self.is_stale(now) {
+            need.suppliers = need.suppliers.max(STALE.1);
+        }
         // An origin that has fallen silent may be back already, with a new key.
         let origin = self.suppliers.select(|it| it.is_origin);
         let silent = self.suppliers.select(|it| it.is_origin && now >= it.quiet_at);

@@ -292,6 +292,7 @@ impl Viewer {
             self.upload.supply.pass_on(now, &manifest, Lanes::announcing(seq), net);
         }
         self.receiver.window.add_manifest(manifest);
+        self.mesh.on_news(now);
 
         if resumed {
             self.receiver.tune_out(&mut self.events);
@@ -377,6 +378,7 @@ impl Viewer {
             self.on_denied(now, self.config.origin, Denial::Expired, net);
         }
         self.mesh.upkeep(now, self.receiver.window.bitrate(), net);
+        self.mesh.seek_news(now, &self.receiver.window, net);
         if (self.screen.wants_manifests(&self.receiver) || self.upload.wants_to_probe(now))
             && let Some(link) = self.mesh.any_supplier(now, &mut self.rng)
         {
