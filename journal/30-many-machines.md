@@ -1,0 +1,49 @@
+# One run on many machines
+
+**The problem.** The simulator shares its model of the world with nothing that could contradict it, and
+one machine holds only a few thousand real viewers. We wanted the same scenario on hundreds of machines,
+some of which die, with no coordinator whose loss would end the run.
+
+## Decisions
+
+- **Every machine follows the whole timeline and plays its own hosts.** It is drawn from the seed, so
+  nothing has to be agreed but the time. The price is that faults which aim (`top_uploaders`,
+  `origin_neighbours`) are refused: they need every viewer's meter.
+- **Host faults are laid over the timeline, not put into it** (`world/outages.rs`). Had the timeline known
+  of them, its dice would fall differently in the simulator than on machines that know nothing of each
+  other's deaths. A machine that comes back uses the same code to find what it should be running.
+- **One port a machine, and a socket for each viewer behind it.** A port for each viewer would need
+  hundreds open. A socket for each process would be cheaper, but would no longer be a socket a viewer.
+- **Bundling is optional.** A slow stream's viewer still sends about 65 packets a second, most of them
+  tiny, and a virtual network charges by the packet. A parcel has to wait out its emulated delay
+  somewhere, so it may as well wait at the sender, for company.
+- **Clocks are set by round trips to the first machine.** An envelope says when its packet arrives, and the
+  shortest delay in our scenarios is 19 ms. Wall clocks can be further apart than that.
+- **The origin has a machine to itself, and syncs its own record.** If its notes went through the conductor,
+  a loss of power could take the note of a generation that viewers went on to play, which would read as
+  `wrong_bytes`.
+- **Records are judged only at the end**, so they hold every play. Columns of differences from another
+  viewer's times, gzipped, came to 185 kB for 412 viewers over 80 s. Rounding up to 10 ms is what makes
+  that possible, and can only make a play seem later.
+
+## What host faults found in the protocol
+
+All in the simulator: 500 viewers at 2 Mbit/s, and the origin's machine out three times for 7 s.
+
+| `served` | Power lost | Frozen | Cut off |
+|---|---|---|---|
+| At first | 0.9625 | 0.9918 | 0.9560 |
+| The origin holds a keyframe until it has a child | 0.9917 | 0.9918 | 0.9801 |
+| The same, after pulls were reworked | 0.9937 | 0.9944 | 0.8963 |
+| Viewers start afresh after a gap of over 5.6 s | 0.9942 | 0.9943 | 0.9943 |
+
+A returning origin sent its first keyframe to nobody, which cost everyone two seconds. And after a cut
+the swarm tried to fetch all seven seconds that it had missed, and starved what was current.
+
+**Still wrong.** If a keyframe comes within a moment of the origin's return, a tight swarm often fails to
+pull it in time, and loses that one interval. With 150 viewers and a return 50 ms before a keyframe, one
+seed of six lost most of it after a restart, and two after a cut (five lost some). The test of this in
+`many_hosts.rs` runs seed 1 only. Fetching a new epoch from its start raised the mean `served` after a restart
+from 0.959 to 0.980. We guessed three times that viewers chose the wrong keyframe: asking for manifests
+again, asking 25 times, and holding the keyframe 600 ms for more children. None helped and the last did harm.
+A trace then showed that they chose the right one, and gave up on it 5.8 s later.
