@@ -227,11 +227,16 @@ impl Suppliers {
             let report = Report {
                 lanes: supplier.lanes,
                 feedback: supplier.meter.take_feedback(jitter),
-                pulls: supplier.pulls.drain(..).take(Report::MAX_PULLS).collect(),
+                pulls: supplier
+                    .pulls
+                    .drain(..supplier.pulls.len().min(Report::MAX_PULLS))
+                    .collect(),
                 ..begin(supplier)
             };
             supplier.reported = now;
-            let (link, feedback) = (supplier.link, report.feedback);
+            let (link, feedback, more) =
+                (supplier.link, report.feedback, !supplier.pulls.is_empty());
+            self.due |= Mask::from(more) << slot;
             net.send(link, &Up::Report(report).write(), 0);
             self.note_loss(feedback.received.into(), feedback.lost.min(feedback.received).into());
         }
