@@ -18,7 +18,7 @@ use self::children::{Child, Children, Welcome};
 use self::pacer::Pacer;
 use self::pulls::Pulls;
 pub(crate) use self::stock::{Mix, Stock};
-use self::train::Train;
+use self::train::Trains;
 use self::waves::{Due, Waves};
 use crate::cadence::Cadence;
 use crate::generation::MAX_BLOCK_LEN;
@@ -26,7 +26,7 @@ use crate::range::Range;
 use crate::ticket::Door;
 use crate::tuning::*;
 use crate::window::Window;
-use crate::wire::{Down, DownBody, Farewell, Message, Nat, Probe, Report, Shown, Status, Up};
+use crate::wire::{Down, DownBody, Farewell, Message, Nat, Report, Shown, Status, Up};
 use crate::{Instant, Lanes, LinkId, Manifest, Net, Rate, Span};
 
 /// What a digest or a list of referrals costs a child's allowance, in packets.
@@ -50,7 +50,7 @@ pub(crate) struct Supply {
     children: Children,
     waves: Waves,
     pulls: Pulls,
-    trains: Vec<(LinkId, Train)>,
+    trains: Trains,
     pacer: Pacer,
     /// When the pacer lets the next packet go, if one is waiting.
     wake: Instant,
@@ -71,7 +71,7 @@ impl Supply {
             children: Children::new(lanes_a_range),
             waves: Waves::default(),
             pulls: Pulls::new(now),
-            trains: Vec::new(),
+            trains: Trains::default(),
             pacer: Pacer::new(now),
             wake: Instant::NEVER,
             status: Status::default(),
@@ -127,10 +127,7 @@ impl Supply {
     }
 
     pub fn next_timer(&self) -> Instant {
-        self.trains
-            .iter()
-            .map(|(_, train)| train.ends())
-            .fold(self.wake.min(self.waves.next_release), Instant::min)
+        self.wake.min(self.waves.next_release).min(self.trains.next_end())
     }
 
     /// Sets what may be leased, and how fast it is sent.
@@ -173,7 +170,7 @@ impl Supply {
     pub fn remove(&mut self, link: LinkId) {
         self.children.remove(link);
         self.door.iter_mut().for_each(|door| door.forget(link));
-        self.trains.retain(|(owner, _)| *owner != link);
+        self.trains.forget(link);
     }
 
     pub fn dismiss(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
@@ -264,7 +261,7 @@ impl Supply {
         child.quiet_at = quiet_at;
         match up {
             Up::Report(report) => self.on_report(now, link, report, stock, net),
-            Up::Probe(probe) => self.on_probe(now, link, *probe),
+            Up::Probe(probe) => self.trains.add(now, link, *probe),
             Up::Tune(tenths) => {
                 self.on_tune(now, link, Span::millis(100) * i64::from(*tenths), window, net)
             }
@@ -350,18 +347,6 @@ impl Supply {
         }
     }
 
-    fn on_probe(&mut self, now: Instant, link: LinkId, probe: Probe) {
-        let index = self.trains.iter().position(|(owner, _)| *owner == link).unwrap_or_else(|| {
-            self.trains.push((link, Train::new(probe.train, now)));
-            self.trains.len() - 1
-        });
-        let train = &mut self.trains[index].1;
-        if train.id != probe.train {
-            *train = Train::new(probe.train, now);
-        }
-        train.add(now, probe);
-    }
-
     fn on_tune(
         &mut self,
         now: Instant,
@@ -427,9 +412,8 @@ impl Supply {
     /// Sends what is due and the pacer allows.
     #[inline]
     pub fn pump(&mut self, now: Instant, stock: &impl Stock, net: &mut impl Net) {
-        while let Some(index) = self.trains.iter().position(|(_, train)| train.ends() <= now) {
-            let (link, train) = self.trains.swap_remove(index);
-            if let Some(timing) = train.timing() {
+        while let Some((link, timing)) = self.trains.pop_ended(now) {
+            if let Some(timing) = timing {
                 self.say(now, link, DownBody::Measured(timing), net);
             }
         }

@@ -1,15 +1,15 @@
 //! Timing a child's probe train.
 
 use crate::wire::{Probe, Timing};
-use crate::{Instant, Span};
+use crate::{Instant, LinkId, Span};
 
 /// A train is over once nothing of it has come for this long. Its tail is often dropped.
 const TAIL: Span = Span::millis(90);
 
 /// Fits a line through a train's arrival times. The slope is the time that one packet takes on the
 /// child's uplink; loss only removes points, and jitter averages out.
-pub(super) struct Train {
-    pub id: u8,
+struct Train {
+    id: u8,
     first: Instant,
     ends: Instant,
     /// Sums of 1, x, y, x², xy and y², where x is a packet's place and y its arrival in µs.
@@ -41,5 +41,36 @@ impl Train {
             let error = ((yy - slope * xy).max(0.0) / (n - 2.0) / xx).sqrt();
             Timing { train: self.id, gap_us: slope as u32, error_us: error as u32 }
         })
+    }
+}
+
+/// The trains that are arriving, at most one from each child.
+#[derive(Default)]
+pub(super) struct Trains(Vec<(LinkId, Train)>);
+
+impl Trains {
+    pub fn add(&mut self, now: Instant, link: LinkId, probe: Probe) {
+        self.0.retain(|(owner, train)| *owner != link || train.id == probe.train);
+        let index = self.0.iter().position(|(owner, _)| *owner == link).unwrap_or_else(|| {
+            self.0.push((link, Train::new(probe.train, now)));
+            self.0.len() - 1
+        });
+        self.0[index].1.add(now, probe);
+    }
+
+    pub fn forget(&mut self, link: LinkId) {
+        self.0.retain(|(owner, _)| *owner != link);
+    }
+
+    pub fn next_end(&self) -> Instant {
+        self.0.iter().map(|(_, train)| train.ends()).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// A train that is over, and its timing if enough of it came.
+    #[inline]
+    pub fn pop_ended(&mut self, now: Instant) -> Option<(LinkId, Option<Timing>)> {
+        let index = self.0.iter().position(|(_, train)| train.ends() <= now)?;
+        let (link, train) = self.0.swap_remove(index);
+        Some((link, train.timing()))
     }
 }

@@ -1,10 +1,12 @@
 //! The tracker: tells viewers who has upload to spare, and whether there is enough to let them in.
 
 mod admission;
+mod cookies;
 mod pool;
 mod quota;
 mod ration;
 mod relays;
+mod seats;
 mod survey;
 mod tabs;
 
@@ -14,19 +16,20 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::admission::Admission;
+use self::cookies::Cookies;
 use self::pool::Pool;
 use self::ration::{Ration, Standing};
 use self::relays::Relays;
+pub(crate) use self::seats::Seat;
+use self::seats::Seats;
 pub use self::survey::Audience;
 use self::survey::Survey;
 use crate::ticket::{Booth, Gate, Inspector};
-use crate::tuning::{LANES, STRONG, UPKEEP};
+use crate::tuning::{LANES, UPKEEP};
 use crate::webrtc::is_tab;
 use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Verdict};
-use crate::{Fidelity, Instant, LinkId, LinkKey, Net, Rate, Role, Span, StreamKey, UDP_OVERHEAD};
+use crate::{Fidelity, Instant, LinkId, Net, Rate, Role, Span, StreamKey, UDP_OVERHEAD};
 
-/// A cookie is good for one to two of these.
-const COOKIE_PERIOD: Span = Span::secs(300);
 /// Replies to adverts take this share of the budget, and so do replies to queued viewers.
 const ROUTINE_SHARE: f64 = 0.08;
 /// About the size of such a reply.
@@ -60,31 +63,16 @@ pub struct TrackerStats {
     pub answered: u64,
 }
 
-/// What the origin tells its own tracker about itself.
-#[derive(Clone, Copy)]
-pub(crate) struct Seat {
-    pub key: LinkKey,
-    /// Its uplink, in lanes.
-    pub capacity: u32,
-    /// How many viewers it can supply.
-    pub seats: usize,
-    pub vacant: usize,
-    /// The poorest uplink among those that it supplies, in lanes.
-    pub weakest: u16,
-}
-
 /// Soft state only: it shares nothing, and starts empty.
 pub struct Tracker {
     ration: Ration,
-    cookie_key: [u8; 32],
+    cookies: Cookies,
     gate: Gate,
     pool: Pool,
     relays: Relays,
     survey: Survey,
     admission: Admission,
-    origin: Option<Seat>,
-    /// How many more viewers may be sent to the origin for now.
-    invitations: f32,
+    seats: Seats,
     answered: u64,
     next_upkeep: Instant,
     rng: ChaCha8Rng,
@@ -103,14 +91,13 @@ impl Tracker {
                 blake3::derive_key("swarmcast ration", &secret),
                 now,
             ),
-            cookie_key: blake3::keyed_hash(&secret, &config.stream.0).into(),
+            cookies: Cookies { key: blake3::keyed_hash(&secret, &config.stream.0).into() },
             gate: Gate::new(inspector, config.paid, now),
             pool: Pool::of_viewers(),
             relays: Relays::new(),
             survey: Survey::new(),
             admission: Admission::default(),
-            origin: None,
-            invitations: 0.0,
+            seats: Seats::default(),
             answered: 0,
             next_upkeep: now,
             rng,
@@ -144,7 +131,7 @@ impl Tracker {
 
     /// The lanes that the broadcaster's own machines can carry.
     fn own_capacity(&self) -> u32 {
-        self.origin.map_or(0, |seat| seat.capacity).saturating_add(self.relays.capacity())
+        self.seats.capacity().saturating_add(self.relays.capacity())
     }
 
     /// What it has been sending lately.
@@ -152,13 +139,9 @@ impl Tracker {
         self.ration.egress()
     }
 
-    /// Called by the origin at each upkeep. Invitations take a while to be taken up, so they are
-    /// given out gradually: the vacancies over half a second, and a trickle to displace the weak.
+    /// Called by the origin at each upkeep.
     pub(crate) fn offer(&mut self, seat: Seat) {
-        let fresh = seat.vacant as f32 / 5.0 + seat.seats as f32 / 100.0;
-        self.invitations =
-            (self.invitations + fresh).min(seat.vacant as f32 + seat.seats as f32 / 16.0 + 1.0);
-        self.origin = Some(seat);
+        self.seats.offer(seat);
     }
 
     /// Whether the budget allows a reply to an unproven address.
@@ -191,16 +174,11 @@ impl Tracker {
             return;
         };
 
-        let period = now.as_micros().div_euclid(COOKIE_PERIOD.as_micros());
-        let cookie = self.cookie(from, period);
-        let proven = caller.cookie == cookie || caller.cookie == self.cookie(from, period - 1);
-        let Some(standing) = self.ration.admit(now, from, proven) else { return };
-        if !proven {
-            return self.post(
-                from,
-                &Postcard::Cookie { token: caller.token, cookie, seen_as: from },
-                net,
-            );
+        let proof = self.cookies.check(now, from, caller.cookie);
+        let Some(standing) = self.ration.admit(now, from, proof.is_ok()) else { return };
+        if let Err(cookie) = proof {
+            let retry = Postcard::Cookie { token: caller.token, cookie, seen_as: from };
+            return self.post(from, &retry, net);
         }
         let denied = |why| Postcard::Denied(caller.token, why);
         let reply = match postcard {
@@ -246,16 +224,9 @@ impl Tracker {
             _ => return None,
         };
         if relay && !caller.fed_by_origin {
-            answer.origin = self.origin.map(|seat| seat.key);
+            answer.origin = self.seats.origin_key();
         }
         Some(answer)
-    }
-
-    fn cookie(&self, address: SocketAddr, period: i64) -> u64 {
-        let mut input = crate::wire::Message::default();
-        input.address(address).uint::<8>(period as u64);
-        let hash = blake3::keyed_hash(&self.cookie_key, &input);
-        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
     /// How often `callers` may each call, so that answering them all stays cheap.
@@ -280,7 +251,7 @@ impl Tracker {
         advert: Advert,
         standing: Standing,
     ) -> Answer {
-        let by_mail = is_tab(from) && !(caller.fed_by_origin && self.origin.is_some());
+        let by_mail = is_tab(from) && !(caller.fed_by_origin && self.seats.origin_key().is_some());
         let again_in = self.advert_interval().max(tabs::LEAST_ADVERT_INTERVAL * i64::from(by_mail));
         let mut answer = Answer {
             token: caller.token,
@@ -299,7 +270,7 @@ impl Tracker {
                 self.pool.withdraw_at(from, now + tabs::OFFER_WINDOW);
             }
             if standing == Standing::Proven && self.pool.contains(from) {
-                answer.origin = self.invite(caller);
+                answer.origin = self.seats.invite(caller, self.pool.census().viewers);
             }
         }
         answer
@@ -337,8 +308,11 @@ impl Tracker {
                 self.pool.reserve(now, from, caller);
             }
             // In a crowd seats go by adverts, which come from all alike, and not to who asks most.
-            if counts && self.pool.contains(from) && !self.is_crowded() {
-                answer.origin = self.invite(caller);
+            if counts
+                && self.pool.contains(from)
+                && !self.seats.are_scarce(self.pool.census().viewers)
+            {
+                answer.origin = self.seats.invite(caller, self.pool.census().viewers);
             }
             answer.again_in = if thrifty { tabs::REST.0 } else { Span::ZERO };
             count.min(if thrifty { tabs::few_suppliers(caller) } else { Answer::MAX_SUPPLIERS })
@@ -368,27 +342,9 @@ impl Tracker {
         }
         // With no viewer to probe, a strong newcomer could never show that it is one.
         if count > 0 && answer.suppliers.is_empty() && caller.strength.is_none() {
-            answer.origin = answer.origin.or(self.origin.map(|seat| seat.key));
+            answer.origin = answer.origin.or(self.seats.origin_key());
         }
         answer
-    }
-
-    /// Whether the origin can choose among many more viewers than it has seats for.
-    fn is_crowded(&self) -> bool {
-        self.origin.is_some_and(|seat| self.pool.census().viewers > 2 * seat.seats)
-    }
-
-    /// The origin's key, if it has a seat for this viewer or would rather have it than another.
-    fn invite(&mut self, caller: &Caller) -> Option<LinkKey> {
-        let seat = self.origin.filter(|_| !caller.fed_by_origin && self.invitations >= 1.0)?;
-        let strength = caller.strength.unwrap_or(0).min(STRONG);
-        let crowded = self.is_crowded();
-        let fills =
-            seat.vacant > 0 && (!crowded || strength >= STRONG / 2 || seat.vacant > seat.seats / 2);
-        (fills || strength > seat.weakest + seat.weakest / 2 + 4).then(|| {
-            self.invitations -= 1.0;
-            seat.key
-        })
     }
 }
 
