@@ -20,6 +20,10 @@ test for each suspicion before mending anything. The rig has a 1 Mbit/s stream, 
 
 It also showed that with exactly one separate tracker, nobody was ever admitted.
 
+Two more came from reading the browsers' way in. With 200 file descriptors, 250 idle TCP connections
+left none for the log's next segment, and the origin stopped. And an offer could name 127.0.0.1 as a
+place to punch.
+
 ## A tracker's budget
 
 Fixed shares for cookies and for answers would waste one while the other was short, as it is after

@@ -27,6 +27,12 @@ fn swarms_keep_every_promise_under_random_faults_and_recover_afterwards() {
 }
 
 #[test]
+fn viewers_that_were_cut_off_together_do_not_stay_content_with_each_other() {
+    let seed = soak::Options { first: 763, count: 1, threads: NonZeroUsize::new(1) };
+    assert_eq!(soak::run(&seed, |failure| eprintln!("{failure}")), 0);
+}
+
+#[test]
 fn browsers_carry_a_stream_over_links_that_each_take_a_fifth_of_it() {
     let tabs = SMALL_SWARM.replace("count = 20", "count = 40, transport = 'webrtc'");
     let [native, tabs] = [SMALL_SWARM, &tabs].map(|it| simulate(it, Default::default()));
