@@ -48,6 +48,14 @@ compare: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/compare.js
 
+# make audit [SEED=1]: the promises, checked from outside. Its processes all end when it does.
+.PHONY: audit
+audit:
+	@scripts/setup.sh ffmpeg namespaces routers strace
+	@$(CARGO) build --locked --package swarmcast
+	$(SEALED) --pid --kill-child --mount-proc \
+		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %)
+
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)

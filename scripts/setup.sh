@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, ffmpeg, linters, make, routers.
+# c++, ffmpeg, linters, make, routers, strace.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -60,6 +60,7 @@ has cc || packages+=(gcc libc6-dev)
 if wants c++ && ! has c++; then packages+=(g++); fi
 if wants make && ! has make; then packages+=(make); fi
 if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
+if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants routers && [[ $(uname) == Linux ]]; then
     for tool in tc:iproute2 nft:nftables tcpdump:tcpdump miniupnpd:miniupnpd-nftables; do

@@ -1,0 +1,60 @@
+"""Checks Swarmcast's promises from outside; see docs/promises.md. `make audit` runs it."""
+
+import argparse
+import os
+import pickle
+import resource
+import shutil
+import sys
+from pathlib import Path
+
+from broadcast import Broadcast
+from forgeries import FORGERIES
+from record import record_of
+
+
+def judge(check, record):
+    try:
+        return check(record)
+    except (KeyError, IndexError, ValueError) as error:
+        return False, f"the record lacks what this needs: {error!r}"
+
+
+def report(saved):
+    record, verdicts = pickle.loads(saved), []
+    for check, forge in FORGERIES.items():
+        held, evidence = judge(check, record)
+        verdict = "BROKEN"
+        if held:
+            forged = pickle.loads(saved)
+            forge(forged)
+            verdict = "BLIND" if judge(check, forged)[0] else "kept"
+        verdicts.append(verdict)
+        print(f"{verdict:7}{check.__name__.replace('_', ' ')}: {evidence}")
+    lags = sorted(lag for _, lag in record.lags)
+    worst_at = max(record.lags, key=lambda it: it[1])[0] - record.began
+    print(f"\nThe network lost {record.loss:.2%}. A sleeper woke {lags[len(lags) * 99 // 100] * 1000:.0f} ms late")
+    print(f"at the 99th percentile, and {lags[-1] * 1000:.0f} ms at worst, {worst_at:.0f} s into the broadcast.")
+    return set(verdicts) == {"kept"}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="where the record is kept; a run empties it")
+    parser.add_argument("--run", type=Path, metavar="PROGRAM", help="make a new record with this swarmcast")
+    parser.add_argument("--seed", type=int, default=1, help="picks the viewers that are struck")
+    arguments = parser.parse_args()
+    folder = arguments.folder.resolve()
+    if arguments.run:
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir(parents=True)
+        print("Broadcasting for three minutes.", flush=True)
+        broadcast = Broadcast(arguments.run.resolve(), folder, arguments.seed)
+        broadcast.run()
+        (folder / "record").write_bytes(pickle.dumps(record_of(broadcast)))
+        used = resource.getrusage(resource.RUSAGE_CHILDREN)
+        print(f"It took {used.ru_utime + used.ru_stime:.0f} CPU seconds; the load is {os.getloadavg()[0]:.0f}.\n")
+    sys.exit(0 if report((folder / "record").read_bytes()) else 1)
+
+
+main()

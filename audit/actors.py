@@ -1,0 +1,105 @@
+"""The encoder, the origin and the viewers, each noting what passes between it and the outside."""
+
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+FPS, PACKET, VIDEO_PID = 25, 188, 0x100
+STALL_S = 3
+
+
+def in_background(work):
+    thread = threading.Thread(target=work, daemon=True)
+    thread.start()
+    return thread
+
+
+def film(seconds):
+    """Noisy 2 Mbit/s video, so that no stretch of it is like another, with a keyframe a second."""
+    command = f"""ffmpeg -v error -f lavfi -i testsrc2=s=256x144:r={FPS},noise=alls=40:allf=t -t {seconds}
+        -c:v libx264 -preset ultrafast -threads 4 -g {FPS} -b:v 1900k -maxrate 1900k -bufsize 950k -f mpegts -"""
+    return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE).stdout
+
+
+class Encoder:
+    """Hands each frame to the origin of the moment. Like a camera, it does not wait for one."""
+
+    def __init__(self, tape):
+        self.tape, self.pipe, self.frames = tape, None, []
+
+    def roll(self, began):
+        header = (0x4000 | VIDEO_PID).to_bytes(2, "big")
+        starts = [at for at in range(0, len(self.tape), PACKET) if self.tape[at + 1 : at + 3] == header]
+        edges = [0, *starts[1:], len(self.tape)]
+        for number, (start, end) in enumerate(zip(edges, edges[1:])):
+            time.sleep(max(0, began + number / FPS - time.time()))
+            self.frames.append((start, time.time()))
+            try:
+                self.pipe.write(self.tape[start:end])
+            except BrokenPipeError:
+                pass
+        self.pipe.close()
+
+
+class Origin:
+    """One life of the origin, under strace, which sees its writes and syncs and can stall them."""
+
+    def __init__(self, program, host, cap_kbps, folder, disk):
+        self.program, self.disk, self.folder, self.killed = program, disk, folder, None
+        self.data = folder.parent / "data"
+        folder.mkdir()
+        strace = "strace -ff --seccomp-bpf -ttt -T -y -s 0 -e trace=write,writev,fsync,fdatasync".split()
+        if disk == "stalling":
+            strace += ["-e", f"inject=fdatasync:delay_enter={STALL_S}s:when=1+30"]
+        noting_pid = ["sh", "-c", 'echo $$ > "$0"; exec "$@"', folder / "pid"]
+        origin = [program, "origin", "--data", self.data, "--key", folder.parent / "key"]
+        origin += ["--cap", f"{cap_kbps}kbit", "--listen", f"{host.address}:7350"]
+        self.started = time.time()
+        self.process = subprocess.Popen(
+            [*host.enter, *strace, "-o", folder / "trace", *noting_pid, *origin],
+            stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), bufsize=0,
+        )
+
+    def kill(self):
+        self.killed = time.time()
+        os.kill(int((self.folder / "pid").read_text()), signal.SIGKILL)
+        self.keep_disk()
+
+    def keep_disk(self):
+        self.process.wait(30)
+        shutil.copytree(self.data, self.folder / "disk", copy_function=shutil.copy)
+
+
+class Viewer:
+    """One `swarmcast watch`, whose player is us."""
+
+    def __init__(self, program, host, link, folder, role, flags=()):
+        self.host, self.folder, self.role, self.flags = host, folder, role, flags
+        self.started, self.stopped, self.absences, self.reads = time.time(), None, [], []
+        folder.mkdir()
+        self.process = subprocess.Popen(
+            [*host.enter, program, "watch", link, "--output", "-", "--events", folder / "events", *flags],
+            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=open(folder / "said", "w"), bufsize=0,
+        )
+        self.player = in_background(self.play)
+
+    def play(self):
+        with open(self.folder / "output", "wb") as output:
+            while chunk := self.process.stdout.read(1 << 16):
+                self.reads.append((output.tell() + len(chunk), time.time()))
+                output.write(chunk)
+
+    def stop(self, how):
+        self.stopped = time.time()
+        self.process.send_signal(how)
+
+    def leave(self, fault):
+        self.absences.append([time.time(), float("inf")])
+        self.host.cut() if fault == "cut" else self.process.send_signal(signal.SIGSTOP)
+
+    def come_back(self, fault):
+        self.host.heal() if fault == "cut" else self.process.send_signal(signal.SIGCONT)
+        self.absences[-1][1] = time.time()
