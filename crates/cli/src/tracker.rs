@@ -48,7 +48,7 @@ pub fn run(args: &Args) -> Result<()> {
         stream,
         budget: args.cap,
         paid: args.link.paid,
-        wall_clock: clock::wall().as_secs(),
+        wall_clock: clock::calendar_s(),
         seed: fresh_seed()?,
         fidelity: Fidelity::REAL,
     };

@@ -27,3 +27,8 @@ pub fn until(moment: Instant) -> Duration {
 pub fn wall() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
+
+/// The Unix seconds for a server to count on from. Rounded up, or it would honour expired tickets.
+pub fn calendar_s() -> u64 {
+    wall().as_secs() + 1
+}

@@ -82,7 +82,7 @@ pub fn run(args: &Args) -> Result<()> {
         cap: args.cap,
         max_delay: MAX_DELAY,
         last_epoch: log.last_epoch(),
-        wall_clock: clock::wall().as_secs(),
+        wall_clock: clock::calendar_s(),
         tickets,
         seed: fresh_seed()?,
         fidelity: Fidelity::REAL,

@@ -4,6 +4,8 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ed25519_dalek::pkcs8::EncodePublicKey;
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
@@ -144,11 +146,13 @@ fn a_paid_stream_plays_for_tickets_from_the_origin_or_its_shop_and_for_nobody_el
 
     let paying = [ticket(&rig, ""), sold_by(2)].map(|link| Viewer::recording(&link, ""));
     watch_on(&paying, 10);
+    // Just after a second begins, a calendar that runs even slightly slow takes this one for good.
+    thread::sleep(Duration::new(0, 1_000_000_000 - UNIX_EPOCH.elapsed().unwrap().subsec_nanos()));
     for (link, complaint) in [
+        (ticket(&rig, "--valid 0s").replace("?paid&", "?"), "has expired"),
         (rig.link(), "needs a ticket"),
         (rig.link().replace("?paid", ""), "needs a ticket"),
         (sold_by(3), "not good for this broadcast"),
-        (ticket(&rig, "--valid 0s").replace("?paid&", "?"), "has expired"),
     ] {
         let mut viewer = Viewer::recording(&link, "");
         viewer.process.fails_with(complaint);
