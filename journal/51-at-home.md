@@ -23,9 +23,9 @@ With `--no-upload` the largest datagram was 95 bytes. The busiest second was usu
 
 That swarm also showed a fault that is not the limit's. In 6 of 30 runs with the queue, and 3 of 18 without, viewers
 fell to the 8 s limit and skipped, by up to 35%. The origin was at its cap, three of its five children could forward
-almost nothing, and the two that could were the ones left short. The test prints the share played, but asserts only
+almost nothing, and the two that could were the ones left short. For a time the test asserted only
 the limits and the promises about bytes, order and time. On a later core, with pulls and leases reworked, 18 runs
-had no skip at all.
+had no skip at all, and the test now asks that 99% be played.
 
 ## Asking the router
 

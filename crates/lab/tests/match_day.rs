@@ -93,6 +93,17 @@ fn the_dashboard_is_within_a_tenth_of_the_upload_that_there_is() {
 }
 
 #[test]
+fn so_it_is_of_the_viewers_own_upload_when_most_of_them_are_slow() {
+    let report = overloaded("", RELAYS);
+    assert_eq!(report.series.0[40].queued, 0, "everyone's upload should be in the swarm");
+    let viewers = 150.0 * 6_000.0 / 4f64.ln() + 250.0 * 500.0 / 2f64.ln();
+    // Relays state their upload, so counting it would hide errors in what is estimated.
+    let supply = shown(&report, 35..50, |it| it.supply.as_kbps() as f64)
+        - shown(&report, 35..50, |it| it.relay_supply.as_kbps() as f64);
+    assert_within_a_tenth("supply", supply, viewers + 12_000.0);
+}
+
+#[test]
 fn the_dashboard_is_within_a_tenth_of_the_truth_when_viewers_miss_video() {
     let report = simulate(
         "trackers = 0",

@@ -71,7 +71,14 @@ fn players_that_arrive_over_http_in_mid_stream_start_at_a_keyframe_and_see_the_e
     assert_eq!(player.said(), "");
     let raw = raw.join().unwrap();
     assert!(tape.bytes.ends_with(&raw));
-    assert!(raw.len() < viewers[0].output().len());
+    // It starts exactly at a keyframe, and not at the first.
+    let (played, mut left) = (viewers[0].played(), viewers[0].output().len());
+    let start = played.iter().position(|event| {
+        let is_start = left == raw.len();
+        left -= event.bytes.unwrap();
+        is_start
+    });
+    assert!(start.is_some_and(|start| start > 0 && played[start].keyframe == Some(true)));
     assert_decodes(&raw);
 }
 

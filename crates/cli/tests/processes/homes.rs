@@ -23,7 +23,13 @@ fn assert_all_ends_well(encoder: Encoder, viewers: &mut [Viewer]) {
     for viewer in viewers {
         viewer.process.succeeds();
         viewer.assert_kept_its_promises(&viewer.output(), &tape);
-        println!("played {} of {}", viewer.played().len(), viewer.events().len());
+        // Of the origin's last run, since what it made before a viewer found it again may be lost.
+        let (events, played) = (viewer.events(), viewer.played());
+        let (epoch, _) = played.last().unwrap().generation.rsplit_once('-').unwrap();
+        let played: Vec<_> = played.iter().filter(|it| it.generation.starts_with(epoch)).collect();
+        let due = events.iter().filter(|it| it.generation >= played[0].generation).count();
+        println!("played {} of {due}", played.len());
+        assert!(played.len() * 100 >= due * 99, "played {} of {due}", played.len());
     }
 }
 
@@ -42,7 +48,6 @@ fn assert_two_homes_share(internet: &Internet, listen: &str) {
     assert!(shared > VIDEO_BYTES, "only {shared} bytes passed between them");
     viewers.iter().for_each(|viewer| viewer.process.wait_to_say("port closed"));
     assert_all_ends_well(encoder, &mut viewers);
-    assert!(viewers.iter().all(|viewer| viewer.played().len() * 10 >= viewer.events().len() * 9));
 }
 
 #[test]
@@ -137,7 +142,7 @@ fn upload_limits_hold_in_every_second_on_the_wire() {
             println!("limit {kbit} kbit: peak {peak} bit, largest datagram {largest} bytes");
             if kbit == 0 {
                 // Requests are small, and a piece of video would be 1,000 bytes or so.
-                assert!(largest < 400);
+                assert!(largest < 400 && peak < 250_000);
             } else {
                 assert!(peak <= kbit * 1_000, "over its limit");
                 assert!(kbit > 1_000 || peak > kbit * 300, "it was hardly asked for anything");

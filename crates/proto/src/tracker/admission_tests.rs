@@ -122,6 +122,8 @@ fn only_a_tracker_that_knows_the_origins_upload_sheds() {
     for (origin_capacity, sheds) in [(0, false), (100, true)] {
         let mut admission = Admission::default();
         admission.upkeep(starving, origin_capacity);
-        assert_eq!(admission.sheds(&caller(0, 1), starving), sheds);
+        for fed_by_origin in [false, true] {
+            assert_eq!(admission.sheds(&Caller { fed_by_origin, ..caller(0, 1) }, starving), sheds);
+        }
     }
 }

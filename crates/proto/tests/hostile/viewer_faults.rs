@@ -112,5 +112,7 @@ fn with_no_tracker_in_reach_viewers_replace_dead_suppliers_through_their_neighbo
     let drop_postcards = |it: Datagram| Vec::from_iter(it.postcard().is_none().then_some(it));
     let (helped, alone) =
         (suppliers_after_deaths(None), suppliers_after_deaths(Some(Box::new(drop_postcards))));
+    // The comparison alone would pass if nobody replaced suppliers, with or without a tracker.
+    assert!(alone >= 20 * 8, "{alone} suppliers among the 20 who are left");
     assert!(alone * 10 >= helped * 9, "{alone} suppliers, against {helped} with a tracker");
 }
