@@ -49,7 +49,7 @@ def main():
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True)
         print("Broadcasting for three minutes.", flush=True)
-        broadcast = Broadcast(arguments.run.resolve(), folder, arguments.seed)
+        broadcast = Broadcast(shutil.copy(arguments.run, folder), folder, arguments.seed)
         broadcast.run()
         (folder / "record").write_bytes(pickle.dumps(record_of(broadcast)))
         used = resource.getrusage(resource.RUSAGE_CHILDREN)
