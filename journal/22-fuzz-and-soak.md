@@ -31,9 +31,11 @@ all their lanes from each other, so none lacked a supplier and none asked for on
 has seen no new manifest for 2 s looks for three more suppliers, and asks any that is far ahead of it
 for its newest manifest. We could not reproduce this in the small rig, so the seed itself is the test.
 
-**Seed 863 still fails**: served is 0.68 in those seconds. It looks like the same island with a thin
-bridge, over which manifests pass but too little data, while polluters keep everyone to verified
-data. Counting only a timely *verified* generation as news might mend it. That is untried.
+**Seed 863 failed for longer**: served was 0.68 in those seconds. It was the same island with a thin
+bridge: manifests got across, so its viewers saw no reason to look further, while the stream did not.
+Only a generation verified in good time now counts as news. Later changes had already hidden the
+failure by chance, so the cure was checked on the version that showed it, where the run's `served`
+rose from 0.82 to 0.98.
 
 ## Three hours
 

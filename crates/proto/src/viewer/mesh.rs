@@ -24,7 +24,7 @@ const REFERRAL_PAUSE: (Span, Span) = (Span::millis(600), Span::secs(3));
 const ENOUGH_TO_GIVE: u8 = 6;
 /// A supplier with less than this percentage of its uplink leased is not short of it.
 const IDLE_LOAD: u8 = 70;
-/// With no new manifest for this long, a viewer looks for a few suppliers more than it needs.
+/// With no timely generation for this long, a viewer looks for a few suppliers more than it needs.
 const STALE: (Span, usize) = (Span::secs(2), 3);
 
 pub(super) struct Mesh {
@@ -33,7 +33,7 @@ pub(super) struct Mesh {
     origin: SocketAddr,
     /// When any supplier was last heard, if one has been since we last withdrew.
     heard: Option<Instant>,
-    /// When a new manifest last came.
+    /// When a generation was last verified in good time.
     news: Instant,
     /// The supplier whose referrals are awaited, and when more may be asked for.
     referrer: Option<LinkId>,
@@ -53,6 +53,13 @@ impl Mesh {
         }
     }
 
+    /// A stream exists, so from now on its absence means something.
+    pub fn on_manifest(&mut self, now: Instant) {
+        self.news = self.news.min(now);
+    }
+
+    /// A generation has been verified in good time. Manifests alone are not news: they can cross a
+    /// bridge that is far too thin for the stream.
     pub fn on_news(&mut self, now: Instant) {
         self.news = now;
     }

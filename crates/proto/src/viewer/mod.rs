@@ -292,7 +292,7 @@ impl Viewer {
             self.upload.supply.pass_on(now, &manifest, Lanes::announcing(seq), net);
         }
         self.receiver.window.add_manifest(manifest);
-        self.mesh.on_news(now);
+        self.mesh.on_manifest(now);
 
         if resumed {
             self.receiver.tune_out(&mut self.events);
@@ -316,6 +316,9 @@ impl Viewer {
             let manifest = generation.manifest();
             self.events.push_back(Event::Verified { id: manifest.id, len: manifest.len.into() });
             self.screen.on_verified(now, manifest);
+            if !self.screen.is_falling_behind() {
+                self.mesh.on_news(now);
+            }
             self.set_state(State::Live);
             self.show(now);
         } else {
