@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 from broadcast import Broadcast
+from checks import MAX_DELAY_S, enough, tally
 from forgeries import FORGERIES
 from record import record_of
 
@@ -31,9 +32,11 @@ def report(saved):
             verdict = "BLIND" if judge(check, forged)[0] else "kept"
         verdicts.append(verdict)
         print(f"{verdict:7}{check.__name__.replace('_', ' ')}: {evidence}")
+    _, share = enough(tally(record, record.watches, record.lives[0].killed - MAX_DELAY_S, record.lives[-1].started))
+    print(f"\nNot judged, the share played right through the origin's deaths: {share}")
     lags = sorted(lag for _, lag in record.lags)
     worst_at = max(record.lags, key=lambda it: it[1])[0] - record.began
-    print(f"\nThe network lost {record.loss:.2%}. A sleeper woke {lags[len(lags) * 99 // 100] * 1000:.0f} ms late")
+    print(f"The network lost {record.loss:.2%}. A sleeper woke {lags[len(lags) * 99 // 100] * 1000:.0f} ms late")
     print(f"at the 99th percentile, and {lags[-1] * 1000:.0f} ms at worst, {worst_at:.0f} s into the broadcast.")
     return set(verdicts) == {"kept"}
 

@@ -47,7 +47,7 @@ def enough(counts):
         return False, "nothing was due"
     played, due = map(sum, zip(*counts.values()))
     name, (least, of) = min(counts.items(), key=lambda it: it[1][0] / it[1][1])
-    evidence = f"{played} of {due} ({played / due:.2%}) at {len(counts)} viewers; worst {name}, {least} of {of}"
+    evidence = f"{played} of {due} ({played / due:.2%}) in {len(counts)} tallies; worst {name}, {least} of {of}"
     return played >= SHARE * due, evidence
 
 
@@ -161,7 +161,8 @@ def nothing_leaves_before_the_first_sync(record):
         before = [it for it in record.origin_wire["packets"] if life.started < it[0] < durable]
         sealed = [length for _, length, kind in before if kind == SEALED_MESSAGE]
         faults += [f"{length} bytes with the {life.disk} disk" for length in sealed if length >= SHORTEST_NEWS]
-    return none_of(faults, f"{len(sealed)} messages left during the stalled first sync")
+    held, evidence = none_of(faults, f"{len(sealed)} messages left during the stalled first sync")
+    return held and len(sealed) > 0, evidence
 
 
 def no_number_is_reissued(record):
@@ -203,6 +204,7 @@ def viewers_decode_between_restarts(record):
     return enough(counts)
 
 
-def viewers_leave_when_it_ends(record):
-    stayed = [it for it in record.watches if not it.stopped]
-    return none_of([f"{it.name} with {it.exit_code}" for it in stayed if it.exit_code], f"{len(stayed)} viewers")
+def viewers_play_to_the_end_and_leave(record):
+    stayed, last = [it for it in record.watches if not it.stopped], record.lives[-1].generations[-1].number
+    faults = [it.name for it in stayed if it.exit_code or not it.plays or it.plays[-1].number != last]
+    return none_of(faults, f"{len(stayed)} viewers")

@@ -90,5 +90,5 @@ FORGERIES = {
     checks.viewers_resume_after_a_restart: resume_slowly,
     checks.viewers_decode_between_restarts: lose_one_in_fifty,
     checks.an_upload_limit_holds_in_every_second: lambda record: burst(record.limited_wire, LIMITED_KBPS),
-    checks.viewers_leave_when_it_ends: hang_at_the_end,
+    checks.viewers_play_to_the_end_and_leave: hang_at_the_end,
 }
