@@ -128,7 +128,8 @@ impl Crowd {
             nat: if index.is_multiple_of(4) { Nat::Open } else { Nat::Cone },
             distance: (index % 70) as u8,
             strength: Some(60 + (index % 100) as u16),
-            admitted: viewer.stage != Stage::Asking,
+            // The first few were let in by the origin.
+            admitted: viewer.stage != Stage::Asking || index < WINDOW,
             ..Caller::default()
         };
         let postcard = match viewer.stage {
