@@ -20,6 +20,7 @@ mod ticket;
 mod tracker;
 mod tuning;
 mod units;
+mod variant;
 mod viewer;
 mod watch_link;
 pub mod webrtc;

@@ -112,7 +112,9 @@ impl Upload {
         net: &mut impl Net,
     ) -> bool {
         let Some(rate) = self.prober.on_measured(link, timing) else { return false };
-        self.uplink.on_probed(rate);
+        if !crate::variant::is("ramp") {
+            self.uplink.on_probed(rate);
+        }
         self.bitrate = bitrate;
         self.apply();
         if !self.prober.is_done() {
@@ -122,6 +124,10 @@ impl Upload {
     }
 
     pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback) {
+        if crate::variant::is("probe_only") {
+            return;
+        }
+
         match &mut self.spill {
             Some(spill) => spill.on_feedback(link, feedback),
             None => self.uplink.on_feedback(now, link, feedback, self.supply.children()),
