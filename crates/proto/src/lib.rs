@@ -20,7 +20,6 @@ mod ticket;
 mod tracker;
 mod tuning;
 mod units;
-mod variant;
 mod viewer;
 mod watch_link;
 pub mod webrtc;

@@ -62,9 +62,6 @@ impl Cutter {
     /// When the open generation must be closed.
     pub fn deadline(&self) -> Instant {
         self.open.as_ref().map_or(Instant::NEVER, |open| {
-            if crate::variant::is("short_generations") {
-                return open.began + GENERATION_TIME / 2;
-            }
             let enough = open.bytes.len() >= FEW_BLOCKS * MAX_BLOCK_LEN;
             open.began + if enough { GENERATION_TIME } else { LONGEST_GENERATION_TIME }
         })

@@ -101,7 +101,7 @@ impl Ledger {
 
     #[inline]
     fn must_yield(&self, child: &Child) -> bool {
-        self.any_cornered && !child.cornered && !crate::variant::is("no_matching")
+        self.any_cornered && !child.cornered
     }
 
     /// No child keeps more than its share, unless that is thin anyway. The origin favours the strong: in a

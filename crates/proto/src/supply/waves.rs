@@ -30,9 +30,6 @@ impl Wave {
     /// How many packets a child is due. A wary one can pass on nothing short of a whole generation,
     /// so the origin pools the lanes of such children and gives them whole ones by turns.
     fn quota(&mut self, child: &Child, by_turns: bool) -> u8 {
-        if crate::variant::is("flood") && child.lanes != Lanes::NONE {
-            return (Lanes::ALL & self.carrying).count();
-        }
         if !child.wary {
             return (child.lanes & self.carrying).count();
         }
@@ -53,8 +50,8 @@ impl Wave {
             return Instant::NEVER;
         };
         self.released = self.released.max(rank.saturating_sub(MIX_LEAD) / MIX_STEP).min(rank);
-        let thin = if crate::variant::is("flood") { rank } else { rank.min(THIN_LEASE) };
-        if self.released < thin && now < self.held_until && !crate::variant::is("no_hold") {
+        let thin = rank.min(THIN_LEASE);
+        if self.released < thin && now < self.held_until {
             return self.held_until;
         }
         self.released = self.released.max(thin);

@@ -70,11 +70,7 @@ impl Admission {
         let reachable = Census { capacity: census.open_capacity, ..census };
         let stranded =
             caller.nat == Nat::Symmetric && self.load(census.symmetric + 1, reachable) > ADMIT_LOAD;
-        if crate::variant::is("admit_all")
-            || caller.admitted
-            || alone
-            || (load <= limit && !stranded)
-        {
+        if caller.admitted || alone || (load <= limit && !stranded) {
             self.drained += f64::from(!caller.admitted && caller.strength.is_some());
             return Verdict::Admitted;
         }
@@ -107,10 +103,7 @@ impl Admission {
         self.drain += SMOOTHING * (std::mem::take(&mut self.drained) / period - self.drain);
 
         let starving = census.starving as f64 > STARVING_SHARE * census.viewers as f64;
-        let collapsed = !crate::variant::is("admit_all")
-            && !crate::variant::is("no_shedding")
-            && starving
-            && self.load(census.viewers, census) > SHED_LOAD;
+        let collapsed = starving && self.load(census.viewers, census) > SHED_LOAD;
         self.shed_age_s = if collapsed { (self.shed_age_s * 1.07).clamp(5.0, 1e6) } else { 0.0 };
     }
 }

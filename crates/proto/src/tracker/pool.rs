@@ -126,12 +126,6 @@ fn affinity(caller: &Caller, shelf: usize, census: Census, in_tab: bool) -> f32 
         1 => 3.0,
         _ => 1.0,
     };
-    if crate::variant::is("anywhere") {
-        return reach;
-    }
-    if crate::variant::is("no_matching") {
-        return nearness;
-    }
     reach * nearness
 }
 

@@ -52,12 +52,6 @@ impl Seats {
     /// The origin's key, if it has a seat for this one of `viewers`, or would rather have it than another.
     pub fn invite(&mut self, caller: &Caller, viewers: usize) -> Option<LinkKey> {
         let seat = self.origin.filter(|_| !caller.fed_by_origin && self.invitations >= 1.0)?;
-        if crate::variant::is("any_seat") {
-            return (seat.vacant > 0).then(|| {
-                self.invitations -= 1.0;
-                seat.key
-            });
-        }
         let strength = caller.strength.unwrap_or(0).min(STRONG);
         let choosy = self.are_scarce(viewers) && seat.vacant <= seat.seats / 2;
         let fills = seat.vacant > 0 && (!choosy || strength >= STRONG / 2);

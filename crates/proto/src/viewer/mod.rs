@@ -316,9 +316,6 @@ impl Viewer {
             let manifest = generation.manifest();
             self.events.push_back(Event::Verified { id: manifest.id, len: manifest.len.into() });
             self.screen.on_verified(now, manifest);
-            if crate::variant::is("flood") {
-                self.mesh.suppliers.due = self.mesh.suppliers.select(|it| it.linked);
-            }
             if !self.screen.is_falling_behind() {
                 self.mesh.on_news(now);
             }
@@ -365,17 +362,7 @@ impl Viewer {
             starving: self.screen.is_falling_behind(),
             ..Caller::default()
         };
-        self.mesh.canvass(
-            now,
-            caller,
-            if crate::variant::is("verify_first") && self.state != State::Live {
-                0
-            } else {
-                self.upload.supply.room()
-            },
-            &mut self.rng,
-            net,
-        );
+        self.mesh.canvass(now, caller, self.upload.supply.room(), &mut self.rng, net);
     }
 
     /// Puts a supplier to the uses that a new viewer has for one, beyond its lanes.

@@ -284,8 +284,7 @@ impl Receiver {
             && assembly.absorb(
                 coded,
                 slot,
-                (!self.wariness.is_bitten() && !crate::variant::is("verify_first"))
-                    || suppliers.get(slot)?.trusted,
+                !self.wariness.is_bitten() || suppliers.get(slot)?.trusted,
             );
         chase.on_packet(now, slot, &coded.label, useful, suppliers);
         self.next_review = self.next_review.min(chase.next_review);

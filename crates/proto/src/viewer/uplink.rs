@@ -167,9 +167,7 @@ impl Uplink {
         {
             return;
         }
-        if !crate::variant::is("delay_only") {
-            self.judge_losses(now, sample, feedback);
-        }
+        self.judge_losses(now, sample, feedback);
         let round = &mut self.round;
         round.tally.add(feedback);
         if round.shortest.is_none_or(|shortest| sample.queue < shortest.queue) {

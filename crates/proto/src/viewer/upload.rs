@@ -112,9 +112,7 @@ impl Upload {
         net: &mut impl Net,
     ) -> bool {
         let Some(rate) = self.prober.on_measured(link, timing) else { return false };
-        if !crate::variant::is("ramp") {
-            self.uplink.on_probed(rate);
-        }
+        self.uplink.on_probed(rate);
         self.bitrate = bitrate;
         self.apply();
         if !self.prober.is_done() {
@@ -124,10 +122,6 @@ impl Upload {
     }
 
     pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback) {
-        if crate::variant::is("probe_only") {
-            return;
-        }
-
         match &mut self.spill {
             Some(spill) => spill.on_feedback(link, feedback),
             None => self.uplink.on_feedback(now, link, feedback, self.supply.children()),

@@ -23,7 +23,7 @@ impl Wariness {
 
     #[inline]
     pub fn is_wary(&self, now: Instant) -> bool {
-        crate::variant::is("pull") || (!crate::variant::is("open") && now < self.until)
+        now < self.until
     }
 
     /// The alarm, as children are told it.
