@@ -25,7 +25,7 @@ export class Swarm {
   #signal;
   #configuration;
   #connections = new Map();
-  #clockGap = Date.now() - performance.now();
+  #clockGap = Infinity;
 
   static async join(options) {
     loading ??= init({ module_or_path: MODULE });
@@ -62,6 +62,7 @@ export class Swarm {
     this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };
     this.#signal = signal;
     this.#alarm = new Alarm(() => this.#call("onTimer"), signal);
+    // This says goodbye, and leaves a fresh viewer in case the browser brings the page back.
     addEventListener("pagehide", () => this.#call("restart"), { signal });
     signal.addEventListener("abort", () => queueMicrotask(() => this.#leave()));
     this.#alarm.ringBy(0);
@@ -82,11 +83,10 @@ export class Swarm {
 
   #call(method, ...details) {
     if (this.#signal.aborted) return;
-    const now = performance.now();
     // The page's clock may stop during sleep, and old video would then pass for new.
-    const gap = Date.now() - now;
-    if (gap - this.#clockGap > SLEEP_MS && performance.now() - now < 1) this.#tab.restart(now);
-    this.#clockGap = gap;
+    const [before, wall, now] = [performance.now(), Date.now(), performance.now()];
+    if (wall - now - this.#clockGap > SLEEP_MS) this.#tab.restart(now);
+    this.#clockGap = wall - before;
     this.#tab[method](now, ...details);
     this.#alarm.ringBy(this.#tab.nextTimer());
   }

@@ -81,3 +81,16 @@ test("a tab and a native viewer, both behind routers, feed each other", async (t
   await until(page, ({ suppliers }) => suppliers === 2);
   await expectMotion(page);
 });
+
+test("tabs meet through a separate tracker", async (t) => {
+  const stage = new Stage(t);
+  const host = await stage.host();
+  const origin = await stage.origin("--cap", "4Mbit", "--tracker", `${host.ip}:7351`);
+  const tracker = await start(host, ["tracker", origin.link]);
+  const url = `${await stage.site()}/#${origin.link}`;
+  const giver = await stage.visit(url);
+  await expectMotion(giver);
+  await expectMotion(await stage.visit(url));
+  await expectForwarding(giver);
+  await until(giver, () => tracker.log.some((line) => /[1-9]\d* answers/.test(line)));
+});

@@ -70,7 +70,7 @@ test("a script tag and an element embed it, and it talks to nobody but the broad
   await until(page, () => execFileSync("nsenter", listing).length === 0);
 });
 
-test("the picture comes back, still in order, after an outage and after the origin restarts", async (t) => {
+test("the picture comes back, still in order, after an outage, a sleep and an origin's restart", async (t) => {
   const stage = new Stage(t);
   const origin = await stage.origin();
   const profile = await stage.profile();
@@ -82,6 +82,16 @@ test("the picture comes back, still in order, after an outage and after the orig
   await page.waitForTimeout(6000);
   await profile.host.setCut(false);
   assert((await expectMotion(page)).skipped > 0);
+
+  // What a page sees of a laptop's sleep: the wall clock jumps, and its own does not.
+  const { received } = await page.evaluate(() => {
+    const wall = Date.now;
+    const { stats } = document.querySelector("swarmcast-player");
+    Date.now = () => wall() + 60_000;
+    return stats;
+  });
+  await until(page, (seen) => seen.received < received);
+  await expectMotion(page);
 
   await origin.crash();
   await until(page, ({ state }) => state === "waiting");

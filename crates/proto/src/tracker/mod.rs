@@ -144,9 +144,9 @@ impl Tracker {
         self.seats.offer(seat);
     }
 
-    /// Whether the budget allows a reply to an unproven address.
+    /// Whether the budget allows a reply to an address with no cookie. TCP has proved a tab's.
     pub(crate) fn can_reply(&mut self, now: Instant, to: SocketAddr) -> bool {
-        self.ration.admit(now, to, false).is_some()
+        self.ration.admit(now, to, is_tab(to)).is_some()
     }
 
     pub(crate) fn post(&mut self, to: SocketAddr, postcard: &Postcard, net: &mut impl Net) {
@@ -174,6 +174,10 @@ impl Tracker {
             return;
         };
 
+        // Letting in more tabs must not use up what those already let in need to start playing.
+        if is_tab(from) && !caller.admitted && self.ration.is_short(now) {
+            return;
+        }
         let proof = self.cookies.check(now, from, caller.cookie);
         let Some(standing) = self.ration.admit(now, from, proof.is_ok()) else { return };
         if let Err(cookie) = proof {

@@ -80,10 +80,22 @@ impl Ration {
         u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) as usize
     }
 
-    /// The caller's standing, if it is to be answered. Those that are not will ask again.
-    pub fn admit(&mut self, now: Instant, from: SocketAddr, proven: bool) -> Option<Standing> {
+    /// The allowance, and how much deeper each standing may draw on it.
+    fn level_and_step(&mut self, now: Instant) -> (f32, f32) {
         let per_sec = self.budget.as_bytes_per_sec() as f32;
         let level = self.allowance.fill(now, per_sec, per_sec * BURST_S);
+        (level, (per_sec * BURST_S / 2.0).max(LEAST_STEP_BYTES))
+    }
+
+    /// Whether more is being asked than a flood of strangers alone could take.
+    pub fn is_short(&mut self, now: Instant) -> bool {
+        let (level, step) = self.level_and_step(now);
+        level < -step / 4.0
+    }
+
+    /// The caller's standing, if it is to be answered. Those that are not will ask again.
+    pub fn admit(&mut self, now: Instant, from: SocketAddr, proven: bool) -> Option<Standing> {
+        let (level, step) = self.level_and_step(now);
         let claim = match proven {
             true => Standing::Proven,
             false if level >= 0.0 => return Some(Standing::Stranger),
@@ -95,7 +107,6 @@ impl Ration {
         let fair = FAIR_SHARE.0 + FAIR_SHARE.1 * self.all_favoured;
         let greedy = cell.is_some_and(|cell| self.favoured[cell] >= fair);
         let standing = if greedy { Standing::Stranger } else { claim };
-        let step = (per_sec * BURST_S / 2.0).max(LEAST_STEP_BYTES);
         if level < -step * f32::from(standing as u8) {
             return None;
         }

@@ -26,8 +26,8 @@ const BUSY: f64 = 0.4;
 const FEW_SUPPLIERS: (usize, usize) = (9, 4);
 /// It asks not to be asked again this soon, by those admitted and by those queued.
 pub(super) const REST: (Span, Span) = (Span::millis(1_200), Span::secs(8));
-/// Turning a tab away costs this many times what it does over UDP.
-pub(super) const REFUSAL_COST: f64 = 4.0;
+/// Turning a tab away, with a supplier to probe, costs this many times what it does over UDP.
+pub(super) const REFUSAL_COST: f64 = 16.0;
 
 /// Whether to be sparing with a caller, when `spent` is the share of the budget in use.
 pub(super) fn calls_for_thrift(from: SocketAddr, census: Census, spent: f64) -> bool {
