@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, ffmpeg, linters, make, routers, strace.
+# c++, chromium, ffmpeg, linters, make, namespaces, routers, strace, web.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh

@@ -36,7 +36,7 @@ test("the origin's own page plays over HTTPS, with sound and full screen, to the
 test("a script tag and an element embed it, and it talks to nobody but the broadcaster", async (t) => {
   const stage = new Stage(t);
   const [origin, scripts, folder] = [
-    await stage.origin(),
+    await stage.origin("--cap", "4Mbit"),
     await stage.site(),
     scratchFolder(stage.network),
   ];
@@ -63,7 +63,8 @@ test("a script tag and an element embed it, and it talks to nobody but the broad
   });
   const page = await open(profile, site);
   await expectMotion(page);
-  await until(await open(profile, site), ({ suppliers }) => suppliers > 1);
+  await open(profile, site);
+  await until(page, ({ forwarded }) => forwarded > 0);
   assert.deepEqual(contacted, new Set([site.slice(7), scripts.slice(7), origin.host.ip]));
 
   const listing = ["--net", "--target", `${origin.host.pid}`, "ss", "-Ht", "state", "established"];
