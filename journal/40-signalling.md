@@ -38,6 +38,11 @@ mostly the wait to join.
 
 The chosen row admits more slowly, and harms those already watching least.
 
+**Admitted tabs never played.** The full rehearsal then served 0.127, with half of all bytes received by viewers
+that did not play them. A request for the time ranked below every newcomer's request to join, and without the time
+nothing can be played. Putting it first, and having the queued ask more rarely, gave 0.455. The smaller storm had been too
+short to show this.
+
 **Neighbours' introductions were expected to be the cure, and were not.** Asking them whenever two
 suppliers were lacking gave 0.79 with separate trackers, against 0.88 when they are asked only once
 trackers fail. Perhaps a supplier's suppliers have little that is new; that was not measured. Refusing to name far ones changed nothing.

@@ -34,6 +34,9 @@ pictures up to 10.7 s old to 100% and 7.5 s.
 **Hand over early.** The player buffers half a second anyway, so a tab plays that much before its delay.
 The median first picture in Chromium was 3.5 s before, in a 60 s run, and 2.8 s after, in a 90 s run with more reopened tabs.
 
+**No earlier keyframe.** The model saw no difference. In Chromium, one run each, the median first picture went from
+3.9 s to 3.2 s and generations played from 99.1% to 99.8%.
+
 **Nearness.** With the native weights, a storm of 2,800 served 0.70; with tabs' stronger ones, 0.79.
 
 ## What did nothing

@@ -194,8 +194,12 @@ impl Suppliers {
     }
 
     /// Whether fetching from generation `seq` on will be quick: the tracker could name enough
-    /// suppliers, and most of them hold it with upload to spare. Early in a storm they do not.
+    /// suppliers, and most of them hold it with upload to spare. Early in a storm they do not,
+    /// and over a tab's links it never is.
     pub fn have_plenty(&self, seq: u32) -> bool {
+        if self.in_tab {
+            return false;
+        }
         let enough = self.iter().count() * 6 >= self.cadence.suppliers * 5;
         let known = self.select(|it| it.status.is_some()).count_ones();
         let able = self
