@@ -54,3 +54,11 @@ first, is enough.
 **Short of the goal.** The slowest 1% still wait a little over 3 s. They are mostly those who come in
 the storm's first seconds: a join needs four round trips, the next keyframe may be 2 s away, and it
 then takes over a second to reach them.
+
+## Not starting on a past that cannot be fetched
+
+A test of two real viewers on slow lines played 166 of 169 generations. The second had started at a
+keyframe 4.6 s old as soon as three generations were in, fetched the rest more slowly than it played,
+and hit the limit. Viewers let in after a long wait did the same. Play now starts only once nothing
+older than 3.1 s is missing. In `tight.toml` that raised `on_time` from 0.9984 to 1.0000 and cut stalls
+to 0.5%, for 0.005 of `served`. The tables in these entries are from before it.

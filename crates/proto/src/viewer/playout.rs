@@ -16,6 +16,8 @@ const PREROLL: u32 = 3;
 const CLOCK_SLACK: Span = Span::millis(400);
 /// Play does not start from a keyframe older than this share of the limit: there would be no slack.
 const FETCHABLE: f64 = 0.65;
+/// Play starts only once nothing older than this share of the limit is missing.
+const SAFE_AGE: f64 = 0.4;
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: Span = Span::millis(900);
 /// A tab that has not started by this long after the next keyframe starts from that one instead.
@@ -265,7 +267,7 @@ impl Playout {
         };
         if age >= self.limit - SKIP_LEAD {
             self.phase = Phase::Tuning { asked };
-        } else if ready(needed) {
+        } else if ready(needed) && self.can_keep_up(now, head, timeline) {
             self.phase = Phase::Playing { head };
         } else if let Some(later) = window.manifests().find(|it| it.keyframe && it.id.seq > head) {
             // The stream has overtaken the fetching of its past. That past is worth a wait only if
@@ -273,10 +275,24 @@ impl Playout {
             let asked_for = now - age >= asked - CLOCK_SLACK && age < self.limit.scaled(0.75);
             if self.in_tab && now - timeline.born(later) > TAB_PATIENCE {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
-            } else if !asked_for && ready(later.id.seq..later.id.seq + PREROLL) {
+            } else if !asked_for
+                && ready(later.id.seq..later.id.seq + PREROLL)
+                && self.can_keep_up(now, later.id.seq, timeline)
+            {
                 self.phase = Phase::Playing { head: later.id.seq };
             }
         }
+    }
+
+    /// Whether the first generation missing after `head` has time in hand. A past that is fetched
+    /// more slowly than it plays never gets there, and starting on it would only end in skips.
+    fn can_keep_up(&self, now: Instant, head: u32, timeline: Timeline) -> bool {
+        let window = timeline.window;
+        let missing = (head..window.seqs().end).find(|&seq| window.generation(seq).is_none());
+        let safe = self.limit.scaled(SAFE_AGE).max(self.delay.usual_age() + Span::secs(1));
+        missing
+            .and_then(|seq| window.manifest(seq))
+            .is_none_or(|it| now - timeline.born(it) <= safe)
     }
 
     /// Plays a generation if it is due, or skips it if it is too late. `false` if it must wait.
