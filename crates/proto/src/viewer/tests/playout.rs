@@ -227,3 +227,13 @@ fn the_end_is_announced_once_after_everything_before_it_has_been_played() {
     assert_eq!((cinema.skips(), cinema.plays().count()), (vec![], 55));
     assert_eq!(cinema.events[55..], [(cinema.events[55].0, Event::State(State::Ended))]);
 }
+
+#[test]
+fn a_past_that_comes_more_slowly_than_it_plays_is_not_started_on() {
+    // It asked long ago and is let in only now. Of the past, only the keyframes' first few come.
+    let mut cinema = Cinema::asked_at(0);
+    cinema.now = at(20_000);
+    let live = (20_000 / PERIOD.as_millis()) as u32;
+    cinema.run(Span::secs(12), |seq| (seq >= live || seq % KEYFRAME_EVERY < 3).then_some(LAG));
+    assert!(cinema.first_played() + KEYFRAME_EVERY >= live, "{}", cinema.first_played());
+}
