@@ -85,7 +85,7 @@ fn a_call_goes_through_whoever_named_the_peer_even_if_signals_are_lost() {
     for losses in 0..4 {
         let mut trio = Trio { losses, ..Trio::new() };
         trio.dial(1, 2);
-        trio.run(Span::secs(4));
+        trio.run(Span::secs(3));
         assert!(trio.is_connected() && trio.made == 2, "with {losses} lost");
     }
 }
