@@ -62,3 +62,7 @@ keyframe 4.6 s old as soon as three generations were in, fetched the rest more s
 and hit the limit. Viewers let in after a long wait did the same. Play now starts only once nothing
 older than 3.1 s is missing. In `tight.toml` that raised `on_time` from 0.9984 to 1.0000 and cut stalls
 to 0.5%, for 0.005 of `served`. The tables in these entries are from before it.
+
+That broke a test of the origin's return: viewers now waited for the past, and gave it up at 6 s, just
+before it came. They wait until 7.4 s. Over six seeds each of a crash and a cut, 11 runs of 12 then
+served over 0.98, against 8 before either change. The twelfth still loses the first keyframe's two seconds.

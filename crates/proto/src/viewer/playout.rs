@@ -18,6 +18,8 @@ const CLOCK_SLACK: Span = Span::millis(400);
 const FETCHABLE: f64 = 0.65;
 /// Play starts only once nothing older than this share of the limit is missing.
 const SAFE_AGE: f64 = 0.4;
+/// A past that the viewer asked for is waited for until this share of the limit.
+const GIVE_UP_AGE: f64 = 0.95;
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: Span = Span::millis(900);
 /// A tab that has not started by this long after the next keyframe starts from that one instead.
@@ -272,7 +274,8 @@ impl Playout {
         } else if let Some(later) = window.manifests().find(|it| it.keyframe && it.id.seq > head) {
             // The stream has overtaken the fetching of its past. That past is worth a wait only if
             // the viewer asked for it.
-            let asked_for = now - age >= asked - CLOCK_SLACK && age < self.limit.scaled(0.75);
+            let asked_for =
+                now - age >= asked - CLOCK_SLACK && age < self.limit.scaled(GIVE_UP_AGE);
             if self.in_tab && now - timeline.born(later) > TAB_PATIENCE {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for
