@@ -44,6 +44,7 @@ pub fn run(args: &Args) -> Result<()> {
     args.browsers.open(&mut socket, &name, &args.link, &status)?;
 
     let stream = args.link.stream;
+    let started = clock::now();
     let config = TrackerConfig {
         stream,
         budget: args.cap,
@@ -53,7 +54,7 @@ pub fn run(args: &Args) -> Result<()> {
         fidelity: Fidelity::REAL,
     };
     let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_links: 0 };
-    let mut driver = Driver::new(Tracker::new(config, clock::now()), node, socket);
+    let mut driver = Driver::new(Tracker::new(config, started), node, socket);
     let mut sent = Meter::default();
     while !stop.is_asked() {
         driver.turn(Instant::NEVER, |_, _| {})?;

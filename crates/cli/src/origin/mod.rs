@@ -77,6 +77,8 @@ pub fn run(args: &Args) -> Result<()> {
     let ingest = input::start(&args.input, &args.data, socket.waker(), &status)?;
 
     let stop = Stop::on_signals()?;
+    // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
+    let started = clock::now();
     let config = OriginConfig {
         key,
         cap: args.cap,
@@ -100,7 +102,7 @@ pub fn run(args: &Args) -> Result<()> {
     let recorder = Recorder::start(log, socket.waker());
     let mut socket = WebRtc::new(socket, ORIGIN_LINKS, Some(args.cap))?;
     args.browsers.open(&mut socket, &link.origin, &link, &status)?;
-    let driver = Driver::new(Origin::new(config, clock::now()), node, socket);
+    let driver = Driver::new(Origin::new(config, started), node, socket);
     Broadcast::new(driver, ingest, recorder, args.cap).run(&stop, status, reporter)
 }
 
