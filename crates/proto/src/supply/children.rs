@@ -4,7 +4,8 @@ use crate::bucket::Bucket;
 use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{
-    MAX_LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, STRONG, VIEWER_LOAD, YIELD_LOAD,
+    MAX_LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, PULL_LANES, PULL_SHARE, STRONG, VIEWER_LOAD,
+    WARY_PULL_SHARE, YIELD_LOAD,
 };
 use crate::wire::{Report, Wants};
 use crate::{Instant, Lanes, LinkId};
@@ -224,6 +225,21 @@ impl Children {
             self.ledger.lease(child, report.lanes.lowest(limit));
         }
         changed
+    }
+
+    /// Tops up what each child may pull, more so where nothing is pushed, as when we are `wary`.
+    /// Returns how many lanes are pushed on.
+    pub fn refill(&mut self, now: Instant, stream_pps: f32, wary: bool) -> f32 {
+        let (of_origin, mut pushed) = (self.ledger.of_origin, 0.0);
+        for child in self.slots.iter_mut().flatten() {
+            let lanes = f32::from(child.lanes.count());
+            let pulls_only = wary || (child.wary && !of_origin);
+            let share = if pulls_only || of_origin { WARY_PULL_SHARE } else { PULL_SHARE };
+            child.allowance.fill(now, stream_pps * (PULL_LANES + lanes * share) / 32.0, PULL_BURST);
+            child.replies = 0;
+            pushed += if pulls_only { 0.0 } else { lanes };
+        }
+        pushed
     }
 
     /// Takes lanes back, the largest leases first, until the uplink can carry the rest.

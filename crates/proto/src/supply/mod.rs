@@ -4,29 +4,26 @@
 //! still lack once it is verified. Repairs go first, then pushes, then large pulls.
 
 mod children;
+mod outflow;
 mod pacer;
 mod pulls;
 mod stock;
 mod train;
 mod waves;
 
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::Digest;
 
 use self::children::{Child, Children, Welcome};
-use self::pacer::Pacer;
-use self::pulls::Pulls;
+use self::outflow::Outflow;
 pub(crate) use self::stock::{Mix, Stock};
 use self::train::Trains;
-use self::waves::{Due, Waves};
 use crate::cadence::Cadence;
 use crate::generation::MAX_BLOCK_LEN;
 use crate::range::Range;
 use crate::ticket::Door;
-use crate::tuning::*;
+use crate::tuning::{BROAD_HOLD, NEWCOMER_LOAD, ORIGIN_RESERVE, REPAIR, VIEWER_LOAD};
 use crate::window::Window;
-use crate::wire::{Down, DownBody, Farewell, Message, Nat, Report, Shown, Status, Up};
+use crate::wire::{Down, DownBody, Farewell, Report, Shown, Status, Up};
 use crate::{Instant, Lanes, LinkId, Manifest, Net, Rate, Span};
 
 /// What a digest or a list of referrals costs a child's allowance, in packets.
@@ -39,47 +36,24 @@ const NAGGING: f32 = 16.0;
 /// The most messages of manifests that one child is sent on tuning in.
 const MAX_TUNING_MESSAGES: usize = 16;
 
-/// Payload bytes sent so far.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Output {
-    pub forwarded: u64,
-    pub recoded: u64,
-}
-
 pub(crate) struct Supply {
     children: Children,
-    waves: Waves,
-    pulls: Pulls,
+    pub outflow: Outflow,
     trains: Trains,
-    pacer: Pacer,
-    /// When the pacer lets the next packet go, if one is waiting.
-    wake: Instant,
-    /// What every child is told alike.
-    status: Status,
     /// Packets a second of one stream.
     stream_pps: f32,
-
-    pub output: Output,
     /// Checks passes: at the origin, and at every viewer of a paid stream.
     pub door: Option<Box<Door>>,
-    rng: ChaCha8Rng,
 }
 
 impl Supply {
     pub fn new(lanes_a_range: usize, seed: [u8; 32], now: Instant) -> Self {
         Self {
             children: Children::new(lanes_a_range),
-            waves: Waves::default(),
-            pulls: Pulls::new(now),
+            outflow: Outflow::new(seed, now),
             trains: Trains::default(),
-            pacer: Pacer::new(now),
-            wake: Instant::NEVER,
-            status: Status::default(),
             stream_pps: 0.0,
-
-            output: Output::default(),
             door: None,
-            rng: ChaCha8Rng::from_seed(seed),
         }
     }
 
@@ -127,7 +101,7 @@ impl Supply {
     }
 
     pub fn next_timer(&self) -> Instant {
-        self.wake.min(self.waves.next_release).min(self.trains.next_end())
+        self.outflow.next_timer().min(self.trains.next_end())
     }
 
     /// Sets what may be leased, and how fast it is sent.
@@ -136,14 +110,7 @@ impl Supply {
             capacity.ratio(Lanes::price(bitrate)) as f32 * self.leasable();
         self.children.ledger.cadence = Cadence::of(bitrate);
         self.stream_pps = bitrate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
-        self.pacer.set_rate(pace);
-    }
-
-    /// Sets what children are told of a viewer. While `wary` it pushes nothing.
-    pub fn describe(&mut self, nat: Nat, lag: Span, wary: u8) {
-        self.status.nat = nat;
-        self.status.lag = (lag.as_millis() / 32).clamp(0, 255) as u8;
-        self.status.wary = wary;
+        self.outflow.set_pace(pace);
     }
 
     pub fn add(&mut self, now: Instant, link: LinkId, net: &impl Net) {
@@ -185,9 +152,7 @@ impl Supply {
 
     /// Drops what belonged to the last epoch, and tells every child of the new one.
     pub fn begin_epoch(&mut self, now: Instant, first: &Manifest, net: &mut impl Net) {
-        (self.waves, self.pulls) = (Waves::default(), Pulls::new(now));
-        self.status.epoch = first.id.epoch.tag();
-        self.status.have = Default::default();
+        self.outflow.begin_epoch(now, first.id.epoch);
         self.pass_on(now, first, Lanes::ALL, net);
     }
 
@@ -202,41 +167,24 @@ impl Supply {
 
     /// Starts to push a generation, of which something has just arrived.
     pub fn start_wave(&mut self, now: Instant, seq: u32, blocks: usize, window: &Window) {
-        if self.status.wary == 0 {
-            let broad = window.newest().is_some_and(|newest| newest.broad);
-            let hold =
-                self.children.ledger.cadence.hold.scaled(if broad { BROAD_HOLD } else { 1.0 });
-            self.waves.start(now + hold, seq, blocks);
-        }
-    }
-
-    /// A generation's rank has changed.
-    #[inline]
-    pub fn on_progress(&mut self, now: Instant, seq: u32, stock: &impl Stock) {
-        if self.waves.release(now, seq, stock) && self.wake == Instant::NEVER {
-            self.wake = now;
-        }
+        let broad = window.newest().is_some_and(|newest| newest.broad);
+        let hold = self.children.ledger.cadence.hold.scaled(if broad { BROAD_HOLD } else { 1.0 });
+        self.outflow.start_wave(now + hold, seq, blocks);
     }
 
     /// A generation has been verified. Children that get no pushes to learn it from are told.
     pub fn on_verified(&mut self, now: Instant, seq: u32, stock: &impl Stock, net: &mut impl Net) {
-        self.on_progress(now, seq, stock);
-        self.refresh_have(stock.window());
+        self.outflow.on_progress(now, seq, stock);
+        self.outflow.refresh_have(stock.window());
         if self.children.ledger.of_origin {
             return;
         }
-        let Status { wary, epoch, .. } = self.status;
+        let Status { wary, epoch, .. } = self.outflow.status();
         for link in
             self.children.select(|child| (wary > 0 || child.wary) && child.awaits(now, epoch, seq))
         {
             self.say(now, link, DownBody::Bare, net);
         }
-    }
-
-    /// A child takes "I have it" to mean that no more pushes of it will come.
-    fn refresh_have(&mut self, window: &Window) {
-        self.status.have = window.have(|seq| self.waves.carries(seq));
-        self.waves.ended = false;
     }
 
     /// Handles the messages that any supplier treats alike. `false` if `link` is not a child's.
@@ -304,7 +252,7 @@ impl Supply {
     ) {
         let window = stock.window();
         let renegotiated = self.children.update(link, report);
-        if report.epoch != self.status.epoch
+        if report.epoch != self.outflow.status().epoch
             && let Some(newest) = window.newest()
         {
             return self.reply(now, link, DownBody::Manifests(vec![newest.clone()]), net);
@@ -326,10 +274,8 @@ impl Supply {
                     || (pull.count <= REPAIR
                         && stock.partial(seq).is_some_and(|mix| mix.is_half_full()))
             });
-            if held.is_some_and(|seq| self.pulls.accept(now, link, seq, pull, &mut child.allowance))
-            {
-                self.wake = self.wake.min(now);
-            } else if !child.is_greedy() {
+            let accept = |seq| self.outflow.accept(now, link, seq, pull, &mut child.allowance);
+            if !held.is_some_and(accept) && !child.is_greedy() {
                 // An honest child backs off when it is declined.
                 child.allowance.take(if child.replies >= MAX_REPLIES / 2 { NAGGING } else { 0.0 });
                 self.reply(now, link, DownBody::Declined(pull.ticket), net);
@@ -372,25 +318,8 @@ impl Supply {
     /// Drops dead children, takes back what the uplink cannot carry, and keeps links alive.
     pub fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
         let cadence = self.children.ledger.cadence;
-        let mut pushed_lanes = 0.0;
-        for child in self.children.slots.iter_mut().flatten() {
-            child.replies = 0;
-            let lanes = f32::from(child.lanes.count());
-            let pulls_only =
-                (child.wary && !self.children.ledger.of_origin) || self.status.wary > 0;
-            let pullable = PULL_LANES
-                + lanes
-                    * if pulls_only || self.children.ledger.of_origin {
-                        WARY_PULL_SHARE
-                    } else {
-                        PULL_SHARE
-                    };
-            child.allowance.fill(now, self.stream_pps * pullable / 32.0, PULL_BURST);
-            pushed_lanes += if pulls_only { 0.0 } else { lanes };
-        }
-        let idle = (self.capacity() - pushed_lanes).max(0.0);
-        self.pulls.set_room(now, self.capacity(), idle, self.stream_pps);
-        self.waves.expire(now);
+        let pushed = self.children.refill(now, self.stream_pps, self.outflow.status().wary > 0);
+        self.outflow.upkeep(now, self.capacity(), pushed, self.stream_pps);
 
         let silent = |child: &Child| now > child.quiet_at + (cadence.dead() - cadence.quiet());
         for link in self.children.select(|child| child.welcome == Welcome::Excess || silent(child))
@@ -417,62 +346,14 @@ impl Supply {
                 self.say(now, link, DownBody::Measured(timing), net);
             }
         }
-        if self.waves.next_release <= now {
-            self.waves.release_held(now);
-            self.wake = self.wake.min(now);
-        }
-        while self.wake <= now {
-            if self.pulls.is_empty() && !self.waves.has_work() {
-                self.wake = Instant::NEVER;
-            } else if let Err(wake) = self.pacer.permit(now, net.sent()) {
-                self.wake = wake;
-            } else {
-                let due = (self.pulls.next_repair(now))
-                    .or_else(|| self.waves.next(now, self.status.epoch, &self.children))
-                    .or_else(|| self.pulls.next_bulk(now));
-                if self.waves.ended {
-                    self.refresh_have(stock.window());
-                }
-                due.inspect(|due| self.send(now, due, stock, net));
-            }
-        }
-    }
-
-    fn send(&mut self, now: Instant, due: &Due, stock: &impl Stock, net: &mut impl Net) {
-        let Some(status) = self.status_for(now, due.link) else { return };
-        let mut message = Message::default();
-        if let Some((layout, verified)) =
-            stock::code(due, &status, stock, &mut self.rng, &mut message)
-        {
-            net.send(due.link, &message, layout.omitted.into());
-            self.output.forwarded += layout.block_len() as u64;
-            self.output.recoded += if verified { 0 } else { layout.block_len() as u64 };
-        }
+        self.outflow.pump(now, &mut self.children, stock, net);
     }
 
     /// Sends a control message to a child, unpaced.
     pub fn say(&mut self, now: Instant, link: LinkId, body: DownBody, net: &mut impl Net) {
-        if let Some(status) = self.status_for(now, link) {
+        if let Some(status) = self.outflow.status_for(now, link, &mut self.children) {
             net.send(link, &Down { status, body }.write(), 0);
         }
-    }
-
-    /// The head of the next message to a child.
-    #[inline]
-    fn status_for(&mut self, now: Instant, link: LinkId) -> Option<Status> {
-        let ledger = self.children.ledger;
-        let child: &mut Child = self.children.get_mut(link)?;
-        child.spoke = now;
-        child.counter = child.counter.wrapping_add(1);
-        Some(Status {
-            stamp: crate::wire::Stamp::at(now),
-            counter: child.counter,
-            granted: child.lanes.count(),
-            limit: ledger.limit(child),
-            load: (ledger.load() * 100.0) as u8,
-            spare: self.pulls.spare(child.allowance.level()),
-            ..self.status
-        })
     }
 }
 

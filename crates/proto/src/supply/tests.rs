@@ -101,7 +101,7 @@ impl Shop {
             decoder
                 .absorb(&std::array::from_fn::<_, MAX_BLOCKS, _>(|at| (at == index).into()), block);
         }
-        self.supply.on_progress(self.now, 1, &self.store);
+        self.supply.outflow.on_progress(self.now, 1, &self.store);
     }
 
     /// Generation `seq` is verified, all at once unless it was arriving.

@@ -2,7 +2,7 @@
 
 use super::Stock;
 use super::children::{Child, Children};
-use crate::tuning::*;
+use crate::tuning::{LANES, MAX_LANES, MIX_LEAD, MIX_STEP, THIN_LEASE};
 use crate::{Instant, Lanes, LinkId, Span};
 
 /// By now the children have pulled what a wave has not brought.

@@ -1,7 +1,11 @@
 //! The tracker: tells viewers who has upload to spare, and whether there is enough to let them in.
+//!
+//! This file is its door, which checks cookies and passes and keeps to the budget. Callers that get
+//! through are served at the [`Desk`].
 
 mod admission;
 mod cookies;
+mod desk;
 mod pool;
 mod quota;
 mod ration;
@@ -15,27 +19,16 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::admission::Admission;
 use self::cookies::Cookies;
-use self::pool::Pool;
+use self::desk::{Call, Desk};
 use self::ration::{Ration, Standing};
-use self::relays::Relays;
 pub(crate) use self::seats::Seat;
-use self::seats::Seats;
 pub use self::survey::Audience;
-use self::survey::Survey;
 use crate::ticket::{Booth, Gate, Inspector};
-use crate::tuning::{LANES, UPKEEP};
+use crate::tuning::UPKEEP;
 use crate::webrtc::is_tab;
-use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Verdict};
-use crate::{Fidelity, Instant, LinkId, Net, Rate, Role, Span, StreamKey, UDP_OVERHEAD};
-
-/// Replies to adverts take this share of the budget, and so do replies to queued viewers.
-const ROUTINE_SHARE: f64 = 0.08;
-/// About the size of such a reply.
-const ROUTINE_REPLY_LEN: u64 = 45;
-/// However large the budget, adverts are asked for no faster than this, a second.
-const MAX_ROUTINE_RATE: f64 = 40_000.0;
+use crate::wire::{Answer, Nat, Postcard};
+use crate::{Fidelity, Instant, LinkId, Net, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -68,14 +61,8 @@ pub struct Tracker {
     ration: Ration,
     cookies: Cookies,
     gate: Gate,
-    pool: Pool,
-    relays: Relays,
-    survey: Survey,
-    admission: Admission,
-    seats: Seats,
-    answered: u64,
+    desk: Desk,
     next_upkeep: Instant,
-    rng: ChaCha8Rng,
 }
 
 impl Tracker {
@@ -93,20 +80,14 @@ impl Tracker {
             ),
             cookies: Cookies { key: blake3::keyed_hash(&secret, &config.stream.0).into() },
             gate: Gate::new(inspector, config.paid, now),
-            pool: Pool::of_viewers(),
-            relays: Relays::new(),
-            survey: Survey::new(),
-            admission: Admission::default(),
-            seats: Seats::default(),
-            answered: 0,
+            desk: Desk::new(config.budget, rng),
             next_upkeep: now,
-            rng,
         }
     }
 
     /// A snapshot.
     pub fn stats(&self) -> TrackerStats {
-        TrackerStats { adverts: self.pool.census().viewers, answered: self.answered }
+        self.desk.stats()
     }
 
     /// Lets the origin's own tracker exchange tickets for passes.
@@ -117,21 +98,7 @@ impl Tracker {
 
     /// The swarm as this tracker sees it, given what a lane costs.
     pub(crate) fn audience(&self, lane: Rate) -> Audience {
-        let (census, price) = (self.pool.census(), |lanes: u64| lane.scaled(lanes as f64));
-        Audience {
-            watching: census.viewers,
-            supply: price(census.capacity + u64::from(self.own_capacity())),
-            demand: price(census.viewers as u64 * u64::from(LANES)),
-            demand_each: price(LANES.into()),
-            relays: self.relays.count(),
-            relay_supply: price(self.relays.capacity().into()),
-            ..self.survey.audience()
-        }
-    }
-
-    /// The lanes that the broadcaster's own machines can carry.
-    fn own_capacity(&self) -> u32 {
-        self.seats.capacity().saturating_add(self.relays.capacity())
+        self.desk.audience(lane)
     }
 
     /// What it has been sending lately.
@@ -141,7 +108,7 @@ impl Tracker {
 
     /// Called by the origin at each upkeep.
     pub(crate) fn offer(&mut self, seat: Seat) {
-        self.seats.offer(seat);
+        self.desk.seats.offer(seat);
     }
 
     /// Whether the budget allows a reply to an address with no cookie. TCP has proved a tab's.
@@ -194,7 +161,8 @@ impl Tracker {
             _ => match self.gate.admit(now, from, caller.cookie, shown.as_deref()) {
                 Some(Ok(relay)) => {
                     let standing = if relay { Standing::Relay } else { standing };
-                    self.answer(now, from, &postcard, standing, net).map(Postcard::Answer)
+                    let call = Call { now, from, caller, standing };
+                    self.answer(&call, &postcard, net).map(Postcard::Answer)
                 }
                 Some(Err(why)) => Some(denied(why)),
                 None => None,
@@ -203,152 +171,23 @@ impl Tracker {
         reply.inspect(|reply| self.post(from, reply, net));
     }
 
-    /// For a caller that has proved its address and, if need be, its right to watch.
-    fn answer(
-        &mut self,
-        now: Instant,
-        from: SocketAddr,
-        postcard: &Postcard,
-        standing: Standing,
-        net: &mut impl Net,
-    ) -> Option<Answer> {
-        let (Postcard::Ask(caller, _) | Postcard::Advertise(caller, _)) = *postcard else {
-            return None;
-        };
-        let relay = standing == Standing::Relay;
-        if standing == Standing::Proven {
-            self.survey.note(&caller, self.advert_interval());
-        }
-        let mut answer = match *postcard {
-            Postcard::Advertise(_, advert) if relay => {
-                self.relays.on_advert(now, from, &caller, advert)
-            }
-            Postcard::Advertise(_, advert) => self.on_advert(now, from, &caller, advert, standing),
-            Postcard::Ask(_, count) => self.on_ask(now, from, &caller, count.into(), standing, net),
+    fn answer(&mut self, call: &Call, postcard: &Postcard, net: &mut impl Net) -> Option<Answer> {
+        let count = match *postcard {
+            Postcard::Advertise(_, advert) => return Some(self.desk.on_advert(call, advert)),
+            Postcard::Ask(_, count) => count.into(),
             _ => return None,
         };
-        if relay && !caller.fed_by_origin {
-            answer.origin = self.seats.origin_key();
-        }
-        Some(answer)
-    }
-
-    /// How often `callers` may each call, so that answering them all stays cheap.
-    fn routine_interval(&self, callers: f64, least: Span) -> Span {
-        let per_sec =
-            self.ration.budget().scaled(ROUTINE_SHARE).as_bytes_per_sec() / ROUTINE_REPLY_LEN;
-        Span::from_secs_f64(callers / (per_sec as f64).clamp(1.0, MAX_ROUTINE_RATE))
-            .clamp(least, Span::secs(60))
-    }
-
-    fn advert_interval(&self) -> Span {
-        let census = self.pool.census();
-        let cost = census.viewers + census.tabs * (tabs::ADVERT_COST - 1);
-        self.routine_interval(cost as f64, Span::secs(2))
-    }
-
-    fn on_advert(
-        &mut self,
-        now: Instant,
-        from: SocketAddr,
-        caller: &Caller,
-        advert: Advert,
-        standing: Standing,
-    ) -> Answer {
-        let by_mail = is_tab(from) && !(caller.fed_by_origin && self.seats.origin_key().is_some());
-        let again_in = self.advert_interval().max(tabs::LEAST_ADVERT_INTERVAL * i64::from(by_mail));
-        let mut answer = Answer {
-            token: caller.token,
-            verdict: Verdict::Noted,
-            again_in,
-            origin: None,
-            suppliers: vec![],
-            relays: 0,
-        };
-        if self.admission.sheds(caller, self.pool.census()) {
-            self.pool.remove(from);
-            answer.verdict = Verdict::Shed;
-        } else {
-            self.pool.advertise(now, from, caller, advert, again_in);
-            if by_mail {
-                self.pool.withdraw_at(from, now + tabs::OFFER_WINDOW);
-            }
-            if standing == Standing::Proven && self.pool.contains(from) {
-                answer.origin = self.seats.invite(caller, self.pool.census().viewers);
-            }
-        }
-        answer
-    }
-
-    fn on_ask(
-        &mut self,
-        now: Instant,
-        from: SocketAddr,
-        caller: &Caller,
-        count: usize,
-        standing: Standing,
-        net: &mut impl Net,
-    ) -> Answer {
-        self.answered += 1;
-        // A range that asks more than its share is answered, but changes nothing for anyone else.
-        let (relay, counts) = (standing == Standing::Relay, standing >= Standing::Proven);
-        let verdict = if relay || self.pool.contains(from) {
-            Verdict::Admitted
-        } else {
-            self.admission.judge(caller, self.pool.census())
-        };
-        let mut answer = Answer {
-            token: caller.token,
-            verdict,
-            again_in: Span::ZERO,
-            origin: None,
-            suppliers: vec![],
-            relays: 0,
-        };
         let spent = self.ration.egress().ratio(self.ration.budget());
-        let thrifty = tabs::calls_for_thrift(from, self.pool.census(), spent);
-        let count = if verdict == Verdict::Admitted {
-            if !relay {
-                self.pool.reserve(now, from, caller);
-            }
-            // In a crowd seats go by adverts, which come from all alike, and not to who asks most.
-            if counts
-                && self.pool.contains(from)
-                && !self.seats.are_scarce(self.pool.census().viewers)
-            {
-                answer.origin = self.seats.invite(caller, self.pool.census().viewers);
-            }
-            answer.again_in = if thrifty { tabs::REST.0 } else { Span::ZERO };
-            count.min(if thrifty { tabs::few_suppliers(caller) } else { Answer::MAX_SUPPLIERS })
-        } else {
-            let patience = Span::millis(100) * i64::from(caller.age_s.clamp(3, 50));
-            let (cost, patience) =
-                if thrifty { (tabs::REFUSAL_COST, tabs::REST.1) } else { (1.0, patience) };
-            answer.again_in = self.routine_interval(self.admission.queued() * cost, patience);
-            if counts {
-                self.admission.turn_away(answer.again_in);
-            }
-            usize::from(caller.strength.is_none()) * if thrifty { 1 } else { 2 }
-        };
-        let (lease, rng) = (counts && verdict == Verdict::Admitted, &mut self.rng);
-        let quota = if relay { count } else { self.relays.quota(count, self.pool.census()) };
-        let mut suppliers = self.relays.pool.draw(now, from, caller, quota, lease, rng);
-        answer.relays = suppliers.len().min(15) as u8;
-        suppliers.extend(self.pool.draw(now, from, caller, count - suppliers.len(), lease, rng));
+        let (answer, suppliers) = self.desk.on_ask(call, count, spent);
         for supplier in suppliers {
-            if is_tab(from) || is_tab(supplier.contact.address) {
+            if is_tab(call.from) || is_tab(supplier.contact.address) {
                 self.ration.set_aside(tabs::CALL_BYTES);
             } else if supplier.nat != Nat::Open {
-                let introduction = Postcard::Introduce { token: supplier.token, viewer: from };
+                let introduction = Postcard::Introduce { token: supplier.token, viewer: call.from };
                 self.post(supplier.contact.address, &introduction, net);
             }
-            answer.suppliers.push(supplier.contact);
         }
-        // With no viewer to probe, a strong newcomer could never show that it is one.
-        if count > 0 && answer.suppliers.is_empty() && caller.strength.is_none() {
-            answer.origin = answer.origin.or(self.seats.origin_key());
-        }
-        answer
+        Some(answer)
     }
 }
 
@@ -381,11 +220,8 @@ impl Role for Tracker {
         }
         self.next_upkeep = now + UPKEEP;
         self.ration.upkeep();
-        self.pool.sweep(now);
-        self.relays.pool.sweep(now);
         self.gate.upkeep(now);
-        self.survey.upkeep();
-        self.admission.upkeep(self.pool.census(), self.own_capacity());
+        self.desk.upkeep(now);
     }
 
     fn next_timer(&self) -> Instant {

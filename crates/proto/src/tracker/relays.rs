@@ -4,7 +4,7 @@
 use std::net::SocketAddr;
 
 use super::pool::{Census, Pool};
-use crate::wire::{Advert, Answer, Caller, Verdict};
+use crate::wire::{Advert, Caller};
 use crate::{Instant, Span};
 
 /// Relays are few and their room matters, so they call this often however large the audience.
@@ -34,21 +34,15 @@ impl Relays {
         (count as u64 * ours).div_ceil((ours + viewers.capacity).max(1)) as usize
     }
 
+    /// Returns when the relay is to call again.
     pub fn on_advert(
         &mut self,
         now: Instant,
         from: SocketAddr,
         caller: &Caller,
         advert: Advert,
-    ) -> Answer {
+    ) -> Span {
         self.pool.advertise(now, from, caller, advert, INTERVAL);
-        Answer {
-            token: caller.token,
-            verdict: Verdict::Noted,
-            again_in: INTERVAL,
-            origin: None,
-            suppliers: vec![],
-            relays: 0,
-        }
+        INTERVAL
     }
 }

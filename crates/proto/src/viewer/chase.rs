@@ -6,10 +6,11 @@
 use rand::Rng;
 
 use super::assembly::Assembly;
+use super::audit::Audit;
 use super::errand::{Errand, Means, SERVICE};
 use super::suppliers::{MAX_SUPPLIERS, Mask, Suppliers, slots};
 use crate::tuning::{PUSH_PATIENCE, REPAIR, SIDEWAYS_ROUNDS};
-use crate::wire::{Label, Pull, ShortSeq, Up};
+use crate::wire::{Label, Pull, ShortSeq};
 use crate::{Instant, Lanes, Net, Span};
 
 /// How soon to try again when nobody could be asked.
@@ -21,13 +22,6 @@ struct Pushed {
     useful: u8,
     /// How many it last said would follow.
     left: Option<u8>,
-}
-
-/// The search for an honest digest of a generation that has failed its hash.
-pub(super) struct Audit {
-    pub seed: [u8; 16],
-    pub asked: Mask,
-    due: Instant,
 }
 
 pub(super) struct Chase {
@@ -141,7 +135,7 @@ impl Chase {
 
     /// Begins to look for a digest.
     pub fn start_audit(&mut self, now: Instant, seed: [u8; 16]) {
-        self.audit = Some(Audit { seed, asked: 0, due: now });
+        self.audit = Some(Audit::new(seed, now));
         self.next_review = now;
     }
 
@@ -168,8 +162,9 @@ impl Chase {
         if !has_manifest {
             self.request_manifest(now, holders, means);
         }
-        if self.audit.is_some() {
-            return self.request_digest(now, holders, means, net);
+        if let Some(audit) = &mut self.audit {
+            let due = audit.pursue(self.seq, holders, self.tried, means, net);
+            return self.wake_by(due.max(now + RETRY));
         }
         let Some(missing) = self.assembly.as_ref().map(Assembly::missing) else { return };
         let pulled = self.pulls_coming(now, means.suppliers);
@@ -294,27 +289,5 @@ impl Chase {
             means.suppliers.due |= 1 << slot;
         }
         self.wake_by(self.next_manifest_request.max(now + RETRY));
-    }
-
-    fn request_digest(
-        &mut self,
-        now: Instant,
-        holders: Mask,
-        means: &mut Means<impl Rng>,
-        net: &mut impl Net,
-    ) {
-        let Some((asked, due)) = self.audit.as_ref().map(|audit| (audit.asked, audit.due)) else {
-            return;
-        };
-        let fresh = if holders & !asked == 0 { holders } else { holders & !asked };
-        if now >= due
-            && let Some(slot) = means.best(0, fresh, self.tried)
-            && let Some((supplier, audit)) = means.suppliers.get(slot).zip(self.audit.as_mut())
-        {
-            net.send(supplier.link, &Up::Audit(ShortSeq::of(self.seq), audit.seed).write(), 0);
-            audit.asked |= 1 << slot;
-            audit.due = now + supplier.round_trip + SERVICE;
-        }
-        self.wake_by(self.audit.as_ref().map_or(due, |audit| audit.due).max(now + RETRY));
     }
 }

@@ -2,7 +2,8 @@
 
 use rand::Rng;
 
-use super::suppliers::{Mask, Supplier, Suppliers, slots};
+use super::supplier::Supplier;
+use super::suppliers::{Mask, Suppliers, slots};
 use crate::bucket::Bucket;
 use crate::tuning::{COURTESY, PULL_LIFE, REPAIR, STRENGTH_STEPS};
 use crate::wire::{Pull, ShortSeq};

@@ -1,6 +1,7 @@
 //! Which supplier carries each of a viewer's lanes, and which suppliers are worth keeping.
 
-use super::suppliers::{MAX_SUPPLIERS, Supplier, Suppliers};
+use super::supplier::Supplier;
+use super::suppliers::{MAX_SUPPLIERS, Suppliers};
 use crate::tuning::POOR_DELIVERY;
 use crate::{Instant, Lanes, Span};
 

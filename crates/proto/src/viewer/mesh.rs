@@ -6,12 +6,14 @@ use rand::Rng;
 
 use super::leases;
 use super::membership::Membership;
-use super::suppliers::{Supplier, Suppliers, slots};
+use super::supplier::Supplier;
+use super::suppliers::{Suppliers, slots};
 use crate::cadence::Cadence;
 use crate::range::{Range, may_contact};
+use crate::ticket::Wallet;
 use crate::tuning::UPKEEP;
 use crate::window::Window;
-use crate::wire::{Answer, Caller, Farewell, Nat, Up};
+use crate::wire::{Answer, Caller, Farewell, Nat, Report, Up};
 use crate::{Contact, Instant, LinkId, Net, Rate, Span};
 
 /// How long a supplier that was let go is left alone.
@@ -83,6 +85,10 @@ impl Mesh {
                 net.send(supplier.link, &Up::Tune(0).write(), 0);
             }
         }
+    }
+
+    pub fn origin(&self) -> SocketAddr {
+        self.origin
     }
 
     pub fn set_origin(&mut self, origin: SocketAddr) {
@@ -213,6 +219,23 @@ impl Mesh {
             };
             it.linked && now - it.reported >= patience
         });
+    }
+
+    /// Sends the reports that are due. `begin` gives the part that is about the stream.
+    pub fn report(
+        &mut self,
+        now: Instant,
+        begin: impl Fn(&mut Supplier) -> Report,
+        net: &mut impl Net,
+    ) {
+        let (wallet, nat) = (self.membership.wallet.as_deref(), self.membership.nat());
+        let begin = |it: &mut Supplier| {
+            let show = |wallet: &Wallet| {
+                wallet.show_supplier(it.contact.key, it.is_origin, it.status.is_some())
+            };
+            Report { pass: wallet.and_then(show), cornered: nat == Nat::Symmetric, ..begin(it) }
+        };
+        self.suppliers.report(now, begin, net);
     }
 
     /// Asks trackers for what we lack, or neighbours if trackers are no help, and offers our `room`.

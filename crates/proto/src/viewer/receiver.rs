@@ -4,21 +4,20 @@ use rand::Rng;
 use swarmcast_codec::Digest;
 
 use super::assembly::Assembly;
-use super::chase::Chase;
+use super::chases::{Chases, MAX_CHASES};
 use super::errand::{Means, Outlook};
 use super::event::{Event, Intake};
-use super::suppliers::{Mask, Supplier, Suppliers, slots};
+use super::supplier::Supplier;
+use super::suppliers::{Mask, Suppliers, slots};
 use super::wariness::Wariness;
 use crate::bucket::Bucket;
 use crate::generation::{Layout, MAX_BLOCK_LEN};
 use crate::supply::{Mix, Stock};
 use crate::tuning::CATCH_UP;
 use crate::window::Window;
-use crate::wire::{Coded, Have, Report, ShortSeq, Wants};
+use crate::wire::{Coded, Have, Report, ShortSeq};
 use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, Span};
 
-/// The most generations chased at once.
-const MAX_CHASES: usize = 512;
 /// The most packets pulled in one burst.
 const INTAKE_BURST: f32 = 40.0;
 
@@ -38,10 +37,7 @@ pub(super) struct Outcome {
 
 pub(super) struct Receiver {
     pub window: Window,
-    /// The unverified generations, oldest first. Their places are kept beside them for searching.
-    chases: Vec<(u32, Box<Chase>)>,
-    /// Everything wanted before this one is chased or verified. `None` until we are tuned in.
-    opened: Option<u32>,
+    chases: Chases,
     spare: Option<Assembly>,
     /// When a chase next needs a review, at the earliest.
     next_review: Instant,
@@ -58,7 +54,7 @@ impl Stock for Receiver {
 
     #[inline]
     fn partial(&self, seq: u32) -> Option<Mix<'_>> {
-        Some(self.chases[self.find(seq)?].1.assembly.as_ref()?.mix())
+        Some(self.chases.get(seq)?.assembly.as_ref()?.mix())
     }
 }
 
@@ -66,8 +62,7 @@ impl Receiver {
     pub fn new(keep: Span, fidelity: Fidelity, now: Instant) -> Self {
         Self {
             window: Window::new(keep),
-            chases: Vec::new(),
-            opened: None,
+            chases: Chases::default(),
             spare: None,
             next_review: Instant::NEVER,
             bulk_intake: Bucket::new(INTAKE_BURST, now),
@@ -78,39 +73,19 @@ impl Receiver {
     }
 
     pub fn is_tuned(&self) -> bool {
-        self.opened.is_some()
+        self.chases.opened.is_some()
     }
 
     pub fn next_review(&self) -> Instant {
         self.next_review
     }
 
-    #[inline]
-    fn find(&self, seq: u32) -> Option<usize> {
-        self.chases.iter().rposition(|(it, _)| *it == seq)
-    }
-
     /// Whether a generation has failed its hash and not been mended.
     pub fn is_corrupt(&self, seq: u32) -> bool {
-        self.find(seq)
-            .and_then(|index| self.chases[index].1.assembly.as_ref())
+        self.chases
+            .get(seq)
+            .and_then(|chase| chase.assembly.as_ref())
             .is_some_and(Assembly::has_failed)
-    }
-
-    /// The generations from `from` on that we want pushed, or announced.
-    fn wants(&self, from: u32) -> Wants {
-        let opened = self.opened.unwrap_or(from);
-        let wanted = self
-            .chases
-            .iter()
-            .filter(|(seq, chase)| *seq >= from && !chase.written_off)
-            .map(|(seq, _)| *seq);
-        let from = wanted.clone().next().unwrap_or(opened.max(from));
-        let settled = 1u32.checked_shl(opened.saturating_sub(from)).map_or(u32::MAX, |bit| bit - 1);
-        let except = wanted
-            .filter_map(|seq| 1u32.checked_shl(seq - from))
-            .fold(settled, |bits, bit| bits & !bit);
-        Wants { from: ShortSeq::of(from), except }
     }
 
     /// Fills in what a report to `supplier` says about the stream.
@@ -122,18 +97,18 @@ impl Receiver {
         }
         let push_from = *supplier.push_from.get_or_insert(self.window.seqs().end);
         let announces = wary || supplier.status.is_some_and(|status| status.wary > 0);
-        let wants = self.wants(if announces { 0 } else { push_from });
+        let wants = self.chases.wants(if announces { 0 } else { push_from });
         Report { epoch: self.window.epoch().tag(), wants, wary, ..report }
     }
 
     /// Starts to chase whichever of `seqs` are missing.
     fn open(&mut self, now: Instant, seqs: std::ops::Range<u32>, suppliers: &Suppliers) {
         for seq in seqs.start.max(seqs.end.saturating_sub(MAX_CHASES as u32))..seqs.end {
-            let Err(at) = self.chases.binary_search_by_key(&seq, |(seq, _)| *seq) else { continue };
-            if self.window.generation(seq).is_some() || self.chases.len() == MAX_CHASES {
+            let missing = self.window.generation(seq).is_none();
+            let Some(index) = missing.then(|| self.chases.add(seq, now)).flatten() else {
                 continue;
-            }
-            let mut chase = Box::new(Chase::new(seq, now));
+            };
+            let chase = &mut self.chases[index];
             let epoch = self.window.epoch().tag();
             chase.holders = suppliers.select(|it| {
                 it.status.is_some_and(|it| it.epoch == epoch && it.have.contains(seq))
@@ -141,9 +116,8 @@ impl Receiver {
             if chase.holders != 0 {
                 (chase.next_review, self.next_review) = (now, now);
             }
-            self.chases.insert(at, (seq, chase));
             if let Some(manifest) = self.window.manifest(seq) {
-                self.set_layout(at, manifest.layout(self.fidelity));
+                self.set_layout(index, manifest.layout(self.fidelity));
             }
         }
     }
@@ -151,31 +125,30 @@ impl Receiver {
     /// Chases everything up to and including `seq`.
     #[inline]
     fn open_through(&mut self, now: Instant, seq: u32, suppliers: &Suppliers) {
-        if let Some(opened) = self.opened.filter(|&opened| opened <= seq) {
-            self.opened = Some(seq + 1);
+        if let Some(opened) = self.chases.opened.filter(|&opened| opened <= seq) {
+            self.chases.opened = Some(seq + 1);
             self.open(now, opened..seq + 1, suppliers);
         }
     }
 
     /// Chases everything from `seq` on, older or newer than what is chased now.
     pub fn tune_to(&mut self, now: Instant, seq: u32, suppliers: &Suppliers) {
-        let opened = *self.opened.get_or_insert(seq);
+        let opened = *self.chases.opened.get_or_insert(seq);
         self.open(now, seq..opened, suppliers);
         self.open_through(now, self.window.seqs().end.saturating_sub(1), suppliers);
         // If the end was signed before we tuned in, no packet will ever come to conclude it.
         let end = self.window.newest().filter(|newest| newest.last);
         if let Some(end) = end.and_then(|end| Generation::check(end, Vec::new(), self.fidelity)) {
-            self.chases.retain(|(seq, _)| *seq != end.id().seq);
+            self.chases.find(end.id().seq).map(|index| self.chases.remove(index));
             self.window.add_generation(end);
         }
     }
 
     /// Gives up the generations before `seq`.
     pub fn abandon_before(&mut self, seq: u32, events: &mut impl Extend<Event>) {
-        let count = self.chases.iter().take_while(|(it, _)| *it < seq).count();
-        for (seq, chase) in self.chases.drain(..count) {
+        for chase in self.chases.drain_before(seq) {
             let held = chase.assembly.map_or(0, |assembly| assembly.held()) as u32;
-            let id = GenerationId { epoch: self.window.epoch(), seq };
+            let id = GenerationId { epoch: self.window.epoch(), seq: chase.seq };
             events.extend((held > 0).then_some(Event::Abandoned { id, held }));
         }
     }
@@ -183,11 +156,11 @@ impl Receiver {
     /// Gives up everything, until [`Self::tune_to`].
     pub fn tune_out(&mut self, events: &mut impl Extend<Event>) {
         self.abandon_before(u32::MAX, events);
-        self.opened = None;
+        self.chases.opened = None;
     }
 
     pub fn forget(&mut self, now: Instant, slot: usize) {
-        for (_, chase) in &mut self.chases {
+        for chase in self.chases.iter_mut() {
             chase.forget(now, slot);
             self.next_review = self.next_review.min(chase.next_review);
         }
@@ -195,12 +168,11 @@ impl Receiver {
 
     /// Fixes a generation's layout. Packets that gave another were lies.
     fn set_layout(&mut self, index: usize, layout: Option<Layout>) {
-        let (seq, chase) = &mut self.chases[index];
+        let chase = &mut self.chases[index];
         if chase.assembly.as_ref().is_none_or(|assembly| Some(assembly.layout()) != layout) {
             self.intake.polluted += chase.assembly.as_ref().map_or(0, Assembly::held);
-
             chase.carrying =
-                Lanes::carrying(*seq, layout.map_or(0, |layout| layout.shape.blocks()));
+                Lanes::carrying(chase.seq, layout.map_or(0, |layout| layout.shape.blocks()));
             chase.assembly = layout.map(|layout| Assembly::new(layout, self.spare.take()));
         }
     }
@@ -213,7 +185,7 @@ impl Receiver {
         let Some(supplier) = suppliers.get(slot) else { return };
         // Its last pushes may have been overtaken by this news.
         let review = if self.wariness.is_wary(now) { now } else { now + suppliers.jitter.grace() };
-        for (_, chase) in self.chases.iter_mut().filter(|(seq, _)| have.contains(*seq)) {
+        for chase in self.chases.among(|seq| have.contains(seq)) {
             if chase.holders >> slot & 1 == 0 {
                 if supplier.trusted && chase.holders == 0 {
                     chase.progress = now;
@@ -234,10 +206,10 @@ impl Receiver {
         rng: &mut impl Rng,
     ) -> Option<Outcome> {
         self.open_through(now, seq, suppliers);
-        let index = self.find(seq)?;
+        let index = self.chases.find(seq)?;
         self.set_layout(index, self.window.manifest(seq)?.layout(self.fidelity));
-        if self.chases[index].1.holders != 0 {
-            (self.chases[index].1.next_review, self.next_review) = (now, now);
+        if self.chases[index].holders != 0 {
+            (self.chases[index].next_review, self.next_review) = (now, now);
         }
         Some(self.conclude(now, index, suppliers, rng))
     }
@@ -260,16 +232,16 @@ impl Receiver {
         suppliers.get_mut(slot)?.on_data(now);
         let seq = self.window.widen(coded.label.seq).filter(|_| same_epoch);
         seq.inspect(|&seq| self.open_through(now, seq, suppliers));
-        let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.find(seq)?))) else {
+        let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.chases.find(seq)?))) else {
             let complete = seq.is_some_and(|seq| self.window.generation(seq).is_some());
             *(if complete { &mut self.intake.overshoot } else { &mut self.intake.late }) += size;
             return None;
         };
-        if self.chases[index].1.assembly.is_none() && self.window.manifest(seq).is_none() {
+        if self.chases[index].assembly.is_none() && self.window.manifest(seq).is_none() {
             self.set_layout(index, Some(layout));
         }
 
-        let chase = &mut self.chases[index].1;
+        let chase = &mut self.chases[index];
         let acceptable = |assembly: &&mut Assembly| {
             assembly.layout() == layout
                 && (coded.label.verified || !(assembly.has_failed() || self.wariness.is_wary(now)))
@@ -305,7 +277,8 @@ impl Receiver {
         suppliers: &mut Suppliers,
         rng: &mut impl Rng,
     ) -> Outcome {
-        let (seq, ref mut chase) = self.chases[index];
+        let chase = &mut self.chases[index];
+        let seq = chase.seq;
         let outcome = Outcome { seq, ..Outcome::default() };
         if chase.assembly.as_ref().is_some_and(|assembly| assembly.missing() > 0) {
             return outcome;
@@ -319,7 +292,7 @@ impl Receiver {
             return Outcome { convicted: self.on_bad_hash(now, index, rng), ..outcome };
         };
 
-        let (_, chase) = self.chases.remove(index);
+        let chase = self.chases.remove(index);
         let mut convicted = 0;
         if let Some(assembly) = &chase.assembly {
             convicted = assembly.convict(&generation);
@@ -340,7 +313,7 @@ impl Receiver {
 
     /// Returns the supplier that this alone convicts, if any.
     fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Mask {
-        let chase = &mut self.chases[index].1;
+        let chase = &mut self.chases[index];
         let Some(assembly) = &mut chase.assembly else { return 0 };
         self.wariness.on_bad_hash(now);
         let culprit = assembly.sole_culprit();
@@ -365,9 +338,9 @@ impl Receiver {
         rng: &mut impl Rng,
     ) -> Option<Outcome> {
         let seq = self.window.widen(seq)?;
-        let index = self.find(seq)?;
-        let chase = &mut self.chases[index].1;
-        let audit = chase.audit.take_if(|audit| audit.asked >> slot & 1 == 1)?;
+        let index = self.chases.find(seq)?;
+        let chase = &mut self.chases[index];
+        let audit = chase.audit.take_if(|audit| audit.has_asked(slot))?;
         let assembly = chase.assembly.as_mut()?;
         let before = assembly.held();
         let finding = assembly.cleanse(&audit.seed, digest);
@@ -401,12 +374,11 @@ impl Receiver {
             .get_mut(slot)
             .into_iter()
             .for_each(|supplier| supplier.busy_until = now + BACK_OFF);
-        self.chases.iter_mut().for_each(|(_, chase)| chase.on_declined(now, slot, ticket));
+        self.chases.iter_mut().for_each(|chase| chase.on_declined(now, slot, ticket));
         self.next_review = now;
     }
 
-    /// Pulls what the generations that are due for a review lack: those about to be played, then
-    /// the newest, which children are waiting for too, and last the backlog.
+    /// Pulls what the generations that are due for a review lack.
     pub fn review(
         &mut self,
         now: Instant,
@@ -422,13 +394,9 @@ impl Receiver {
         let Outlook { urgent_before, live_from, .. } = outlook;
         let mut means = Means { now, suppliers, intake: &mut self.bulk_intake, wary, outlook, rng };
         self.next_review = Instant::NEVER;
-        let split = self.chases.partition_point(|(seq, _)| *seq < live_from);
-        let (backlog, live) = self.chases.split_at_mut(split);
-        let split = live.partition_point(|(seq, _)| *seq < urgent_before);
-        let (urgent, fresh) = live.split_at_mut(split);
-        for (seq, chase) in urgent.iter_mut().chain(fresh.iter_mut().rev()).chain(backlog) {
+        for chase in self.chases.by_urgency(live_from, urgent_before) {
             if chase.next_review <= now {
-                chase.review(now, self.window.manifest(*seq).is_some(), &mut means, net);
+                chase.review(now, self.window.manifest(chase.seq).is_some(), &mut means, net);
             }
             self.next_review = self.next_review.min(chase.next_review);
         }

@@ -1,15 +1,14 @@
-//! The neighbours that a viewer receives from, and what it has learnt of each.
+//! The neighbours that a viewer receives from.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use super::meter::{Jitter, Meter};
-use super::narrows::Narrows;
+use super::meter::Jitter;
+use super::supplier::Supplier;
 use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR};
-use crate::webrtc::is_tab;
-use crate::wire::{Farewell, Pull, Report, Status, Up};
+use crate::wire::{Farewell, Report, Status, Up};
 use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Rate, Span};
 
 /// The most suppliers, dials included. Sets of them fit in a [`Mask`].
@@ -30,96 +29,6 @@ pub(super) fn slots(mut mask: Mask) -> impl Iterator<Item = usize> {
         mask &= mask.wrapping_sub(1);
         slot
     })
-}
-
-pub(super) struct Supplier {
-    pub link: LinkId,
-    pub contact: Contact,
-    pub is_origin: bool,
-    /// A tracker has named it as one of the broadcaster's relays.
-    pub is_relay: bool,
-    /// The dial has gone through.
-    pub linked: bool,
-    /// When it was dialled or, once linked, when that happened.
-    pub since: Instant,
-    /// When it will have been silent for too long to be counted on.
-    pub quiet_at: Instant,
-    pub reported: Instant,
-    /// The latest that it has said of itself.
-    pub status: Option<Status>,
-    /// The lanes asked of it.
-    pub lanes: Lanes,
-    /// The first generation that it was asked to push.
-    pub push_from: Option<u32>,
-    pub round_trip: Span,
-    /// The share of what it should have sent lately that came, in time and of use.
-    pub delivery: f32,
-    /// Pulls in a row that it has ignored.
-    pub strikes: u8,
-    /// It has declined a pull, and is not asked for another before this.
-    pub busy_until: Instant,
-    /// It has sent stream data. Until it has, its promises count for little.
-    pub proven: bool,
-    /// Its packets have been part of a verified generation, so they may be passed on unverified.
-    pub trusted: bool,
-    /// Packets pulled too recently for its status to allow for them, and until when that lasts.
-    unsettled: (u8, Instant),
-    /// Pulls for the next report.
-    pub pulls: Vec<Pull>,
-    pub ticket: u8,
-    pub meter: Meter,
-    /// One end is in a browser, so the dial waits for a data channel.
-    pub by_channel: bool,
-    /// Both ends are, so the link has limits of its own.
-    pub narrows: Option<Box<Narrows>>,
-}
-
-impl Supplier {
-    /// Whether it can be counted on.
-    #[inline]
-    pub fn is_live(&self, now: Instant) -> bool {
-        self.status.is_some() && now < self.quiet_at
-    }
-
-    /// How many more packets can be pulled from it. Asking for more would mark us as a hog.
-    pub fn spare(&self, now: Instant) -> u8 {
-        let offered =
-            self.status.filter(|_| now >= self.busy_until).map_or(0, |status| status.spare);
-        offered.saturating_sub(self.in_flight(now))
-    }
-
-    fn in_flight(&self, now: Instant) -> u8 {
-        if now < self.unsettled.1 { self.unsettled.0 } else { 0 }
-    }
-
-    pub fn debit(&mut self, now: Instant, count: u8) {
-        self.unsettled = (self.in_flight(now).saturating_add(count), now + self.round_trip);
-    }
-
-    /// The lanes that it has agreed to.
-    pub fn granted(&self) -> Lanes {
-        self.status.map_or(Lanes::NONE, |status| self.lanes.lowest(status.granted))
-    }
-
-    /// How many packets it is to push of generation `seq`, which these lanes are `carrying`.
-    #[inline]
-    pub fn quota(&self, seq: u32, carrying: Lanes) -> u8 {
-        let pushes = self.push_from.is_some_and(|from| seq >= from)
-            && self.status.is_some_and(|it| it.wary == 0);
-        if pushes { (self.granted() & carrying).count() } else { 0 }
-    }
-
-    #[inline]
-    pub fn on_data(&mut self, now: Instant) {
-        if !self.proven {
-            (self.proven, self.busy_until) = (true, now);
-        }
-    }
-
-    /// Moves [`Self::delivery`] towards the outcome of one push or pull.
-    pub fn judge(&mut self, delivered: f32) {
-        self.delivery += if self.proven { 0.1 } else { 0.2 } * (delivered.min(1.0) - self.delivery);
-    }
 }
 
 pub(super) struct Suppliers {
@@ -307,31 +216,8 @@ impl Suppliers {
             self.slots.push(None);
         }
         self.links[slot] = Some(link);
-        self.slots[slot] = Some(Supplier {
-            link,
-            contact,
-            is_origin,
-            is_relay: false,
-            linked: false,
-            since: now,
-            quiet_at: now + self.cadence.quiet(),
-            reported: now,
-            status: None,
-            lanes: Lanes::NONE,
-            push_from: None,
-            round_trip: Span::ZERO,
-            delivery: 0.9,
-            strikes: 0,
-            unsettled: (0, now),
-            busy_until: now,
-            proven: is_origin,
-            trusted: is_origin,
-            pulls: Vec::new(),
-            ticket: 0,
-            meter: Meter::default(),
-            by_channel: self.in_tab || is_tab(contact.address),
-            narrows: (self.in_tab && is_tab(contact.address)).then(|| Narrows::new(now).into()),
-        });
+        self.slots[slot] =
+            Some(Supplier::new(link, contact, is_origin, self.in_tab, now, self.cadence.quiet()));
     }
 
     pub fn on_dialled(&mut self, now: Instant, slot: usize) {

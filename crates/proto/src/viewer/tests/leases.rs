@@ -1,7 +1,8 @@
 use crate::fixtures::{Notepad, address, at};
 use crate::tuning::{LANES, SUPPLIERS, THIN_LEASE};
 use crate::viewer::leases::{assign, dispensable, need};
-use crate::viewer::suppliers::{Supplier, Suppliers};
+use crate::viewer::supplier::Supplier;
+use crate::viewer::suppliers::Suppliers;
 use crate::wire::Status;
 use crate::{Contact, Instant, Lanes, LinkKey};
 

@@ -1,0 +1,177 @@
+//! The stream data that leaves a node, packet by packet: repairs first, then pushes, then large pulls.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::children::Children;
+use super::pacer::Pacer;
+use super::pulls::Pulls;
+use super::stock::{self, Stock};
+use super::waves::{Due, Waves};
+use crate::bucket::Bucket;
+use crate::window::Window;
+use crate::wire::{Message, Nat, Pull, Stamp, Status};
+use crate::{Epoch, Instant, LinkId, Net, Rate, Span};
+
+pub(crate) struct Outflow {
+    waves: Waves,
+    pulls: Pulls,
+    pacer: Pacer,
+    /// When the pacer lets the next packet go, if one is waiting.
+    wake: Instant,
+    /// What every child is told alike.
+    status: Status,
+    /// Payload bytes sent so far, and those of them that came from unfinished generations.
+    pub forwarded: u64,
+    pub recoded: u64,
+    rng: ChaCha8Rng,
+}
+
+impl Outflow {
+    pub(super) fn new(seed: [u8; 32], now: Instant) -> Self {
+        Self {
+            waves: Waves::default(),
+            pulls: Pulls::new(now),
+            pacer: Pacer::new(now),
+            wake: Instant::NEVER,
+            status: Status::default(),
+            forwarded: 0,
+            recoded: 0,
+            rng: ChaCha8Rng::from_seed(seed),
+        }
+    }
+
+    pub(super) fn status(&self) -> Status {
+        self.status
+    }
+
+    pub(super) fn next_timer(&self) -> Instant {
+        self.wake.min(self.waves.next_release)
+    }
+
+    pub(super) fn set_pace(&mut self, pace: Rate) {
+        self.pacer.set_rate(pace);
+    }
+
+    /// Sets what children are told of a viewer. While `wary` it pushes nothing.
+    pub fn describe(&mut self, nat: Nat, lag: Span, wary: u8) {
+        self.status.nat = nat;
+        self.status.lag = (lag.as_millis() / 32).clamp(0, 255) as u8;
+        self.status.wary = wary;
+    }
+
+    pub(super) fn begin_epoch(&mut self, now: Instant, epoch: Epoch) {
+        (self.waves, self.pulls) = (Waves::default(), Pulls::new(now));
+        (self.status.epoch, self.status.have) = (epoch.tag(), Default::default());
+    }
+
+    pub(super) fn start_wave(&mut self, held_until: Instant, seq: u32, blocks: usize) {
+        if self.status.wary == 0 {
+            self.waves.start(held_until, seq, blocks);
+        }
+    }
+
+    /// A generation's rank has changed.
+    #[inline]
+    pub fn on_progress(&mut self, now: Instant, seq: u32, stock: &impl Stock) {
+        if self.waves.release(now, seq, stock) && self.wake == Instant::NEVER {
+            self.wake = now;
+        }
+    }
+
+    /// A child takes "I have it" to mean that no more pushes of it will come.
+    pub(super) fn refresh_have(&mut self, window: &Window) {
+        self.status.have = window.have(|seq| self.waves.carries(seq));
+        self.waves.ended = false;
+    }
+
+    /// Takes on a pull, if it can go soon and the child's `allowance` covers it.
+    pub(super) fn accept(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        seq: u32,
+        pull: &Pull,
+        allowance: &mut Bucket,
+    ) -> bool {
+        let accepted = self.pulls.accept(now, link, seq, pull, allowance);
+        if accepted {
+            self.wake = self.wake.min(now);
+        }
+        accepted
+    }
+
+    /// Of an uplink of `capacity` lanes, pulls get what the `pushed` ones leave.
+    pub(super) fn upkeep(&mut self, now: Instant, capacity: f32, pushed: f32, stream_pps: f32) {
+        self.pulls.set_room(now, capacity, (capacity - pushed).max(0.0), stream_pps);
+        self.waves.expire(now);
+    }
+
+    /// Sends what is due and the pacer allows.
+    #[inline]
+    pub(super) fn pump(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        stock: &impl Stock,
+        net: &mut impl Net,
+    ) {
+        if self.waves.next_release <= now {
+            self.waves.release_held(now);
+            self.wake = self.wake.min(now);
+        }
+        while self.wake <= now {
+            if self.pulls.is_empty() && !self.waves.has_work() {
+                self.wake = Instant::NEVER;
+            } else if let Err(wake) = self.pacer.permit(now, net.sent()) {
+                self.wake = wake;
+            } else {
+                let due = (self.pulls.next_repair(now))
+                    .or_else(|| self.waves.next(now, self.status.epoch, children))
+                    .or_else(|| self.pulls.next_bulk(now));
+                if self.waves.ended {
+                    self.refresh_have(stock.window());
+                }
+                if let Some(due) = due
+                    && let Some(status) = self.status_for(now, due.link, children)
+                {
+                    self.send(&due, &status, stock, net);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, due: &Due, status: &Status, stock: &impl Stock, net: &mut impl Net) {
+        let mut message = Message::default();
+        if let Some((layout, verified)) =
+            stock::code(due, status, stock, &mut self.rng, &mut message)
+        {
+            net.send(due.link, &message, layout.omitted.into());
+            self.forwarded += layout.block_len() as u64;
+            self.recoded += if verified { 0 } else { layout.block_len() as u64 };
+        }
+    }
+
+    /// The head of the next message to a child.
+    #[inline]
+    pub(super) fn status_for(
+        &self,
+        now: Instant,
+        link: LinkId,
+        children: &mut Children,
+    ) -> Option<Status> {
+        let ledger = children.ledger;
+        let child = children.get_mut(link)?;
+        child.spoke = now;
+        child.counter = child.counter.wrapping_add(1);
+        Some(Status {
+            stamp: Stamp::at(now),
+            counter: child.counter,
+            granted: child.lanes.count(),
+            limit: ledger.limit(child),
+            load: (ledger.load() * 100.0) as u8,
+            spare: self.pulls.spare(child.allowance.level()),
+            ..self.status
+        })
+    }
+}
