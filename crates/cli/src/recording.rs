@@ -101,6 +101,5 @@ pub fn export(args: &ExportArgs) -> Result<()> {
 
 /// After a gap, and where retention has cut the beginning off, a player needs a keyframe.
 fn is_playable_after(last: Option<GenerationId>, generation: &Generation) -> bool {
-    let expected = last.map(|last| GenerationId { seq: last.seq.wrapping_add(1), ..last });
-    generation.manifest().keyframe || expected == Some(generation.id())
+    generation.manifest().keyframe || last.map(GenerationId::next) == Some(generation.id())
 }

@@ -40,8 +40,7 @@ thread_local! {
 /// No datagram from someone we have written to causes a panic, or a packet to a private address.
 pub fn knock(datagram: &[u8]) {
     PORT.with_borrow_mut(|port| {
-        let greeting =
-            || [Transmit { to: STRANGER.into(), datagram: &[4], omitted: 0 }].into_iter();
+        let greeting = || [Transmit::new(STRANGER.into(), &[4])].into_iter();
         port.send(greeting());
         port.beneath().0 = datagram.to_vec();
         port.receive(|_, _| {}).unwrap();

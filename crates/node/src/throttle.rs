@@ -62,11 +62,7 @@ impl<S: Socket> Socket for Throttled<S> {
         datagrams.for_each(|next| line.push(Waiting { to: next.to, bytes: next.datagram.into() }));
         let now = clock::now();
         let due: Vec<_> = std::iter::from_fn(|| line.pop(now)).collect();
-        self.socket.send(due.iter().map(|it| Transmit {
-            to: it.to,
-            datagram: &it.bytes,
-            omitted: 0,
-        }));
+        self.socket.send(due.iter().map(Waiting::transmit));
     }
 }
 
@@ -76,8 +72,12 @@ struct Waiting {
 }
 
 impl Waiting {
+    fn transmit(&self) -> Transmit<'_> {
+        Transmit::new(self.to, &self.bytes)
+    }
+
     fn ip_bytes(&self) -> u64 {
-        self.bytes.len() as u64 + if self.to.is_ipv4() { 28 } else { 48 }
+        self.transmit().ip_len() as u64
     }
 }
 

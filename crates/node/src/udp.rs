@@ -214,11 +214,7 @@ mod tests {
         let lengths = [1252; 60].into_iter().chain([40, 40, 1252, 7, 1252, 1252, 1]).chain(1..40);
         let sent: Vec<_> =
             lengths.enumerate().map(|(i, len)| (i / 55 % 2, vec![i as u8; len])).collect();
-        sender.send(sent.iter().map(|(to, datagram)| Transmit {
-            to: addresses[*to],
-            datagram,
-            omitted: 0,
-        }));
+        sender.send(sent.iter().map(|(to, datagram)| Transmit::new(addresses[*to], datagram)));
 
         for (index, receiver) in receivers.iter_mut().enumerate() {
             let expected: Vec<_> = sent.iter().filter(|s| s.0 == index).map(|s| &s.1[..]).collect();

@@ -117,6 +117,13 @@ pub struct GenerationId {
     pub seq: u32,
 }
 
+impl GenerationId {
+    /// The number that follows it, unless the origin restarts.
+    pub fn next(self) -> Self {
+        Self { seq: self.seq.saturating_add(1), ..self }
+    }
+}
+
 impl fmt::Display for GenerationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:012}-{:016x}-{:010}", self.epoch.count, self.epoch.nonce, self.seq)

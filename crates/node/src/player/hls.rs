@@ -50,7 +50,7 @@ impl Segmenter {
     }
 
     fn push_bytes(&mut self, id: GenerationId, keyframe: bool, bytes: &[u8]) {
-        let expected = self.last.map(|last| GenerationId { seq: last.seq.wrapping_add(1), ..last });
+        let expected = self.last.map(GenerationId::next);
         let steps = self.read_clock(bytes);
         if expected != Some(id) || steps.contains(&None) {
             self.cut();

@@ -68,10 +68,7 @@ impl Cue {
 
     fn generations(&self) -> Range<GenerationId> {
         match self {
-            Self::Play { generation, .. } => {
-                let id = generation.id();
-                id..GenerationId { seq: id.seq.saturating_add(1), ..id }
-            }
+            Self::Play { generation, .. } => generation.id()..generation.id().next(),
             Self::Skip(range, _) => range.clone(),
         }
     }

@@ -84,7 +84,7 @@ impl<S: Socket> WebRtc<S> {
             self.channels.on_check(now, from, &request, &mut self.wire);
         } else if let Some((_, allowance)) = &self.front
             && let Some(reply) = request.reply(from, None)
-            && allowance.take(now, Transmit { to: from, datagram: &reply, omitted: 0 }.ip_len())
+            && allowance.take(now, Transmit::new(from, &reply).ip_len())
         {
             self.wire.send(now, from, &reply);
         }

@@ -21,7 +21,7 @@ impl Wire {
 
     /// Queues a datagram, unless it would break the cap.
     pub fn send(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
-        if self.egress.take(now, Transmit { to, datagram, omitted: 0 }.ip_len()) {
+        if self.egress.take(now, Transmit::new(to, datagram).ip_len()) {
             self.queued.push((to, self.bytes.len()..self.bytes.len() + datagram.len()));
             self.bytes.extend_from_slice(datagram);
         }
@@ -29,7 +29,7 @@ impl Wire {
 
     pub fn flush(&mut self, socket: &mut impl Socket) {
         let bytes = &self.bytes;
-        let transmit = |(to, range)| Transmit { to, datagram: &bytes[range], omitted: 0 };
+        let transmit = |(to, range)| Transmit::new(to, &bytes[range]);
         socket.send(self.queued.drain(..).map(transmit));
         self.bytes.clear();
     }

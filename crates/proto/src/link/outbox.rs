@@ -33,7 +33,13 @@ pub struct Transmit<'a> {
     pub omitted: usize,
 }
 
-impl Transmit<'_> {
+impl<'a> Transmit<'a> {
+    /// A datagram that is carried whole.
+    #[inline]
+    pub fn new(to: SocketAddr, datagram: &'a [u8]) -> Self {
+        Self { to, datagram, omitted: 0 }
+    }
+
     /// What it costs, with its IP and UDP headers.
     #[inline]
     pub fn ip_len(&self) -> usize {

@@ -39,7 +39,7 @@ impl Greeting {
 
     pub fn send(&self, tag: u64, to: u32, roster: &Roster, udp: &mut Udp) {
         let datagram = &self.write(tag);
-        udp.send(roster.address(to).map(|to| Transmit { to, datagram, omitted: 0 }).into_iter());
+        udp.send(roster.address(to).map(|to| Transmit::new(to, datagram)).into_iter());
     }
 }
 

@@ -123,7 +123,7 @@ impl Shared {
                     outlet.send(unbundle(parcels).filter_map(|datagram| {
                         let to = real_address(parcel::unwrap(datagram)?.0.to, port)?;
                         self.received.fetch_add(1, Relaxed);
-                        Some(Transmit { to, datagram, omitted: 0 })
+                        Some(Transmit::new(to, datagram))
                     }));
                 }
                 Some((Greeting::Ask { from, asked_us }, _)) => askers.push((from, asked_us)),
@@ -179,7 +179,7 @@ impl Bundle {
 
     fn send(&mut self, udp: &mut Udp) {
         if self.bytes.len() > self.greeting_len {
-            udp.send([Transmit { to: self.to, datagram: &self.bytes, omitted: 0 }].into_iter());
+            udp.send([Transmit::new(self.to, &self.bytes)].into_iter());
         }
         self.bytes.truncate(self.greeting_len);
         self.leaves = Instant::NEVER;

@@ -175,7 +175,7 @@ impl Socket for EmulatedSocket<'_> {
         }
         let wrapped = &self.wrapped;
         let parcels = self.bounds.drain(..);
-        self.udp.send(parcels.map(|(to, at)| Transmit { to, datagram: &wrapped[at], omitted: 0 }));
+        self.udp.send(parcels.map(|(to, at)| Transmit::new(to, &wrapped[at])));
         self.wrapped.clear();
         self.reading.uploaded += self.line.uploaded() - uploaded;
         if self.host() != HostId::ORIGIN {
@@ -223,7 +223,7 @@ mod tests {
         let (mut origin, mut viewer) = (open(0), open(1));
         let (to, private) = (world.server_address(HostId::ORIGIN), viewer.line.local());
         let sent = clock.now();
-        viewer.send((0..15).map(|_| Transmit { to, datagram: &[7; 972], omitted: 0 }));
+        viewer.send((0..15).map(|_| Transmit::new(to, &[7; 972])));
         drop(viewer);
 
         let mut arrivals = Vec::new();

@@ -1,7 +1,7 @@
 //! A viewer, and a player that notes all that it is given.
 
 use swarmcast_node::{clock, fresh_seed};
-use swarmcast_proto::{Event, GenerationId, Instant};
+use swarmcast_proto::{Event, Instant};
 
 use super::Fallible;
 use super::program::{Driven, Notes, Program, Setting, next_due};
@@ -52,9 +52,10 @@ fn ask_to_watch(
 fn put_out(event: &Event, now: Instant) -> Option<ViewerObservation> {
     match event {
         Event::Play { generation, deadline, .. } if now > *deadline => {
-            let from = generation.id();
-            let until = GenerationId { seq: from.seq + 1, ..from };
-            Some(ViewerObservation::Skipped { from, until })
+            Some(ViewerObservation::Skipped {
+                from: generation.id(),
+                until: generation.id().next(),
+            })
         }
         _ => ViewerObservation::of(event),
     }

@@ -184,12 +184,7 @@ impl Tunnel {
             Step::Answered(peer, _) => (peer, Stage::Calling(0)),
             Step::HangUp(peer) => return drop(self.channels.remove(&peer)),
             Step::Send(to, datagram) | Step::Relay(to, datagram) => {
-                return self.send(
-                    now,
-                    Transmit { to, datagram: &datagram, omitted: 0 },
-                    None,
-                    wire,
-                );
+                return self.send(now, Transmit::new(to, &datagram), None, wire);
             }
         };
         if let Some(channel) = self.channels.get_mut(&peer) {
