@@ -27,7 +27,7 @@ use machines::Share;
 
 use crate::report::Report;
 use crate::scenario::Scenario;
-use crate::world::{Addresses, World};
+use crate::world::World;
 
 /// How to run a scenario over real sockets.
 #[derive(Clone, Debug, clap::Args)]
@@ -92,10 +92,5 @@ pub fn run_share(
 }
 
 fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
-    Some(world_of(scenario)).filter(|world| !world.has_tabs()).ok_or(RunError::Browsers)
-}
-
-/// Nodes see the same addresses as in the simulator. Only their sockets know about loopback.
-fn world_of(scenario: &Scenario) -> World {
-    World::new(scenario, Addresses::public(scenario.seed))
+    Some(World::new(scenario)).filter(|world| !world.has_tabs()).ok_or(RunError::Browsers)
 }

@@ -14,7 +14,7 @@ use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 use crate::report::{Report, Run};
 use crate::scenario::Scenario;
 use crate::tally::{Ledger, Life, Tally, Traffic};
-use crate::world::{HostId, HostKind};
+use crate::world::{HostId, HostKind, World};
 
 /// By host, and then by how many viewers it had before.
 pub type Lives = BTreeMap<(u32, u32), LifeRecord>;
@@ -96,7 +96,7 @@ impl Record {
     }
 
     pub fn into_report(mut self, scenario: &Scenario) -> Report {
-        let (run, world) = (self.describe(scenario), super::world_of(scenario));
+        let (run, world) = (self.describe(scenario), World::new(scenario));
         let mut ledger = Ledger::new(scenario, Fidelity::REAL.block_limit);
         for (at, seen) in in_order(&mut self.origin) {
             ledger.observe(at, seen);

@@ -37,7 +37,7 @@ use crate::report::{Report, Run};
 use crate::scenario::Scenario;
 use crate::stand_in::{StandInCipher, StandInSignatures};
 use crate::tally::Ledger;
-use crate::world::{Addresses, World};
+use crate::world::World;
 
 /// Eight bytes of each block are enough for pollution to show, all but once in 2⁶⁴ times.
 const STAND_IN: Fidelity = Fidelity { signatures: &StandInSignatures, block_limit: 8 };
@@ -67,7 +67,7 @@ pub struct Options {
 /// Simulates `scenario`. It fails only if the trace file cannot be created.
 pub fn run(scenario: &Scenario, options: &Options) -> io::Result<Report> {
     let started = std::time::Instant::now();
-    let world = World::new(scenario, Addresses::public(scenario.seed));
+    let world = World::new(scenario);
     let mut run = Run { mode: "sim".into(), seed: scenario.seed, ..Run::default() };
     let outcome = if options.full_payloads {
         run.payloads = "full".into();

@@ -11,7 +11,7 @@ use super::program::{Cast, Launch, Program};
 use super::shipped::{Clock, Clocked};
 use crate::stand_in::StandInCipher;
 use crate::tally::Ledger;
-use crate::world::{Addresses, HostId, World};
+use crate::world::{HostId, World};
 
 /// Who heard from whom, and how long after its own start.
 type Heard = (HostId, Span, SocketAddr);
@@ -85,7 +85,7 @@ fn chatter(network: &str, viewers: &str, faults: &str, threads: usize) -> Vec<He
          network = {{ regions = ['a'], rtt_ms = [[30]], {network} }}\nfaults = [{faults}]\n\
          viewers = [{{ name = 'all', join_s = [0, 0], upload_kbps = [800, 800], {viewers} }}]"
     );
-    let world = World::new(&text.parse().unwrap(), Addresses::public(1));
+    let world = World::new(&text.parse().unwrap());
     let cast = Chatters(&world, Mutex::default());
     let settings = Settings { threads, trace_every: None };
     engine::run(&world, &cast, Ledger::new(&world.scenario, 8), settings, |_| {});

@@ -8,11 +8,12 @@ use super::{Dice, Purpose};
 /// simulator would otherwise miss in the cache for every packet.
 #[derive(Clone, Copy, Debug)]
 pub struct Addresses {
-    first: u32,
-    bits: u32,
     key: u32,
 }
 
+/// Sixteen /8s with no private or reserved range among them. No real packet is sent there.
+const FIRST: u32 = Ipv4Addr::new(64, 0, 0, 0).to_bits();
+const BITS: u32 = 28;
 /// Odd, so that multiplying by them can be undone.
 const SCRAMBLE: [u32; 2] = [0x7feb_352d, 0x846c_a68b];
 const UNSCRAMBLE: [u32; 2] = [inverse(SCRAMBLE[0]), inverse(SCRAMBLE[1])];
@@ -27,42 +28,31 @@ const fn inverse(odd: u32) -> u32 {
 }
 
 impl Addresses {
-    /// Sixteen /8s with no private or reserved range among them. For simulation only.
-    pub fn public(seed: u64) -> Self {
-        Self::within(Ipv4Addr::new(64, 0, 0, 0), 28, seed)
-    }
-
-    /// Addresses that never leave the machine, clear of 127.0.0.1 and of the broadcast address.
-    pub fn loopback(seed: u64) -> Self {
-        Self::within(Ipv4Addr::new(127, 64, 0, 0), 22, seed)
-    }
-
-    fn within(first: Ipv4Addr, bits: u32, seed: u64) -> Self {
-        let key = Dice::new(seed, Purpose::Addresses, 0).below(1 << bits) as u32;
-        Self { first: first.to_bits(), bits, key }
+    /// The shuffle that goes with a scenario's seed.
+    pub fn new(seed: u64) -> Self {
+        Self { key: Dice::new(seed, Purpose::Addresses, 0).below(1 << BITS) as u32 }
     }
 
     /// The `index`-th address.
     #[inline]
     pub fn nth(&self, index: u32) -> Ipv4Addr {
-        Ipv4Addr::from_bits(self.first + self.mix(index ^ self.key, SCRAMBLE))
+        Ipv4Addr::from_bits(FIRST + mix(index ^ self.key, SCRAMBLE))
     }
 
     /// Undoes [`Self::nth`].
     #[inline]
     pub fn index_of(&self, address: Ipv4Addr) -> Option<u32> {
-        let offset = address.to_bits().wrapping_sub(self.first);
-        (offset >> self.bits == 0)
-            .then(|| self.mix(offset, [UNSCRAMBLE[1], UNSCRAMBLE[0]]) ^ self.key)
+        let offset = address.to_bits().wrapping_sub(FIRST);
+        (offset >> BITS == 0).then(|| mix(offset, [UNSCRAMBLE[1], UNSCRAMBLE[0]]) ^ self.key)
     }
+}
 
-    #[inline]
-    fn mix(&self, value: u32, factors: [u32; 2]) -> u32 {
-        // Folding the high half onto the low half is its own inverse.
-        let fold = |value: u32| value ^ (value >> (self.bits / 2));
-        let mask = (1 << self.bits) - 1;
-        factors.iter().fold(fold(value), |value, factor| fold(value.wrapping_mul(*factor) & mask))
-    }
+#[inline]
+fn mix(value: u32, factors: [u32; 2]) -> u32 {
+    // Folding the high half onto the low half is its own inverse.
+    let fold = |value: u32| value ^ (value >> (BITS / 2));
+    let mask = (1 << BITS) - 1;
+    factors.iter().fold(fold(value), |value, factor| fold(value.wrapping_mul(*factor) & mask))
 }
 
 #[cfg(test)]
@@ -73,17 +63,16 @@ mod tests {
 
     #[test]
     fn every_address_leads_back_to_its_host() {
-        for addresses in [Addresses::public(1), Addresses::loopback(2)] {
-            for index in 0..500_000 {
-                assert_eq!(addresses.index_of(addresses.nth(index)), Some(index));
-            }
-            assert_eq!(addresses.index_of(Ipv4Addr::new(192, 168, 1, 2)), None);
+        let addresses = Addresses::new(1);
+        for index in 0..500_000 {
+            assert_eq!(addresses.index_of(addresses.nth(index)), Some(index));
         }
+        assert_eq!(addresses.index_of(Ipv4Addr::new(192, 168, 1, 2)), None);
     }
 
     #[test]
     fn consecutive_hosts_do_not_share_a_subnet() {
-        let addresses = Addresses::public(1);
+        let addresses = Addresses::new(1);
         let subnets: BTreeSet<_> = (0..1000).map(|i| addresses.nth(i).to_bits() >> 8).collect();
         assert!(subnets.len() >= 995, "{}", subnets.len());
     }

@@ -16,7 +16,7 @@ mod victims;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::ops::Range;
 
-pub use addresses::Addresses;
+use addresses::Addresses;
 pub use dice::{Dice, Purpose};
 pub use host::{Host, HostId, HostKind};
 pub use line::{Flight, Line, Sent};
@@ -64,7 +64,8 @@ impl Partition {
 
 impl World {
     /// Draws the world.
-    pub fn new(scenario: &Scenario, addresses: Addresses) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
+        let addresses = Addresses::new(scenario.seed);
         let hosts = host::draw_all(scenario);
         let place = |host: &Host| Place {
             region: host.region as u32,

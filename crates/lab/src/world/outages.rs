@@ -153,7 +153,6 @@ impl<'w> Outages<'w> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::world::Addresses;
 
     /// Host 1 is the viewer. It is cut from 20 s to 40 s, and gone from 60 s to 62 s.
     const SCENARIO: &str = r#"
@@ -181,7 +180,7 @@ mod tests {
     }
 
     fn story(host: u32, kind: &str, start_s: u32, end_s: u32) -> String {
-        let world = World::new(&SCENARIO.parse().unwrap(), Addresses::public(1));
+        let world = World::new(&SCENARIO.parse().unwrap());
         let fault = format!("host = {host}\nkind = '{kind}'\nstart_s = {start_s}\nend_s = {end_s}");
         let faults = format!("hosts = 2\n[[faults]]\n{fault}").parse().unwrap();
         let mut outages = Outages::new(&world, faults);

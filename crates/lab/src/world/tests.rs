@@ -13,7 +13,7 @@ fn world(viewer_keys: &str, faults: &str) -> World {
          faults = [{faults}]\n\
          [[viewers]]\nname = 'all'\ncount = 2000\njoin_s = [0, 10]\n{viewer_keys}"
     );
-    World::new(&text.parse().unwrap(), Addresses::public(1))
+    World::new(&text.parse().unwrap())
 }
 
 const HOMES: &str = "upload_kbps = [500, 20000]";

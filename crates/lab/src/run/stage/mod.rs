@@ -25,7 +25,7 @@ use viewer::ViewerProgram;
 use super::load::Usage;
 use super::message::{self, Brief, Deed, Entrance, Note, Order};
 use crate::scenario::Scenario;
-use crate::world::{HostId, HostKind};
+use crate::world::{HostId, HostKind, World};
 
 /// The argument that makes the lab's program a node's process.
 pub const COMMAND: &str = "stage";
@@ -46,7 +46,7 @@ pub fn perform() -> Fallible {
     let mut line = String::new();
     io::stdin().lock().read_line(&mut line)?;
     let brief: Brief = serde_json::from_str(&line)?;
-    let world = super::world_of(&Scenario { seed: brief.seed, ..brief.scenario.parse()? });
+    let world = World::new(&Scenario { seed: brief.seed, ..brief.scenario.parse()? });
     let setting = Setting::new(&world, brief);
     let mut stage = Stage { setting: &setting, seats: BTreeMap::new(), notes: Notes::default() };
     stage.run(&read_orders(), &told_to_leave)

@@ -212,7 +212,7 @@ mod tests {
     #[test]
     fn a_burst_comes_translated_thinned_and_no_sooner_than_the_line_allows_though_its_sender_died()
     {
-        let world = crate::run::world_of(&SCENARIO.parse().unwrap());
+        let world = World::new(&SCENARIO.parse().unwrap());
         let reservation = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
         let port = reservation.local_addr().unwrap().port();
         let clock = LabClock::starting_at(clock::now());
