@@ -1,6 +1,7 @@
 //! The world that a scenario describes, drawn from its seed: hosts, the links between them, and
 //! the faults that strike. The simulator and the real-socket runner share it, and no node sees it.
 
+mod action;
 mod addresses;
 mod cross_traffic;
 mod dice;
@@ -16,13 +17,14 @@ mod victims;
 use std::net::{SocketAddr, SocketAddrV4};
 use std::ops::Range;
 
+pub use action::{Action, Change};
 use addresses::Addresses;
 pub use dice::{Dice, Purpose};
 pub use host::{Host, HostId, HostKind};
 pub use line::{Flight, Line, Sent};
 pub use outages::Outages;
 use swarmcast_proto::{Instant, Rate, SigningKey, Span};
-pub use timeline::{Action, Change, Timeline};
+pub use timeline::Timeline;
 pub use victims::Meters;
 
 use crate::scenario::{Behaviour, FaultKind, Scenario, Transport};

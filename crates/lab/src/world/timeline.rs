@@ -5,50 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use swarmcast_proto::{Instant, Span};
 
 use super::victims::{Candidates, LATELY, Meters, share_of};
-use super::{Dice, HostId, Purpose, World};
-use crate::scenario::{Disk, FaultKind, Harm, Pick, Quota};
+use super::{Action, Change, Dice, HostId, Purpose, World};
+use crate::scenario::{FaultKind, Harm, Pick, Quota};
 
 /// A victim that another fault has down when its moment comes is tried this often until it is back.
 const RETRY: Span = Span::secs(1);
-
-/// Something to do to a host.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Action {
-    /// When.
-    pub at: Instant,
-    /// To which.
-    pub host: HostId,
-    /// What.
-    pub change: Change,
-}
-
-/// What can be done to a host.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Change {
-    /// Its program starts afresh: for the first time, or after leaving or crashing.
-    Start,
-    /// The viewer quits, and may say goodbye.
-    Leave,
-    /// The viewer or tracker vanishes.
-    Crash,
-    /// The origin vanishes, and will find this disk at its next start.
-    CrashOrigin(Disk),
-    /// The viewer is frozen.
-    Pause,
-    /// It runs again.
-    Resume,
-    /// Its line is cut.
-    Cut,
-    /// Its line is mended.
-    Mend,
-    /// Its uplink is this multiple of what was drawn, from now on.
-    Throttle(f64),
-    /// A partition separates the viewer from the origin. Only its figures need to know:
-    /// [`Line`](super::Line) drops the packets without being told.
-    Isolate,
-    /// That partition healed.
-    Reunite,
-}
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
