@@ -17,8 +17,8 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, PoisonError};
 
+use parking_lot::Mutex;
 use serde::Serialize;
 use swarmcast_node::clock;
 use swarmcast_node::player::{Cause, Outcome};
@@ -75,7 +75,7 @@ impl Events {
         let lines = lines(outcome);
         count.fetch_add(lines.len() as u64, Ordering::Relaxed);
 
-        let mut file = self.file.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut file = self.file.lock();
         let Some(open) = file.as_mut() else { return };
         let unix_ms = clock::wall().as_millis();
         let written = lines.into_iter().try_for_each(|line| {

@@ -1,7 +1,8 @@
 //! A cap that several threads keep together.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use swarmcast_proto::link::Gate;
 use swarmcast_proto::{Instant, Rate};
 
@@ -24,17 +25,13 @@ impl Egress {
 
     /// Whether `bytes` may be sent now. If so, they are counted.
     pub fn take(&self, now: Instant, bytes: usize) -> bool {
-        let mut account = self.account();
+        let mut account = self.0.lock();
         let allowed = account.gate.as_mut().is_none_or(|gate| gate.take(now, bytes));
         account.sent += if allowed { bytes as u64 } else { 0 };
         allowed
     }
 
     pub fn sent(&self) -> u64 {
-        self.account().sent
-    }
-
-    fn account(&self) -> MutexGuard<'_, Account> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock().sent
     }
 }

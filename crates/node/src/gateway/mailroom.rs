@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use swarmcast_proto::webrtc::Request;
 use swarmcast_proto::{Instant, Span};
 use tokio::sync::Notify;
@@ -47,17 +48,17 @@ impl Mailroom {
 
     /// What tabs have sent since the last call.
     pub fn collect(&self) -> Vec<(SocketAddr, Vec<u8>)> {
-        std::mem::take(&mut self.shelves().incoming)
+        std::mem::take(&mut self.shelves.lock().incoming)
     }
 
     /// Whether a request from `tab` is open.
     pub fn is_waiting(&self, tab: SocketAddr) -> bool {
-        self.shelves().boxes.get(&tab).is_some_and(|it| Arc::strong_count(&it.bell) > 1)
+        self.shelves.lock().boxes.get(&tab).is_some_and(|it| Arc::strong_count(&it.bell) > 1)
     }
 
     /// Leaves a letter for a tab, if it has a mailbox with room.
     pub fn leave(&self, tab: SocketAddr, letter: &[u8]) {
-        if let Some(mailbox) = self.shelves().boxes.get_mut(&tab)
+        if let Some(mailbox) = self.shelves.lock().boxes.get_mut(&tab)
             && mailbox.letters.len() < Request::MAX_LETTERS
             && !mailbox.letters.iter().any(|it| it == letter)
         {
@@ -71,19 +72,19 @@ impl Mailroom {
         let hold = Duration::from_micros(request.hold.as_micros() as u64);
         let Some(bell) = self.accept(tab, request.letters) else { return Vec::new() };
         let wait = async {
-            while self.shelves().boxes.get(&tab).is_some_and(|it| it.letters.is_empty()) {
+            while self.shelves.lock().boxes.get(&tab).is_some_and(|it| it.letters.is_empty()) {
                 bell.notified().await;
             }
             // Letters come in bunches, and each exchange costs several packets.
             tokio::time::sleep(Duration::from_millis(2)).await;
         };
         let _ = tokio::time::timeout(hold, wait).await;
-        let mut shelves = self.shelves();
+        let mut shelves = self.shelves.lock();
         shelves.boxes.get_mut(&tab).map_or_else(Vec::new, |it| std::mem::take(&mut it.letters))
     }
 
     fn accept(&self, tab: SocketAddr, letters: Vec<Vec<u8>>) -> Option<Arc<Notify>> {
-        let (now, mut shelves) = (clock::now(), self.shelves());
+        let (now, mut shelves) = (clock::now(), self.shelves.lock());
         if now >= shelves.next_sweep {
             shelves.boxes.retain(|_, mailbox| mailbox.expires > now);
             shelves.next_sweep = now + BOX_LIFE / 4;
@@ -96,9 +97,5 @@ impl Mailroom {
         let mailbox = shelves.boxes.entry(tab).or_default();
         mailbox.expires = now + BOX_LIFE;
         Some(mailbox.bell.clone())
-    }
-
-    fn shelves(&self) -> MutexGuard<'_, Shelves> {
-        self.shelves.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use swarmcast_proto::Range;
 
@@ -46,7 +47,7 @@ impl Shares {
     pub fn take(&self, from: SocketAddr) -> Option<Share> {
         let range = Range::of(from);
         if let Some(range) = range {
-            let mut counts = self.counts.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut counts = self.counts.lock();
             *Some(counts.entry(range).or_default()).filter(|count| **count < self.share)? += 1;
         }
         Some(Share(range, self.counts.clone()))
@@ -56,7 +57,7 @@ impl Shares {
 impl Drop for Share {
     fn drop(&mut self) {
         let Some(range) = self.0 else { return };
-        let mut counts = self.1.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut counts = self.1.lock();
         if let Some(count @ 2..) = counts.remove(&range) {
             counts.insert(range, count - 1);
         }
@@ -77,6 +78,6 @@ mod tests {
         held.pop();
         assert!(take(1, 9).is_some());
         drop(held);
-        assert!(shares.counts.lock().unwrap().is_empty());
+        assert!(shares.counts.lock().is_empty());
     }
 }

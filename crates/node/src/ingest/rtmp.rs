@@ -5,10 +5,11 @@ use std::error::Error;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::process::ChildStdin;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rml_rtmp::handshake::{Handshake, HandshakeProcessResult, PeerType};
 use rml_rtmp::sessions::{
     ServerSession, ServerSessionConfig, ServerSessionEvent as Event, ServerSessionResult as Step,
@@ -62,13 +63,9 @@ pub fn listen(address: SocketAddr, key: String, door: Door) -> Result<SocketAddr
 }
 
 impl Server {
-    fn callers(&self) -> MutexGuard<'_, Callers> {
-        self.callers.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn greet(self: &Arc<Self>, stream: TcpStream, peer: SocketAddr) -> io::Result<()> {
         let stream = Arc::new(stream);
-        let strangers = &mut self.callers().strangers;
+        let strangers = &mut self.callers.lock().strangers;
         strangers.retain(|stranger| stranger.strong_count() > 0);
         if strangers.len() >= MOST_STRANGERS {
             hang_up(strangers.pop_front());
@@ -85,7 +82,7 @@ impl Server {
 
     /// Whoever showed the key last publishes: the one before may be a connection that has died.
     fn promote(&self, stream: &Arc<TcpStream>) {
-        let (mut callers, stream) = (self.callers(), Arc::downgrade(stream));
+        let (mut callers, stream) = (self.callers.lock(), Arc::downgrade(stream));
         callers.strangers.retain(|stranger| !stranger.ptr_eq(&stream));
         hang_up(callers.publisher.replace(stream));
     }

@@ -1,8 +1,9 @@
 //! The readings of the last few hours, so that a page opened at half time shows the kickoff.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use swarmcast_proto::Instant;
 
 use super::Reading;
@@ -39,14 +40,10 @@ impl History {
         }
     }
 
-    fn entries(&self) -> MutexGuard<'_, VecDeque<Arc<Entry>>> {
-        self.entries.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     pub fn add(&self, reading: Reading) {
         let taken = clock::now();
         let time_ms = self.started_ms + (taken - self.started).as_millis() as u64;
-        let mut entries = self.entries();
+        let mut entries = self.entries.lock();
         if entries.len() == self.limit {
             entries.pop_front();
         }
@@ -54,12 +51,12 @@ impl History {
     }
 
     pub fn latest(&self) -> Option<Arc<Entry>> {
-        self.entries().back().cloned()
+        self.entries.lock().back().cloned()
     }
 
     /// Only pointers are copied under the lock, since the server's loop needs it too.
     pub fn after(&self, time_ms: u64) -> Vec<Arc<Entry>> {
-        let entries = self.entries();
+        let entries = self.entries.lock();
         let first = entries.partition_point(|entry| entry.time_ms <= time_ms);
         entries.range(first..).cloned().collect()
     }

@@ -3,11 +3,12 @@
 use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use socket2::SockRef;
 use swarmcast_proto::{Instant, Span};
 
@@ -70,7 +71,7 @@ impl HttpServer {
     /// Passes a cue to every player, without blocking.
     pub fn push(&self, cue: &Cue) {
         let Cue::Play { generation, .. } = cue else { return };
-        let Audience { players, recent, segments, .. } = &mut *self.0.audience();
+        let Audience { players, recent, segments, .. } = &mut *self.0.audience.lock();
         segments.push(generation);
         let keyframe = generation.manifest().keyframe;
         if keyframe || recent.len() == MOST_RECENT {
@@ -84,21 +85,15 @@ impl HttpServer {
 
     /// Ends each response once its player has had what is queued.
     pub fn close(&self) {
-        let mut audience = self.0.audience();
+        let mut audience = self.0.audience.lock();
         (audience.players, audience.recent, audience.closed) = (Vec::new(), Vec::new(), true);
         audience.segments.end();
     }
 
     /// Whether any player is still fetching.
     pub fn is_busy(&self) -> bool {
-        self.0.audience().hls_heard.is_some_and(|heard| clock::now() - heard < HLS_ABSENCE)
+        self.0.audience.lock().hls_heard.is_some_and(|heard| clock::now() - heard < HLS_ABSENCE)
             || self.0.connections.load(Ordering::Relaxed) > 0
-    }
-}
-
-impl Shared {
-    fn audience(&self) -> MutexGuard<'_, Audience> {
-        self.audience.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -139,7 +134,7 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
         Resource::Stream => serve_stream(stream, &request, peer, shared),
         Resource::Playlist => serve_playlist(stream, &request, shared),
         Resource::Segment(number) => {
-            let mut audience = shared.audience();
+            let mut audience = shared.audience.lock();
             let segment = audience.segments.segment(number);
             audience.hls_heard = Some(clock::now());
             drop(audience);
@@ -154,7 +149,7 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
 fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> io::Result<()> {
     let give_up = clock::now() + PLAYLIST_PATIENCE;
     while clock::now() < give_up {
-        let mut audience = shared.audience();
+        let mut audience = shared.audience.lock();
         audience.hls_heard = Some(clock::now());
         let playlist = audience.segments.playlist();
         drop(audience);
@@ -179,7 +174,7 @@ fn serve_stream(
     }
 
     let (mut player, feed) = queue();
-    let mut audience = shared.audience();
+    let mut audience = shared.audience.lock();
     audience.recent.iter().for_each(|cue| _ = player.push(cue.clone()));
     let player = (!audience.closed).then_some(player);
     audience.players.extend(player);
