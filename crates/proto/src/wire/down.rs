@@ -103,7 +103,15 @@ pub struct Down<'a> {
     pub body: DownBody<'a>,
 }
 
+// The kinds.
+const BARE: u8 = 0;
 const CODED: u8 = 1;
+const MANIFESTS: u8 = 2;
+const DECLINED: u8 = 3;
+const MEASURED: u8 = 4;
+const DIGEST: u8 = 5;
+const REFERRALS: u8 = 6;
+const BYE: u8 = 7;
 
 impl<'a> Down<'a> {
     /// The most manifests that fit in one message.
@@ -131,7 +139,7 @@ impl<'a> Down<'a> {
             lag: from.u8()?,
         };
         let body = match flags & 15 {
-            0 => DownBody::Bare,
+            BARE => DownBody::Bare,
             CODED => {
                 let label = Label {
                     narrow: bit(flags, 4),
@@ -145,16 +153,16 @@ impl<'a> Down<'a> {
                     from.0.split_at_checked(blocks_for(label.len, label.narrow))?;
                 DownBody::Coded(Coded { label, coefficients, payload })
             }
-            2 => DownBody::Manifests(from.list(Manifest::read)?),
-            3 => DownBody::Declined(from.u8()?),
-            4 => DownBody::Measured(Timing {
+            MANIFESTS => DownBody::Manifests(from.list(Manifest::read)?),
+            DECLINED => DownBody::Declined(from.u8()?),
+            MEASURED => DownBody::Measured(Timing {
                 train: from.u8()?,
                 gap_us: from.u32()?,
                 error_us: from.u32()?,
             }),
-            5 => DownBody::Digest(ShortSeq(from.u16()?), Box::new(Digest(from.array()?))),
-            6 => DownBody::Referrals(from.list(read_contact)?),
-            7 => DownBody::Bye(Farewell::read(from)?),
+            DIGEST => DownBody::Digest(ShortSeq(from.u16()?), Box::new(Digest(from.array()?))),
+            REFERRALS => DownBody::Referrals(from.list(read_contact)?),
+            BYE => DownBody::Bye(Farewell::read(from)?),
             _ => return None,
         };
         Some(Self { status, body })
@@ -165,24 +173,26 @@ impl<'a> Down<'a> {
         let mut message = Message::default();
         let (status, to) = (&self.status, &mut message);
         match &self.body {
-            DownBody::Bare => _ = status.write(0, to),
+            DownBody::Bare => _ = status.write(BARE, to),
             DownBody::Coded(coded) => {
                 status.write_coded(&coded.label, to).bytes(coded.coefficients).bytes(coded.payload);
             }
             DownBody::Manifests(manifests) => {
-                status.write(2, to);
+                status.write(MANIFESTS, to);
                 manifests.iter().for_each(|manifest| manifest.write(to));
             }
-            DownBody::Declined(ticket) => _ = status.write(3, to).u8(*ticket),
+            DownBody::Declined(ticket) => _ = status.write(DECLINED, to).u8(*ticket),
             DownBody::Measured(it) => {
-                _ = status.write(4, to).u8(it.train).u32(it.gap_us).u32(it.error_us)
+                _ = status.write(MEASURED, to).u8(it.train).u32(it.gap_us).u32(it.error_us)
             }
-            DownBody::Digest(seq, digest) => _ = status.write(5, to).u16(seq.0).bytes(&digest.0),
+            DownBody::Digest(seq, digest) => {
+                _ = status.write(DIGEST, to).u16(seq.0).bytes(&digest.0)
+            }
             DownBody::Referrals(contacts) => {
-                status.write(6, to);
+                status.write(REFERRALS, to);
                 contacts.iter().for_each(|contact| write_contact(contact, to));
             }
-            DownBody::Bye(why) => _ = status.write(7, to).u8(*why as u8),
+            DownBody::Bye(why) => _ = status.write(BYE, to).u8(*why as u8),
         }
         message
     }

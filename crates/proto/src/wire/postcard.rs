@@ -148,6 +148,19 @@ pub enum Postcard {
     Show(Box<Shown>, Box<Self>),
 }
 
+// The kinds.
+const ASK_TIME: u8 = 0;
+const TIME: u8 = 1;
+const ASK: u8 = 2;
+const ADVERTISE: u8 = 3;
+const COOKIE: u8 = 4;
+const ANSWER: u8 = 5;
+const INTRODUCE: u8 = 6;
+const REDEEM: u8 = 16;
+const PASS: u8 = 17;
+const DENIED: u8 = 18;
+const SHOW: u8 = 19;
+
 /// Makes a request for the time over a third as long as the longest reply.
 const TIME_PADDING: usize = 40;
 
@@ -156,8 +169,8 @@ impl Postcard {
     pub fn parse(postcard: &[u8]) -> Option<Self> {
         let from = &mut Reader(postcard);
         Some(match from.u8()? {
-            0 => Self::AskTime(from.uint::<8>().filter(|_| from.0.len() >= TIME_PADDING)?),
-            1 => Self::Time(SignedTime {
+            ASK_TIME => Self::AskTime(from.uint::<8>().filter(|_| from.0.len() >= TIME_PADDING)?),
+            TIME => Self::Time(SignedTime {
                 signature: from.array()?,
                 epoch: Epoch::read(from)?,
                 time: Span::micros(from.uint::<6>()? as i64),
@@ -165,24 +178,24 @@ impl Postcard {
                     .list(Reader::uint::<8>)
                     .filter(|all| all.len() <= SignedTime::MAX_NONCES)?,
             }),
-            2 => Self::Ask(Caller::read(from)?, from.u8()?),
-            3 => Self::Advertise(
+            ASK => Self::Ask(Caller::read(from)?, from.u8()?),
+            ADVERTISE => Self::Advertise(
                 Caller::read(from)?,
                 Advert { key: LinkKey(from.array()?), room: from.u16()? },
             ),
-            4 => Self::Cookie {
+            COOKIE => Self::Cookie {
                 token: from.uint::<8>()?,
                 cookie: from.uint::<8>()?,
                 seen_as: from.address()?,
             },
-            5 => Self::Answer(Answer::read(from)?),
-            6 => Self::Introduce { token: from.uint::<8>()?, viewer: from.address()? },
-            16 => Self::Redeem(Caller::read(from)?, Box::new(Redemption::read(from)?)),
-            17 => Self::Pass(from.uint::<8>()?, Box::new(Pass::read(from)?)),
-            18 => Self::Denied(from.uint::<8>()?, Denial::read(from)?),
-            19 => {
+            ANSWER => Self::Answer(Answer::read(from)?),
+            INTRODUCE => Self::Introduce { token: from.uint::<8>()?, viewer: from.address()? },
+            REDEEM => Self::Redeem(Caller::read(from)?, Box::new(Redemption::read(from)?)),
+            PASS => Self::Pass(from.uint::<8>()?, Box::new(Pass::read(from)?)),
+            DENIED => Self::Denied(from.uint::<8>()?, Denial::read(from)?),
+            SHOW => {
                 let shown = Shown::read(from)?;
-                from.0.first().filter(|kind| matches!(kind, 2 | 3))?;
+                from.0.first().filter(|kind| matches!(**kind, ASK | ADVERTISE))?;
                 Self::Show(shown, Box::new(Self::parse(from.0)?))
             }
             _ => return None,
@@ -193,21 +206,23 @@ impl Postcard {
     pub fn write(&self) -> Message {
         let mut to = Message::default();
         match self {
-            Self::AskTime(nonce) => _ = to.u8(0).uint::<8>(*nonce).extend(TIME_PADDING),
-            Self::Time(time) => time.write_fields(to.u8(1).bytes(&time.signature)),
-            Self::Ask(caller, count) => _ = caller.write(to.u8(2)).u8(*count),
+            Self::AskTime(nonce) => _ = to.u8(ASK_TIME).uint::<8>(*nonce).extend(TIME_PADDING),
+            Self::Time(time) => time.write_fields(to.u8(TIME).bytes(&time.signature)),
+            Self::Ask(caller, count) => _ = caller.write(to.u8(ASK)).u8(*count),
             Self::Advertise(caller, advert) => {
-                _ = caller.write(to.u8(3)).bytes(&advert.key.0).u16(advert.room)
+                _ = caller.write(to.u8(ADVERTISE)).bytes(&advert.key.0).u16(advert.room)
             }
             Self::Cookie { token, cookie, seen_as } => {
-                _ = to.u8(4).uint::<8>(*token).uint::<8>(*cookie).address(*seen_as)
+                _ = to.u8(COOKIE).uint::<8>(*token).uint::<8>(*cookie).address(*seen_as)
             }
-            Self::Answer(answer) => answer.write(to.u8(5)),
-            Self::Introduce { token, viewer } => _ = to.u8(6).uint::<8>(*token).address(*viewer),
-            Self::Redeem(caller, redemption) => redemption.write(caller.write(to.u8(16))),
-            Self::Pass(token, pass) => _ = pass.write(to.u8(17).uint::<8>(*token)),
-            Self::Denied(token, why) => _ = to.u8(18).uint::<8>(*token).u8(*why as u8),
-            Self::Show(shown, inner) => _ = shown.write(to.u8(19)).bytes(&inner.write()),
+            Self::Answer(answer) => answer.write(to.u8(ANSWER)),
+            Self::Introduce { token, viewer } => {
+                _ = to.u8(INTRODUCE).uint::<8>(*token).address(*viewer)
+            }
+            Self::Redeem(caller, redemption) => redemption.write(caller.write(to.u8(REDEEM))),
+            Self::Pass(token, pass) => _ = pass.write(to.u8(PASS).uint::<8>(*token)),
+            Self::Denied(token, why) => _ = to.u8(DENIED).uint::<8>(*token).u8(*why as u8),
+            Self::Show(shown, inner) => _ = shown.write(to.u8(SHOW)).bytes(&inner.write()),
         }
         to
     }

@@ -98,13 +98,23 @@ pub enum Up {
     Bye(Farewell),
 }
 
+// The kinds.
+const REPORT: u8 = 8;
+const PROBE: u8 = 9;
+const TUNE: u8 = 10;
+const AUDIT: u8 = 11;
+const REFER: u8 = 12;
+const INTRODUCE: u8 = 13;
+const NEWER: u8 = 14;
+const BYE: u8 = 15;
+
 impl Up {
     /// Parses a message.
     pub fn parse(message: &[u8]) -> Option<Self> {
         let from = &mut Reader(message);
         let flags = from.u8()?;
         Some(match flags & 15 {
-            8 => Self::Report(Report {
+            REPORT => Self::Report(Report {
                 wary: bit(flags, 4),
                 newcomer: bit(flags, 5),
                 cornered: bit(flags, 6),
@@ -130,13 +140,15 @@ impl Up {
                     })
                 })?,
             }),
-            9 => Self::Probe(Probe { train: from.u8()?, left: from.u8()?, filler: from.0.len() }),
-            10 => Self::Tune(from.u8()?),
-            11 => Self::Audit(ShortSeq(from.u16()?), from.array()?),
-            12 => Self::Refer(Nat::from_bits(from.u8()?)?),
-            13 => Self::Introduce(from.address()?),
-            14 => Self::Newer(Box::new(Manifest::read(from)?)),
-            15 => Self::Bye(Farewell::read(from)?),
+            PROBE => {
+                Self::Probe(Probe { train: from.u8()?, left: from.u8()?, filler: from.0.len() })
+            }
+            TUNE => Self::Tune(from.u8()?),
+            AUDIT => Self::Audit(ShortSeq(from.u16()?), from.array()?),
+            REFER => Self::Refer(Nat::from_bits(from.u8()?)?),
+            INTRODUCE => Self::Introduce(from.address()?),
+            NEWER => Self::Newer(Box::new(Manifest::read(from)?)),
+            BYE => Self::Bye(Farewell::read(from)?),
             _ => return None,
         })
     }
@@ -148,7 +160,7 @@ impl Up {
             Self::Report(report) => {
                 let Feedback { stamp, excess, received, lost } = report.feedback;
                 let shows = u8::from(report.pass.is_some()) << 7;
-                to.u8(8
+                to.u8(REPORT
                     | shows
                     | u8::from(report.wary) << 4
                     | u8::from(report.newcomer) << 5
@@ -169,13 +181,15 @@ impl Up {
                         .u8(pull.ticket);
                 }
             }
-            Self::Probe(probe) => _ = to.bytes(&[9, probe.train, probe.left]).extend(probe.filler),
-            Self::Tune(tenths) => _ = to.u8(10).u8(*tenths),
-            Self::Audit(seq, seed) => _ = to.u8(11).u16(seq.0).bytes(seed),
-            Self::Refer(nat) => _ = to.u8(12).u8(*nat as u8),
-            Self::Introduce(address) => _ = to.u8(13).address(*address),
-            Self::Newer(manifest) => manifest.write(to.u8(14)),
-            Self::Bye(why) => _ = to.u8(15).u8(*why as u8),
+            Self::Probe(probe) => {
+                _ = to.bytes(&[PROBE, probe.train, probe.left]).extend(probe.filler)
+            }
+            Self::Tune(tenths) => _ = to.u8(TUNE).u8(*tenths),
+            Self::Audit(seq, seed) => _ = to.u8(AUDIT).u16(seq.0).bytes(seed),
+            Self::Refer(nat) => _ = to.u8(REFER).u8(*nat as u8),
+            Self::Introduce(address) => _ = to.u8(INTRODUCE).address(*address),
+            Self::Newer(manifest) => manifest.write(to.u8(NEWER)),
+            Self::Bye(why) => _ = to.u8(BYE).u8(*why as u8),
         }
         to
     }
