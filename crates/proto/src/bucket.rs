@@ -1,4 +1,5 @@
-//! A token bucket.
+//! A token bucket for pacing, whose rate changes and which may go into debt. Limits that must
+//! hold to the byte use the links' own.
 
 use crate::Instant;
 

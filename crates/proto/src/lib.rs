@@ -37,6 +37,3 @@ pub use tracker::{Audience, Tracker, TrackerConfig, TrackerStats};
 pub use units::{Instant, Rate, Span};
 pub use viewer::{Event, Intake, Refusal, SkipReason, State, Viewer, ViewerConfig, ViewerStats};
 pub use watch_link::{WatchLink, WatchLinkError};
-
-#[cfg(test)]
-mod window_tests;

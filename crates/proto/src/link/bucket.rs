@@ -1,4 +1,4 @@
-//! A token bucket in exact integer arithmetic.
+//! A token bucket in exact integer arithmetic, since a cap may never be exceeded by rounding.
 
 use crate::{Instant, Span};
 
