@@ -27,7 +27,12 @@ test:
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) test --workspace --locked --no-fail-fast
-	$(MAKE) browser-test
+	$(MAKE) licences browser-test
+
+.PHONY: licences
+licences: web
+	@scripts/setup.sh licences
+	scripts/licences.sh
 
 .PHONY: browser-rig browser-test
 browser-rig: web

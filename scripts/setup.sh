@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, chromium, ffmpeg, linters, make, namespaces, routers, strace, web.
+# c++, chromium, ffmpeg, licences, linters, make, namespaces, routers, strace, web.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -88,3 +88,9 @@ elif wants linters && ! has_linters; then
 fi
 
 if wants web; then install_wasm_target; fi
+
+# Unoptimised, it builds in half the time and still checks in a moment.
+if wants licences && ! cargo deny --version &>/dev/null; then
+    echo "Installing cargo-deny, in ${CARGO_HOME:-$HOME/.cargo}."
+    cargo install --quiet --locked --debug cargo-deny@0.21.0
+fi

@@ -1,0 +1,15 @@
+#!/usr/bin/env bash
+# Fails if a crate, or an npm package that the player ships, has no licence that deny.toml allows.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+. scripts/rust-path.sh
+
+cargo deny --locked check licenses
+
+allowed=$(sed -n '/^allow = \[$/,/^]/s/^ *"\(.*\)",/:not([license="\1"])/p' deny.toml | tr -d '\n')
+cd web
+npm query ":root .prod$allowed" | node -e '
+    const refused = JSON.parse(require("node:fs").readFileSync(0));
+    for (const it of refused) console.error(`error: ${it.pkgid} has the licence ${it.license}`);
+    process.exitCode = refused.length > 0 ? 1 : 0;'
+echo "npm licences ok"
