@@ -7,6 +7,7 @@
 
 mod company;
 mod conductor;
+mod judge;
 mod lab_clock;
 mod load;
 pub mod machines;
@@ -23,6 +24,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use conductor::Conductor;
+use judge::Judge;
 use machines::Share;
 
 use crate::report::Report;
@@ -78,7 +80,7 @@ pub enum RunError {
 pub fn run(scenario: &Scenario, text: &str, options: &Options) -> Result<Report, RunError> {
     let world = native_world_of(scenario)?;
     let record = Conductor::new(&world, text, options, None)?.conduct()?;
-    Ok(record.into_report(scenario))
+    Ok(Judge::new(&world, record).into_report())
 }
 
 /// Runs this machine's share of `scenario`, and leaves a record for [`machines::merge`].

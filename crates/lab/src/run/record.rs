@@ -1,4 +1,4 @@
-//! All that was seen in a run, and the report that follows from it.
+//! All that was seen in a run.
 //!
 //! Nothing is judged while the run lasts. That keeps the conductor light, lets notes arrive in any
 //! order, and means that the records of several machines need only be put end to end.
@@ -6,15 +6,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use serde_json::json;
-use swarmcast_proto::{Fidelity, Instant};
+use swarmcast_proto::Instant;
 
-use super::load::{Cost, Lags, Load};
+use super::load::{Cost, Lags};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
-use crate::report::{Report, Run};
-use crate::scenario::Scenario;
-use crate::tally::{Ledger, Life, Tally, Traffic};
-use crate::world::{HostId, HostKind, World};
+use crate::tally::Traffic;
 
 /// By host, and then by how many viewers it had before.
 pub type Lives = BTreeMap<(u32, u32), LifeRecord>;
@@ -94,52 +90,4 @@ impl Record {
         }
         self.sittings.extend(part.sittings);
     }
-
-    pub fn into_report(mut self, scenario: &Scenario) -> Report {
-        let (run, world) = (self.describe(scenario), World::new(scenario));
-        let mut ledger = Ledger::new(scenario, Fidelity::REAL.block_limit);
-        for (at, seen) in in_order(&mut self.origin) {
-            ledger.observe(at, seen);
-        }
-        let mut tally = Tally::default();
-        tally.traffic.merge(&self.traffic);
-        for ((host, _), mut record) in self.lives {
-            let HostKind::Viewer { group } = world.host(HostId(host)).kind else { continue };
-            let mut life = Life::new(record.asked, group, &ledger);
-            let mut ended = record.ended.min(scenario.end());
-            for (at, seen) in in_order(&mut record.seen) {
-                // A viewer outlives its end by the moment that it takes to stop.
-                ended = ended.max(at);
-                life.observe(at, seen, &ledger, &mut tally);
-            }
-            life.close(ended, &ledger, &mut tally);
-        }
-        Report::new(scenario, &ledger, &tally, run)
-    }
-
-    fn describe(&self, scenario: &Scenario) -> Run {
-        let load = Load::judge(self.all_lags());
-        let costs = || self.sittings.values().map(|sitting| sitting.cost);
-        let details = [
-            ("processes", json!(costs().map(|cost| cost.processes).sum::<usize>())),
-            ("viewers_per_process", json!(costs().map(|cost| cost.viewers_per_process).max())),
-            ("load", json!(load)),
-        ];
-        Run {
-            dashboard: Vec::new(),
-            mode: "run".into(),
-            payloads: "full".into(),
-            seed: scenario.seed,
-            wall_s: self.sittings.values().map(|sitting| sitting.wall_s).fold(0.0, f64::max),
-            cpu_s: costs().map(|cost| cost.cpu_s).sum(),
-            peak_rss_mb: costs().map(|cost| cost.peak_resident_bytes as f64 / 1e6).sum(),
-            warnings: load.warning().into_iter().collect(),
-            details: details.into_iter().map(|(key, value)| (key.into(), value)).collect(),
-        }
-    }
-}
-
-fn in_order<T: Copy>(seen: &mut [Stamped<T>]) -> impl Iterator<Item = (Instant, T)> {
-    seen.sort_by_key(Stamped::at);
-    seen.iter().map(move |stamped| (stamped.at().max(Instant::ZERO), stamped.seen))
 }

@@ -10,9 +10,11 @@ use swarmcast_proto::{Instant, Span};
 use super::{Heading, RecordFile};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
 use crate::report::Report;
+use crate::run::judge::Judge;
 use crate::run::load::Load;
 use crate::run::record::{Record, Sitting};
 use crate::scenario::{MachineFault, MachineFaults, Mishap, Scenario};
+use crate::world::World;
 
 /// A machine is behind through no fault of its own for this long after a freeze or a reboot.
 const WAKING: Span = Span::secs(2);
@@ -45,55 +47,80 @@ pub enum MergeError {
 
 /// Reads the records at or under `paths`. `scenario` was parsed from `text`.
 pub fn merge(scenario: &Scenario, text: &str, paths: &[PathBuf]) -> Result<Report, MergeError> {
-    let (machines, mut records) = gather(Heading::digest(text, scenario.seed), paths)?;
-    let faults = &scenario.machine_faults;
+    let files = Files::find(Heading::digest(text, scenario.seed), paths)?;
+    let (machines, faults) = (files.machines, &scenario.machine_faults);
     if !faults.faults.is_empty() && faults.machines != machines {
         return Err(MergeError::OtherHosts(faults.machines, machines));
     }
-    let (mut whole, mut doubts) = (Record::default(), Doubts::default());
-    for machine in 0..machines {
-        let mut record = records.remove(&machine).unwrap_or_default();
+    let mut doubts = Doubts::default();
+    let mut amended_record = |machine| {
+        let mut record = files.record_of(machine)?;
         account_for_stops(&mut record, machine, faults, scenario.end(), &mut doubts);
         faults.of(machine).for_each(|fault| excuse(&mut record, fault));
         doubts.examine(machine, &record);
-        whole.append(record);
+        Ok(record)
+    };
+    let world = World::new(scenario);
+    let mut judge = Judge::new(&world, amended_record(0)?);
+    for machine in 1..machines {
+        judge.add(amended_record(machine)?);
     }
-    let (sent, received) = whole.sittings.values().fold((0, 0), |(sent, received), sitting| {
-        (sent + sitting.parcels_sent, received + sitting.parcels_received)
-    });
-    let mut report = whole.into_report(scenario);
+    let (sent, received) = judge.parcels();
+    let mut report = judge.into_report();
     report.run.details.insert("hosts".into(), machines.into());
     report.run.details.insert("host_faults".into(), faults.faults.len().into());
     doubts.tell(&mut report, sent, received, faults.faults.is_empty());
     Ok(report)
 }
 
-/// How many machines there were, and the record of each that has one.
-fn gather(scenario: u64, paths: &[PathBuf]) -> Result<(u32, BTreeMap<u32, Record>), MergeError> {
-    let mut files = Vec::new();
-    paths.iter().try_for_each(|path| find_records(path, &mut files))?;
-    let (mut run, mut origin, mut records) = (None, None, BTreeMap::new());
-    for path in files {
-        let (heading, record) = match RecordFile::read(&path) {
-            Ok(read) => read,
-            Err(error) => return Err(MergeError::Unreadable(path, error)),
-        };
-        if heading.scenario != scenario || run.get_or_insert(heading).tag() != heading.tag() {
-            return Err(MergeError::OtherRun(path));
+/// Where a run's records are. Unpacked all at once, a large run's would not fit in memory.
+struct Files {
+    machines: u32,
+    origin: PathBuf,
+    conductors: BTreeMap<u32, PathBuf>,
+}
+
+impl Files {
+    fn find(scenario: u64, paths: &[PathBuf]) -> Result<Self, MergeError> {
+        let mut files = Vec::new();
+        paths.iter().try_for_each(|path| find_records(path, &mut files))?;
+        let (mut run, mut origin, mut conductors) = (None, None, BTreeMap::new());
+        for path in files {
+            let heading = RecordFile::heading(&path).map_err(unreadable(&path))?;
+            if heading.scenario != scenario || run.get_or_insert(heading).tag() != heading.tag() {
+                return Err(MergeError::OtherRun(path));
+            }
+            // Only the origin keeps a record without a conductor.
+            let earlier = if heading.machine == 0 && read(&path)?.sittings.is_empty() {
+                origin.replace(path.clone())
+            } else {
+                conductors.insert(heading.machine, path.clone())
+            };
+            if earlier.is_some() {
+                return Err(MergeError::Repeated(path));
+            }
         }
-        // Only the origin keeps a record without a conductor.
-        let earlier = if record.sittings.is_empty() {
-            origin.replace(record)
-        } else {
-            records.insert(heading.machine, record)
-        };
-        if earlier.is_some() {
-            return Err(MergeError::Repeated(path));
-        }
+        let (run, origin) = run.zip(origin).ok_or(MergeError::NoOrigin)?;
+        Ok(Self { machines: run.machines, origin, conductors })
     }
-    let (run, origin) = run.zip(origin).ok_or(MergeError::NoOrigin)?;
-    records.entry(0).or_default().append(origin);
-    Ok((run.machines, records))
+
+    /// Empty if the machine left none.
+    fn record_of(&self, machine: u32) -> Result<Record, MergeError> {
+        let mut record = Record::default();
+        let origin = (machine == 0).then_some(&self.origin);
+        for path in self.conductors.get(&machine).into_iter().chain(origin) {
+            record.append(read(path)?);
+        }
+        Ok(record)
+    }
+}
+
+fn read(path: &Path) -> Result<Record, MergeError> {
+    Ok(RecordFile::read(path).map_err(unreadable(path))?.1)
+}
+
+fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> MergeError {
+    move |error| MergeError::Unreadable(path.into(), error)
 }
 
 fn find_records(path: &Path, found: &mut Vec<PathBuf>) -> Result<(), MergeError> {
@@ -101,9 +128,8 @@ fn find_records(path: &Path, found: &mut Vec<PathBuf>) -> Result<(), MergeError>
         found.push(path.into());
         return Ok(());
     }
-    let unreadable = |error| MergeError::Unreadable(path.into(), error);
-    for entry in fs::read_dir(path).map_err(unreadable)? {
-        let path = entry.map_err(unreadable)?.path();
+    for entry in fs::read_dir(path).map_err(unreadable(path))? {
+        let path = entry.map_err(unreadable(path))?.path();
         if path.is_dir() || path.extension().is_some_and(|it| it == RecordFile::EXTENSION) {
             find_records(&path, found)?;
         }

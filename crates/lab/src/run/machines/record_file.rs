@@ -68,12 +68,17 @@ impl RecordFile {
     pub fn read(path: &Path) -> io::Result<(Heading, Record)> {
         let bytes = fs::read(path)?;
         let mut rest = &bytes[..];
-        let not_one = || io::Error::other("it is not a record that this version wrote");
-        let (heading, mut whole) = decode(&mut rest).ok_or_else(not_one)?;
+        let (heading, mut whole) = decode(&mut rest).ok_or_else(not_a_record)?;
         while let Some((_, part)) = decode(&mut rest) {
             whole.append(part);
         }
         Ok((heading, whole))
+    }
+
+    /// Whose it is, without unpacking it.
+    pub fn heading(path: &Path) -> io::Result<Heading> {
+        let part = inflate(&mut &fs::read(path)?[..]);
+        part.and_then(|part| postcard::from_bytes(&part).ok()).ok_or_else(not_a_record)
     }
 
     /// All that is in it.
@@ -111,9 +116,18 @@ fn encode(heading: Heading, record: &Record) -> io::Result<Vec<u8>> {
     gzip.finish()
 }
 
-fn decode(bytes: &mut &[u8]) -> Option<(Heading, Record)> {
+fn not_a_record() -> io::Error {
+    io::Error::other("it is not a record that this version wrote")
+}
+
+fn inflate(bytes: &mut &[u8]) -> Option<Vec<u8>> {
     let mut part = Vec::new();
     GzDecoder::new(bytes).read_to_end(&mut part).ok()?;
+    Some(part)
+}
+
+fn decode(bytes: &mut &[u8]) -> Option<(Heading, Record)> {
+    let part = inflate(bytes)?;
     let (heading, record, columns): (_, Record, Columns) = postcard::from_bytes(&part).ok()?;
     Some((heading, Record { lives: packing::unpack(columns)?, ..record }))
 }
