@@ -7,6 +7,7 @@ cd "$(dirname "$0")/.."
 
 seconds=$1
 shift
+# shellcheck disable=SC2046 # One word for each target.
 (($# > 0)) || set -- $(ls crates/fuzz/corpus)
 if ! cargo fuzz --version &>/dev/null; then
     echo "Installing cargo-fuzz."

@@ -14,16 +14,25 @@ new_enough() { [[ -n $1 ]] && printf '%s\n' "$oldest_rust" "$1" | sort -CV; }
 has_rust() { has cargo && new_enough "$(rustc --version 2>/dev/null | cut -d' ' -f2)"; }
 has_linters() { cargo fmt --version &>/dev/null && cargo clippy --version &>/dev/null; }
 
+as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }
+
 apt_install() {
     if ! has apt-get; then
         echo "error: install these with your package manager, then try again: $*" >&2
         exit 1
     fi
     echo "Installing with apt-get: $*"
-    local as_root=(env DEBIAN_FRONTEND=noninteractive)
-    ((EUID == 0)) || as_root=(sudo "${as_root[@]}")
-    "${as_root[@]}" apt-get -qq update
-    "${as_root[@]}" apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "$@"
+    as_root apt-get -qq update
+    as_root env DEBIAN_FRONTEND=noninteractive \
+        apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "$@"
+}
+
+# A new machine has no package lists until they are fetched.
+apt_has_rust() {
+    has apt-get || return
+    echo "Looking for a recent Rust with apt-get."
+    as_root apt-get -qq update
+    new_enough "$(LC_ALL=C apt-cache policy rustc-web | sed -n 's/^ *Candidate: \([0-9]\)/\1/p')"
 }
 
 # Debian keeps a recent Rust for building its browsers. Elsewhere it takes rustup.
@@ -32,8 +41,7 @@ install_rust() {
         echo "Installing the latest stable Rust with rustup, for this folder."
         rustup toolchain install stable --profile minimal --component clippy,rustfmt
         rustup override set stable
-    elif ! has rustc &&
-        new_enough "$(apt-cache show rustc-web 2>/dev/null | sed -n 's/^Version: //p' | head -1)"; then
+    elif ! has rustc && apt_has_rust; then
         apt_install rustc-web cargo-web rustfmt-web rust-web-clippy ca-certificates
     else
         has curl || apt_install curl ca-certificates

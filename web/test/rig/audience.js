@@ -71,7 +71,7 @@ export async function watch(seats, url, seconds) {
 }
 
 function percentiles(values) {
-  const sorted = values.toSorted((a, b) => a - b);
+  const sorted = [...values].sort((a, b) => a - b);
   const at = (share) => Number(sorted[Math.floor(share * (sorted.length - 1))]?.toFixed(2));
   return { p50: at(0.5), p90: at(0.9), max: at(1) };
 }

@@ -47,7 +47,7 @@ export async function expectMotion(page) {
   const frames = seen.sightings.map(({ frame }) => frame);
   assert.deepEqual(
     frames,
-    frames.toSorted((a, b) => a - b),
+    [...frames].sort((a, b) => a - b),
   );
   assert(frames.at(-1) > frames[before]);
   assert.equal(page.errors, undefined);
