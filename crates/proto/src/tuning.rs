@@ -39,6 +39,8 @@ pub const THIN_LEASE: u8 = 4;
 pub const SUPPLIERS: usize = 12;
 /// The share of an uplink that newcomers may lease up to.
 pub const NEWCOMER_LOAD: f32 = 0.92;
+/// The same among tabs, which take seconds to replace a supplier (journal/43-neighbours-as-trackers.md).
+pub const TAB_NEWCOMER_LOAD: f32 = 0.84;
 /// The share that current viewers may lease up to. The rest is for repairs.
 pub const VIEWER_LOAD: f32 = 0.95;
 /// Above this share, leases are taken back.

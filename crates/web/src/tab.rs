@@ -3,7 +3,9 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use swarmcast_proto::link::{Node, NodeConfig, Outbox, postcard_in};
-use swarmcast_proto::webrtc::{PLAYER_BUFFER, Reply, Step, Switchboard, TabSecret, is_signal};
+use swarmcast_proto::webrtc::{
+    ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Step, Switchboard, TabSecret, is_signal,
+};
 use swarmcast_proto::{Fidelity, Instant, Rate, Span, Viewer, ViewerConfig, WatchLink};
 use wasm_bindgen::prelude::wasm_bindgen;
 
@@ -16,8 +18,8 @@ use crate::{Host, sdp};
 const MAX_DELAY: Span = Span::secs(8);
 /// Each peer connection costs a browser a socket and a megabyte or so.
 const MAX_CHANNELS: usize = 96;
-/// Of the owner's limit, what is left after WebRTC's headers and acknowledgements.
-const PAYLOAD_SHARE: f64 = 0.85;
+/// Of the owner's limit, what is left after WebRTC's handshakes and checks.
+const PAYLOAD_SHARE: f64 = 0.95;
 
 struct Tracker {
     authority: String,
@@ -153,6 +155,7 @@ impl Tab {
     pub fn on_datagram(&mut self, now: f64, channel: u32, mut datagram: Vec<u8>) {
         if let Some(peer) = self.channels.peer(channel) {
             self.switchboard.on_datagram(instant(now), peer, &datagram);
+            self.node.charge(ACK_BYTES as u64);
             self.receive(instant(now), peer, &mut datagram);
         }
     }
@@ -288,6 +291,7 @@ impl Tab {
     fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8], cause: Option<SocketAddr>) {
         if self.switchboard.is_open(to) {
             self.channels.send(to, datagram, &self.host);
+            self.node.charge(CHANNEL_OVERHEAD as u64);
         } else if !is_signal(datagram) && postcard_in(datagram).is_none() {
             self.switchboard.dial(now, to, datagram, cause);
         } else if let Some(tracker) = self.trackers.iter_mut().find(|it| it.address == to) {

@@ -4,8 +4,8 @@ use crate::bucket::Bucket;
 use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{
-    MAX_LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, PULL_LANES, PULL_SHARE, STRONG, VIEWER_LOAD,
-    WARY_PULL_SHARE, YIELD_LOAD,
+    MAX_LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, PULL_LANES, PULL_SHARE, STRONG,
+    TAB_NEWCOMER_LOAD, VIEWER_LOAD, WARY_PULL_SHARE, YIELD_LOAD,
 };
 use crate::wire::{Report, Wants};
 use crate::{Instant, Lanes, LinkId};
@@ -87,6 +87,7 @@ pub(super) struct Ledger {
     pub cadence: Cadence,
     /// The uplink is the origin's.
     pub of_origin: bool,
+    pub among_tabs: bool,
 }
 
 impl Ledger {
@@ -94,6 +95,11 @@ impl Ledger {
     #[inline]
     pub fn room(&self, load: f32) -> u32 {
         ((self.capacity * load) as u32).saturating_sub(self.leased)
+    }
+
+    #[inline]
+    pub fn newcomer_load(&self) -> f32 {
+        if self.among_tabs { TAB_NEWCOMER_LOAD } else { NEWCOMER_LOAD }
     }
 
     pub fn load(&self) -> f32 {
@@ -123,7 +129,7 @@ impl Ledger {
     pub fn limit(&self, child: &Child) -> u8 {
         let room = self.room(match child.welcome {
             Welcome::Fair if self.must_yield(child) => YIELD_LOAD.0,
-            Welcome::Fair if child.newcomer => NEWCOMER_LOAD,
+            Welcome::Fair if child.newcomer => self.newcomer_load(),
             Welcome::Fair | Welcome::Relay => VIEWER_LOAD,
             Welcome::Extra | Welcome::Excess => EXTRA_LOAD.0,
         });

@@ -21,7 +21,7 @@ use crate::cadence::Cadence;
 use crate::generation::MAX_BLOCK_LEN;
 use crate::range::Range;
 use crate::ticket::Door;
-use crate::tuning::{BROAD_HOLD, NEWCOMER_LOAD, ORIGIN_RESERVE, REPAIR, VIEWER_LOAD};
+use crate::tuning::{BROAD_HOLD, ORIGIN_RESERVE, REPAIR, VIEWER_LOAD};
 use crate::window::Window;
 use crate::wire::{Down, DownBody, Farewell, Report, Shown, Status, Up};
 use crate::{Instant, Lanes, LinkId, Manifest, Net, Rate, Span};
@@ -88,7 +88,12 @@ impl Supply {
 
     /// Lanes that a newcomer could lease.
     pub fn room(&self) -> u32 {
-        self.children.ledger.room(NEWCOMER_LOAD)
+        self.children.ledger.room(self.children.ledger.newcomer_load())
+    }
+
+    /// Among tabs, more of the uplink is kept from newcomers.
+    pub fn set_among_tabs(&mut self, among_tabs: bool) {
+        self.children.ledger.among_tabs = among_tabs;
     }
 
     /// The child with the poorest uplink, and that uplink in lanes. It is never a relay.
@@ -226,7 +231,7 @@ impl Supply {
                 self.remove(link);
                 net.close(link);
             }
-            Up::Refer(_) | Up::Introduce(_) | Up::Newer(_) => {}
+            Up::Refer(..) | Up::Notice(_) | Up::Introduce(_) | Up::Newer(_) => {}
         }
         true
     }

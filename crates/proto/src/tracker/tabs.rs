@@ -23,7 +23,7 @@ pub(super) const OFFER_WINDOW: Span = Span::micros(LONGEST_HOLD.as_micros() * 3 
 /// Above this share of its budget, a tracker is sparing with tabs.
 const BUSY: f64 = 0.4;
 /// It then names this many suppliers to a newcomer, and to others. Neighbours name the rest.
-const FEW_SUPPLIERS: (usize, usize) = (9, 4);
+const FEW_SUPPLIERS: (usize, usize) = (6, 6);
 /// It asks not to be asked again this soon, by those admitted and by those queued.
 pub(super) const REST: (Span, Span) = (Span::millis(1_200), Span::secs(8));
 /// Turning a tab away, with a supplier to probe, costs this many times what it does over UDP.

@@ -97,6 +97,8 @@ impl Chase {
             if pull.coming <= REPAIR {
                 pull.due = pull.due.min(now + grace + SERVICE);
             }
+        } else if let Some(supplier) = suppliers.get_mut(slot).filter(|it| it.by_channel) {
+            supplier.on_late_answer();
         }
     }
 

@@ -251,6 +251,7 @@ impl Flow {
             self.screen.lag(),
             wariness.level(now),
         );
+        self.upload.among_tabs = mesh.suppliers.are_among_tabs();
         self.upload.upkeep(now, self.receiver.window.bitrate(), mesh.suppliers.loss(), net);
         self.ask_time(now, mesh, net);
     }
@@ -268,8 +269,10 @@ impl Flow {
             self.receiver.review(now, outlook, &mut mesh.suppliers, &mut self.rng, net);
         }
         if mesh.suppliers.due != 0 {
+            // A tab can take seconds to get from its first generation to its first picture.
+            let is_starting = mesh.suppliers.in_tab && !self.screen.is_playing();
             let report = Report {
-                newcomer: self.state != State::Live,
+                newcomer: self.state != State::Live || is_starting,
                 strength: self.upload.presumed_strength(),
                 ..Report::default()
             };

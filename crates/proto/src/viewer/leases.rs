@@ -13,9 +13,38 @@ const TRIAL: Span = Span::millis(1_200);
 const CHANNEL_TRIAL: Span = Span::secs(3);
 /// A supplier that ignores this many pulls in a row is replaced.
 const MAX_STRIKES: u8 = 4;
+/// One stall of a browser's window makes several late at once.
+const MAX_CHANNEL_STRIKES: u8 = 12;
+/// A data channel has usually opened by now, if it is going to.
+const CHANNEL_HOPE: Span = Span::millis(2_200);
+/// A tab keeps links that could carry this many times its lanes, since new ones take seconds...
+const TAB_RESERVE: f32 = 1.35;
+/// ...but no more links than this.
+const MOST_TAB_SUPPLIERS: usize = 20;
 
 fn trial(supplier: &Supplier) -> Span {
     if supplier.by_channel { CHANNEL_TRIAL } else { TRIAL }
+}
+
+/// Whether a supplier has yet to speak, but probably will.
+pub(super) fn is_hopeful(supplier: &Supplier, now: Instant) -> bool {
+    let wait = if supplier.by_channel && !supplier.linked { CHANNEL_HOPE } else { TRIAL / 2 };
+    supplier.status.is_none() && now - supplier.since < wait
+}
+
+/// The lanes that a tab could count on from a supplier.
+fn breadth(supplier: &Supplier, now: Instant, thin: u8) -> f32 {
+    match is_hopeful(supplier, now) {
+        true => opening_bid(thin).into(),
+        false if supplier.is_origin => limit(supplier, now, false, thin).into(),
+        false => limit(supplier, now, false, thin).min(2 * thin).into(),
+    }
+}
+
+/// The lanes that a tab's links could carry beyond its reserve, or fall short of that by.
+fn surplus(suppliers: &Suppliers, now: Instant) -> f32 {
+    let all: f32 = suppliers.iter().map(|(_, it)| breadth(it, now, suppliers.cadence.thin)).sum();
+    all - TAB_RESERVE * f32::from(suppliers.demand().count())
 }
 
 /// Asked of a supplier before it has said what it can give.
@@ -119,7 +148,7 @@ pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
     let (mut counted, mut leased, mut thinly) = (0, 0, 0);
     let (demand, thin) = (suppliers.demand().count(), suppliers.cadence.thin);
     for (_, supplier) in suppliers.iter() {
-        let hopeful = supplier.status.is_none() && now - supplier.since < trial(supplier) / 2;
+        let hopeful = is_hopeful(supplier, now);
         let lanes = if hopeful { opening_bid(thin) } else { supplier.lanes.count() };
         counted += usize::from(hopeful || supplier.is_live(now));
         leased += lanes;
@@ -127,6 +156,12 @@ pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
     }
     let short = usize::from(demand.saturating_sub(thinly)).div_ceil(opening_bid(thin).into());
     let wanted = target(suppliers).saturating_sub(counted).max(short);
+    let wanted = if suppliers.in_tab {
+        let narrow = (-surplus(suppliers, now) / f32::from(opening_bid(thin))).round() as usize;
+        wanted.max(narrow).min(MOST_TAB_SUPPLIERS.saturating_sub(counted))
+    } else {
+        wanted
+    };
     Need {
         suppliers: wanted.min(MAX_SUPPLIERS - suppliers.iter().count()),
         urgent: leased < demand,
@@ -140,11 +175,18 @@ pub(super) fn dispensable(suppliers: &Suppliers, now: Instant) -> Option<usize> 
         suppliers.iter().filter(|(_, it)| it.linked && !it.is_origin && now - it.since > trial(it));
     let count = suppliers.iter().count();
     let mean = suppliers.iter().map(|(_, it)| it.delivery).sum::<f32>() / count as f32;
-    let bad =
-        |it: &Supplier| it.strikes >= MAX_STRIKES || it.delivery < POOR_DELIVERY.min(mean - 0.2);
+    let is_spare = |it: &Supplier| {
+        !suppliers.in_tab || surplus(suppliers, now) > breadth(it, now, suppliers.cadence.thin)
+    };
+    let most_strikes =
+        |it: &Supplier| if it.narrows.is_some() { MAX_CHANNEL_STRIKES } else { MAX_STRIKES };
+    let bad = |it: &Supplier| {
+        it.strikes >= most_strikes(it) || it.delivery < POOR_DELIVERY.min(mean - 0.2)
+    };
     let idle = |it: &Supplier| {
         it.lanes == Lanes::NONE
-            && (count > target(suppliers) || it.status.is_some_and(|status| status.limit == 0))
+            && ((count > target(suppliers) && is_spare(it))
+                || it.status.is_some_and(|status| status.limit == 0))
     };
     let worst = tried
         .filter(|(_, it)| bad(it) || idle(it))

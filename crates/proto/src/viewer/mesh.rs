@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
+use super::board::Board;
+use super::inquiries::Inquiries;
 use super::leases;
 use super::membership::Membership;
 use super::supplier::Supplier;
@@ -18,10 +20,8 @@ use crate::{Contact, Instant, LinkId, Net, Rate, Span};
 
 /// How long a supplier that was let go is left alone.
 const COOLING_OFF: Span = Span::secs(4);
-/// How many suppliers one referral names.
-const REFERRALS: usize = 3;
-/// The least time between requests for referrals: when lanes have no supplier, and otherwise.
-const REFERRAL_PAUSE: (Span, Span) = (Span::millis(600), Span::secs(3));
+/// Among tabs, trackers are asked only when no new supplier has been named for this long.
+const NEIGHBOURS_TURN: Span = Span::millis(2_500);
 /// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
 const ENOUGH_TO_GIVE: u8 = 6;
 /// A supplier with less than this percentage of its uplink leased is not short of it.
@@ -37,9 +37,10 @@ pub(super) struct Mesh {
     heard: Option<Instant>,
     /// When a generation was last verified in good time.
     news: Instant,
-    /// The supplier whose referrals are awaited, and when more may be asked for.
-    referrer: Option<LinkId>,
-    referral_due: Instant,
+    pub board: Board,
+    inquiries: Inquiries,
+    /// When we last dialled someone, or needed nobody.
+    helped: Instant,
 }
 
 impl Mesh {
@@ -50,8 +51,9 @@ impl Mesh {
             origin,
             heard: None,
             news: Instant::NEVER,
-            referrer: None,
-            referral_due: now,
+            board: Board::default(),
+            inquiries: Inquiries::new(now),
+            helped: now,
         }
     }
 
@@ -112,10 +114,16 @@ impl Mesh {
         may_contact(address, self.origin)
     }
 
-    fn dial(&mut self, now: Instant, contacts: &[Contact], net: &mut impl Net) {
+    /// Dials at `most` this many of `contacts`.
+    fn dial(&mut self, now: Instant, contacts: &[Contact], most: usize, net: &mut impl Net) {
+        let enough = self.suppliers.iter().count() + most;
         for &contact in contacts {
-            if self.may_contact(contact.address) {
+            let count = self.suppliers.iter().count();
+            if count < enough && self.may_contact(contact.address) {
                 self.suppliers.dial(now, contact, false, net);
+                if self.suppliers.iter().count() > count {
+                    self.helped = now;
+                }
             }
         }
     }
@@ -126,7 +134,7 @@ impl Mesh {
             self.suppliers.dial(now, Contact { address: self.origin, key }, true, net);
         }
         if self.membership.is_admitted() || self.suppliers.iter().count() < 2 {
-            self.dial(now, &answer.suppliers, net);
+            self.dial(now, &answer.suppliers, Answer::MAX_SUPPLIERS, net);
         }
         for relay in answer.suppliers.iter().take(answer.relays.into()) {
             self.suppliers.iter_mut().for_each(|(_, it)| it.is_relay |= it.contact == *relay);
@@ -262,7 +270,11 @@ impl Mesh {
             starving: caller.starving || (need.urgent && self.membership.has_settled(now)),
             ..self.membership.introduce(now, caller)
         };
-        self.membership.ask(now, need, caller, net);
+        self.inquire(now, rng, net);
+        // Suppliers that are as cut off as we are can name nobody better.
+        if !self.can_spare_trackers(now) || (self.is_stale(now) && now - self.helped > STALE.0) {
+            self.membership.ask(now, need, caller, net);
+        }
         if !self.membership.is_admitted() {
             return;
         }
@@ -272,18 +284,40 @@ impl Mesh {
             let room =
                 if self.suppliers.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
             self.membership.advertise(now, caller, room as u16, net);
+            if self.suppliers.are_among_tabs() {
+                let offer = (self.membership.nat(), room);
+                self.inquiries.give_notice(now, &self.suppliers, offer, rng, net);
+            }
         }
         if self.membership.is_stuck()
-            && now >= self.referral_due
+            && need.suppliers > 0
+            && self.inquiries.may_fall_back(now)
             && let Some(link) = self.any_supplier(now, rng)
         {
-            net.send(link, &Up::Refer(self.membership.nat()).write(), 0);
-            self.referrer = Some(link);
-            self.referral_due = now + if need.urgent { REFERRAL_PAUSE.0 } else { REFERRAL_PAUSE.1 };
+            self.inquiries.fall_back(now, link, self.membership.nat(), need, net);
         }
     }
 
-    /// Follows one list for each request, or a supplier could aim our dials at whom it liked.
+    /// Among tabs, asks suppliers for the others that we need.
+    pub fn inquire(&mut self, now: Instant, rng: &mut impl Rng, net: &mut impl Net) {
+        if self.membership.is_admitted() && self.suppliers.are_among_tabs() {
+            let need = leases::need(&self.suppliers, now);
+            if need.suppliers == 0 && !self.is_stale(now) {
+                self.helped = now;
+            }
+            self.inquiries.ask(now, &self.suppliers, (self.membership.nat(), need), rng, net);
+        }
+    }
+
+    /// Whether neighbours are finding us suppliers, or soon will, so that trackers can be spared.
+    fn can_spare_trackers(&self, now: Instant) -> bool {
+        let useful = self.suppliers.select(|it| it.is_live(now) || leases::is_hopeful(it, now));
+        self.membership.is_admitted()
+            && self.suppliers.are_among_tabs()
+            && useful.count_ones() >= 2
+            && now - self.helped < NEIGHBOURS_TURN
+    }
+
     pub fn on_referrals(
         &mut self,
         now: Instant,
@@ -291,33 +325,7 @@ impl Mesh {
         contacts: &[Contact],
         net: &mut impl Net,
     ) {
-        if self.referrer.take_if(|&mut link| self.suppliers.slot_of(link) == Some(slot)).is_some() {
-            self.dial(now, &contacts[..contacts.len().min(REFERRALS)], net);
-        }
-    }
-
-    /// Some of our own suppliers that have room for a child behind `nat`, each told to expect it.
-    pub fn refer(
-        &self,
-        now: Instant,
-        child: LinkId,
-        nat: Nat,
-        rng: &mut impl Rng,
-        net: &mut impl Net,
-    ) -> Vec<Contact> {
-        let fit = self.suppliers.iter().filter_map(|(_, it)| {
-            let status = it
-                .status
-                .filter(|status| status.limit > status.granted && nat.can_reach(status.nat))?;
-            (it.is_live(now) && it.trusted && !it.is_origin).then_some((it, status.nat))
-        });
-        let skipped = rng.random_range(0..=fit.clone().count().saturating_sub(REFERRALS) as u32);
-        let introduce = |(supplier, nat): (&Supplier, Nat)| {
-            if nat != Nat::Open {
-                net.send(supplier.link, &Up::Introduce(net.address(child)).write(), 0);
-            }
-            supplier.contact
-        };
-        fit.skip(skipped as usize).take(REFERRALS).map(introduce).collect()
+        let wanted = self.suppliers.get(slot).map_or(0, |it| self.inquiries.on_answer(it.link));
+        self.dial(now, contacts, wanted, net);
     }
 }

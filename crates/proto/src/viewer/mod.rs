@@ -5,6 +5,7 @@
 
 mod assembly;
 mod audit;
+mod board;
 mod chase;
 mod chases;
 mod clock;
@@ -14,6 +15,7 @@ mod diary;
 mod errand;
 mod event;
 mod flow;
+mod inquiries;
 mod leases;
 mod membership;
 mod mesh;
@@ -202,8 +204,11 @@ impl Viewer {
             Up::Report(ref report) if supply.believes(link) => {
                 self.flow.upload.on_feedback(now, link, report.feedback)
             }
-            Up::Refer(nat) if supply.grant_favour(link) => {
-                let contacts = self.mesh.refer(now, link, nat, &mut self.flow.rng, net);
+            Up::Notice(notice) => self.mesh.board.pin(now, link, notice, net),
+            Up::Refer(nat, count) if supply.grant_favour(link) => {
+                let Mesh { board, suppliers, .. } = &mut self.mesh;
+                let contacts =
+                    board.refer(now, (link, nat, count), suppliers, &mut self.flow.rng, net);
                 supply.say(now, link, DownBody::Referrals(contacts), net);
             }
             Up::Introduce(viewer) if self.mesh.may_contact(viewer) && supply.grant_favour(link) => {
@@ -285,6 +290,7 @@ impl Role for Viewer {
         self.mesh.on_dialled(now, slot, seen_as, net);
         // The lease goes out first, ahead of any probe train.
         self.flush(now, net);
+        self.mesh.inquire(now, &mut self.flow.rng, net);
         if self.mesh.suppliers.select(|it| it.linked).count_ones() <= 2
             && self.mesh.suppliers.get(slot).is_some()
         {

@@ -23,7 +23,7 @@ const LEAST_WINDOW: f32 = 4.0;
 
 pub(super) struct Narrows {
     /// The least that has been seen.
-    round_trip: Span,
+    pub round_trip: Span,
     /// The most lanes to lease.
     pub lanes: u8,
     /// Packets that may be pulled now.

@@ -37,6 +37,10 @@ impl Screen {
         self.playout.in_tab = true;
     }
 
+    pub fn is_playing(&self) -> bool {
+        self.playout.is_playing()
+    }
+
     pub fn next_timer(&self) -> Instant {
         self.playout.next_timer()
     }

@@ -91,6 +91,11 @@ impl Supplier {
         self.status.is_some() && now < self.quiet_at
     }
 
+    /// The round trip without queues, where that is known.
+    pub fn least_round_trip(&self) -> Span {
+        self.narrows.as_ref().map_or(self.round_trip, |it| it.round_trip.min(self.round_trip))
+    }
+
     /// How many more packets can be pulled from it. Asking for more would mark us as a hog.
     pub fn spare(&self, now: Instant) -> u8 {
         let offered =
@@ -123,6 +128,14 @@ impl Supplier {
     pub fn on_data(&mut self, now: Instant) {
         if !self.proven {
             (self.proven, self.busy_until) = (true, now);
+        }
+    }
+
+    /// A pull that was given up on has been answered after all, so the next is given longer.
+    pub fn on_late_answer(&mut self) {
+        if std::mem::take(&mut self.strikes) > 0 {
+            self.round_trip = self.round_trip.scaled(1.15).min(Span::millis(600));
+            self.judge(1.0);
         }
     }
 

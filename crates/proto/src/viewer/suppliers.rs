@@ -90,6 +90,12 @@ impl Suppliers {
         self.slots.iter_mut().enumerate().filter_map(|(slot, it)| Some((slot, it.as_mut()?)))
     }
 
+    /// Whether we are a tab, or many of our suppliers are.
+    pub fn are_among_tabs(&self) -> bool {
+        self.in_tab
+            || 3 * self.select(|it| it.by_channel).count_ones() as usize > self.iter().count()
+    }
+
     /// How many lanes they have agreed to, in all.
     pub fn granted(&self) -> u8 {
         self.iter().map(|(_, it)| it.granted().count()).sum()

@@ -11,10 +11,10 @@ use crate::{Fidelity, Instant, LinkId, Net, Rate};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
-/// A tab leases only this share of what it finds, less this share of the stream's rate: its browser
-/// adds headers and acknowledgements that it never sees.
-const TAB_SHARE: f64 = 0.93;
-const TAB_ACKS: f64 = 0.03;
+/// A lane on a data channel costs more than its price, so only this share of the uplink is leased.
+const CHANNEL_SHARE: f64 = 0.93;
+/// A browser spends this share of the stream's rate on acknowledging it.
+const TAB_ACKS: f64 = 0.09;
 /// One address range may have a child for every this many lanes: under half of the places.
 const LANES_A_RANGE: usize = 4;
 /// Beyond one child for every two lanes, this many may stand by.
@@ -29,6 +29,7 @@ pub(super) struct Upload {
     limit: Rate,
     bitrate: Rate,
     in_tab: bool,
+    pub among_tabs: bool,
 }
 
 fn planned(limit: Option<Rate>) -> Rate {
@@ -45,6 +46,7 @@ impl Upload {
             limit: planned(limit),
             bitrate: crate::tuning::ASSUMED_BITRATE,
             in_tab: false,
+            among_tabs: false,
         }
     }
 
@@ -147,13 +149,15 @@ impl Upload {
     }
 
     fn apply(&mut self) {
-        let (capacity, pace) = (self.uplink.estimate(), self.uplink.pace());
-        let capacity = match self.in_tab {
-            true => capacity.scaled(TAB_SHARE).less(self.bitrate.scaled(TAB_ACKS)),
-            false => capacity,
+        let (capacity, pace) = (self.estimate(), self.uplink.pace());
+        let capacity = match (self.in_tab, self.among_tabs) {
+            (true, _) => capacity.less(self.bitrate.scaled(TAB_ACKS)).scaled(CHANNEL_SHARE),
+            (false, true) => capacity.scaled(CHANNEL_SHARE),
+            (false, false) => capacity,
         };
+        self.supply.set_among_tabs(self.among_tabs);
         self.supply.set_uplink(
-            capacity.min(self.limit).less(Cadence::of(self.bitrate).upkeep_rate()),
+            capacity.less(Cadence::of(self.bitrate).upkeep_rate()),
             pace.min(self.limit),
             self.bitrate,
         );

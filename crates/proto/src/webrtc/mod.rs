@@ -21,6 +21,8 @@ pub const PLAYER_BUFFER: crate::Span = crate::Span::secs(1);
 /// The most of its cap that a tracker spends on mail, and on telling tabs their public addresses.
 pub const MAIL_SHARE: f64 = 0.3;
 /// See [`MAIL_SHARE`].
-pub const STUN_SHARE: f64 = 0.1;
+pub const STUN_SHARE: f64 = 0.25;
+/// What a browser sends back for each datagram, on a lossy path.
+pub const ACK_BYTES: usize = 75;
 /// The most that DTLS and SCTP add to a datagram.
 pub const CHANNEL_OVERHEAD: usize = 37 + 28;

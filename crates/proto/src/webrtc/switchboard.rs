@@ -12,8 +12,8 @@ use super::signal::{Description, Leg, Signal};
 use crate::link::{is_hello, postcard_in};
 use crate::{Instant, Span};
 
-/// An unanswered offer is repeated this often.
-const REPEAT: Span = Span::millis(900);
+/// An unanswered offer is repeated this often: by mail, and over links, which lose more and cost less.
+const REPEAT: (Span, Span) = (Span::millis(900), Span::millis(300));
 /// How long a channel may take to open.
 const SETUP_TIME: Span = Span::secs(5);
 /// Links speak several times a second, so a channel that is silent this long carries none.
@@ -54,6 +54,7 @@ struct Call {
     /// When the call began or, once it is open, when a link last used it.
     heard: Instant,
     next_offer: Instant,
+    repeat: Span,
     /// The node's latest hello, which goes as soon as the channel opens.
     hello: Option<Vec<u8>>,
 }
@@ -141,6 +142,7 @@ impl Switchboard {
                 ours: None,
                 heard: now,
                 next_offer: Instant::NEVER,
+                repeat: if is_tab(via) || self.is_open(via) { REPEAT.1 } else { REPEAT.0 },
                 hello: None,
             };
             self.calls.insert(peer, call);
@@ -154,7 +156,7 @@ impl Switchboard {
         if !ours.is_valid() {
             return self.hang_up(peer);
         }
-        (call.ours, call.next_offer) = (Some(ours), now + REPEAT);
+        (call.ours, call.next_offer) = (Some(ours), now + call.repeat);
         self.steps.extend(call.signal(peer));
     }
 
@@ -241,7 +243,7 @@ impl Switchboard {
                 return false;
             }
             if call.stage == Stage::Offering && now >= call.next_offer {
-                call.next_offer = now + REPEAT;
+                call.next_offer = now + call.repeat;
                 self.steps.extend(call.signal(peer));
             }
             true

@@ -15,7 +15,7 @@ pub use fields::{Farewell, Have, Nat, ShortSeq, Stamp, Wants};
 pub use pass::{Challenge, Denial, Pass, Redemption, Shown};
 pub use postcard::{Advert, Answer, Caller, Postcard, SignedTime, Verdict};
 pub use sample::Sample;
-pub use up::{Feedback, Probe, Pull, Report, Up};
+pub use up::{Feedback, Notice, Probe, Pull, Report, Up};
 
 #[cfg(test)]
 mod tests;

@@ -146,7 +146,10 @@ fn up() -> impl Strategy<Value = Up> {
             .prop_map(|([train, left], filler)| Up::Probe(Probe { train, left, filler })),
         any::<u8>().prop_map(Up::Tune),
         any::<(u16, [u8; 16])>().prop_map(|(seq, seed)| Up::Audit(ShortSeq(seq), seed)),
-        nat().prop_map(Up::Refer),
+        (nat(), any::<u8>()).prop_map(|(nat, count)| Up::Refer(nat, count)),
+        (nat(), any::<([u8; 32], u8, u8)>()).prop_map(|(nat, (key, room, distance))| {
+            Up::Notice(Notice { key: LinkKey(key), nat, room, distance })
+        }),
         address().prop_map(Up::Introduce),
         manifest().prop_map(|manifest| Up::Newer(Box::new(manifest))),
         farewell().prop_map(Up::Bye),

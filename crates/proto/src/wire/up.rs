@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::bytes::{Message, Reader, bit};
 use super::fields::{Farewell, Nat, ShortSeq, Stamp, Wants};
 use super::pass::Shown;
-use crate::{Lanes, Manifest};
+use crate::{Lanes, LinkKey, Manifest};
 
 /// What a child saw of the supplier's latest messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,6 +77,19 @@ pub struct Probe {
     pub filler: usize,
 }
 
+/// A child's word that it has room for children of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Notice {
+    /// The key that it answers dials with.
+    pub key: LinkKey,
+    /// What stands between it and other viewers.
+    pub nat: Nat,
+    /// The lanes that this supplier may find takers for.
+    pub room: u8,
+    /// The round trip between the two, in units of 4 ms.
+    pub distance: u8,
+}
+
 /// A message from a child to a supplier.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Up {
@@ -88,8 +101,10 @@ pub enum Up {
     Tune(u8),
     /// Send this generation's digest under this secret seed, so that I can find my bad packets.
     Audit(ShortSeq, [u8; 16]),
-    /// Name other suppliers that a viewer behind this NAT can reach.
-    Refer(Nat),
+    /// Name this many other suppliers that a viewer behind this NAT can reach.
+    Refer(Nat, u8),
+    /// Name me to those who ask.
+    Notice(Notice),
     /// A viewer at this address is about to dial you.
     Introduce(SocketAddr),
     /// You are behind: the origin has signed this, in a later epoch.
@@ -145,7 +160,13 @@ impl Up {
             }
             TUNE => Self::Tune(from.u8()?),
             AUDIT => Self::Audit(ShortSeq(from.u16()?), from.array()?),
-            REFER => Self::Refer(Nat::from_bits(from.u8()?)?),
+            REFER if bit(flags, 4) => Self::Notice(Notice {
+                nat: Nat::from_bits(from.u8()?)?,
+                room: from.u8()?,
+                distance: from.u8()?,
+                key: LinkKey(from.array()?),
+            }),
+            REFER => Self::Refer(Nat::from_bits(from.u8()?)?, from.u8()?),
             INTRODUCE => Self::Introduce(from.address()?),
             NEWER => Self::Newer(Box::new(Manifest::read(from)?)),
             BYE => Self::Bye(Farewell::read(from)?),
@@ -186,7 +207,10 @@ impl Up {
             }
             Self::Tune(tenths) => _ = to.u8(TUNE).u8(*tenths),
             Self::Audit(seq, seed) => _ = to.u8(AUDIT).u16(seq.0).bytes(seed),
-            Self::Refer(nat) => _ = to.u8(REFER).u8(*nat as u8),
+            Self::Refer(nat, count) => _ = to.bytes(&[REFER, *nat as u8, *count]),
+            Self::Notice(it) => {
+                to.bytes(&[REFER | 1 << 4, it.nat as u8, it.room, it.distance]).bytes(&it.key.0);
+            }
             Self::Introduce(address) => _ = to.u8(INTRODUCE).address(*address),
             Self::Newer(manifest) => manifest.write(to.u8(NEWER)),
             Self::Bye(why) => _ = to.u8(BYE).u8(*why as u8),

@@ -23,7 +23,7 @@ use crate::world::{HostId, HostKind, World};
 const UPKEEP: Span = Span::millis(100);
 const MAX_CALLS: (usize, usize) = (96, 30_000);
 /// What acknowledging a datagram costs a browser, and a native node, which lets it ride with data.
-const ACK_BYTES: (usize, usize) = (75, 20);
+const ACK_BYTES: (usize, usize) = (swarmcast_proto::webrtc::ACK_BYTES, 20);
 const STUN_BYTES: usize = 30;
 const FLIGHT_BYTES: usize = 600;
 /// What HTTP and TCP add to a letter on its way to a tracker, and from one.
