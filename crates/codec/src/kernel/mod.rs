@@ -14,9 +14,11 @@ mod gfni256;
 mod gfni512;
 #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
 mod neon;
-#[cfg(any(target_arch = "x86_64", all(target_arch = "aarch64", target_feature = "neon")))]
+#[cfg(any(target_arch = "x86_64", target_feature = "neon", target_feature = "simd128"))]
 mod nibbles;
 mod portable;
+#[cfg(all(target_arch = "wasm32", target_feature = "simd128"))]
+mod simd128;
 #[cfg(target_arch = "x86_64")]
 mod ssse3;
 #[cfg(test)]
@@ -130,6 +132,8 @@ pub enum Kernel {
     Ssse3(ssse3::Ssse3),
     #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
     Neon,
+    #[cfg(all(target_arch = "wasm32", target_feature = "simd128"))]
+    Simd128,
     Portable,
 }
 
@@ -147,6 +151,8 @@ impl Kernel {
             ssse3::Ssse3::detect().map(Self::Ssse3),
             #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
             Some(Self::Neon),
+            #[cfg(all(target_arch = "wasm32", target_feature = "simd128"))]
+            Some(Self::Simd128),
             Some(Self::Portable),
         ]
         .into_iter()
@@ -174,6 +180,8 @@ impl Kernel {
             Self::Ssse3(simd) => unsafe { simd.enter(task) },
             #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
             Self::Neon => task.run(neon::Neon),
+            #[cfg(all(target_arch = "wasm32", target_feature = "simd128"))]
+            Self::Simd128 => task.run(simd128::Simd128),
             Self::Portable => portable::Portable.enter(task),
         }
     }
