@@ -111,7 +111,7 @@ impl Channel {
     }
 
     fn acknowledge(&mut self, now: Instant, wire: &mut Wire) {
-        if let Some(packet) = self.sctp.poll(now) {
+        for packet in self.sctp.poll(now) {
             self.seal(now, &packet, wire);
         }
     }
@@ -135,6 +135,7 @@ impl Channel {
                 Output::Timeout(_) => return,
                 Output::Packet(record) => wire.send(now, path, record),
                 Output::ApplicationData(packet) => self.sctp.receive(now, packet, deliver),
+                Output::Connected => self.sctp.expect_greeting(now),
                 Output::CloseNotify | Output::BufferTooSmall { .. } => break,
                 _ => {}
             }

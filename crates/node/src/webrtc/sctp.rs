@@ -25,8 +25,10 @@ const FIRST: u8 = 2;
 const UNORDERED: u8 = 4;
 /// Stream 0, sequence number 0, and the payload protocol of a binary message.
 const BINARY_MESSAGE: [u8; 8] = [0, 0, 0, 0, 0, 0, 0, 53];
-/// A cookie, which need prove nothing inside DTLS, and support for FORWARD-TSN said in both ways.
-const INIT_PARAMETERS: [u8; 17] = [0, 7, 0, 8, 0, 0, 0, 0, 192, 0, 0, 4, 128, 8, 0, 5, FORWARD_TSN];
+/// It need prove nothing inside DTLS.
+const COOKIE: [u8; 8] = [0, 7, 0, 8, 0, 0, 0, 0];
+/// Support for FORWARD-TSN, said in both ways.
+const EXTENSIONS: [u8; 9] = [192, 0, 0, 4, 128, 8, 0, 5, FORWARD_TSN];
 const WINDOW_BYTES: u32 = 1 << 20;
 const LONGEST_MESSAGE: usize = 1_500;
 /// An acknowledgement waits this long to ride with data, unless this much is unacknowledged.
@@ -43,7 +45,7 @@ pub(super) enum Phase {
     Closed,
 }
 
-/// The passive end of an association.
+/// A native node's end of an association.
 pub(super) struct Association {
     pub phase: Phase,
     our_tag: u32,
@@ -105,8 +107,12 @@ impl Association {
         body: &[u8],
         deliver: &mut impl FnMut(&[u8]),
     ) -> Option<()> {
+        if (kind, self.phase) == (DATA, Phase::Greeted) {
+            self.phase = Phase::Open;
+        }
         match (kind, self.phase) {
-            (INIT, Phase::Listening | Phase::Greeted) => {
+            // The two begin alike, and the answer to our INIT repeats what a lost one of theirs said.
+            (INIT | INIT_ACK, Phase::Listening | Phase::Greeted) => {
                 (self.their_tag, self.newest_seen) =
                     (word(body, 0)?, word(body, 12)?.wrapping_sub(1));
                 (self.phase, self.due) = (Phase::Greeted, now);
@@ -171,19 +177,33 @@ impl Association {
         self.chunks.resize(self.chunks.len().next_multiple_of(4), 0);
     }
 
-    /// The packet that is due, if one is.
-    pub fn poll(&mut self, now: Instant) -> Option<Vec<u8>> {
+    /// DTLS is up, so the browser's INIT should follow at once. If it does not, we send ours.
+    pub fn expect_greeting(&mut self, now: Instant) {
+        self.due = self.due.min(now + HANDSHAKE_REPEAT);
+    }
+
+    /// The packets that are due.
+    pub fn poll(&mut self, now: Instant) -> Vec<Vec<u8>> {
         if now < self.due {
-            return None;
-        }
-        if self.phase != Phase::Greeted {
-            return Some(self.packet(None));
+            return Vec::new();
         }
         let words = [self.our_tag, WINDOW_BYTES, u32::MAX, self.next_tsn].map(u32::to_be_bytes);
-        self.add(INIT_ACK, 0, &[words.as_flattened(), &INIT_PARAMETERS]);
-        let packet = self.packet(None);
+        let packets = match self.phase {
+            Phase::Open | Phase::Closed => return vec![self.packet(None)],
+            Phase::Listening => {
+                self.add(INIT, 0, &[words.as_flattened(), &EXTENSIONS]);
+                vec![self.packet(None)]
+            }
+            // The cookie is acknowledged unseen, which saves a round trip and outlives its loss.
+            Phase::Greeted => {
+                self.add(INIT_ACK, 0, &[words.as_flattened(), &COOKIE, &EXTENSIONS]);
+                let first = self.packet(None);
+                self.add(COOKIE_ACK, 0, &[]);
+                vec![first, self.packet(None)]
+            }
+        };
         self.due = now + HANDSHAKE_REPEAT;
-        Some(packet)
+        packets
     }
 
     /// A packet of whatever is waiting to be said, and of `message`.

@@ -21,14 +21,30 @@ fn data(association: &mut Association, tsn: u32, flags: u8, payload: &[u8]) -> V
     feed(association, DATA, UNORDERED | flags, &[&words(&[tsn, 0, 53]), payload].concat())
 }
 
+fn kinds_due(association: &mut Association, now: Instant) -> Vec<u8> {
+    association.poll(now).iter().map(|packet| packet[12]).collect()
+}
+
 /// An association whose browser numbers its data from `first_tsn`.
 fn open(first_tsn: u32) -> Association {
     let mut association = Association::new(7);
     feed(&mut association, INIT, 0, &words(&[9, 0, 0, first_tsn]));
-    assert_eq!(association.poll(NOW).unwrap()[12], INIT_ACK);
+    assert_eq!(kinds_due(&mut association, NOW), [INIT_ACK, COOKIE_ACK]);
     feed(&mut association, COOKIE_ECHO, 0, &[]);
-    assert_eq!(association.poll(NOW).unwrap()[12], COOKIE_ACK);
+    assert_eq!(kinds_due(&mut association, NOW), [COOKIE_ACK]);
     association
+}
+
+#[test]
+fn it_opens_though_the_browsers_init_and_cookie_are_both_lost() {
+    let (mut association, later) = (Association::new(7), NOW + HANDSHAKE_REPEAT);
+    association.expect_greeting(NOW);
+    assert!(association.poll(NOW).is_empty());
+    assert_eq!(kinds_due(&mut association, later), [INIT]);
+    feed(&mut association, INIT_ACK, 0, &words(&[9, 0, 0, 1]));
+    assert_eq!(kinds_due(&mut association, later), [INIT_ACK, COOKIE_ACK]);
+    assert_eq!(data(&mut association, 1, FIRST | LAST, b"hi"), [b"hi"]);
+    assert_eq!(association.phase, Phase::Open);
 }
 
 #[test]
@@ -37,8 +53,8 @@ fn a_lost_packet_is_acknowledged_with_the_rest_so_the_browser_never_slows_down()
     for tsn in [u32::MAX, 2, 1] {
         assert_eq!(data(&mut association, tsn, FIRST | LAST, b"hi"), [b"hi"]);
     }
-    assert_eq!(association.poll(NOW), None);
-    let packet = association.poll(NOW + ACK_DELAY).unwrap();
+    assert!(association.poll(NOW).is_empty());
+    let packet = association.poll(NOW + ACK_DELAY).remove(0);
     assert_eq!((packet[12], &packet[16..]), (SACK, &words(&[2, WINDOW_BYTES, 0])[..]));
 }
 
