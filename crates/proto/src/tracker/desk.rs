@@ -55,6 +55,8 @@ pub(super) struct Desk {
     admission: Admission,
     pub seats: Seats,
     answered: u64,
+    /// Until then, tabs are taken to be looking for suppliers.
+    search_ends: Instant,
     rng: ChaCha8Rng,
 }
 
@@ -68,6 +70,7 @@ impl Desk {
             admission: Admission::default(),
             seats: Seats::default(),
             answered: 0,
+            search_ends: Instant::LONG_AGO,
             rng,
         }
     }
@@ -108,10 +111,19 @@ impl Desk {
             .clamp(least, Span::secs(60))
     }
 
-    fn advert_interval(&self) -> Span {
+    /// What a round of everyone's adverts costs, in adverts over UDP.
+    fn advert_cost(&self) -> f64 {
         let census = self.pool.census();
-        let cost = census.viewers + census.tabs * (tabs::ADVERT_COST - 1);
-        self.routine_interval(cost as f64, Span::secs(2))
+        (census.viewers + census.tabs * (tabs::ADVERT_COST - 1)) as f64
+    }
+
+    fn advert_interval(&self) -> Span {
+        self.routine_interval(self.advert_cost(), Span::secs(2))
+    }
+
+    fn mail_interval(&self, now: Instant) -> Span {
+        let least = tabs::least_advert_interval(self.pool.census().tabs, now < self.search_ends);
+        self.routine_interval(self.advert_cost(), least)
     }
 
     fn note(&mut self, call: &Call) {
@@ -137,7 +149,7 @@ impl Desk {
             return answer;
         }
         let by_mail = is_tab(from) && !(caller.fed_by_origin && self.seats.origin_key().is_some());
-        let again_in = self.advert_interval().max(tabs::LEAST_ADVERT_INTERVAL * i64::from(by_mail));
+        let again_in = if by_mail { self.mail_interval(now) } else { self.advert_interval() };
         if self.admission.sheds(caller, self.pool.census()) {
             self.pool.remove(from);
             return call.answer(Verdict::Shed, again_in);
@@ -163,6 +175,9 @@ impl Desk {
         } else {
             self.admission.judge(&call.caller, self.pool.census())
         };
+        if is_tab(call.from) && (!call.caller.admitted || call.caller.starving) {
+            self.search_ends = call.now + tabs::SEARCH_TIME;
+        }
         let thrifty = tabs::calls_for_thrift(call.from, self.pool.census(), spent);
         let (mut answer, count) = match verdict {
             Verdict::Admitted => self.let_in(call, count, thrifty),

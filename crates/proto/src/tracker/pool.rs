@@ -4,6 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 
 use super::quota::Quota;
 use crate::tuning::LANES;
@@ -22,6 +23,8 @@ const BAND_WIDTH: u8 = 13;
 const SHELVES: usize = BANDS * Nat::ALL.len();
 /// A draw takes the best of this many at random, which evens out load without a pile-on.
 const CHOICES: usize = 3;
+/// A pool of at most this many is looked through for a tab, and not drawn from.
+const SMALL_POOL: usize = 32;
 /// Each time that an advert is handed out, it is taken to lose this many lanes.
 const DEBIT: u16 = 3;
 /// An admitted viewer that has not advertised in this time is taken to have gone.
@@ -276,6 +279,9 @@ impl Pool {
         lease: bool,
         rng: &mut impl Rng,
     ) -> Vec<Entry> {
+        if is_tab(address) && self.entries.len() <= SMALL_POOL {
+            return self.take_best(now, address, caller, count, lease, rng);
+        }
         let mut drawn: Vec<Entry> = Vec::with_capacity(count);
         let mut weights: [f32; SHELVES] = std::array::from_fn(|shelf| {
             self.shelves[shelf].len() as f32 * affinity(caller, shelf, self.census, is_tab(address))
@@ -317,17 +323,46 @@ impl Pool {
                 }
             }
             let Some(Lot { id, .. }) = best else { continue };
-            let entry = &mut self.entries[id as usize];
-            drawn.push(*entry);
-            entry.room = entry.room.saturating_sub(if lease { DEBIT } else { 0 });
-            if entry.room < 2 {
-                self.unshelve(id);
-            }
+            drawn.push(self.hand_out(id, lease));
             if drawn.len() == count {
                 break;
             }
         }
         drawn
+    }
+
+    /// Lots weighted by nearness would name the same two or three of a small pool every time.
+    fn take_best(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        caller: &Caller,
+        count: usize,
+        lease: bool,
+        rng: &mut impl Rng,
+    ) -> Vec<Entry> {
+        let entry = |id: &u32| &self.entries[*id as usize];
+        let fits = |it: &Entry| {
+            now < it.stale && it.contact.address != address && caller.nat.can_reach(it.nat)
+        };
+        let mut ids: Vec<u32> = self.shelves.concat();
+        ids.retain(|id| fits(entry(id)));
+        ids.sort_by(|a, b| entry(b).appeal().total_cmp(&entry(a).appeal()));
+        if caller.admitted {
+            // It may well have the best already.
+            ids.shuffle(rng);
+        }
+        ids.into_iter().take(count).map(|id| self.hand_out(id, lease)).collect()
+    }
+
+    fn hand_out(&mut self, id: u32, lease: bool) -> Entry {
+        let entry = self.entries[id as usize];
+        let room = entry.room.saturating_sub(if lease { DEBIT } else { 0 });
+        self.entries[id as usize].room = room;
+        if room < 2 {
+            self.unshelve(id);
+        }
+        entry
     }
 
     /// [`CHOICES`] lots under each of `weights`. In a large pool every one misses the cache twice,

@@ -4,6 +4,7 @@ use rand::Rng;
 
 use super::pool::{Entry, Pool};
 use crate::fixtures::{address, at, rng};
+use crate::webrtc::tab_address;
 use crate::wire::{Advert, Caller, Nat};
 use crate::{Instant, LinkKey, Span};
 
@@ -117,4 +118,16 @@ fn the_census_and_the_shelves_stay_true_through_any_comings_and_goings() {
         assert_eq!(census.viewers + census.expected, truth.len());
         assert_eq!(census.capacity, truth.values().map(|it| u64::from(it.0)).sum::<u64>());
     }
+}
+
+#[test]
+fn a_tab_is_named_all_of_a_small_pool_however_far_and_the_roomiest_first() {
+    let mut pool = Pool::of_viewers();
+    for host in 0..8 {
+        let caller = Caller { distance: host as u8 * 13, ..member() };
+        advertise(&mut pool, at(0), host, caller, 10 + host);
+    }
+    let tab = tab_address(&[0; 16], address(ASKER).ip());
+    let drawn = pool.draw(at(1), tab, &Caller::default(), 12, true, &mut rng());
+    assert_eq!(drawn.iter().map(|it| it.token).collect::<Vec<_>>(), [7, 6, 5, 4, 3, 2, 1, 0]);
 }

@@ -16,9 +16,21 @@ pub(super) const CALL_BYTES: usize = 600;
 /// An advert by mail, with its connection and its wait for offers, costs this many over UDP.
 pub(super) const ADVERT_COST: usize = 20;
 /// Long enough for a tab's connection to close between adverts.
-pub(super) const LEAST_ADVERT_INTERVAL: Span = Span::secs(3);
+const LEAST_ADVERT_INTERVAL: Span = Span::secs(3);
 /// A tab waits for offers just after it advertises, so it is handed out only while one would reach it.
 pub(super) const OFFER_WINDOW: Span = Span::micros(LONGEST_HOLD.as_micros() * 3 / 4);
+
+/// While tabs are looking for suppliers, adverts come often enough to keep this many on offer...
+const ON_OFFER: usize = 24;
+/// ...and for this long after the last of them asked.
+pub(super) const SEARCH_TIME: Span = Span::secs(10);
+
+/// The least time between one tab's adverts by mail. With few `tabs`, a quarter of them are too few
+/// to choose from, so during a search each listens for more of the time.
+pub(super) fn least_advert_interval(tabs: usize, searching: bool) -> Span {
+    let brisk = OFFER_WINDOW.scaled((tabs as f64 / ON_OFFER as f64).max(0.8));
+    if searching { brisk.min(LEAST_ADVERT_INTERVAL) } else { LEAST_ADVERT_INTERVAL }
+}
 
 /// Above this share of its budget, a tracker is sparing with tabs.
 const BUSY: f64 = 0.4;
@@ -37,4 +49,16 @@ pub(super) fn calls_for_thrift(from: SocketAddr, census: Census, spent: f64) -> 
 /// The most suppliers that a sparing tracker names.
 pub(super) fn few_suppliers(caller: &Caller) -> usize {
     if caller.admitted { FEW_SUPPLIERS.1 } else { FEW_SUPPLIERS.0 }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_tabs_listen_without_a_gap_during_a_search_and_only_then() {
+        assert!(least_advert_interval(16, true) < OFFER_WINDOW);
+        assert!(least_advert_interval(16, false) > LONGEST_HOLD * 2);
+        assert_eq!(least_advert_interval(1_000, true), least_advert_interval(1_000, false));
+    }
 }
