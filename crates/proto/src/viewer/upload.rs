@@ -15,6 +15,9 @@ const LIMIT_SHARE: f64 = 0.95;
 const CHANNEL_SHARE: f64 = 0.93;
 /// A browser spends this share of the stream's rate on acknowledging it.
 const TAB_ACKS: f64 = 0.09;
+/// A tab whose uplink is slower than the stream leaves this share of the stream's rate unused. Once
+/// its own requests and acknowledgements queue behind what it forwards, its supply stalls too.
+const WEAK_TAB_RESERVE: f64 = 0.14;
 /// One address range may have a child for every this many lanes: under half of the places.
 const LANES_A_RANGE: usize = 4;
 /// Beyond one child for every two lanes, this many may stand by.
@@ -149,7 +152,10 @@ impl Upload {
     }
 
     fn apply(&mut self) {
-        let (capacity, pace) = (self.estimate(), self.uplink.pace());
+        let is_weak_tab = self.in_tab && self.uplink.estimate() < self.bitrate;
+        let kept = if is_weak_tab { self.bitrate.scaled(WEAK_TAB_RESERVE) } else { Rate::ZERO };
+        let capacity = self.uplink.estimate().less(kept).min(self.limit);
+        let pace = self.uplink.pace().less(kept);
         let capacity = match (self.in_tab, self.among_tabs) {
             (true, _) => capacity.less(self.bitrate.scaled(TAB_ACKS)).scaled(CHANNEL_SHARE),
             (false, true) => capacity.scaled(CHANNEL_SHARE),
