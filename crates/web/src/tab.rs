@@ -82,7 +82,7 @@ fn new_node(config: &mut ViewerConfig, now: Instant) -> Node<Viewer> {
     let seed = blake3::derive_key("swarmcast tab link seed", &config.seed);
     config.seed = blake3::derive_key("swarmcast tab viewer seed", &config.seed);
     let links = NodeConfig { stream: config.stream, seed, cap: None, max_links: 2 * MAX_CHANNELS };
-    Node::new(Viewer::new(config.clone(), now).in_tab(), links, now).in_tab()
+    Node::new(Viewer::new(config.clone(), now).in_tab().unpaced(), links, now).in_tab()
 }
 
 #[wasm_bindgen]

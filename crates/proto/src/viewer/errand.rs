@@ -42,6 +42,8 @@ pub(super) struct Outlook {
     pub urgent_before: u32,
     /// Generations before this one are from before we tuned in.
     pub live_from: u32,
+    /// Those are needed before anything else, and in order.
+    pub past_first: bool,
     /// Our uplink, in lanes.
     pub strength: u16,
 }

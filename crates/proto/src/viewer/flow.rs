@@ -264,6 +264,7 @@ impl Flow {
             let outlook = Outlook {
                 urgent_before: self.screen.urgent_before(now, &self.receiver.window),
                 live_from: self.screen.live_from(),
+                past_first: mesh.suppliers.in_tab,
                 strength: self.upload.presumed_strength(),
             };
             self.receiver.review(now, outlook, &mut mesh.suppliers, &mut self.rng, net);

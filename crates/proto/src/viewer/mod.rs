@@ -125,6 +125,12 @@ impl Viewer {
         self
     }
 
+    /// Plays each generation as soon as it is verified and next, for a player that keeps time itself.
+    pub fn unpaced(mut self) -> Self {
+        self.flow.screen.stop_pacing();
+        self
+    }
+
     /// Lets go of every neighbour, and of all that is half received.
     fn withdraw(&mut self, now: Instant, net: &mut impl Net) {
         self.mesh.withdraw(now, net);

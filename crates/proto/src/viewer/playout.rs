@@ -12,6 +12,8 @@ use crate::{Generation, GenerationId, Instant, Manifest, Span};
 const SKIP_LEAD: Span = Span::millis(60);
 /// How many generations must be ready before play starts, unless that takes over a second.
 const PREROLL: u32 = 3;
+/// A tab that is short of suppliers would only stall on so few.
+const LONG_PREROLL: u32 = 8;
 /// A keyframe this close before the viewer asked may really have come after: our clock errs early.
 const CLOCK_SLACK: Span = Span::millis(400);
 /// Play does not start from a keyframe older than this share of the limit: there would be no slack.
@@ -24,6 +26,8 @@ const GIVE_UP_AGE: f64 = 0.95;
 const FETCH_TIME: Span = Span::millis(900);
 /// A tab that has not started by this long after the next keyframe starts from that one instead.
 const TAB_PATIENCE: Span = Span::millis(500);
+/// An older keyframe than this takes a tab longer to catch up from than the next takes to come.
+const TAB_PAST: Span = Span::millis(1_500);
 /// A tab hands generations over this much early, which is what its player starts with in hand.
 const TAB_LEAD: Span = Span::millis(500);
 
@@ -71,6 +75,12 @@ pub(super) struct Playout {
     pub delay: Delay,
     /// Its links are too narrow to catch up over, and its player has a buffer to fill.
     pub in_tab: bool,
+    /// Its player keeps time itself, and is given each generation as soon as it can be.
+    pub unpaced: bool,
+    /// Too few of its lanes have suppliers for it to keep up.
+    pub underfed: bool,
+    /// Something has been skipped since the last keyframe.
+    broken: bool,
     /// The most that a generation's age may be when it is handed over.
     limit: Span,
     wake: Instant,
@@ -85,6 +95,9 @@ impl Playout {
             leftovers: VecDeque::new(),
             delay: Delay::new(limit - SKIP_LEAD * 2, now),
             in_tab: false,
+            unpaced: false,
+            underfed: false,
+            broken: false,
             limit,
             wake: Instant::NEVER,
         }
@@ -185,9 +198,10 @@ impl Playout {
         }
         let delay = self.delay.target();
         let start = (wanted.filter(|it| age(it) + FETCH_TIME >= delay))
-            .or(earlier.filter(|it| {
-                age(it)
-                    <= delay + if plenty(it.id.seq) { HEAD_START } else { HEAD_START - SCARCITY }
+            .or(earlier.filter(|it| match plenty(it.id.seq) {
+                true if self.in_tab => age(it) <= TAB_PAST,
+                true => age(it) <= delay + HEAD_START,
+                false => age(it) <= delay + HEAD_START - SCARCITY,
             }))
             .or(wanted)
             .or(window.newest().filter(|it| it.last))?;
@@ -241,7 +255,7 @@ impl Playout {
                     return;
                 };
                 let expiry = timeline.born(known) + self.limit - SKIP_LEAD;
-                if now < expiry && head >= seqs.start {
+                if now < expiry && head >= seqs.start && !self.is_useless(head, timeline.window) {
                     self.wake = expiry;
                     return;
                 }
@@ -258,12 +272,24 @@ impl Playout {
         }
     }
 
+    /// Whether a tab would gain nothing by waiting for `head`. After a skip its picture stands
+    /// still, and ages, until the next keyframe.
+    fn is_useless(&self, head: u32, window: &Window) -> bool {
+        let is_restart = |seq| window.generation(seq).is_some_and(|it| it.manifest().keyframe);
+        self.in_tab && self.broken && (head..window.seqs().end).any(is_restart)
+    }
+
     fn start(&mut self, now: Instant, asked: Instant, head: u32, timeline: Timeline) {
         let window = timeline.window;
         let age =
             window.manifest(head).map_or(self.limit, |manifest| now - timeline.born(manifest));
         let hurry = age > (self.delay.current() + Span::secs(1)).min(self.limit - Span::secs(1));
-        let needed = head..if hurry && !self.in_tab { head + 1 } else { head + PREROLL };
+        let needed = head..head
+            + match self.in_tab {
+                true if self.underfed => LONG_PREROLL,
+                false if hurry => 1,
+                _ => PREROLL,
+            };
         let ready = |seqs: std::ops::Range<u32>| {
             seqs.into_iter().all(|seq| window.generation(seq).is_some())
         };
@@ -308,7 +334,7 @@ impl Playout {
         events: &mut VecDeque<Event>,
     ) -> bool {
         let due = born + self.delay.current() - if self.in_tab { TAB_LEAD } else { Span::ZERO };
-        if now < due {
+        if now < due && !self.unpaced {
             self.wake = due;
             return false;
         }
@@ -323,6 +349,7 @@ impl Playout {
         } else {
             self.delay.on_play(now, now - born);
             self.expected = Some(next);
+            self.broken &= !generation.manifest().keyframe;
             events.push_back(Event::Play {
                 generation,
                 delay: now - born,
@@ -335,7 +362,7 @@ impl Playout {
     fn skip_to(&mut self, until: GenerationId, reason: SkipReason, events: &mut VecDeque<Event>) {
         if let Some(from) = self.expected.filter(|&from| from < until) {
             events.push_back(Event::Skip { from, until, reason });
-            self.expected = Some(until);
+            (self.expected, self.broken) = (Some(until), true);
         }
     }
 }

@@ -391,11 +391,14 @@ impl Receiver {
             self.window.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
         let wary = self.wariness.is_wary(now);
-        let Outlook { urgent_before, live_from, .. } = outlook;
+        let Outlook { urgent_before, live_from, past_first, .. } = outlook;
         let mut means = Means { now, suppliers, intake: &mut self.bulk_intake, wary, outlook, rng };
         self.next_review = Instant::NEVER;
-        for chase in self.chases.by_urgency(live_from, urgent_before) {
-            if chase.next_review <= now {
+        let (backlog, urgent) =
+            if past_first { (0, urgent_before.max(live_from)) } else { (live_from, urgent_before) };
+        for chase in self.chases.by_urgency(backlog, urgent) {
+            // A narrow link's few pulls go to whichever asks first, so the past must not wait its turn.
+            if chase.next_review <= now || (past_first && chase.seq < live_from) {
                 chase.review(now, self.window.manifest(chase.seq).is_some(), &mut means, net);
             }
             self.next_review = self.next_review.min(chase.next_review);

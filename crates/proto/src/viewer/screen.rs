@@ -17,6 +17,8 @@ const TUNING_REQUESTS: u8 = 5;
 const LOOK_BACK: Span = Span::secs(3);
 /// After an outage, it takes about this long to be heard from again.
 const RECONNECT_TIME: Span = Span::millis(1_200);
+/// With this many lanes granted, pulls can make up the rest.
+const FED_LANES: u8 = 26;
 
 pub(super) struct Screen {
     pub clock: Clock,
@@ -39,6 +41,10 @@ impl Screen {
 
     pub fn is_playing(&self) -> bool {
         self.playout.is_playing()
+    }
+
+    pub fn stop_pacing(&mut self) {
+        self.playout.unpaced = true;
     }
 
     pub fn next_timer(&self) -> Instant {
@@ -126,6 +132,9 @@ impl Screen {
             {
                 receiver.tune_to(now, start, suppliers);
             }
+        }
+        if self.playout.in_tab && !self.playout.is_playing() {
+            self.playout.underfed = suppliers.granted() < FED_LANES;
         }
         let timeline = self.timeline(now, &receiver.window);
         self.playout.advance(now, timeline, |seq| receiver.is_corrupt(seq), events);

@@ -109,11 +109,11 @@ impl Suppliers {
     }
 
     /// Whether fetching from generation `seq` on will be quick: the tracker could name enough
-    /// suppliers, and most of them hold it with upload to spare. Early in a storm they do not,
-    /// and over a tab's links it never is.
+    /// suppliers, and most of them hold it with upload to spare. Early in a storm they do not.
+    /// A tab must choose before most of its channels are open, and goes by their number.
     pub fn have_plenty(&self, seq: u32) -> bool {
         if self.in_tab {
-            return false;
+            return self.iter().count() * 2 >= self.cadence.suppliers;
         }
         let enough = self.iter().count() * 6 >= self.cadence.suppliers * 5;
         let known = self.select(|it| it.status.is_some()).count_ones();

@@ -237,3 +237,28 @@ fn a_past_that_comes_more_slowly_than_it_plays_is_not_started_on() {
     cinema.run(Span::secs(12), |seq| (seq >= live || seq % KEYFRAME_EVERY < 3).then_some(LAG));
     assert!(cinema.first_played() + KEYFRAME_EVERY >= live, "{}", cinema.first_played());
 }
+
+#[test]
+fn an_unpaced_player_is_given_all_that_is_ready_as_soon_as_a_gap_is_filled() {
+    let mut cinema = Cinema::asked_at(20_000);
+    cinema.playout.unpaced = true;
+    cinema.run(Span::secs(8), |seq| Some(if seq == 230 { Span::secs(3) } else { LAG }));
+    let played_at = |seq| cinema.plays().find(|(_, id)| id.seq == seq).unwrap().0;
+    assert_eq!(played_at(250), played_at(230));
+    assert_eq!(played_at(270), cinema.born(270) + LAG);
+}
+
+#[test]
+fn after_a_skip_a_tab_waits_for_nothing_before_a_keyframe_that_it_has() {
+    let mut cinema = Cinema::asked_at(20_000);
+    (cinema.playout.in_tab, cinema.playout.unpaced) = (true, true);
+    let lag = |seq| match seq {
+        222 | 238 => None,
+        250 => Some(Span::secs(6)),
+        _ => Some(LAG),
+    };
+    cinema.run(Span::secs(16), lag);
+    let keyframe = cinema.plays().find(|(_, id)| id.seq == 240).unwrap().0;
+    assert!(keyframe < cinema.born(222) + MAX_DELAY);
+    assert_eq!(cinema.skips(), [(222..223, SkipReason::Late), (238..239, SkipReason::Late)]);
+}
