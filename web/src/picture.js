@@ -1,18 +1,15 @@
 // Verified MPEG-TS in, a steady picture out, by way of mpegts.js and Media Source Extensions.
 
 import mpegts from "mpegts.js";
+import { isStale, steer } from "./pace.js";
 
-/** Play starts, and restarts after a stall, with this many seconds in hand. */
-const STARTING_CUSHION_S = 0.5;
-/** It then drifts until the least that it has in hand is within this range. */
-const CUSHION_S = { least: 0.8, most: 1.5 };
-const DRIFT = 0.05;
-/** How many recent appends the least is taken over: about three seconds. */
-const MEMORY = 20;
-/** Rather than show a picture older than this, it jumps ahead. */
-const MOST_DELAY_S = 7.6;
+/** The least in hand is taken over this many steps, which come this often: about three seconds. */
+const MEMORY = 30;
+const STEP_MS = 100;
 
 mpegts.LoggingControl.enableAll = false;
+
+const seconds = () => performance.now() / 1000;
 
 export const canPlay = () => mpegts.isSupported();
 
@@ -54,23 +51,29 @@ export class Picture {
   /** Something was skipped, so nothing can be decoded before the next keyframe. */
   #broken = true;
   #cushions = [];
-  #delay = 0;
+  /** When the newest generation, and the frame on screen, left the origin. In seconds. */
+  #born = {};
 
   /** `still` is a canvas over the video. `listener` has `needsTap()` and `undecodable()`. */
   constructor(video, still, listener, signal) {
     [this.#video, this.#still, this.#listener] = [video, still, listener];
+    video.addEventListener("loadedmetadata", () => this.#step(), { signal });
     video.addEventListener("loadeddata", () => (still.hidden = true), { signal });
-    video.addEventListener("waiting", () => this.#cushion < 0.2 && video.pause(), { signal });
     video.addEventListener("error", () => this.skip(), { signal });
-    signal.addEventListener("abort", () => this.#stop());
+    const stepper = setInterval(() => this.#step(), STEP_MS);
+    signal.addEventListener("abort", () => {
+      clearInterval(stepper);
+      this.#stop();
+    });
   }
 
   /** About how many seconds the picture is behind the origin. */
   get delay() {
-    return this.#delay + this.#cushion;
+    return seconds() - (this.#born.shown ?? seconds());
   }
 
-  get #cushion() {
+  /** How many seconds of video are still to be shown. */
+  get cushion() {
     const { buffered, currentTime } = this.#video;
     return buffered.length > 0 ? buffered.end(buffered.length - 1) - currentTime : 0;
   }
@@ -79,8 +82,7 @@ export class Picture {
     if (this.#broken && !keyframe) return;
     if (this.#broken) this.#restart();
     this.#feed.push(bytes);
-    this.#delay = delay;
-    this.#steer();
+    this.#born.newest = seconds() - delay;
   }
 
   skip() {
@@ -107,6 +109,7 @@ export class Picture {
     });
     this.#player.attachMediaElement(this.#video);
     this.#player.load();
+    this.resume();
   }
 
   #stop() {
@@ -119,26 +122,25 @@ export class Picture {
     this.#player = undefined;
   }
 
-  /** Keeps a little video in hand: enough to ride out a late generation, and no more. */
-  #steer() {
+  #step() {
     const video = this.#video;
     const { buffered } = video;
-    if (buffered.length === 0) return;
-    const start = buffered.start(buffered.length - 1);
-    const tooFarBehind = this.delay > MOST_DELAY_S || this.#cushion > 2 * CUSHION_S.most;
-    if (tooFarBehind && this.#cushion > STARTING_CUSHION_S) {
-      video.currentTime += this.#cushion - STARTING_CUSHION_S / 2;
-      this.#cushions = [];
-    } else if (video.currentTime < start && video.readyState < video.HAVE_FUTURE_DATA) {
-      video.currentTime = start;
+    if (buffered.length > 0) {
+      const start = buffered.start(buffered.length - 1);
+      if (video.currentTime < start && video.readyState < video.HAVE_FUTURE_DATA) {
+        video.currentTime = start;
+      }
+      const { cushion } = this;
+      this.#born.shown = this.#born.newest - cushion;
+      this.#cushions = [cushion, ...this.#cushions.slice(0, MEMORY)];
+      const { jump, rate } = steer(this.delay, cushion, Math.min(...this.#cushions));
+      if (jump > 0) {
+        video.currentTime += jump;
+        [this.#born.shown, this.#cushions] = [this.#born.shown + jump, []];
+      }
+      if (video.playbackRate !== rate) video.playbackRate = rate;
     }
-    if (video.paused && (this.#cushion >= STARTING_CUSHION_S || tooFarBehind)) this.resume();
-
-    this.#cushions = [this.#cushion, ...this.#cushions.slice(0, MEMORY)];
-    const least = Math.min(...this.#cushions);
-    const slower = least < CUSHION_S.least && this.delay < MOST_DELAY_S - 1;
-    const rate = slower ? 1 - DRIFT : least > CUSHION_S.most ? 1 + DRIFT : 1;
-    if (video.playbackRate !== rate) video.playbackRate = rate;
+    video.parentElement.classList.toggle("stale", isStale(this.delay));
   }
 
   /** Plays with sound if the browser allows, or else without. */

@@ -1,5 +1,6 @@
 // One viewing of one link: the swarm, the picture, and which state to show.
 
+import { isStale } from "./pace.js";
 import { Picture, canPlay } from "./picture.js";
 import { Sharing } from "./sharing.js";
 import { BadLink, Swarm } from "./swarm.js";
@@ -8,8 +9,6 @@ import { describeSharing } from "./words.js";
 const REFRESH_MS = 500;
 /** How long the picture may stand still, a tracker be silent, and no channel open, unremarked. */
 const PATIENCE_MS = { picture: 2500, tracker: 6000, peer: 15000 };
-/** The last second or so of a broadcast is still on screen when the core has finished with it. */
-const ENDING_MS = 1500;
 
 export class Session {
   #view;
@@ -79,7 +78,9 @@ export class Session {
 
   #onState(state, detail) {
     if (state.startsWith("ticket")) return this.#finish(state);
-    if (state === "ended") return setTimeout(() => this.#finish(state), ENDING_MS);
+    // The end of a broadcast is still to be shown when the core has finished with it.
+    if (state === "ended")
+      return setTimeout(() => this.#finish(state), 1000 * this.#picture.cushion);
     this.#standing = { state, detail, since: performance.now() };
     this.#showState();
   }
@@ -131,6 +132,7 @@ export class Session {
     const now = performance.now();
     const reached = this.#swarm?.reached;
     if (this.#needsTap) return "tap";
+    if (isStale(this.#picture.delay)) return "waiting";
     if (this.#moved) return now - this.#moved < PATIENCE_MS.picture ? "live" : "waiting";
     if (!reached) return "connecting";
     if (!reached.tracker)
