@@ -297,10 +297,11 @@ impl Role for Viewer {
         // The lease goes out first, ahead of any probe train.
         self.flush(now, net);
         self.mesh.inquire(now, &mut self.flow.rng, net);
-        if self.mesh.suppliers.select(|it| it.linked).count_ones() <= 2
-            && self.mesh.suppliers.get(slot).is_some()
-        {
-            self.settle_in(now, link, net);
+        if self.mesh.suppliers.get(slot).is_some() {
+            self.flow.upload.confirm(now, link, net);
+            if self.mesh.suppliers.select(|it| it.linked).count_ones() <= 2 {
+                self.settle_in(now, link, net);
+            }
         }
     }
 

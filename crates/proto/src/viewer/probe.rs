@@ -21,6 +21,7 @@ const LEAST_GAP: Span = Span::micros(200);
 const LEAST_TAB_GAP: Span = Span::micros(500);
 /// One supplier does the timing, so it must not be able to rule out uploading for good.
 const MOST_GAP: Span = Span::millis(60);
+const TAB_RETRIES: u8 = 2;
 const TIMEOUT: Span = Span::millis(700);
 
 pub(super) struct Prober {
@@ -30,8 +31,11 @@ pub(super) struct Prober {
     /// The link that a train is on, and when to give up on it.
     pending: Option<(LinkId, Instant)>,
     fidelity: Fidelity,
-    /// A browser sends only its first window back to back, so a tab has just one train, of that length.
+    /// A browser sends only its first window back to back, so a tab's trains are of that length.
     pub in_tab: bool,
+    /// The gap that a tab goes by, and how many more trains it may send.
+    tab_gap: Span,
+    retries: u8,
 }
 
 impl Prober {
@@ -42,6 +46,8 @@ impl Prober {
             pending: None,
             fidelity,
             in_tab: false,
+            tab_gap: MOST_GAP,
+            retries: 0,
         }
     }
 
@@ -82,8 +88,7 @@ impl Prober {
         let (gap, error) =
             (Span::micros(timing.gap_us.into()), Span::micros(timing.error_us.into()));
         if self.in_tab {
-            self.length = None;
-            return Some(Rate::of(PACKET, gap.clamp(LEAST_TAB_GAP, MOST_GAP)));
+            return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_GAP), error);
         }
         let vague = error * 5 > gap;
         let (lasting, least, most) = LONG_TRAIN;
@@ -99,5 +104,55 @@ impl Prober {
         };
         let least_gap = if self.is_done() { LEAST_GAP } else { RESOLVED_GAP / 2 };
         Some(Rate::of(PACKET, (gap + error / 2).clamp(least_gap, MOST_GAP)))
+    }
+
+    /// A narrow uplink spaces a train evenly. A busy page or a closed window leaves one long pause,
+    /// which can only make the uplink seem slower, so an uneven train is tried again.
+    fn on_tab_measured(&mut self, gap: Span, error: Span) -> Option<Rate> {
+        let is_first = self.length.take().is_some();
+        let is_doubtful = error * 10 > gap && gap > LEAST_TAB_GAP * 2;
+        self.retries = match is_doubtful {
+            true if is_first => TAB_RETRIES,
+            true => self.retries,
+            false => 0,
+        };
+        (is_first || gap < self.tab_gap.scaled(0.7)).then(|| {
+            self.tab_gap = gap;
+            Rate::of(PACKET, gap)
+        })
+    }
+
+    /// Sends another train on a link that is new, and so has its whole window, if the last left doubt.
+    pub fn retry(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        if self.retries > 0 && self.pending.is_none_or(|(_, timeout)| now >= timeout) {
+            self.retries -= 1;
+            self.send(now, link, net);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{Notepad, at};
+
+    /// What a tab makes of its uplink, in kbit/s, if its trains have these gaps and errors in µs.
+    fn findings(trains: &[(u32, u32)]) -> Vec<u64> {
+        let (mut prober, mut net) = (Prober::new(true, Fidelity::REAL), Notepad::default());
+        prober.in_tab = true;
+        prober.send(at(0), LinkId(0), &mut net);
+        let measure = |&(gap_us, error_us)| {
+            let rate =
+                prober.on_measured(LinkId(0), Timing { train: prober.train, gap_us, error_us });
+            prober.retry(at(0), LinkId(0), &mut net);
+            rate.map(Rate::as_kbps)
+        };
+        trains.iter().filter_map(measure).collect()
+    }
+
+    #[test]
+    fn a_tab_measures_again_only_after_an_uneven_train() {
+        assert_eq!(findings(&[(9_224, 2_500), (1_153, 50)]), [1_000, 8_000]);
+        assert_eq!(findings(&[(9_224, 100), (1_153, 50)]), [1_000]);
     }
 }

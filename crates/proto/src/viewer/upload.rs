@@ -107,6 +107,11 @@ impl Upload {
         self.prober.send(now, link, net);
     }
 
+    /// Sends one more on a new link, if the measure is in doubt.
+    pub fn confirm(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        self.prober.retry(now, link, net);
+    }
+
     /// A supplier has timed a train. Returns whether that completes the measurement.
     pub fn on_measured(
         &mut self,
