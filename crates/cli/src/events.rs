@@ -8,7 +8,7 @@
 //! | `hash`, `bytes`, `keyframe` | From its signed manifest; `null` if it never arrived |
 //! | `origin_ms` | When it reached the origin, since that origin started; likewise |
 //! | `delay_ms` | How far behind the origin it was played |
-//! | `unix_ms` | When this happened, by this machine's wall clock |
+//! | `unix_ms` | When this happened, by this machine's wall clock. For a play, when the write returned |
 //! | `reason` | `late`, `corrupt`, `outage`, `origin_restart` or `slow_player` |
 //! | `player` | Only for `http_skipped`: that player's address |
 
@@ -68,16 +68,19 @@ impl Events {
     /// Notes what happened at the output, or at the HTTP player with this address. It may block.
     pub fn record(&self, outcome: &Outcome, player: Option<SocketAddr>) {
         let (event, count) = match (outcome, player) {
-            (Outcome::Played(..), _) => ("played", &self.played),
+            (Outcome::Played { .. }, _) => ("played", &self.played),
             (_, None) => ("skipped", &self.skipped),
             (_, Some(_)) => ("http_skipped", &self.http_skipped),
+        };
+        let unix_ms = match outcome {
+            Outcome::Played { written, .. } => clock::wall_at(*written).as_millis(),
+            _ => clock::wall().as_millis(),
         };
         let lines = lines(outcome);
         count.fetch_add(lines.len() as u64, Ordering::Relaxed);
 
         let mut file = self.file.lock();
         let Some(open) = file.as_mut() else { return };
-        let unix_ms = clock::wall().as_millis();
         let written = lines.into_iter().try_for_each(|line| {
             let json = serde_json::to_string(&Line { event, unix_ms, player, ..line })?;
             open.write_all((json + "\n").as_bytes())
@@ -108,8 +111,8 @@ impl fmt::Display for Tally {
 
 fn lines(outcome: &Outcome) -> Vec<Line> {
     match outcome {
-        Outcome::Played(generation, delay) => {
-            vec![Line { delay_ms: Some(delay.as_millis()), ..describe(generation) }]
+        Outcome::Played { generation, born, written } => {
+            vec![Line { delay_ms: Some((*written - *born).as_millis()), ..describe(generation) }]
         }
         Outcome::Dropped(generation) => {
             vec![Line { reason: Some(name(Cause::SlowPlayer)), ..describe(generation) }]
@@ -154,7 +157,7 @@ fn name(cause: Cause) -> &'static str {
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::Epoch;
+    use swarmcast_proto::{Epoch, Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, Span};
 
     use super::*;
 
@@ -165,6 +168,35 @@ mod tests {
     fn listed(gap: std::ops::Range<GenerationId>) -> Vec<(String, Option<String>)> {
         let lines = lines(&Outcome::Skipped(gap, Cause::Swarm(SkipReason::Late)));
         lines.into_iter().map(|line| (line.generation, line.until)).collect()
+    }
+
+    fn any_generation() -> Generation {
+        let config = OriginConfig {
+            key: SigningKey::from_bytes(&[1; 32]),
+            cap: Rate::ZERO,
+            max_delay: crate::MAX_DELAY,
+            last_epoch: None,
+            wall_clock: 0,
+            tickets: Default::default(),
+            seed: [0; 32],
+            fidelity: Fidelity::REAL,
+        };
+        let mut origin = Origin::new(config, Instant::ZERO);
+        origin.finish(Instant::ZERO);
+        origin.poll_record().unwrap()
+    }
+
+    #[test]
+    fn a_play_is_stamped_with_the_time_of_its_write_however_late_the_line_is_written() {
+        let generation = any_generation();
+        let written = clock::now() - Span::secs(60);
+        let latest_ms = clock::wall().as_millis() as u64 - 59_000;
+
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let played = Outcome::Played { generation, born: written - Span::secs(2), written };
+        Events::new(file.reopen().ok()).record(&played, None);
+        let line: serde_json::Value = serde_json::from_reader(file).unwrap();
+        assert!(line["unix_ms"].as_u64().unwrap() < latest_ms && line["delay_ms"] == 2_000);
     }
 
     #[test]

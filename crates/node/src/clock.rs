@@ -28,6 +28,18 @@ pub fn wall() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
+/// What the wall clock read at a past `moment`.
+pub fn wall_at(moment: Instant) -> Duration {
+    // Being held up between reading the two clocks would shift the answer by as much.
+    loop {
+        let (before, wall, after) = (now(), wall(), now());
+        if after - before < Span::millis(1) {
+            let since_us = (before - moment).as_micros().max(0);
+            return wall.saturating_sub(Duration::from_micros(since_us as u64));
+        }
+    }
+}
+
 /// The Unix seconds for a server to count on from. Rounded up, or it would honour expired tickets.
 pub fn calendar_s() -> u64 {
     wall().as_secs() + 1

@@ -79,12 +79,12 @@ impl Broadcast {
             let origin = self.driver.role_mut();
             match ingest.map_or(Ok(None), Ingest::poll)? {
                 None => return Ok(false),
-                Some((came, Input::Packets(chunk, damage))) => {
+                Some(Input::Packets(came, chunk, damage)) => {
                     origin.ingest(came, &chunk.packets, chunk.keyframe);
                     self.read_bytes += chunk.packets.len() as u64;
                     self.damage = damage;
                 }
-                Some((_, Input::End(damage))) => {
+                Some(Input::End(damage)) => {
                     origin.finish(clock::now());
                     (self.ingest, self.damage) = (None, damage);
                 }

@@ -10,10 +10,10 @@ use std::task::Waker;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use swarmcast_node::{Ingest, Protocol, fresh_seed};
+use swarmcast_node::{Arrivals, Ingest, Protocol, fresh_seed};
 
-use crate::address;
 use crate::status::Status;
+use crate::{MAX_DELAY, address};
 
 const KEY_FILE: &str = "input-key";
 /// What SRT allows of a passphrase.
@@ -62,14 +62,25 @@ fn parse_source(text: &str) -> Result<Source, &'static str> {
     })
 }
 
+/// Begins to watch standard input. The sooner this is done, the likelier that it is still empty.
+pub fn watch_stdin() -> Arrivals {
+    Arrivals::inherited(io::stdin(), MAX_DELAY)
+}
+
 /// Opens the input, and tells the operator how an encoder can reach it.
-pub fn start(args: &Args, data: &Path, waker: Waker, status: &Status) -> Result<Ingest> {
+pub fn start(
+    args: &Args,
+    data: &Path,
+    stdin: Arrivals,
+    waker: Waker,
+    status: &Status,
+) -> Result<Ingest> {
     let (scheme, address) = match args.input {
         Source::Encoder(scheme, address) => (scheme, address),
         Source::Path(ref path) => {
             let idle = args.input_key.is_none() && args.end_after.is_none();
             ensure!(idle, "--input-key and --end-after are for an encoder; check --input");
-            return open(path, waker);
+            return open(path, stdin, waker);
         }
     };
     let protocol = match scheme {
@@ -95,7 +106,7 @@ pub fn start(args: &Args, data: &Path, waker: Waker, status: &Status) -> Result<
     Ok(ingest)
 }
 
-fn open(path: &Path, waker: Waker) -> Result<Ingest> {
+fn open(path: &Path, stdin: Arrivals, waker: Waker) -> Result<Ingest> {
     let input = match path.to_str() {
         Some("-") => io::stdin().as_fd().try_clone_to_owned().map(File::from),
         _ if path.is_file() => return Ok(Ingest::play(path, waker)?),
@@ -104,7 +115,8 @@ fn open(path: &Path, waker: Waker) -> Result<Ingest> {
     let input =
         input.map_err(|error| anyhow!("cannot open {}: {error}; check --input", path.display()))?;
     ensure!(!input.is_terminal(), "the input is a terminal; pipe MPEG-TS in, as --help shows");
-    Ok(Ingest::start(input, waker))
+    let arrivals = if path == "-" { stdin } else { Arrivals::inherited(&input, MAX_DELAY) };
+    Ok(Ingest::start(input, arrivals, waker))
 }
 
 /// There is always a key: an open port would let anyone broadcast under the origin's signature.

@@ -65,6 +65,7 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    let stdin = input::watch_stdin();
     let tickets = args.tickets.load()?;
     let folder = DataFolder::lock(&args.data)?;
     let key = obtain_key(args, &folder)?;
@@ -74,7 +75,7 @@ pub fn run(args: &Args) -> Result<()> {
     let link = make_link(args, stream, socket.local_addr()?)?;
     link_file::write(&args.data, &link)?;
     let status = Status::start_as(args.log.log_format);
-    let ingest = input::start(&args.input, &args.data, socket.waker(), &status)?;
+    let ingest = input::start(&args.input, &args.data, stdin, socket.waker(), &status)?;
 
     let stop = Stop::on_signals()?;
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
@@ -102,7 +103,8 @@ pub fn run(args: &Args) -> Result<()> {
     let recorder = Recorder::start(log, socket.waker());
     let mut socket = WebRtc::new(socket, ORIGIN_LINKS, Some(args.cap))?;
     args.browsers.open(&mut socket, &link.origin, &link, &status)?;
-    let driver = Driver::new(Origin::new(config, started), node, socket);
+    let origin = Origin::new(config, started).with_input_since(ingest.earliest());
+    let driver = Driver::new(origin, node, socket);
     Broadcast::new(driver, ingest, recorder, args.cap).run(&stop, status, reporter)
 }
 

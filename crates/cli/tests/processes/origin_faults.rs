@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::{self, Write};
 use std::net::TcpStream;
+use std::os::fd::OwnedFd;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -111,6 +113,30 @@ fn what_waited_in_the_pipe_of_a_paused_origin_is_not_played_as_if_it_were_new() 
     for viewer in &mut viewers {
         viewer.process.succeeds();
         viewer.assert_kept_its_promises(&viewer.output(), &tape);
+    }
+}
+
+#[test]
+fn what_lay_in_the_pipe_before_the_origin_started_is_recorded_but_not_played() {
+    let (_turn, rig, (reader, mut writer)) = (take_turn(), Rig::new(), io::pipe().unwrap());
+    drop(rig.origin("--listen 127.0.0.1:0 --cap 12Mbit"));
+    let mut viewers = rig.viewers(3);
+    let stale = &clip(1)[..300 * 188];
+    writer.write_all(stale).unwrap();
+
+    let mut command = rig.command("origin --data data --listen 127.0.0.1:0 --cap 12Mbit");
+    let mut origin = Process::spawn(command.stdin(reader));
+    origin.wait_to_say("to 3 viewers");
+    origin.child.stdin = Some(OwnedFd::from(writer).into());
+    let encoder = Encoder::start(&mut origin);
+    watch_on(&viewers, 20);
+    let tape = encoder.finish();
+    origin.succeeds();
+    assert!(rig.output_of("export data").starts_with(stale));
+    for viewer in &mut viewers {
+        viewer.process.succeeds();
+        viewer.assert_kept_its_promises(&viewer.output(), &tape);
+        assert!(viewer.played()[0].generation > *rig.logged().keys().nth(1).unwrap());
     }
 }
 

@@ -26,7 +26,12 @@ impl LabClock {
         machine_time - self.machine_lead
     }
 
+    /// What the machine's clock reads at the run's `moment`.
+    pub fn on_machine(self, moment: Instant) -> Instant {
+        moment + self.machine_lead
+    }
+
     pub fn until(self, moment: Instant) -> Duration {
-        clock::until(moment + self.machine_lead)
+        clock::until(self.on_machine(moment))
     }
 }

@@ -1,11 +1,17 @@
 //! ffmpeg as a helper process, which unwraps and repacks streams and never re-encodes them.
 
 use std::io::{self, BufRead, BufReader, Read};
+use std::iter;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::thread::{self, JoinHandle};
 
-use super::IngestError;
+use swarmcast_proto::Instant;
+
+use super::pieces::{Pieces, Tap};
+use super::{Arrivals, IngestError};
+use crate::clock;
 
 /// Writes the first picture and sound as MPEG-TS, each packet as soon as it is made.
 pub const REPACK: &str = "-map 0:V:0? -map 0:a:0? -c copy -flush_packets 1 -f mpegts pipe:1";
@@ -29,6 +35,7 @@ pub fn require(protocol: &str) -> Result<(), IngestError> {
 pub struct Ffmpeg {
     child: Child,
     output: ChildStdout,
+    spawned: Instant,
     last_words: Option<JoinHandle<Option<String>>>,
 }
 
@@ -58,6 +65,7 @@ impl Ffmpeg {
     ) -> io::Result<Self> {
         command.args(["-nostdin", "-loglevel", "error"]).args(arguments);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let spawned = clock::now();
         // Ctrl-C is for the origin alone, which would otherwise see its input end.
         let mut child = command.process_group(0).spawn()?;
         let output = child.stdout.take().expect("it was piped");
@@ -69,16 +77,21 @@ impl Ffmpeg {
                 Some(line)
             })
         });
-        Ok(Self { child, output, last_words: Some(last_words) })
+        Ok(Self { child, output, spawned, last_words: Some(last_words) })
+    }
+
+    /// What it writes.
+    pub fn output(self) -> Tap<Self> {
+        Tap { arrivals: Arrivals::since(self.spawned), input: self }
     }
 
     /// Waits for the first output. If there is none, the error holds ffmpeg's reason.
-    pub fn started(mut self) -> io::Result<impl Read + Send + use<>> {
-        let mut first = [0];
-        if self.read_exact(&mut first).is_ok() {
-            return Ok(io::Cursor::new(first).chain(self));
+    pub fn started(self) -> io::Result<impl Pieces + use<>> {
+        let mut output = self.output();
+        if let Some(Ok(first)) = output.next() {
+            return Ok(iter::once(Ok(first)).chain(output));
         }
-        let reason = self.last_words.take().and_then(|words| words.join().ok()?);
+        let reason = output.input.last_words.take().and_then(|words| words.join().ok()?);
         Err(io::Error::other(format!("ffmpeg says: {}", reason.as_deref().unwrap_or("nothing"))))
     }
 }
@@ -86,6 +99,12 @@ impl Ffmpeg {
 impl Read for Ffmpeg {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.output.read(buffer)
+    }
+}
+
+impl AsFd for Ffmpeg {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.output.as_fd()
     }
 }
 

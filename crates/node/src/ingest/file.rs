@@ -4,20 +4,25 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use super::IngestError;
 use super::ffmpeg::{self, Ffmpeg, REPACK};
+use super::pieces::{Pieces, Tap};
+use super::{Arrivals, IngestError};
+use crate::clock;
 use crate::ts::{Reader, TsError};
 
 /// More than a [`Reader`] searches before it gives up.
 const SAMPLE_BYTES: u64 = 128 << 10;
 
 /// MPEG-TS is read as it is, and needs no ffmpeg.
-pub fn open(path: &Path) -> Result<Box<dyn Read + Send>, IngestError> {
+pub fn open(path: &Path) -> Result<Box<dyn Pieces>, IngestError> {
     let (mut sample, mut reader) = (Vec::new(), Reader::default());
     File::open(path)?.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
     let verdict = reader.push(&sample).and_then(|_| reader.finish());
     if verdict != Err(TsError::NotTs) {
-        return Ok(Box::new(File::open(path)?));
+        return Ok(Box::new(Tap {
+            input: File::open(path)?,
+            arrivals: Arrivals::since(clock::now()),
+        }));
     }
     ffmpeg::require("file")?;
     let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;

@@ -4,25 +4,27 @@ mod arrival;
 mod ffmpeg;
 mod file;
 mod flv;
+mod pieces;
 mod rtmp;
 mod schedule;
 mod srt;
 mod udp;
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::task::Waker;
 use std::thread;
 use std::time::Duration;
 
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, Span};
 
 pub use self::arrival::Arrivals;
+use self::pieces::{DatedReader, Pieces, Tap};
 use self::schedule::Schedule;
 use crate::clock;
-use crate::ts::{Chunk, Damage, Reader, TsError};
+use crate::ts::{Chunk, Damage, TsError};
 
 /// Small enough to pace a file smoothly.
 const READ_BYTES: usize = 8 << 10;
@@ -36,8 +38,8 @@ const SILENCE: Duration = Duration::from_secs(3);
 /// What the input has yielded.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Input {
-    /// More of the stream, and the damage met so far.
-    Packets(Chunk, Damage),
+    /// The earliest that it can have come, more of the stream, and the damage met so far.
+    Packets(Instant, Chunk, Damage),
     /// There will be no more. This is all the damage that was met.
     End(Damage),
 }
@@ -73,18 +75,20 @@ pub enum Protocol {
 pub struct Ingest {
     inputs: Receiver<Result<Input, IngestError>>,
     notices: Receiver<String>,
-    arrivals: Arrivals,
+    earliest: Instant,
 }
 
 impl Ingest {
     /// Starts reading. A pipe is paced by its writer, and a file by its own program clock.
     /// `waker` is woken whenever there is something to [poll](Self::poll).
-    pub fn start(input: File, waker: Waker) -> Self {
-        let (ingest, inlet) = Self::new(waker);
-        inlet.run(|inlet| {
-            let schedule = input.metadata()?.is_file().then(Schedule::default);
-            inlet.read(input, schedule, true)
-        });
+    pub fn start(input: File, arrivals: Arrivals, waker: Waker) -> Self {
+        let (mut ingest, inlet) = Self::new(waker);
+        let is_file = input.metadata().is_ok_and(|it| it.is_file());
+        if !is_file {
+            ingest.earliest = arrivals.earliest();
+        }
+        let schedule = is_file.then(Schedule::default);
+        inlet.run(|inlet| inlet.read(Tap { input, arrivals }, schedule, true));
         ingest
     }
 
@@ -122,19 +126,21 @@ impl Ingest {
         let (inputs, notices) = (mpsc::sync_channel(QUEUE), mpsc::sync_channel(NOTICES));
         let inlet =
             Inlet { inputs: inputs.0, notices: notices.0, waker, damage: Damage::default() };
-        (Self { inputs: inputs.1, notices: notices.1, arrivals: Arrivals::default() }, inlet)
+        (Self { inputs: inputs.1, notices: notices.1, earliest: clock::now() }, inlet)
     }
 
-    /// The next thing read, if any, and when it came, erring early. Call it at every turn of the
-    /// driver, but not after the end or an error.
-    pub fn poll(&mut self) -> Result<Option<(Instant, Input)>, IngestError> {
-        let input = match self.inputs.try_recv() {
-            Ok(item) => Some(item?),
-            Err(TryRecvError::Empty) => None,
+    /// No input will be dated before this.
+    pub fn earliest(&self) -> Instant {
+        self.earliest
+    }
+
+    /// The next thing read, if any. Do not call it after the end or an error.
+    pub fn poll(&mut self) -> Result<Option<Input>, IngestError> {
+        match self.inputs.try_recv() {
+            Ok(item) => item.map(Some),
+            Err(TryRecvError::Empty) => Ok(None),
             Err(TryRecvError::Disconnected) => Err(io::Error::other("its reader has gone"))?,
-        };
-        let came = self.arrivals.date(clock::now(), input.is_some());
-        Ok(input.map(|input| (came, input)))
+        }
     }
 
     /// News of encoders coming, going and being refused, in sentences for the operator.
@@ -145,7 +151,7 @@ impl Ingest {
 
 /// One encoder's visit.
 struct Session {
-    stream: Box<dyn Read + Send>,
+    stream: Box<dyn Pieces>,
     /// How it came, such as "over RTMP from 192.0.2.1:50000".
     route: String,
 }
@@ -159,7 +165,7 @@ struct Door {
 
 impl Door {
     /// Waits for the encoder before to be finished with. Returns `false` if the input has ended.
-    fn admit(&self, stream: impl Read + Send + 'static, route: String) -> bool {
+    fn admit(&self, stream: impl Pieces, route: String) -> bool {
         self.sessions.send(Session { stream: Box::new(stream), route }).is_ok()
     }
 
@@ -206,33 +212,34 @@ impl Inlet {
     /// first keyframe: a player in mid-stream could make nothing of what comes before.
     fn read(
         &mut self,
-        mut input: impl Read,
+        mut input: impl Pieces,
         mut schedule: Option<Schedule>,
         mut started: bool,
     ) -> Result<(), IngestError> {
-        let (mut reader, mut buffer, began) =
-            (Reader::default(), [0; READ_BYTES], std::time::Instant::now());
-        let earlier = self.damage;
+        let (mut reader, began, earlier) = (DatedReader::default(), clock::now(), self.damage);
         loop {
-            let len = match input.read(&mut buffer) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                len => len?,
+            let (chunks, has_ended) = match input.next().transpose()? {
+                Some(piece) => (reader.push(piece)?, false),
+                None => (reader.finish()?, true),
             };
-            let chunks = if len == 0 { reader.finish()? } else { reader.push(&buffer[..len])? };
             let Damage { places, bytes } = reader.damage();
             self.damage = Damage { places: earlier.places + places, bytes: earlier.bytes + bytes };
-            for chunk in chunks {
+            for (mut came, chunk) in chunks {
                 if let Some(schedule) = &mut schedule {
-                    thread::sleep(schedule.due(&chunk.packets).saturating_sub(began.elapsed()));
+                    came = began + Span::micros(schedule.due(&chunk.packets).as_micros() as i64);
+                    thread::sleep(clock::until(came));
                 }
                 started |= chunk.keyframe;
-                if started && !self.send(Ok(Input::Packets(chunk, self.damage))) {
+                if started && !self.send(Ok(Input::Packets(came, chunk, self.damage))) {
                     return Ok(());
                 }
             }
-            if len == 0 {
+            if has_ended {
                 return Ok(());
             }
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

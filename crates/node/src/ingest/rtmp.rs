@@ -197,7 +197,7 @@ impl Caller {
         self.server.promote(&self.stream);
         let (repacker, stream) = Ffmpeg::filter(READ_FLV.split(' ').chain(REPACK.split(' ')))?;
         self.repacker = Some(repacker);
-        self.server.door.admit(stream, format!("over RTMP from {}", self.peer));
+        self.server.door.admit(stream.output(), format!("over RTMP from {}", self.peer));
         self.repack(flv::HEADER)
     }
 

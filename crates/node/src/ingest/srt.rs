@@ -1,12 +1,13 @@
 //! SRT, by ffmpeg. Its libsrt checks the passphrase, and the bytes pass through untouched.
 
-use std::io::{self, Read};
+use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{self, Sender};
 use std::thread;
 use std::time::Duration;
 
 use super::ffmpeg::{self, Ffmpeg};
+use super::pieces::Pieces;
 use super::{Door, IngestError, SILENCE};
 
 /// Keeps an ffmpeg that fails at once from being started in a tight loop.
@@ -43,7 +44,7 @@ pub fn listen(
 }
 
 /// Waits for an encoder that knows the passphrase.
-fn accept(address: SocketAddr, passphrase: &str, door: Door) -> io::Result<impl Read + use<>> {
+fn accept(address: SocketAddr, passphrase: &str, door: Door) -> io::Result<impl Pieces + use<>> {
     let unwrap = format!(
         "-mode listener -timeout {} -probesize 32 -f data -i srt://{address} \
          -map 0 -c copy -flush_packets 1 -f data pipe:1",
@@ -64,8 +65,10 @@ struct Watched<R> {
     _alive: Sender<()>,
 }
 
-impl<R: Read> Read for Watched<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.stream.read(buffer)
+impl<R: Iterator> Iterator for Watched<R> {
+    type Item = R::Item;
+
+    fn next(&mut self) -> Option<R::Item> {
+        self.stream.next()
     }
 }

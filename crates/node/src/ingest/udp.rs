@@ -1,21 +1,24 @@
 //! MPEG-TS in plain datagrams. The first sender holds the input until it falls silent.
 
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Instant;
 
 use socket2::SockRef;
 
-use super::{Door, IngestError, SILENCE};
+use super::{Arrivals, Door, IngestError, QUEUE, SILENCE};
+use crate::clock;
 
 /// An encoder sends each keyframe in one burst. The kernel may grant less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 
 pub fn listen(address: SocketAddr, door: Door) -> Result<SocketAddr, IngestError> {
+    let arrivals = Arrivals::since(clock::now());
     let (bound, socket) = bind(address).map_err(|error| IngestError::Listen(address, error))?;
     thread::spawn(move || {
-        if let Err(error) = receive(&socket, &door) {
+        if let Err(error) = receive(&socket, arrivals, &door) {
             door.notify(format!("The UDP input has failed: {error}"));
         }
     });
@@ -32,26 +35,29 @@ fn bind(address: SocketAddr) -> io::Result<(SocketAddr, UdpSocket)> {
     Ok((socket.local_addr()?, socket))
 }
 
-fn receive(socket: &UdpSocket, door: &Door) -> io::Result<()> {
+fn receive(socket: &UdpSocket, mut arrivals: Arrivals, door: &Door) -> io::Result<()> {
     use ErrorKind::{Interrupted, TimedOut, WouldBlock};
     let (mut datagram, mut holder, mut heard) = (vec![0; 1 << 16], None, Instant::now());
     loop {
-        let arrival = socket.recv_from(&mut datagram);
+        let found = arrivals.look(socket)?;
         holder.take_if(|_| heard.elapsed() > SILENCE);
-        let (len, from) = match arrival {
+        if !found {
+            continue;
+        }
+        let (len, from) = match socket.recv_from(&mut datagram) {
             Err(error) if matches!(error.kind(), WouldBlock | TimedOut | Interrupted) => continue,
             arrival => arrival?,
         };
         if holder.is_none() {
-            let (stream, pipe) = io::pipe()?;
-            if !door.admit(stream, format!("over UDP from {from}")) {
+            let (pipe, stream) = mpsc::sync_channel(QUEUE);
+            if !door.admit(stream.into_iter().map(Ok), format!("over UDP from {from}")) {
                 return Ok(());
             }
             holder = Some((from, pipe));
         }
         if let Some((_, pipe)) = holder.as_mut().filter(|(sender, _)| *sender == from) {
             heard = Instant::now();
-            if pipe.write_all(&datagram[..len]).is_err() {
+            if pipe.send((arrivals.earliest(), datagram[..len].to_vec())).is_err() {
                 holder = None;
             }
         }

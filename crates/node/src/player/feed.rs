@@ -80,14 +80,14 @@ impl Feed {
                         if fell_behind { deadline.min(queued + REJOIN_WITHIN) } else { deadline };
                     let wanted = !needs_keyframe || generation.manifest().keyframe;
                     if wanted && sink.offer(generation.bytes(), deadline)? {
-                        Outcome::Played(generation, clock::now() - born)
+                        Outcome::Played { generation, born, written: clock::now() }
                     } else {
                         Outcome::Dropped(generation)
                     }
                 }
             };
             match outcome {
-                Outcome::Played(..) => (needs_keyframe, fell_behind) = (false, false),
+                Outcome::Played { .. } => (needs_keyframe, fell_behind) = (false, false),
                 Outcome::Skipped(_, Cause::Swarm(_)) => {}
                 _ => (needs_keyframe, fell_behind) = (true, true),
             }
@@ -131,7 +131,7 @@ mod tests {
     fn played(outcomes: &[Outcome]) -> String {
         outcomes
             .iter()
-            .map(|it| if matches!(it, Outcome::Played(..)) { '+' } else { '-' })
+            .map(|it| if matches!(it, Outcome::Played { .. }) { '+' } else { '-' })
             .collect()
     }
 

@@ -183,12 +183,12 @@ fn serve_stream(
     response.begin()?;
     let mut started = false;
     feed.run(&mut response, |outcome| match outcome {
-        Outcome::Played(..) => started = true,
+        Outcome::Played { .. } => started = true,
         Outcome::Dropped(_) if !started => {}
         Outcome::Skipped(_, Cause::Swarm(_)) => {}
         missed => (shared.report)(peer, missed),
     })?;
-    response.send(&[])
+    response.stream.write_all(&response.frame(&[]))
 }
 
 /// Chunks let a player tell the end of the broadcast from a broken connection.
@@ -203,21 +203,21 @@ impl Response {
         request::begin(&mut self.stream, MPEG_TS, framing)
     }
 
-    /// Sending nothing ends the response.
-    fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+    /// What to send for `bytes`. If there are none, it ends the response.
+    fn frame(&self, bytes: &[u8]) -> Vec<u8> {
         if !self.chunked {
-            return self.stream.write_all(bytes);
+            return bytes.to_vec();
         }
-        let size = format!("{:x}\r\n", bytes.len());
-        self.stream.write_all(&[size.as_bytes(), bytes, b"\r\n"].concat())
+        [format!("{:x}\r\n", bytes.len()).as_bytes(), bytes, b"\r\n"].concat()
     }
 }
 
 impl Sink for Response {
     fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool> {
-        let room = wait_for_room(self.stream.as_fd(), bytes.len(), deadline)?;
+        let framed = self.frame(bytes);
+        let room = wait_for_room(self.stream.as_fd(), framed.len(), deadline)?;
         if room && !bytes.is_empty() {
-            self.send(bytes)?;
+            self.stream.write_all(&framed)?;
         }
         Ok(room)
     }

@@ -14,7 +14,7 @@ use std::ops::Range;
 pub use feed::{Feed, Queue, queue};
 pub use http::HttpServer;
 pub use sink::Sink;
-use swarmcast_proto::{Event, Generation, GenerationId, Instant, SkipReason, Span};
+use swarmcast_proto::{Event, Generation, GenerationId, Instant, SkipReason};
 
 /// What a viewer wants of its players.
 #[derive(Clone, Debug)]
@@ -35,8 +35,15 @@ pub enum Cue {
 /// What became of a cue.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// The player has it, this long after the origin did.
-    Played(Generation, Span),
+    /// The player has it.
+    Played {
+        /// What it has.
+        generation: Generation,
+        /// When the origin had it, erring early.
+        born: Instant,
+        /// When the write returned.
+        written: Instant,
+    },
     /// It was ready, and the player was not.
     Dropped(Generation),
     /// These never reached the player's queue.

@@ -57,7 +57,12 @@ fn pipe_fits(fd: BorrowedFd<'_>, len: usize) -> bool {
     let Ok(capacity) = rustix::pipe::fcntl_getpipe_size(fd) else { return true };
     let unread = rustix::io::ioctl_fionread(fd).unwrap_or(0) as usize;
     // Earlier writes may have left their pages half empty, and a page is partly used at each end.
-    unread == 0 || 2 * unread + len + 3 * rustix::param::page_size() <= capacity
+    let needed = 2 * unread + len + 3 * rustix::param::page_size();
+    if unread == 0 && len > capacity {
+        // If it may not grow, the write has to wait for the player, who would otherwise get nothing.
+        let _ = rustix::pipe::fcntl_setpipe_size(fd, needed);
+    }
+    unread == 0 || needed <= capacity
 }
 
 /// Elsewhere a pipe's capacity is not told, so it must be empty.
@@ -98,6 +103,16 @@ mod tests {
             let (reader, writer) = UnixStream::pair().unwrap();
             assert_whole_or_nothing(reader, writer.into(), len);
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_pipe_too_small_for_a_generation_does_not_hold_the_write_until_the_player_wakes() {
+        let (reader, writer) = io::pipe().unwrap();
+        rustix::pipe::fcntl_setpipe_size(&writer, 1).unwrap();
+        // A write that would have waited now fails instead.
+        rustix::io::ioctl_fionbio(&writer, true).unwrap();
+        assert_whole_or_nothing(reader, writer.into(), 37_600);
     }
 
     #[test]

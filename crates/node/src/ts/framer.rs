@@ -12,6 +12,8 @@ const SEARCH_BYTES: u64 = 64 << 10;
 #[derive(Default)]
 pub(super) struct Framer {
     pending: Vec<u8>,
+    /// Where in the input `pending` begins.
+    pub passed: u64,
     state: State,
     pub damage: Damage,
 }
@@ -31,12 +33,13 @@ enum Step {
 }
 
 impl Framer {
-    pub fn push(&mut self, bytes: &[u8], emit: impl FnMut(Packet<'_>)) -> Result<(), TsError> {
+    /// `emit` is told each packet, and where in the input it begins.
+    pub fn push(&mut self, bytes: &[u8], emit: impl FnMut(Packet<'_>, u64)) -> Result<(), TsError> {
         self.pending.extend_from_slice(bytes);
         self.scan(false, emit)
     }
 
-    pub fn finish(&mut self, emit: impl FnMut(Packet<'_>)) -> Result<(), TsError> {
+    pub fn finish(&mut self, emit: impl FnMut(Packet<'_>, u64)) -> Result<(), TsError> {
         self.scan(true, emit)?;
         match (self.state, self.damage.bytes) {
             (State::NeverAligned, 0) => Err(TsError::Empty),
@@ -45,14 +48,15 @@ impl Framer {
         }
     }
 
-    fn scan(&mut self, ended: bool, mut emit: impl FnMut(Packet<'_>)) -> Result<(), TsError> {
+    fn scan(&mut self, ended: bool, mut emit: impl FnMut(Packet<'_>, u64)) -> Result<(), TsError> {
         let mut at = 0;
         while at < self.pending.len() {
             let rest = &self.pending[at..];
             match next_step(rest, self.state == State::Aligned, ended) {
                 Step::Wait => break,
                 Step::Emit => {
-                    emit(Packet(rest.first_chunk().expect("only whole packets are emitted")));
+                    let packet = rest.first_chunk().expect("only whole packets are emitted");
+                    emit(Packet(packet), self.passed + at as u64);
                     self.state = State::Aligned;
                     at += PACKET_BYTES;
                 }
@@ -63,6 +67,7 @@ impl Framer {
             }
         }
         self.pending.drain(..at);
+        self.passed += at as u64;
         Ok(())
     }
 

@@ -58,14 +58,19 @@ pub struct Reader {
 impl Reader {
     /// Takes any number of bytes, and returns the packets that are ready.
     pub fn push(&mut self, bytes: &[u8]) -> Result<Vec<Chunk>, TsError> {
-        self.framer.push(bytes, |packet| self.starts.push(packet))?;
+        self.framer.push(bytes, |packet, place| self.starts.push(packet, place))?;
         Ok(self.starts.take())
     }
 
     /// The input has ended: returns the packets that were still held.
     pub fn finish(&mut self) -> Result<Vec<Chunk>, TsError> {
-        self.framer.finish(|packet| self.starts.push(packet))?;
+        self.framer.finish(|packet, place| self.starts.push(packet, place))?;
         self.starts.finish().ok_or(TsError::NoStart)
+    }
+
+    /// How many bytes into the input the first byte lies that may yet be returned.
+    pub fn held_from(&self) -> u64 {
+        self.starts.held_from.unwrap_or(self.framer.passed)
     }
 
     /// The damage so far.

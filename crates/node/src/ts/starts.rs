@@ -19,6 +19,8 @@ pub(super) struct Starts {
     track: Option<Track>,
     hold: Hold,
     held: Vec<u8>,
+    /// Where in the input the first of them began.
+    pub held_from: Option<u64>,
     /// Most muxers put tables straight before each keyframe, so one other frame ends the hold.
     /// While that is in doubt, packets are held from one set of tables to the next.
     doubt: u8,
@@ -37,7 +39,7 @@ enum Hold {
 }
 
 impl Starts {
-    pub fn push(&mut self, packet: Packet<'_>) {
+    pub fn push(&mut self, packet: Packet<'_>, place: u64) {
         let pid = packet.pid();
         if pid == PAT_PID
             && let Some(map_pid) = packet.program_map_pid()
@@ -53,6 +55,7 @@ impl Starts {
             }
         }
         self.held.extend_from_slice(packet.0);
+        self.held_from.get_or_insert(place);
         if let Some(track) = self.track.filter(|track| track.pid == pid && packet.starts_unit()) {
             self.on_frame(packet.starts_keyframe(track));
         }
@@ -86,7 +89,7 @@ impl Starts {
     }
 
     fn release(&mut self, keyframe: bool) {
-        self.hold = Hold::Nothing;
+        (self.hold, self.held_from) = (Hold::Nothing, None);
         self.started |= keyframe;
         match self.ready.last_mut() {
             _ if self.held.is_empty() => {}

@@ -76,7 +76,8 @@ pub struct Origin {
     catch_ups: u8,
     /// The number of the next generation.
     next: GenerationId,
-    epoch_began: Instant,
+    /// What signed times count from. It stays when the epoch changes, for input that is on its way.
+    clock_began: Instant,
     cutter: Cutter,
     /// Signed, but not yet handed to the log.
     unrecorded: VecDeque<Generation>,
@@ -115,7 +116,7 @@ impl Origin {
         Self {
             catch_ups: 0,
             next: GenerationId { epoch: Epoch::draw(count, config.last_epoch, &mut rng), seq: 0 },
-            epoch_began: now,
+            clock_began: now,
             cutter: Cutter::default(),
             unrecorded: VecDeque::new(),
             recording: VecDeque::new(),
@@ -134,14 +135,21 @@ impl Origin {
         }
     }
 
-    /// Takes whole transport packets. `keyframe` says that a player can start at the first of them.
-    /// Input before the first keyframe is dropped.
-    pub fn ingest(&mut self, now: Instant, packets: &[u8], keyframe: bool) {
-        if self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
+    /// Lets the input be dated as early as `earliest`, which may be before the origin was made.
+    pub fn with_input_since(mut self, earliest: Instant) -> Self {
+        self.clock_began = self.clock_began.min(earliest);
+        self
+    }
+
+    /// Takes whole transport packets, and the earliest that they can have come. `keyframe` says
+    /// that a player can start at the first of them. Input before the first keyframe is dropped,
+    /// and so is any that is too early to be given its true date.
+    pub fn ingest(&mut self, came: Instant, packets: &[u8], keyframe: bool) {
+        if came < self.clock_began || self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
             self.cutter.await_keyframe();
         } else if self.ended.is_none() {
-            self.cutter.push(now, packets, keyframe);
-            self.sign_cuts(now);
+            self.cutter.push(came, packets, keyframe);
+            self.sign_cuts(came);
         }
     }
 
@@ -195,7 +203,7 @@ impl Origin {
     fn sign(&mut self, now: Instant, cut: Cut) {
         let manifest = Manifest {
             id: self.next,
-            time: (cut.began - self.epoch_began).max(Span::ZERO),
+            time: cut.began - self.clock_began,
             bitrate: self.cutter.bitrate(now).min(Manifest::MAX_BITRATE),
             keyframe: cut.keyframe,
             narrow: cut.narrow,
@@ -218,7 +226,7 @@ impl Origin {
     /// moment would cost the whole swarm its picture until the next.
     fn awaits_children(&self, now: Instant, generation: &Generation) -> bool {
         let manifest = generation.manifest();
-        let age = now - (self.epoch_began + manifest.time);
+        let age = now - (self.clock_began + manifest.time);
         manifest.keyframe
             && self.had_audience
             && self.supply.leased() == 0
@@ -242,7 +250,7 @@ impl Origin {
 
     /// A viewer holds a later epoch than ours, so our disk and clock were both behind. Viewers
     /// would ignore us for ever unless we step past it.
-    fn catch_up(&mut self, now: Instant, later: &Manifest) {
+    fn catch_up(&mut self, later: &Manifest) {
         if later.id.epoch > self.next.epoch
             && self.catch_ups < MAX_CATCH_UPS
             && self.ended.is_none()
@@ -251,7 +259,7 @@ impl Origin {
             let later = later.id.epoch;
             let epoch = Epoch::draw(later.count + 1, [later, self.next.epoch], &mut self.rng);
             self.catch_ups += 1;
-            (self.next, self.epoch_began) = (GenerationId { epoch, seq: 0 }, now);
+            self.next = GenerationId { epoch, seq: 0 };
             self.cutter.restart();
         }
     }
@@ -293,7 +301,7 @@ impl Origin {
         if now >= self.timekeeper.due() {
             let OriginConfig { key, fidelity, .. } = &self.config;
             let (time, askers) =
-                self.timekeeper.answer(self.next.epoch, now - self.epoch_began, key, *fidelity);
+                self.timekeeper.answer(self.next.epoch, now - self.clock_began, key, *fidelity);
             askers.into_iter().for_each(|to| self.tracker.post(to, &time, net));
         }
     }
@@ -322,7 +330,7 @@ impl Role for Origin {
         if let Up::Newer(manifest) = up
             && self.supply.grant_favour(link)
         {
-            self.catch_up(now, &manifest);
+            self.catch_up(&manifest);
         }
         self.supply.pump(now, &self.window, net);
     }

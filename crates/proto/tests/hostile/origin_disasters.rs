@@ -65,6 +65,19 @@ fn an_origin_that_forgot_everything_catches_up_even_if_its_input_comes_minutes_l
 }
 
 #[test]
+fn a_backlog_keeps_its_age_across_a_start_and_across_a_step_to_a_later_epoch() {
+    let mut swarm = Swarm::playing(4);
+    let old = swarm.newest().id().epoch;
+    for clock in [WALL_CLOCK + 10, WALL_CLOCK - HOUR_S] {
+        restart(&mut swarm, Span::secs(1), None, clock);
+        swarm.origin().1.backlog = MAX_DELAY + Span::secs(1);
+        swarm.run(Span::secs(15));
+    }
+    swarm.origin().1.backlog = Span::ZERO;
+    assert_resumes(&mut swarm, old, 2, "a backlog");
+}
+
+#[test]
 fn a_run_that_told_the_time_but_recorded_nothing_does_not_outrank_the_next() {
     let mut swarm = Swarm::default();
     swarm.start_origin(ORIGIN, None, WALL_CLOCK);

@@ -8,7 +8,7 @@ use std::task::Wake;
 use std::thread::{self, Thread};
 
 use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
-use swarmcast_node::{Arrivals, Progress, Recorder, clock, fresh_seed};
+use swarmcast_node::{Progress, Recorder, clock, fresh_seed};
 use swarmcast_proto::{Instant, Origin, Span};
 
 use super::Fallible;
@@ -28,7 +28,6 @@ pub struct OriginProgram<'w> {
     recorder: Recorder,
     source: Source,
     next_frame: u32,
-    arrivals: Arrivals,
     worst_frame_lag: Span,
     /// What it has been seen to do since that was last handed in.
     seen: Vec<Stamped<OriginObservation>>,
@@ -59,7 +58,9 @@ impl<'w> OriginProgram<'w> {
         let log = Log::open(folder, &setting.configs.stream(), DEFAULT_RETENTION_BYTES)?;
         let wall_clock = clock::wall().as_secs();
         let config = setting.configs.origin(log.last_epoch(), wall_clock, fresh_seed()?);
-        let driver = setting.driver(Wiretap::new(Origin::new(config, clock::now())), socket)?;
+        let origin = Origin::new(config, clock::now());
+        let origin = origin.with_input_since(setting.clock.on_machine(Source::time_of(0)));
+        let driver = setting.driver(Wiretap::new(origin), socket)?;
         let recorder = Recorder::start(log, Arc::new(Unpark(thread::current())).into());
         let source = Source::new(&setting.world.scenario);
         let restarted = (entrance.predecessors > 0).then(|| setting.clock.now());
@@ -73,7 +74,6 @@ impl<'w> OriginProgram<'w> {
             recorder,
             source,
             next_frame,
-            arrivals: Arrivals::default(),
             worst_frame_lag: Span::ZERO,
             restarted,
             fed: BTreeMap::new(),
@@ -88,13 +88,9 @@ impl<'w> OriginProgram<'w> {
             self.next_frame = keyframe;
         }
         let due = Source::frame_from(now).min(self.source.frames());
-        while self.recorder.has_room() {
-            let found = self.next_frame < due;
-            let came = self.arrivals.date(clock::now(), found);
-            if !found {
-                break;
-            }
+        while self.recorder.has_room() && self.next_frame < due {
             let (frame, origin) = (self.next_frame, &mut self.driver.role_mut().role);
+            let came = self.setting.clock.on_machine(Source::time_of(frame));
             origin.ingest(came, &self.source.frame(frame), self.source.is_keyframe(frame));
             let lag = self.setting.clock.now() - Source::time_of(frame);
             self.worst_frame_lag = self.worst_frame_lag.max(lag);

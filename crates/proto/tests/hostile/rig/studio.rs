@@ -21,6 +21,8 @@ pub fn filmed_at(generation: &Generation) -> Instant {
 #[derive(Default)]
 pub struct Studio {
     pub camera_off: bool,
+    /// How long input takes to get from the camera to the origin, which is told its true date.
+    pub backlog: Span,
     pub disk_stalled: bool,
     unsynced: VecDeque<(Instant, Generation)>,
     unconfirmed: VecDeque<(Instant, Generation)>,
@@ -28,12 +30,13 @@ pub struct Studio {
 
 impl Studio {
     pub fn step(&mut self, now: Instant, origin: &mut Origin, promises: &mut Promises) {
-        let micros = now.as_micros();
+        let filmed = now - self.backlog;
+        let micros = filmed.as_micros();
         if !self.camera_off && micros % FRAME.as_micros() == 0 {
             let mut frame = vec![0; FRAME_LEN];
             blake3::Hasher::new().update(&micros.to_be_bytes()).finalize_xof().fill(&mut frame);
             frame.chunks_mut(188).for_each(|it| it[..8].copy_from_slice(&micros.to_be_bytes()));
-            origin.ingest(now, &frame, micros % KEYFRAME_INTERVAL.as_micros() == 0);
+            origin.ingest(filmed, &frame, micros % KEYFRAME_INTERVAL.as_micros() == 0);
         }
         while let Some(generation) = origin.poll_record() {
             promises.on_signed(&generation);

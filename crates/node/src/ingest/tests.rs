@@ -1,0 +1,69 @@
+//! The thread that reads the input is held up, while the one that takes from it is not.
+
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex};
+use std::task::Wake;
+
+use super::*;
+use crate::ts::samples::clock_reading;
+
+/// Holds the input thread, which calls it after each chunk, until its sender is dropped.
+struct Brake(Mutex<Receiver<()>>);
+
+impl Wake for Brake {
+    fn wake(self: Arc<Self>) {
+        let _ = self.0.lock().unwrap().recv();
+    }
+}
+
+fn brake() -> (Sender<()>, Waker) {
+    let (hold, held) = mpsc::channel();
+    (hold, Arc::new(Brake(Mutex::new(held))).into())
+}
+
+fn next_date(ingest: &mut Ingest) -> Instant {
+    loop {
+        match ingest.poll().unwrap() {
+            Some(Input::Packets(came, ..)) => return came,
+            Some(Input::End(_)) => panic!("the input has ended"),
+            None => thread::sleep(Duration::from_millis(1)),
+        }
+    }
+}
+
+/// The input thread is held up a moment longer, and the other goes on looking.
+fn release(hold: Sender<()>, ingest: &mut Ingest) {
+    for _ in 0..20 {
+        assert_eq!(ingest.poll().unwrap(), None);
+        thread::sleep(Duration::from_millis(5));
+    }
+    drop(hold);
+}
+
+#[test]
+fn what_lay_in_the_pipe_while_its_reader_was_starved_is_dated_before_it_was_written() {
+    let ((reader, mut writer), (hold, waker)) = (io::pipe().unwrap(), brake());
+    let arrivals = Arrivals::since(clock::now());
+    let mut ingest = Ingest::start(OwnedFd::from(reader).into(), arrivals, waker);
+    let packets = clock_reading(0).repeat(8);
+    writer.write_all(&packets).unwrap();
+    next_date(&mut ingest);
+
+    let written = clock::now();
+    writer.write_all(&packets).unwrap();
+    release(hold, &mut ingest);
+    assert!(next_date(&mut ingest) <= written);
+}
+
+#[test]
+fn a_file_is_dated_by_its_schedule_however_late_it_is_read() {
+    let (mut file, (hold, waker)) = (tempfile::NamedTempFile::new().unwrap(), brake());
+    file.write_all(&clock_reading(0).repeat(READ_BYTES / 188)).unwrap();
+    file.write_all(&clock_reading(90 * 20).repeat(8)).unwrap();
+    let mut ingest = Ingest::start(file.reopen().unwrap(), Arrivals::since(clock::now()), waker);
+    let first = next_date(&mut ingest);
+    release(hold, &mut ingest);
+    assert_eq!(next_date(&mut ingest) - first, Span::millis(20));
+}
