@@ -68,3 +68,15 @@ impl Fidelity {
     /// Real signatures and whole payloads.
     pub const REAL: Self = Self { signatures: &Ed25519, block_limit: usize::MAX };
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_of_small_order_which_would_sign_anything_signs_nothing() {
+        let (mut identity, mut signature) = ([0; 32], [0; 64]);
+        (identity[0], signature[0]) = (1, 1);
+        assert!(!Ed25519.verify(&StreamKey(identity), b"anything", &signature));
+    }
+}

@@ -19,3 +19,16 @@ impl Order {
         rises
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_higher_number_for_video_that_was_issued_earlier_is_out_of_order() {
+        let (mut order, first) = (Order::default(), GenerationId::default());
+        assert!(order.admits(first, 5));
+        assert!(!order.admits(first.next(), 4));
+        assert!(order.admits(first.next(), 6));
+    }
+}

@@ -100,3 +100,28 @@ impl AsyncWrite for Metered {
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::Rate;
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn every_byte_written_has_been_paid_for_from_the_cap_and_from_its_own_share() {
+        let capped = || Egress::new(Some(Rate::kbps(1_000)));
+        let budget = Budget { all: capped(), mail: capped(), files: capped() };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(async {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let mut file = Metered::new(stream, budget.clone(), Arc::new(true.into()));
+            file.write_all(&[0; 10 * SEGMENT]).await.unwrap();
+        });
+        let least = 10 * (SEGMENT + HEADERS) as u64;
+        assert!(budget.all.sent() > least && budget.files.sent() > least);
+        assert_eq!(budget.mail.sent(), 0);
+    }
+}

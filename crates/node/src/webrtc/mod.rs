@@ -8,6 +8,8 @@ mod channel;
 mod channels;
 mod sctp;
 mod stun;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::io;

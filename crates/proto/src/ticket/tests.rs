@@ -181,3 +181,12 @@ proptest! {
         prop_assert_eq!(Postcard::parse(&postcard.write()), Some(postcard));
     }
 }
+
+#[test]
+fn a_crowd_of_callers_without_a_pass_is_thinned_at_once_and_the_oldest_go_first() {
+    let mut door = Door::new(inspector(), true);
+    (0..1_000).for_each(|link| assert!(door.holds(START, crate::LinkId(link))));
+    let closed = door.unwelcome(START);
+    assert!((900..1_000).contains(&closed.len()));
+    assert!(closed.iter().map(|link| link.0).eq(0..closed.len() as u16));
+}

@@ -148,3 +148,25 @@ proptest! {
         Switchboard::new(1).on_signal(Instant::ZERO, tab(1), &bytes, |_| true);
     }
 }
+
+/// The first thing that a switchboard with room for `calls` does about an offer.
+fn reaction(calls: usize, from: SocketAddr, leg: Leg, is_welcome: bool) -> Option<Step> {
+    let offer = Signal { leg, is_answer: false, call: 1, description: description("a".into()) };
+    let mut board = Switchboard::new(calls);
+    board.on_signal(Instant::ZERO, from, &offer.write(), |_| is_welcome);
+    board.poll()
+}
+
+#[test]
+fn a_call_is_taken_only_if_it_is_welcome_and_there_is_room() {
+    assert!(matches!(reaction(1, tab(1), Leg::Direct, true), Some(Step::Connect(..))));
+    assert_eq!(reaction(1, tab(1), Leg::Direct, false), None);
+    assert_eq!(reaction(0, tab(1), Leg::Direct, true), None);
+}
+
+#[test]
+fn a_signal_is_passed_on_only_from_a_tab_or_to_one() {
+    let native = ([203, 0, 113, 9], 7000).into();
+    assert!(matches!(reaction(0, native, Leg::To(tab(1)), true), Some(Step::Relay(..))));
+    assert_eq!(reaction(0, native, Leg::To(native), true), None);
+}

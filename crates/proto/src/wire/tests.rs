@@ -268,6 +268,20 @@ fn a_generation_with_a_wrong_byte_or_dirty_padding_does_not_verify() {
     }
 }
 
+#[test]
+fn a_record_reads_back_only_under_the_key_that_signed_it() {
+    let truth = generation(EPOCH, 1, 2_001);
+    let read = |stream| Generation::from_record(&truth.to_record(), &stream, Fidelity::REAL);
+    assert_eq!(read(key().stream()).as_ref(), Some(&truth));
+    assert_eq!(read(crate::SigningKey::from_bytes(&[99; 32]).stream()), None);
+}
+
+#[test]
+fn a_new_epoch_never_has_the_tag_of_the_one_before() {
+    let mut rng = crate::fixtures::rng();
+    assert!((0..5_000).all(|_| crate::Epoch::draw(1, [EPOCH], &mut rng).tag() != EPOCH.tag()));
+}
+
 /// Spelt out from `docs/protocol.md`, since a round trip cannot notice both ends changing.
 #[test]
 fn a_manifest_is_laid_out_and_signed_as_specified() {

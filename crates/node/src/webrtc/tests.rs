@@ -1,0 +1,165 @@
+//! What a stranger can make a node send, by way of signals, STUN and DTLS.
+
+use std::sync::Arc;
+
+use bytecodec::EncodeExt;
+use stun_codec::rfc5389::attributes::{MessageIntegrity, Username};
+use stun_codec::rfc5389::{Attribute, methods};
+use stun_codec::{Message, MessageClass, MessageEncoder, TransactionId};
+use swarmcast_proto::webrtc::{Description, tab_address};
+
+use super::*;
+
+type Datagrams = Vec<(SocketAddr, Vec<u8>)>;
+
+/// A network on which the test is everybody else.
+#[derive(Default)]
+struct Paper {
+    arriving: Datagrams,
+    sent: Datagrams,
+}
+
+impl Socket for Paper {
+    fn wait(&mut self, _: Duration) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
+        self.arriving.drain(..).for_each(|(from, mut datagram)| deliver(from, &mut datagram));
+        Ok(())
+    }
+
+    fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
+        self.sent.extend(datagrams.map(|it| (it.to, it.datagram.to_vec())));
+    }
+}
+
+const NODE: u8 = 1;
+const TRACKER: u8 = 2;
+const HOME: u8 = 3;
+const VICTIM: u8 = 4;
+
+fn host(number: u8) -> SocketAddr {
+    ([64, 0, number, 1], 7000).into()
+}
+
+fn tab() -> SocketAddr {
+    tab_address(&[1; 16], host(HOME).ip())
+}
+
+fn node_that_has_written_to(hosts: &[u8]) -> WebRtc<Paper> {
+    let mut node = WebRtc::new(Paper::default(), 8, None).unwrap();
+    node.send(hosts.iter().map(|&to| Transmit::new(host(to), &[4])));
+    node.beneath().sent.clear();
+    node
+}
+
+/// All that the node sends on account of one datagram.
+fn provoke(node: &mut WebRtc<Paper>, from: u8, datagram: &[u8]) -> Datagrams {
+    node.beneath().arriving.push((host(from), datagram.into()));
+    node.receive(|_, _| {}).unwrap();
+    node.send(std::iter::empty());
+    std::mem::take(&mut node.beneath().sent)
+}
+
+/// A switchboard that has called `peer` through `via`, and its offer.
+fn call(peer: SocketAddr, via: u8, candidates: &[SocketAddr]) -> (Switchboard, Vec<u8>) {
+    let mut board = Switchboard::new(1);
+    board.dial(Instant::ZERO, peer, &[6], Some(host(via)));
+    board.poll();
+    let (ufrag, password) = ("tab".into(), "secret".into());
+    let candidates = candidates.iter().map(|&address| address.into()).collect();
+    let ours = Description { ufrag, password, fingerprint: [0; 32], candidates };
+    board.on_described(Instant::ZERO, peer, ours);
+    let Some(Step::Send(_, offer)) = board.poll() else { panic!("no offer") };
+    (board, offer)
+}
+
+fn passed_on(from: SocketAddr, signal: &[u8]) -> Vec<u8> {
+    let mut tracker = Switchboard::new(0);
+    tracker.on_signal(Instant::ZERO, from, signal, |_| false);
+    let Some(Step::Relay(_, signal)) = tracker.poll() else { panic!("not passed on") };
+    signal
+}
+
+/// A node that has answered a tab's offer, its description, and all that it sent.
+fn answered(candidates: &[SocketAddr]) -> (WebRtc<Paper>, Description, Datagrams) {
+    let mut node = node_that_has_written_to(&[TRACKER]);
+    let (mut caller, offer) = call(host(NODE), TRACKER, candidates);
+    let sent = provoke(&mut node, TRACKER, &passed_on(tab(), &offer));
+    let (_, answer) = sent.iter().find(|(to, _)| *to == host(TRACKER)).unwrap();
+    caller.on_signal(Instant::ZERO, host(TRACKER), &passed_on(host(NODE), answer), |_| false);
+    let Some(Step::Answered(_, description)) = caller.poll() else { panic!("no answer") };
+    (node, description, sent)
+}
+
+fn check(ufrag: &str, password: &str) -> Vec<u8> {
+    let id = TransactionId::new([1; 12]);
+    let mut check = Message::<Attribute>::new(MessageClass::Request, methods::BINDING, id);
+    check.add_attribute(Username::new(format!("{ufrag}:tab")).unwrap());
+    check.add_attribute(MessageIntegrity::new_short_term_credential(&check, password).unwrap());
+    MessageEncoder::new().encode_into_bytes(check).unwrap()
+}
+
+fn client_hello() -> Vec<u8> {
+    let certificate = dimpl::certificate::generate_self_signed_certificate().unwrap();
+    let now = std::time::Instant::now();
+    let mut client = dimpl::Dtls::new_12(Arc::default(), certificate, now);
+    client.set_active(true);
+    client.handle_timeout(now).unwrap();
+    let mut buffer = [0; 2_048];
+    let dimpl::Output::Packet(hello) = client.poll_output(&mut buffer) else { panic!("no hello") };
+    hello.to_vec()
+}
+
+fn reaches(sent: &Datagrams, number: u8) -> bool {
+    sent.iter().any(|(to, _)| *to == host(number))
+}
+
+#[test]
+fn an_offer_has_a_node_punch_public_addresses_only() {
+    let private = ([192, 168, 1, 1], 80).into();
+    let (_, _, sent) = answered(&[private, host(HOME)]);
+    assert!(reaches(&sent, HOME) && sent.iter().all(|(to, _)| *to != private));
+}
+
+#[test]
+fn a_check_is_answered_only_if_it_knows_the_password() {
+    let (mut node, Description { ufrag, password, .. }, _) = answered(&[]);
+    assert_eq!(provoke(&mut node, HOME, &check(&ufrag, "a guess")), []);
+    assert!(reaches(&provoke(&mut node, HOME, &check(&ufrag, &password)), HOME));
+}
+
+#[test]
+fn a_tab_cannot_move_its_channel_to_an_address_that_it_has_forged() {
+    let (mut node, Description { ufrag, password, .. }, _) = answered(&[]);
+    let hello = client_hello();
+    provoke(&mut node, HOME, &check(&ufrag, &password));
+    provoke(&mut node, VICTIM, &check(&ufrag, &password));
+    assert!(reaches(&provoke(&mut node, HOME, &hello), HOME));
+
+    // Long enough for the handshake's flight to be repeated.
+    for _ in 0..30 {
+        assert!(!reaches(&provoke(&mut node, VICTIM, &hello), VICTIM));
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn a_tabs_signal_is_passed_on_only_to_someone_that_the_node_is_in_touch_with() {
+    for (to, is_passed_on) in [(TRACKER, true), (VICTIM, false)] {
+        let mut node = node_that_has_written_to(&[TRACKER]);
+        let (_, offer) = call(host(to), NODE, &[]);
+        node.switchboard.on_signal(Instant::ZERO, tab(), &offer, |_| false);
+        assert_eq!(reaches(&provoke(&mut node, HOME, &[]), to), is_passed_on);
+    }
+}
+
+#[test]
+fn what_would_break_the_cap_is_dropped_whatever_the_node_beneath_allows() {
+    let (cap, began) = (Rate::kbps(1_000), clock::now());
+    let mut node = WebRtc::new(Paper::default(), 8, Some(cap)).unwrap();
+    node.send((0..10_000).map(|_| Transmit::new(host(HOME), &[4; 1_000])));
+    let sent_bytes = 1_000 * node.beneath().sent.len() as u64;
+    assert!(cap.time_for(sent_bytes) <= clock::now() - began);
+}
