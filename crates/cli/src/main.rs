@@ -3,12 +3,11 @@
 mod address;
 mod browsers;
 mod config;
-mod events;
+mod joining;
 mod json_log;
-mod launch;
 mod link_file;
 mod origin;
-mod players;
+mod output;
 mod quantity;
 mod recording;
 mod relay;

@@ -7,9 +7,8 @@ use anyhow::{Result, anyhow, ensure};
 use swarmcast_node::log::{Finding, replay};
 use swarmcast_proto::{Generation, GenerationId};
 
-use crate::link_file;
-use crate::players::open_output;
 use crate::quantity::megabytes;
+use crate::{link_file, output};
 
 #[derive(clap::Args)]
 pub struct VerifyArgs {
@@ -67,7 +66,7 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
 
 pub fn export(args: &ExportArgs) -> Result<()> {
     let stream = link_file::read(&args.data)?.stream;
-    let mut output = open_output(&args.output)?;
+    let mut output = output::open(&args.output)?;
     let (mut last, mut flaws) = (None, 0_u64);
     let outcome = replay(&args.data, &stream, |finding| -> Result<()> {
         match finding {

@@ -14,7 +14,7 @@ use crate::quantity::{megabits, megabytes, parse_rate};
 use crate::relocation::Relocation;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
-use crate::{address, json_log, link_file, reporter, watch};
+use crate::{address, joining, json_log, link_file, reporter};
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -50,7 +50,7 @@ fn is_for_relays(ticket: &Ticket, link: &WatchLink, config: &ViewerConfig) -> bo
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start_as(args.log.log_format);
     let (mut config, socket) =
-        watch::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
+        joining::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
     ensure!(
         args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link, &config)),
         "this link is not for relays; make one on the origin's machine: swarmcast ticket --relay"
@@ -79,17 +79,7 @@ pub fn run(args: &Args) -> Result<()> {
             reading(state, &driver.role().stats())
         });
         relocation.follow(driver.role_mut(), &status);
-        status.update(|elapsed| {
-            let stats = driver.role().stats();
-            format!(
-                "{}: out {} of {} to {} viewers, sent {}",
-                reading(state, &stats).state,
-                megabits(sent.read(driver.sent(), elapsed)),
-                megabits(stats.uplink),
-                stats.children,
-                megabytes(driver.sent()),
-            )
-        });
+        status.update(|elapsed| describe(state, &driver, sent.read(driver.sent(), elapsed)));
     }
     driver.shut_down();
     if let State::Refused(Refusal::Ticket(why)) = state {
@@ -98,6 +88,18 @@ pub fn run(args: &Args) -> Result<()> {
     let why = if state == State::Ended { "The broadcast has ended" } else { "Stopped" };
     status.note(format!("{why}: sent {}.", megabytes(driver.sent())));
     Ok(())
+}
+
+fn describe(state: State, driver: &Driver<Viewer, WebRtc>, out: Rate) -> String {
+    let stats = driver.role().stats();
+    format!(
+        "{}: out {} of {} to {} viewers, sent {}",
+        reading(state, &stats).state,
+        megabits(out),
+        megabits(stats.uplink),
+        stats.children,
+        megabytes(driver.sent()),
+    )
 }
 
 fn reading(state: State, stats: &ViewerStats) -> Reading {

@@ -1,23 +1,21 @@
 //! Everywhere that a viewer's video goes: `--output`, HTTP, `--player`, and the record of it.
 
-use std::fs::File;
-use std::io::{self, ErrorKind, IsTerminal};
+use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
-use std::os::fd::AsFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail};
 use swarmcast_node::clock;
 use swarmcast_node::player::{self, Cue, HttpServer, Queue};
 use swarmcast_proto::Span;
 
-use crate::address;
-use crate::events::{Events, Tally};
-use crate::launch::{self, Launched};
+use super::events::{Events, Tally};
+use super::launch::{self, Launched};
 use crate::signals::Stop;
+use crate::{address, output};
 
 const USUAL_HTTP_PORT: u16 = 7380;
 
@@ -55,8 +53,9 @@ impl Players {
         let listener = listen(args)?;
         let http_address = listener.local_addr()?;
         // With no `--output`, generations are still played, so that they are reported alike.
-        let mut sink = open_output(args.output.as_deref().unwrap_or("/dev/null".as_ref()))?;
-        let file = args.events.as_deref().map(|path| create(path, "--events")).transpose()?;
+        let mut sink = output::open(args.output.as_deref().unwrap_or("/dev/null".as_ref()))?;
+        let file =
+            args.events.as_deref().map(|path| output::create(path, "--events")).transpose()?;
         let events = Arc::new(Events::new(file));
 
         let (for_output, for_http) = (events.clone(), events.clone());
@@ -135,19 +134,4 @@ fn listen(args: &Args) -> Result<TcpListener> {
     TcpListener::bind(address)
         .or_else(|error| asked.map_or_else(|| TcpListener::bind((address.ip(), 0)), |_| Err(error)))
         .map_err(|error| address::cannot_listen(address, "--http", &error))
-}
-
-/// Opens an `--output`, which must not be a screen.
-pub fn open_output(path: &Path) -> Result<File> {
-    let file = match path.to_str() {
-        Some("-") => io::stdout().as_fd().try_clone_to_owned()?.into(),
-        _ => create(path, "--output")?,
-    };
-    ensure!(!file.is_terminal(), "the output is a terminal; add `| ffplay -` or `> FILE.ts`");
-    Ok(file)
-}
-
-fn create(path: &Path, flag: &str) -> Result<File> {
-    File::create(path)
-        .map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
 }

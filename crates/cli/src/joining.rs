@@ -1,0 +1,44 @@
+//! From a watch link to a socket and a configuration, for a viewer or a relay.
+
+use std::net::SocketAddr;
+
+use anyhow::{Result, anyhow};
+use swarmcast_node::{Udp, any_port_like, fresh_seed, local_ip_towards};
+use swarmcast_proto::{Fidelity, Rate, ViewerConfig, WatchLink};
+
+use crate::status::Status;
+use crate::{MAX_DELAY, address};
+
+/// Finds the swarm and opens a socket to it.
+pub fn prepare(
+    link: &WatchLink,
+    listen: Option<SocketAddr>,
+    max_upload: Option<Rate>,
+    status: &Status,
+) -> Result<(ViewerConfig, Udp)> {
+    let origin = address::resolve(&link.origin, listen)?;
+    let socket = address::listen(listen.unwrap_or(any_port_like(origin)))?;
+    let mut local = socket.local_addr()?;
+    if local.ip().is_unspecified() {
+        local.set_ip(local_ip_towards(origin).map_err(|error| {
+            anyhow!("there is no route to {origin}: {error}; check the link and the network")
+        })?);
+    }
+    // No tracker is needed, so one that cannot be found is no reason to stay away.
+    let trackers = link.trackers.iter().filter_map(|name| {
+        let found = address::resolve(name, Some(origin));
+        found.map_err(|error| status.note(format!("Doing without a tracker: {error}"))).ok()
+    });
+    let config = ViewerConfig {
+        stream: link.stream,
+        origin,
+        trackers: trackers.collect(),
+        local,
+        max_delay: MAX_DELAY,
+        max_upload,
+        ticket: link.ticket.clone(),
+        seed: fresh_seed()?,
+        fidelity: Fidelity::REAL,
+    };
+    Ok((config, socket))
+}

@@ -1,0 +1,24 @@
+//! Opening the files that a command is told to write.
+
+use std::fs::File;
+use std::io::{self, IsTerminal};
+use std::os::fd::AsFd;
+use std::path::Path;
+
+use anyhow::{Result, anyhow, ensure};
+
+/// Opens an `--output`, which must not be a screen.
+pub fn open(path: &Path) -> Result<File> {
+    let file = match path.to_str() {
+        Some("-") => io::stdout().as_fd().try_clone_to_owned()?.into(),
+        _ => create(path, "--output")?,
+    };
+    ensure!(!file.is_terminal(), "the output is a terminal; add `| ffplay -` or `> FILE.ts`");
+    Ok(file)
+}
+
+/// Creates the file that `flag` names.
+pub fn create(path: &Path, flag: &str) -> Result<File> {
+    File::create(path)
+        .map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
+}

@@ -1,0 +1,83 @@
+//! How a viewer stands, and the status line that says so.
+
+use swarmcast_node::{Driver, Throttled, Udp, WebRtc, clock};
+use swarmcast_proto::wire::Nat;
+use swarmcast_proto::{Event, Instant, Refusal, Span, State, Viewer};
+
+use super::players::Players;
+use crate::quantity::{megabits, megabytes};
+use crate::status::{Meter, Status};
+
+/// Connecting for longer than this deserves a hint.
+const USUAL_CONNECT: Span = Span::secs(10);
+
+pub struct Progress {
+    pub state: State,
+    since: Instant,
+    delay: Option<Span>,
+    received: Meter,
+    sent: Meter,
+}
+
+impl Progress {
+    pub fn new() -> Self {
+        let (delay, received, sent) = Default::default();
+        Self { state: State::Connecting, since: clock::now(), delay, received, sent }
+    }
+
+    pub fn is_over(&self) -> bool {
+        matches!(self.state, State::Ended | State::Refused(Refusal::Ticket(_)))
+    }
+
+    pub fn observe(&mut self, event: &Event, now: Instant, status: &Status) {
+        match *event {
+            Event::Play { delay, .. } => self.delay = Some(delay),
+            Event::State(state) => (self.state, self.since) = (state, now),
+            Event::Shunned(address) => status.note(format!("Dropped {address}: it sent bad data.")),
+            _ => {}
+        }
+    }
+
+    pub fn describe(
+        &mut self,
+        driver: &Driver<Viewer, WebRtc<Throttled<Udp>>>,
+        players: &Players,
+        elapsed: Span,
+    ) -> String {
+        let stats = driver.role().stats();
+        format!(
+            "{}: in {} from {}, out {} to {}, {}, sent {}, {}",
+            self.headline(),
+            megabits(self.received.read(stats.intake.received, elapsed)),
+            stats.suppliers,
+            megabits(self.sent.read(driver.sent(), elapsed)),
+            stats.children,
+            players.tally(),
+            megabytes(driver.sent()),
+            match driver.role().nat() {
+                Nat::Open => "port open",
+                Nat::Cone => "port closed",
+                Nat::Symmetric => "strict NAT",
+            },
+        )
+    }
+
+    fn headline(&mut self) -> String {
+        match (self.state, self.delay.take()) {
+            (State::Connecting, _) if clock::now() - self.since > USUAL_CONNECT => {
+                "still connecting (is the origin up, and UDP let through?)".into()
+            }
+            (State::Connecting, _) => "connecting".into(),
+            (State::Queued { estimate: Some(wait) }, _) => {
+                format!("queued for about {:.0} s", wait.as_secs_f64().ceil())
+            }
+            (State::Queued { estimate: None }, _) => "queued".into(),
+            (State::Refused(Refusal::Full), _) => "the swarm is full; asking again".into(),
+            (State::Refused(Refusal::Shed), _) => "the swarm ran short; asking again".into(),
+            (State::Refused(Refusal::Ticket(why)), _) => why.to_string(),
+            (State::Live, Some(delay)) => format!("live, {:.1} s behind", delay.as_secs_f64()),
+            (State::Live, None) => "waiting for video".into(),
+            (State::Ended, _) => "ended".into(),
+        }
+    }
+}
