@@ -2,9 +2,10 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use swarmcast_proto::link::{Node, NodeConfig, Outbox, postcard_in};
+use swarmcast_proto::link::{Node, NodeConfig, Outbox};
 use swarmcast_proto::webrtc::{
-    ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Step, Switchboard, TabSecret, is_signal,
+    ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Step, Switchboard, TabSecret, is_letter,
+    is_signal,
 };
 use swarmcast_proto::{Fidelity, Instant, Rate, Span, Viewer, ViewerConfig, WatchLink};
 use wasm_bindgen::prelude::wasm_bindgen;
@@ -292,7 +293,7 @@ impl Tab {
         if self.switchboard.is_open(to) {
             self.channels.send(to, datagram, &self.host);
             self.node.charge(CHANNEL_OVERHEAD as u64);
-        } else if !is_signal(datagram) && postcard_in(datagram).is_none() {
+        } else if !is_letter(datagram) {
             self.switchboard.dial(now, to, datagram, cause);
         } else if let Some(tracker) = self.trackers.iter_mut().find(|it| it.address == to) {
             tracker.mailbox.push(now, datagram);

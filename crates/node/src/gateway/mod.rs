@@ -19,8 +19,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{Method, StatusCode, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use swarmcast_proto::Rate;
-use swarmcast_proto::link::postcard_in;
-use swarmcast_proto::webrtc::{MAIL_SHARE, Reply, Request, is_signal, tab_address};
+use swarmcast_proto::webrtc::{MAIL_SHARE, Reply, Request, is_letter, tab_address};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -156,8 +155,7 @@ impl Gateway {
     async fn exchange(&self, body: Incoming, from: IpAddr) -> Result<Response, StatusCode> {
         let body = timeout(PATIENCE, Limited::new(body, LONGEST_BODY).collect()).await;
         let request = body.ok().and_then(|body| Request::parse(&body.ok()?.to_bytes()));
-        let is_letter = |letter: &Vec<u8>| is_signal(letter) || postcard_in(letter).is_some();
-        let request = request.filter(|it| it.letters.iter().all(is_letter));
+        let request = request.filter(|it| it.letters.iter().all(|letter| is_letter(letter)));
         let request = request.ok_or(StatusCode::BAD_REQUEST)?;
         let letters = self.mailroom.exchange(tab_address(&request.secret, from), request).await;
         Ok(Response::new(Reply { letters }.write().into()))

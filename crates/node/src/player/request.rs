@@ -1,4 +1,7 @@
 //! The little of HTTP that players need: what they may ask for, and the short replies.
+//!
+//! It is not `hyper`, because a generation must be written whole by its deadline or not at all, and
+//! only whoever holds the socket can know that there is room for it.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;

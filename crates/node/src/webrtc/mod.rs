@@ -14,10 +14,11 @@ mod wire;
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use swarmcast_proto::link::{Transmit, postcard_in};
-use swarmcast_proto::webrtc::{STUN_SHARE, Step, Switchboard, is_signal, is_tab};
+use swarmcast_proto::link::Transmit;
+use swarmcast_proto::webrtc::{STUN_SHARE, Step, Switchboard, is_letter, is_signal, is_tab};
 use swarmcast_proto::{Instant, Rate, Span};
 
 use self::acquaintances::Acquaintances;
@@ -27,6 +28,10 @@ use self::wire::Wire;
 use crate::gateway::{Gateway, GatewayConfig, Mailroom};
 use crate::{Egress, Socket, Udp, clock};
 
+// First bytes, as RFC 7983 shares them out. A signal's lies just beyond ours.
+const STUN: RangeInclusive<u8> = 0..=3;
+const OURS: RangeInclusive<u8> = 4..=14;
+const DTLS: RangeInclusive<u8> = 20..=63;
 /// How often channels' timers are looked at.
 const UPKEEP: Span = Span::millis(25);
 
@@ -97,9 +102,8 @@ impl<S: Socket> WebRtc<S> {
         if !is_tab(to) {
             return self.wire.send(now, to, datagram);
         }
-        let is_letter = is_signal(datagram) || postcard_in(datagram).is_some();
         let is_open = self.switchboard.is_open(to);
-        if let Some((mailroom, _)) = self.front.as_ref().filter(|_| is_letter)
+        if let Some((mailroom, _)) = self.front.as_ref().filter(|_| is_letter(datagram))
             && (!is_open || mailroom.is_waiting(to))
         {
             mailroom.leave(to, datagram);
@@ -142,15 +146,15 @@ impl<S: Socket> Socket for WebRtc<S> {
         let mut foreign = Vec::new();
         self.socket.receive(|from, datagram| match datagram.first() {
             _ if is_tab(from) => {}
-            Some(4..=14) => deliver(from, datagram),
+            Some(first) if OURS.contains(first) => deliver(from, datagram),
             _ => foreign.push((from, datagram.to_vec())),
         })?;
         let now = clock::now();
         let mut arrivals = self.front.as_ref().map_or_else(Vec::new, |it| it.0.collect());
         for (from, datagram) in foreign {
             match datagram.first() {
-                Some(0..=3) => self.on_stun(now, from, &datagram),
-                Some(20..=63) => {
+                Some(first) if STUN.contains(first) => self.on_stun(now, from, &datagram),
+                Some(first) if DTLS.contains(first) => {
                     let parts = (&mut self.switchboard, &mut self.wire);
                     self.channels.on_record(now, from, &datagram, parts, &mut arrivals);
                 }

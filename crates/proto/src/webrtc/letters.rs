@@ -1,12 +1,18 @@
 //! Postcards and signals in the bodies of HTTP exchanges, for a tab with no channel to a tracker.
 
-use super::TabSecret;
+use super::{TabSecret, is_signal};
 use crate::Span;
+use crate::link::postcard_in;
 use crate::wire::{Message, Reader};
 
 /// A tracker keeps a request waiting for mail no longer than this.
 pub const LONGEST_HOLD: Span = Span::secs(1);
 const HOLD_UNIT: Span = Span::millis(10);
+
+/// Whether a datagram may go by mail: postcards and signals may, but nothing of a link.
+pub fn is_letter(datagram: &[u8]) -> bool {
+    is_signal(datagram) || postcard_in(datagram).is_some()
+}
 
 /// From a tab to a tracker.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -12,7 +12,7 @@ mod tests;
 
 pub(crate) use address::{TAB_PREFIX, is_private_tab};
 pub use address::{TabSecret, is_tab, tab_address};
-pub use letters::{LONGEST_HOLD, Reply, Request};
+pub use letters::{LONGEST_HOLD, Reply, Request, is_letter};
 pub use signal::{Candidate, Description, is_signal};
 pub use switchboard::{Step, Switchboard};
 

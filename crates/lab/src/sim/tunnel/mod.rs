@@ -10,10 +10,10 @@ mod window;
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
-use swarmcast_proto::link::{Gate, Transmit, postcard_in};
+use swarmcast_proto::link::{Gate, Transmit};
 use swarmcast_proto::webrtc::{
-    CHANNEL_OVERHEAD, Candidate, Description, MAIL_SHARE, STUN_SHARE, Step, Switchboard, is_signal,
-    is_tab,
+    CHANNEL_OVERHEAD, Candidate, Description, MAIL_SHARE, STUN_SHARE, Step, Switchboard, is_letter,
+    is_signal, is_tab,
 };
 use swarmcast_proto::{Instant, Span};
 
@@ -54,10 +54,6 @@ pub struct Tunnel {
     next_upkeep: Instant,
     /// No channel needs attention before this.
     due: Instant,
-}
-
-fn is_letter(datagram: &[u8]) -> bool {
-    is_signal(datagram) || postcard_in(datagram).is_some()
 }
 
 impl Tunnel {
