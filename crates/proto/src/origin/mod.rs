@@ -1,6 +1,7 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
 mod cutter;
+mod relaunch;
 mod timekeeper;
 
 use std::collections::VecDeque;
@@ -10,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::cutter::{Cut, Cutter};
+use self::relaunch::{KEYFRAME_HOLD, Relaunch};
 use self::timekeeper::Timekeeper;
 use crate::cadence::Cadence;
 use crate::generation::blocks_for;
@@ -35,8 +37,6 @@ const MAX_CATCH_UPS: u8 = 8;
 const MAX_BACKLOG: usize = 1_024;
 /// One address range may have a seat for every this many lanes: about one seat in seven.
 const LANES_A_RANGE: usize = 64;
-/// The longest that a keyframe waits for the origin to have a child.
-const KEYFRAME_HOLD: Span = Span::millis(1_500);
 /// How long after the end the origin goes on serving, at least.
 const LINGER: Span = Span::secs(1);
 
@@ -89,6 +89,7 @@ pub struct Origin {
     is_holding: bool,
     /// It has had a child, or an earlier run.
     had_audience: bool,
+    relaunch: Relaunch,
     window: Window,
     supply: Supply,
     tracker: Tracker,
@@ -123,6 +124,7 @@ impl Origin {
             durable: Vec::new(),
             is_holding: false,
             had_audience: config.last_epoch.is_some(),
+relaunch: Relaunch::new(config.last_epoch.is_some(), now),
             window: Window::new(config.max_delay),
             supply,
             tracker: Tracker::new(tracker, now).with_booth(booth),
@@ -248,6 +250,17 @@ impl Origin {
         self.published += 1;
     }
 
+    /// Pushes the last `gap` of the stream again, to the children that still want it.
+    fn push_again(&mut self, now: Instant, gap: Span, net: &mut impl Net) {
+        let Some(first) = relaunch::first_of(&self.window, gap, self.config.max_delay) else { return };
+        for manifest in self.window.manifests().filter(|it| it.id.seq >= first) {
+            let Manifest { id, len, narrow, .. } = *manifest;
+            self.supply.pass_on(now, manifest, Lanes::ALL, net);
+            self.supply.start_wave(now, id.seq, blocks_for(len, narrow), &self.window);
+            self.supply.on_verified(now, id.seq, &self.window, net);
+        }
+    }
+
     /// A viewer holds a later epoch than ours, so our disk and clock were both behind. Viewers
     /// would ignore us for ever unless we step past it.
     fn catch_up(&mut self, later: &Manifest) {
@@ -282,8 +295,12 @@ impl Origin {
         let capacity = pace.scaled(1.0 - self.tracker.egress().ratio(pace));
         self.supply.set_uplink(capacity, pace, self.window.bitrate());
         self.supply.upkeep(now, net);
+        let unnoticed = Cadence::of(self.window.bitrate()).quiet() + UPKEEP * 3;
+        if let Some(began) = self.relaunch.upkeep(now, self.supply.leased(), unnoticed) {
+            self.push_again(now, now - began, net);
+        }
         // Seats come and go with the tracker's traffic; a little slack saves evictions.
-        while self.supply.children() > self.seats() + self.seats() / 8
+        while self.supply.heard_children(now) > self.seats() + self.seats() / 8
             && let Some((weakest, _)) = self.supply.weakest()
         {
             self.supply.dismiss(now, weakest, net);
@@ -292,7 +309,7 @@ impl Origin {
             key: net.key(),
             capacity: self.supply.capacity() as u32,
             seats: self.seats(),
-            vacant: self.seats().saturating_sub(self.supply.children()),
+            vacant: self.seats().saturating_sub(self.supply.heard_children(now)),
             weakest: self.supply.weakest().map_or(STRONG, |(_, strength)| strength),
         });
     }

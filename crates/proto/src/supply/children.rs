@@ -248,15 +248,17 @@ impl Children {
         pushed
     }
 
-    /// Takes lanes back, the largest leases first, until the uplink can carry the rest.
+    /// Takes lanes back from the silent, and then the largest leases first, until the uplink can carry the rest.
     /// Returns the children that lost some.
-    pub fn trim(&mut self) -> Vec<LinkId> {
+    pub fn trim(&mut self, now: Instant) -> Vec<LinkId> {
         self.ledger.any_cornered =
             !self.ledger.of_origin && self.iter().any(|child| child.cornered);
-        self.ledger.weight = self.iter().map(|child| child.weight(self.ledger.of_origin)).sum();
+        let heard = self.iter().filter(|child| now < child.quiet_at);
+        self.ledger.weight = heard.map(|child| child.weight(self.ledger.of_origin)).sum();
         let (ledger, mut trimmed) = (&mut self.ledger, Vec::new());
-        for child in self.slots.iter_mut().flatten().filter(|it| it.welcome == Welcome::Extra) {
-            if ledger.load() > EXTRA_LOAD.1 && child.lanes != Lanes::NONE {
+        for child in self.slots.iter_mut().flatten().filter(|it| it.lanes != Lanes::NONE) {
+            let extra = child.welcome == Welcome::Extra && ledger.load() > EXTRA_LOAD.1;
+            if extra || now >= child.quiet_at {
                 ledger.lease(child, Lanes::NONE);
                 trimmed.push(child.link);
             }

@@ -67,6 +67,11 @@ impl Supply {
         self.children.ledger.children as usize
     }
 
+    /// Those of them that have not fallen silent.
+    pub fn heard_children(&self, now: Instant) -> usize {
+        self.children.iter().filter(|child| now < child.quiet_at).count()
+    }
+
     /// The uplink, in lanes.
     pub fn capacity(&self) -> f32 {
         self.children.ledger.capacity / self.leasable()
@@ -335,7 +340,7 @@ impl Supply {
         for link in self.door.as_ref().map(|door| door.unwelcome(now)).unwrap_or_default() {
             self.dismiss(now, link, net);
         }
-        for link in self.children.trim() {
+        for link in self.children.trim(now) {
             self.say(now, link, DownBody::Bare, net);
         }
         for link in self.children.select(|child| now - child.spoke >= cadence.keepalive) {

@@ -20,7 +20,7 @@ use super::upload::Upload;
 use crate::wire::{Coded, Farewell, Report, ShortSeq, SignedTime, Status, Up};
 use crate::{Fidelity, GenerationId, Instant, Lanes, Manifest, Net, Span, StreamKey};
 
-/// A manifest older than this, by the newest, is one that the children have had already.
+/// A manifest from before we tuned in, and this much older than the newest, is no news to children.
 const NEWS: Span = Span::secs(1);
 /// After a gap of this share of the greatest delay, a viewer starts again at a new keyframe.
 const LONG_OUTAGE: f64 = 0.7;
@@ -202,7 +202,8 @@ impl Flow {
             self.screen.end_epoch(now, window);
             self.receiver.tune_out(&mut self.events);
             self.upload.supply.begin_epoch(now, &manifest, net);
-        } else if window.newest().is_some_and(|newest| newest.time - manifest.time < NEWS) {
+        } else if seq >= self.screen.live_from() && self.receiver.is_tuned()
+            || window.newest().is_some_and(|newest| newest.time - manifest.time < NEWS) {
             self.upload.supply.pass_on(now, &manifest, Lanes::announcing(seq), net);
         }
         self.receiver.window.add_manifest(manifest);
