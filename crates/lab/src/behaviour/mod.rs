@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 
 use blackhole::Blackhole;
 use hog::Hog;
-use polluter::{Polluter, SlyPolluter};
+use polluter::{DeniablePolluter, Polluter, SlyPolluter};
 use swarmcast_proto::{Event, Instant, LinkId, Net, Rate, Role, Viewer, ViewerConfig, ViewerStats};
 use tactic::{Tactic, Tampered};
 
@@ -38,7 +38,8 @@ impl Actor {
             Behaviour::Blackhole => Some(Box::new(Blackhole::new(now))),
             Behaviour::Pollute => Some(Box::new(Polluter::new(dice()))),
             Behaviour::PolluteSly => Some(Box::new(SlyPolluter::new(dice(), now))),
-            Behaviour::Hog => Some(Box::new(Hog::new(now))),
+            Behaviour::PolluteDeniably => Some(Box::new(DeniablePolluter::new(dice(), now))),
+Behaviour::Hog => Some(Box::new(Hog::new(now))),
         };
         if matches!(behaviour, Behaviour::Freeload | Behaviour::Hog) {
             config.max_upload = Some(Rate::ZERO);

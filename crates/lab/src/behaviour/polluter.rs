@@ -72,6 +72,29 @@ impl Tactic for SlyPolluter {
     }
 }
 
+/// Earns trust, and then corrupts every packet that it does not vouch for, so that nothing can ever
+/// be proved against it.
+pub struct DeniablePolluter {
+    dice: Dice,
+    turns_at: Instant,
+}
+
+impl DeniablePolluter {
+    pub fn new(dice: Dice, now: Instant) -> Self {
+        Self { dice, turns_at: now + SLY_GOOD_BEHAVIOUR }
+    }
+}
+
+impl Tactic for DeniablePolluter {
+    fn outgoing(&mut self, now: Instant, _: LinkId, message: &[u8]) -> Fate {
+        let is_deniable = |down: &Down| matches!(down.body, DownBody::Coded(it) if !it.label.verified);
+        match Down::parse(message).filter(is_deniable) {
+            Some(down) if now >= self.turns_at => corrupted(&down, &mut self.dice),
+            _ => Fate::Sent,
+        }
+    }
+}
+
 fn corrupted(down: &Down<'_>, dice: &mut Dice) -> Fate {
     let DownBody::Coded(coded) = down.body else { return Fate::Sent };
     let mut payload = coded.payload.to_vec();

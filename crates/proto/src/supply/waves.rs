@@ -86,7 +86,7 @@ impl Default for Waves {
 
 impl Waves {
     pub fn start(&mut self, held_until: Instant, seq: u32, blocks: usize) {
-        let Err(at) = self.waves.binary_search_by_key(&seq, |wave| wave.seq) else { return };
+        self.waves.retain(|wave| wave.seq != seq); let at = self.waves.partition_point(|wave| wave.seq < seq);
         let carrying = Lanes::carrying(seq, blocks);
 
         self.waves.insert(
