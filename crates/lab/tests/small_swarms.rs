@@ -81,6 +81,11 @@ fn sly_polluters_are_shunned_and_cost_no_playback() {
 }
 
 #[test]
+fn polluters_that_can_never_be_convicted_cost_no_playback() {
+    assert_eq!(assert_harmless("pollute_deniably"), 0);
+}
+
+#[test]
 fn blackholes_cost_no_playback() {
     assert_harmless("blackhole");
 }

@@ -112,6 +112,10 @@ pub const PACE_GAIN: f64 = 1.08;
 
 // Pollution (journal/16-pollution.md)
 
+/// A viewer turns wary when pollution costs it more generations' worth of packets than this a second...
+pub const TOLERATED_POLLUTION: f32 = 0.7;
+/// ...beyond this many at once.
+pub const TOLERATED_POLLUTION_BURST: f32 = 1.5;
 /// The alarm has fifteen steps, each this long.
 pub const WARY_STEP: Span = Span::secs(4);
 /// For each of these uplinks, in lanes, that a wary viewer falls short of, it waits for one more
@@ -140,7 +144,7 @@ pub const DELAY_DECAY: f64 = 0.04;
 // Admission (journal/14-admission.md)
 
 /// A viewer that uploads less than it watches is admitted while the swarm's load is below this...
-pub const ADMIT_LOAD: f64 = 0.86;
+pub const ADMIT_LOAD: f64 = 0.91;
 /// ...plus up to this much for its strength and its wait.
 pub const ADMIT_PRIORITY: f64 = 0.05;
 /// Above this load, if viewers are starving, the newest weak ones are shed.

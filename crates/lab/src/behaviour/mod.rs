@@ -39,7 +39,7 @@ impl Actor {
             Behaviour::Pollute => Some(Box::new(Polluter::new(dice()))),
             Behaviour::PolluteSly => Some(Box::new(SlyPolluter::new(dice(), now))),
             Behaviour::PolluteDeniably => Some(Box::new(DeniablePolluter::new(dice(), now))),
-Behaviour::Hog => Some(Box::new(Hog::new(now))),
+            Behaviour::Hog => Some(Box::new(Hog::new(now))),
         };
         if matches!(behaviour, Behaviour::Freeload | Behaviour::Hog) {
             config.max_upload = Some(Rate::ZERO);

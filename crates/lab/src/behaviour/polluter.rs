@@ -87,7 +87,8 @@ impl DeniablePolluter {
 
 impl Tactic for DeniablePolluter {
     fn outgoing(&mut self, now: Instant, _: LinkId, message: &[u8]) -> Fate {
-        let is_deniable = |down: &Down| matches!(down.body, DownBody::Coded(it) if !it.label.verified);
+        let is_deniable =
+            |down: &Down| matches!(down.body, DownBody::Coded(it) if !it.label.verified);
         match Down::parse(message).filter(is_deniable) {
             Some(down) if now >= self.turns_at => corrupted(&down, &mut self.dice),
             _ => Fate::Sent,

@@ -159,8 +159,8 @@ pub enum Behaviour {
     Pollute,
     /// Earns trust, then corrupts a few payloads, and returns under a new key when shunned.
     PolluteSly,
-/// Earns trust, then corrupts every payload that it does not vouch for.
-PolluteDeniably,
+    /// Earns trust, then corrupts every payload that it does not vouch for.
+    PolluteDeniably,
     /// Asks for everything and uploads nothing.
     Hog,
     /// Is one of the broadcaster's relays, and was told to send no more than this.

@@ -122,7 +122,8 @@ fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
         ("freeload", Behaviour::Freeload),
         ("blackhole", Behaviour::Blackhole),
         ("pollute", Behaviour::Pollute),
-        ("pollute_sly", Behaviour::PolluteSly),("pollute_deniably", Behaviour::PolluteDeniably),
+        ("pollute_sly", Behaviour::PolluteSly),
+        ("pollute_deniably", Behaviour::PolluteDeniably),
         ("hog", Behaviour::Hog),
     ];
     let table = field.table()?.only(

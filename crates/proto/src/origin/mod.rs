@@ -124,7 +124,7 @@ impl Origin {
             durable: Vec::new(),
             is_holding: false,
             had_audience: config.last_epoch.is_some(),
-relaunch: Relaunch::new(config.last_epoch.is_some(), now),
+            relaunch: Relaunch::new(config.last_epoch.is_some(), now),
             window: Window::new(config.max_delay),
             supply,
             tracker: Tracker::new(tracker, now).with_booth(booth),
@@ -252,7 +252,9 @@ relaunch: Relaunch::new(config.last_epoch.is_some(), now),
 
     /// Pushes the last `gap` of the stream again, to the children that still want it.
     fn push_again(&mut self, now: Instant, gap: Span, net: &mut impl Net) {
-        let Some(first) = relaunch::first_of(&self.window, gap, self.config.max_delay) else { return };
+        let Some(first) = relaunch::first_of(&self.window, gap, self.config.max_delay) else {
+            return;
+        };
         for manifest in self.window.manifests().filter(|it| it.id.seq >= first) {
             let Manifest { id, len, narrow, .. } = *manifest;
             self.supply.pass_on(now, manifest, Lanes::ALL, net);

@@ -86,7 +86,8 @@ impl Default for Waves {
 
 impl Waves {
     pub fn start(&mut self, held_until: Instant, seq: u32, blocks: usize) {
-        self.waves.retain(|wave| wave.seq != seq); let at = self.waves.partition_point(|wave| wave.seq < seq);
+        self.waves.retain(|wave| wave.seq != seq);
+        let at = self.waves.partition_point(|wave| wave.seq < seq);
         let carrying = Lanes::carrying(seq, blocks);
 
         self.waves.insert(

@@ -11,7 +11,7 @@ const FULL_PRIORITY_WAIT_S: f64 = 30.0;
 /// A viewer is refused, rather than queued, once it has waited this long with no end in sight.
 const PATIENCE_S: u16 = 30;
 /// With all its viewers falling behind, a swarm's load is taken to be this much above their figures.
-const STRAIN: f64 = 0.4;
+const STRAIN: f64 = 0.5;
 /// The origin's rate is known and steady, so it needs less of the margin that viewers' uplinks do.
 const CERTAINTY: f64 = 1.08;
 /// One uplink may fall this far short; among many, such shortfalls cancel out.

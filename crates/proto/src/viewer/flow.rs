@@ -203,7 +203,8 @@ impl Flow {
             self.receiver.tune_out(&mut self.events);
             self.upload.supply.begin_epoch(now, &manifest, net);
         } else if seq >= self.screen.live_from() && self.receiver.is_tuned()
-            || window.newest().is_some_and(|newest| newest.time - manifest.time < NEWS) {
+            || window.newest().is_some_and(|newest| newest.time - manifest.time < NEWS)
+        {
             self.upload.supply.pass_on(now, &manifest, Lanes::announcing(seq), net);
         }
         self.receiver.window.add_manifest(manifest);

@@ -66,7 +66,7 @@ impl Receiver {
             spare: None,
             next_review: Instant::NEVER,
             bulk_intake: Bucket::new(INTAKE_BURST, now),
-            wariness: Wariness::new(),
+            wariness: Wariness::new(now),
             intake: Intake::default(),
             fidelity,
         }
@@ -315,7 +315,7 @@ impl Receiver {
     fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Mask {
         let chase = &mut self.chases[index];
         let Some(assembly) = &mut chase.assembly else { return 0 };
-        self.wariness.on_bad_hash(now);
+        self.wariness.on_bad_hash();
         let culprit = assembly.sole_culprit();
         chase.written_off = true;
         if culprit.is_some() || assembly.is_hopeless() {
@@ -347,7 +347,7 @@ impl Receiver {
         self.intake.polluted += before - assembly.held();
         chase.accused |= finding.accused;
         if finding.spreading {
-            self.wariness.on_spreading(now);
+            self.wariness.on_spreading(now, 1.0 - assembly.held() as f32 / before as f32);
         }
         if assembly.missing() == 0 {
             // It found nothing wrong with packets that failed their hash, so it is no true digest.

@@ -3,22 +3,25 @@
 //! A mesh that is half wary serves both halves badly, so the alarm spreads from supplier to child.
 //! It loses a step at every hop, and so dies out unless fresh proof keeps it up.
 
-use crate::tuning::WARY_STEP;
+use crate::Instant;
+use crate::bucket::Bucket;
+use crate::tuning::{TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST, WARY_STEP};
 use crate::wire::Status;
-use crate::{Instant, Span};
-
-/// One polluted generation is cheaper to mend than to guard against; two this close are an attack.
-const CLOSE: Span = Span::secs(5);
 
 pub(super) struct Wariness {
     until: Instant,
-    last_incident: Instant,
+    /// How many more generations' worth of packets we can afford to lose to pollution.
+    tolerance: Bucket,
     bitten: bool,
 }
 
 impl Wariness {
-    pub fn new() -> Self {
-        Self { until: Instant::LONG_AGO, last_incident: Instant::LONG_AGO, bitten: false }
+    pub fn new(now: Instant) -> Self {
+        Self {
+            until: Instant::LONG_AGO,
+            tolerance: Bucket::new(TOLERATED_POLLUTION_BURST, now),
+            bitten: false,
+        }
     }
 
     #[inline]
@@ -43,17 +46,16 @@ impl Wariness {
         self.until = self.until.max(now + WARY_STEP * i64::from(level));
     }
 
-    /// A generation has failed its hash. To a wary viewer that means that polluters are still there.
-    pub fn on_bad_hash(&mut self, now: Instant) {
+    pub fn on_bad_hash(&mut self) {
         self.bitten = true;
-        if self.is_wary(now) {
-            self.raise(now, Status::MAX_WARY);
-        }
     }
 
-    /// A generation came polluted from suppliers that only passed it on.
-    pub fn on_spreading(&mut self, now: Instant) {
-        if now - std::mem::replace(&mut self.last_incident, now) < CLOSE {
+    /// A generation came polluted from suppliers that only passed it on, and mending it cost this
+    /// share of its packets. While that is little, mending is far quicker than being wary.
+    pub fn on_spreading(&mut self, now: Instant, lost: f32) {
+        self.tolerance.fill(now, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST);
+        self.tolerance.take(lost);
+        if self.tolerance.level() < 0.0 {
             self.raise(now, Status::MAX_WARY);
         }
     }

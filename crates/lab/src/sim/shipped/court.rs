@@ -21,7 +21,10 @@ impl<'w> Court<'w> {
         let SocketAddr::V4(address) = address else { unreachable!("the lab has only IPv4") };
         let pollutes = |group: usize| {
             let behaviour = self.world.scenario.groups[group].behaviour;
-            matches!(behaviour, Behaviour::Pollute | Behaviour::PolluteSly | Behaviour::PolluteDeniably)
+            matches!(
+                behaviour,
+                Behaviour::Pollute | Behaviour::PolluteSly | Behaviour::PolluteDeniably
+            )
         };
         let count = match self.world.host_at(address).map(|host| self.world.host(host).kind) {
             Some(HostKind::Viewer { group }) if pollutes(group) => &self.polluters,
