@@ -110,8 +110,8 @@ fn the_simulator_counts_the_origin_as_down_whatever_befalls_its_host_and_no_prom
     }
 }
 
-#[test]
-fn a_tight_swarm_has_its_picture_back_from_the_first_keyframe_after_the_origin_returns() {
+/// Reports on a swarm with little upload to spare, whose origin returns 50 ms before a keyframe.
+fn tight_swarm_after(kind: &str, seed: u32) -> Value {
     let folder = TempDir::new().unwrap();
     let scenario = r#"
         duration_s = 50
@@ -121,11 +121,21 @@ fn a_tight_swarm_has_its_picture_back_from_the_first_keyframe_after_the_origin_r
         viewers = [{ name = "all", count = 150, join_s = [0, 8], upload_kbps = [500, 14_000] }]
     "#;
     fs::write(folder.path().join("scenario.toml"), scenario).unwrap();
+    let fault = format!("{{ host = 0, kind = '{kind}', start_s = 21, end_s = 27.95 }}");
+    fs::write(folder.path().join("faults.toml"), format!("hosts = 2\nfaults = [{fault}]")).unwrap();
+    let flags = format!("--quiet --seed {seed} --host-faults faults.toml");
+    report(folder.path(), &format!("sim scenario.toml {flags}"))
+}
+
+#[test]
+fn a_tight_swarm_has_its_picture_back_from_the_first_keyframe_after_the_origin_returns() {
     for kind in ["crash", "cut"] {
-        let fault = format!("{{ host = 0, kind = '{kind}', start_s = 21, end_s = 27.95 }}");
-        fs::write(folder.path().join("faults.toml"), format!("hosts = 2\nfaults = [{fault}]"))
-            .unwrap();
-        let report = report(folder.path(), "sim scenario.toml --quiet --host-faults faults.toml");
+        let report = tight_swarm_after(kind, 1);
         assert!(report["served"].as_f64() > Some(0.98), "{kind}: {report:#}");
+        // Slow joins lower `served` on some seeds, with or without the fault.
+        for seed in 2..=12 {
+            let on_time = tight_swarm_after(kind, seed)["on_time"].as_f64();
+            assert!(on_time > Some(0.99), "{kind}, seed {seed}: {on_time:?}");
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
 mod cutter;
-mod relaunch;
+mod reach;
+mod release;
 mod timekeeper;
 
 use std::collections::VecDeque;
@@ -11,7 +12,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::cutter::{Cut, Cutter};
-use self::relaunch::{KEYFRAME_HOLD, Relaunch};
+use self::reach::Reach;
+use self::release::Release;
 use self::timekeeper::Timekeeper;
 use crate::cadence::Cadence;
 use crate::generation::blocks_for;
@@ -37,6 +39,8 @@ const MAX_CATCH_UPS: u8 = 8;
 const MAX_BACKLOG: usize = 1_024;
 /// One address range may have a seat for every this many lanes: about one seat in seven.
 const LANES_A_RANGE: usize = 64;
+/// A gap longer than this share of the greatest delay could not be made up in time.
+const LONGEST_GAP: f64 = 0.45;
 /// How long after the end the origin goes on serving, at least.
 const LINGER: Span = Span::secs(1);
 
@@ -83,13 +87,8 @@ pub struct Origin {
     unrecorded: VecDeque<Generation>,
     /// Handed to the log. Only [`Self::recorded`] moves them on.
     recording: VecDeque<Generation>,
-    /// Durable, and to be sent at the next timer.
-    durable: Vec<Generation>,
-    /// Those wait for a child.
-    is_holding: bool,
-    /// It has had a child, or an earlier run.
-    had_audience: bool,
-    relaunch: Relaunch,
+    release: Release,
+    reach: Reach,
     window: Window,
     supply: Supply,
     tracker: Tracker,
@@ -121,10 +120,8 @@ impl Origin {
             cutter: Cutter::default(),
             unrecorded: VecDeque::new(),
             recording: VecDeque::new(),
-            durable: Vec::new(),
-            is_holding: false,
-            had_audience: config.last_epoch.is_some(),
-            relaunch: Relaunch::new(config.last_epoch.is_some(), now),
+            release: Release::new(config.last_epoch.is_some()),
+            reach: Reach::default(),
             window: Window::new(config.max_delay),
             supply,
             tracker: Tracker::new(tracker, now).with_booth(booth),
@@ -183,7 +180,9 @@ impl Origin {
     /// Every generation up to `id` is durable, and may now be sent.
     pub fn recorded(&mut self, _now: Instant, id: GenerationId) {
         let count = self.recording.iter().take_while(|generation| generation.id() <= id).count();
-        self.durable.extend(self.recording.drain(..count));
+        for generation in self.recording.drain(..count) {
+            self.release.push(self.clock_began + generation.manifest().time, generation);
+        }
     }
 
     /// A snapshot.
@@ -224,15 +223,13 @@ impl Origin {
         ));
     }
 
-    /// After an outage it takes viewers a moment to come back. A keyframe sent to nobody in that
-    /// moment would cost the whole swarm its picture until the next.
-    fn awaits_children(&self, now: Instant, generation: &Generation) -> bool {
-        let manifest = generation.manifest();
-        let age = now - (self.clock_began + manifest.time);
-        manifest.keyframe
-            && self.had_audience
-            && self.supply.leased() == 0
-            && (Span::ZERO..KEYFRAME_HOLD).contains(&age)
+    /// Viewers ask for no pushes in an epoch that they have not heard of, so the news goes ahead.
+    fn announce_epoch(&mut self, now: Instant, net: &mut impl Net) {
+        if let Some(first) = self.release.upcoming().filter(|it| it.id.epoch != self.window.epoch())
+        {
+            self.supply.begin_epoch(now, first, net);
+            self.window.add_manifest(first.clone());
+        }
     }
 
     fn publish(&mut self, now: Instant, generation: Generation, net: &mut impl Net) {
@@ -245,22 +242,20 @@ impl Origin {
         let seq = manifest.id.seq;
         self.supply.start_wave(now, seq, blocks_for(manifest.len, manifest.narrow), &self.window);
         self.window.add_manifest(manifest);
+        self.published += u64::from(self.window.generation(seq).is_none());
         self.window.add_generation(generation);
         self.supply.on_verified(now, seq, &self.window, net);
-        self.published += 1;
     }
 
     /// Pushes the last `gap` of the stream again, to the children that still want it.
-    fn push_again(&mut self, now: Instant, gap: Span, net: &mut impl Net) {
-        let Some(first) = relaunch::first_of(&self.window, gap, self.config.max_delay) else {
+    fn push_again(&mut self, now: Instant, gap: Span) {
+        if gap > self.config.max_delay.scaled(LONGEST_GAP) || self.window.epoch() != self.next.epoch
+        {
             return;
-        };
-        for manifest in self.window.manifests().filter(|it| it.id.seq >= first) {
-            let Manifest { id, len, narrow, .. } = *manifest;
-            self.supply.pass_on(now, manifest, Lanes::ALL, net);
-            self.supply.start_wave(now, id.seq, blocks_for(len, narrow), &self.window);
-            self.supply.on_verified(now, id.seq, &self.window, net);
         }
+        let recent = self.window.seqs().rev().filter_map(|seq| self.window.generation(seq));
+        let dated = recent.map(|it| (self.clock_began + it.manifest().time, it.clone()));
+        self.release.put_back(now, dated.take_while(|(came, _)| now - *came <= gap));
     }
 
     /// A viewer holds a later epoch than ours, so our disk and clock were both behind. Viewers
@@ -298,8 +293,8 @@ impl Origin {
         self.supply.set_uplink(capacity, pace, self.window.bitrate());
         self.supply.upkeep(now, net);
         let unnoticed = Cadence::of(self.window.bitrate()).quiet() + UPKEEP * 3;
-        if let Some(began) = self.relaunch.upkeep(now, self.supply.leased(), unnoticed) {
-            self.push_again(now, now - began, net);
+        if let Some(gap) = self.reach.upkeep(now, self.supply.leased(), unnoticed) {
+            self.push_again(now, gap);
         }
         // Seats come and go with the tracker's traffic; a little slack saves evictions.
         while self.supply.heard_children(now) > self.seats() + self.seats() / 8
@@ -379,25 +374,19 @@ impl Role for Origin {
         if now >= self.next_upkeep {
             self.upkeep(now, net);
         }
-        self.had_audience |= self.supply.leased() > 0;
-        let ready = self.durable.iter().take_while(|it| !self.awaits_children(now, it)).count();
-        self.is_holding = ready < self.durable.len();
-        for generation in self.durable.drain(..ready).collect::<Vec<_>>() {
+        self.release.note_children(now, self.supply.leased() > 0);
+        while let Some(generation) = self.release.pop(now) {
             self.publish(now, generation, net);
         }
+        self.announce_epoch(now, net);
         self.tracker.on_timer(now, net);
         self.tell_time(now, net);
         self.supply.pump(now, &self.window, net);
     }
 
     fn next_timer(&self) -> Instant {
-        let publish = if self.durable.is_empty() || self.is_holding {
-            Instant::NEVER
-        } else {
-            Instant::LONG_AGO
-        };
         [
-            publish,
+            self.release.due(),
             self.cutter.deadline(),
             self.supply.next_timer(),
             self.tracker.next_timer(),

@@ -95,7 +95,9 @@ impl Receiver {
             // Claiming no epoch has the supplier send its newest manifest, and push nothing.
             return Report { wary, ..report };
         }
-        let push_from = *supplier.push_from.get_or_insert(self.window.seqs().end);
+        // An origin that has just returned sends its first manifest well ahead of the packets.
+        let next = self.window.seqs().end.saturating_sub(supplier.is_origin.into());
+        let push_from = *supplier.push_from.get_or_insert(next);
         let announces = wary || supplier.status.is_some_and(|status| status.wary > 0);
         let wants = self.chases.wants(if announces { 0 } else { push_from });
         Report { epoch: self.window.epoch().tag(), wants, wary, ..report }

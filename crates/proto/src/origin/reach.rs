@@ -1,0 +1,37 @@
+//! Noticing that for a while the origin had too few children for a generation to survive.
+//!
+//! Pulled from the origin and then from viewer to viewer, such a gap would take many seconds to
+//! cross the swarm, so it is pushed again. See `journal/17-losing-the-seeds.md`.
+
+use crate::tuning::LANES;
+use crate::{Instant, Span};
+
+/// Once enough children are back, more are given this long to join them.
+const REGROUPING: Span = Span::millis(200);
+/// What is left of the usual reach after each upkeep, so that a smaller audience becomes usual.
+const FADE: f32 = 0.99;
+
+#[derive(Default)]
+pub(super) struct Reach {
+    /// The lanes that children have lately held.
+    usual: f32,
+    /// Since when generations may not have arrived, and when to push them again.
+    gap: Option<(Instant, Instant)>,
+}
+
+impl Reach {
+    /// Notes the `lanes` that children hold now, of whom a lost one goes `unnoticed` for a while.
+    /// Returns how far back a gap began, once it is over.
+    pub fn upkeep(&mut self, now: Instant, lanes: u32, unnoticed: Span) -> Option<Span> {
+        let short = (lanes as f32) < (self.usual / 2.0).min(LANES.into());
+        if lanes > 0 {
+            self.usual = (self.usual * FADE).max(lanes as f32);
+        }
+        match &mut self.gap {
+            None if short => self.gap = Some((now - unnoticed, Instant::NEVER)),
+            Some((_, over)) if !short => *over = (*over).min(now + REGROUPING),
+            _ => {}
+        }
+        self.gap.take_if(|(_, over)| now >= *over).map(|(began, _)| now - began)
+    }
+}
