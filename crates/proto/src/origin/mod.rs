@@ -353,7 +353,9 @@ impl Role for Origin {
         // Shorter blocks cost 1% more bytes, so they are used only once a browser has come.
         self.cutter.narrow |= crate::webrtc::is_tab(from);
         match Postcard::parse(postcard) {
-            Some(Postcard::AskTime(nonce)) if self.tracker.can_reply(now, from) => {
+            Some(Postcard::AskTime { nonce, cookie })
+                if self.tracker.can_reply(now, from, cookie) =>
+            {
                 self.timekeeper.ask(now, from, nonce);
                 self.tell_time(now, net);
             }

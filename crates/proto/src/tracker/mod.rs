@@ -111,9 +111,11 @@ impl Tracker {
         self.desk.seats.offer(seat);
     }
 
-    /// Whether the budget allows a reply to an address with no cookie. TCP has proved a tab's.
-    pub(crate) fn can_reply(&mut self, now: Instant, to: SocketAddr) -> bool {
-        self.ration.admit(now, to, is_tab(to)).is_some()
+    /// Whether the budget allows a reply to a caller that may have no cookie. TCP has proved a
+    /// tab's address.
+    pub(crate) fn can_reply(&mut self, now: Instant, to: SocketAddr, cookie: u64) -> bool {
+        let proven = is_tab(to) || (cookie != 0 && self.cookies.check(now, to, cookie).is_ok());
+        self.ration.admit(now, to, proven).is_some()
     }
 
     pub(crate) fn post(&mut self, to: SocketAddr, postcard: &Postcard, net: &mut impl Net) {

@@ -15,7 +15,7 @@ use crate::{Contact, Instant, LinkKey, Span};
 /// Bounds the pool. Beyond it, it is a sample.
 const MAX_VIEWERS: usize = 1 << 20;
 /// No one advert counts for more lanes than this, so that a few liars cannot open the gates.
-const MAX_CLAIM: u16 = 16 * LANES as u16;
+const MAX_CLAIM: u16 = 10 * LANES as u16;
 /// Viewers are grouped by their round trip to the origin, in this many bands...
 const BANDS: usize = 8;
 /// ...of this many 4 ms units.

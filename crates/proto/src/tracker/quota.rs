@@ -12,7 +12,7 @@ use crate::tuning::LANES;
 /// A range may have one place in this many, which is too few to sway admission or shedding.
 const SHARE: usize = 50;
 /// A claim to this many lanes weighs as much as one more viewer.
-const LANES_A_PLACE: u16 = 2 * LANES as u16;
+const LANES_A_PLACE: u16 = LANES as u16;
 
 #[derive(Default)]
 pub(super) struct Quota {

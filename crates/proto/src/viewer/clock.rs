@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 
-use crate::wire::{Postcard, SignedTime};
+use crate::wire::SignedTime;
 use crate::{Epoch, Fidelity, Instant, Span, StreamKey};
 
 /// How often the time is asked for again, against drift.
@@ -52,8 +52,8 @@ impl Clock {
         self.round_trip
     }
 
-    /// A request to send to the origin, if the time of `epoch` is unknown or stale.
-    pub fn poll(&mut self, now: Instant, epoch: Epoch, rng: &mut impl Rng) -> Option<Postcard> {
+    /// A nonce to send to the origin, if the time of `epoch` is unknown or stale.
+    pub fn poll(&mut self, now: Instant, epoch: Epoch, rng: &mut impl Rng) -> Option<u64> {
         let fits = |reading: &Reading| reading.epoch == epoch || epoch == Epoch::default();
         let good = self.reading.filter(fits).is_some_and(|reading| now < reading.stale);
         if good || self.next_request.is_some_and(|next| now < next) {
@@ -67,7 +67,7 @@ impl Clock {
         }
         let nonce = rng.random();
         self.nonces.push_back((nonce, now));
-        Some(Postcard::AskTime(nonce))
+        Some(nonce)
     }
 
     pub fn on_time(

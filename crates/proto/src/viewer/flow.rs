@@ -17,7 +17,7 @@ use super::receiver::{Outcome, Receiver};
 use super::screen::Screen;
 use super::suppliers::slots;
 use super::upload::Upload;
-use crate::wire::{Coded, Farewell, Report, ShortSeq, SignedTime, Status, Up};
+use crate::wire::{Coded, Farewell, Postcard, Report, ShortSeq, SignedTime, Status, Up};
 use crate::{Fidelity, GenerationId, Instant, Lanes, Manifest, Net, Span, StreamKey};
 
 /// A manifest from before we tuned in, and this much older than the newest, is no news to children.
@@ -88,8 +88,9 @@ impl Flow {
 
     fn ask_time(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
         let epoch = self.receiver.window.epoch();
-        if let Some(request) = self.screen.clock.poll(now, epoch, &mut self.rng) {
-            net.post(mesh.origin(), &request.write());
+        if let Some(nonce) = self.screen.clock.poll(now, epoch, &mut self.rng) {
+            let cookie = mesh.membership.origin_cookie();
+            net.post(mesh.origin(), &Postcard::AskTime { nonce, cookie }.write());
         }
     }
 

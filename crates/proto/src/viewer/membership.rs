@@ -202,6 +202,11 @@ impl Membership {
         stands
     }
 
+    /// Zero until the origin has given us one.
+    pub fn origin_cookie(&self) -> u64 {
+        self.lines.last().map_or(0, |origin| origin.cookie)
+    }
+
     fn is_origin(&self, address: SocketAddr) -> bool {
         self.lines.last().is_some_and(|origin| origin.address == address)
     }

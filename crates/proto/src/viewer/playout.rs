@@ -14,8 +14,8 @@ const SKIP_LEAD: Span = Span::millis(60);
 const PREROLL: u32 = 3;
 /// A tab that is short of suppliers would only stall on so few.
 const LONG_PREROLL: u32 = 8;
-/// A keyframe this close before the viewer asked may really have come after: our clock errs early.
-const CLOCK_SLACK: Span = Span::millis(400);
+/// The origin dates its input up to this much early.
+const DATING_SLACK: Span = Span::millis(60);
 /// Play does not start from a keyframe older than this share of the limit: there would be no slack.
 const FETCHABLE: f64 = 0.65;
 /// Play starts only once nothing older than this share of the limit is missing.
@@ -36,11 +36,18 @@ const TAB_LEAD: Span = Span::millis(500);
 pub(super) struct Timeline<'a> {
     pub window: &'a Window,
     pub began: Instant,
+    /// How much later that may really have been.
+    pub doubt: Span,
 }
 
 impl Timeline<'_> {
     fn born(&self, manifest: &Manifest) -> Instant {
         self.began + manifest.time
+    }
+
+    /// Whether what seems to have been `born` then may really have come after the viewer `asked`.
+    fn may_follow(&self, born: Instant, asked: Instant) -> bool {
+        born + self.doubt + DATING_SLACK >= asked
     }
 
     fn id(&self, seq: u32) -> GenerationId {
@@ -186,7 +193,7 @@ impl Playout {
             };
             if !fetchable(&manifest) {
                 break;
-            } else if manifest.keyframe && timeline.born(manifest) >= asked - CLOCK_SLACK {
+            } else if manifest.keyframe && timeline.may_follow(timeline.born(manifest), asked) {
                 wanted = Some(manifest);
             } else if manifest.keyframe {
                 earlier = Some(manifest);
@@ -301,7 +308,7 @@ impl Playout {
             // The stream has overtaken the fetching of its past. That past is worth a wait only if
             // the viewer asked for it.
             let asked_for =
-                now - age >= asked - CLOCK_SLACK && age < self.limit.scaled(GIVE_UP_AGE);
+                timeline.may_follow(now - age, asked) && age < self.limit.scaled(GIVE_UP_AGE);
             if self.in_tab && now - timeline.born(later) > TAB_PATIENCE {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for

@@ -20,7 +20,7 @@ const LONG_TRAIN: (Span, u8, u8) = (Span::millis(100), 14, 36);
 const LEAST_GAP: Span = Span::micros(200);
 const LEAST_TAB_GAP: Span = Span::micros(500);
 /// One supplier does the timing, so it must not be able to rule out uploading for good.
-const MOST_GAP: Span = Span::millis(200);
+const MOST_GAP: Span = Span::millis(60);
 const TAB_RETRIES: u8 = 2;
 const TIMEOUT: Span = Span::millis(700);
 

@@ -16,7 +16,7 @@ const TUNING_REQUESTS: u8 = 5;
 /// Manifests are asked for from this long before the viewer asked to watch.
 const LOOK_BACK: Span = Span::secs(3);
 /// After an outage, it takes about this long to be heard from again.
-const RECONNECT_TIME: Span = Span::millis(1_200);
+const RECONNECT_TIME: Span = Span::millis(1_450);
 /// With this many lanes granted, pulls can make up the rest.
 const FED_LANES: u8 = 26;
 
@@ -66,7 +66,8 @@ impl Screen {
     }
 
     fn timeline<'a>(&self, now: Instant, window: &'a Window) -> Option<Timeline<'a>> {
-        self.clock.began(window.epoch(), now).map(|began| Timeline { window, began })
+        let began = self.clock.began(window.epoch(), now)?;
+        Some(Timeline { window, began, doubt: self.clock.round_trip() })
     }
 
     /// The first generation that will not be due for a while.

@@ -113,7 +113,12 @@ impl SignedTime {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Postcard {
     /// Viewer to origin: sign your time with this nonce.
-    AskTime(u64),
+    AskTime {
+        /// Fresh randomness, for the origin to sign.
+        nonce: u64,
+        /// The origin's cookie, if the viewer has one. It counts when replies are rationed.
+        cookie: u64,
+    },
     /// The reply.
     Time(SignedTime),
     /// Viewer to tracker: name this many suppliers.
@@ -162,14 +167,17 @@ const DENIED: u8 = 18;
 const SHOW: u8 = 19;
 
 /// Makes a request for the time over a third as long as the longest reply.
-const TIME_PADDING: usize = 40;
+const TIME_PADDING: usize = 32;
 
 impl Postcard {
     /// Parses a postcard.
     pub fn parse(postcard: &[u8]) -> Option<Self> {
         let from = &mut Reader(postcard);
         Some(match from.u8()? {
-            ASK_TIME => Self::AskTime(from.uint::<8>().filter(|_| from.0.len() >= TIME_PADDING)?),
+            ASK_TIME => Self::AskTime {
+                nonce: from.uint::<8>()?,
+                cookie: from.uint::<8>().filter(|_| from.0.len() >= TIME_PADDING)?,
+            },
             TIME => Self::Time(SignedTime {
                 signature: from.array()?,
                 epoch: Epoch::read(from)?,
@@ -206,7 +214,9 @@ impl Postcard {
     pub fn write(&self) -> Message {
         let mut to = Message::default();
         match self {
-            Self::AskTime(nonce) => _ = to.u8(ASK_TIME).uint::<8>(*nonce).extend(TIME_PADDING),
+            Self::AskTime { nonce, cookie } => {
+                _ = to.u8(ASK_TIME).uint::<8>(*nonce).uint::<8>(*cookie).extend(TIME_PADDING)
+            }
             Self::Time(time) => time.write_fields(to.u8(TIME).bytes(&time.signature)),
             Self::Ask(caller, count) => _ = caller.write(to.u8(ASK)).u8(*count),
             Self::Advertise(caller, advert) => {

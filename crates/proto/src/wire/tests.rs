@@ -168,7 +168,7 @@ fn call() -> impl Strategy<Value = Postcard> {
 fn postcard() -> impl Strategy<Value = Postcard> {
     let denial = select(&[Denial::Missing, Denial::Invalid, Denial::Expired, Denial::Shared][..]);
     prop_oneof![
-        any::<u64>().prop_map(Postcard::AskTime),
+        any::<(u64, u64)>().prop_map(|(nonce, cookie)| Postcard::AskTime { nonce, cookie }),
         signed_time().prop_map(Postcard::Time),
         call(),
         (any::<[u64; 2]>(), address()).prop_map(|([token, cookie], seen_as)| Postcard::Cookie {
@@ -251,7 +251,7 @@ fn wants_leave_out_the_past_and_the_exceptions_across_the_wrap() {
 
 #[test]
 fn a_request_for_the_time_without_its_padding_is_ignored() {
-    let request = Postcard::AskTime(1).write();
+    let request = Postcard::AskTime { nonce: 1, cookie: 0 }.write();
     assert_eq!(Postcard::parse(&request[..request.len() - 1]), None);
 }
 

@@ -22,7 +22,7 @@ fn advertise(caller: Caller) -> Postcard {
 }
 
 fn ask_time(nonce: u64) -> Postcard {
-    Postcard::AskTime(nonce)
+    Postcard::AskTime { nonce, cookie: 0 }
 }
 
 fn anywhere(rng: &mut impl Rng) -> SocketAddr {

@@ -1,16 +1,13 @@
 use crate::fixtures::*;
 use crate::viewer::clock::Clock;
-use crate::wire::{Postcard, SignedTime};
+use crate::wire::SignedTime;
 use crate::{Epoch, Fidelity, Instant, SigningKey};
 
 /// The clock's request, if it makes one.
 fn ask(clock: &mut Clock, now: Instant, epoch: Epoch) -> Option<u64> {
     let mut rng = rng();
     rng.set_stream(now.as_micros() as u64);
-    match clock.poll(now, epoch, &mut rng)? {
-        Postcard::AskTime(nonce) => Some(nonce),
-        other => panic!("{other:?}"),
-    }
+    clock.poll(now, epoch, &mut rng)
 }
 
 /// The word of an origin whose epoch began at zero.

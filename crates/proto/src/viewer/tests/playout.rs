@@ -68,8 +68,10 @@ impl Cinema {
     }
 
     fn show(&mut self) {
-        let (timeline, mut events) =
-            (Timeline { window: &self.window, began: self.began }, VecDeque::new());
+        let (timeline, mut events) = (
+            Timeline { window: &self.window, began: self.began, doubt: Span::millis(340) },
+            VecDeque::new(),
+        );
         self.playout.tune(self.now, timeline, false, |_| true);
         self.playout.advance(
             self.now,
@@ -210,7 +212,8 @@ fn when_the_origin_restarts_what_is_ready_is_played_and_then_the_new_epoch_from_
     cinema.run_well(10);
     let unready =
         cinema.window.seqs().find(|&seq| cinema.window.generation(seq).is_none() && seq > 50);
-    let timeline = Timeline { window: &cinema.window, began: cinema.began };
+    let timeline =
+        Timeline { window: &cinema.window, began: cinema.began, doubt: Span::millis(340) };
     cinema.playout.end_epoch(cinema.now, Some(timeline));
     (cinema.epoch, cinema.began, cinema.signed) = (NEXT_EPOCH, cinema.now, 0);
     cinema.run_well(8);
