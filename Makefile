@@ -65,7 +65,7 @@ audit:
 soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)
 
-# make fuzz [SECONDS=600] [TARGETS="wire ts log watch_link neighbour"]
+# make fuzz [SECONDS=600] [TARGETS="wire ts log watch_link neighbour ticket"]
 fuzz:
 	@scripts/setup.sh c++
 	@scripts/fuzz.sh $(or $(SECONDS),600) $(TARGETS)

@@ -1,13 +1,11 @@
 //! A generation: the unit in which the stream is signed, coded, verified and played.
 
-use std::fmt;
 use std::sync::Arc;
 
-use rand::Rng;
 use swarmcast_codec::{MAX_BLOCKS, Shape};
 
 use crate::wire::{Message, Reader, bit};
-use crate::{Fidelity, Rate, Signature, SigningKey, Span, StreamKey};
+use crate::{Epoch, Fidelity, GenerationId, Rate, Signature, SigningKey, Span, StreamKey};
 
 /// The longest block: what is left of a message after its status, label and coefficients.
 pub(crate) const MAX_BLOCK_LEN: usize = 1175;
@@ -64,69 +62,6 @@ impl Layout {
     /// How many of the coded bytes are hashed and played. The rest are zeros.
     fn content_len(&self) -> usize {
         if self.omitted == 0 { self.len.into() } else { self.shape.len() }
-    }
-}
-
-/// One unbroken run of an origin.
-///
-/// The random `nonce` makes it unique whatever the origin's disk and clock say, so no number can
-/// ever be issued twice. `count` only puts epochs in order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Epoch {
-    /// Unix seconds at the start, or one more than the highest count known, if that is higher.
-    pub count: u64,
-    /// Drawn afresh at every start.
-    pub nonce: u64,
-}
-
-impl Epoch {
-    /// A new epoch, whose tag cannot be taken for those of the epochs `around` it.
-    pub(crate) fn draw(
-        count: u64,
-        around: impl IntoIterator<Item = Self> + Copy,
-        rng: &mut impl Rng,
-    ) -> Self {
-        loop {
-            let epoch = Self { count, nonce: rng.random() };
-            if around.into_iter().all(|other| other.tag() != epoch.tag()) {
-                return epoch;
-            }
-        }
-    }
-
-    /// One byte that tells it from the epochs around it, all but always. 0 stands for none yet.
-    pub fn tag(&self) -> u8 {
-        (self.nonce as u8).max(u8::from(self.count > 0))
-    }
-
-    pub(crate) fn read(from: &mut Reader) -> Option<Self> {
-        Some(Self { count: from.uint::<5>()?, nonce: from.uint::<8>()? })
-    }
-
-    pub(crate) fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
-        to.uint::<5>(self.count).uint::<8>(self.nonce)
-    }
-}
-
-/// A generation's number. Numbers print at a fixed width, so they sort as text too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct GenerationId {
-    /// The run of the origin that made it.
-    pub epoch: Epoch,
-    /// Its place in that run, from 0 and without gaps.
-    pub seq: u32,
-}
-
-impl GenerationId {
-    /// The number that follows it, unless the origin restarts.
-    pub fn next(self) -> Self {
-        Self { seq: self.seq.saturating_add(1), ..self }
-    }
-}
-
-impl fmt::Display for GenerationId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:012}-{:016x}-{:010}", self.epoch.count, self.epoch.nonce, self.seq)
     }
 }
 
