@@ -74,7 +74,7 @@ impl Release {
 
     pub fn pop(&mut self, now: Instant) -> Option<Generation> {
         let due = self.due();
-        let (came, generation) = self.waiting.pop_front_if(|_| due <= now)?;
+        let (came, generation) = (due <= now).then(|| self.waiting.pop_front())??;
         let was_held = came < due && due <= self.gathered && self.gathered != Instant::NEVER;
         if was_held && generation.manifest().keyframe {
             self.held = (came, due - came);
