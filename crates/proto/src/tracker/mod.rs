@@ -6,6 +6,7 @@
 mod admission;
 mod cookies;
 mod desk;
+mod index;
 mod pool;
 mod quota;
 mod ration;
@@ -27,7 +28,7 @@ pub use self::survey::Audience;
 use crate::ticket::{Booth, Gate, Inspector};
 use crate::tuning::UPKEEP;
 use crate::webrtc::is_tab;
-use crate::wire::{Answer, Nat, Postcard};
+use crate::wire::{Answer, Message, Nat, Postcard};
 use crate::{Fidelity, Instant, LinkId, Net, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
@@ -119,9 +120,10 @@ impl Tracker {
     }
 
     pub(crate) fn post(&mut self, to: SocketAddr, postcard: &Postcard, net: &mut impl Net) {
-        let postcard = postcard.write();
-        net.post(to, &postcard);
-        self.ration.spend(postcard.len() + 1 + UDP_OVERHEAD);
+        let mut message = Message::default();
+        postcard.write_to(&mut message);
+        net.post(to, &message);
+        self.ration.spend(message.len() + 1 + UDP_OVERHEAD);
         self.ration.set_aside(if is_tab(to) { tabs::LETTER_BYTES } else { 0 });
     }
 

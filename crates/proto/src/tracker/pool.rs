@@ -1,11 +1,14 @@
 //! The viewers that a tracker knows of, and drawing suppliers from among them.
 
-use std::collections::{HashMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+use std::hint::black_box;
 use std::net::SocketAddr;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 
+use super::index::{Index, Print};
 use super::quota::Quota;
 use crate::tuning::LANES;
 use crate::webrtc::is_tab;
@@ -52,6 +55,7 @@ pub(super) struct Entry {
     pub contact: Contact,
     pub token: u64,
     pub nat: Nat,
+    print: Print,
     band: u8,
     advertised: bool,
     starving: bool,
@@ -73,18 +77,25 @@ impl Entry {
         if self.nat == Nat::Open { self.capacity.into() } else { 0 }
     }
 
-    /// Large and idle uplinks first.
-    fn appeal(&self) -> f32 {
-        f32::from(self.room).powi(3) / f32::from(self.capacity.max(1)).powi(2)
+    fn lot(&self, id: u32) -> Lot {
+        let appeal = f32::from(self.room).powi(3) / f32::from(self.capacity.max(1)).powi(2);
+        Lot { id, stale: self.stale, appeal }
     }
 }
 
-/// An entry that has come up in a draw.
+/// What a draw judges an entry by. Shelves hold these, so that the losers need not be fetched.
 #[derive(Clone, Copy)]
 struct Lot {
     id: u32,
     stale: Instant,
+    /// Large and idle uplinks first.
     appeal: f32,
+}
+
+fn best_first(mut lots: [Option<Lot>; CHOICES]) -> [Option<Lot>; CHOICES] {
+    // Numbers above zero sort as their bits do.
+    lots.sort_by_key(|lot| Reverse(lot.map(|lot| lot.appeal.to_bits())));
+    lots
 }
 
 #[derive(Default)]
@@ -92,9 +103,9 @@ pub(super) struct Pool {
     /// It holds the broadcaster's relays, whose claims have no limit.
     trusting: bool,
     entries: Vec<Entry>,
-    index: HashMap<SocketAddr, u32>,
+    index: Index,
     /// The entries with room, by NAT and band.
-    shelves: [Vec<u32>; SHELVES],
+    shelves: [Vec<Lot>; SHELVES],
     census: Census,
     /// Relays need none.
     quota: Option<Quota>,
@@ -146,7 +157,12 @@ impl Pool {
     }
 
     pub fn contains(&self, address: SocketAddr) -> bool {
-        self.index.contains_key(&address)
+        self.find(address).is_some()
+    }
+
+    fn find(&self, address: SocketAddr) -> Option<u32> {
+        let mut likely = self.index.places(self.index.print(address));
+        likely.find(|&id| self.entries[id as usize].contact.address == address)
     }
 
     /// Counts a viewer from the moment that it is admitted.
@@ -156,6 +172,7 @@ impl Pool {
                 contact: Contact { address, key: LinkKey([0; 32]) },
                 token: 0,
                 nat: caller.nat,
+                print: self.index.print(address),
                 band: 0,
                 advertised: false,
                 starving: false,
@@ -183,6 +200,7 @@ impl Pool {
             contact: Contact { address, key: advert.key },
             token: caller.token,
             nat: caller.nat,
+            print: self.index.print(address),
             band: band_of(caller),
             advertised: true,
             starving: caller.starving,
@@ -196,8 +214,9 @@ impl Pool {
 
     /// Stops handing out a viewer's advert at `time`.
     pub fn withdraw_at(&mut self, address: SocketAddr, time: Instant) {
-        if let Some(&id) = self.index.get(&address) {
+        if let Some(id) = self.find(address) {
             self.entries[id as usize].stale = time;
+            self.renew_lot(id);
         }
     }
 
@@ -211,7 +230,7 @@ impl Pool {
         if entry.room >= 2 {
             let shelf = &mut self.shelves[entry.shelf()];
             entry.shelved = Some(shelf.len() as u32);
-            shelf.push(id);
+            shelf.push(entry.lot(id));
         }
         self.census.viewers += usize::from(entry.advertised);
         self.census.expected += usize::from(!entry.advertised);
@@ -220,14 +239,15 @@ impl Pool {
         self.census.capacity += u64::from(entry.capacity);
         self.census.symmetric += usize::from(entry.nat == Nat::Symmetric);
         self.census.open_capacity += entry.open_capacity();
-        self.index.insert(entry.contact.address, id);
+        self.index.insert(entry.print, id);
         self.entries.push(entry);
     }
 
     pub fn remove(&mut self, address: SocketAddr) {
-        let Some(id) = self.index.remove(&address) else { return };
+        let Some(id) = self.find(address) else { return };
         self.unshelve(id);
         let entry = self.entries.swap_remove(id as usize);
+        self.index.remove(entry.print, id);
         self.quota.iter_mut().for_each(|quota| quota.give_back(address, entry.capacity));
         self.census.viewers -= usize::from(entry.advertised);
         self.census.expected -= usize::from(!entry.advertised);
@@ -237,10 +257,16 @@ impl Pool {
         self.census.symmetric -= usize::from(entry.nat == Nat::Symmetric);
         self.census.open_capacity -= entry.open_capacity();
         if let Some(moved) = self.entries.get(id as usize) {
-            self.index.insert(moved.contact.address, id);
-            if let Some(place) = moved.shelved {
-                self.shelves[moved.shelf()][place as usize] = id;
-            }
+            self.index.relocate(moved.print, self.entries.len() as u32, id);
+            self.renew_lot(id);
+        }
+    }
+
+    /// Brings the shelf up to date with an entry that has changed.
+    fn renew_lot(&mut self, id: u32) {
+        let entry = &self.entries[id as usize];
+        if let Some(place) = entry.shelved {
+            self.shelves[entry.shelf()][place as usize] = entry.lot(id);
         }
     }
 
@@ -249,8 +275,8 @@ impl Pool {
         let Some(place) = entry.shelved.take() else { return };
         let shelf = &mut self.shelves[entry.shelf()];
         shelf.swap_remove(place as usize);
-        if let Some(&moved) = shelf.get(place as usize) {
-            self.entries[moved as usize].shelved = Some(place);
+        if let Some(moved) = shelf.get(place as usize) {
+            self.entries[moved.id as usize].shelved = Some(place);
         }
     }
 
@@ -313,16 +339,9 @@ impl Pool {
                     && share_a_network(entry.contact.address, address)
                     && drawn.iter().all(|it| it.token != entry.token)
             };
-            let mut best: Option<Lot> = None;
-            for lot in lots.drain(..CHOICES).flatten() {
-                let entry = &self.entries[lot.id as usize];
-                if lot.stale <= now {
-                    self.unshelve(lot.id);
-                } else if fresh(entry) && best.is_none_or(|best| lot.appeal > best.appeal) {
-                    best = Some(lot);
-                }
-            }
-            let Some(Lot { id, .. }) = best else { continue };
+            let Some(id) = lots.pop_front().and_then(|it| self.choose(now, it, fresh)) else {
+                continue;
+            };
             drawn.push(self.hand_out(id, lease));
             if drawn.len() == count {
                 break;
@@ -341,18 +360,17 @@ impl Pool {
         lease: bool,
         rng: &mut impl Rng,
     ) -> Vec<Entry> {
-        let entry = |id: &u32| &self.entries[*id as usize];
         let fits = |it: &Entry| {
             now < it.stale && it.contact.address != address && caller.nat.can_reach(it.nat)
         };
-        let mut ids: Vec<u32> = self.shelves.concat();
-        ids.retain(|id| fits(entry(id)));
-        ids.sort_by(|a, b| entry(b).appeal().total_cmp(&entry(a).appeal()));
+        let mut lots: Vec<Lot> = self.shelves.concat();
+        lots.retain(|lot| fits(&self.entries[lot.id as usize]));
+        lots.sort_by(|a, b| b.appeal.total_cmp(&a.appeal));
         if caller.admitted {
             // It may well have the best already.
-            ids.shuffle(rng);
+            lots.shuffle(rng);
         }
-        ids.into_iter().take(count).map(|id| self.hand_out(id, lease)).collect()
+        lots.into_iter().take(count).map(|lot| self.hand_out(lot.id, lease)).collect()
     }
 
     fn hand_out(&mut self, id: u32, lease: bool) -> Entry {
@@ -362,26 +380,39 @@ impl Pool {
         if room < 2 {
             self.unshelve(id);
         }
+        self.renew_lot(id);
         entry
     }
 
-    /// [`CHOICES`] lots under each of `weights`. In a large pool every one misses the cache twice,
-    /// so they are all fetched before any is judged, and the waits overlap.
+    /// The most appealing of `lots` that `fits`. Those that have gone stale leave their shelves.
+    fn choose(
+        &mut self,
+        now: Instant,
+        lots: [Option<Lot>; CHOICES],
+        fits: impl Fn(&Entry) -> bool,
+    ) -> Option<u32> {
+        let is_stale = |lot: &Lot| lot.stale <= now;
+        lots.into_iter().flatten().filter(is_stale).for_each(|lot| self.unshelve(lot.id));
+        let is_good = |lot: &Lot| !is_stale(lot) && fits(&self.entries[lot.id as usize]);
+        best_first(lots).into_iter().flatten().find(is_good).map(|lot| lot.id)
+    }
+
+    /// [`CHOICES`] lots under each of `weights`. In a large pool every lot misses the cache, and so
+    /// does every winner's entry. They are all fetched before any is judged, and the waits overlap.
     fn draw_lots<'a>(
         &self,
         weights: impl Iterator<Item = &'a [f32; SHELVES]>,
         rng: &mut impl Rng,
-    ) -> VecDeque<Option<Lot>> {
-        let places: Vec<_> =
-            weights.flat_map(|it| [it; CHOICES]).map(|it| self.sample(it, rng)).collect();
-        let lot = |&id: &u32| {
-            let entry = &self.entries[id as usize];
-            Lot { id, stale: entry.stale, appeal: entry.appeal() }
-        };
-        places.into_iter().map(|place| place.map(lot)).collect()
+    ) -> VecDeque<[Option<Lot>; CHOICES]> {
+        let places: Vec<[_; CHOICES]> =
+            weights.map(|it| std::array::from_fn(|_| self.sample(it, rng))).collect();
+        let lots: VecDeque<_> = places.iter().map(|it| it.map(Option::<&Lot>::copied)).collect();
+        let winners: Vec<_> = lots.iter().filter_map(|&lots| best_first(lots)[0]).collect();
+        winners.iter().for_each(|lot| _ = black_box(self.entries[lot.id as usize]));
+        lots
     }
 
-    fn sample(&self, cumulative: &[f32; SHELVES], rng: &mut impl Rng) -> Option<&u32> {
+    fn sample(&self, cumulative: &[f32; SHELVES], rng: &mut impl Rng) -> Option<&Lot> {
         let point = rng.random::<f32>() * cumulative[SHELVES - 1];
         let shelf = self.shelves.get(cumulative.partition_point(|&sum| sum <= point))?;
         (!shelf.is_empty()).then(|| &shelf[rng.random_range(0..shelf.len() as u32) as usize])

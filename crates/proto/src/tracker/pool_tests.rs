@@ -1,4 +1,5 @@
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 
 use rand::Rng;
 
@@ -130,4 +131,15 @@ fn a_tab_is_named_all_of_a_small_pool_however_far_and_the_roomiest_first() {
     let tab = tab_address(&[0; 16], address(ASKER).ip());
     let drawn = pool.draw(at(1), tab, &Caller::default(), 12, true, &mut rng());
     assert_eq!(drawn.iter().map(|it| it.token).collect::<Vec<_>>(), [7, 6, 5, 4, 3, 2, 1, 0]);
+}
+
+/// So many that some must share a print, about ten pairs.
+#[test]
+fn in_a_large_pool_nobody_is_taken_for_another() {
+    let mut pool = Pool::of_viewers();
+    let host = |nth: u32| (Ipv4Addr::from_bits(10 << 24 | nth), 7350).into();
+    (0..300_000).for_each(|nth| pool.reserve(at(0), host(nth), &member()));
+    assert_eq!(pool.census().expected, 300_000);
+    (0..300_000).step_by(2).for_each(|nth| pool.remove(host(nth)));
+    assert!((0..300_000).all(|nth| pool.contains(host(nth)) == (nth % 2 == 1)));
 }

@@ -212,7 +212,13 @@ impl Postcard {
 
     /// Writes the postcard.
     pub fn write(&self) -> Message {
-        let mut to = Message::default();
+        let mut message = Message::default();
+        self.write_to(&mut message);
+        message
+    }
+
+    /// As [`Self::write`], without the copy that returning a message costs.
+    pub(crate) fn write_to(&self, to: &mut Message) {
         match self {
             Self::AskTime { nonce, cookie } => {
                 _ = to.u8(ASK_TIME).uint::<8>(*nonce).uint::<8>(*cookie).extend(TIME_PADDING)
@@ -232,9 +238,8 @@ impl Postcard {
             Self::Redeem(caller, redemption) => redemption.write(caller.write(to.u8(REDEEM))),
             Self::Pass(token, pass) => _ = pass.write(to.u8(PASS).uint::<8>(*token)),
             Self::Denied(token, why) => _ = to.u8(DENIED).uint::<8>(*token).u8(*why as u8),
-            Self::Show(shown, inner) => _ = shown.write(to.u8(SHOW)).bytes(&inner.write()),
+            Self::Show(shown, inner) => inner.write_to(shown.write(to.u8(SHOW))),
         }
-        to
     }
 }
 

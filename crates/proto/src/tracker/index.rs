@@ -1,0 +1,49 @@
+//! Finds a viewer's place in the pool from its address.
+//!
+//! It keeps hashes, and leaves the addresses to the pool. That is a quarter of the memory, which
+//! for a million viewers decides whether it stays in the processor's cache.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
+
+use hashbrown::HashTable;
+
+/// A secret hash of an address. Two addresses may share one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Print(u32);
+
+impl Print {
+    /// The table looks at both ends of a 64-bit hash.
+    fn widen(self) -> u64 {
+        u64::from(self.0) << 32 | u64::from(self.0)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    hasher: RandomState,
+    places: HashTable<(Print, u32)>,
+}
+
+impl Index {
+    pub fn print(&self, address: SocketAddr) -> Print {
+        Print(self.hasher.hash_one(address) as u32)
+    }
+
+    /// The places of all the addresses that have this print.
+    pub fn places(&self, print: Print) -> impl Iterator<Item = u32> {
+        self.places.iter_hash(print.widen()).filter(move |it| it.0 == print).map(|it| it.1)
+    }
+
+    pub fn insert(&mut self, print: Print, place: u32) {
+        self.places.insert_unique(print.widen(), (print, place), |it| it.0.widen());
+    }
+
+    pub fn remove(&mut self, print: Print, place: u32) {
+        self.places.find_entry(print.widen(), |it| it.1 == place).expect("it was put in").remove();
+    }
+
+    pub fn relocate(&mut self, print: Print, from: u32, to: u32) {
+        self.places.find_mut(print.widen(), |it| it.1 == from).expect("it was put in").1 = to;
+    }
+}
