@@ -1,5 +1,6 @@
 //! The loop that joins a role to a socket and the clock.
 
+use std::cell::Cell;
 use std::io;
 use std::time::Duration;
 
@@ -10,6 +11,11 @@ use crate::{Socket, clock};
 
 /// Timeouts stand still while the machine sleeps, so the clock is looked at this often regardless.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
+
+thread_local! {
+    /// It is empty between calls, so a thread's drivers share one, which stays in its cache.
+    static OUTBOX: Cell<Outbox> = Cell::default();
+}
 
 /// Randomness from the operating system, for a key or a role's seed.
 pub fn fresh_seed() -> io::Result<[u8; 32]> {
@@ -25,13 +31,12 @@ pub fn fresh_seed() -> io::Result<[u8; 32]> {
 pub struct Driver<R: Role, S> {
     node: Node<R>,
     socket: S,
-    outbox: Outbox,
 }
 
 impl<R: Role, S: Socket> Driver<R, S> {
     /// Nothing is sent before the first turn.
     pub fn new(role: R, config: NodeConfig, socket: S) -> Self {
-        Self { node: Node::new(role, config, clock::now()), socket, outbox: Outbox::default() }
+        Self { node: Node::new(role, config, clock::now()), socket }
     }
 
     /// Waits for a datagram, the role's timer, a wake-up or `latest`, and then [polls](Self::poll).
@@ -45,11 +50,11 @@ impl<R: Role, S: Socket> Driver<R, S> {
     /// `drain` follows every call into the role, with that call's time, to collect its events.
     /// Each call gets a new reading of the clock, since the process can be paused at any point.
     pub fn poll(&mut self, mut drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
-        let Self { node, socket, outbox } = self;
+        let (Self { node, socket }, mut outbox) = (&mut *self, OUTBOX.take());
         let mut introductions = Vec::new();
         socket.receive(|from, datagram| {
             let (now, queued) = (clock::now(), outbox.iter().len());
-            node.handle_datagram(now, from, datagram, outbox);
+            node.handle_datagram(now, from, datagram, &mut outbox);
             let dials = outbox.iter().skip(queued).filter(|it| is_hello(it.datagram));
             introductions.extend(dials.map(|hello| (hello.to, from)));
             drain(node.role_mut(), now);
@@ -57,17 +62,18 @@ impl<R: Role, S: Socket> Driver<R, S> {
         introductions.into_iter().for_each(|(peer, by)| socket.introduce(peer, by));
         let now = clock::now();
         if node.next_timer() <= now {
-            node.handle_timer(now, outbox);
+            node.handle_timer(now, &mut outbox);
             drain(node.role_mut(), now);
         }
-        self.flush();
+        self.flush(outbox);
         Ok(())
     }
 
     /// Says goodbye to every neighbour, so that none has to wait for a timeout.
     pub fn shut_down(&mut self) {
-        self.node.shut_down(clock::now(), &mut self.outbox);
-        self.flush();
+        let mut outbox = OUTBOX.take();
+        self.node.shut_down(clock::now(), &mut outbox);
+        self.flush(outbox);
     }
 
     /// Starts afresh on the same socket, with a new role and a new key.
@@ -75,9 +81,10 @@ impl<R: Role, S: Socket> Driver<R, S> {
         self.node = Node::new(role, config, clock::now());
     }
 
-    fn flush(&mut self) {
-        self.socket.send(self.outbox.iter());
-        self.outbox.clear();
+    fn flush(&mut self, mut outbox: Outbox) {
+        self.socket.send(outbox.iter());
+        outbox.clear();
+        OUTBOX.set(outbox);
         self.node.charge(self.socket.take_overhead());
     }
 

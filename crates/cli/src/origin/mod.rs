@@ -71,7 +71,7 @@ pub fn run(args: &Args) -> Result<()> {
     let key = obtain_key(args, &folder)?;
     let stream = key.stream();
     let log = Log::open(folder, &stream, args.retain)?;
-    let socket = listen(args)?;
+    let mut socket = listen(args)?;
     let link = make_link(args, stream, socket.local_addr()?)?;
     link_file::write(&args.data, &link)?;
     let status = Status::start_as(args.log.log_format);
@@ -101,7 +101,8 @@ pub fn run(args: &Args) -> Result<()> {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
     let recorder = Recorder::start(log, socket.waker());
-    let mut socket = WebRtc::new(socket, ORIGIN_LINKS, Some(args.cap))?;
+    let cap = socket.prepare_for(args.cap)?;
+    let mut socket = WebRtc::new(socket, ORIGIN_LINKS, Some(cap))?;
     args.browsers.open(&mut socket, &link.origin, &link, &status)?;
     let origin = Origin::new(config, started).with_input_since(ingest.earliest());
     let driver = Driver::new(origin, node, socket);

@@ -10,11 +10,14 @@ use swarmcast_proto::{Instant, Span};
 const PERIOD: Span = Span::secs(60);
 /// A flood shortens the period rather than fill the memory.
 const MOST: usize = 1 << 20;
+/// A large set misses the cache for every address. Put in this many at once, the waits overlap.
+const BATCH: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Acquaintances {
     /// Addresses are kept as secret hashes, a quarter of their size: a tracker knows a million.
     hasher: RandomState,
+    unfiled: Vec<u64>,
     recent: FxHashSet<u64>,
     older: FxHashSet<u64>,
     period_ends: Instant,
@@ -22,14 +25,18 @@ pub(super) struct Acquaintances {
 
 impl Acquaintances {
     pub fn add(&mut self, now: Instant, address: SocketAddr) {
-        if now >= self.period_ends || self.recent.len() == MOST {
+        let is_over = now >= self.period_ends || self.recent.len() + self.unfiled.len() >= MOST;
+        if is_over || self.unfiled.len() == BATCH {
+            self.unfiled.drain(..).for_each(|hash| _ = self.recent.insert(hash));
+        }
+        if is_over {
             (self.older, self.period_ends) = (std::mem::take(&mut self.recent), now + PERIOD);
         }
-        self.recent.insert(self.hasher.hash_one(address));
+        self.unfiled.push(self.hasher.hash_one(address));
     }
 
     pub fn contains(&self, address: SocketAddr) -> bool {
         let hash = self.hasher.hash_one(address);
-        self.recent.contains(&hash) || self.older.contains(&hash)
+        self.recent.contains(&hash) || self.older.contains(&hash) || self.unfiled.contains(&hash)
     }
 }

@@ -1,0 +1,209 @@
+//! A UDP socket that moves datagrams in batches.
+
+mod batch;
+mod bell;
+mod courier;
+
+use std::cell::Cell;
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use quinn_udp::{RecvMeta, UdpSocketState};
+use swarmcast_proto::Rate;
+use swarmcast_proto::link::Transmit;
+
+use self::batch::{Batch, FULL_BYTES, Port};
+use self::bell::Bell;
+use self::courier::{Courier, HELD_BYTES};
+use crate::Socket;
+
+/// Rides out a descheduled thread or a join storm. The kernel may grant less.
+const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// Buffers filled by one system call.
+const SLOTS: usize = 32;
+/// The kernel may merge a run of datagrams into one buffer. Pages never written cost no memory.
+const SLOT_BYTES: usize = 1 << 16;
+/// From this cap up, one slow core cannot both make the datagrams and send them.
+const TWO_THREADS: Rate = Rate::kbps(500_000);
+
+thread_local! {
+    // All of a thread's sockets use the same memory, which so stays in its cache.
+    static BATCH: Cell<Batch> = Cell::default();
+    static SLOT_MEMORY: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+/// The real network.
+pub struct Udp {
+    port: Arc<Port>,
+    /// An IPv6 socket carries IPv4 too, under mapped addresses that nobody else may see.
+    is_ipv6: bool,
+    bell: Arc<Bell>,
+    /// The last read filled every slot, so there is no call to wait.
+    maybe_readable: bool,
+    courier: Option<Courier>,
+}
+
+impl Udp {
+    /// Listens on `address`.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        // Some systems refuse a size that Linux would trim. Their default will do.
+        let _ = state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
+        let _ = state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
+        #[cfg(target_os = "linux")]
+        decline_packet_details(&socket);
+        Ok(Self {
+            port: Arc::new(Port { socket, state }),
+            is_ipv6: address.is_ipv6(),
+            bell: Arc::new(Bell::new()?),
+            maybe_readable: false,
+            courier: None,
+        })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.port.socket.local_addr()
+    }
+
+    /// Lets another thread cut a [`Socket::wait`] short.
+    pub fn waker(&self) -> Waker {
+        Arc::clone(&self.bell).into()
+    }
+
+    /// Sends from a second thread, if `cap` is high enough to need one. Returns the cap to keep
+    /// from now on: what that thread holds may leave a second late, so it is set aside.
+    pub fn prepare_for(&mut self, cap: Rate) -> io::Result<Rate> {
+        if cap < TWO_THREADS {
+            return Ok(cap);
+        }
+        self.courier = Some(Courier::start(Arc::clone(&self.port))?);
+        Ok(Rate::bytes_per_sec(cap.as_bytes_per_sec() - HELD_BYTES as u64))
+    }
+
+    /// Whether the last [`Socket::receive`] may have left datagrams behind.
+    pub fn may_have_more(&self) -> bool {
+        self.maybe_readable
+    }
+
+    fn flush(&self, batch: &mut Batch) {
+        match &self.courier {
+            _ if batch.ip_bytes() == 0 => {}
+            Some(courier) => courier.take(batch),
+            None => batch.send(&self.port),
+        }
+    }
+
+    fn receive_into(
+        &mut self,
+        slots: &mut [[u8; SLOT_BYTES]; SLOTS],
+        mut deliver: impl FnMut(SocketAddr, &mut [u8]),
+    ) -> io::Result<()> {
+        let mut buffers = slots.each_mut().map(|slot| IoSliceMut::new(slot));
+        let mut metas = [RecvMeta::default(); SLOTS];
+        let outcome = self.port.state.recv((&self.port.socket).into(), &mut buffers, &mut metas);
+        let filled = match outcome {
+            Ok(filled) => filled,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) if is_passing(&error) => {
+                self.maybe_readable = true;
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+        };
+        self.maybe_readable = filled >= SLOTS.min(quinn_udp::BATCH_SIZE);
+        for (meta, buffer) in metas.iter().zip(&mut buffers).take(filled) {
+            let mut from = meta.addr;
+            from.set_ip(from.ip().to_canonical());
+            for datagram in buffer[..meta.len].chunks_mut(meta.stride.max(1)) {
+                deliver(from, datagram);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `quinn-udp` asks for each datagram's destination and congestion mark. We read neither.
+#[cfg(target_os = "linux")]
+fn decline_packet_details(socket: &UdpSocket) {
+    use nix::sys::socket::{setsockopt, sockopt};
+    // Each family refuses some of these.
+    let _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &false);
+    let _ = setsockopt(socket, sockopt::IpRecvTos, &false);
+    let _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &false);
+    let _ = setsockopt(socket, sockopt::Ipv6RecvTClass, &false);
+}
+
+impl Socket for Udp {
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        if self.maybe_readable || timeout.is_zero() {
+            return Ok(());
+        }
+        self.bell.wait(&self.port.socket, timeout)
+    }
+
+    fn receive(&mut self, deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
+        let mut memory = SLOT_MEMORY.take();
+        if memory.is_empty() {
+            memory = vec![0; SLOTS * SLOT_BYTES];
+        }
+        let slots = memory.as_chunks_mut().0.try_into().expect("allocated as SLOTS slots");
+        let outcome = self.receive_into(slots, deliver);
+        SLOT_MEMORY.set(memory);
+        outcome
+    }
+
+    fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
+        let mut batch = BATCH.take();
+        for Transmit { to, datagram, .. } in datagrams {
+            let to = match to {
+                SocketAddr::V4(to) if self.is_ipv6 => (to.ip().to_ipv6_mapped(), to.port()).into(),
+                to => to,
+            };
+            batch.push(&self.port, to, datagram);
+            if batch.ip_bytes() >= FULL_BYTES {
+                self.flush(&mut batch);
+            }
+        }
+        self.flush(&mut batch);
+        BATCH.set(batch);
+    }
+}
+
+impl AsFd for Udp {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.port.socket.as_fd()
+    }
+}
+
+/// Errors that an ICMP message can cause, and so any stranger.
+fn is_passing(error: &io::Error) -> bool {
+    use ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, NetworkUnreachable};
+    matches!(
+        error.kind(),
+        ConnectionRefused | ConnectionReset | HostUnreachable | NetworkUnreachable
+    )
+}
+
+/// The address to bind for any port, on every interface, in the family of `remote`.
+pub fn any_port_like(remote: SocketAddr) -> SocketAddr {
+    match remote {
+        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, 0).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, 0).into(),
+    }
+}
+
+/// This host's own address on the route to `remote`. Nothing is sent to find it.
+pub fn local_ip_towards(remote: SocketAddr) -> io::Result<IpAddr> {
+    let probe = UdpSocket::bind(any_port_like(remote))?;
+    probe.connect(remote)?;
+    Ok(probe.local_addr()?.ip())
+}
+
+#[cfg(test)]
+mod tests;
