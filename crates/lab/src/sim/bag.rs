@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use bytemuck::{Pod, Zeroable};
 use swarmcast_proto::Instant;
 
-use super::prefetch;
+use crate::prefetch;
 
 const PAGE_BYTES: usize = 4096;
 const LABEL_LEN: usize = size_of::<Label>();

@@ -9,7 +9,6 @@ mod engine;
 mod lockstep;
 mod port;
 mod post;
-mod prefetch;
 mod program;
 mod progress;
 mod shard;

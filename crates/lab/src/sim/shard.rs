@@ -7,9 +7,9 @@ use swarmcast_proto::Instant;
 
 use super::bag::{Bag, Label, Place};
 use super::post::Calendar;
-use super::prefetch;
 use super::station::{Station, Surroundings};
 use super::windows::Windows;
+use crate::prefetch;
 use crate::world::Action;
 
 /// Sorts a host's packets into an order that does not depend on which threads carried them. One

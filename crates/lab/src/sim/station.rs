@@ -9,9 +9,9 @@ use swarmcast_proto::{Instant, Span};
 use super::bag::Label;
 use super::port::{Account, Port, WebRtc};
 use super::post::Outgoing;
-use super::prefetch;
 use super::program::{Cast, Launch, Outlet, Program};
 use super::trace::Reading;
+use crate::prefetch;
 use crate::world::{Action, Change, Dice, HostId, HostKind, Line, Purpose, World};
 
 /// What the 4 MiB that a node asks for holds, with the kernel's overhead for each datagram.

@@ -24,6 +24,7 @@ use viewer::ViewerProgram;
 
 use super::load::Usage;
 use super::message::{self, Brief, Deed, Entrance, Note, Order};
+use crate::prefetch;
 use crate::scenario::Scenario;
 use crate::world::{HostId, HostKind, World};
 
@@ -32,6 +33,9 @@ pub const COMMAND: &str = "stage";
 
 /// Running totals are handed in this often, which bounds what a kill can take with it.
 const SAMPLE_EVERY: Span = Span::millis(500);
+/// How long the notes of viewers that share a process may wait. No fault kills such a process, and
+/// each write wakes the conductor.
+const SHARED_NOTES_WAIT: Span = Span::millis(50);
 
 type Fallible<T = ()> = Result<T, Box<dyn Error>>;
 
@@ -76,7 +80,7 @@ struct Seat<'w> {
 impl<'w> Stage<'w> {
     fn run(&mut self, orders: &Receiver<Order>, told_to_leave: &AtomicBool) -> Fallible {
         let (clock, end) = (self.setting.clock, self.setting.world.scenario.end());
-        let mut next_sample = clock.now();
+        let (mut next_sample, mut next_flush) = (clock.now(), clock.now());
         while clock.now() < end && !told_to_leave.load(Ordering::Relaxed) {
             match orders.try_recv() {
                 Ok(order) => self.obey(order)?,
@@ -87,7 +91,10 @@ impl<'w> Stage<'w> {
                         next_sample = clock.now() + SAMPLE_EVERY;
                         self.sample();
                     }
-                    self.notes.flush()?;
+                    if self.seats.len() <= 1 || next_flush <= clock.now() {
+                        next_flush = clock.now() + SHARED_NOTES_WAIT;
+                        self.notes.flush()?;
+                    }
                     sleep(clock.until(due.min(next_sample).min(end)));
                 }
             }
@@ -103,14 +110,20 @@ impl<'w> Stage<'w> {
     /// Runs the programs that are due, and says when the next one is.
     fn poll(&mut self) -> Fallible<Instant> {
         let now = self.setting.clock.now();
-        let mut next = Instant::NEVER;
-        for seat in self.seats.values_mut() {
-            if seat.due <= now || seat.program.may_be_woken() {
-                seat.due = seat.program.poll(&mut self.notes)?;
+        let is_due = |seat: &&mut Seat| seat.due <= now || seat.program.may_be_woken();
+        let mut due = Vec::with_capacity(self.seats.len());
+        due.extend(self.seats.values_mut().filter(is_due));
+        for turn in 0..due.len() {
+            // A hundred viewers are more than the cache holds.
+            if let Some(Seat { program, .. }) = due.get(turn + 2) {
+                prefetch::for_reading(&**program, size_of_val(&**program));
             }
-            next = next.min(seat.due);
+            if let Some(next) = due.get_mut(turn + 1) {
+                next.program.socket().prefetch();
+            }
+            due[turn].due = due[turn].program.poll(&mut self.notes)?;
         }
-        Ok(next)
+        Ok(self.seats.values().map(|seat| seat.due).fold(Instant::NEVER, Instant::min))
     }
 
     fn sample(&mut self) {

@@ -4,6 +4,7 @@
 //! an envelope that says when it arrives. The receiver keeps it until then. So nothing stands in
 //! the middle, and what a node has sent still arrives after it is killed or frozen.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
@@ -15,6 +16,7 @@ use swarmcast_node::{Socket, Udp};
 use swarmcast_proto::link::Transmit;
 use swarmcast_proto::{Instant, Span, UDP_OVERHEAD};
 
+use crate::prefetch;
 use crate::run::lab_clock::LabClock;
 use crate::run::machines::READ_GAP;
 use crate::run::message::{Entrance, Reading};
@@ -25,6 +27,14 @@ use crate::world::{Flight, HostId, HostKind, Line, World};
 const LONGEST_GAP: Span = Span::millis(20);
 /// Bounds one reading of the real socket, so that a flood cannot starve the node's timers.
 const MOST_BATCHES: usize = 1024;
+
+/// Parcels end to end, and for each its next hop and where it lies.
+type Sack = (Vec<u8>, Vec<(SocketAddr, Range<usize>)>);
+
+thread_local! {
+    /// A thread's sockets share one, which so stays in its cache.
+    static SACK: Cell<Sack> = Cell::default();
+}
 
 /// A packet on its way. They sort by arrival.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -55,8 +65,6 @@ pub struct EmulatedSocket<'w> {
     flying: BinaryHeap<Reverse<Parcel>>,
     /// Packets that have a place on the downlink, and the times at which they come off it.
     landing: VecDeque<(Instant, Parcel)>,
-    wrapped: Vec<u8>,
-    bounds: Vec<(SocketAddr, Range<usize>)>,
     last_burst: Option<(Instant, u32)>,
     reading: Reading,
 }
@@ -90,8 +98,6 @@ impl<'w> EmulatedSocket<'w> {
             next_read: clock.now(),
             flying: BinaryHeap::new(),
             landing: VecDeque::new(),
-            wrapped: Vec::new(),
-            bounds: Vec::new(),
             last_burst: None,
             reading: Reading::blank(host, clock.now()),
         })
@@ -104,6 +110,13 @@ impl<'w> EmulatedSocket<'w> {
     /// When, on the lab's clock, [`Socket::receive`] next has work to do.
     pub fn next_due(&self) -> Instant {
         self.landing.front().map_or(self.next_read, |(lands, _)| self.next_read.min(*lands))
+    }
+
+    /// Starts fetching the next packet from memory, where it has lain since it was read.
+    pub fn prefetch(&self) {
+        if let Some((_, Parcel { datagram, .. })) = self.landing.front() {
+            prefetch::for_reading(datagram.as_ptr(), datagram.len());
+        }
     }
 
     /// When the node last sent, and how many IP bytes, if it has since the last call.
@@ -121,9 +134,8 @@ impl<'w> EmulatedSocket<'w> {
     /// can be read in batches, and the order of arrival is settled that far ahead.
     fn read(&mut self, now: Instant) -> io::Result<()> {
         for _ in 0..MOST_BATCHES {
-            let before = self.flying.len();
             self.udp.receive(|_, bytes| self.flying.extend(Parcel::unwrap(bytes).map(Reverse)))?;
-            if self.flying.len() == before {
+            if !self.udp.may_have_more() {
                 break;
             }
         }
@@ -161,6 +173,7 @@ impl Socket for EmulatedSocket<'_> {
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
         let now = self.clock.now();
         let (uploaded, mut burst) = (self.line.uploaded(), 0);
+        let (mut wrapped, mut bounds) = SACK.take();
         for transmit in datagrams {
             burst += transmit.ip_len() as u32;
             let sent = self.line.send(self.world, now, transmit.to, transmit.ip_len());
@@ -168,15 +181,15 @@ impl Socket for EmulatedSocket<'_> {
                 self.reading.traffic.waited(wait);
             }
             if let Some(flight) = sent.flight {
-                let start = self.wrapped.len();
-                parcel::wrap(&flight, transmit.datagram, &mut self.wrapped);
-                self.bounds.push((self.route.next_hop(flight.to), start..self.wrapped.len()));
+                let start = wrapped.len();
+                parcel::wrap(&flight, transmit.datagram, &mut wrapped);
+                bounds.push((self.route.next_hop(flight.to), start..wrapped.len()));
             }
         }
-        let wrapped = &self.wrapped;
-        let parcels = self.bounds.drain(..);
+        let parcels = bounds.drain(..);
         self.udp.send(parcels.map(|(to, at)| Transmit::new(to, &wrapped[at])));
-        self.wrapped.clear();
+        wrapped.clear();
+        SACK.set((wrapped, bounds));
         self.reading.uploaded += self.line.uploaded() - uploaded;
         if self.host() != HostId::ORIGIN {
             self.reading.traffic.sent(burst.into());

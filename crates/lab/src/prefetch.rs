@@ -1,6 +1,5 @@
-//! Asks for memory ahead of its use. A big swarm is far larger than any cache, so a simulation
-//! spends most of its time waiting for memory. These are hints: they read nothing, and any address
-//! will do.
+//! Asks for memory ahead of its use. A big swarm is far larger than any cache, so a run spends
+//! much of its time waiting for memory. These are hints: they read nothing, and any address will do.
 
 use branches::{prefetch_read_data, prefetch_write_data};
 
