@@ -65,10 +65,11 @@ pub fn verify(window: &mut Window, generation: Generation) {
     window.add_generation(generation);
 }
 
-/// Keeps what is sent on links, and delivers nothing.
+/// Keeps what is sent, and delivers nothing.
 #[derive(Default)]
 pub struct Notepad {
     pub messages: Vec<(LinkId, Vec<u8>)>,
+    pub postcards: Vec<wire::Postcard>,
     pub closed: Vec<LinkId>,
     sent: u64,
     dials: u16,
@@ -103,5 +104,7 @@ impl Net for Notepad {
         self.messages.push((link, message.to_vec()));
     }
 
-    fn post(&mut self, _: SocketAddr, _: &[u8]) {}
+    fn post(&mut self, _: SocketAddr, postcard: &[u8]) {
+        self.postcards.extend(wire::Postcard::parse(postcard));
+    }
 }

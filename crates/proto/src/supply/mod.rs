@@ -359,6 +359,13 @@ impl Supply {
         self.outflow.pump(now, &mut self.children, stock, net);
     }
 
+    /// Sends a control message to every child.
+    pub fn tell_all(&mut self, now: Instant, body: &DownBody, net: &mut impl Net) {
+        for link in self.children.select(|child| now < child.quiet_at) {
+            self.say(now, link, body.clone(), net);
+        }
+    }
+
     /// Sends a control message to a child, unpaced.
     pub fn say(&mut self, now: Instant, link: LinkId, body: DownBody, net: &mut impl Net) {
         if let Some(status) = self.outflow.status_for(now, link, &mut self.children) {

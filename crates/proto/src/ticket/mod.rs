@@ -17,7 +17,7 @@ pub(crate) use self::gate::Gate;
 pub use self::jwt::{Claims, MalformedTicket, Ticket};
 pub(crate) use self::wallet::Wallet;
 use crate::wire::{Challenge, Denial, Pass, Shown};
-use crate::{Fidelity, Instant, StreamKey};
+use crate::{Fidelity, Instant, LinkKey, StreamKey};
 
 /// The Ed25519 public key of someone who sells tickets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +30,18 @@ pub struct TicketPolicy {
     pub required: bool,
     /// Whose viewers' tickets are good, besides those signed with the origin's own key.
     pub issuers: Vec<IssuerKey>,
+}
+
+/// Whether `shown` proves that the node with this link `key` is a relay. A viewer of a free stream
+/// has no calendar, so one whose ticket has run out can still pass for a relay.
+pub(crate) fn proves_relay(
+    shown: &Shown,
+    key: LinkKey,
+    stream: StreamKey,
+    fidelity: Fidelity,
+) -> bool {
+    let inspector = Inspector { stream, fidelity, calendar: (0, Instant::ZERO) };
+    shown.pass.relay && inspector.inspect(Instant::ZERO, shown, Challenge::Relay(key)).is_ok()
 }
 
 /// Judges passes, by a calendar that was set once and runs on with the monotonic clock.

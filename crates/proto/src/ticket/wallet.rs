@@ -2,7 +2,10 @@
 
 use super::{Door, Inspector, Ticket};
 use crate::wire::{Challenge, Pass, Redemption, Shown};
-use crate::{Fidelity, Instant, LinkKey, SigningKey, StreamKey};
+use crate::{Fidelity, Instant, LinkKey, SigningKey, Span, StreamKey};
+
+/// How often a relay tells its children what it is.
+const RELAY_PROOF_INTERVAL: Span = Span::secs(1);
 
 pub(crate) struct Wallet {
     ticket: Ticket,
@@ -10,12 +13,14 @@ pub(crate) struct Wallet {
     pass: Option<Pass>,
     /// Its calendar is set by the pass, so the viewer's own wall clock plays no part.
     inspector: Inspector,
+    next_relay_proof: Instant,
 }
 
 impl Wallet {
     pub fn new(ticket: Ticket, stream: StreamKey, fidelity: Fidelity, secret: &[u8; 32]) -> Self {
         let inspector = Inspector { stream, fidelity, calendar: (0, Instant::ZERO) };
-        Self { ticket, key: SigningKey::from_bytes(secret), pass: None, inspector }
+        let key = SigningKey::from_bytes(secret);
+        Self { ticket, key, pass: None, inspector, next_relay_proof: Instant::LONG_AGO }
     }
 
     /// What to send to the origin, until it has sent a pass.
@@ -64,6 +69,13 @@ impl Wallet {
             .pass
             .filter(|pass| if pass.paid { !has_spoken } else { pass.relay && is_origin })?;
         Some(self.show(pass, Challenge::Supplier(key)))
+    }
+
+    /// The pass, for all our children, if we are a relay with this link `key` and it is time to.
+    pub fn show_children(&mut self, now: Instant, key: LinkKey) -> Option<Box<Shown>> {
+        let pass = self.pass.filter(|pass| pass.relay && now >= self.next_relay_proof)?;
+        self.next_relay_proof = now + RELAY_PROOF_INTERVAL;
+        Some(self.show(pass, Challenge::Relay(key)))
     }
 
     fn show(&self, pass: Pass, challenge: Challenge) -> Box<Shown> {

@@ -170,7 +170,7 @@ impl Desk {
     pub fn on_ask(&mut self, call: &Call, count: usize, spent: f64) -> (Answer, Vec<Entry>) {
         self.note(call);
         self.answered += 1;
-        let verdict = if call.is_relay() || self.pool.contains(call.from) {
+        let verdict = if call.is_relay() || self.pool.has_place_for(call.from, &call.caller) {
             Verdict::Admitted
         } else {
             self.admission.judge(&call.caller, self.pool.census())

@@ -165,12 +165,19 @@ impl Pool {
         likely.find(|&id| self.entries[id as usize].contact.address == address)
     }
 
+    /// Whether `caller` has a place. One that is shed changes its token, and so gives up its place
+    /// even if another tracker shed it.
+    pub fn has_place_for(&self, address: SocketAddr, caller: &Caller) -> bool {
+        self.find(address).is_some_and(|id| self.entries[id as usize].token == caller.token)
+    }
+
     /// Counts a viewer from the moment that it is admitted.
     pub fn reserve(&mut self, now: Instant, address: SocketAddr, caller: &Caller) {
-        if !self.contains(address) {
+        if !self.has_place_for(address, caller) {
+            self.remove(address);
             self.insert(Entry {
                 contact: Contact { address, key: LinkKey([0; 32]) },
-                token: 0,
+                token: caller.token,
                 nat: caller.nat,
                 print: self.index.print(address),
                 band: 0,

@@ -90,6 +90,16 @@ fn a_viewer_that_misses_its_advert_is_not_handed_out_and_is_then_forgotten() {
 }
 
 #[test]
+fn a_place_is_kept_only_for_the_token_that_it_was_given_to() {
+    let (mut pool, after_shedding) = (pool_of(|_| (member(), 0)), Caller { token: 8, ..member() });
+    assert!(pool.has_place_for(address(7), &Caller { token: 7, ..member() }));
+    assert!(!pool.has_place_for(address(7), &after_shedding));
+    pool.reserve(at(0), address(7), &after_shedding);
+    assert!(pool.has_place_for(address(7), &after_shedding));
+    assert_eq!((pool.census().viewers, pool.census().expected), (99, 1));
+}
+
+#[test]
 fn the_census_and_the_shelves_stay_true_through_any_comings_and_goings() {
     let (mut pool, mut rng) = (Pool::of_viewers(), rng());
     // Each present viewer's uplink, and whether it has advertised.
@@ -99,7 +109,7 @@ fn the_census_and_the_shelves_stay_true_through_any_comings_and_goings() {
         let caller = Caller { strength: Some(strength), distance: rng.random(), ..member() };
         match rng.random_range(0..3) {
             0 => {
-                pool.reserve(at(0), address(host), &caller);
+                pool.reserve(at(0), address(host), &Caller { token: host.into(), ..caller });
                 truth.entry(host).or_insert((strength, false));
             }
             1 => {

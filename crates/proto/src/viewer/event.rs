@@ -117,6 +117,8 @@ pub struct ViewerStats {
     pub recoded: u64,
     /// Neighbours that it receives from.
     pub suppliers: usize,
+    /// How many of its suppliers it knows to be the broadcaster's relays.
+    pub relays: usize,
     /// Neighbours that it sends to.
     pub children: usize,
     /// What it believes its uplink can carry.

@@ -17,7 +17,8 @@ use super::receiver::{Outcome, Receiver};
 use super::screen::Screen;
 use super::suppliers::slots;
 use super::upload::Upload;
-use crate::wire::{Coded, Farewell, Postcard, Report, ShortSeq, SignedTime, Status, Up};
+use crate::ticket::proves_relay;
+use crate::wire::{Coded, Farewell, Postcard, Report, ShortSeq, Shown, SignedTime, Status, Up};
 use crate::{Fidelity, GenerationId, Instant, Lanes, Manifest, Net, Span, StreamKey};
 
 /// A manifest from before we tuned in, and this much older than the newest, is no news to children.
@@ -102,6 +103,22 @@ impl Flow {
     fn shun(&mut self, slot: usize, mesh: &mut Mesh, net: &mut impl Net) {
         self.events.extend(mesh.suppliers.get(slot).map(|it| Event::Shunned(net.address(it.link))));
         mesh.suppliers.dismiss(slot, Farewell::Shunned, Instant::NEVER, net);
+    }
+
+    /// A supplier says that it is a relay. It is not given a second chance to waste our time.
+    #[cold]
+    pub fn on_relay_proof(
+        &mut self,
+        slot: usize,
+        shown: &Shown,
+        mesh: &mut Mesh,
+        net: &mut impl Net,
+    ) {
+        let Some(supplier) = mesh.suppliers.get_mut(slot).filter(|it| !it.is_relay) else { return };
+        supplier.is_relay = proves_relay(shown, supplier.contact.key, self.stream, self.fidelity);
+        if !supplier.is_relay {
+            self.shun(slot, mesh, net);
+        }
     }
 
     /// Takes in the head of a supplier's message. Returns whether it speaks of our epoch.

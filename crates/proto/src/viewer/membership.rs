@@ -244,6 +244,8 @@ impl Membership {
             Verdict::Shed if self.admitted => {
                 (self.admitted, self.shed, self.since, self.next_ask) =
                     (false, true, now, now + again_in);
+                // Answers still on their way, and places still held, belong to the old tokens.
+                self.lines.iter_mut().for_each(|line| line.token = line.token.wrapping_add(1));
                 Some(State::Refused(Refusal::Shed))
             }
             Verdict::Queued(_) | Verdict::Full if !self.admitted => {

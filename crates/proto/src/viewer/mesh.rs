@@ -136,7 +136,8 @@ impl Mesh {
         if self.membership.is_admitted() || self.suppliers.iter().count() < 2 {
             self.dial(now, &answer.suppliers, Answer::MAX_SUPPLIERS, net);
         }
-        for relay in answer.suppliers.iter().take(answer.relays.into()) {
+        let relays = if from == self.origin { answer.relays } else { 0 };
+        for relay in answer.suppliers.iter().take(relays.into()) {
             self.suppliers.iter_mut().for_each(|(_, it)| it.is_relay |= it.contact == *relay);
         }
     }

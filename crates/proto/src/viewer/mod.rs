@@ -103,6 +103,7 @@ impl Viewer {
             forwarded: supply.outflow.forwarded,
             recoded: supply.outflow.recoded,
             suppliers: self.mesh.suppliers.select(|it| it.linked).count_ones() as usize,
+            relays: self.mesh.suppliers.select(|it| it.is_relay).count_ones() as usize,
             children: supply.children(),
             uplink: self.flow.upload.estimate(),
             lanes_in: self.mesh.suppliers.granted(),
@@ -180,6 +181,7 @@ impl Viewer {
         let (flow, mesh) = (&mut self.flow, &mut self.mesh);
         match down.body {
             DownBody::Bare => {}
+            DownBody::Relay(shown) => flow.on_relay_proof(slot, &shown, mesh, net),
             DownBody::Coded(coded) => flow.on_coded(now, slot, &coded, same_epoch, mesh, net),
             DownBody::Digest(seq, digest) => flow.on_digest(now, slot, seq, &digest, mesh, net),
             DownBody::Manifests(manifests) => flow.on_manifests(now, slot, manifests, mesh, net),
@@ -250,6 +252,10 @@ impl Viewer {
         self.next_upkeep = now + UPKEEP;
         if self.mesh.membership.wallet.as_ref().is_some_and(|wallet| wallet.has_expired(now)) {
             self.on_denied(now, self.mesh.origin(), Denial::Expired, net);
+        }
+        let wallet = self.mesh.membership.wallet.as_mut();
+        if let Some(shown) = wallet.and_then(|wallet| wallet.show_children(now, net.key())) {
+            self.flow.upload.supply.tell_all(now, &DownBody::Relay(shown), net);
         }
         self.mesh.upkeep(now, self.flow.receiver.window.bitrate(), net);
         self.mesh.seek_news(now, &self.flow.receiver.window, net);

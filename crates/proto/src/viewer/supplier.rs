@@ -10,7 +10,7 @@ pub(super) struct Supplier {
     pub link: LinkId,
     pub contact: Contact,
     pub is_origin: bool,
-    /// A tracker has named it as one of the broadcaster's relays.
+    /// The origin has named it as one of the broadcaster's relays, or it has proved to be one.
     pub is_relay: bool,
     /// The dial has gone through.
     pub linked: bool,

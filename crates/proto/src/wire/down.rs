@@ -4,6 +4,7 @@ use swarmcast_codec::Digest;
 
 use super::bytes::{Message, Reader, bit};
 use super::fields::{Farewell, Have, Nat, ShortSeq, Stamp, read_contact, write_contact};
+use super::pass::Shown;
 use crate::generation::blocks_for;
 use crate::{Contact, Manifest};
 
@@ -78,6 +79,8 @@ pub struct Timing {
 pub enum DownBody<'a> {
     /// Nothing.
     Bare,
+    /// The supplier is one of the broadcaster's relays, and here is its pass.
+    Relay(Box<Shown>),
     /// Stream data.
     Coded(Coded<'a>),
     /// At most [`Down::MAX_MANIFESTS`] manifests.
@@ -139,6 +142,7 @@ impl<'a> Down<'a> {
             lag: from.u8()?,
         };
         let body = match flags & 15 {
+            BARE if bit(flags, 4) => DownBody::Relay(Shown::read(from)?),
             BARE => DownBody::Bare,
             CODED => {
                 let label = Label {
@@ -174,6 +178,7 @@ impl<'a> Down<'a> {
         let (status, to) = (&self.status, &mut message);
         match &self.body {
             DownBody::Bare => _ = status.write(BARE, to),
+            DownBody::Relay(shown) => _ = shown.write(status.write(BARE | 1 << 4, to)),
             DownBody::Coded(coded) => {
                 status.write_coded(&coded.label, to).bytes(coded.coefficients).bytes(coded.payload);
             }

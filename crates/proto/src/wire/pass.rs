@@ -38,13 +38,15 @@ pub struct Shown {
     pub proof: Signature,
 }
 
-/// Names whom a pass is shown to, so that they cannot show it on.
+/// Names whom a pass is shown to, or by, so that they cannot show it on.
 #[derive(Clone, Copy, Debug)]
 pub enum Challenge {
     /// The tracker that gave the holder's address this cookie.
     Tracker(u64),
     /// The supplier with this key.
     Supplier(LinkKey),
+    /// Anyone, by the relay that has this key. It holds only on a link to that key.
+    Relay(LinkKey),
 }
 
 /// What is wrong with a viewer's ticket. Each message says what to do.
@@ -123,6 +125,7 @@ impl Challenge {
         match self {
             Self::Tracker(cookie) => to.bytes(b"swarmcast shown to tracker").uint::<8>(cookie),
             Self::Supplier(key) => to.bytes(b"swarmcast shown to supplier").bytes(&key.0),
+            Self::Relay(key) => to.bytes(b"swarmcast shown by relay").bytes(&key.0),
         };
         to
     }

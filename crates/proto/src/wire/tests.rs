@@ -125,6 +125,7 @@ prop_compose! {
 fn control() -> impl Strategy<Value = DownBody<'static>> {
     prop_oneof![
         Just(DownBody::Bare),
+        shown().prop_map(DownBody::Relay),
         vec(manifest(), 0..=Down::MAX_MANIFESTS).prop_map(DownBody::Manifests),
         any::<u8>().prop_map(DownBody::Declined),
         any::<(u8, u32, u32)>().prop_map(|(train, gap_us, error_us)| DownBody::Measured(Timing {

@@ -135,6 +135,17 @@ fn a_tracker_cannot_shed_viewers_who_can_see_that_there_is_upload_to_spare() {
     swarm.assert_undisturbed();
 }
 
+#[test]
+fn a_separate_tracker_cannot_pass_viewers_off_as_relays() {
+    let mut swarm = Swarm::playing(0);
+    corrupt_tracker(&mut swarm, |real, answer| {
+        let lie = Postcard::Answer(Answer { relays: 15, ..answer });
+        vec![Datagram::post(real.from, real.to, &lie)]
+    });
+    swarm.gather(8);
+    assert!(swarm.audience.iter().all(|&viewer| swarm.stats(viewer).relays == 0));
+}
+
 fn answer_is_routine(datagram: &Datagram) -> bool {
     matches!(datagram.postcard(), Some(Postcard::Answer(Answer { verdict: Verdict::Noted, .. })))
 }

@@ -178,3 +178,48 @@ fn relays_in_one_address_range_all_get_a_seat_at_a_full_origin_and_viewers_ticke
     assert_eq!(relays.iter().filter(|relay| fed.contains(relay)).count(), 6);
     swarm.assert_undisturbed();
 }
+
+/// A relay and six viewers, who are never told by a tracker what it is.
+fn swarm_with_unannounced_relay() -> (Swarm, SocketAddr) {
+    let mut swarm = Swarm::playing(0);
+    swarm.meddler = Some(Box::new(|datagram| match datagram.postcard() {
+        Some(Postcard::Answer(answer)) => {
+            let answer = Postcard::Answer(Answer { relays: 0, ..answer });
+            vec![Datagram::post(datagram.from, datagram.to, &answer)]
+        }
+        _ => vec![datagram],
+    }));
+    swarm.ticket = ticket(0, 3_600, true);
+    let relay = swarm.join();
+    swarm.ticket = None;
+    swarm.gather(6);
+    (swarm, relay)
+}
+
+#[test]
+fn a_relay_proves_itself_to_its_children() {
+    let (swarm, relay) = swarm_with_unannounced_relay();
+    let believers: usize = swarm.audience.iter().map(|&it| swarm.stats(it).relays).sum();
+    assert!(believers > 0 && believers <= swarm.stats(relay).children);
+}
+
+#[test]
+fn a_viewer_that_shows_a_relays_proof_as_its_own_is_shunned() {
+    let (mut swarm, relay) = swarm_with_unannounced_relay();
+    let (sender, overheard) = std::sync::mpsc::channel();
+    swarm.audience.retain(|&it| it != relay);
+    swarm.tamper_with(relay, move |down| {
+        if let DownBody::Relay(shown) = &down.body {
+            let _ = sender.send(shown.clone());
+        }
+        vec![down.write().to_vec()]
+    });
+    swarm.run(Span::secs(2));
+    let stolen = overheard.try_recv().unwrap();
+    let liar = swarm.corrupt(move |down| {
+        vec![Down { body: DownBody::Relay(stolen.clone()), ..down }.write().to_vec()]
+    });
+    swarm.run(Span::secs(2));
+    let mut events = swarm.hosts.values().flat_map(|host| &host.events);
+    assert!(events.any(|(_, event)| *event == Event::Shunned(liar)));
+}

@@ -161,16 +161,25 @@ impl Swarm {
     }
 
     /// Makes a liar of the viewer with the most children: `lie` rewrites all that it tells them.
-    pub fn corrupt(&mut self, mut lie: impl FnMut(Down) -> Vec<Vec<u8>> + 'static) -> SocketAddr {
+    pub fn corrupt(&mut self, lie: impl FnMut(Down) -> Vec<Vec<u8>> + 'static) -> SocketAddr {
         let liar = *self.audience.iter().max_by_key(|&&it| self.stats(it).children).unwrap();
         assert!(self.stats(liar).children > 0);
         self.audience.retain(|&it| it != liar);
         self.promises.liars.push(liar);
-        let Program::Viewer(node) = &mut self.host(liar).program else { unreachable!() };
+        self.tamper_with(liar, lie);
+        liar
+    }
+
+    /// Has `lie` rewrite all that a viewer tells its children.
+    pub fn tamper_with(
+        &mut self,
+        viewer: SocketAddr,
+        mut lie: impl FnMut(Down) -> Vec<Vec<u8>> + 'static,
+    ) {
+        let Program::Viewer(node) = &mut self.host(viewer).program else { unreachable!() };
         node.role_mut().rewrite = Some(Box::new(move |message| {
             Down::parse(message).map_or_else(|| vec![message.to_vec()], &mut lie)
         }));
-        liar
     }
 
     /// See [`Squatter`].
