@@ -60,9 +60,11 @@ fn players_that_arrive_over_http_in_mid_stream_start_at_a_keyframe_and_see_the_e
         let mut bytes = Vec::new();
         body.read_to_end(&mut bytes).map(|_| bytes).unwrap()
     });
-    let mut ffmpeg = Command::new("ffmpeg");
+    let (mut ffmpeg, progress) = (Command::new("ffmpeg"), rig.path("progress"));
+    ffmpeg.arg("-progress").arg(&progress);
     ffmpeg.args(["-v", "error", "-xerror", "-i", &viewers[0].url(), "-f", "null", "-"]);
     let mut player = Process::spawn(ffmpeg.env_remove("http_proxy").stdin(Stdio::null()));
+    wait_until("ffmpeg plays", || progress.metadata().is_ok_and(|file| file.len() > 0));
     watch_on(&viewers, 40);
     let tape = encoder.finish();
 

@@ -136,6 +136,7 @@ fn what_lay_in_the_pipe_before_the_origin_started_is_recorded_but_not_played() {
     for viewer in &mut viewers {
         viewer.process.succeeds();
         viewer.assert_kept_its_promises(&viewer.output(), &tape);
+        // The encoder begins with the same bytes, so only their numbers tell the stale ones apart.
         assert!(viewer.played()[0].generation > *rig.logged().keys().nth(1).unwrap());
     }
 }

@@ -1,6 +1,8 @@
 //! ffmpeg, as the source of live video and as its judge.
 
+use std::fs::{self, File};
 use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -26,6 +28,22 @@ pub fn clip(seconds: u32) -> Vec<u8> {
     let output = ffmpeg(&format!("{PICTURE} {SOUND} -t {seconds} {ENCODING}")).output().unwrap();
     let first_table = output.stdout.chunks(188).position(|packet| packet[1..3] == [0x40, 0]);
     output.stdout[first_table.unwrap() * 188..].to_vec()
+}
+
+/// Five minutes of the same, made once for all tests. Encoding it live would change its bitrate on
+/// a busy machine, where ffmpeg falls behind and then catches up at twice the speed or more.
+fn programme() -> PathBuf {
+    let recipe = format!("{PICTURE} {SOUND} -t 300 {ENCODING}");
+    let name = format!("programme-{:.8}.ts", blake3::hash(recipe.as_bytes()).to_hex());
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    let lock = File::create(path.with_extension("lock")).unwrap();
+    lock.lock().unwrap();
+    if !path.exists() {
+        let draft = path.with_extension("draft");
+        assert!(ffmpeg(&recipe).stdout(File::create(&draft).unwrap()).status().unwrap().success());
+        fs::rename(draft, &path).unwrap();
+    }
+    path
 }
 
 /// Both picture and sound must be there, and decode without a complaint.
@@ -54,7 +72,8 @@ pub struct Tape {
 
 impl Encoder {
     pub fn start(origin: &mut Process) -> Self {
-        let mut command = ffmpeg(&format!("-re {PICTURE} -re {SOUND} -t 600 {ENCODING}"));
+        let mut command = ffmpeg("-re -i");
+        command.arg(programme()).args("-c copy -f mpegts -".split(' '));
         let mut ffmpeg = Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()));
         let mut stream = ffmpeg.child.stdout.take().unwrap();
         let origin = Arc::new(Mutex::new(origin.child.stdin.take()));
@@ -63,9 +82,9 @@ impl Encoder {
             let (mut tape, mut buffer) = (Tape::default(), vec![0; 1 << 16]);
             while let len @ 1.. = stream.read(&mut buffer).unwrap() {
                 let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+                let _ = listener.lock().unwrap().as_mut().unwrap().write_all(&buffer[..len]);
                 tape.bytes.extend(&buffer[..len]);
                 tape.lengths_at_ms.push((tape.bytes.len(), now_ms));
-                let _ = listener.lock().unwrap().as_mut().unwrap().write_all(&buffer[..len]);
             }
             tape
         });

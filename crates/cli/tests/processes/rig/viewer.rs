@@ -24,6 +24,8 @@ pub struct Event {
     pub hash: Option<String>,
     pub bytes: Option<usize>,
     pub keyframe: Option<bool>,
+    #[expect(dead_code, reason = "it is printed when a play is late")]
+    delay_ms: Option<u64>,
     pub unix_ms: u64,
     pub reason: Option<String>,
 }
@@ -99,8 +101,9 @@ impl Viewer {
         for event in played {
             let bytes = output.split_off(..event.bytes.unwrap()).expect("output is missing");
             assert_eq!(Some(blake3::hash(bytes).to_string()), event.hash);
-            let late = !bytes.is_empty() && event.unix_ms > tape.made_at_ms(bytes) + 8_000;
-            assert!(!late, "played late: {event:?}");
+            let made_ms = if bytes.is_empty() { event.unix_ms } else { tape.made_at_ms(bytes) };
+            let age_ms = event.unix_ms.saturating_sub(made_ms);
+            assert!(age_ms <= 8_000, "played {age_ms} ms after it was made: {event:?}");
         }
         assert_eq!(output.len(), 0, "output that no event accounts for");
     }
