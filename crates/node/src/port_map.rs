@@ -17,8 +17,10 @@ use tokio::runtime::{self, Runtime};
 
 /// Short, so that a viewer that crashes does not leave its port open for long.
 const LEASE_SECONDS: u32 = 600;
-/// Also how soon a router that has restarted, or said no, is asked again.
+/// Also how soon a router that has restarted, or keeps saying no, is asked again.
 const RENEW_AFTER: Duration = Duration::from_secs(120);
+/// A first request may have been lost, or have found the router busy. Each retry waits twice as long.
+const FIRST_RETRY_AFTER: Duration = Duration::from_secs(2);
 const PCP_PATIENCE: TimeoutConfig = TimeoutConfig {
     initial_timeout: Duration::from_millis(250),
     max_retries: 1,
@@ -86,7 +88,7 @@ impl Router {
     }
 
     fn keep_forwarding(&self, changed: &Sender<Option<Forward>>, dropped: &Receiver<()>) {
-        let (mut lease, mut told) = (None, None);
+        let (mut lease, mut told, mut retry_after) = (None, None, FIRST_RETRY_AFTER);
         loop {
             lease = (lease.and_then(|lease| self.renew(lease)))
                 .or_else(|| self.ask_by_pcp())
@@ -95,7 +97,9 @@ impl Router {
             if std::mem::replace(&mut told, forward) != forward {
                 let _ = changed.send(forward);
             }
-            if dropped.recv_timeout(RENEW_AFTER) != Err(RecvTimeoutError::Timeout) {
+            let pause = if forward.is_some() { RENEW_AFTER } else { retry_after };
+            retry_after = (retry_after * 2).min(RENEW_AFTER);
+            if dropped.recv_timeout(pause) != Err(RecvTimeoutError::Timeout) {
                 break;
             }
         }

@@ -4,7 +4,7 @@ mod broadcast;
 mod dashboard;
 mod input;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail};
@@ -27,6 +27,8 @@ Examples:
 
 The broadcast ends when a file or pipe does; an encoder may leave and come back.
 After a signal or a crash, viewers wait for a restart.";
+
+const MOST_UNFIT_PORTS: usize = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -130,7 +132,21 @@ fn listen(args: &Args) -> Result<Udp> {
         Udp::bind(SocketAddr::new(args.listen.ip(), port)).ok()
     };
     let reclaimed = if args.listen.port() == 0 { reclaim() } else { None };
-    reclaimed.map_or_else(|| address::listen(args.listen), Ok)
+    reclaimed.map_or_else(|| listen_beside_tcp(args.listen), Ok)
+}
+
+/// Browsers need the same port number for TCP, so given the choice it takes one that is free there.
+fn listen_beside_tcp(address: SocketAddr) -> Result<Udp> {
+    // These are held, so that none is offered twice.
+    let mut unfit = Vec::new();
+    loop {
+        let socket = address::listen(address)?;
+        let has_choice = address.port() == 0 && unfit.len() < MOST_UNFIT_PORTS;
+        if !has_choice || TcpListener::bind(socket.local_addr()?).is_ok() {
+            return Ok(socket);
+        }
+        unfit.push(socket);
+    }
 }
 
 fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<WatchLink> {

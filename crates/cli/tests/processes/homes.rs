@@ -1,6 +1,7 @@
 //! Viewers behind real routers, on real slow and lossy links, in network namespaces.
 
 use std::fs;
+use std::net::TcpListener;
 use std::process::Stdio;
 
 use rustix::process::Signal;
@@ -108,6 +109,30 @@ fn a_port_from_the_router_makes_a_viewer_open_even_to_one_behind_a_strict_nat() 
             viewer.process.succeeds();
             wait_until("the port has been given back", || !is_forwarding());
         }
+    });
+}
+
+#[test]
+fn a_router_that_missed_the_first_request_for_a_port_is_soon_asked_again() {
+    Internet::run(0, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("20mbit"));
+        let home = internet.home("10mbit", "masquerade");
+        let _origin = origin_on(&server, &rig, "--cap 6Mbit");
+        let viewer = home.computer.viewer(&rig.link(), "");
+        viewer.process.wait_to_say("port closed");
+        let _daemon = offer_ports(&home, &rig, "PCP");
+        viewer.process.wait_to_say("here, by ");
+    });
+}
+
+#[test]
+fn an_origin_that_may_take_any_port_takes_one_that_browsers_can_use_too() {
+    Internet::run(0, |_| {
+        fs::write("/proc/sys/net/ipv4/ip_local_port_range", "40000 40015").unwrap();
+        let take = |port| TcpListener::bind(("0.0.0.0", port)).unwrap();
+        let (rig, _taken) = (Rig::new(), (40_001..=40_015).map(take).collect::<Vec<_>>());
+        let _origin = rig.origin("--listen 0.0.0.0:0 --advertise 11.0.0.1 --cap 1Mbit");
+        assert_eq!(rig.address(), "11.0.0.1:40000");
     });
 }
 
