@@ -136,8 +136,11 @@ pub const HEADROOM: Span = Span::millis(350);
 pub const HEAD_START: Span = Span::millis(1_500);
 /// ...less this much when suppliers are scarce, since fetching the past then slows everyone's join.
 pub const SCARCITY: Span = Span::millis(2_000);
-/// Nothing is played closer than this to the limit, to allow for the driver and the origin's input.
-pub const DEADLINE_MARGIN: Span = Span::millis(250);
+/// No write to a player begins in this last share of the greatest delay: half a second of eight.
+/// A busy machine can hold a write up once it has been decided on. See `journal/23-late-plays.md`.
+pub const WRITE_SLACK: f64 = 1.0 / 16.0;
+/// The least time that a driver is given to begin that write.
+pub const HANDOVER: Span = Span::millis(125);
 /// The delay shrinks by this share of the time that passes, and by more when it is seconds too long.
 pub const DELAY_DECAY: f64 = 0.04;
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::delay::Delay;
 use super::event::{Event, SkipReason, State};
-use crate::tuning::{DEADLINE_MARGIN, HEAD_START, SCARCITY};
+use crate::tuning::{HANDOVER, HEAD_START, SCARCITY, WRITE_SLACK};
 use crate::window::Window;
 use crate::{Generation, GenerationId, Instant, Manifest, Span};
 
@@ -95,7 +95,7 @@ pub(super) struct Playout {
 
 impl Playout {
     pub fn new(max_delay: Span, now: Instant) -> Self {
-        let limit = max_delay - DEADLINE_MARGIN;
+        let limit = max_delay - max_delay.scaled(WRITE_SLACK).max(HANDOVER) - HANDOVER;
         Self {
             phase: Phase::Tuning { asked: now },
             expected: None,
@@ -360,7 +360,7 @@ impl Playout {
             events.push_back(Event::Play {
                 generation,
                 delay: now - born,
-                deadline: born + self.limit + DEADLINE_MARGIN / 2,
+                deadline: born + self.limit + HANDOVER,
             });
         }
         true

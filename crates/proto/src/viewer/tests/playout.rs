@@ -130,6 +130,19 @@ fn whenever_a_viewer_asks_it_starts_at_a_keyframe_no_later_than_the_next() {
 }
 
 #[test]
+fn a_write_that_is_begun_by_its_deadline_may_be_held_up_for_half_a_second() {
+    let mut cinema = Cinema::asked_at(21_000);
+    cinema.run_well(8);
+    let slack = cinema.events.iter().filter_map(|(_, event)| match event {
+        Event::Play { generation, deadline, .. } => {
+            Some(cinema.born(generation.id().seq) + MAX_DELAY - *deadline)
+        }
+        _ => None,
+    });
+    assert!(slack.min() >= Some(Span::millis(500)));
+}
+
+#[test]
 fn a_recent_keyframe_is_used_rather_than_waiting_for_the_next() {
     let mut cinema = Cinema::asked_at(21_000);
     cinema.run_well(8);
