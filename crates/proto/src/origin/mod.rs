@@ -32,6 +32,10 @@ use crate::{
 const PACED_SHARE: f64 = 0.94;
 /// The most of the cap that the tracker and the time may take from the stream.
 const TRACKER_SHARE: f64 = 0.35;
+/// Tabs are let in only while the stream keeps this many times its own rate...
+const KEPT_STREAMS: f64 = 3.0;
+/// ...within these shares of the pace.
+const KEPT_SHARE: (f64, f64) = (0.35, 0.85);
 /// A run steps past a later epoch only this often, so that two origins with one key cannot
 /// leapfrog for ever. See `journal/20-epochs-and-time.md`.
 const MAX_CATCH_UPS: u8 = 8;
@@ -302,13 +306,18 @@ impl Origin {
         {
             self.supply.dismiss(now, weakest, net);
         }
-        self.tracker.offer(Seat {
-            key: net.key(),
-            capacity: self.supply.capacity() as u32,
-            seats: self.seats(),
-            vacant: self.seats().saturating_sub(self.supply.heard_children(now)),
-            weakest: self.supply.weakest().map_or(STRONG, |(_, strength)| strength),
-        });
+        let kept = self.window.bitrate().scaled(KEPT_STREAMS).max(pace.scaled(KEPT_SHARE.0));
+        self.tracker.offer(
+            now,
+            Seat {
+                afford: pace.less(kept.min(pace.scaled(KEPT_SHARE.1))),
+                key: net.key(),
+                capacity: self.supply.capacity() as u32,
+                seats: self.seats(),
+                vacant: self.seats().saturating_sub(self.supply.heard_children(now)),
+                weakest: self.supply.weakest().map_or(STRONG, |(_, strength)| strength),
+            },
+        );
     }
 
     fn tell_time(&mut self, now: Instant, net: &mut impl Net) {

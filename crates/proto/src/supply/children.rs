@@ -15,6 +15,9 @@ const LANES_A_FAIR_CHILD: usize = 64;
 /// Extra children may lease up to the first share of the uplink, and lose their lanes above the
 /// second. Both leave room for newcomers.
 const EXTRA_LOAD: (f32, f32) = (NEWCOMER_LOAD - 0.08, NEWCOMER_LOAD - 0.04);
+/// Among tabs, current viewers may claim newcomers' lanes until they hold the first share of the
+/// uplink. Newcomers give way above the second.
+const CLAIM_LOAD: (f32, f32) = (0.88, 0.92);
 /// A relay's share of an uplink is that of this many strong viewers.
 const RELAY_WEIGHT: u32 = 6;
 
@@ -88,6 +91,8 @@ pub(super) struct Ledger {
     /// The uplink is the origin's.
     pub of_origin: bool,
     pub among_tabs: bool,
+    /// Among tabs, the lanes that newcomers held at the last upkeep. Current viewers may claim them.
+    claimable: u32,
 }
 
 impl Ledger {
@@ -133,6 +138,13 @@ impl Ledger {
             Welcome::Fair | Welcome::Relay => VIEWER_LOAD,
             Welcome::Extra | Welcome::Excess => EXTRA_LOAD.0,
         });
+        let claims = child.welcome == Welcome::Fair && !child.newcomer && !self.must_yield(child);
+        let room = if claims && self.claimable > 0 {
+            let ceiling = (self.capacity * CLAIM_LOAD.0) as u32 + self.claimable;
+            room.max(ceiling.saturating_sub(self.leased))
+        } else {
+            room
+        };
         (u32::from(child.lanes.count()) + room).min(self.fair_share(child).into()) as u8
     }
 
@@ -248,6 +260,23 @@ impl Children {
         pushed
     }
 
+    /// Takes from newcomers what current viewers have claimed. Returns those that lost some.
+    fn settle_claims(&mut self) -> Vec<LinkId> {
+        let (ledger, mut trimmed) = (&mut self.ledger, Vec::new());
+        let (among_tabs, ceiling) = (ledger.among_tabs, (ledger.capacity * CLAIM_LOAD.1) as u32);
+        ledger.claimable = 0;
+        for child in self.slots.iter_mut().flatten().filter(|it| among_tabs && it.newcomer) {
+            let held = u32::from(child.lanes.count());
+            let kept = held.saturating_sub(ledger.leased.saturating_sub(ceiling));
+            if kept < held {
+                ledger.lease(child, child.lanes.lowest(kept as u8));
+                trimmed.push(child.link);
+            }
+            ledger.claimable += kept;
+        }
+        trimmed
+    }
+
     /// Takes lanes back from the silent, and then the largest leases first, until the uplink can carry the rest.
     /// Returns the children that lost some.
     pub fn trim(&mut self, now: Instant) -> Vec<LinkId> {
@@ -255,7 +284,8 @@ impl Children {
             !self.ledger.of_origin && self.iter().any(|child| child.cornered);
         let heard = self.iter().filter(|child| now < child.quiet_at);
         self.ledger.weight = heard.map(|child| child.weight(self.ledger.of_origin)).sum();
-        let (ledger, mut trimmed) = (&mut self.ledger, Vec::new());
+        let mut trimmed = self.settle_claims();
+        let ledger = &mut self.ledger;
         for child in self.slots.iter_mut().flatten().filter(|it| it.lanes != Lanes::NONE) {
             let extra = child.welcome == Welcome::Extra && ledger.load() > EXTRA_LOAD.1;
             if extra || now >= child.quiet_at {

@@ -344,3 +344,16 @@ fn a_viewer_whose_upload_was_off_for_long_has_no_debt_to_work_off_when_it_is_tur
     shop.run(SECOND / 2);
     assert_eq!(shop.packets().iter().filter(|(_, it)| it.seq == ShortSeq(2)).count(), 2);
 }
+
+#[test]
+fn among_tabs_a_current_viewer_takes_lanes_from_newcomers() {
+    let mut shop = Shop::new(20, &[]);
+    shop.supply.set_among_tabs(true);
+    (0..4).for_each(|_| shop.join(4, true));
+    shop.run(UPKEEP * 2);
+    (0..2).for_each(|_| shop.join(4, false));
+    shop.run(UPKEEP * 2);
+    let held: Vec<_> = shop.supply.children.iter().map(|child| child.lanes.count()).collect();
+    assert_eq!(held[4..], [4, 4]);
+    assert!(shop.supply.leased() < 20, "{held:?}");
+}

@@ -16,6 +16,11 @@ const STRAIN: f64 = 0.5;
 const CERTAINTY: f64 = 1.08;
 /// One uplink may fall this far short; among many, such shortfalls cancel out.
 const WOBBLE: f64 = 0.9;
+/// A tab's lanes count for this much more, since suppliers keep a wider reserve among tabs.
+const TAB_MARGIN: f64 = 0.08;
+/// With this share of tabs, a new uplink takes about this long to count: channels must open first.
+const MANY_TABS: f64 = 0.25;
+const WARMING_S: f64 = 1.5;
 /// Nobody is shed unless this share of viewers say that they are falling behind.
 const STARVING_SHARE: f64 = 0.1;
 /// The weight of one upkeep in the rates below, which makes them averages over two seconds.
@@ -33,6 +38,8 @@ pub(super) struct Admission {
     drained: f64,
     /// Weak viewers younger than this many seconds are being shed.
     shed_age_s: f64,
+    /// The census's capacity, less what has come too lately to be in use among tabs.
+    warm: f64,
 }
 
 impl Admission {
@@ -43,7 +50,8 @@ impl Admission {
     fn load(&self, viewers: usize, census: Census) -> f64 {
         let dependable = 1.0 - WOBBLE / ((census.viewers + 1) as f64).sqrt();
         let strain = 1.0 + STRAIN * census.starving as f64 / (census.viewers + 10) as f64;
-        strain * viewers as f64 * f64::from(LANES)
+        let margin = 1.0 + TAB_MARGIN * census.share_of_tabs();
+        margin * strain * viewers as f64 * f64::from(LANES)
             / (census.capacity as f64 * dependable + f64::from(self.origin_capacity) * CERTAINTY)
                 .max(1.0)
     }
@@ -62,10 +70,10 @@ impl Admission {
             ADMIT_LOAD + ADMIT_PRIORITY * priority
         };
         let alone = self.origin_capacity > 0 && census.viewers + census.expected == 0;
-        let joined = Census {
-            capacity: census.capacity + u64::from(caller.strength.unwrap_or(0)),
-            ..census
-        };
+        let usable =
+            if census.share_of_tabs() > MANY_TABS { self.warm as u64 } else { census.capacity };
+        let joined =
+            Census { capacity: usable + u64::from(caller.strength.unwrap_or(0)), ..census };
         let load = self.load(census.viewers + census.expected + 1, joined);
         let reachable = Census { capacity: census.open_capacity, ..census };
         let stranded =
@@ -97,6 +105,9 @@ impl Admission {
 
     pub fn upkeep(&mut self, census: Census, origin_capacity: u32) {
         self.origin_capacity = origin_capacity;
+        let capacity = census.capacity as f64;
+        self.warm =
+            capacity.min(self.warm + (capacity - self.warm) * UPKEEP.as_secs_f64() / WARMING_S);
         let period = UPKEEP.as_secs_f64();
         // Little's law: each second of waiting handed out in a second is one viewer in the queue.
         self.queued += SMOOTHING * (std::mem::take(&mut self.waits_given) / period - self.queued);

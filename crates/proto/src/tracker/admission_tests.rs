@@ -127,3 +127,16 @@ fn only_a_tracker_that_knows_the_origins_upload_sheds() {
         }
     }
 }
+
+#[test]
+fn among_tabs_new_upload_counts_only_once_it_has_had_time_to_be_found() {
+    let among_tabs = |load| Census { tabs: VIEWERS, ..loaded(load) };
+    let mut admission = Admission::default();
+    let mut admits_after = |upkeeps, census| {
+        (0..upkeeps).for_each(|_| admission.upkeep(census, 0));
+        admission.judge(&caller(0, 0), census) == Verdict::Admitted
+    };
+    assert!(!admits_after(200, among_tabs(1.2)));
+    assert!(!admits_after(2, among_tabs(0.7)));
+    assert!(admits_after(40, among_tabs(0.7)));
+}

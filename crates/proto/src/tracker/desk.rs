@@ -10,6 +10,7 @@ use super::ration::Standing;
 use super::relays::Relays;
 use super::seats::Seats;
 use super::survey::{Audience, Survey};
+use super::turnstile::Turnstile;
 use super::{TrackerStats, tabs};
 use crate::tuning::LANES;
 use crate::webrtc::is_tab;
@@ -54,6 +55,7 @@ pub(super) struct Desk {
     survey: Survey,
     admission: Admission,
     pub seats: Seats,
+    pub turnstile: Turnstile,
     answered: u64,
     /// Until then, tabs are taken to be looking for suppliers.
     search_ends: Instant,
@@ -69,6 +71,7 @@ impl Desk {
             survey: Survey::new(),
             admission: Admission::default(),
             seats: Seats::default(),
+            turnstile: Turnstile::default(),
             answered: 0,
             search_ends: Instant::LONG_AGO,
             rng,
@@ -170,17 +173,25 @@ impl Desk {
     pub fn on_ask(&mut self, call: &Call, count: usize, spent: f64) -> (Answer, Vec<Entry>) {
         self.note(call);
         self.answered += 1;
-        let verdict = if call.is_relay() || self.pool.has_place_for(call.from, &call.caller) {
+        let is_known = call.is_relay() || self.pool.has_place_for(call.from, &call.caller);
+        let needs_turn = is_tab(call.from) && !is_known && !call.caller.admitted;
+        if needs_turn && !self.turnstile.is_open() {
+            return (self.turn_away(call, Verdict::Queued(0), true).0, Vec::new());
+        }
+        let verdict = if is_known {
             Verdict::Admitted
         } else {
             self.admission.judge(&call.caller, self.pool.census())
         };
+        if needs_turn && verdict == Verdict::Admitted {
+            self.turnstile.pass();
+        }
         if is_tab(call.from) && (!call.caller.admitted || call.caller.starving) {
             self.search_ends = call.now + tabs::SEARCH_TIME;
         }
         let thrifty = tabs::calls_for_thrift(call.from, self.pool.census(), spent);
         let (mut answer, count) = match verdict {
-            Verdict::Admitted => self.let_in(call, count, thrifty),
+            Verdict::Admitted => self.let_in(call, count, thrifty.then_some(spent)),
             _ => self.turn_away(call, verdict, thrifty),
         };
         let suppliers = self.name_suppliers(call, count, &mut answer);
@@ -193,13 +204,13 @@ impl Desk {
     }
 
     /// Returns the answer so far, and how many of the `count` suppliers asked for are to be named.
-    fn let_in(&mut self, call: &Call, count: usize, thrifty: bool) -> (Answer, usize) {
+    fn let_in(&mut self, call: &Call, count: usize, thrift: Option<f64>) -> (Answer, usize) {
         if !call.is_relay() {
             self.pool.reserve(call.now, call.from, &call.caller);
         }
-        let (again_in, most) = match thrifty {
-            true => (tabs::REST.0, tabs::few_suppliers(&call.caller)),
-            false => (Span::ZERO, Answer::MAX_SUPPLIERS),
+        let (again_in, most) = match thrift {
+            Some(spent) => (tabs::REST.0, tabs::few_suppliers(spent)),
+            None => (Span::ZERO, Answer::MAX_SUPPLIERS),
         };
         let mut answer = call.answer(Verdict::Admitted, again_in);
         // In a crowd seats go by adverts, which come from all alike, and not to who asks most.

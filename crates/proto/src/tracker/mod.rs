@@ -14,6 +14,7 @@ mod relays;
 mod seats;
 mod survey;
 mod tabs;
+mod turnstile;
 
 use std::net::SocketAddr;
 
@@ -108,7 +109,8 @@ impl Tracker {
     }
 
     /// Called by the origin at each upkeep.
-    pub(crate) fn offer(&mut self, seat: Seat) {
+    pub(crate) fn offer(&mut self, now: Instant, seat: Seat) {
+        self.desk.turnstile.upkeep(now, seat.afford, self.ration.egress());
         self.desk.seats.offer(seat);
     }
 

@@ -32,6 +32,7 @@ const SMALL_POOL: usize = 32;
 const DEBIT: u16 = 3;
 /// An admitted viewer that has not advertised in this time is taken to have gone.
 const RESERVATION: Span = Span::secs(3);
+const TAB_RESERVATION: Span = Span::secs(6);
 
 /// Totals over the pool.
 #[derive(Clone, Copy, Default)]
@@ -48,6 +49,12 @@ pub(super) struct Census {
     /// Viewers behind a symmetric NAT, and the uplinks of the open viewers, who alone can supply them.
     pub symmetric: usize,
     pub open_capacity: u64,
+}
+
+impl Census {
+    pub fn share_of_tabs(&self) -> f64 {
+        self.tabs as f64 / (self.viewers + self.expected).max(1) as f64
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -187,7 +194,7 @@ impl Pool {
                 room: 0,
                 shelved: None,
                 stale: now,
-                expires: now + RESERVATION,
+                expires: now + if is_tab(address) { TAB_RESERVATION } else { RESERVATION },
             });
         }
     }

@@ -1,8 +1,8 @@
 //! Choosing the viewers that the origin supplies itself.
 
-use crate::LinkKey;
 use crate::tuning::STRONG;
 use crate::wire::Caller;
+use crate::{LinkKey, Rate};
 
 /// What the origin tells its own tracker about itself.
 #[derive(Clone, Copy)]
@@ -15,6 +15,8 @@ pub(crate) struct Seat {
     pub vacant: usize,
     /// The poorest uplink among those that it supplies, in lanes.
     pub weakest: u16,
+    /// What it can send beside the stream.
+    pub afford: Rate,
 }
 
 /// A separate tracker has none to give.

@@ -7,8 +7,8 @@ use std::net::SocketAddr;
 
 use super::pool::Census;
 use crate::Span;
+use crate::tuning::SUPPLIERS;
 use crate::webrtc::{LONGEST_HOLD, is_tab};
-use crate::wire::Caller;
 
 /// What is set aside for a postcard by mail, and for a call's signals.
 pub(super) const LETTER_BYTES: usize = 250;
@@ -34,10 +34,11 @@ pub(super) fn least_advert_interval(tabs: usize, searching: bool) -> Span {
 
 /// Above this share of its budget, a tracker is sparing with tabs.
 const BUSY: f64 = 0.4;
-/// It then names this many suppliers to a newcomer, and to others. Neighbours name the rest.
-const FEW_SUPPLIERS: (usize, usize) = (6, 6);
+/// It then names fewer suppliers, down to this many at this share, which STUN can take it to.
+/// Neighbours name the rest.
+const FEW_SUPPLIERS: (f64, f64) = (5.0, 1.6);
 /// It asks not to be asked again this soon, by those admitted and by those queued.
-pub(super) const REST: (Span, Span) = (Span::millis(1_200), Span::secs(8));
+pub(super) const REST: (Span, Span) = (Span::millis(1_200), Span::secs(3));
 /// Turning a tab away, with a supplier to probe, costs this many times what it does over UDP.
 pub(super) const REFUSAL_COST: f64 = 16.0;
 
@@ -47,8 +48,9 @@ pub(super) fn calls_for_thrift(from: SocketAddr, census: Census, spent: f64) -> 
 }
 
 /// The most suppliers that a sparing tracker names.
-pub(super) fn few_suppliers(caller: &Caller) -> usize {
-    if caller.admitted { FEW_SUPPLIERS.1 } else { FEW_SUPPLIERS.0 }
+pub(super) fn few_suppliers(spent: f64) -> usize {
+    let left = ((FEW_SUPPLIERS.1 - spent) / (FEW_SUPPLIERS.1 - BUSY)).clamp(0.0, 1.0);
+    (FEW_SUPPLIERS.0 + (SUPPLIERS as f64 - FEW_SUPPLIERS.0) * left).round() as usize
 }
 
 #[cfg(test)]

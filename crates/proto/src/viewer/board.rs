@@ -19,9 +19,9 @@ const NOTICE_LIFE: Span = Span::secs(3);
 /// A notice counts for no more lanes than this, so that a boaster cannot crowd out the rest.
 const MOST_ROOM: f32 = 60.0;
 /// Each time that a notice is handed out, it is taken to lose this many lanes.
-const DEBIT: f32 = 4.0;
-/// A supplier tells only its load, so its uplink is taken to be of this many lanes.
-const USUAL_UPLINK: f32 = 60.0;
+const DEBIT: f32 = 1.5;
+/// A supplier tells only its load, and all its children name it, so it counts as an uplink this small.
+const USUAL_UPLINK: f32 = 20.0;
 /// Neighbours nearer than this are all alike.
 const NEAR: Span = Span::millis(70);
 

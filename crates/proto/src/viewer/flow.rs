@@ -27,6 +27,8 @@ const NEWS: Span = Span::secs(1);
 const LONG_OUTAGE: f64 = 0.7;
 /// The first that a viewer hears of a new epoch may be this many generations into it.
 const NEWS_LAG: u32 = 8;
+/// A tab with an uplink of this many lanes is never a newcomer.
+const WELCOME_STRENGTH: u16 = 60;
 
 pub(super) struct Flow {
     pub receiver: Receiver,
@@ -276,6 +278,15 @@ impl Flow {
         self.ask_time(now, mesh, net);
     }
 
+    /// Whether we give way to those who are watching. A tab can take seconds to get from its first
+    /// generation to its first picture, but a strong one gives far more meanwhile than it takes.
+    fn is_newcomer(&self, mesh: &Mesh) -> bool {
+        match mesh.suppliers.in_tab {
+            true => !self.screen.has_played() && self.upload.strength() < Some(WELCOME_STRENGTH),
+            false => self.state != State::Live,
+        }
+    }
+
     /// Pulls, reports and forwards whatever has become due.
     #[inline]
     pub fn flush(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
@@ -290,10 +301,8 @@ impl Flow {
             self.receiver.review(now, outlook, &mut mesh.suppliers, &mut self.rng, net);
         }
         if mesh.suppliers.due != 0 {
-            // A tab can take seconds to get from its first generation to its first picture.
-            let is_starting = mesh.suppliers.in_tab && !self.screen.is_playing();
             let report = Report {
-                newcomer: self.state != State::Live || is_starting,
+                newcomer: self.is_newcomer(mesh),
                 strength: self.upload.presumed_strength(),
                 ..Report::default()
             };

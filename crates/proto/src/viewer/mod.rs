@@ -21,6 +21,7 @@ mod membership;
 mod mesh;
 mod meter;
 mod narrows;
+mod overheads;
 mod playout;
 mod probe;
 mod receiver;

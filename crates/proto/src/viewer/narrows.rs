@@ -10,7 +10,7 @@ use crate::generation::max_block_len;
 use crate::{Instant, Rate, Span};
 
 /// The share of a link that leases may take, and that they and pulls may together.
-const LEASED_SHARE: f32 = 0.7;
+const LEASED_SHARE: f32 = 0.8;
 const USED_SHARE: f32 = 0.95;
 /// Pulls may be saved up for this many windows.
 const PULL_WINDOWS: f32 = 2.0;

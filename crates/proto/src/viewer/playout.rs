@@ -122,6 +122,10 @@ impl Playout {
         }
     }
 
+    pub fn has_played(&self) -> bool {
+        self.expected.is_some()
+    }
+
     pub fn is_playing(&self) -> bool {
         matches!(self.phase, Phase::Playing { .. })
     }

@@ -39,8 +39,8 @@ impl Screen {
         self.playout.in_tab = true;
     }
 
-    pub fn is_playing(&self) -> bool {
-        self.playout.is_playing()
+    pub fn has_played(&self) -> bool {
+        self.playout.has_played()
     }
 
     pub fn stop_pacing(&mut self) {

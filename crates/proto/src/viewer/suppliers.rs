@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use super::meter::Jitter;
 use super::supplier::Supplier;
+use crate::bucket::Bucket;
 use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR};
@@ -16,6 +17,9 @@ pub(super) const MAX_SUPPLIERS: usize = 24;
 /// How many former suppliers are remembered, so as not to dial them again.
 const MAX_AVOIDED: usize = 64;
 
+/// A tab dials this many a second, and in a burst. Each dial asks the origin for STUN, so without a
+/// limit a shortage there would feed itself.
+const CALLS: (f32, f32) = (1.0, 30.0);
 /// Loss is averaged over about this many packets.
 const LOSS_MEMORY: f32 = 3_000.0;
 
@@ -42,6 +46,8 @@ pub(super) struct Suppliers {
     pub jitter: Jitter,
     pub cadence: Cadence,
     pub in_tab: bool,
+    /// The dials that a tab may make now.
+    calls: Bucket,
     /// Recent packets sent to us, and those of them that were lost.
     sent: f32,
     lost: f32,
@@ -58,6 +64,7 @@ impl Suppliers {
             due: 0,
             cadence: Cadence::default(),
             in_tab: false,
+            calls: Bucket::new(CALLS.1, Instant::LONG_AGO),
             sent: 100.0,
             lost: 5.0,
             demand: crate::tuning::LANES,
@@ -175,7 +182,15 @@ impl Suppliers {
         let (loss, in_tab) = (self.loss(), self.in_tab);
         for (_, it) in self.iter_mut().take_while(|_| in_tab) {
             if let Some(narrows) = it.narrows.as_mut().filter(|_| it.status.is_some()) {
-                narrows.review(now, it.round_trip, loss, it.lanes.count(), bitrate);
+                // A wary supplier pushes nothing, which leaves the whole link to pulls.
+                let is_wary = it.status.is_some_and(|status| status.wary > 0);
+                narrows.review(
+                    now,
+                    it.round_trip,
+                    loss,
+                    if is_wary { 0 } else { it.lanes.count() },
+                    bitrate,
+                );
             }
         }
     }
@@ -217,7 +232,11 @@ impl Suppliers {
         else {
             return;
         };
+        if self.in_tab && !is_origin && self.calls.fill(now, CALLS.0, CALLS.1) < 1.0 {
+            return;
+        }
         let Some(link) = net.dial(contact) else { return };
+        self.calls.take(1.0);
         if slot == self.slots.len() {
             self.slots.push(None);
         }

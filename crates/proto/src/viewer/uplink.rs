@@ -14,6 +14,8 @@ const MARK: Span = Span::millis(16);
 const MARKS: usize = 128;
 /// A queue is ours only if this many children see it; one alone may have a slow path.
 const WITNESSES: usize = 3;
+/// A burst fills several of a browser's windows at once, and each is a queue of its own.
+const TAB_WITNESSES: usize = 5;
 /// A round of reports lasts at least the first and, if children are few, at most the second.
 const ROUND: (Span, Span) = (Span::millis(70), Span::millis(450));
 /// The estimate never falls below this.
@@ -63,6 +65,7 @@ struct Round {
 
 pub(super) struct Uplink {
     estimate: Rate,
+    witnesses: usize,
     /// What the probe found.
     probed: Rate,
     /// The last round's sample, if it met a queue of ours.
@@ -87,6 +90,7 @@ impl Uplink {
     pub fn new(now: Instant) -> Self {
         Self {
             estimate: UNMEASURED_UPLINK,
+            witnesses: WITNESSES,
             probed: UNMEASURED_UPLINK,
             congested: None,
             round: Round { tally: Tally { began: now, ..Tally::default() }, ..Round::default() },
@@ -96,6 +100,10 @@ impl Uplink {
             sent_by: [0; MARKS],
             mark: mark_at(now),
         }
+    }
+
+    pub fn enter_tab(&mut self) {
+        self.witnesses = TAB_WITNESSES;
     }
 
     pub fn estimate(&self) -> Rate {
@@ -173,10 +181,10 @@ impl Uplink {
         if round.shortest.is_none_or(|shortest| sample.queue < shortest.queue) {
             round.shortest = Some(sample);
         }
-        if round.witnesses.len() < WITNESSES && !round.witnesses.contains(&link) {
+        if round.witnesses.len() < self.witnesses && !round.witnesses.contains(&link) {
             round.witnesses.push(link);
         }
-        let enough = round.witnesses.len() >= WITNESSES.min(children);
+        let enough = round.witnesses.len() >= self.witnesses.min(children);
         if now - round.tally.began >= if enough { ROUND.0 } else { ROUND.1 } {
             let delivered = round.tally.take(now) / self.usually_delivered;
             let shortest = round.shortest.take().unwrap_or(sample);

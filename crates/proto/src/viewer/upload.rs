@@ -1,5 +1,6 @@
 //! A viewer's sending half: the [`Supply`], kept within an uplink that nobody has told it about.
 
+use super::overheads;
 use super::probe::Prober;
 use super::spill::Spill;
 use super::uplink::Uplink;
@@ -11,10 +12,6 @@ use crate::{Fidelity, Instant, LinkId, Net, Rate};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
-/// A lane on a data channel costs more than its price, so only this share of the uplink is leased.
-const CHANNEL_SHARE: f64 = 0.93;
-/// A browser spends this share of the stream's rate on acknowledging it.
-const TAB_ACKS: f64 = 0.09;
 /// A tab whose uplink is slower than the stream leaves this share of the stream's rate unused. Once
 /// its own requests and acknowledgements queue behind what it forwards, its supply stalls too.
 const WEAK_TAB_RESERVE: f64 = 0.14;
@@ -55,6 +52,7 @@ impl Upload {
 
     pub fn enter_tab(&mut self) {
         (self.in_tab, self.prober.in_tab) = (true, true);
+        self.uplink.enter_tab();
     }
 
     pub fn set_limit(&mut self, limit: Option<Rate>) {
@@ -161,10 +159,10 @@ impl Upload {
         let kept = if is_weak_tab { self.bitrate.scaled(WEAK_TAB_RESERVE) } else { Rate::ZERO };
         let capacity = self.uplink.estimate().less(kept).min(self.limit);
         let pace = self.uplink.pace().less(kept);
-        let capacity = match (self.in_tab, self.among_tabs) {
-            (true, _) => capacity.less(self.bitrate.scaled(TAB_ACKS)).scaled(CHANNEL_SHARE),
-            (false, true) => capacity.scaled(CHANNEL_SHARE),
-            (false, false) => capacity,
+        let capacity = if self.among_tabs {
+            overheads::leasable(capacity, self.bitrate, self.in_tab)
+        } else {
+            capacity
         };
         self.supply.set_among_tabs(self.among_tabs);
         self.supply.set_uplink(

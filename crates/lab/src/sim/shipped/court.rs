@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::scenario::Behaviour;
+use crate::sim::tunnel::stand_in;
 use crate::world::{HostKind, World};
 
 pub struct Court<'w> {
@@ -18,7 +19,7 @@ impl<'w> Court<'w> {
     }
 
     pub fn on_shunned(&self, address: SocketAddr) {
-        let SocketAddr::V4(address) = address else { unreachable!("the lab has only IPv4") };
+        let address = stand_in::real(address);
         let pollutes = |group: usize| {
             let behaviour = self.world.scenario.groups[group].behaviour;
             matches!(

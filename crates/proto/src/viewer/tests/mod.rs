@@ -1,4 +1,5 @@
 mod assembly;
+mod board;
 mod clock;
 mod delay;
 mod leases;
