@@ -113,3 +113,13 @@ fn the_mesh_mends_itself_when_the_tracker_and_a_fifth_of_the_audience_crash_toge
     let tables = [audience(), crash("tracker_crash", 1.0), crash("crash", 0.2)];
     assert_watched_undisturbed(&simulate(&tables, None));
 }
+
+#[test]
+fn nothing_is_lost_when_every_viewer_that_the_origin_supplies_crashes_at_once() {
+    let audience = group("audience", 300, [0, 12], "upload_kbps = [500, 16000]");
+    let crash =
+        "[[faults]]\nkind = 'crash'\nduring_s = [30, 30]\nshare = 1\npick = 'origin_neighbours'";
+    let report = simulate(&[audience, crash.into()], None);
+    let worst = report.figure("on_time_worst_10s").flatten().unwrap();
+    assert!(worst >= 0.99, "{worst}");
+}

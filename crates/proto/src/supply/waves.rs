@@ -85,6 +85,7 @@ impl Default for Waves {
 }
 
 impl Waves {
+    /// Starts a generation's wave, from the beginning if it had one.
     pub fn start(&mut self, held_until: Instant, seq: u32, blocks: usize) {
         self.waves.retain(|wave| wave.seq != seq);
         let at = self.waves.partition_point(|wave| wave.seq < seq);

@@ -16,6 +16,9 @@ use crate::{Instant, Lanes, Net, Span};
 /// How soon to try again when nobody could be asked.
 const RETRY: Span = Span::millis(40);
 
+/// A push that helps after this many stalls without progress is taken for a second one.
+const REVIVAL_STALLS: i64 = 5;
+
 /// What one supplier has pushed.
 #[derive(Clone, Copy, Default)]
 struct Pushed {
@@ -39,6 +42,8 @@ pub(super) struct Chase {
     pub audit: Option<Audit>,
     /// When a packet last came or, if later, when a trusted holder was first known.
     pub progress: Instant,
+    /// When its rank last rose.
+    grew: Instant,
     pub next_review: Instant,
     next_manifest_request: Instant,
     sideways_rounds: u8,
@@ -58,12 +63,26 @@ impl Chase {
             written_off: false,
             audit: None,
             progress: now,
+            grew: now,
             next_review: Instant::NEVER,
             next_manifest_request: now,
             sideways_rounds: 0,
             pushed: Default::default(),
             pulls: Vec::new(),
         }
+    }
+
+    /// Notes that a packet has raised the rank. Returns whether the generation had run dry and is
+    /// being pushed again, in which case our children need that too.
+    #[inline]
+    pub fn on_growth(&mut self, now: Instant, label: &Label, stall: Span) -> bool {
+        let revived = now - std::mem::replace(&mut self.grew, now) > stall * REVIVAL_STALLS
+            && label.ticket == 0
+            && self.assembly.as_ref().is_some_and(|it| it.missing() >= REPAIR.into());
+        if revived {
+            self.sideways_rounds = 0;
+        }
+        revived
     }
 
     /// Notes that a packet came, `useful` or not.
@@ -287,6 +306,7 @@ impl Chase {
                 ticket: 1,
             });
             self.next_manifest_request = now + supplier.round_trip + SERVICE;
+            // Toggled, so that holders take turns however often it must be asked for.
             self.tried ^= 1 << slot;
             means.suppliers.due |= 1 << slot;
         }

@@ -28,7 +28,7 @@ const BACK_OFF: Span = Span::millis(50);
 #[derive(Default)]
 pub(super) struct Outcome {
     pub seq: u32,
-    /// This was the generation's first packet, and it has this many blocks.
+    /// This was the generation's first packet, or the first of a second push, and it has this many blocks.
     pub began: Option<usize>,
     pub verified: Option<Generation>,
     /// Suppliers proved to be polluters.
@@ -260,6 +260,7 @@ impl Receiver {
                 slot,
                 !self.wariness.is_bitten() || suppliers.get(slot)?.trusted,
             );
+        let revived = useful && chase.on_growth(now, &coded.label, suppliers.cadence.stall);
         chase.on_packet(now, slot, &coded.label, useful, suppliers);
         self.next_review = self.next_review.min(chase.next_review);
         if !useful {
@@ -267,7 +268,7 @@ impl Receiver {
             return None;
         }
         let outcome = self.conclude(now, index, suppliers, rng);
-        Some(Outcome { began: first.then_some(layout.shape.blocks()), ..outcome })
+        Some(Outcome { began: (first || revived).then_some(layout.shape.blocks()), ..outcome })
     }
 
     /// Verifies a generation, if it is complete and its manifest is here.
