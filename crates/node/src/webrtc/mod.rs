@@ -6,6 +6,7 @@
 mod acquaintances;
 mod channel;
 mod channels;
+mod mirror;
 mod sctp;
 mod stun;
 #[cfg(test)]
@@ -18,11 +19,12 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swarmcast_proto::link::Transmit;
-use swarmcast_proto::webrtc::{STUN_SHARE, Step, Switchboard, is_letter, is_signal, is_tab};
+use swarmcast_proto::webrtc::{Step, Switchboard, is_letter, is_signal, is_tab};
 use swarmcast_proto::{Instant, Rate, Span};
 
 use self::acquaintances::Acquaintances;
 use self::channels::Channels;
+use self::mirror::Mirror;
 use self::stun::Binding;
 use self::wire::Wire;
 use crate::gateway::{Gateway, GatewayConfig, Mailroom};
@@ -42,8 +44,8 @@ pub struct WebRtc<S = Udp> {
     cap: Option<Rate>,
     channels: Channels,
     switchboard: Switchboard,
-    /// A tracker's mailroom, and its allowance for STUN.
-    front: Option<(Mailroom, Egress)>,
+    /// A tracker's mailroom, and its answers to STUN.
+    front: Option<(Mailroom, Mirror)>,
     acquaintances: Acquaintances,
     /// The tabs that the node is about to dial, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
@@ -58,7 +60,7 @@ impl WebRtc<Udp> {
         self.channels.identity.candidates = config.public.into_iter().map(Into::into).collect();
         let (egress, waker) = (self.wire.egress.clone(), self.socket.waker());
         let mailroom = Gateway::start(config, self.cap, egress, waker)?;
-        self.front = Some((mailroom, Egress::new(self.cap.map(|cap| cap.scaled(STUN_SHARE)))));
+        self.front = Some((mailroom, Mirror::new(self.cap)));
         Ok(())
     }
 }
@@ -89,9 +91,9 @@ impl<S: Socket> WebRtc<S> {
         let Some(request) = Binding::parse(datagram) else { return };
         if request.ufrag().is_some() {
             self.channels.on_check(now, from, &request, &mut self.wire);
-        } else if let Some((_, allowance)) = &self.front
+        } else if let Some((_, mirror)) = &mut self.front
             && let Some(reply) = request.reply(from, None)
-            && allowance.take(now, Transmit::new(from, &reply).ip_len())
+            && mirror.answers(now, from, Transmit::new(from, &reply).ip_len())
         {
             self.wire.send(now, from, &reply);
         }

@@ -22,6 +22,8 @@ pub const PLAYER_BUFFER: crate::Span = crate::Span::secs(1);
 pub const MAIL_SHARE: f64 = 0.3;
 /// See [`MAIL_SHARE`].
 pub const STUN_SHARE: f64 = 0.25;
+/// The most that it spends on telling them again.
+pub const REMINDER_SHARE: f64 = 0.005;
 /// What a browser sends back for each datagram, on a lossy path.
 pub const ACK_BYTES: usize = 75;
 /// The most that DTLS and SCTP add to a datagram.

@@ -25,6 +25,8 @@ const MAX_CALLS: (usize, usize) = (96, 30_000);
 /// What acknowledging a datagram costs a browser, and a native node, which lets it ride with data.
 const ACK_BYTES: (usize, usize) = (swarmcast_proto::webrtc::ACK_BYTES, 20);
 const STUN_BYTES: usize = 30;
+/// A browser repeats its question after ten seconds, and gives up after this many tries, of this size.
+const REMINDERS: (usize, usize) = (9, 48);
 const FLIGHT_BYTES: usize = 600;
 /// What HTTP and TCP add to a letter on its way to a tracker, and from one.
 const MAIL_BYTES: (usize, usize) = (500, 220);
@@ -50,6 +52,8 @@ pub struct Tunnel {
     mailed: BTreeMap<SocketAddr, Instant>,
     /// Acknowledgements that have yet to be charged to the uplink.
     owed_bytes: usize,
+    /// Repeated STUN questions that have yet to be, one at each upkeep.
+    reminders: usize,
     calls_made: u64,
     next_upkeep: Instant,
     /// No channel needs attention before this.
@@ -75,6 +79,7 @@ impl Tunnel {
             channels: BTreeMap::new(),
             mailed: BTreeMap::new(),
             owed_bytes: 0,
+            reminders: 0,
             calls_made: now.as_micros() as u64,
             next_upkeep: now,
             due: Instant::NEVER,
@@ -148,6 +153,8 @@ impl Tunnel {
         if now >= self.next_upkeep {
             self.next_upkeep = now + UPKEEP;
             self.switchboard.upkeep(now);
+            self.owed_bytes += self.reminders.min(1) * REMINDERS.1;
+            self.reminders = self.reminders.saturating_sub(1);
         }
         while let Some(step) = self.switchboard.poll() {
             self.take_step(now, step, wire);
@@ -200,6 +207,7 @@ impl Tunnel {
         let waiting = self.channels.iter_mut().filter(|(_, it)| it.stage == Stage::Gathering);
         if let Some((&peer, channel)) = waiting.min_by_key(|(_, it)| it.repeat_at) {
             channel.enter(now, Stage::Described);
+            self.reminders += REMINDERS.0;
             // So that the next `settle` opens our NAT to the peer.
             (channel.repeat_at, self.due) = (now, now);
             self.describe(now, peer);

@@ -1,0 +1,80 @@
+//! Which tabs a tracker tells their public address. See `journal/43-neighbours-as-trackers.md`.
+//!
+//! A browser asks once for each connection, and then again every ten seconds for as long as that
+//! lasts. In a crowd those reminders would outnumber real questions several times over. Left
+//! unanswered, they stop after half a minute, and the connection is none the worse.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
+
+use rustc_hash::FxHashMap;
+use swarmcast_proto::webrtc::{REMINDER_SHARE, STUN_SHARE};
+use swarmcast_proto::{Instant, Rate, Span};
+
+use crate::Egress;
+
+/// Asking again this soon means that our answer was lost.
+const GATHERING: Span = Span::secs(5);
+/// A port is remembered for one to two of these after it last asked. Retries are at most 8 s apart.
+const PERIOD: Span = Span::secs(12);
+/// A flood shortens the period rather than fill the memory.
+const MOST: usize = 1 << 21;
+
+pub(super) struct Mirror {
+    questions: Egress,
+    /// What looks like a reminder may be a port in new hands, so those are answered while they are few.
+    reminders: Egress,
+    hasher: RandomState,
+    /// When each port first asked.
+    recent: FxHashMap<u64, Instant>,
+    older: FxHashMap<u64, Instant>,
+    period_ends: Instant,
+}
+
+impl Mirror {
+    pub fn new(cap: Option<Rate>) -> Self {
+        let share = |share| Egress::new(cap.map(|cap| cap.scaled(share)));
+        Self {
+            questions: share(STUN_SHARE),
+            reminders: share(REMINDER_SHARE),
+            hasher: RandomState::new(),
+            recent: FxHashMap::default(),
+            older: FxHashMap::default(),
+            period_ends: Instant::LONG_AGO,
+        }
+    }
+
+    /// Whether to send a reply of `ip_len` bytes to a request that came `from` there.
+    pub fn answers(&mut self, now: Instant, from: SocketAddr, ip_len: usize) -> bool {
+        if now >= self.period_ends || self.recent.len() == MOST {
+            (self.older, self.period_ends) = (std::mem::take(&mut self.recent), now + PERIOD);
+        }
+        let port = self.hasher.hash_one(from);
+        let first =
+            self.recent.entry(port).or_insert_with(|| *self.older.get(&port).unwrap_or(&now));
+        let allowance = if now - *first > GATHERING { &self.reminders } else { &self.questions };
+        allowance.take(now, ip_len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::clock;
+
+    #[test]
+    fn new_connections_are_answered_however_many_old_ones_keep_asking() {
+        const NEW_EACH_MS: u32 = 5;
+        let mut mirror = Mirror::new(Some(Rate::kbps(25_000)));
+        let (began, mut answered) = (clock::now() + Span::secs(1), [0; 2]);
+        for number in 0..60_000 * NEW_EACH_MS {
+            let now = began + Span::millis((number / NEW_EACH_MS).into());
+            for asker in (0..=number).rev().step_by(10_000 * NEW_EACH_MS as usize) {
+                let from = (asker.to_be_bytes(), 1).into();
+                answered[usize::from(asker != number)] += u32::from(mirror.answers(now, from, 60));
+            }
+        }
+        assert_eq!(answered[0], 60_000 * NEW_EACH_MS);
+        assert!((1..answered[0] / 10).contains(&answered[1]), "{answered:?}");
+    }
+}
