@@ -12,6 +12,7 @@ mod quota;
 mod ration;
 mod relays;
 mod seats;
+mod shelves;
 mod survey;
 mod tabs;
 mod turnstile;

@@ -1,6 +1,5 @@
 //! The viewers that a tracker knows of, and drawing suppliers from among them.
 
-use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::hint::black_box;
 use std::net::SocketAddr;
@@ -10,6 +9,7 @@ use rand::seq::SliceRandom;
 
 use super::index::{Index, Print};
 use super::quota::Quota;
+use super::shelves::{Hand, Lot, Shelves, shelf_of};
 use crate::tuning::LANES;
 use crate::webrtc::is_tab;
 use crate::wire::{Advert, Caller, Nat};
@@ -19,13 +19,6 @@ use crate::{Contact, Instant, LinkKey, Span};
 const MAX_VIEWERS: usize = 1 << 20;
 /// No one advert counts for more lanes than this, so that a few liars cannot open the gates.
 const MAX_CLAIM: u16 = 10 * LANES as u16;
-/// Viewers are grouped by their round trip to the origin, in this many bands...
-const BANDS: usize = 8;
-/// ...of this many 4 ms units.
-const BAND_WIDTH: u8 = 13;
-const SHELVES: usize = BANDS * Nat::ALL.len();
-/// A draw takes the best of this many at random, which evens out load without a pile-on.
-const CHOICES: usize = 3;
 /// A pool of at most this many is looked through for a tab, and not drawn from.
 const SMALL_POOL: usize = 32;
 /// Each time that an advert is handed out, it is taken to lose this many lanes.
@@ -63,7 +56,7 @@ pub(super) struct Entry {
     pub token: u64,
     pub nat: Nat,
     print: Print,
-    band: u8,
+    shelf: u8,
     advertised: bool,
     starving: bool,
     capacity: u16,
@@ -76,10 +69,6 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    fn shelf(&self) -> usize {
-        self.nat as usize * BANDS + usize::from(self.band)
-    }
-
     fn open_capacity(&self) -> u64 {
         if self.nat == Nat::Open { self.capacity.into() } else { 0 }
     }
@@ -90,29 +79,13 @@ impl Entry {
     }
 }
 
-/// What a draw judges an entry by. Shelves hold these, so that the losers need not be fetched.
-#[derive(Clone, Copy)]
-struct Lot {
-    id: u32,
-    stale: Instant,
-    /// Large and idle uplinks first.
-    appeal: f32,
-}
-
-fn best_first(mut lots: [Option<Lot>; CHOICES]) -> [Option<Lot>; CHOICES] {
-    // Numbers above zero sort as their bits do.
-    lots.sort_by_key(|lot| Reverse(lot.map(|lot| lot.appeal.to_bits())));
-    lots
-}
-
 #[derive(Default)]
 pub(super) struct Pool {
     /// It holds the broadcaster's relays, whose claims have no limit.
     trusting: bool,
     entries: Vec<Entry>,
     index: Index,
-    /// The entries with room, by NAT and band.
-    shelves: [Vec<Lot>; SHELVES],
+    shelves: Shelves,
     census: Census,
     /// Relays need none.
     quota: Option<Quota>,
@@ -122,32 +95,6 @@ pub(super) struct Pool {
 /// Whether two viewers speak the same version of IP. A browser tries both.
 fn share_a_network(one: SocketAddr, other: SocketAddr) -> bool {
     one.is_ipv4() == other.is_ipv4() || is_tab(one) || is_tab(other)
-}
-
-fn band_of(caller: &Caller) -> u8 {
-    (caller.distance / BAND_WIDTH).min(BANDS as u8 - 1)
-}
-
-/// How much a caller is to be matched with each viewer on a shelf. Open viewers are the only ones
-/// that those behind a symmetric NAT can reach, so the two are kept for each other.
-fn affinity(caller: &Caller, shelf: usize, census: Census, in_tab: bool) -> f32 {
-    let spoken_for =
-        (census.symmetric * usize::from(LANES)) as f32 / census.open_capacity.max(1) as f32;
-    let reach = match (caller.nat, Nat::ALL[shelf / BANDS]) {
-        (ours, theirs) if !ours.can_reach(theirs) => 0.0,
-        (Nat::Open, Nat::Symmetric) => 4.0,
-        (Nat::Open | Nat::Cone, Nat::Open) => (0.5 - spoken_for).max(0.03),
-        _ => 1.0,
-    };
-    let nearness = match usize::from(band_of(caller)).abs_diff(shelf % BANDS) {
-        // What a link between browsers can carry falls with its round trip.
-        0 if in_tab => 150.0,
-        1 if in_tab => 12.0,
-        0 => 6.0,
-        1 => 3.0,
-        _ => 1.0,
-    };
-    reach * nearness
 }
 
 impl Pool {
@@ -187,7 +134,7 @@ impl Pool {
                 token: caller.token,
                 nat: caller.nat,
                 print: self.index.print(address),
-                band: 0,
+                shelf: shelf_of(caller),
                 advertised: false,
                 starving: false,
                 capacity: caller.strength.unwrap_or(0).min(MAX_CLAIM),
@@ -215,7 +162,7 @@ impl Pool {
             token: caller.token,
             nat: caller.nat,
             print: self.index.print(address),
-            band: band_of(caller),
+            shelf: shelf_of(caller),
             advertised: true,
             starving: caller.starving,
             capacity,
@@ -242,7 +189,7 @@ impl Pool {
         }
         let id = self.entries.len() as u32;
         if entry.room >= 2 {
-            let shelf = &mut self.shelves[entry.shelf()];
+            let shelf = self.shelves.get_mut(entry.shelf);
             entry.shelved = Some(shelf.len() as u32);
             shelf.push(entry.lot(id));
         }
@@ -280,14 +227,14 @@ impl Pool {
     fn renew_lot(&mut self, id: u32) {
         let entry = &self.entries[id as usize];
         if let Some(place) = entry.shelved {
-            self.shelves[entry.shelf()][place as usize] = entry.lot(id);
+            self.shelves.get_mut(entry.shelf)[place as usize] = entry.lot(id);
         }
     }
 
     fn unshelve(&mut self, id: u32) {
         let entry = &mut self.entries[id as usize];
         let Some(place) = entry.shelved.take() else { return };
-        let shelf = &mut self.shelves[entry.shelf()];
+        let shelf = self.shelves.get_mut(entry.shelf);
         shelf.swap_remove(place as usize);
         if let Some(moved) = shelf.get(place as usize) {
             self.entries[moved.id as usize].shelved = Some(place);
@@ -323,37 +270,19 @@ impl Pool {
             return self.take_best(now, address, caller, count, lease, rng);
         }
         let mut drawn: Vec<Entry> = Vec::with_capacity(count);
-        let mut weights: [f32; SHELVES] = std::array::from_fn(|shelf| {
-            self.shelves[shelf].len() as f32 * affinity(caller, shelf, self.census, is_tab(address))
-        });
-        // A new viewer behind a NAT learns which kind it is from an open supplier.
-        let mut open_only = weights;
-        open_only[BANDS..].fill(0.0);
-        let opens = if caller.admitted
-            || caller.nat != Nat::Cone
-            || open_only.iter().all(|&weight| weight == 0.0)
-        {
-            0
-        } else {
-            2
-        };
-        for weights in [&mut weights, &mut open_only] {
-            (1..SHELVES).for_each(|shelf| weights[shelf] += weights[shelf - 1]);
-        }
-
-        let mut lots = VecDeque::new();
+        let odds = self.shelves.odds(caller, self.census, is_tab(address));
+        let mut hands = VecDeque::new();
         for attempt in 0..2 * count {
-            if lots.is_empty() {
-                let weights_of = |attempt| if attempt < opens { &open_only } else { &weights };
-                lots =
-                    self.draw_lots((attempt..attempt + count - drawn.len()).map(weights_of), rng);
+            if hands.is_empty() {
+                hands = self.shelves.deal(&odds, attempt..attempt + count - drawn.len(), rng);
+                self.fetch_favourites(&hands);
             }
             let fresh = |entry: &Entry| {
                 entry.contact.address != address
                     && share_a_network(entry.contact.address, address)
                     && drawn.iter().all(|it| it.token != entry.token)
             };
-            let Some(id) = lots.pop_front().and_then(|it| self.choose(now, it, fresh)) else {
+            let Some(id) = hands.pop_front().and_then(|it| self.choose(now, it, fresh)) else {
                 continue;
             };
             drawn.push(self.hand_out(id, lease));
@@ -377,7 +306,7 @@ impl Pool {
         let fits = |it: &Entry| {
             now < it.stale && it.contact.address != address && caller.nat.can_reach(it.nat)
         };
-        let mut lots: Vec<Lot> = self.shelves.concat();
+        let mut lots = self.shelves.all();
         lots.retain(|lot| fits(&self.entries[lot.id as usize]));
         lots.sort_by(|a, b| b.appeal.total_cmp(&a.appeal));
         if caller.admitted {
@@ -398,37 +327,16 @@ impl Pool {
         entry
     }
 
-    /// The most appealing of `lots` that `fits`. Those that have gone stale leave their shelves.
-    fn choose(
-        &mut self,
-        now: Instant,
-        lots: [Option<Lot>; CHOICES],
-        fits: impl Fn(&Entry) -> bool,
-    ) -> Option<u32> {
-        let is_stale = |lot: &Lot| lot.stale <= now;
-        lots.into_iter().flatten().filter(is_stale).for_each(|lot| self.unshelve(lot.id));
-        let is_good = |lot: &Lot| !is_stale(lot) && fits(&self.entries[lot.id as usize]);
-        best_first(lots).into_iter().flatten().find(is_good).map(|lot| lot.id)
+    /// The most appealing of a hand that `fits`. Those that have gone stale leave their shelves.
+    fn choose(&mut self, now: Instant, hand: Hand, fits: impl Fn(&Entry) -> bool) -> Option<u32> {
+        hand.as_dealt().filter(|lot| lot.stale <= now).for_each(|lot| self.unshelve(lot.id));
+        let is_good = |lot: &Lot| now < lot.stale && fits(&self.entries[lot.id as usize]);
+        hand.best_first().find(is_good).map(|lot| lot.id)
     }
 
-    /// [`CHOICES`] lots under each of `weights`. In a large pool every lot misses the cache, and so
-    /// does every winner's entry. They are all fetched before any is judged, and the waits overlap.
-    fn draw_lots<'a>(
-        &self,
-        weights: impl Iterator<Item = &'a [f32; SHELVES]>,
-        rng: &mut impl Rng,
-    ) -> VecDeque<[Option<Lot>; CHOICES]> {
-        let places: Vec<[_; CHOICES]> =
-            weights.map(|it| std::array::from_fn(|_| self.sample(it, rng))).collect();
-        let lots: VecDeque<_> = places.iter().map(|it| it.map(Option::<&Lot>::copied)).collect();
-        let winners: Vec<_> = lots.iter().filter_map(|&lots| best_first(lots)[0]).collect();
-        winners.iter().for_each(|lot| _ = black_box(self.entries[lot.id as usize]));
-        lots
-    }
-
-    fn sample(&self, cumulative: &[f32; SHELVES], rng: &mut impl Rng) -> Option<&Lot> {
-        let point = rng.random::<f32>() * cumulative[SHELVES - 1];
-        let shelf = self.shelves.get(cumulative.partition_point(|&sum| sum <= point))?;
-        (!shelf.is_empty()).then(|| &shelf[rng.random_range(0..shelf.len() as u32) as usize])
+    /// Brings the likely winners into the cache together, which is quicker than one by one.
+    fn fetch_favourites(&self, hands: &VecDeque<Hand>) {
+        let favourites: Vec<_> = hands.iter().filter_map(|hand| hand.best_first().next()).collect();
+        favourites.iter().for_each(|lot| _ = black_box(self.entries[lot.id as usize]));
     }
 }
