@@ -94,10 +94,12 @@ pub const PULL_SHARE: f32 = 0.5;
 pub const WARY_PULL_SHARE: f32 = 4.0;
 /// Pushes that are still missing this long after the last progress are written off.
 pub const PUSH_PATIENCE: Span = Span::millis(200);
-/// With no holder in sight and no progress for this long, a viewer pulls from suppliers' parts...
+/// With no holder in sight and no progress for this long, a viewer gleans from suppliers' parts.
 pub const STALL: Span = Span::millis(150);
-/// ...but only this often: if the origin sent too little, they have nothing new either.
-pub const SIDEWAYS_ROUNDS: u8 = 3;
+/// If it has under half of the generation, or holders that do not help, it waits this many stalls...
+pub const EMPTY_STALLS: u8 = 3;
+/// ...and gleans only this many of the generations that it is to play next.
+pub const NEXT_UP: usize = 2;
 /// A viewer pulls no faster than this many times the stream's rate, to spare its downlink.
 pub const CATCH_UP: f64 = 3.5;
 

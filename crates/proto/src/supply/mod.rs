@@ -282,7 +282,9 @@ impl Supply {
             let held = seq.filter(|&seq| {
                 window.generation(seq).is_some()
                     || (pull.count <= REPAIR
-                        && stock.partial(seq).is_some_and(|mix| mix.is_half_full()))
+                        && stock
+                            .partial(seq)
+                            .is_some_and(|mix| mix.rows.count_ones() >= REPAIR.into()))
             });
             let accept = |seq| self.outflow.accept(now, link, seq, pull, &mut child.allowance);
             if !held.is_some_and(accept) && !child.is_greedy() {

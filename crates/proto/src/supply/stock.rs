@@ -16,12 +16,6 @@ pub(crate) struct Mix<'a> {
     pub rows: u32,
 }
 
-impl Mix<'_> {
-    pub fn is_half_full(&self) -> bool {
-        2 * self.rows.count_ones() as usize >= self.layout.shape.blocks()
-    }
-}
-
 /// The generations that a node can send from.
 pub(crate) trait Stock {
     /// Those that it has verified.

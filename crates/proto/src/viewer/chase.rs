@@ -8,8 +8,9 @@ use rand::Rng;
 use super::assembly::Assembly;
 use super::audit::Audit;
 use super::errand::{Errand, Means, SERVICE};
+use super::gleaning::Gleaning;
 use super::suppliers::{MAX_SUPPLIERS, Mask, Suppliers, slots};
-use crate::tuning::{PUSH_PATIENCE, REPAIR, SIDEWAYS_ROUNDS};
+use crate::tuning::{EMPTY_STALLS, PUSH_PATIENCE, REPAIR};
 use crate::wire::{Label, Pull, ShortSeq};
 use crate::{Instant, Lanes, Net, Span};
 
@@ -46,7 +47,7 @@ pub(super) struct Chase {
     grew: Instant,
     pub next_review: Instant,
     next_manifest_request: Instant,
-    sideways_rounds: u8,
+    gleaning: Option<Gleaning>,
     pushed: [Pushed; MAX_SUPPLIERS],
     pulls: Vec<Errand>,
 }
@@ -66,7 +67,7 @@ impl Chase {
             grew: now,
             next_review: Instant::NEVER,
             next_manifest_request: now,
-            sideways_rounds: 0,
+            gleaning: None,
             pushed: Default::default(),
             pulls: Vec::new(),
         }
@@ -76,13 +77,9 @@ impl Chase {
     /// being pushed again, in which case our children need that too.
     #[inline]
     pub fn on_growth(&mut self, now: Instant, label: &Label, stall: Span) -> bool {
-        let revived = now - std::mem::replace(&mut self.grew, now) > stall * REVIVAL_STALLS
+        now - std::mem::replace(&mut self.grew, now) > stall * REVIVAL_STALLS
             && label.ticket == 0
-            && self.assembly.as_ref().is_some_and(|it| it.missing() >= REPAIR.into());
-        if revived {
-            self.sideways_rounds = 0;
-        }
-        revived
+            && self.assembly.as_ref().is_some_and(|it| it.missing() >= REPAIR.into())
     }
 
     /// Notes that a packet came, `useful` or not.
@@ -97,7 +94,13 @@ impl Chase {
     ) {
         let grace = suppliers.jitter.grace();
         self.progress = now;
-        self.next_review = now + if self.holders == 0 { suppliers.cadence.stall } else { grace };
+        if label.ticket == 0 && useful {
+            self.gleaning = None;
+        } else if let Some(gleaning) = &mut self.gleaning {
+            gleaning.on_packet(slot, useful);
+        }
+        let awaits_pushes = self.holders == 0 && self.gleaning.is_none();
+        self.next_review = now + if awaits_pushes { suppliers.cadence.stall } else { grace };
         if label.ticket == 0 {
             let pushed = &mut self.pushed[slot];
             pushed.useful = pushed.useful.saturating_add(useful.into());
@@ -128,6 +131,7 @@ impl Chase {
     pub fn on_declined(&mut self, now: Instant, slot: usize, ticket: u8) {
         if let Some(pull) = self.pending(slot, ticket) {
             (pull.coming, pull.answered) = (0, true);
+            self.gleaning.iter_mut().for_each(|it| it.on_declined(slot));
             self.tried |= 1 << slot;
             self.next_review = now;
         }
@@ -178,7 +182,7 @@ impl Chase {
             if self.holders != 0 {
                 self.next_review = now + PUSH_PATIENCE;
             }
-            return self.pull_sideways(now, means);
+            return self.glean(now, means);
         }
         if !has_manifest {
             self.request_manifest(now, holders, means);
@@ -196,31 +200,38 @@ impl Chase {
         };
         if missing > pulled + pushed {
             self.pull(now, (missing - pulled - pushed) as u8, holders, means);
+            self.glean(now, means);
         }
     }
 
-    /// When every viewer lacks a few packets, as after a mass failure, nobody can verify. But each
-    /// lacks different ones, so a little from each supplier's part completes ours.
-    fn pull_sideways(&mut self, now: Instant, means: &mut Means<impl Rng>) {
+    /// Asks suppliers that are not holders for what has stopped coming any other way.
+    fn glean(&mut self, now: Instant, means: &mut Means<impl Rng>) {
         let Some(assembly) = self.assembly.as_ref().filter(|it| !it.has_failed() && !means.wary)
         else {
             return;
         };
         let missing = assembly.missing();
-        if 2 * missing > assembly.layout().shape.blocks() || self.sideways_rounds == SIDEWAYS_ROUNDS
-        {
-            return;
-        }
-        let stalled = self.progress + means.suppliers.cadence.stall;
-        if now < stalled {
+        let nearly = 2 * missing <= assembly.layout().shape.blocks() && self.holders == 0;
+        let stalled = self.grew
+            + means.suppliers.cadence.stall * if nearly { 1 } else { EMPTY_STALLS.into() };
+        if self.gleaning.is_none() && now < stalled {
             return self.wake_by(stalled);
         }
+        if !(nearly || means.next_up.contains(&self.seq))
+            || (missing > REPAIR.into() && means.intake.level() <= 0.0)
+        {
+            return self.wake_by(now + RETRY * 3);
+        }
         let mut wanted = missing.saturating_sub(self.pulls_coming(now, means.suppliers)) as u8;
-        let mut others = means.suppliers.select(|it| it.is_live(now) && it.proven);
-        self.sideways_rounds += u8::from(wanted > 0);
+        let asked = self.pulls.iter().fold(self.holders, |mask, it| mask | 1 << it.slot);
+        let gleaning = self.gleaning.get_or_insert_with(|| Gleaning::new(now));
+        let mut others = gleaning.promising(now)
+            & !asked
+            & means.suppliers.select(|it| it.is_live(now) && it.proven);
+        self.next_review = self.next_review.min(gleaning.retry_at);
         while wanted > 0
             && let Some(slot) = means.best(1, others, self.tried)
-            && let Some(errand) = means.place(slot, self.seq, wanted.min(REPAIR - 1))
+            && let Some(errand) = means.place(slot, self.seq, wanted.min(REPAIR))
         {
             others &= !(1 << slot);
             wanted -= errand.coming;

@@ -1,6 +1,6 @@
 //! The generations that a viewer wants and has not yet verified.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 use super::chase::Chase;
 use crate::Instant;
@@ -27,6 +27,12 @@ impl Chases {
     #[inline]
     pub fn get(&self, seq: u32) -> Option<&Chase> {
         Some(&self[self.find(seq)?])
+    }
+
+    /// The places that the first `count` from `seq` on take up.
+    pub fn span_from(&self, seq: u32, count: usize) -> Range<u32> {
+        let later = self.chases.iter().map(|(it, _)| *it).filter(|&it| it >= seq);
+        seq..later.take(count).last().map_or(seq, |last| last + 1)
     }
 
     /// Returns the index of a new chase, unless there is one already or no room.

@@ -31,6 +31,8 @@ pub(super) struct Means<'a, R> {
     pub intake: &'a mut Bucket,
     /// We take no pushes.
     pub wary: bool,
+    /// The first few of the generations that are missing and to be played.
+    pub next_up: std::ops::Range<u32>,
     pub outlook: Outlook,
     pub rng: &'a mut R,
 }
@@ -38,6 +40,8 @@ pub(super) struct Means<'a, R> {
 /// What the rest of the viewer knows that bears on pulling.
 #[derive(Clone, Copy)]
 pub(super) struct Outlook {
+    /// The next generation to play, once a start has been chosen.
+    pub head: Option<u32>,
     /// Generations before this one are about to be played.
     pub urgent_before: u32,
     /// Generations before this one are from before we tuned in.

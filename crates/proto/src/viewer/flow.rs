@@ -293,6 +293,7 @@ impl Flow {
         slots(mesh.suppliers.take_departed()).for_each(|slot| self.receiver.forget(now, slot));
         if now >= self.receiver.next_review() {
             let outlook = Outlook {
+                head: self.screen.head(),
                 urgent_before: self.screen.urgent_before(now, &self.receiver.window),
                 live_from: self.screen.live_from(),
                 past_first: mesh.suppliers.in_tab,

@@ -15,6 +15,7 @@ mod diary;
 mod errand;
 mod event;
 mod flow;
+mod gleaning;
 mod inquiries;
 mod leases;
 mod membership;

@@ -13,7 +13,7 @@ use super::wariness::Wariness;
 use crate::bucket::Bucket;
 use crate::generation::{Layout, MAX_BLOCK_LEN};
 use crate::supply::{Mix, Stock};
-use crate::tuning::CATCH_UP;
+use crate::tuning::{CATCH_UP, EMPTY_STALLS, NEXT_UP};
 use crate::window::Window;
 use crate::wire::{Coded, Have, Report, ShortSeq};
 use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, Span};
@@ -115,9 +115,10 @@ impl Receiver {
             chase.holders = suppliers.select(|it| {
                 it.status.is_some_and(|it| it.epoch == epoch && it.have.contains(seq))
             });
-            if chase.holders != 0 {
-                (chase.next_review, self.next_review) = (now, now);
-            }
+            chase.next_review = now
+                + suppliers.cadence.stall
+                    * if chase.holders == 0 { EMPTY_STALLS.into() } else { 0 };
+            self.next_review = self.next_review.min(chase.next_review);
             if let Some(manifest) = self.window.manifest(seq) {
                 self.set_layout(index, manifest.layout(self.fidelity));
             }
@@ -395,7 +396,9 @@ impl Receiver {
         self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
         let wary = self.wariness.is_wary(now);
         let Outlook { urgent_before, live_from, past_first, .. } = outlook;
-        let mut means = Means { now, suppliers, intake: &mut self.bulk_intake, wary, outlook, rng };
+        let next_up = outlook.head.map_or(0..0, |head| self.chases.span_from(head, NEXT_UP));
+        let mut means =
+            Means { now, next_up, suppliers, intake: &mut self.bulk_intake, wary, outlook, rng };
         self.next_review = Instant::NEVER;
         let (backlog, urgent) =
             if past_first { (0, urgent_before.max(live_from)) } else { (live_from, urgent_before) };

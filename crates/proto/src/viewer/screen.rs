@@ -47,6 +47,10 @@ impl Screen {
         self.playout.unpaced = true;
     }
 
+    pub fn head(&self) -> Option<u32> {
+        self.playout.head()
+    }
+
     pub fn next_timer(&self) -> Instant {
         self.playout.next_timer()
     }
