@@ -60,11 +60,16 @@ impl Wariness {
         }
     }
 
-    /// Takes up the suppliers' alarm: from any one of them to stay wary, from a third to become so.
+    /// Takes up the suppliers' alarm: from any two of them to stay wary, from a third to become so.
+    /// The loudest is left out, unless it is the only one, or a lone liar could keep it up for ever.
     pub fn follow(&mut self, now: Instant, levels: impl Iterator<Item = u8> + Clone) {
         let alarmed = levels.clone().filter(|&level| level > 0).count();
         if self.is_wary(now) || 3 * alarmed > levels.clone().count() {
-            self.raise(now, levels.max().unwrap_or(0).saturating_sub(2));
+            let is_alone = levels.clone().count() == 1;
+            let (loudest, next) = levels.fold((0, 0), |(loudest, next), level| {
+                (level.max(loudest), level.min(loudest).max(next))
+            });
+            self.raise(now, if is_alone { loudest } else { next }.saturating_sub(2));
         }
     }
 }

@@ -45,6 +45,18 @@ fn many_alarmed_suppliers_make_a_viewer_wary_but_one_cannot() {
 }
 
 #[test]
+fn two_alarmed_suppliers_keep_a_viewer_wary_but_one_cannot() {
+    for alarmed in [1, 2] {
+        let (mut wariness, mut now) = (attacked(at(0)), at(0));
+        while now < at(0) + full_alarm() * 2 {
+            wariness.follow(now, repeat_n(0, 10).chain(repeat_n(Status::MAX_WARY, alarmed)));
+            now += UPKEEP;
+        }
+        assert_eq!(wariness.is_wary(now), alarmed == 2);
+    }
+}
+
+#[test]
 fn two_viewers_that_supply_each_other_do_not_keep_an_alarm_alive() {
     let (mut first, mut second, mut now) = (attacked(at(0)), Wariness::new(at(0)), at(0));
     while now < at(0) + full_alarm() {
