@@ -54,7 +54,7 @@ We blamed the gossip for the first two rounds. Timing each generation's first co
 had them from each other. Letting weak viewers wait for a second holder saves another 0.2 s.
 
 At first each viewer turned wary by itself. Half-wary meshes served neither half, hence the alarm. One
-liar can keep it up, but so can one polluter.
+liar could keep it up, until [entry 23](23-late-plays.md).
 
 ## Blackholes and hogs
 

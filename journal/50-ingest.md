@@ -52,5 +52,5 @@ pipe looked new, and viewers played it more than 8 s after it was made. My first
 without any fix, since viewers on loopback add less than a second.
 
 Dating by the stream's own clock was the first idea, but an encoder that once fell behind would then look late for
-ever. Now, if the input has not been looked at for 220 ms, all that is read is dated from the last look, until the
-queue has run dry. Time spent before the origin's pipe or socket, in the encoder or the network, is not counted.
+ever. [Entry 23](23-late-plays.md) says how it is dated now.
+Time spent before the origin's pipe or socket, in the encoder or the network, is not counted.

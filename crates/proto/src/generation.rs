@@ -70,7 +70,7 @@ impl Layout {
 pub struct Manifest {
     /// Its number.
     pub id: GenerationId,
-    /// When its first byte reached the origin, since the epoch began.
+    /// When its first byte reached the origin, at the earliest, on the origin's clock.
     pub time: Span,
     /// Its length in stream bytes.
     pub len: u16,

@@ -84,7 +84,7 @@ impl Answer {
 pub struct SignedTime {
     /// Its current epoch.
     pub epoch: Epoch,
-    /// The time since that began.
+    /// The time on the clock that dates its generations.
     pub time: Span,
     /// At most [`SignedTime::MAX_NONCES`], so that one signature serves several viewers.
     pub nonces: Vec<u64>,
