@@ -25,6 +25,9 @@ some of which die, with no coordinator whose loss would end the run.
 - **Records are judged only at the end**, so they hold every play. Columns of differences from another
   viewer's times, gzipped, came to 185 kB for 412 viewers over 80 s. Rounding up to 10 ms is what makes
   that possible, and can only make a play seem later.
+- **`merge` judges one machine at a time**, the origin's first, since a viewer's life is checked against
+  the origin's record and no other. It used to unpack them all first: 292 MB for sixteen machines, and some
+  70 GB for 400,000 viewers by extrapolation. The sixteen now take 42 MB, and give the same report to the byte.
 
 ## What host faults found in the protocol
 

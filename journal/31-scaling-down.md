@@ -47,3 +47,10 @@ packets are half of a small generation; so pulls took the whole uplink, and push
 
 We took the last, which sends no more packets, for slow streams only: at 2 Mbit/s it raised `join_s.p99`
 from 5.5 to 9.3 s. The budget for repairs in `supply/pulls.rs` has since replaced it at every bitrate.
+
+## What real machines have shown of it
+
+Only a twentieth: 5,150 viewers on eight machines, where the real and simulated `served` and `on_time` agreed
+to four places, and the join's median and p99 within 0.06 s (`docs/results-machines.md`). The shape of the storm is kept,
+but not its rate. So a tracker taking thousands of joins a second from a real network, and 250 machines all
+sending to each other, are still unseen.
