@@ -11,6 +11,9 @@ const SMALL_TALK: Rate = Rate::bytes_per_sec(150);
 const ACKS: f64 = 0.07;
 /// ...and this many times more than a native viewer on keeping up its links.
 const UPKEEP: f64 = 2.0;
+/// However fast its uplink, a tab runs out of connections at about this many lanes. To offer more
+/// would only draw calls that it cannot take.
+const MOST_TAB_LANES: f64 = 200.0;
 
 /// What is left of an `uplink` to be leased at the usual price, when its links are channels.
 pub(super) fn leasable(uplink: Rate, bitrate: Rate, in_tab: bool) -> Rate {
@@ -20,5 +23,7 @@ pub(super) fn leasable(uplink: Rate, bitrate: Rate, in_tab: bool) -> Rate {
             .less(Cadence::of(bitrate).upkeep_rate().scaled(UPKEEP)),
         false => uplink,
     };
-    uplink.scaled((HEADERS + SMALL_TALK.ratio(Lanes::price(bitrate))).recip())
+    let price = Lanes::price(bitrate);
+    let leasable = uplink.scaled((HEADERS + SMALL_TALK.ratio(price)).recip());
+    if in_tab { leasable.min(price.scaled(MOST_TAB_LANES)) } else { leasable }
 }

@@ -24,8 +24,9 @@ const SAFE_AGE: f64 = 0.4;
 const GIVE_UP_AGE: f64 = 0.95;
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: Span = Span::millis(900);
-/// A tab that has not started by this long after the next keyframe starts from that one instead.
-const TAB_PATIENCE: Span = Span::millis(500);
+/// A tab that has not started by this long after the next keyframe starts from that one instead:
+/// if it is short of suppliers, and if it is not.
+const TAB_PATIENCE: (Span, Span) = (Span::millis(500), Span::secs(2));
 /// An older keyframe than this takes a tab longer to catch up from than the next takes to come.
 const TAB_PAST: Span = Span::millis(1_500);
 /// A tab hands generations over this much early, which is what its player starts with in hand.
@@ -313,7 +314,8 @@ impl Playout {
             // the viewer asked for it.
             let asked_for =
                 timeline.may_follow(now - age, asked) && age < self.limit.scaled(GIVE_UP_AGE);
-            if self.in_tab && now - timeline.born(later) > TAB_PATIENCE {
+            let patience = if self.underfed { TAB_PATIENCE.0 } else { TAB_PATIENCE.1 };
+            if self.in_tab && now - timeline.born(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for
                 && ready(later.id.seq..later.id.seq + PREROLL)
