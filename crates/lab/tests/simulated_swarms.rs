@@ -43,6 +43,28 @@ fn browsers_carry_a_stream_over_links_that_each_take_a_fifth_of_it() {
 }
 
 #[test]
+fn browsers_stay_on_time_through_a_rush_with_polluters_among_them() {
+    let scenario = "
+        seed = 1
+        duration_s = 40
+        stream = { bitrate_kbps = 2000 }
+        origin = { cap_kbps = 12000, region = 'near' }
+        network = { loss = 0.05, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = [[30, 200], [200, 50]] }
+        viewers = [
+          { name = 'early', transport = 'webrtc', count = 40, join_s = [0, 4], upload_kbps = [500, 20000] },
+          { name = 'crowd', transport = 'webrtc', count = 120, join_s = [12, 16], upload_kbps = [500, 20000] },
+          { name = 'liars', transport = 'webrtc', count = 2, join_s = [0, 4], upload_kbps = [5000, 5000], behaviour = 'pollute' },
+        ]
+        faults = [{ kind = 'cut', during_s = [10, 40], rate_per_min = 0.3, back_after_s = [5, 10] }]
+    ";
+    let report = simulate(scenario, Default::default());
+    let figure = |key| report.figure(key).flatten().unwrap();
+    assert_eq!(report.violations.total(), 0);
+    assert!(figure("on_time") >= 0.99, "{}", figure("on_time"));
+    assert!(figure("served") >= 0.75, "{}", figure("served"));
+}
+
+#[test]
 fn one_seed_gives_one_report_whatever_the_number_of_threads() {
     let on = |threads| {
         let options = sim::Options { threads: NonZeroUsize::new(threads), ..Default::default() };

@@ -267,6 +267,7 @@ impl Flow {
 
     pub fn upkeep(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
         let wariness = &mut self.receiver.wariness;
+        wariness.set_exempt(now, mesh.suppliers.are_mostly_tabs());
         wariness.follow(now, mesh.suppliers.iter().filter_map(|(_, it)| Some(it.status?.wary)));
         self.upload.supply.outflow.describe(
             mesh.membership.nat(),

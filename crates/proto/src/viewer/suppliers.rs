@@ -9,6 +9,7 @@ use crate::bucket::Bucket;
 use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR};
+use crate::webrtc::is_tab;
 use crate::wire::{Farewell, Report, Status, Up};
 use crate::{Contact, Instant, Lanes, LinkId, LinkKey, Net, Rate, Span};
 
@@ -101,6 +102,11 @@ impl Suppliers {
     pub fn are_among_tabs(&self) -> bool {
         self.in_tab
             || 3 * self.select(|it| it.by_channel).count_ones() as usize > self.iter().count()
+    }
+
+    /// Whether most of our suppliers are tabs.
+    pub fn are_mostly_tabs(&self) -> bool {
+        2 * self.iter().filter(|(_, it)| is_tab(it.contact.address)).count() > self.iter().count()
     }
 
     /// How many lanes they have agreed to, in all.

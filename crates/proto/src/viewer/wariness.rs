@@ -13,6 +13,8 @@ pub(super) struct Wariness {
     /// How many more generations' worth of packets we can afford to lose to pollution.
     tolerance: Bucket,
     bitten: bool,
+    /// Most of our suppliers are tabs.
+    exempt: bool,
 }
 
 impl Wariness {
@@ -21,6 +23,7 @@ impl Wariness {
             until: Instant::LONG_AGO,
             tolerance: Bucket::new(TOLERATED_POLLUTION_BURST, now),
             bitten: false,
+            exempt: false,
         }
     }
 
@@ -42,7 +45,17 @@ impl Wariness {
         self.bitten
     }
 
+    /// Whole generations cross browsers' links so slowly that being wary would cost more than any
+    /// pollution, so a viewer that depends on tabs only mends.
+    pub fn set_exempt(&mut self, now: Instant, exempt: bool) {
+        self.exempt = exempt;
+        if exempt {
+            self.until = self.until.min(now);
+        }
+    }
+
     fn raise(&mut self, now: Instant, level: u8) {
+        let level = if self.exempt { 0 } else { level };
         self.until = self.until.max(now + WARY_STEP * i64::from(level));
     }
 
