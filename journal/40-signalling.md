@@ -46,6 +46,7 @@ short to show this.
 **Neighbours' introductions were expected to be the cure, and were not.** Asking them whenever two
 suppliers were lacking gave 0.79 with separate trackers, against 0.88 when they are asked only once
 trackers fail. Perhaps a supplier's suppliers have little that is new; that was not measured. Refusing to name far ones changed nothing.
+[Entry 43](43-neighbours-as-trackers.md) found what was missing, and replaces the chosen row above.
 
 **Tabs and native viewers never met** for a while: the tracker matched only addresses of one IP version,
 and a stand-in address looks like IPv6. The first mixed test in Chromium found it.

@@ -21,7 +21,8 @@ seed that served 0.65 both with and without the change.
 ## What was chosen
 
 **The receiver works the limit out** as a window of 1/√loss packets each round trip, which is within 20% of the
-measurements. It leases 70% of that and pulls from the rest. Leasing 55% or 85–90% moved `served` by 0.02 at most.
+measurements. It leases 70% of that and pulls from the rest. Leasing 55% or 85–90% moved `served` by 0.02 at most;
+it became 80% with [entry 43](43-neighbours-as-trackers.md).
 
 **One probe train.** Longer trains measured the browser's window and not the uplink. Newcomers seemed to
 have half of what they had, and were queued.
