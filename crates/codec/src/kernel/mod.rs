@@ -24,7 +24,7 @@ mod ssse3;
 #[cfg(test)]
 mod tests;
 
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
 use bytemuck::Pod;
 
@@ -161,9 +161,10 @@ impl Kernel {
 
     #[inline]
     pub fn best() -> Self {
-        static BEST: LazyLock<Kernel> =
-            LazyLock::new(|| Kernel::available().next().unwrap_or(Kernel::Portable));
-        *BEST
+        let first = || Kernel::available().next().unwrap_or(Kernel::Portable);
+        static BEST: OnceLock<Kernel> = OnceLock::new();
+        // A module's choice is fixed when it is built, which keeps the other out of the download.
+        if cfg!(target_family = "wasm") { first() } else { *BEST.get_or_init(first) }
     }
 
     #[inline(always)]
