@@ -12,7 +12,7 @@ use super::seats::Seats;
 use super::survey::{Audience, Survey};
 use super::turnstile::Turnstile;
 use super::{TrackerStats, tabs};
-use crate::tuning::LANES;
+use crate::tuning::{LANES, SUPPLIERS};
 use crate::webrtc::is_tab;
 use crate::wire::{Advert, Answer, Caller, Verdict};
 use crate::{Instant, Rate, Span};
@@ -93,6 +93,11 @@ impl Desk {
             relay_supply: price(self.relays.capacity().into()),
             ..self.survey.audience()
         }
+    }
+
+    pub fn is_audience_small(&self) -> bool {
+        let census = self.pool.census();
+        census.viewers + census.expected < tabs::SMALL_AUDIENCE
     }
 
     /// The lanes that the broadcaster's own machines can carry.
@@ -210,7 +215,8 @@ impl Desk {
         }
         let (again_in, most) = match thrift {
             Some(spent) => (tabs::REST.0, tabs::few_suppliers(spent)),
-            None => (Span::ZERO, Answer::MAX_SUPPLIERS),
+            None if self.is_audience_small() => (Span::ZERO, Answer::MAX_SUPPLIERS),
+            None => (tabs::TOKEN_REST, Answer::MAX_SUPPLIERS),
         };
         let mut answer = call.answer(Verdict::Admitted, again_in);
         // In a crowd seats go by adverts, which come from all alike, and not to who asks most.
@@ -227,6 +233,9 @@ impl Desk {
             true => (tabs::REFUSAL_COST, tabs::REST.1, 1),
             false => (1.0, Span::millis(100) * i64::from(call.caller.age_s.clamp(3, 50)), 2),
         };
+        // Channels are slow to open, so where it is cheap a tab opens them all while it is measured.
+        let is_cheap = !thrifty && is_tab(call.from) && self.is_audience_small();
+        let to_probe = if is_cheap { SUPPLIERS } else { to_probe };
         let again_in = self.routine_interval(self.admission.queued() * cost, patience);
         if call.counts() {
             self.admission.turn_away(again_in);

@@ -30,7 +30,7 @@ pub use self::survey::Audience;
 use crate::ticket::{Booth, Gate, Inspector};
 use crate::tuning::UPKEEP;
 use crate::webrtc::is_tab;
-use crate::wire::{Answer, Message, Nat, Postcard};
+use crate::wire::{Answer, Message, Nat, Postcard, Shown};
 use crate::{Fidelity, Instant, LinkId, Net, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
@@ -153,11 +153,23 @@ impl Tracker {
             return;
         }
         let proof = self.cookies.check(now, from, caller.cookie);
-        let Some(standing) = self.ration.admit(now, from, proof.is_ok()) else { return };
-        if let Err(cookie) = proof {
-            let retry = Postcard::Cookie { token: caller.token, cookie, seen_as: from };
-            return self.post(from, &retry, net);
+        // TCP has proved a tab's address, so its first request can be answered along with its cookie.
+        // In a large audience it is not: the tab has yet to learn its distance, to be matched by.
+        let is_first_ask = matches!(postcard, Postcard::Ask(..)) && shown.is_none();
+        let is_proven =
+            proof.is_ok() || (is_tab(from) && self.desk.is_audience_small() && is_first_ask);
+        let Some(standing) = self.ration.admit(now, from, is_proven) else { return };
+        if is_proven {
+            self.serve(Call { now, from, caller, standing }, postcard, shown.as_deref(), net);
         }
+        if let Err(cookie) = proof {
+            self.post(from, &Postcard::Cookie { token: caller.token, cookie, seen_as: from }, net);
+        }
+    }
+
+    /// For a caller that has proved its address.
+    fn serve(&mut self, call: Call, postcard: Postcard, shown: Option<&Shown>, net: &mut impl Net) {
+        let Call { now, from, caller, standing } = call;
         let denied = |why| Postcard::Denied(caller.token, why);
         let reply = match postcard {
             Postcard::Redeem(_, redemption) => {
@@ -165,7 +177,7 @@ impl Tracker {
                     outcome.map_or_else(denied, |pass| Postcard::Pass(caller.token, Box::new(pass)))
                 })
             }
-            _ => match self.gate.admit(now, from, caller.cookie, shown.as_deref()) {
+            _ => match self.gate.admit(now, from, caller.cookie, shown) {
                 Some(Ok(relay)) => {
                     let standing = if relay { Standing::Relay } else { standing };
                     let call = Call { now, from, caller, standing };
@@ -240,3 +252,5 @@ impl Role for Tracker {
 mod admission_tests;
 #[cfg(test)]
 mod pool_tests;
+#[cfg(test)]
+mod tab_tests;

@@ -20,6 +20,11 @@ const LEAST_ADVERT_INTERVAL: Span = Span::secs(3);
 /// A tab waits for offers just after it advertises, so it is handed out only while one would reach it.
 pub(super) const OFFER_WINDOW: Span = Span::micros(LONGEST_HOLD.as_micros() * 3 / 4);
 
+/// An audience of at most this many is no burden, whatever its tabs are told.
+pub(super) const SMALL_AUDIENCE: usize = 32;
+/// A larger one is asked for this rest. It delays nobody, but has tabs ask their neighbours first.
+pub(super) const TOKEN_REST: Span = Span::millis(200);
+
 /// While tabs are looking for suppliers, adverts come often enough to keep this many on offer...
 const ON_OFFER: usize = 24;
 /// ...and for this long after the last of them asked.

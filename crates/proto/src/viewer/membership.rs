@@ -64,6 +64,8 @@ pub(super) struct Membership {
     /// Requests in a row that went unanswered, and that were needed again straight after.
     unanswered: u8,
     repeats: u8,
+    /// The last tracker to name suppliers asked for a rest.
+    tracker_busy: bool,
     pub wallet: Option<Box<Wallet>>,
     pub diary: Diary,
 }
@@ -101,6 +103,7 @@ impl Membership {
             asked: Instant::LONG_AGO,
             unanswered: 0,
             repeats: 0,
+            tracker_busy: false,
             wallet: None,
             diary: Diary::new(now),
         }
@@ -122,6 +125,10 @@ impl Membership {
     /// The tracker that a postcard with `token` comes from, whatever its source says.
     pub fn sender(&self, token: u64) -> Option<SocketAddr> {
         self.lines.iter().find(|line| line.token == token).map(|line| line.address)
+    }
+
+    pub fn is_tracker_busy(&self) -> bool {
+        self.tracker_busy
     }
 
     /// Whether trackers have stopped answering, or are not finding what we need.
@@ -227,7 +234,7 @@ impl Membership {
             let line = self.lines.iter_mut().find(|line| line.address == from)?;
             (line.interval, line.next_advert) = (again_in, line.advertised + again_in);
         } else {
-            self.unanswered = 0;
+            (self.unanswered, self.tracker_busy) = (0, answer.again_in > Span::ZERO);
             self.next_ask = now + again_in.max(ASK_PAUSE.0 * (1 + i64::from(self.repeats) / 4));
         }
         let turned_away = matches!(answer.verdict, Verdict::Queued(_) | Verdict::Full);

@@ -22,6 +22,8 @@ use crate::{Contact, Instant, LinkId, Net, Rate, Span};
 const COOLING_OFF: Span = Span::secs(4);
 /// Among tabs, trackers are asked only when no new supplier has been named for this long.
 const NEIGHBOURS_TURN: Span = Span::millis(2_500);
+/// Until it has this many suppliers, a viewer also asks a tracker that is not busy.
+const MANY_SUPPLIERS: u32 = 8;
 /// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
 const ENOUGH_TO_GIVE: u8 = 6;
 /// A supplier with less than this percentage of its uplink leased is not short of it.
@@ -315,7 +317,8 @@ impl Mesh {
         let useful = self.suppliers.select(|it| it.is_live(now) || leases::is_hopeful(it, now));
         self.membership.is_admitted()
             && self.suppliers.are_among_tabs()
-            && useful.count_ones() >= 2
+            && useful.count_ones()
+                >= if self.membership.is_tracker_busy() { 2 } else { MANY_SUPPLIERS }
             && now - self.helped < NEIGHBOURS_TURN
     }
 
