@@ -11,6 +11,17 @@ const SLEEP_MS = 500;
 
 let loading;
 
+const SCHEME = location.protocol === "https:" ? "https" : "http";
+
+/** Opens a connection to the link's origin while the core is still loading. */
+function preconnect(link) {
+  const [, authority] = /@([\w.:[\]-]+)/.exec(link) ?? [];
+  if (!authority) return;
+  const hint = { rel: "preconnect", href: `${SCHEME}://${authority}`, crossOrigin: "anonymous" };
+  const element = document.head.appendChild(Object.assign(document.createElement("link"), hint));
+  setTimeout(() => element.remove(), REQUEST_TIMEOUT_MS);
+}
+
 export class BadLink extends Error {}
 
 /**
@@ -28,6 +39,7 @@ export class Swarm {
   #clockGap = Infinity;
 
   static async join(options) {
+    preconnect(options.link);
     loading ??= init({ module_or_path: MODULE });
     const algorithm = { name: "ECDSA", namedCurve: "P-256" };
     const [certificate] = await Promise.all([
@@ -106,9 +118,8 @@ export class Swarm {
   }
 
   async #post(request, authority, body) {
-    const scheme = location.protocol === "https:" ? "https" : "http";
     const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-    const reply = await fetch(`${scheme}://${authority}/mail`, { method: "POST", body, signal })
+    const reply = await fetch(`${SCHEME}://${authority}/mail`, { method: "POST", body, signal })
       .then((response) => (response.ok ? response.arrayBuffer() : undefined))
       .catch(() => undefined);
     this.reached.tracker ||= reply !== undefined;

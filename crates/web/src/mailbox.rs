@@ -6,7 +6,9 @@ use swarmcast_proto::wire::Postcard;
 use swarmcast_proto::{Instant, Span};
 
 /// Enough that one stalled connection holds up nothing else.
-const MOST_REQUESTS: usize = 3;
+const MOST_REQUESTS: usize = 4;
+/// Answers come one by one, so while a reply is on its way another request should be waiting.
+const ANSWER_LISTENERS: usize = 2;
 /// Long enough for a tracker to reply to a postcard.
 const REPLY_HOLD: Span = Span::millis(100);
 /// A wait shorter than this is not worth a request.
@@ -17,9 +19,9 @@ const REST: Span = Span::millis(500);
 #[derive(Default)]
 pub struct Mailbox {
     letters: Vec<Vec<u8>>,
-    /// The requests under way, and the one among them that is waiting for mail.
+    /// The requests under way, and those among them that are waiting for mail.
     requests: Vec<u32>,
-    listener: Option<u32>,
+    listeners: Vec<u32>,
     /// Until then, the tracker may pass offers to us.
     listen_until: Instant,
     rest_until: Instant,
@@ -49,16 +51,17 @@ impl Mailbox {
         number: u32,
     ) -> Option<Request> {
         let wait = if awaits_answer { LONGEST_HOLD } else { self.listen_until - now };
-        let listens = self.listener.is_none() && wait >= LEAST_HOLD && now >= self.rest_until;
+        let wanted = if awaits_answer { ANSWER_LISTENERS } else { 1 };
+        let listens = self.listeners.len() < wanted && wait >= LEAST_HOLD && now >= self.rest_until;
         if self.requests.len() == MOST_REQUESTS || (self.letters.is_empty() && !listens) {
             return None;
         }
-        let hold = match (listens, self.listener) {
+        let hold = match (listens, self.listeners.first()) {
             (true, _) => wait.max(REPLY_HOLD),
             (false, None) => REPLY_HOLD,
             (false, Some(_)) => Span::ZERO,
         };
-        self.listener = self.listener.or(listens.then_some(number));
+        self.listeners.extend(listens.then_some(number));
         self.requests.push(number);
         Some(Request { secret, hold, letters: std::mem::take(&mut self.letters) })
     }
@@ -67,7 +70,7 @@ impl Mailbox {
     pub fn finish(&mut self, now: Instant, number: u32, succeeded: bool) -> bool {
         let Some(index) = self.requests.iter().position(|&it| it == number) else { return false };
         self.requests.remove(index);
-        self.listener.take_if(|listener| *listener == number);
+        self.listeners.retain(|&listener| listener != number);
         if !succeeded {
             self.rest_until = now + REST;
         }

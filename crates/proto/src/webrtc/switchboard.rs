@@ -157,7 +157,14 @@ impl Switchboard {
             return self.hang_up(peer);
         }
         (call.ours, call.next_offer) = (Some(ours), now + call.repeat);
-        self.steps.extend(call.signal(peer));
+        let (via, signal) = (call.via, call.signal(peer));
+        self.send_surely(via, signal);
+    }
+
+    /// Mail mends its own losses. A channel does not, and a copy costs far less than a repeat's wait.
+    fn send_surely(&mut self, to: SocketAddr, step: Option<Step>) {
+        self.steps.extend(step.clone().filter(|_| self.is_open(to)));
+        self.steps.extend(step);
     }
 
     /// The channel to `peer` has opened.
@@ -194,7 +201,11 @@ impl Switchboard {
         let peer = match signal.leg {
             Leg::To(to) if is_tab(from) || is_tab(to) => {
                 let passed_on = Signal { leg: Leg::From(from), ..signal };
-                return self.steps.push_back(Step::Relay(to, passed_on.write()));
+                let step = Step::Relay(to, passed_on.write());
+                return match self.is_open(from) {
+                    true => self.steps.push_back(step),
+                    false => self.send_surely(to, Some(step)),
+                };
             }
             Leg::To(_) => return,
             Leg::Direct => from,

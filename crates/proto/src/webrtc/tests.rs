@@ -138,6 +138,22 @@ fn a_signal_cannot_smuggle_a_line_into_sdp() {
     assert_eq!(parses("secret\r\na=candidate:1"), None);
 }
 
+#[test]
+fn a_signal_goes_twice_over_a_channel_and_once_by_mail() {
+    let copies = |by_channel| {
+        let (mut board, now) = (Switchboard::new(8), Instant::ZERO);
+        board.dial(now, tab(0), HELLO, Some(tab(0)));
+        if by_channel {
+            board.on_open(now, tab(0));
+        }
+        board.dial(now, tab(2), HELLO, Some(tab(0)));
+        board.on_described(now, tab(2), description("password".into()));
+        let is_offer = |step: &Step| matches!(step, Step::Send(_, it) if is_signal(it));
+        std::iter::from_fn(|| board.poll()).filter(is_offer).count()
+    };
+    assert_eq!([true, false].map(copies), [2, 1]);
+}
+
 proptest! {
     #[test]
     fn any_bytes_are_refused_or_read_back_the_same(mut bytes in prop::collection::vec(0..4u8, 1..60)) {
