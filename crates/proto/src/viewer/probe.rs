@@ -21,6 +21,8 @@ const LEAST_GAP: Span = Span::micros(200);
 const LEAST_TAB_GAP: Span = Span::micros(500);
 /// One supplier does the timing, so it must not be able to rule out uploading for good.
 const MOST_GAP: Span = Span::millis(60);
+/// An uplink found to be this fast gives more than its tab takes, even if it is really faster.
+const AMPLE_GAP: Span = Span::millis(3);
 const TAB_RETRIES: u8 = 2;
 const TIMEOUT: Span = Span::millis(700);
 
@@ -34,7 +36,7 @@ pub(super) struct Prober {
     /// A browser sends only its first window back to back, so a tab's trains are of that length.
     pub in_tab: bool,
     /// The gap that a tab goes by, and how many more trains it may send.
-    tab_gap: Span,
+    tab_gap: Option<Span>,
     retries: u8,
 }
 
@@ -46,8 +48,8 @@ impl Prober {
             pending: None,
             fidelity,
             in_tab: false,
-            tab_gap: MOST_GAP,
-            retries: 0,
+            tab_gap: None,
+            retries: TAB_RETRIES,
         }
     }
 
@@ -57,7 +59,7 @@ impl Prober {
     }
 
     pub fn restart(&mut self, uploads: bool) {
-        self.length = uploads.then_some(SHORT_TRAIN);
+        (self.length, self.tab_gap) = (uploads.then_some(SHORT_TRAIN), None);
     }
 
     pub fn is_done(&self) -> bool {
@@ -109,22 +111,23 @@ impl Prober {
     /// A narrow uplink spaces a train evenly. A busy page or a closed window leaves one long pause,
     /// which can only make the uplink seem slower, so an uneven train is tried again.
     fn on_tab_measured(&mut self, gap: Span, error: Span) -> Option<Rate> {
-        let is_first = self.length.take().is_some();
-        let is_doubtful = error * 10 > gap && gap > LEAST_TAB_GAP * 2;
-        self.retries = match is_doubtful {
-            true if is_first => TAB_RETRIES,
-            true => self.retries,
-            false => 0,
-        };
-        (is_first || gap < self.tab_gap.scaled(0.7)).then(|| {
-            self.tab_gap = gap;
+        let is_first = self.tab_gap.is_none();
+        let is_doubtful = error * 10 > gap && gap > AMPLE_GAP;
+        // Admission hangs on it, so the second train goes at once. Later ones wait for new links.
+        self.length = self.length.filter(|_| is_first && is_doubtful);
+        self.retries = if is_doubtful { self.retries } else { 0 };
+        self.tab_gap.is_none_or(|known| gap < known.scaled(0.7)).then(|| {
+            self.tab_gap = Some(gap);
             Rate::of(PACKET, gap)
         })
     }
 
     /// Sends another train on a link that is new, and so has its whole window, if the last left doubt.
     pub fn retry(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        if self.retries > 0 && self.pending.is_none_or(|(_, timeout)| now >= timeout) {
+        if self.retries > 0
+            && self.tab_gap.is_some()
+            && self.pending.is_none_or(|(_, timeout)| now >= timeout)
+        {
             self.retries -= 1;
             self.send(now, link, net);
         }
