@@ -46,6 +46,8 @@ pub(super) struct Chase {
     /// When its rank last rose.
     grew: Instant,
     pub next_review: Instant,
+    /// At its last review, there was no room for all that it had to pull.
+    pub is_wanting: bool,
     next_manifest_request: Instant,
     gleaning: Option<Gleaning>,
     pushed: [Pushed; MAX_SUPPLIERS],
@@ -66,6 +68,7 @@ impl Chase {
             progress: now,
             grew: now,
             next_review: Instant::NEVER,
+            is_wanting: false,
             next_manifest_request: now,
             gleaning: None,
             pushed: Default::default(),
@@ -172,7 +175,7 @@ impl Chase {
         means: &mut Means<impl Rng>,
         net: &mut impl Net,
     ) {
-        self.next_review = Instant::NEVER;
+        (self.next_review, self.is_wanting) = (Instant::NEVER, false);
         let holders = slots(self.holders)
             .filter(|&slot| means.suppliers.get(slot).is_some_and(|it| it.is_live(now)));
         let mut holders = holders.fold(0, |mask, slot| mask | 1 << slot);
@@ -290,11 +293,13 @@ impl Chase {
         let mut count = means.size(self.seq, deficit);
         let our_turn = self.progress + means.courtesy(holders);
         if count > REPAIR && (now < our_turn || means.intake.level() <= 0.0) {
+            self.is_wanting = true;
             return self.wake_by(our_turn.max(now + RETRY));
         }
         while count > 0 {
             let slot = means.best(count, holders, self.tried);
             let Some(errand) = slot.and_then(|slot| means.place(slot, self.seq, count)) else {
+                self.is_wanting = true;
                 return self.wake_by(now + RETRY);
             };
             holders &= !(1 << errand.slot);

@@ -46,8 +46,8 @@ pub(super) struct Outlook {
     pub urgent_before: u32,
     /// Generations before this one are from before we tuned in.
     pub live_from: u32,
-    /// Those are needed before anything else, and in order.
-    pub past_first: bool,
+    /// Our links are narrow, so the oldest generation must have all that it lacks before the next.
+    pub in_order: bool,
     /// Our uplink, in lanes.
     pub strength: u16,
 }

@@ -297,7 +297,7 @@ impl Flow {
                 head: self.screen.head(),
                 urgent_before: self.screen.urgent_before(now, &self.receiver.window),
                 live_from: self.screen.live_from(),
-                past_first: mesh.suppliers.in_tab,
+                in_order: mesh.suppliers.in_tab,
                 strength: self.upload.presumed_strength(),
             };
             self.receiver.review(now, outlook, &mut mesh.suppliers, &mut self.rng, net);

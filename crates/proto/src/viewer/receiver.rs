@@ -395,16 +395,15 @@ impl Receiver {
             self.window.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
         let wary = self.wariness.is_wary(now);
-        let Outlook { urgent_before, live_from, past_first, .. } = outlook;
+        let Outlook { urgent_before, live_from, in_order, .. } = outlook;
         let next_up = outlook.head.map_or(0..0, |head| self.chases.span_from(head, NEXT_UP));
         let mut means =
             Means { now, next_up, suppliers, intake: &mut self.bulk_intake, wary, outlook, rng };
         self.next_review = Instant::NEVER;
-        let (backlog, urgent) =
-            if past_first { (0, urgent_before.max(live_from)) } else { (live_from, urgent_before) };
+        let (backlog, urgent) = if in_order { (0, u32::MAX) } else { (live_from, urgent_before) };
         for chase in self.chases.by_urgency(backlog, urgent) {
-            // A narrow link's few pulls go to whichever asks first, so the past must not wait its turn.
-            if chase.next_review <= now || (past_first && chase.seq < live_from) {
+            // What little room there is would otherwise go to whichever's turn came first.
+            if chase.next_review <= now || (in_order && chase.is_wanting) {
                 chase.review(now, self.window.manifest(chase.seq).is_some(), &mut means, net);
             }
             self.next_review = self.next_review.min(chase.next_review);
