@@ -80,9 +80,15 @@ test("the picture comes back, still in order, after an outage, a sleep and an or
 
   await profile.host.setCut(true);
   await expectState(page, "waiting", "Waiting for the picture");
-  await page.waitForTimeout(6000);
+  // A frame that has grown too old is taken off the screen.
+  const isHidden = () =>
+    page.locator("video").evaluate((it) => getComputedStyle(it).opacity === "0");
+  await until(page, ({ delay }) => delay >= 8);
+  await page.waitForTimeout(3000);
+  assert(await isHidden());
   await profile.host.setCut(false);
   assert((await expectMotion(page)).skipped > 0);
+  assert(!(await isHidden()));
 
   // What a page sees of a laptop's sleep: the wall clock jumps, and its own does not.
   const { received } = await page.evaluate(() => {
