@@ -13,7 +13,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use swarmcast_proto::Span;
+use swarmcast_proto::{Instant, Span};
 
 use super::exposition;
 use super::history::{Entry, History};
@@ -97,14 +97,14 @@ async fn guard(State(access): State<Access>, request: Request, next: Next) -> Re
 }
 
 /// The latest reading, or the answer to give for want of a fresh one.
-fn current(history: &History) -> Result<Arc<Entry>, (StatusCode, String)> {
+pub(super) fn current(history: &History, now: Instant) -> Result<Arc<Entry>, (StatusCode, String)> {
     let unavailable = |why: &str| (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n"));
     let entry = history.latest().ok_or_else(|| unavailable("starting"))?;
-    if clock::now() - entry.taken > STUCK { Err(unavailable("stuck")) } else { Ok(entry) }
+    if now - entry.taken > STUCK { Err(unavailable("stuck")) } else { Ok(entry) }
 }
 
 fn health(history: Arc<History>, must_be_ready: bool) -> Response {
-    let answer = current(&history).map(|entry| {
+    let answer = current(&history, clock::now()).map(|entry| {
         let well = entry.reading.ready || !must_be_ready;
         let status = if well { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
         (status, format!("{}\n", entry.reading.state))
@@ -114,7 +114,7 @@ fn health(history: Arc<History>, must_be_ready: bool) -> Response {
 
 async fn metrics(State(history): State<Arc<History>>) -> impl IntoResponse {
     let kind = [(CONTENT_TYPE, exposition::CONTENT_TYPE)];
-    current(&history).map(|entry| (kind, exposition::write(&entry.reading)))
+    current(&history, clock::now()).map(|entry| (kind, exposition::write(&entry.reading)))
 }
 
 #[derive(serde::Deserialize)]

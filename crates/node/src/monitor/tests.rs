@@ -1,6 +1,8 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 
+use swarmcast_proto::Span;
+
 use super::*;
 
 fn serve(access: Access) -> (Monitor, SocketAddr) {
@@ -73,6 +75,15 @@ fn a_server_that_waits_for_input_is_healthy_but_not_ready() {
     assert_eq!(statuses(), [200, 503]);
     monitor.record(reading(1.0));
     assert_eq!(statuses(), [200, 200]);
+}
+
+#[test]
+fn a_server_whose_readings_stop_is_unhealthy() {
+    let history = History::new(false);
+    history.add(reading(1.0));
+    let taken = history.latest().unwrap().taken;
+    let is_healthy = |secs| routes::current(&history, taken + Span::secs(secs)).is_ok();
+    assert_eq!([9, 11].map(is_healthy), [true, false]);
 }
 
 #[test]
