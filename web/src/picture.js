@@ -139,6 +139,8 @@ export class Picture {
         [this.#born.shown, this.#cushions] = [this.#born.shown + jump, []];
       }
       if (video.playbackRate !== rate) video.playbackRate = rate;
+      // The browser may pause it, and a live picture has nowhere to wait.
+      if (video.paused && !this.#broken) this.resume();
     }
     video.parentElement.classList.toggle("stale", isStale(this.delay));
   }
