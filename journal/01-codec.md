@@ -83,8 +83,8 @@ run (load 21), and only the AVX2 column changed by design. We have not measured 
 | recode, 64 decoders | 51 → 51 | 57 → 57 | 149 → 108 | 180 → 172 | 727 → 731 |
 
 SSSE3 and NEON still use plain tiles. A viewer codes some hundreds of packets a second, so even the
-last column is about 1% of a core. That column relies on the compiler's vectorising: build WebAssembly
-with `+simd128`. It builds, but we have not run or timed it. NEON passes the tests under `qemu-aarch64`,
+last column is about 1% of a core. That column relies on the compiler's vectorising. In a browser it took a tenth of a
+core, so WebAssembly has [a kernel of its own](44-first-picture.md), which only the browser tests exercise. NEON passes the tests under `qemu-aarch64`,
 and is not timed either.
 
 ## Cold decoders: memory sets the price

@@ -10,8 +10,8 @@ So every tab's requests, connections, lanes and buffer were logged four times a 
 
 Every picture that passed 8 s was on an uplink of under 1.1 Mbit/s, among the first sixteen. There were three causes.
 
-**A weak tab starved itself.** Its browser acknowledges every packet, which with its reports takes some
-300 kbit/s. It leased the rest of its uplink out, its reports queued behind what it forwarded, and its suppliers
+**A weak tab starved itself.** Its browser acknowledges every packet, which with its reports comes to some
+300 kbit/s by arithmetic. It leased the rest of its uplink out, its reports queued behind what it forwarded, and its suppliers
 stopped pushing. A tab slower than the stream now leaves 14% of the stream's rate unused.
 
 **Suppliers could not be found.** A tab could be named for 0.75 s in every 3, and a draw by nearness named the
@@ -28,7 +28,7 @@ These are single runs of 45–60 s in Chromium on a busy machine, with each chan
 | Before, twice | 7.9, 7.4 s | 24, 22 | 3.6, 3.4 s |
 | Small pools; the player's pace | 6.0 s | 15 | 3.3 s |
 | An earlier keyframe; the past first | 11.9 s | 12 | 3.2 s |
-| The weak tab's reserve | 5.9 s | 6 | 3.6 s |
+| The weak tab's reserve, twice | 5.9, 5.7 s | 6, 5 | 3.6, 3.7 s |
 | Neighbours; probing again | 6.5 s | 4 | 3.7 s |
 | Oldest first; quicker signals | 4.0 s | 3 | 3.9 s |
 | Channels opened in the queue; a smaller download | 4.5 s | 3 | 2.6 s |
