@@ -100,6 +100,10 @@ pub const STALL: Span = Span::millis(150);
 pub const EMPTY_STALLS: u8 = 3;
 /// ...and gleans only this many of the generations that it is to play next.
 pub const NEXT_UP: usize = 2;
+/// A viewer that lacks generations this much older than the newest is in arrears (journal 19)...
+pub const ARREARS: Span = Span::millis(1_200);
+/// ...and lets pulls have this share of its uplink, whatever it has leased.
+pub const ARREARS_SHARE: f32 = 0.7;
 /// A viewer pulls no faster than this many times the stream's rate, to spare its downlink.
 pub const CATCH_UP: f64 = 3.5;
 

@@ -9,6 +9,7 @@ use super::pulls::Pulls;
 use super::stock::{self, Stock};
 use super::waves::{Due, Waves};
 use crate::bucket::Bucket;
+use crate::tuning::ARREARS_SHARE;
 use crate::window::Window;
 use crate::wire::{Message, Nat, Pull, Stamp, Status};
 use crate::{Epoch, Instant, LinkId, Net, Rate, Span};
@@ -21,6 +22,9 @@ pub(crate) struct Outflow {
     wake: Instant,
     /// What every child is told alike.
     status: Status,
+    /// We have fallen behind, so most likely everyone has. Finishing old generations then matters
+    /// more than starting new ones.
+    pub in_arrears: bool,
     /// Payload bytes sent so far, and those of them that came from unfinished generations.
     pub forwarded: u64,
     pub recoded: u64,
@@ -35,6 +39,7 @@ impl Outflow {
             pacer: Pacer::new(now),
             wake: Instant::NEVER,
             status: Status::default(),
+            in_arrears: false,
             forwarded: 0,
             recoded: 0,
             rng: ChaCha8Rng::from_seed(seed),
@@ -103,7 +108,8 @@ impl Outflow {
 
     /// Of an uplink of `capacity` lanes, pulls get what the `pushed` ones leave.
     pub(super) fn upkeep(&mut self, now: Instant, capacity: f32, pushed: f32, stream_pps: f32) {
-        self.pulls.set_room(now, capacity, (capacity - pushed).max(0.0), stream_pps);
+        let least = if self.in_arrears { capacity * ARREARS_SHARE } else { 0.0 };
+        self.pulls.set_room(now, capacity, (capacity - pushed).max(least), stream_pps);
         self.waves.expire(now);
     }
 

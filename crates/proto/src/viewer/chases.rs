@@ -1,6 +1,6 @@
 //! The generations that a viewer wants and has not yet verified.
 
-use std::ops::{Index, IndexMut, Range};
+use std::ops::{Index, IndexMut};
 
 use super::chase::Chase;
 use crate::Instant;
@@ -29,10 +29,9 @@ impl Chases {
         Some(&self[self.find(seq)?])
     }
 
-    /// The places that the first `count` from `seq` on take up.
-    pub fn span_from(&self, seq: u32, count: usize) -> Range<u32> {
-        let later = self.chases.iter().map(|(it, _)| *it).filter(|&it| it >= seq);
-        seq..later.take(count).last().map_or(seq, |last| last + 1)
+    /// Their places, from `seq` on.
+    pub fn seqs_from(&self, seq: u32) -> impl Iterator<Item = u32> {
+        self.chases.iter().map(|(it, _)| *it).filter(move |&it| it >= seq)
     }
 
     /// Returns the index of a new chase, unless there is one already or no room.

@@ -26,6 +26,7 @@ mod overheads;
 mod playout;
 mod probe;
 mod receiver;
+mod recheck;
 mod screen;
 mod spill;
 mod supplier;

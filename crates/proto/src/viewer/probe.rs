@@ -32,6 +32,8 @@ pub(super) struct Prober {
     train: u8,
     /// The link that a train is on, and when to give up on it.
     pending: Option<(LinkId, Instant)>,
+    /// The last train was too uneven, or too slow, to be sure of.
+    pub was_vague: bool,
     fidelity: Fidelity,
     /// A browser sends only its first window back to back, so a tab's trains are of that length.
     pub in_tab: bool,
@@ -46,6 +48,7 @@ impl Prober {
             length: uploads.then_some(SHORT_TRAIN),
             train: 0,
             pending: None,
+            was_vague: false,
             fidelity,
             in_tab: false,
             tab_gap: None,
@@ -93,6 +96,7 @@ impl Prober {
             return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_GAP), error);
         }
         let vague = error * 5 > gap;
+        self.was_vague = vague || gap >= MOST_GAP;
         let (lasting, least, most) = LONG_TRAIN;
         let fitting = lasting.as_micros() / (gap - error).max(LEAST_GAP).as_micros();
         let fitting = |most: u8| fitting.clamp(least.into(), most.into()) as u8;

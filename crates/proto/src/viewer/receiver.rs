@@ -80,6 +80,13 @@ impl Receiver {
         self.next_review
     }
 
+    /// How far behind the newest generation those that we lack reach, of those `from` there on.
+    /// A straggler or two does not count.
+    pub fn arrears(&self, from: u32) -> Span {
+        let third = self.chases.seqs_from(from).nth(2).and_then(|seq| self.window.manifest(seq));
+        third.zip(self.window.newest()).map_or(Span::ZERO, |(it, newest)| newest.time - it.time)
+    }
+
     /// Whether a generation has failed its hash and not been mended.
     pub fn is_corrupt(&self, seq: u32) -> bool {
         self.chases
@@ -396,7 +403,9 @@ impl Receiver {
         self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
         let wary = self.wariness.is_wary(now);
         let Outlook { urgent_before, live_from, in_order, .. } = outlook;
-        let next_up = outlook.head.map_or(0..0, |head| self.chases.span_from(head, NEXT_UP));
+        let head = outlook.head.unwrap_or(u32::MAX);
+        let next_up =
+            head..self.chases.seqs_from(head).take(NEXT_UP).last().map_or(0, |seq| seq + 1);
         let mut means =
             Means { now, next_up, suppliers, intake: &mut self.bulk_intake, wary, outlook, rng };
         self.next_review = Instant::NEVER;

@@ -110,6 +110,11 @@ impl Uplink {
         self.estimate
     }
 
+    /// Whether the estimate has fallen further than other traffic usually takes it.
+    pub fn has_collapsed(&self) -> bool {
+        self.estimate < self.probed.scaled(0.45)
+    }
+
     /// How fast to send: above the estimate to find more room, below it to drain a queue.
     pub fn pace(&self) -> Rate {
         self.estimate.scaled(match self.congested {

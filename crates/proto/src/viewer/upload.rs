@@ -2,6 +2,7 @@
 
 use super::overheads;
 use super::probe::Prober;
+use super::recheck::Recheck;
 use super::spill::Spill;
 use super::uplink::Uplink;
 use crate::cadence::Cadence;
@@ -24,6 +25,9 @@ pub(super) struct Upload {
     pub supply: Supply,
     uplink: Uplink,
     prober: Prober,
+    recheck: Recheck,
+    /// The probe under way is not the first, so the estimate holds meanwhile and can only rise.
+    is_rechecking: bool,
     /// Only a relay has one.
     spill: Option<Box<Spill>>,
     limit: Rate,
@@ -42,6 +46,8 @@ impl Upload {
             supply: Supply::new(LANES_A_RANGE, seed, now),
             uplink: Uplink::new(now),
             prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
+            recheck: Recheck::new(now),
+            is_rechecking: false,
             spill: None,
             limit: planned(limit),
             bitrate: crate::tuning::ASSUMED_BITRATE,
@@ -68,7 +74,7 @@ impl Upload {
 
     /// The uplink in lanes, once it has been measured.
     pub fn strength(&self) -> Option<u16> {
-        self.prober.is_done().then(|| self.supply.capacity() as u16)
+        (self.prober.is_done() || self.is_rechecking).then(|| self.supply.capacity() as u16)
     }
 
     /// The same for suppliers, who give an unmeasured viewer the benefit of the doubt.
@@ -120,7 +126,10 @@ impl Upload {
         net: &mut impl Net,
     ) -> bool {
         let Some(rate) = self.prober.on_measured(link, timing) else { return false };
-        self.uplink.on_probed(rate);
+        if !self.is_rechecking || (self.prober.is_done() && rate > self.uplink.estimate()) {
+            self.uplink.on_probed(rate);
+        }
+        self.is_rechecking &= !self.prober.is_done();
         self.bitrate = bitrate;
         self.apply();
         if !self.prober.is_done() {
@@ -147,11 +156,22 @@ impl Upload {
         if self.supply.leased() == 0 {
             self.uplink.idle();
         }
+        self.consider_recheck(now);
         if self.limit == Rate::ZERO {
             self.supply.dismiss_all(now, net);
         }
         self.apply();
         self.supply.upkeep(now, net);
+    }
+
+    fn consider_recheck(&mut self, now: Instant) {
+        let can_probe = self.prober.is_done() && self.spill.is_none() && !self.in_tab;
+        let doubtful = self.prober.was_vague || self.uplink.has_collapsed();
+        let estimate = self.uplink.estimate();
+        if self.recheck.is_due(now, estimate, can_probe && doubtful && estimate < self.limit) {
+            self.prober.restart(true);
+            self.is_rechecking = true;
+        }
     }
 
     fn apply(&mut self) {

@@ -77,16 +77,19 @@ fn a_supplier_with_a_wild_clock_does_not_make_its_children_wait_for_everyone() {
     swarm.assert_undisturbed();
 }
 
+/// Has every probe seem as slow as can be.
+fn slander_uplink(message: &[u8]) -> Vec<Vec<u8>> {
+    let mut down = Down::parse(message).unwrap();
+    if let DownBody::Measured(swarmcast_proto::wire::Timing { gap_us, .. }) = &mut down.body {
+        *gap_us = u32::MAX;
+    }
+    vec![down.write().to_vec()]
+}
+
 #[test]
 fn a_supplier_cannot_talk_a_newcomer_out_of_ever_uploading() {
     let mut swarm = Swarm::playing(0);
-    swarm.origin().0.rewrite = Some(Box::new(|message| {
-        let mut down = Down::parse(message).unwrap();
-        if let DownBody::Measured(swarmcast_proto::wire::Timing { gap_us, .. }) = &mut down.body {
-            *gap_us = u32::MAX;
-        }
-        vec![down.write().to_vec()]
-    }));
+    swarm.origin().0.rewrite = Some(Box::new(slander_uplink));
     swarm.gather(1);
     swarm.origin().0.rewrite = None;
     swarm.gather(10);
@@ -107,4 +110,16 @@ fn a_child_cannot_spend_the_origins_cap_on_refusals_or_manifests() {
         let taken = Rate::of(swarm.squatter(hog).state.bytes_heard as u64, Span::secs(15));
         assert!(taken > Rate::ZERO && taken < CAP.scaled(0.1), "{taken:?}");
     }
+}
+
+#[test]
+fn an_uplink_that_was_measured_far_too_low_is_measured_again() {
+    let mut swarm = Swarm::playing(0);
+    swarm.origin().0.rewrite = Some(Box::new(slander_uplink));
+    swarm.gather(1);
+    swarm.origin().0.rewrite = None;
+    let slandered = swarm.stats(swarm.audience[0]).uplink;
+    swarm.run(Span::secs(15));
+    let uplink = swarm.stats(swarm.audience[0]).uplink;
+    assert!(uplink > slandered.scaled(10.0), "{slandered:?} became {uplink:?}");
 }
