@@ -230,9 +230,14 @@ impl Viewer {
     }
 
     fn canvass(&mut self, now: Instant, net: &mut impl Net) {
+        let suppliers = &self.mesh.suppliers;
+        let worth = |strength| match self.flow.upload.among_tabs {
+            true => overheads::worth(strength, suppliers.loss()),
+            false => strength,
+        };
         let caller = Caller {
             distance: (self.flow.screen.clock.round_trip().as_millis() / 4).min(255) as u8,
-            strength: self.flow.upload.strength(),
+            strength: self.flow.upload.strength().map(worth),
             starving: self.flow.screen.is_falling_behind(),
             ..Caller::default()
         };

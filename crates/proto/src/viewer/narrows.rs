@@ -19,7 +19,7 @@ const LEAST_LOSS: f32 = 0.000_5;
 const LEAST_ROUND_TRIP: Span = Span::millis(10);
 /// The packets that a link may have unacknowledged: when it is new, and at least.
 pub(super) const FIRST_WINDOW: u8 = 10;
-const LEAST_WINDOW: f32 = 4.0;
+const LEAST_WINDOW: f32 = 3.0;
 
 pub(super) struct Narrows {
     /// The least that has been seen.

@@ -1,6 +1,5 @@
 //! What data channels take of an uplink, beyond what lanes are priced at.
 
-use crate::cadence::Cadence;
 use crate::{Lanes, Rate};
 
 /// A lane on a channel costs this many times its price, for the headers...
@@ -9,20 +8,25 @@ const HEADERS: f64 = 1.055;
 const SMALL_TALK: Rate = Rate::bytes_per_sec(150);
 /// A browser spends this share of the stream's rate on acknowledging it...
 const ACKS: f64 = 0.07;
-/// ...and this many times more than a native viewer on keeping up its links.
-const UPKEEP: f64 = 2.0;
+/// ...and this much more than a native viewer on keeping up its links.
+const UPKEEP: Rate = Rate::kbps(44);
 /// However fast its uplink, a tab runs out of connections at about this many lanes. To offer more
 /// would only draw calls that it cannot take.
 const MOST_TAB_LANES: f64 = 200.0;
+/// Beyond this much loss, windows stall so often that each further point costs this many of an uplink...
+const HEAVY_LOSS: (f32, f32) = (0.07, 6.0);
+/// ...up to this share of it.
+const MOST_DISCOUNT: f32 = 0.6;
+
+/// What an uplink of `strength` lanes is worth to a swarm of tabs that sees this `loss`.
+pub(super) fn worth(strength: u16, loss: f32) -> u16 {
+    let discount = ((loss - HEAVY_LOSS.0) * HEAVY_LOSS.1).clamp(0.0, MOST_DISCOUNT);
+    (f32::from(strength) * (1.0 - discount)) as u16
+}
 
 /// What is left of an `uplink` to be leased at the usual price, when its links are channels.
 pub(super) fn leasable(uplink: Rate, bitrate: Rate, in_tab: bool) -> Rate {
-    let uplink = match in_tab {
-        true => uplink
-            .less(bitrate.scaled(ACKS))
-            .less(Cadence::of(bitrate).upkeep_rate().scaled(UPKEEP)),
-        false => uplink,
-    };
+    let uplink = if in_tab { uplink.less(bitrate.scaled(ACKS)).less(UPKEEP) } else { uplink };
     let price = Lanes::price(bitrate);
     let leasable = uplink.scaled((HEADERS + SMALL_TALK.ratio(price)).recip());
     if in_tab { leasable.min(price.scaled(MOST_TAB_LANES)) } else { leasable }

@@ -20,7 +20,7 @@ const MAX_AVOIDED: usize = 64;
 
 /// A tab dials this many a second, and in a burst. Each dial asks the origin for STUN, so without a
 /// limit a shortage there would feed itself.
-const CALLS: (f32, f32) = (1.0, 30.0);
+const CALLS: (f32, f32) = (2.0, 30.0);
 /// Loss is averaged over about this many packets.
 const LOSS_MEMORY: f32 = 3_000.0;
 
