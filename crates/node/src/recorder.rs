@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::task::Waker;
 use std::thread::{self, JoinHandle};
 
-use swarmcast_proto::{Generation, GenerationId, Instant, Origin};
+use swarmcast_proto::{Generation, GenerationId, Origin};
 
 use crate::log::{Log, LogError};
 
@@ -48,7 +48,6 @@ impl Recorder {
     pub fn exchange(
         &mut self,
         origin: &mut Origin,
-        now: Instant,
         mut observe: impl FnMut(Progress<'_>),
     ) -> Result<(), LogError> {
         while let Some(id) = self.poll_durable()? {
@@ -56,7 +55,7 @@ impl Recorder {
             for generation in self.unconfirmed.drain(..durable) {
                 observe(Progress::Durable(&generation));
             }
-            origin.recorded(now, id);
+            origin.recorded(id);
         }
         while self.has_room()
             && let Some(generation) = origin.poll_record()
@@ -113,6 +112,7 @@ fn record(
 mod tests {
     use std::path::Path;
 
+    use swarmcast_proto::Instant;
     use swarmcast_proto::link::{Node, NodeConfig, Outbox};
 
     use super::*;
@@ -156,7 +156,7 @@ mod tests {
                 Progress::Cut(generation) => epoch = Some(generation.id().epoch),
                 Progress::Durable(generation) => assert!(is_logged(data.path(), generation)),
             };
-            recorder.exchange(origin.role_mut(), NOW, observe).unwrap();
+            recorder.exchange(origin.role_mut(), observe).unwrap();
         }
         drop(recorder);
         assert_eq!(open(data.path()).last_epoch(), epoch);
@@ -168,7 +168,7 @@ mod tests {
         let mut recorder = Recorder::start(open(data.path()), Waker::noop().clone());
         std::fs::remove_dir(data.path().join("log")).unwrap();
         let error = loop {
-            let outcome = recorder.exchange(origin.role_mut(), NOW, |_| {});
+            let outcome = recorder.exchange(origin.role_mut(), |_| {});
             assert_eq!(published(&mut origin), 0);
             if let Err(error) = outcome {
                 break error;

@@ -45,9 +45,10 @@ pub const TAB_NEWCOMER_LOAD: f32 = 0.84;
 pub const VIEWER_LOAD: f32 = 0.95;
 /// Above this share, leases are taken back.
 pub const OVERLOAD: f32 = 1.00;
-/// A supplier of viewers behind symmetric NATs leases to others only below the first share, and
-/// above the second takes back all but a lane from them (journal/15-nat.md).
-pub const YIELD_LOAD: (f32, f32) = (0.55, 0.8);
+/// A supplier of viewers behind symmetric NATs leases to others only below this share...
+pub const YIELD_LOAD: f32 = 0.55;
+/// ...and above this one takes back all but a lane from them (journal/15-nat.md).
+pub const EVICTION_LOAD: f32 = 0.8;
 /// The origin keeps this share out of leases. It alone can rescue a generation that nobody has
 /// completed, and a keyframe must not queue there for long.
 pub const ORIGIN_RESERVE: f32 = 0.25;

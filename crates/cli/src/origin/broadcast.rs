@@ -69,7 +69,7 @@ impl Broadcast {
     }
 
     fn exchange(&mut self) -> Result<()> {
-        Ok(self.recorder.exchange(self.driver.role_mut(), clock::now(), |_| {})?)
+        Ok(self.recorder.exchange(self.driver.role_mut(), |_| {})?)
     }
 
     /// Returns whether it stopped with input perhaps left over.

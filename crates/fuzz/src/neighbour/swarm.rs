@@ -120,7 +120,7 @@ impl Swarm {
         let input = (step as u16).to_be_bytes().repeat(STEP_BYTES / 2);
         self.origin.ingest(now, &input, step % KEYFRAME_STEPS == 0);
         while let Some(generation) = self.origin.poll_record() {
-            self.origin.recorded(now, generation.id());
+            self.origin.recorded(generation.id());
             assert_eq!(self.recorded.insert(generation.id(), generation), None, "a reissue");
         }
     }

@@ -1,17 +1,17 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
 mod cutter;
+mod press;
 mod reach;
 mod release;
 mod timekeeper;
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::cutter::{Cut, Cutter};
+use self::press::Press;
 use self::reach::Reach;
 use self::release::Release;
 use self::timekeeper::Timekeeper;
@@ -24,8 +24,8 @@ use crate::tuning::{BROAD_ORIGIN, STRONG, UPKEEP};
 use crate::window::Window;
 use crate::wire::{Postcard, Up};
 use crate::{
-    Audience, Epoch, Fidelity, Generation, GenerationId, Instant, Lanes, LinkId, Manifest, Net,
-    Rate, Role, SigningKey, Span, TicketPolicy, Tracker, TrackerConfig,
+    Audience, Epoch, Fidelity, Generation, GenerationId, Instant, Lanes, LinkId, Net, Rate, Role,
+    SigningKey, Span, TicketPolicy, Tracker, TrackerConfig,
 };
 
 /// The share of the cap that the origin paces itself to, just inside the link layer's hard gate.
@@ -34,13 +34,10 @@ const PACED_SHARE: f64 = 0.94;
 const TRACKER_SHARE: f64 = 0.35;
 /// Tabs are let in only while the stream keeps this many times its own rate...
 const KEPT_STREAMS: f64 = 3.0;
-/// ...within these shares of the pace.
-const KEPT_SHARE: (f64, f64) = (0.35, 0.85);
-/// A run steps past a later epoch only this often, so that two origins with one key cannot
-/// leapfrog for ever. See `journal/20-epochs-and-time.md`.
-const MAX_CATCH_UPS: u8 = 8;
-/// Input is dropped while this many generations await the disk. Drivers stop reading long before.
-const MAX_BACKLOG: usize = 1_024;
+/// ...but at least this share of the pace...
+const LEAST_KEPT_SHARE: f64 = 0.35;
+/// ...and at most this.
+const MOST_KEPT_SHARE: f64 = 0.85;
 /// One address range may have a seat for every this many lanes: about one seat in seven.
 const LANES_A_RANGE: usize = 64;
 /// A gap longer than this share of the greatest delay could not be made up in time.
@@ -81,33 +78,21 @@ pub struct OriginStats {
 /// The source of a stream, with a tracker built in.
 pub struct Origin {
     config: OriginConfig,
-    catch_ups: u8,
-    /// The number of the next generation.
-    next: GenerationId,
-    /// What signed times count from. It stays when the epoch changes, for input that is on its way.
-    clock_began: Instant,
-    cutter: Cutter,
-    /// Signed, but not yet handed to the log.
-    unrecorded: VecDeque<Generation>,
-    /// Handed to the log. Only [`Self::recorded`] moves them on.
-    recording: VecDeque<Generation>,
+    press: Press,
     release: Release,
     reach: Reach,
     window: Window,
     supply: Supply,
     tracker: Tracker,
     timekeeper: Timekeeper,
-    ended: Option<Instant>,
     published: u64,
     next_upkeep: Instant,
-    rng: ChaCha8Rng,
 }
 
 impl Origin {
     /// Starts a new epoch.
     pub fn new(config: OriginConfig, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
-        let count = config.wall_clock.max(config.last_epoch.map_or(1, |last| last.count + 1));
         let budget = config.cap.scaled(TRACKER_SHARE);
         let OriginConfig { wall_clock, fidelity, .. } = config;
         let (stream, paid) = (config.key.stream(), config.tickets.required);
@@ -118,29 +103,22 @@ impl Origin {
             TrackerConfig { stream, budget, paid, wall_clock, seed: rng.random(), fidelity };
         let booth = Booth::new(config.key.clone(), config.tickets.clone());
         Self {
-            catch_ups: 0,
-            next: GenerationId { epoch: Epoch::draw(count, config.last_epoch, &mut rng), seq: 0 },
-            clock_began: now,
-            cutter: Cutter::default(),
-            unrecorded: VecDeque::new(),
-            recording: VecDeque::new(),
+            press: Press::new(&config, rng, now),
             release: Release::new(config.last_epoch.is_some()),
             reach: Reach::default(),
             window: Window::new(config.max_delay),
             supply,
             tracker: Tracker::new(tracker, now).with_booth(booth),
             timekeeper: Timekeeper::new(),
-            ended: None,
             published: 0,
             next_upkeep: now,
             config,
-            rng,
         }
     }
 
     /// Lets the input be dated as early as `earliest`, which may be before the origin was made.
     pub fn with_input_since(mut self, earliest: Instant) -> Self {
-        self.clock_began = self.clock_began.min(earliest);
+        self.press.clock_began = self.press.clock_began.min(earliest);
         self
     }
 
@@ -148,44 +126,30 @@ impl Origin {
     /// that a player can start at the first of them. Input before the first keyframe is dropped,
     /// and so is any that is too early to be given its true date.
     pub fn ingest(&mut self, came: Instant, packets: &[u8], keyframe: bool) {
-        if came < self.clock_began || self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
-            self.cutter.await_keyframe();
-        } else if self.ended.is_none() {
-            self.cutter.push(came, packets, keyframe);
-            self.sign_cuts(came);
-        }
+        self.press.ingest(came, packets, keyframe);
     }
 
     /// The input has ended: tells viewers so.
     pub fn finish(&mut self, now: Instant) {
-        if self.ended.is_none() {
-            self.ended = Some(now);
-            self.cutter.close();
-            self.sign_cuts(now);
-            self.sign(now, Cut { began: now, keyframe: false, narrow: false, bytes: Vec::new() });
-        }
+        self.press.finish(now);
     }
 
     /// Whether the broadcast has ended and viewers have had time to fetch all of it.
     pub fn is_done(&self, now: Instant) -> bool {
         let linger = if self.supply.children() == 0 { LINGER } else { self.config.max_delay };
-        self.unrecorded.is_empty()
-            && self.recording.is_empty()
-            && self.ended.is_some_and(|ended| now - ended >= linger)
+        self.press.finished().is_some_and(|ended| now - ended >= linger)
     }
 
     /// The next generation to record. Call it after [`Self::ingest`], [`Self::finish`] and every timer.
     pub fn poll_record(&mut self) -> Option<Generation> {
-        self.unrecorded
-            .pop_front()
-            .inspect(|generation| self.recording.push_back(generation.clone()))
+        self.press.poll_record()
     }
 
     /// Every generation up to `id` is durable, and may now be sent.
-    pub fn recorded(&mut self, _now: Instant, id: GenerationId) {
-        let count = self.recording.iter().take_while(|generation| generation.id() <= id).count();
-        for generation in self.recording.drain(..count) {
-            self.release.push(self.clock_began + generation.manifest().time, generation);
+    pub fn recorded(&mut self, id: GenerationId) {
+        let began = self.press.clock_began;
+        for generation in self.press.recorded(id) {
+            self.release.push(began + generation.manifest().time, generation);
         }
     }
 
@@ -197,34 +161,6 @@ impl Origin {
     /// How the whole swarm is doing, as far as the origin can tell.
     pub fn audience(&self) -> Audience {
         self.tracker.audience(Lanes::price(self.window.bitrate()))
-    }
-
-    fn sign_cuts(&mut self, now: Instant) {
-        while let Some(cut) = self.cutter.pop() {
-            self.sign(now, cut);
-        }
-    }
-
-    fn sign(&mut self, now: Instant, cut: Cut) {
-        let manifest = Manifest {
-            id: self.next,
-            time: cut.began - self.clock_began,
-            bitrate: self.cutter.bitrate(now).min(Manifest::MAX_BITRATE),
-            keyframe: cut.keyframe,
-            narrow: cut.narrow,
-            broad: self.is_broad(),
-            last: cut.bytes.is_empty(),
-            len: 0,
-            hash: [0; 32],
-            signature: [0; 64],
-        };
-        self.next.seq += 1;
-        self.unrecorded.push_back(Generation::sign(
-            manifest,
-            cut.bytes,
-            &self.config.key,
-            self.config.fidelity,
-        ));
     }
 
     /// Viewers ask for no pushes in an epoch that they have not heard of, so the news goes ahead.
@@ -246,6 +182,7 @@ impl Origin {
         let seq = manifest.id.seq;
         self.supply.start_wave(now, seq, blocks_for(manifest.len, manifest.narrow), &self.window);
         self.window.add_manifest(manifest);
+        self.press.broad = self.is_broad();
         self.published += u64::from(self.window.generation(seq).is_none());
         self.window.add_generation(generation);
         self.supply.on_verified(now, seq, &self.window, net);
@@ -253,29 +190,14 @@ impl Origin {
 
     /// Pushes the last `gap` of the stream again, to the children that still want it.
     fn push_again(&mut self, now: Instant, gap: Span) {
-        if gap > self.config.max_delay.scaled(LONGEST_GAP) || self.window.epoch() != self.next.epoch
+        if gap > self.config.max_delay.scaled(LONGEST_GAP)
+            || self.window.epoch() != self.press.next.epoch
         {
             return;
         }
         let recent = self.window.seqs().rev().filter_map(|seq| self.window.generation(seq));
-        let dated = recent.map(|it| (self.clock_began + it.manifest().time, it.clone()));
+        let dated = recent.map(|it| (self.press.clock_began + it.manifest().time, it.clone()));
         self.release.put_back(now, dated.take_while(|(came, _)| now - *came <= gap));
-    }
-
-    /// A viewer holds a later epoch than ours, so our disk and clock were both behind. Viewers
-    /// would ignore us for ever unless we step past it.
-    fn catch_up(&mut self, later: &Manifest) {
-        if later.id.epoch > self.next.epoch
-            && self.catch_ups < MAX_CATCH_UPS
-            && self.ended.is_none()
-            && later.is_signed_by(&self.config.key.stream(), self.config.fidelity)
-        {
-            let later = later.id.epoch;
-            let epoch = Epoch::draw(later.count + 1, [later, self.next.epoch], &mut self.rng);
-            self.catch_ups += 1;
-            self.next = GenerationId { epoch, seq: 0 };
-            self.cutter.restart();
-        }
     }
 
     fn is_broad(&self) -> bool {
@@ -306,11 +228,11 @@ impl Origin {
         {
             self.supply.dismiss(now, weakest, net);
         }
-        let kept = self.window.bitrate().scaled(KEPT_STREAMS).max(pace.scaled(KEPT_SHARE.0));
+        let kept = self.window.bitrate().scaled(KEPT_STREAMS).max(pace.scaled(LEAST_KEPT_SHARE));
         self.tracker.offer(
             now,
             Seat {
-                afford: pace.less(kept.min(pace.scaled(KEPT_SHARE.1))),
+                afford: pace.less(kept.min(pace.scaled(MOST_KEPT_SHARE))),
                 key: net.key(),
                 capacity: self.supply.capacity() as u32,
                 seats: self.seats(),
@@ -323,8 +245,12 @@ impl Origin {
     fn tell_time(&mut self, now: Instant, net: &mut impl Net) {
         if now >= self.timekeeper.due() {
             let OriginConfig { key, fidelity, .. } = &self.config;
-            let (time, askers) =
-                self.timekeeper.answer(self.next.epoch, now - self.clock_began, key, *fidelity);
+            let (time, askers) = self.timekeeper.answer(
+                self.press.next.epoch,
+                now - self.press.clock_began,
+                key,
+                *fidelity,
+            );
             askers.into_iter().for_each(|to| self.tracker.post(to, &time, net));
         }
     }
@@ -353,14 +279,14 @@ impl Role for Origin {
         if let Up::Newer(manifest) = up
             && self.supply.grant_favour(link)
         {
-            self.catch_up(&manifest);
+            self.press.catch_up(&manifest);
         }
         self.supply.pump(now, &self.window, net);
     }
 
     fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
         // Shorter blocks cost 1% more bytes, so they are used only once a browser has come.
-        self.cutter.narrow |= crate::webrtc::is_tab(from);
+        self.press.cutter.narrow |= crate::webrtc::is_tab(from);
         match Postcard::parse(postcard) {
             Some(Postcard::AskTime { nonce, cookie })
                 if self.tracker.can_reply(now, from, cookie) =>
@@ -378,10 +304,7 @@ impl Role for Origin {
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
-        if now >= self.cutter.deadline() {
-            self.cutter.close();
-            self.sign_cuts(now);
-        }
+        self.press.on_timer(now);
         if now >= self.next_upkeep {
             self.upkeep(now, net);
         }
@@ -398,7 +321,7 @@ impl Role for Origin {
     fn next_timer(&self) -> Instant {
         [
             self.release.due(),
-            self.cutter.deadline(),
+            self.press.cutter.deadline(),
             self.supply.next_timer(),
             self.tracker.next_timer(),
             self.timekeeper.due(),

@@ -4,7 +4,7 @@ use crate::bucket::Bucket;
 use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{
-    MAX_LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, PULL_LANES, PULL_SHARE, STRONG,
+    EVICTION_LOAD, MAX_LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, PULL_LANES, PULL_SHARE, STRONG,
     TAB_NEWCOMER_LOAD, VIEWER_LOAD, WARY_PULL_SHARE, YIELD_LOAD,
 };
 use crate::wire::{Report, Wants};
@@ -12,12 +12,14 @@ use crate::{Instant, Lanes, LinkId};
 
 /// An address range's fair share is a child for every this many lanes of the uplink.
 const LANES_A_FAIR_CHILD: usize = 64;
-/// Extra children may lease up to the first share of the uplink, and lose their lanes above the
-/// second. Both leave room for newcomers.
-const EXTRA_LOAD: (f32, f32) = (NEWCOMER_LOAD - 0.08, NEWCOMER_LOAD - 0.04);
-/// Among tabs, current viewers may claim newcomers' lanes until they hold the first share of the
-/// uplink. Newcomers give way above the second.
-const CLAIM_LOAD: (f32, f32) = (0.88, 0.92);
+/// Extra children may lease up to this share of the uplink...
+const EXTRA_LOAD: f32 = NEWCOMER_LOAD - 0.08;
+/// ...and lose their lanes above this. Both leave room for newcomers.
+const EXTRA_OVERLOAD: f32 = NEWCOMER_LOAD - 0.04;
+/// Among tabs, current viewers may claim newcomers' lanes until they hold this share of the uplink.
+const CLAIM_LOAD: f32 = 0.88;
+/// Newcomers give way above this share.
+const GIVE_WAY_LOAD: f32 = 0.92;
 /// A relay's share of an uplink is that of this many strong viewers.
 const RELAY_WEIGHT: u32 = 6;
 
@@ -122,7 +124,7 @@ impl Ledger {
     fn fair_share(&self, child: &Child) -> u8 {
         let share = self.capacity * VIEWER_LOAD * child.weight(self.of_origin) as f32
             / self.weight.max(1) as f32;
-        if child.is_greedy() || (self.must_yield(child) && self.load() > YIELD_LOAD.1) {
+        if child.is_greedy() || (self.must_yield(child) && self.load() > EVICTION_LOAD) {
             1
         } else {
             (share as u8).clamp(self.cadence.thin, MAX_LANES)
@@ -133,14 +135,14 @@ impl Ledger {
     #[inline]
     pub fn limit(&self, child: &Child) -> u8 {
         let room = self.room(match child.welcome {
-            Welcome::Fair if self.must_yield(child) => YIELD_LOAD.0,
+            Welcome::Fair if self.must_yield(child) => YIELD_LOAD,
             Welcome::Fair if child.newcomer => self.newcomer_load(),
             Welcome::Fair | Welcome::Relay => VIEWER_LOAD,
-            Welcome::Extra | Welcome::Excess => EXTRA_LOAD.0,
+            Welcome::Extra | Welcome::Excess => EXTRA_LOAD,
         });
         let claims = child.welcome == Welcome::Fair && !child.newcomer && !self.must_yield(child);
         let room = if claims && self.claimable > 0 {
-            let ceiling = (self.capacity * CLAIM_LOAD.0) as u32 + self.claimable;
+            let ceiling = (self.capacity * CLAIM_LOAD) as u32 + self.claimable;
             room.max(ceiling.saturating_sub(self.leased))
         } else {
             room
@@ -263,7 +265,7 @@ impl Children {
     /// Takes from newcomers what current viewers have claimed. Returns those that lost some.
     fn settle_claims(&mut self) -> Vec<LinkId> {
         let (ledger, mut trimmed) = (&mut self.ledger, Vec::new());
-        let (among_tabs, ceiling) = (ledger.among_tabs, (ledger.capacity * CLAIM_LOAD.1) as u32);
+        let (among_tabs, ceiling) = (ledger.among_tabs, (ledger.capacity * GIVE_WAY_LOAD) as u32);
         ledger.claimable = 0;
         for child in self.slots.iter_mut().flatten().filter(|it| among_tabs && it.newcomer) {
             let held = u32::from(child.lanes.count());
@@ -287,7 +289,7 @@ impl Children {
         let mut trimmed = self.settle_claims();
         let ledger = &mut self.ledger;
         for child in self.slots.iter_mut().flatten().filter(|it| it.lanes != Lanes::NONE) {
-            let extra = child.welcome == Welcome::Extra && ledger.load() > EXTRA_LOAD.1;
+            let extra = child.welcome == Welcome::Extra && ledger.load() > EXTRA_OVERLOAD;
             if extra || now >= child.quiet_at {
                 ledger.lease(child, Lanes::NONE);
                 trimmed.push(child.link);

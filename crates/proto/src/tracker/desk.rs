@@ -214,7 +214,7 @@ impl Desk {
             self.pool.reserve(call.now, call.from, &call.caller);
         }
         let (again_in, most) = match thrift {
-            Some(spent) => (tabs::REST.0, tabs::few_suppliers(spent)),
+            Some(spent) => (tabs::ADMITTED_REST, tabs::few_suppliers(spent)),
             None if self.is_audience_small() => (Span::ZERO, Answer::MAX_SUPPLIERS),
             None => (tabs::TOKEN_REST, Answer::MAX_SUPPLIERS),
         };
@@ -230,7 +230,7 @@ impl Desk {
     /// Returns the answer so far, and how many suppliers are to be named for the caller to probe.
     fn turn_away(&mut self, call: &Call, verdict: Verdict, thrifty: bool) -> (Answer, usize) {
         let (cost, patience, to_probe) = match thrifty {
-            true => (tabs::REFUSAL_COST, tabs::REST.1, 1),
+            true => (tabs::REFUSAL_COST, tabs::QUEUED_REST, 1),
             false => (1.0, Span::millis(100) * i64::from(call.caller.age_s.clamp(3, 50)), 2),
         };
         // Channels are slow to open, so where it is cheap a tab opens them all while it is measured.

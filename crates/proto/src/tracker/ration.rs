@@ -17,8 +17,10 @@ const BURST_S: f32 = 0.025;
 const LEAST_STEP_BYTES: f32 = 2_000.0;
 /// Ranges are counted in this many cells. Those that share a cell share its allowance.
 const CELLS: usize = 4_096;
-/// A range's fair share is this many recent answers, and this part of them all.
-const FAIR_SHARE: (f32, f32) = (8.0, 1.0 / 64.0);
+/// A range's fair share is this many recent answers...
+const FAIR_ANSWERS: f32 = 8.0;
+/// ...and this part of them all.
+const FAIR_SHARE: f32 = 1.0 / 64.0;
 /// What is left of the counts after each upkeep, so that "recent" is the last 0.8 s.
 const FADE: f32 = 0.875;
 /// Room to remember who was ignored: for about a second, in a flood of 50,000 a second.
@@ -104,7 +106,7 @@ impl Ration {
         };
         // Forged sources are counted apart, so that they cannot use up a range's proven share.
         let cell = Range::of(from).map(|range| (self.hash(&range.0) + usize::from(proven)) % CELLS);
-        let fair = FAIR_SHARE.0 + FAIR_SHARE.1 * self.all_favoured;
+        let fair = FAIR_ANSWERS + FAIR_SHARE * self.all_favoured;
         let greedy = cell.is_some_and(|cell| self.favoured[cell] >= fair);
         let standing = if greedy { Standing::Stranger } else { claim };
         if level < -step * f32::from(standing as u8) {

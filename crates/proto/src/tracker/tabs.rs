@@ -39,11 +39,14 @@ pub(super) fn least_advert_interval(tabs: usize, searching: bool) -> Span {
 
 /// Above this share of its budget, a tracker is sparing with tabs.
 const BUSY: f64 = 0.4;
-/// It then names fewer suppliers, down to this many at this share, which STUN can take it to.
-/// Neighbours name the rest.
-const FEW_SUPPLIERS: (f64, f64) = (5.0, 1.6);
-/// It asks not to be asked again this soon, by those admitted and by those queued.
-pub(super) const REST: (Span, Span) = (Span::millis(1_200), Span::secs(3));
+/// It then names fewer suppliers, and neighbours name the rest. It names only this many...
+const FEWEST_SUPPLIERS: f64 = 5.0;
+/// ...at this share, which STUN can take it to.
+const SWAMPED: f64 = 1.6;
+/// It asks not to be asked again this soon by those admitted...
+pub(super) const ADMITTED_REST: Span = Span::millis(1_200);
+/// ...and by those queued.
+pub(super) const QUEUED_REST: Span = Span::secs(3);
 /// Turning a tab away, with a supplier to probe, costs this many times what it does over UDP.
 pub(super) const REFUSAL_COST: f64 = 16.0;
 
@@ -54,8 +57,8 @@ pub(super) fn calls_for_thrift(from: SocketAddr, census: Census, spent: f64) -> 
 
 /// The most suppliers that a sparing tracker names.
 pub(super) fn few_suppliers(spent: f64) -> usize {
-    let left = ((FEW_SUPPLIERS.1 - spent) / (FEW_SUPPLIERS.1 - BUSY)).clamp(0.0, 1.0);
-    (FEW_SUPPLIERS.0 + (SUPPLIERS as f64 - FEW_SUPPLIERS.0) * left).round() as usize
+    let left = ((SWAMPED - spent) / (SWAMPED - BUSY)).clamp(0.0, 1.0);
+    (FEWEST_SUPPLIERS + (SUPPLIERS as f64 - FEWEST_SUPPLIERS) * left).round() as usize
 }
 
 #[cfg(test)]

@@ -10,8 +10,10 @@ use crate::{Instant, Rate};
 const JOIN_BYTES: f32 = 8_000.0;
 /// Over the last part of the allowance, this much of it, tabs are let in ever more slowly.
 const TAPER: f32 = 0.25;
-/// Turns may be saved up for this many seconds, or to this many.
-const SAVED: (f32, f32) = (0.5, 20.0);
+/// Turns may be saved up for this many seconds...
+const SAVED_S: f32 = 0.5;
+/// ...or to this many.
+const SAVED_TURNS: f32 = 20.0;
 /// Whatever else is being sent, this many get in each second.
 const TRICKLE: f32 = 0.5;
 
@@ -24,8 +26,8 @@ impl Turnstile {
     pub fn upkeep(&mut self, now: Instant, afford: Rate, spending: Rate) {
         let [afford, left] = [afford, afford.less(spending)].map(|it| it.as_bytes_per_sec() as f32);
         let per_sec = (afford.min(left / TAPER) / JOIN_BYTES).max(TRICKLE);
-        let turns = self.0.get_or_insert(Bucket::new(SAVED.1, now));
-        turns.fill(now, per_sec, (per_sec * SAVED.0).max(SAVED.1));
+        let turns = self.0.get_or_insert(Bucket::new(SAVED_TURNS, now));
+        turns.fill(now, per_sec, (per_sec * SAVED_S).max(SAVED_TURNS));
     }
 
     pub fn is_open(&self) -> bool {

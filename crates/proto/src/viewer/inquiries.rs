@@ -11,8 +11,10 @@ use crate::{Instant, LinkId, Net, Span};
 
 /// How many suppliers are followed from one referral, when trackers are merely no help.
 const FEW: u8 = 3;
-/// The least time between such requests: when lanes have no supplier, and otherwise.
-const PAUSE: (Span, Span) = (Span::millis(600), Span::secs(3));
+/// The least time between such requests when lanes have no supplier...
+const URGENT_PAUSE: Span = Span::millis(600);
+/// ...and otherwise.
+const PAUSE: Span = Span::secs(3);
 /// Among tabs, no one supplier names more than this, lest it surround us with its friends...
 const MANY: usize = 6;
 /// ...or is asked again this soon.
@@ -21,8 +23,10 @@ const SUPPLIER_PAUSE: Span = Span::secs(2);
 const EXTRA: u8 = 2;
 /// A request is counted on for this long.
 const REPLY_TIME: Span = Span::millis(300);
-/// Notices go at these intervals: with much room, and with little.
-const NOTICE_PAUSE: (Span, Span) = (Span::millis(100), Span::secs(1));
+/// Notices go at this interval when there is much room...
+const ROOMY_NOTICE_PAUSE: Span = Span::millis(100);
+/// ...and at this when there is little.
+const NOTICE_PAUSE: Span = Span::secs(1);
 /// Each notice offers this part of our room, since several suppliers hold one at a time.
 const NOTICE_SHARE: u32 = 4;
 /// Less room than this is not worth a connection.
@@ -76,7 +80,7 @@ impl Inquiries {
         need: Need,
         net: &mut impl Net,
     ) {
-        self.next_fallback = now + if need.urgent { PAUSE.0 } else { PAUSE.1 };
+        self.next_fallback = now + if need.urgent { URGENT_PAUSE } else { PAUSE };
         self.send(now, link, nat, FEW, net);
     }
 
@@ -123,7 +127,7 @@ impl Inquiries {
             && let Some(supplier) = near_supplier(suppliers, |it| it.is_live(now), rng)
         {
             let pause =
-                (NOTICE_PAUSE.1 * 10 / i64::from(room)).clamp(NOTICE_PAUSE.0, NOTICE_PAUSE.1);
+                (NOTICE_PAUSE * 10 / i64::from(room)).clamp(ROOMY_NOTICE_PAUSE, NOTICE_PAUSE);
             self.next_notice = now + pause;
             let notice = Notice {
                 key: net.key(),

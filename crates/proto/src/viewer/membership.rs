@@ -13,13 +13,18 @@ use crate::{Instant, Net, Span};
 
 /// Besides the origin's, a viewer uses this many trackers, drawn from those in the link.
 const SEPARATE_TRACKERS: usize = 2;
-/// The least time between requests for suppliers: when lanes have none, and otherwise.
-const ASK_PAUSE: (Span, Span) = (Span::millis(350), Span::millis(1_500));
+/// The least time between requests for suppliers when lanes have none...
+const URGENT_ASK_PAUSE: Span = Span::millis(350);
+/// ...and otherwise.
+const ASK_PAUSE: Span = Span::millis(1_500);
+/// By now an admitted viewer has found suppliers, if there are any.
 const SETTLING: Span = Span::secs(3);
 /// The least time between adverts, however much has changed.
 const ADVERT_PAUSE: Span = Span::millis(500);
-/// How long to wait for a tracker whose round trip is not known, and beyond it for one whose is.
-const REPLY_TIME: (Span, Span) = (Span::millis(300), Span::millis(80));
+/// How long to wait for a tracker whose round trip is not known...
+const FIRST_REPLY_TIME: Span = Span::millis(300);
+/// ...and beyond the round trip for one whose is.
+const REPLY_SLACK: Span = Span::millis(80);
 /// How long a viewer whose ticket was turned down waits to try again.
 const DENIED_PAUSE: Span = Span::secs(5);
 
@@ -235,7 +240,8 @@ impl Membership {
             (line.interval, line.next_advert) = (again_in, line.advertised + again_in);
         } else {
             (self.unanswered, self.tracker_busy) = (0, answer.again_in > Span::ZERO);
-            self.next_ask = now + again_in.max(ASK_PAUSE.0 * (1 + i64::from(self.repeats) / 4));
+            self.next_ask =
+                now + again_in.max(URGENT_ASK_PAUSE * (1 + i64::from(self.repeats) / 4));
         }
         let turned_away = matches!(answer.verdict, Verdict::Queued(_) | Verdict::Full);
         let no_help = answer.suppliers.len() < 2 || self.is_stuck();
@@ -277,7 +283,7 @@ impl Membership {
             return;
         }
         if now < self.next_ask
-            || (!pressing && now - self.asked < ASK_PAUSE.1 * (1 + i64::from(self.repeats)))
+            || (!pressing && now - self.asked < ASK_PAUSE * (1 + i64::from(self.repeats)))
         {
             return;
         }
@@ -289,7 +295,7 @@ impl Membership {
         self.unanswered = self.unanswered.saturating_add(1);
         let round_trip = Span::millis(4) * i64::from(caller.distance);
         let timeout =
-            if round_trip == Span::ZERO { REPLY_TIME.0 } else { round_trip + REPLY_TIME.1 };
+            if round_trip == Span::ZERO { FIRST_REPLY_TIME } else { round_trip + REPLY_SLACK };
         (self.asked, self.next_ask) =
             (now, now + timeout.max(Span::millis(100) * i64::from(self.unanswered.min(5))));
         let redemption = self.wallet.as_ref().and_then(|wallet| wallet.redemption());

@@ -28,8 +28,10 @@ const MANY_SUPPLIERS: u32 = 8;
 const ENOUGH_TO_GIVE: u8 = 6;
 /// A supplier with less than this percentage of its uplink leased is not short of it.
 const IDLE_LOAD: u8 = 70;
-/// With no timely generation for this long, a viewer looks for a few suppliers more than it needs.
-const STALE: (Span, usize) = (Span::secs(2), 3);
+/// With no timely generation for this long...
+const STALE: Span = Span::secs(2);
+/// ...a viewer looks for this many suppliers, even if it lacks none.
+const FRESH_SUPPLIERS: usize = 3;
 
 pub(super) struct Mesh {
     pub suppliers: Suppliers,
@@ -72,7 +74,7 @@ impl Mesh {
 
     /// Viewers that were cut off together fill each other's lanes with nothing, and lack no supplier.
     fn is_stale(&self, now: Instant) -> bool {
-        now - self.news > STALE.0
+        now - self.news > STALE
     }
 
     /// If the stream has stopped for us, asks for manifests from suppliers that are too far ahead of
@@ -260,7 +262,7 @@ impl Mesh {
     ) {
         let mut need = leases::need(&self.suppliers, now);
         if self.is_stale(now) {
-            need.suppliers = need.suppliers.max(STALE.1);
+            need.suppliers = need.suppliers.max(FRESH_SUPPLIERS);
         }
         // An origin that has fallen silent may be back already, with a new key.
         let origin = self.suppliers.select(|it| it.is_origin);
@@ -275,7 +277,7 @@ impl Mesh {
         };
         self.inquire(now, rng, net);
         // Suppliers that are as cut off as we are can name nobody better.
-        if !self.can_spare_trackers(now) || (self.is_stale(now) && now - self.helped > STALE.0) {
+        if !self.can_spare_trackers(now) || (self.is_stale(now) && now - self.helped > STALE) {
             self.membership.ask(now, need, caller, net);
         }
         if !self.membership.is_admitted() {

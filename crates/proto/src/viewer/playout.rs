@@ -24,9 +24,10 @@ const SAFE_AGE: f64 = 0.4;
 const GIVE_UP_AGE: f64 = 0.95;
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: Span = Span::millis(900);
-/// A tab that has not started by this long after the next keyframe starts from that one instead:
-/// if it is short of suppliers, and if it is not.
-const TAB_PATIENCE: (Span, Span) = (Span::millis(500), Span::secs(2));
+/// A tab short of suppliers that has not started this long after the next keyframe starts from that.
+const UNDERFED_TAB_PATIENCE: Span = Span::millis(500);
+/// Other tabs wait this long.
+const TAB_PATIENCE: Span = Span::secs(2);
 /// An older keyframe than this takes a tab longer to catch up from than the next takes to come.
 const TAB_PAST: Span = Span::millis(1_500);
 /// A tab hands generations over this much early, which is what its player starts with in hand.
@@ -314,7 +315,7 @@ impl Playout {
             // the viewer asked for it.
             let asked_for =
                 timeline.may_follow(now - age, asked) && age < self.limit.scaled(GIVE_UP_AGE);
-            let patience = if self.underfed { TAB_PATIENCE.0 } else { TAB_PATIENCE.1 };
+            let patience = if self.underfed { UNDERFED_TAB_PATIENCE } else { TAB_PATIENCE };
             if self.in_tab && now - timeline.born(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for

@@ -13,14 +13,20 @@ use crate::{Instant, LinkId, Rate, Span};
 const PERIOD: Span = Span::millis(500);
 /// Fewer children than this may share a bad path, or a bad intention.
 const QUORUM: usize = 16;
-/// Loss below the first is the network's usual. Above the second it is not.
-const LOSS: (f64, f64) = (0.08, 0.15);
+/// Loss below this is the network's usual.
+const USUAL_LOSS: f64 = 0.08;
+/// Above this it is not.
+const BAD_LOSS: f64 = 0.15;
 /// Newcomers catching up can fill their own downlinks for a moment, so one bad period is not enough.
 const BAD_PERIODS: u8 = 2;
-/// A deep queue grows long before it spills, so a wait this long counts as this much loss.
-const LONG_QUEUE: (Span, f64) = (Span::millis(80), 0.25);
-/// While loss is usual, the limit rises by this much in a period if this share of it is in use.
-const RECOVERY: (f64, f64) = (1.03, 0.7);
+/// A deep queue grows long before it spills, so a wait this long...
+const LONG_QUEUE: Span = Span::millis(80);
+/// ...counts as this much loss.
+const LONG_QUEUE_LOSS: f64 = 0.25;
+/// While loss is usual, the limit rises by this much in a period...
+const RECOVERY: f64 = 1.03;
+/// ...if this share of it is in use.
+const IN_USE: f64 = 0.7;
 /// The limit stays above this share of what was promised, in case the loss is not of our making.
 const FLOOR: f64 = 0.05;
 
@@ -44,9 +50,9 @@ impl Spill {
 
     pub fn on_feedback(&mut self, link: LinkId, Feedback { received, lost, excess, .. }: Feedback) {
         if received > 0 && self.voters.insert(link) {
-            let queued = Span::millis(4) * i64::from(excess) > LONG_QUEUE.0;
+            let queued = Span::millis(4) * i64::from(excess) > LONG_QUEUE;
             let lost = f64::from(lost) / (f64::from(received) + f64::from(lost));
-            self.lost += if queued { lost.max(LONG_QUEUE.1) } else { lost };
+            self.lost += if queued { lost.max(LONG_QUEUE_LOSS) } else { lost };
         }
     }
 
@@ -56,13 +62,13 @@ impl Spill {
             let voters = std::mem::take(&mut self.voters).len();
             let loss = std::mem::take(&mut self.lost) / voters.max(1) as f64;
             let used = Rate::of(sent - self.sent_before, now - self.began).ratio(self.limit);
-            self.bad = if voters >= QUORUM && loss > LOSS.1 { self.bad + 1 } else { 0 };
+            self.bad = if voters >= QUORUM && loss > BAD_LOSS { self.bad + 1 } else { 0 };
             let factor = if self.bad == BAD_PERIODS {
                 self.bad = 0;
                 // Waves come in bursts at the limit, so the link's rate lies between that and the mean.
                 used.min(1.0).sqrt() * (1.0 - loss)
-            } else if loss < LOSS.0 && used > RECOVERY.1 {
-                RECOVERY.0
+            } else if loss < USUAL_LOSS && used > IN_USE {
+                RECOVERY
             } else {
                 1.0
             };

@@ -18,9 +18,10 @@ pub(super) const MAX_SUPPLIERS: usize = 24;
 /// How many former suppliers are remembered, so as not to dial them again.
 const MAX_AVOIDED: usize = 64;
 
-/// A tab dials this many a second, and in a burst. Each dial asks the origin for STUN, so without a
-/// limit a shortage there would feed itself.
-const CALLS: (f32, f32) = (2.0, 30.0);
+/// Each dial by a tab asks the origin for STUN, so without a limit a shortage there would feed itself.
+const CALLS_PER_SEC: f32 = 2.0;
+/// It may save up this many.
+const CALL_BURST: f32 = 30.0;
 /// Loss is averaged over about this many packets.
 const LOSS_MEMORY: f32 = 3_000.0;
 
@@ -65,7 +66,7 @@ impl Suppliers {
             due: 0,
             cadence: Cadence::default(),
             in_tab: false,
-            calls: Bucket::new(CALLS.1, Instant::LONG_AGO),
+            calls: Bucket::new(CALL_BURST, Instant::LONG_AGO),
             sent: 100.0,
             lost: 5.0,
             demand: crate::tuning::LANES,
@@ -238,7 +239,7 @@ impl Suppliers {
         else {
             return;
         };
-        if self.in_tab && !is_origin && self.calls.fill(now, CALLS.0, CALLS.1) < 1.0 {
+        if self.in_tab && !is_origin && self.calls.fill(now, CALLS_PER_SEC, CALL_BURST) < 1.0 {
             return;
         }
         let Some(link) = net.dial(contact) else { return };

@@ -16,13 +16,17 @@ const MARKS: usize = 128;
 const WITNESSES: usize = 3;
 /// A burst fills several of a browser's windows at once, and each is a queue of its own.
 const TAB_WITNESSES: usize = 5;
-/// A round of reports lasts at least the first and, if children are few, at most the second.
-const ROUND: (Span, Span) = (Span::millis(70), Span::millis(450));
+/// A round of reports lasts at least this long...
+const SHORTEST_ROUND: Span = Span::millis(70);
+/// ...and, if children are few, this long.
+const LONGEST_ROUND: Span = Span::millis(450);
 /// The estimate never falls below this.
 const FLOOR: Rate = Rate::kbps(40);
 
-/// Loss is judged over this many packets, or failing that this long.
-const LOSS_SAMPLE: (u32, Span) = (150, Span::secs(3));
+/// Loss is judged over this many packets...
+const LOSS_PACKETS: u32 = 150;
+/// ...or failing that this long.
+const LOSS_PERIOD: Span = Span::secs(3);
 /// This much more than the usual loss is a queue overflowing.
 const OVERFLOW: f64 = 0.15;
 
@@ -190,7 +194,7 @@ impl Uplink {
             round.witnesses.push(link);
         }
         let enough = round.witnesses.len() >= self.witnesses.min(children);
-        if now - round.tally.began >= if enough { ROUND.0 } else { ROUND.1 } {
+        if now - round.tally.began >= if enough { SHORTEST_ROUND } else { LONGEST_ROUND } {
             let delivered = round.tally.take(now) / self.usually_delivered;
             let shortest = round.shortest.take().unwrap_or(sample);
             round.witnesses.clear();
@@ -202,8 +206,8 @@ impl Uplink {
     fn judge_losses(&mut self, now: Instant, sample: Sample, feedback: Feedback) {
         self.losses.add(feedback);
         let packets = self.losses.received + self.losses.lost;
-        if packets < LOSS_SAMPLE.0
-            && (packets < LOSS_SAMPLE.0 / 5 || now - self.losses.began < LOSS_SAMPLE.1)
+        if packets < LOSS_PACKETS
+            && (packets < LOSS_PACKETS / 5 || now - self.losses.began < LOSS_PERIOD)
         {
             return;
         }

@@ -12,8 +12,10 @@ use super::signal::{Description, Leg, Signal};
 use crate::link::{is_hello, postcard_in};
 use crate::{Instant, Span};
 
-/// An unanswered offer is repeated this often: by mail, and over links, which lose more and cost less.
-const REPEAT: (Span, Span) = (Span::millis(900), Span::millis(300));
+/// An unanswered offer is repeated this often by mail...
+const MAIL_REPEAT: Span = Span::millis(900);
+/// ...and this often over links, which lose more and cost less.
+const LINK_REPEAT: Span = Span::millis(300);
 /// How long a channel may take to open.
 const SETUP_TIME: Span = Span::secs(5);
 /// Links speak several times a second, so a channel that is silent this long carries none.
@@ -142,7 +144,7 @@ impl Switchboard {
                 ours: None,
                 heard: now,
                 next_offer: Instant::NEVER,
-                repeat: if is_tab(via) || self.is_open(via) { REPEAT.1 } else { REPEAT.0 },
+                repeat: if is_tab(via) || self.is_open(via) { LINK_REPEAT } else { MAIL_REPEAT },
                 hello: None,
             };
             self.calls.insert(peer, call);

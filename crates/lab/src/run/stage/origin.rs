@@ -101,7 +101,7 @@ impl<'w> OriginProgram<'w> {
     /// Flushes its notes, so that no kill or loss of power can hide a generation that viewers go on to play.
     fn exchange_with_disk(&mut self, notes: &mut Notes) -> Fallible {
         let (lab_clock, mut has_synced) = (self.setting.clock, false);
-        self.recorder.exchange(&mut self.driver.role_mut().role, clock::now(), |progress| {
+        self.recorder.exchange(&mut self.driver.role_mut().role, |progress| {
             has_synced |= matches!(progress, Progress::Durable(_));
             let seen = match progress {
                 Progress::Cut(generation) => OriginObservation::issued(generation),

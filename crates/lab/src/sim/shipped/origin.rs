@@ -96,7 +96,7 @@ where
             (self.origin.clock.read(now), &mut self.origin.node.role_mut().role);
         if let Some(id) = site.log.poll_synced(now) {
             site.seen.push((now, OriginObservation::Durable { id }));
-            origin.recorded(own_now, id);
+            origin.recorded(id);
         }
         if let Some(keyframe) = source.resumption(self.next_frame, now) {
             site.seen.push((now, OriginObservation::Missed));

@@ -52,7 +52,7 @@ impl Studio {
             self.unconfirmed.push_back((now + SYNC_TIME, generation));
         }
         while let Some(generation) = due(&mut self.unconfirmed) {
-            origin.recorded(now, generation.id());
+            origin.recorded(generation.id());
         }
     }
 }
