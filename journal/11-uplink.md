@@ -50,6 +50,14 @@ household queue, and fails when links slow down.
 - **A high gain does not pay.** Under tight supply 15%, 8% and 4% gave a queue p99 of 214, 152 and
   126 ms. Below 8% little more is won, and rises are followed more slowly.
 
-**Left open.** The estimate rises only in bursts of about 150 ms or more. Keyframes provide them; a
-stream with none would follow drops but not recoveries. With queues of only 15 to 60 ms, overflow
-raises wire cost to 1.30.
+## Later
+
+- **An estimate that is far too low stayed so.** It rises only in bursts of about 150 ms or more, and by
+  8% in each. On a starved machine, four viewers in a test came out at a fraction of their uplinks, and kept
+  a fifth queued for good. An uplink is now probed again if its probe was vague or its estimate has more
+  than halved. Probing again whenever the uplink was in demand and had met no queue cost a little in most
+  scenarios, and missed the uplink that is too slow to be in demand.
+- **Pacing 25% faster** after 6 s without a queue moved `served` by 0.005 at most in four scenarios, and was dropped.
+- **Short queues are still overrun.** With 20 to 100 ms of buffer under 40 ms of jitter, delay shows nothing, and
+  estimates settle 15 to 20% too high. Heeding milder loss cut wire cost there from 1.33 to 1.27, and from 1.70 to
+  1.47 on a 500 kbit/s stream. But `served` stayed or fell, by up to 0.02: an overrun link is at least full. It was dropped.

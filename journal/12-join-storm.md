@@ -51,9 +51,12 @@ otherwise. In the rehearsal that gave 1.15 / 3.22 s, against 1.43 / 3.34 s for a
 joins slower (7.1 s against 5.8 s), and was taken out. The receiver's own order, live generations
 first, is enough.
 
-**Short of the goal.** The slowest 1% still wait a little over 3 s. They are mostly those who come in
-the storm's first seconds: a join needs four round trips, the next keyframe may be 2 s away, and it
-then takes over a second to reach them.
+The slowest 1% are mostly those who come in the storm's first seconds: a join needs four round trips, the next
+keyframe may be 2 s away, and it then takes over a second to reach them. [Entry 18](18-gleaning.md) cuts their tail.
+
+**A small origin could not tell the time.** With 200 joins a second behind 2.5 Mbit/s, half of all that was received
+went unplayed. Requests for the time carried no cookie, so the tracker's budget went to letting more in, and those
+already in could not start. They carry one now, and `served` rose from 0.38 to 0.71. The rest is the budget itself.
 
 ## Not starting on a past that cannot be fetched
 

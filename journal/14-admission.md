@@ -60,6 +60,20 @@ at this size. [The curve](../docs/results.md#served-against-supply) therefore li
 bound between supplies of 1.0 and 1.4. The bound assumes a wire cost of 1.14 and every uplink full all
 the time; we pay 1.21 and fill about 85%. The rest absorbs keyframes, cross traffic and churn.
 
+Later work on [where play starts](12-join-storm.md) left `on_time` at 0.9999 at any supply, so we asked again.
+A trace at 0.92 showed every class of uplink above 1 Mbit/s sending 91 to 94% of its true rate: there is little
+left to find, and the rest of the gap to the bound is wire cost.
+
+| Admit below, and weight of strain | Supply 1.2: `served`, `on_time`, delay | Supply 1.4: `served` | A weak crowd's `served` |
+|---|---|---|---|
+| 0.86, 0.4 | 0.803, 1.0000, 2.7 s | 0.979 | 0.181 |
+| 0.91, 0.4 | 0.849, 1.0000, 3.3 s | 0.996 | 0.226 |
+| 0.95, 0.8 | 0.863, 0.9987, 4.0 s | 0.995 | 0.254 |
+| 0.98, 0.4 (a longer run) | 0.853, 0.9679, 4.5 s | 0.998 | |
+
+We now ship 0.91 and 0.5, well short of the cliff. With less margin, one boasting address range could tip a full
+swarm open, which a test caught; a claim now counts for ten streams at most, and uses up its range's quota twice as fast.
+
 ## What else went wrong
 
 - The first shedding stopped at a load of 0.93, where everyone still starved. Counting strain in the

@@ -18,7 +18,7 @@ spreads one bad packet into all that it sends, and cannot be blamed for it.
 
 - **`open`** always recodes unverified packets.
 - **`pull`** only ever passes on verified generations.
-- **Shipped:** open, until two generations within 5 s come polluted by way of honest suppliers. The
+- **Shipped at first:** open, until two generations within 5 s come polluted by way of honest suppliers. The
   viewer then turns wary, which is `pull`. The alarm spreads to children, and dies away in a minute
   unless convictions renew it.
 
@@ -38,6 +38,31 @@ In peace the shipped design is `open`, at under half the delay of `pull`. Under 
 **The surprise was how well `open` stands up**, with far less delay. We ship the fallback all the same.
 It serves more, and its slowest joins are quicker. And `open` does well partly because the lab's sly
 polluter sometimes vouches for a bad packet and is caught; one that never did could go on for ever.
+
+## When to turn wary, again
+
+That choice was made on one scenario, and drawn ones (`scripts/draw-scenarios.py`) overturned it. Wary pulls are
+slow, and with a slow stream or a storm they run into the 8 s limit. So we wrote the attacker that we had only
+argued about, `pollute_deniably`, which corrupts all that it does not vouch for, and tried the triggers on both kinds.
+
+| `served`, delay p50 | 7 | 13 | 18 | `club`, 5% `pollute` | `club`, 5% `pollute_deniably` |
+|---|---|---|---|---|---|
+| Two polluted generations in 5 s (`48073d4`) ¹ | 0.9987, 5.9 s | 0.718, 7.5 s | 0.881, 7.4 s | 0.996, 5.2 s | 0.9998, 3.8 s |
+| Never | 0.9989, 2.7 s | 0.969, 4.8 s | 0.967, 3.6 s | 0.967, 2.9 s | 0.384, 7.6 s |
+| Much lost to pollution, or a lag of 2.5 s | 0.9988, 4.9 s | 0.632, 7.5 s | 0.922, 3.7 s | 0.996, 5.5 s | 1.0000, 4.1 s |
+| **A generation's worth lost a second** | 0.9989, 2.9 s | 0.961, 5.7 s | 0.973, 3.6 s | 0.996, 5.6 s | 0.991, 4.1 s |
+| 1.75 times as much | 0.9990, 2.8 s | 0.962, 5.9 s | 0.974, 3.7 s | 0.991, 5.4 s | 0.955, 4.5 s |
+
+¹ In the last column, at the first polluted generation. The bold row is shipped, as a token bucket.
+
+So the fallback is needed, and should wait until mending has become dear. A conviction no longer renews the
+alarm either, since a polluter that can be convicted is one that open recoding copes with. In `hostile.toml` the
+delay fell from 4.9 to 3.1 s, and the slowest joins from 5.7 to 3.8 s.
+
+That swarm still turns wary after 100 s, though it was doing well: a few viewers' alarms last long enough to add up.
+Making a lone alarm brief cured that in a drawn scenario, and cost up to 0.02 of `served` in others. It was dropped.
+
+**Left.** Against the deniable polluter, a 1.2 Mbit/s swarm with 8% loss and a small origin serves only about 0.9.
 
 ## Making the fallback work
 

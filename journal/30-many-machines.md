@@ -43,10 +43,8 @@ All in the simulator: 500 viewers at 2 Mbit/s, and the origin's machine out thre
 A returning origin sent its first keyframe to nobody, which cost everyone two seconds. And after a cut
 the swarm tried to fetch all seven seconds that it had missed, and starved what was current.
 
-**Still wrong.** If a keyframe comes within a moment of the origin's return, a tight swarm often fails to
-pull it in time, and loses that one interval. With 150 viewers and a return 50 ms before a keyframe, one
-seed of six lost most of it after a restart, and two after a cut (five lost some). The test of this in
-`many_hosts.rs` runs seed 1 only. Fetching a new epoch from its start raised the mean `served` after a restart
+That left a keyframe that comes within a moment of the origin's return, which [entry 17](17-losing-the-seeds.md)
+mends. Fetching a new epoch from its start raised the mean `served` after a restart
 from 0.959 to 0.980. We guessed three times that viewers chose the wrong keyframe: asking for manifests
 again, asking 25 times, and holding the keyframe 600 ms for more children. None helped and the last did harm.
 A trace then showed that they chose the right one, and gave up on it 5.8 s later.

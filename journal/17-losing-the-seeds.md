@@ -1,0 +1,53 @@
+# When the origin loses its children
+
+**The problem.** Everything enters the swarm through the dozen or few hundred viewers that the origin
+supplies. We drew 40 scenarios at random (`scripts/draw-scenarios.py`), and in five of the nine where
+all of those crashed at once, `served` was 0.92 to 0.95. `blackout.toml` had hidden this, because it
+crashes only four fifths of them.
+
+The run second by second showed two faults. The origin kept its dead children's seats for 2.2 s. And
+what it had sent meanwhile never arrived: only the origin held it, so it had to be pulled from viewer to
+viewer, behind everything newer, and that took longer than 8 s.
+
+All figures are simulated. `seeds.toml` is in `scenarios/studies/`, and the numbered scenarios are drawn ones.
+
+## What was tried
+
+| `served` | 36 | 11 | 38 | `seeds`, mean of 4 |
+|---|---|---|---|---|
+| At first (`d94aaa6`) | 0.929 | 0.934 | 0.951 | 0.932 |
+| Silent children lose their lanes after 0.9 s, and the gap is pushed again at once (`1174fb3`) | 0.986 | 0.9997 | 1.0000 | |
+| It is pushed again at 1.2 times the stream's pace (`6ffb0e0`) | 0.9989 | 0.9992 | 0.9999 | 0.9973 |
+| The same at 1.5 times | 0.967 | | | |
+
+The origin does not need to know what arrived. It notes when its children hold fewer lanes than a
+generation needs, and when they have enough again it starts every generation since as if it were new.
+Children that have one do not want it, so a false alarm costs nothing.
+
+A burst is worse than it looks: each viewer's wave of pushes lives for 2 s, and those that queue behind a
+burst expire. The slower pace has a price too. In scenario 58 the origin crashes 4 s after its children,
+still a second behind, and `served` is 0.975 where the faster pace gives 0.992.
+
+## The generations that were half out
+
+Two or three generations still took 5 s. Viewers had pushed the few packets that they had, and their waves
+were over when the rest came. A viewer now starts a wave again when a push helps a generation that has been
+stuck for 0.75 s. In nine pairs of runs `stalled` fell in eight, by a fifth on average, and one `served`
+rose from 0.970 to 0.9999.
+
+**Wrong guess:** we first tried this before the pacing, saw two runs better and two worse, and dropped it.
+The bursts had drowned the effect.
+
+## The origin's own return
+
+The same happens when the origin comes back from a crash or a cut, just before a keyframe. There were three
+causes. The keyframe went out on the first few lanes. After a restart nobody wants pushes in an epoch that
+they have not heard of. And what had waited left in one burst, which is why simply holding the keyframe
+longer had done harm ([entry 30](30-many-machines.md)).
+
+Now the first manifest goes as soon as there is a child, the keyframe 400 ms later, and the lag is made up
+at the same gentle pace. With 150 viewers, two kinds of outage, three moments of return and 24 seeds, runs
+with `on_time` under 0.99 fell from 12 of 144 to none.
+
+**Left.** The gap is still noticed only after 0.9 s, so such a crash stalls the picture for a second or two,
+and the delay then stays high for half a minute.
