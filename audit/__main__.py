@@ -5,13 +5,14 @@ import os
 import pickle
 import resource
 import shutil
+import subprocess
 import sys
 from pathlib import Path
 
-from broadcast import Broadcast
 from checks import MAX_DELAY_S, enough, tally
-from forgeries import FORGERIES
-from record import record_of
+from forgeries import FAR_FORGERIES, FORGERIES
+
+CHECKS = {"near": FORGERIES, "far": FAR_FORGERIES}
 
 
 def judge(check, record):
@@ -21,9 +22,10 @@ def judge(check, record):
         return False, f"the record lacks what this needs: {error!r}"
 
 
-def report(saved):
+def report(name, saved):
+    print(f"\nThe {name} broadcast\n")
     record, verdicts = pickle.loads(saved), []
-    for check, forge in FORGERIES.items():
+    for check, forge in CHECKS[name].items():
         held, evidence = judge(check, record)
         verdict = "BROKEN"
         if held:
@@ -33,12 +35,27 @@ def report(saved):
         verdicts.append(verdict)
         print(f"{verdict:7}{check.__name__.replace('_', ' ')}: {evidence}")
     _, share = enough(tally(record, record.watches, record.lives[0].killed - MAX_DELAY_S, record.lives[-1].started))
-    print(f"\nNot judged, the share played right through the origin's deaths: {share}")
+    print(f"\nNot judged, the share played right through the origin's faults: {share}")
     lags = sorted(lag for _, lag in record.lags)
     worst_at = max(record.lags, key=lambda it: it[1])[0] - record.began
     print(f"The network lost {record.loss:.2%}. A sleeper woke {lags[len(lags) * 99 // 100] * 1000:.0f} ms late")
     print(f"at the 99th percentile, and {lags[-1] * 1000:.0f} ms at worst, {worst_at:.0f} s into the broadcast.")
+    if record.lines:
+        packets, lag = sum(it["packets"] for it in record.lines), max(it["worst_lag"] for it in record.lines)
+        print(f"The delay lines carried {packets} packets, and held none over {lag * 1000:.0f} ms too long.")
     return set(verdicts) == {"kept"}
+
+
+def broadcast(program, folder, seed):
+    """Runs both broadcasts side by side, each in a network of its own."""
+    shutil.rmtree(folder, ignore_errors=True)
+    print("Broadcasting for five minutes.", flush=True)
+    take = ["unshare", "--net", sys.executable, "-B", Path(__file__).with_name("take.py")]
+    takes = [subprocess.Popen([*take, name, program, folder / name, str(seed)]) for name in CHECKS]
+    if any([it.wait() for it in takes]):
+        sys.exit("A broadcast could not be recorded.")
+    used = resource.getrusage(resource.RUSAGE_CHILDREN)
+    print(f"It took {used.ru_utime + used.ru_stime:.0f} CPU seconds; the load is {os.getloadavg()[0]:.0f}.")
 
 
 def main():
@@ -49,15 +66,9 @@ def main():
     arguments = parser.parse_args()
     folder = arguments.folder.resolve()
     if arguments.run:
-        shutil.rmtree(folder, ignore_errors=True)
-        folder.mkdir(parents=True)
-        print("Broadcasting for three minutes.", flush=True)
-        broadcast = Broadcast(shutil.copy(arguments.run, folder), folder, arguments.seed)
-        broadcast.run()
-        (folder / "record").write_bytes(pickle.dumps(record_of(broadcast)))
-        used = resource.getrusage(resource.RUSAGE_CHILDREN)
-        print(f"It took {used.ru_utime + used.ru_stime:.0f} CPU seconds; the load is {os.getloadavg()[0]:.0f}.\n")
-    sys.exit(0 if report((folder / "record").read_bytes()) else 1)
+        broadcast(arguments.run, folder, arguments.seed)
+    kept = [report(name, (folder / name / "record").read_bytes()) for name in CHECKS]
+    sys.exit(0 if all(kept) else 1)
 
 
 main()

@@ -44,12 +44,24 @@ class Encoder:
         self.pipe.close()
 
 
-class Origin:
+class Node:
+    """A process on a host, which can be paused or cut off."""
+
+    def leave(self, fault):
+        self.absences.append([time.time(), float("inf")])
+        self.host.cut() if fault == "cut" else self.send_signal(signal.SIGSTOP)
+
+    def come_back(self, fault):
+        self.host.heal() if fault == "cut" else self.send_signal(signal.SIGCONT)
+        self.absences[-1][1] = time.time()
+
+
+class Origin(Node):
     """One life of the origin, under strace, which sees its writes and syncs and can stall them."""
 
     def __init__(self, program, host, cap_kbps, folder, disk):
         self.program, self.disk, self.folder, self.killed = program, disk, folder, None
-        self.data = folder.parent / "data"
+        self.host, self.data, self.absences = host, folder.parent / "data", []
         folder.mkdir()
         strace = "strace -ff --seccomp-bpf -ttt -T -y -s 0 -e trace=write,writev,fsync,fdatasync".split()
         if disk == "stalling":
@@ -63,9 +75,12 @@ class Origin:
             stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), bufsize=0,
         )
 
+    def send_signal(self, which):
+        os.kill(int((self.folder / "pid").read_text()), which)
+
     def kill(self):
         self.killed = time.time()
-        os.kill(int((self.folder / "pid").read_text()), signal.SIGKILL)
+        self.send_signal(signal.SIGKILL)
         self.keep_disk()
 
     def keep_disk(self):
@@ -73,8 +88,11 @@ class Origin:
         shutil.copytree(self.data, self.folder / "disk", copy_function=shutil.copy)
 
 
-class Viewer:
+class Viewer(Node):
     """One `swarmcast watch`, whose player is us."""
+
+    # Viewers mostly put out the same pieces, gigabytes in all, so equal ones are kept once.
+    chunks = {}
 
     def __init__(self, program, host, link, folder, role, flags=()):
         self.host, self.folder, self.role, self.flags = host, folder, role, flags
@@ -87,19 +105,12 @@ class Viewer:
         self.player = in_background(self.play)
 
     def play(self):
-        with open(self.folder / "output", "wb") as output:
-            while chunk := self.process.stdout.read(1 << 16):
-                self.reads.append((output.tell() + len(chunk), time.time()))
-                output.write(chunk)
+        while chunk := self.process.stdout.read(1 << 16):
+            self.reads.append((time.time(), self.chunks.setdefault(chunk, chunk)))
 
     def stop(self, how):
         self.stopped = time.time()
-        self.process.send_signal(how)
+        self.send_signal(how)
 
-    def leave(self, fault):
-        self.absences.append([time.time(), float("inf")])
-        self.host.cut() if fault == "cut" else self.process.send_signal(signal.SIGSTOP)
-
-    def come_back(self, fault):
-        self.host.heal() if fault == "cut" else self.process.send_signal(signal.SIGCONT)
-        self.absences[-1][1] = time.time()
+    def send_signal(self, which):
+        self.process.send_signal(which)

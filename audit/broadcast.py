@@ -29,19 +29,21 @@ RESTARTS = [(115, 0, "kept"), (130, 3, "old"), (145, 9, "empty"), (169, 0, "stal
 
 
 class Broadcast:
+    length, churn_ends, restarts = LENGTH, CHURN_ENDS, RESTARTS
+
     def __init__(self, program, folder, seed):
         self.program, self.folder, self.random = program, folder, random.Random(seed)
-        self.encoder = Encoder(film(LENGTH))
+        self.encoder = Encoder(film(self.length))
         network.start_routing()
-        numbers = itertools.count(1)
+        self.numbers = numbers = itertools.count(1)
         self.studio, self.limited = network.Host(next(numbers)), network.Host(next(numbers))
         self.homes = [network.Host(next(numbers), kbps) for kbps in REGULARS_KBPS]
         self.phones = [network.Host(next(numbers), kbps) for kbps in CROWD_KBPS]
-        self.origins, self.viewers, self.lags = [], [], []
+        self.origins, self.viewers, self.lags, self.recorders = [], [], [], []
         self.clock = sched.scheduler(time.time, time.sleep)
 
     def run(self):
-        taps = [self.studio.tap(self.folder / "origin.tap"), self.limited.tap(self.folder / "limited.tap")]
+        self.recorders += [self.studio.tap(self.folder / "origin.tap"), self.limited.tap(self.folder / "limited.tap")]
         self.start_origin("new")
         while not (self.folder / "data/link").exists():
             assert self.origins[0].process.poll() is None, "the origin did not start"
@@ -54,9 +56,9 @@ class Broadcast:
         self.clock.run()
         camera.join()
         self.see_everyone_out()
-        for tap in taps:
-            tap.terminate()
-            tap.wait()
+        for recorder in self.recorders:
+            recorder.terminate()
+            recorder.wait()
         self.loss = network.measured_loss()
 
     def at(self, second, action, *arguments):
@@ -70,11 +72,11 @@ class Broadcast:
             self.at(CROWD_COMES + number / 10, self.watch, phone, "crowd")
         self.at(CROWD_GOES, self.dismiss_crowd)
         faults = zip(itertools.cycle(["crash", "pause", "cut"]), itertools.cycle(ABSENCES))
-        for number in range(int((CHURN_ENDS - CHURN_BEGINS) / FAULT_EVERY)):
+        for number in range(int((self.churn_ends - CHURN_BEGINS) / FAULT_EVERY)):
             second = CHURN_BEGINS + number * FAULT_EVERY
             self.at(second, self.strike, second, *next(faults))
         self.at(BACKUP_AT, shutil.copytree, self.folder / "data", self.folder / "backup")
-        for second, down, disk in RESTARTS:
+        for second, down, disk in self.restarts:
             self.at(second, lambda: self.origins[-1].kill())
             self.at(second + down, self.start_origin, disk)
 

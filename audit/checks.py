@@ -196,10 +196,11 @@ def viewers_resume_after_a_restart(record):
 
 
 def viewers_decode_between_restarts(record):
-    """From when they should have resumed until 2 s before the next kill, which takes what is in flight."""
+    """From when they should have resumed until 2 s before the next fault, which takes what is in flight."""
     counts = {}
     for life in sound_restarts(record):
-        period = tally(record, record.watches, life.started + RESUME_S, life.killed - 2)
+        struck = life.absences[0][0] if life.absences else life.killed
+        period = tally(record, record.watches, life.started + RESUME_S, struck - 2)
         counts |= {f"{name} ({life.disk})": count for name, count in period.items()}
     return enough(counts)
 

@@ -1,6 +1,7 @@
 """Each check, with the least change to a record that must make it fail."""
 
 import checks
+import far_checks
 from broadcast import CAP_KBPS, CROWD_COMES, LIMITED_KBPS
 
 
@@ -91,4 +92,10 @@ FORGERIES = {
     checks.viewers_decode_between_restarts: lose_one_in_fifty,
     checks.an_upload_limit_holds_in_every_second: lambda record: burst(record.limited_wire, LIMITED_KBPS),
     checks.viewers_play_to_the_end_and_leave: hang_at_the_end,
+}
+
+FAR_FORGERIES = FORGERIES | {
+    far_checks.viewers_resume_after_a_cut_or_a_pause: resume_slowly,
+    far_checks.viewers_decode_between_cuts_and_pauses: lose_one_in_fifty,
+    far_checks.losing_all_the_origins_neighbours_costs_little: lose_one_in_fifty,
 }

@@ -1,5 +1,6 @@
-"""A routed network of namespaces, with loss, slow uplinks and cuts. We run in its middle."""
+"""A routed network of namespaces, with loss, distance, slow uplinks and cuts. We run in its middle."""
 
+import re
 import subprocess
 import sys
 import time
@@ -7,7 +8,8 @@ from pathlib import Path
 
 LOSS_PERCENT = 5
 
-# Only UDP is routed, so that no ICMP tells a node that its neighbour has crashed.
+# Only UDP is routed, so that no ICMP tells a node that its neighbour has crashed. A packet that
+# comes back from a delay line has had its chance of being lost.
 RULES = f"""
 table ip audit {{
   set cut {{ type ipv4_addr; }}
@@ -16,6 +18,7 @@ table ip audit {{
     meta l4proto != udp drop
     ip saddr @cut drop
     ip daddr @cut drop
+    iifname "far*" accept
     counter
     numgen random mod 100 < {LOSS_PERCENT} counter drop
   }}
@@ -38,9 +41,35 @@ def measured_loss():
     return dropped / routed
 
 
+def start_recorder(script, device, path, *arguments):
+    """Starts one of our scripts on a device. It writes what it saw to `path` when it is stopped."""
+    recorder = subprocess.Popen([sys.executable, Path(__file__).with_name(script), device, path, *arguments])
+    while not path.exists():
+        assert recorder.poll() is None, f"{script} did not start"
+        time.sleep(0.01)
+    return recorder
+
+
+def add_distance(hosts, round_trips_ms, folder):
+    """Deals hosts into regions, and routes what each region sends through a delay line of its own.
+
+    Not every kernel has netem.
+    """
+    lines = []
+    for region, row in enumerate(round_trips_ms):
+        device, table = f"far{region}", 10 + region
+        lines.append(start_recorder("line.py", device, folder / f"{device}.line", *(str(ms / 2000) for ms in row)))
+        for scope in ("all", device):
+            Path(f"/proc/sys/net/ipv4/conf/{scope}/rp_filter").write_text("0")
+        script = [f"link set {device} txqueuelen 10000 up", f"route add default dev {device} table {table}"]
+        script += [f"rule add iif {it.port} table {table}" for it in hosts if it.number % len(row) == region]
+        run("ip", "-batch", "-", script="\n".join(script))
+    return lines
+
+
 class Host:
     def __init__(self, number, uplink_kbps=None):
-        self.port, self.address = f"port{number}", f"10.0.{number}.2"
+        self.number, self.port, self.address = number, f"port{number}", f"10.0.{number}.2"
         holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE)
         holder.stdout.readline()
         self.enter = ["nsenter", "--target", str(holder.pid), "--net"]
@@ -66,7 +95,13 @@ class Host:
 
     def tap(self, path):
         """Records what this host sends, before any of it is lost."""
-        tap = subprocess.Popen([sys.executable, Path(__file__).with_name("tap.py"), self.port, path])
-        while not path.exists():
-            time.sleep(0.01)
-        return tap
+        return start_recorder("tap.py", self.port, path)
+
+    def note_whom_it_feeds(self):
+        run("nft", "-f", "-", script=f"""
+            add set ip audit fed {{ type ipv4_addr; flags dynamic, timeout; timeout 1s; }}
+            insert rule ip audit forward iifname {self.port} meta length > 500 update @fed {{ ip daddr }}""")
+
+    def fed(self):
+        """The addresses to which it sent a packet long enough to be video, within the last second."""
+        return re.findall(r"10\.0\.\d+\.2", run("nft", "list set ip audit fed"))

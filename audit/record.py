@@ -2,6 +2,7 @@
 
 import bisect
 import hashlib
+import itertools
 import json
 import math
 import re
@@ -32,6 +33,7 @@ class Life:
     disk: str
     started: float
     killed: float | None
+    absences: list
     generations: list[Generation]
     on_disk: set[str]
     verifies: bool
@@ -69,6 +71,7 @@ class Record:
     limited_wire: dict
     loss: float
     lags: list
+    lines: list[dict]
 
     def generations(self):
         return {it.number: it for life in self.lives for it in life.generations}
@@ -120,15 +123,15 @@ def life_of(origin, encoder):
             generations.append(Generation(number, keyframe, signed_hash, fingerprint(data), is_input, entered, durable))
     on_disk = {number for segment in log.glob("*.seg") for number, *_ in records_in(segment)}
     verify = subprocess.run([origin.program, "verify", log.parent], capture_output=True)
-    return Life(origin.disk, origin.started, origin.killed, generations, on_disk, verify.returncode == 0)
+    verifies = verify.returncode == 0
+    return Life(origin.disk, origin.started, origin.killed, origin.absences, generations, on_disk, verifies)
 
 
 def watch_of(viewer):
     """Cuts the output where the events say, and dates each piece by when we read it."""
-    output, events = viewer.folder / "output", viewer.folder / "events"
-    data, at, plays, skips = output.read_bytes(), 0, [], []
-    output.unlink()
-    ends = [end for end, _ in viewer.reads]
+    events, chunks = viewer.folder / "events", [chunk for _, chunk in viewer.reads]
+    data, at, plays, skips = b"".join(chunks), 0, [], []
+    ends = list(itertools.accumulate(map(len, chunks)))
     whole_lines = events.read_text().split("\n")[:-1] if events.exists() else []
     for event in map(json.loads, whole_lines):
         if event["event"] != "played":
@@ -136,7 +139,7 @@ def watch_of(viewer):
             continue
         start, at = at, at + event["bytes"]
         if start < at <= len(data):
-            first, last = (viewer.reads[bisect.bisect(ends, byte)][1] for byte in (start, at - 1))
+            first, last = (viewer.reads[bisect.bisect(ends, byte)][0] for byte in (start, at - 1))
             plays.append(Play(event["generation"], event["hash"], fingerprint(data[start:at]), first, last))
     told = bool(re.search("queue|full", (viewer.folder / "said").read_text(), re.IGNORECASE))
     return Watch(
@@ -149,4 +152,6 @@ def record_of(broadcast):
     wires = (json.loads((broadcast.folder / name).read_text()) for name in ("origin.tap", "limited.tap"))
     lags = list(broadcast.lags)
     lives = [life_of(origin, broadcast.encoder) for origin in broadcast.origins]
-    return Record(broadcast.began, lives, list(map(watch_of, broadcast.viewers)), *wires, broadcast.loss, lags)
+    watches = list(map(watch_of, broadcast.viewers))
+    lines = [json.loads(path.read_text()) for path in broadcast.folder.glob("*.line")]
+    return Record(broadcast.began, lives, watches, *wires, broadcast.loss, lags, lines)
