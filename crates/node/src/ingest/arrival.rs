@@ -142,6 +142,14 @@ mod tests {
     }
 
     #[test]
+    fn a_backlog_is_dated_from_before_the_stall_though_the_first_look_after_it_finds_nothing() {
+        let mut watcher = Watcher::new();
+        watcher.look_after(200, false);
+        watcher.look_after(4_800, false);
+        assert_eq!([10, 140].map(|ms| watcher.look_after(ms, true)), [200; 2]);
+    }
+
+    #[test]
     fn a_stall_is_forgotten_if_no_input_follows_it() {
         let mut watcher = Watcher::new();
         watcher.look_after(10_000, false);

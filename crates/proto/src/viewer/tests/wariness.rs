@@ -18,6 +18,16 @@ fn attacked(now: Instant) -> Wariness {
 }
 
 #[test]
+fn pollution_that_comes_only_now_and_then_is_mended_without_slowing_down() {
+    let mut wariness = Wariness::new(at(0));
+    for now in (0..5).map(|minute| at(minute * 60_000)) {
+        wariness.on_bad_hash();
+        wariness.on_spreading(now, 1.0);
+        assert!(!wariness.is_wary(now));
+    }
+}
+
+#[test]
 fn pollution_that_costs_little_is_mended_without_slowing_down() {
     let mut wariness = Wariness::new(at(0));
     for now in (0..400).map(|generation| at(generation * 150)) {
