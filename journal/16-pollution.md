@@ -59,8 +59,16 @@ So the fallback is needed, and should wait until mending has become dear. A conv
 alarm either, since a polluter that can be convicted is one that open recoding copes with. In `hostile.toml` the
 delay fell from 4.9 to 3.1 s, and the slowest joins from 5.7 to 3.8 s.
 
-That swarm still turns wary after 100 s, though it was doing well: a few viewers' alarms last long enough to add up.
-Making a lone alarm brief cured that in a drawn scenario, and cost up to 0.02 of `served` in others. It was dropped.
+That swarm still turned wary after 100 s, though it was doing well. A trace of scenario 7 showed why: viewers who
+met a polluter on joining stayed wary for a minute, until they were a tenth of the swarm and set off the rest. The
+switch then cost two seconds of picture. So an alarm that suppliers do not share is now brief:
+
+| `served`, with a lone alarm of | 60 s | 20 s | 12 s |
+|---|---|---|---|
+| Scenario 7, three seeds | 0.980 | 0.9996 | 0.9996 |
+| The same with deniable polluters, two seeds | 0.9994 | 0.9993 | 0.983 |
+
+Too brief an alarm cannot spread when it should: 16 s gave 0.977 in the second row, on three seeds. We ship 20 s.
 
 **Left.** Against the deniable polluter, a 1.2 Mbit/s swarm with 8% loss and a small origin serves only about 0.9.
 

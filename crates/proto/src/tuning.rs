@@ -125,6 +125,8 @@ pub const TOLERATED_POLLUTION: f32 = 0.7;
 pub const TOLERATED_POLLUTION_BURST: f32 = 1.5;
 /// The alarm has fifteen steps, each this long.
 pub const WARY_STEP: Span = Span::secs(4);
+/// It is raised only this far until suppliers confirm it, or lone alarms would add up to a general one.
+pub const LONE_ALARM: u8 = 5;
 /// For each of these uplinks, in lanes, that a wary viewer falls short of, it waits for one more
 /// holder before it pulls a generation...
 pub const STRENGTH_STEPS: [u16; 2] = [70, 30];

@@ -5,11 +5,13 @@
 
 use crate::Instant;
 use crate::bucket::Bucket;
-use crate::tuning::{TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST, WARY_STEP};
+use crate::tuning::{LONE_ALARM, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST, WARY_STEP};
 use crate::wire::Status;
 
 pub(super) struct Wariness {
     until: Instant,
+    /// Until then our own alarm is fresh, and suppliers' alarms confirm it.
+    hurt_until: Instant,
     /// How many more generations' worth of packets we can afford to lose to pollution.
     tolerance: Bucket,
     bitten: bool,
@@ -21,6 +23,7 @@ impl Wariness {
     pub fn new(now: Instant) -> Self {
         Self {
             until: Instant::LONG_AGO,
+            hurt_until: Instant::LONG_AGO,
             tolerance: Bucket::new(TOLERATED_POLLUTION_BURST, now),
             bitten: false,
             exempt: false,
@@ -69,7 +72,8 @@ impl Wariness {
         self.tolerance.fill(now, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST);
         self.tolerance.take(lost);
         if self.tolerance.level() < 0.0 {
-            self.raise(now, Status::MAX_WARY);
+            self.raise(now, LONE_ALARM);
+            self.hurt_until = now + WARY_STEP * 2;
         }
     }
 
@@ -77,7 +81,12 @@ impl Wariness {
     /// The loudest is left out, unless it is the only one, or a lone liar could keep it up for ever.
     pub fn follow(&mut self, now: Instant, levels: impl Iterator<Item = u8> + Clone) {
         let alarmed = levels.clone().filter(|&level| level > 0).count();
-        if self.is_wary(now) || 3 * alarmed > levels.clone().count() {
+        let is_widespread = 3 * alarmed > levels.clone().count();
+        if is_widespread && now < self.hurt_until {
+            self.hurt_until = now;
+            self.raise(now, Status::MAX_WARY);
+        }
+        if self.is_wary(now) || is_widespread {
             let is_alone = levels.clone().count() == 1;
             let (loudest, next) = levels.fold((0, 0), |(loudest, next), level| {
                 (level.max(loudest), level.min(loudest).max(next))

@@ -10,10 +10,11 @@ fn full_alarm() -> Span {
     WARY_STEP * Status::MAX_WARY.into()
 }
 
-/// Pollution has spread to the viewer again and again.
+/// Pollution has spread to the viewer again and again, and has alarmed its suppliers too.
 fn attacked(now: Instant) -> Wariness {
     let mut wariness = Wariness::new(at(0));
     (0..4).for_each(|_| wariness.on_spreading(now, 1.0));
+    wariness.follow(now, repeat_n(1, 12));
     wariness
 }
 
@@ -75,4 +76,13 @@ fn two_viewers_that_supply_each_other_do_not_keep_an_alarm_alive() {
         now += UPKEEP;
     }
     assert_eq!([first.level(now), second.level(now)], [0, 0]);
+}
+
+#[test]
+fn an_alarm_that_no_supplier_shares_is_brief() {
+    let mut wariness = Wariness::new(at(0));
+    (0..4).for_each(|_| wariness.on_spreading(at(0), 1.0));
+    wariness.follow(at(0), repeat_n(0, 12));
+    assert!(wariness.is_wary(at(0)));
+    assert!(!wariness.is_wary(at(0) + full_alarm() / 3));
 }
