@@ -46,6 +46,9 @@ The slack costs little. Over seeds 1 to 4, `club.toml` served the same to four p
 `hostile.toml` served 1.0000 each time before, and 0.9997, 1.0000 and 1.0000 after. It did make the
 loss of a keyframe at the origin's return likelier (16 runs of 48 served under 0.98, against 8), so that was mended first.
 
+The audit then found a cost of the early dates: the cutter took a backlog for overdue, and made a generation of
+every frame. It now counts from when it got the first byte.
+
 Dating by the stream's own clock was passed over again: it errs late whenever the frame that it counts from was late.
 
 ## What is left
@@ -63,7 +66,7 @@ Dating by the stream's own clock was passed over again: it errs late whenever th
 | A player found the broadcast over | The test did not wait for ffmpeg to start | It waits |
 | No forwarded port | A router that missed the first request was next asked after two minutes | After 2 s, then 4, and so on |
 | No port for browsers | `--listen` with port 0 took one that was free for UDP only | It tries TCP too |
-| A viewer queued for good in a healthy swarm | Probably uplinks that were measured while starved, and never rose | Not mended here |
+| A viewer queued for good in a healthy swarm | Probably uplinks that were measured while starved, and never rose | They are [probed again](11-uplink.md#later) |
 
 Four suites and eight busy loops on eight cores then failed one test of 176, by the last cause. With six
 and twelve, on a machine that was already busy, each suite failed four to six: processes took seconds to

@@ -80,7 +80,7 @@ impl Broadcast {
             match ingest.map_or(Ok(None), Ingest::poll)? {
                 None => return Ok(false),
                 Some(Input::Packets(came, chunk, damage)) => {
-                    origin.ingest(came, &chunk.packets, chunk.keyframe);
+                    origin.ingest_dated(clock::now(), came, &chunk.packets, chunk.keyframe);
                     self.read_bytes += chunk.packets.len() as u64;
                     self.damage = damage;
                 }

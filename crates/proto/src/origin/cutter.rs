@@ -14,7 +14,7 @@ const RATE_WINDOW: Span = Span::secs(8);
 
 /// A generation's bytes, before it has a number.
 pub(super) struct Cut {
-    /// When its first byte came.
+    /// The earliest that its first byte can have come.
     pub began: Instant,
     pub keyframe: bool,
     pub narrow: bool,
@@ -25,8 +25,10 @@ pub(super) struct Cut {
 #[derive(Default)]
 pub(super) struct Cutter {
     open: Option<Cut>,
+    /// When we got the open one's first byte. Counting from its date would cut a backlog into crumbs.
+    opened: Instant,
     closed: VecDeque<Cut>,
-    /// When each recent cut began, and its length.
+    /// When each recent cut was opened, and its length.
     recent: VecDeque<(Instant, usize)>,
     /// A keyframe has come, so there is somewhere to start playing.
     started: bool,
@@ -35,7 +37,8 @@ pub(super) struct Cutter {
 }
 
 impl Cutter {
-    pub fn push(&mut self, now: Instant, mut packets: &[u8], mut keyframe: bool) {
+    /// Takes packets that `came` no earlier than that.
+    pub fn push(&mut self, now: Instant, came: Instant, mut packets: &[u8], mut keyframe: bool) {
         if keyframe || now >= self.deadline() {
             self.close();
         }
@@ -43,8 +46,11 @@ impl Cutter {
 
         while self.started && !packets.is_empty() {
             let keyframe = std::mem::take(&mut keyframe);
+            if self.open.is_none() {
+                self.opened = now;
+            }
             let open = self.open.get_or_insert_with(|| Cut {
-                began: now,
+                began: came,
                 keyframe,
                 narrow: self.narrow,
                 bytes: Vec::new(),
@@ -63,14 +69,14 @@ impl Cutter {
     pub fn deadline(&self) -> Instant {
         self.open.as_ref().map_or(Instant::NEVER, |open| {
             let enough = open.bytes.len() >= FEW_BLOCKS * MAX_BLOCK_LEN;
-            open.began + if enough { GENERATION_TIME } else { LONGEST_GENERATION_TIME }
+            self.opened + if enough { GENERATION_TIME } else { LONGEST_GENERATION_TIME }
         })
     }
 
     pub fn close(&mut self) {
         let Some(cut) = self.open.take() else { return };
-        self.recent.push_back((cut.began, cut.bytes.len()));
-        while self.recent.front().is_some_and(|&(began, _)| cut.began - began >= RATE_WINDOW) {
+        self.recent.push_back((self.opened, cut.bytes.len()));
+        while self.recent.front().is_some_and(|&(opened, _)| self.opened - opened >= RATE_WINDOW) {
             self.recent.pop_front();
         }
         self.closed.push_back(cut);
@@ -93,7 +99,7 @@ impl Cutter {
 
     /// The input's recent rate. The first keyframe alone would make it seem far too high.
     pub fn bitrate(&self, now: Instant) -> Rate {
-        let span = self.recent.front().map_or(Span::ZERO, |&(began, _)| now - began);
+        let span = self.recent.front().map_or(Span::ZERO, |&(opened, _)| now - opened);
         Rate::of(self.recent.iter().map(|&(_, len)| len as u64).sum(), span.max(Span::millis(700)))
     }
 }

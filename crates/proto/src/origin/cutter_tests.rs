@@ -13,7 +13,7 @@ fn finish(mut cutter: Cutter) -> Vec<Cut> {
 fn every_keyframe_begins_a_generation_and_nothing_before_the_first_is_kept() {
     let mut cutter = Cutter::default();
     for (byte, keyframe) in [(0, false), (1, true), (2, false), (3, true)] {
-        cutter.push(at(byte.into()), &[byte], keyframe);
+        cutter.push(at(byte.into()), at(byte.into()), &[byte], keyframe);
     }
     let cuts: Vec<_> =
         finish(cutter).into_iter().map(|cut| (cut.began, cut.keyframe, cut.bytes)).collect();
@@ -24,7 +24,7 @@ fn every_keyframe_begins_a_generation_and_nothing_before_the_first_is_kept() {
 fn a_large_keyframe_spreads_over_generations_of_whole_packets_and_only_the_first_is_flagged() {
     let frame: Vec<u8> = (0..188 * 450).map(|index| (index % 251) as u8).collect();
     let mut cutter = Cutter::default();
-    cutter.push(at(0), &frame, true);
+    cutter.push(at(0), at(0), &frame, true);
     let cuts = finish(cutter);
     assert_eq!(cuts.iter().map(|cut| cut.keyframe).collect::<Vec<_>>(), [true, false, false]);
     assert!(
@@ -37,21 +37,21 @@ fn a_large_keyframe_spreads_over_generations_of_whole_packets_and_only_the_first
 fn a_thin_generation_waits_longer_for_blocks_but_not_for_ever() {
     let mut cutter = Cutter::default();
     assert_eq!(cutter.deadline(), Instant::NEVER);
-    cutter.push(at(0), &[0; 188], true);
+    cutter.push(at(0), at(0), &[0; 188], true);
     assert_eq!(cutter.deadline(), at(0) + LONGEST_GENERATION_TIME);
-    cutter.push(at(1), &[0; FEW_BLOCKS * MAX_BLOCK_LEN], false);
+    cutter.push(at(1), at(1), &[0; FEW_BLOCKS * MAX_BLOCK_LEN], false);
     assert_eq!(cutter.deadline(), at(0) + GENERATION_TIME);
-    cutter.push(at(0) + GENERATION_TIME, &[0; 188], false);
+    cutter.push(at(0) + GENERATION_TIME, at(0) + GENERATION_TIME, &[0; 188], false);
     assert_eq!(finish(cutter).len(), 2);
 }
 
 #[test]
 fn after_lost_input_nothing_is_kept_until_a_keyframe() {
     let mut cutter = Cutter::default();
-    cutter.push(at(0), &[1], true);
+    cutter.push(at(0), at(0), &[1], true);
     cutter.await_keyframe();
-    cutter.push(at(1), &[2], false);
-    cutter.push(at(2), &[3], true);
+    cutter.push(at(1), at(1), &[2], false);
+    cutter.push(at(2), at(2), &[3], true);
     assert_eq!(finish(cutter).into_iter().flat_map(|cut| cut.bytes).collect::<Vec<_>>(), [1, 3]);
 }
 
@@ -60,8 +60,21 @@ fn the_bitrate_follows_a_change_in_the_input() {
     let mut cutter = Cutter::default();
     for (frames, kbps) in [(0..750, 2_000), (750..1_500, 500)] {
         let now = at(frames.end * 40);
-        frames.for_each(|n| cutter.push(at(n * 40), &vec![0; kbps as usize * 5], n % 50 == 0));
+        frames.for_each(|n| {
+            cutter.push(at(n * 40), at(n * 40), &vec![0; kbps as usize * 5], n % 50 == 0)
+        });
         let ratio = cutter.bitrate(now).ratio(Rate::kbps(kbps));
         assert!((0.9..1.1).contains(&ratio), "{ratio} of {kbps} kbit/s");
     }
+}
+
+#[test]
+fn a_backlog_is_cut_by_size_and_keeps_its_old_date() {
+    let mut cutter = Cutter::default();
+    for frame in 0..40 {
+        cutter.push(at(3_000), at(0), &[0; 50 * 188], frame == 0);
+        assert!(cutter.deadline() > at(3_000));
+    }
+    let dates: Vec<_> = std::iter::from_fn(|| cutter.pop()).map(|cut| cut.began).collect();
+    assert_eq!(dates, [at(0); 10]);
 }

@@ -122,11 +122,16 @@ impl Origin {
         self
     }
 
-    /// Takes whole transport packets, and the earliest that they can have come. `keyframe` says
-    /// that a player can start at the first of them. Input before the first keyframe is dropped,
-    /// and so is any that is too early to be given its true date.
-    pub fn ingest(&mut self, came: Instant, packets: &[u8], keyframe: bool) {
-        self.press.ingest(came, packets, keyframe);
+    /// Takes whole transport packets. `keyframe` says that a player can start at the first of them.
+    /// Input before the first keyframe is dropped.
+    pub fn ingest(&mut self, now: Instant, packets: &[u8], keyframe: bool) {
+        self.ingest_dated(now, now, packets, keyframe);
+    }
+
+    /// The same for packets that may have waited since they `came`. Any that are too early to be
+    /// given their true date are dropped.
+    pub fn ingest_dated(&mut self, now: Instant, came: Instant, packets: &[u8], keyframe: bool) {
+        self.press.ingest(now, came, packets, keyframe);
     }
 
     /// The input has ended: tells viewers so.

@@ -52,12 +52,12 @@ impl Press {
         }
     }
 
-    pub fn ingest(&mut self, came: Instant, packets: &[u8], keyframe: bool) {
+    pub fn ingest(&mut self, now: Instant, came: Instant, packets: &[u8], keyframe: bool) {
         if came < self.clock_began || self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
             self.cutter.await_keyframe();
         } else if self.ended.is_none() {
-            self.cutter.push(came, packets, keyframe);
-            self.sign_cuts(came);
+            self.cutter.push(now, came, packets, keyframe);
+            self.sign_cuts(now);
         }
     }
 
