@@ -28,6 +28,10 @@ some of which die, with no coordinator whose loss would end the run.
 - **`merge` judges one machine at a time**, the origin's first, since a viewer's life is checked against
   the origin's record and no other. It used to unpack them all first: 292 MB for sixteen machines, and some
   70 GB for 400,000 viewers by extrapolation. The sixteen now take 42 MB, and give the same report to the byte.
+- **Time a fault from outside.** We first listed each from when its command was given, up to 0.5 s early. That excused the
+  generation in flight as the origin went, and sixteen machines scored a flattering 1.0000 against the simulator's 0.9982. On 56
+  machines each victim sent 50 heartbeats a second to three others, which agreed within 0.03 s on when it went and 0.13 s on when it
+  came back. The real run then scored 0.9972 against 0.9982, and lost its generations in the same places but for one.
 
 ## What host faults found in the protocol
 

@@ -50,7 +50,15 @@ from 5.5 to 9.3 s. The budget for repairs in `supply/pulls.rs` has since replace
 
 ## What real machines have shown of it
 
-Only a twentieth: 5,150 viewers on eight machines, where the real and simulated `served` and `on_time` agreed
-to four places, and the join's median and p99 within 0.06 s (`docs/results-machines.md`). The shape of the storm is kept,
-but not its rate. So a tracker taking thousands of joins a second from a real network, and 250 machines all
-sending to each other, are still unseen.
+Two fifths, since 56 machines were the most that we could get (`docs/results-machines.md`).
+
+| Viewers | Machines | Arriving a second | `served`, real / simulated | `join_s.p99`, real / simulated |
+|---|---|---|---|---|
+| 5,150 | 8 | 250 | 1.0000 / 1.0000 | 4.35 / 4.31 |
+| 22,660 | 56 | 1,100 | 1.0000 / 1.0000 | 4.08 / 4.01 |
+| 41,200 | 56 | 2,000 | 0.9994 / 0.9995 | 6.77 / 6.38 |
+| 103,000 | | 5,000 | not run / 0.9993 | not run / 6.99 |
+
+The slowest joins lengthen by over two seconds between the second row and the third. We would have blamed the crowded machines,
+but the simulator does the same, so it is the protocol's doing; we have not traced it. Each real tracker took about 1,000 joins a
+second, against 1,250 in the full storm. A swarm of 100,000, and 250 machines all sending to each other, are still unseen.
