@@ -50,12 +50,12 @@ stays because at 10% loss it held `on_time` at 0.985, against 0.957.
 **The turnstile.** Behind an origin of three streams, mail and STUN left the stream too little to decode. Every
 supplier then looked poor and was replaced, at the price of more STUN: `on_time` was 0.23. The origin now
 lets tabs in only as fast as it can afford beside the stream, and a tab dials twice a second at most, after a
-burst of 30. The same crowd has 0.99, and most of it waits.
+burst of 30. The same crowd has 0.998, and most of it waits.
 
 **Heavy loss.** At 10% in bursts, tabs were admitted on upload that stalling windows could not deliver, and
 `on_time` was 0.94. Among tabs a viewer now tells the tracker less than it has, 6% for each point of loss above 7%
 (0.966, with 4%), and takes a window to be as small as 3 packets, not 4 (0.966). Both, with two dials a second rather than one,
-gave 0.993. A slow stream had 0.987 until a tab's upkeep stopped shrinking with the bitrate, and 0.993 after.
+gave 0.993. A slow stream had 0.987 until a tab's upkeep stopped shrinking with the bitrate, and 0.992 after, though one seed of six is still at 0.986.
 
 **No wariness among tabs.** Pulling whole generations over narrow links took 3.4 s. Two polluters among 290 tabs
 brought `served` to 0.11 and `on_time` to 0.79 by making them wary; only mending, they have 0.81 and 0.9985.
@@ -76,6 +76,8 @@ connection stays up. A tracker now recognises these reminders and answers few. T
   claiming no more than 200 lanes did as well, and costs the browser nothing.
 - Waiting longer for the first keyframe while short of lanes: 0.875 against 0.896.
 - Stronger preference for near neighbours. A quarter to a third of a storm's links cross an ocean whatever the weights.
+
+The rehearsal now serves 0.984, with 0.9989 on time; [the results](../docs/results-browser.md#the-labs-model) have the rest.
 
 ## Not tried
 
