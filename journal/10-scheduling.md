@@ -90,3 +90,4 @@ We kept 34, because joining and delay rank above waste. It is why wire cost stay
   different packets, so it now pulls from its suppliers' partial generations. With 40% of viewers
   crashing at once, ready p99 fell from 3.2 to 2.2 s and stalls from 3.0% to 1.0%. At first this
   fired too soon on slow streams, and raised overshoot from 3% to 9%; its timer now scales with them.
+  [Gleaning](18-gleaning.md) later took its place.

@@ -9,7 +9,7 @@ Every viewer tells a tracker its uplink, in lanes. The load is the lanes that al
 the lanes that they and the origin can carry.
 
 - A newcomer that brings more than it takes is always let in.
-- Others are let in below a load of 0.86, plus up to 0.05 for strength and for time waited.
+- Others are let in below a load of 0.91 (0.86 in the first tables), plus up to 0.05 for strength and for time waited.
 - The load is taken as higher when viewers say that they are falling behind, and when they are few,
   since then one slow uplink matters.
 - The queue is the viewers that keep asking. Its length follows from the waits handed out, and the
