@@ -47,7 +47,8 @@ The slack costs little. Over seeds 1 to 4, `club.toml` served the same to four p
 loss of a keyframe at the origin's return likelier (16 runs of 48 served under 0.98, against 8), so that was mended first.
 
 The audit then found a cost of the early dates: the cutter took a backlog for overdue, and made a generation of
-every frame. It now counts from when it got the first byte.
+every frame. It now counts from when it got the first byte. Our first mend measured the stream's rate by that
+clock too, so that after a 10 s pause manifests claimed 29 Mbit/s and the swarm starved; the audit caught that as well.
 
 Dating by the stream's own clock was passed over again: it errs late whenever the frame that it counts from was late.
 

@@ -28,7 +28,7 @@ pub(super) struct Cutter {
     /// When we got the open one's first byte. Counting from its date would cut a backlog into crumbs.
     opened: Instant,
     closed: VecDeque<Cut>,
-    /// When each recent cut was opened, and its length.
+    /// Each recent cut's date and length. By when it was opened, a backlog would seem a torrent.
     recent: VecDeque<(Instant, usize)>,
     /// A keyframe has come, so there is somewhere to start playing.
     started: bool,
@@ -75,8 +75,8 @@ impl Cutter {
 
     pub fn close(&mut self) {
         let Some(cut) = self.open.take() else { return };
-        self.recent.push_back((self.opened, cut.bytes.len()));
-        while self.recent.front().is_some_and(|&(opened, _)| self.opened - opened >= RATE_WINDOW) {
+        self.recent.push_back((cut.began, cut.bytes.len()));
+        while self.recent.front().is_some_and(|&(began, _)| cut.began - began >= RATE_WINDOW) {
             self.recent.pop_front();
         }
         self.closed.push_back(cut);
@@ -99,7 +99,7 @@ impl Cutter {
 
     /// The input's recent rate. The first keyframe alone would make it seem far too high.
     pub fn bitrate(&self, now: Instant) -> Rate {
-        let span = self.recent.front().map_or(Span::ZERO, |&(opened, _)| now - opened);
+        let span = self.recent.front().map_or(Span::ZERO, |&(began, _)| now - began);
         Rate::of(self.recent.iter().map(|&(_, len)| len as u64).sum(), span.max(Span::millis(700)))
     }
 }

@@ -78,3 +78,15 @@ fn a_backlog_is_cut_by_size_and_keeps_its_old_date() {
     let dates: Vec<_> = std::iter::from_fn(|| cutter.pop()).map(|cut| cut.began).collect();
     assert_eq!(dates, [at(0); 10]);
 }
+
+#[test]
+fn a_backlog_does_not_make_the_stream_seem_faster() {
+    let mut cutter = Cutter::default();
+    // 2 Mbit/s, of which the frames from 10 s to 20 s are all read at the end of that time.
+    for frame in 0..750 {
+        let (made, is_backlog) = (frame * 40, (250..500).contains(&frame));
+        let (now, came) = if is_backlog { (at(20_000), at(10_000)) } else { (at(made), at(made)) };
+        cutter.push(now, came, &[0; 10_000], frame % 50 == 0);
+        assert!(cutter.bitrate(now) < Rate::kbps(2_300), "frame {frame}");
+    }
+}
