@@ -86,3 +86,4 @@ The last two hold only for audiences under 32. Tried for all, this step's change
 Half of the page's thread went to the portable coding kernel: the module was built with SIMD, and had no kernel that used it.
 Adding one took that thread from 20% of a core to 12%. What remains is mostly the browser's cost for each packet, a fifth of a core or more in its
 network, WebRTC and IPC threads, where HTTP has next to none. Timers are 3%, encryption 0.3% and mpegts.js under 1%.
+In all, a tab used 1.7 times p2p-media-loader's processor before, and uses 1.5 times now.
