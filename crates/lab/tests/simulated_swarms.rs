@@ -65,6 +65,25 @@ fn browsers_stay_on_time_through_a_rush_with_polluters_among_them() {
 }
 
 #[test]
+fn browsers_on_very_slim_uplinks_do_not_choke_on_their_own_requests() {
+    let scenario = "
+        seed = 1
+        duration_s = 50
+        stream = { bitrate_kbps = 300 }
+        origin = { cap_kbps = 4000, region = 'near' }
+        network = { loss = 0.05, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = [[30, 110], [110, 50]] }
+        viewers = [
+          { name = 'ample', transport = 'webrtc', count = 60, join_s = [0, 4], upload_kbps = [1000, 3000] },
+          { name = 'slim', transport = 'webrtc', count = 30, join_s = [8, 12], upload_kbps = [100, 130], cross_traffic = 0.5 },
+        ]
+    ";
+    let report = simulate(scenario, Default::default());
+    let figure = |key| report.figure(key).flatten().unwrap();
+    assert!(figure("on_time") >= 0.999, "{}", figure("on_time"));
+    assert!(figure("served") >= 0.9, "{}", figure("served"));
+}
+
+#[test]
 fn one_seed_gives_one_report_whatever_the_number_of_threads() {
     let on = |threads| {
         let options = sim::Options { threads: NonZeroUsize::new(threads), ..Default::default() };

@@ -2,6 +2,7 @@
 
 use super::supplier::Supplier;
 use super::suppliers::{MAX_SUPPLIERS, Suppliers};
+use super::thrift;
 use crate::tuning::POOR_DELIVERY;
 use crate::{Instant, Lanes, Span};
 
@@ -158,7 +159,8 @@ pub(super) fn need(suppliers: &Suppliers, now: Instant) -> Need {
     let wanted = target(suppliers).saturating_sub(counted).max(short);
     let wanted = if suppliers.in_tab {
         let narrow = (-surplus(suppliers, now) / f32::from(opening_bid(thin))).round() as usize;
-        wanted.max(narrow).min(MOST_TAB_SUPPLIERS.saturating_sub(counted))
+        let most = if suppliers.is_thrifty { thrift::MOST_SUPPLIERS } else { MOST_TAB_SUPPLIERS };
+        wanted.max(narrow).min(most.saturating_sub(counted))
     } else {
         wanted
     };

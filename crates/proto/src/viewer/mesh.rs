@@ -10,6 +10,7 @@ use super::leases;
 use super::membership::Membership;
 use super::supplier::Supplier;
 use super::suppliers::{Suppliers, slots};
+use super::thrift;
 use crate::cadence::Cadence;
 use crate::range::{Range, may_contact};
 use crate::ticket::Wallet;
@@ -208,7 +209,8 @@ impl Mesh {
     }
 
     pub fn upkeep(&mut self, now: Instant, bitrate: Rate, net: &mut impl Net) {
-        let cadence = Cadence::of(bitrate);
+        let (usual, is_thrifty) = (Cadence::of(bitrate), self.suppliers.is_thrifty);
+        let cadence = if is_thrifty { thrift::cadence(usual) } else { usual };
         self.suppliers.cadence = cadence;
         self.suppliers.review_narrows(now, bitrate);
         self.release_all(
@@ -225,7 +227,7 @@ impl Mesh {
         self.suppliers.due |= self.suppliers.select(|it| {
             // A lease that has not been confirmed in a round trip was probably lost on the way.
             let confirmed = it.status.is_some_and(|status| status.granted == it.lanes.count());
-            let patience = if confirmed {
+            let patience = if confirmed || (is_thrifty && it.status.is_some()) {
                 cadence.keepalive
             } else {
                 (it.round_trip + UPKEEP / 2).min(cadence.keepalive)

@@ -31,6 +31,7 @@ mod screen;
 mod spill;
 mod supplier;
 mod suppliers;
+mod thrift;
 mod uplink;
 mod upload;
 mod wariness;
@@ -265,6 +266,7 @@ impl Viewer {
         if let Some(shown) = wallet.and_then(|wallet| wallet.show_children(now, net.key())) {
             self.flow.upload.supply.tell_all(now, &DownBody::Relay(shown), net);
         }
+        self.mesh.suppliers.is_thrifty = self.flow.upload.calls_for_thrift();
         self.mesh.upkeep(now, self.flow.receiver.window.bitrate(), net);
         self.mesh.seek_news(now, &self.flow.receiver.window, net);
         if (self.flow.screen.wants_manifests(&self.flow.receiver)

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::delay::Delay;
 use super::event::{Event, SkipReason, State};
+use super::thrift;
 use crate::tuning::{HANDOVER, HEAD_START, SCARCITY, WRITE_SLACK};
 use crate::window::Window;
 use crate::{Generation, GenerationId, Instant, Manifest, Span};
@@ -316,7 +317,9 @@ impl Playout {
             let asked_for =
                 timeline.may_follow(now - age, asked) && age < self.limit.scaled(GIVE_UP_AGE);
             let patience = if self.underfed { UNDERFED_TAB_PATIENCE } else { TAB_PATIENCE };
-            if self.in_tab && now - timeline.born(later) > patience {
+            // A tab's links are wide enough to catch up on what it has missed of a light stream.
+            let persists = asked_for && self.has_played() && thrift::is_light(window.bitrate());
+            if self.in_tab && !persists && now - timeline.born(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for
                 && ready(later.id.seq..later.id.seq + PREROLL)

@@ -24,12 +24,16 @@ const MOST_GAP: Span = Span::millis(60);
 /// An uplink found to be this fast gives more than its tab takes, even if it is really faster.
 const AMPLE_GAP: Span = Span::millis(3);
 const TAB_RETRIES: u8 = 2;
+/// Below about 100 kbit/s, packets are too far apart to be taken for a train, and none is timed.
+const MOST_UNTIMED: u8 = 3;
 const TIMEOUT: Span = Span::millis(700);
 
 pub(super) struct Prober {
     /// The length of the next train, until the uplink has been measured.
     length: Option<u8>,
     train: u8,
+    /// Trains sent since one was last timed.
+    untimed: u8,
     /// The link that a train is on, and when to give up on it.
     pending: Option<(LinkId, Instant)>,
     /// The last train was too uneven, or too slow, to be sure of.
@@ -47,6 +51,7 @@ impl Prober {
         Self {
             length: uploads.then_some(SHORT_TRAIN),
             train: 0,
+            untimed: 0,
             pending: None,
             was_vague: false,
             fidelity,
@@ -73,8 +78,19 @@ impl Prober {
         !self.is_done() && self.pending.is_none_or(|(_, timeout)| now >= timeout)
     }
 
+    /// Stops if train after train has gone untimed, and returns the rate to go by: a tab's earlier
+    /// finding, or else the least that a probe can find.
+    pub fn give_up(&mut self) -> Option<Rate> {
+        (self.untimed >= MOST_UNTIMED).then(|| {
+            self.skip();
+            (self.untimed, self.retries) = (0, 0);
+            Rate::of(PACKET, *self.tab_gap.get_or_insert(MOST_GAP))
+        })
+    }
+
     pub fn send(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
         self.train = self.train.wrapping_add(1);
+        self.untimed = self.untimed.saturating_add(1);
         self.pending = Some((link, now + TIMEOUT));
         let filler = FILLER.min(self.fidelity.block_limit);
         let length = if self.in_tab { FIRST_WINDOW } else { self.length.unwrap_or(0) };
@@ -90,6 +106,7 @@ impl Prober {
     /// The uplink's rate, if this answers our latest train.
     pub fn on_measured(&mut self, link: LinkId, timing: Timing) -> Option<Rate> {
         self.pending.take_if(|(asked, _)| *asked == link && timing.train == self.train)?;
+        self.untimed = 0;
         let (gap, error) =
             (Span::micros(timing.gap_us.into()), Span::micros(timing.error_us.into()));
         if self.in_tab {

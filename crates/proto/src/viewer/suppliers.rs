@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use super::meter::Jitter;
 use super::supplier::Supplier;
+use super::thrift;
 use crate::bucket::Bucket;
 use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
@@ -48,6 +49,8 @@ pub(super) struct Suppliers {
     pub jitter: Jitter,
     pub cadence: Cadence,
     pub in_tab: bool,
+    /// Our uplink may be so slim that dials and small talk alone could fill it.
+    pub is_thrifty: bool,
     /// The dials that a tab may make now.
     calls: Bucket,
     /// Recent packets sent to us, and those of them that were lost.
@@ -66,6 +69,7 @@ impl Suppliers {
             due: 0,
             cadence: Cadence::default(),
             in_tab: false,
+            is_thrifty: false,
             calls: Bucket::new(CALL_BURST, Instant::LONG_AGO),
             sent: 100.0,
             lost: 5.0,
@@ -225,12 +229,17 @@ impl Suppliers {
             .count()
     }
 
+    fn is_dialling_all_it_can(&self) -> bool {
+        self.is_thrifty && self.select(|it| !it.linked).count_ones() >= thrift::MOST_DIALS
+    }
+
     /// Dials a supplier, unless it is one already or is best avoided.
     pub fn dial(&mut self, now: Instant, contact: Contact, is_origin: bool, net: &mut impl Net) {
         if contact.key == net.key()
             || self.iter().any(|(_, it)| it.contact.key == contact.key)
             || self.avoided.iter().any(|&(key, until)| key == contact.key && now < until)
             || (!is_origin && self.kin_of(contact.address) >= LEAST_SHARE)
+            || (!is_origin && self.is_dialling_all_it_can())
         {
             return;
         }

@@ -114,6 +114,10 @@ impl Uplink {
         self.estimate
     }
 
+    pub fn probed(&self) -> Rate {
+        self.probed
+    }
+
     /// Whether the estimate has fallen further than other traffic usually takes it.
     pub fn has_collapsed(&self) -> bool {
         self.estimate < self.probed.scaled(0.45)

@@ -4,6 +4,7 @@ use super::overheads;
 use super::probe::Prober;
 use super::recheck::Recheck;
 use super::spill::Spill;
+use super::thrift;
 use super::uplink::Uplink;
 use crate::cadence::Cadence;
 use crate::supply::Supply;
@@ -72,6 +73,16 @@ impl Upload {
         self.uplink.estimate().min(self.limit)
     }
 
+    fn is_light_among_tabs(&self) -> bool {
+        self.among_tabs && thrift::is_light(self.bitrate)
+    }
+
+    /// Whether the uplink is too slim for anything but watching, or may yet prove to be.
+    pub fn calls_for_thrift(&self) -> bool {
+        self.is_light_among_tabs()
+            && (thrift::is_slim(self.uplink.probed()) || !self.prober.is_done())
+    }
+
     /// The uplink in lanes, once it has been measured.
     pub fn strength(&self) -> Option<u16> {
         (self.prober.is_done() || self.is_rechecking).then(|| self.supply.capacity() as u16)
@@ -106,8 +117,16 @@ impl Upload {
         self.prober.is_due(now)
     }
 
-    /// Sends a probe train to a supplier.
+    /// Sends a probe train to a supplier, unless the trains themselves seem to choke the uplink.
     pub fn probe(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+        if self.is_light_among_tabs()
+            && let Some(rate) = self.prober.give_up()
+        {
+            if !std::mem::take(&mut self.is_rechecking) {
+                self.uplink.on_probed(rate);
+            }
+            return self.apply();
+        }
         self.prober.send(now, link, net);
     }
 
@@ -165,7 +184,10 @@ impl Upload {
     }
 
     fn consider_recheck(&mut self, now: Instant) {
-        let can_probe = self.prober.is_done() && self.spill.is_none() && !self.in_tab;
+        let can_probe = self.prober.is_done()
+            && self.spill.is_none()
+            && !self.in_tab
+            && !self.calls_for_thrift();
         let doubtful = self.prober.was_vague || self.uplink.has_collapsed();
         let estimate = self.uplink.estimate();
         if self.recheck.is_due(now, estimate, can_probe && doubtful && estimate < self.limit) {
@@ -177,7 +199,9 @@ impl Upload {
     fn apply(&mut self) {
         let is_weak_tab = self.in_tab && self.uplink.estimate() < self.bitrate;
         let kept = if is_weak_tab { self.bitrate.scaled(WEAK_TAB_RESERVE) } else { Rate::ZERO };
-        let capacity = self.uplink.estimate().less(kept).min(self.limit);
+        let is_slim = self.calls_for_thrift() && self.prober.is_done();
+        let capacity =
+            if is_slim { Rate::ZERO } else { self.uplink.estimate().less(kept).min(self.limit) };
         let pace = self.uplink.pace().less(kept);
         let capacity = if self.among_tabs {
             overheads::leasable(capacity, self.bitrate, self.in_tab)
