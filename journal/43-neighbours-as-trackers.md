@@ -55,11 +55,52 @@ burst of 30. The same crowd has 0.998, and most of it waits.
 **Heavy loss.** At 10% in bursts, tabs were admitted on upload that stalling windows could not deliver, and
 `on_time` was 0.94. Among tabs a viewer now tells the tracker less than it has, 6% for each point of loss above 7%
 (0.966, with 4%), and takes a window to be as small as 3 packets, not 4 (0.966). Both, with two dials a second rather than one,
-gave 0.993. A slow stream had 0.987 until a tab's upkeep stopped shrinking with the bitrate, and 0.992 after, though one seed of six is still at 0.986.
+gave 0.993. A slow stream had 0.987 until a tab's upkeep stopped shrinking with the bitrate, and 0.992 after, though one seed of six was still at 0.986 (see below).
 
 **No wariness among tabs.** Pulling whole generations over narrow links took 3.4 s. Two polluters among 290 tabs
 brought `served` to 0.11 and `on_time` to 0.79 by making them wary; only mending, they have 0.81 and 0.9985.
 Larger bursts of pulls, and no courtesy to the strong, left `on_time` under 0.85.
+
+## Slim uplinks
+
+At 300 kbit/s we guessed that admission overrated the swarm's upload. A trace showed otherwise: most tabs had their
+lanes and upload to spare, while those with under about 130 kbit/s filled their uplinks and forwarded nothing.
+
+- Their probe's packets arrived too far apart to be timed as a train, so they sent trains for ever.
+- With the uplink full, reports and pulls were lost. Suppliers seemed to fail, and dialling others cost more still.
+
+A separate loss came in multiples of seven generations, on any uplink. A tab that was back from a fault gave up its
+first keyframe as readily as a newcomer does, though it was owed it.
+
+The mends apply only among tabs and below 1 Mbit/s. All of these are `scenarios/studies/slow-tabs.toml`; each row adds to the last:
+
+| | Seeds | `served` | `on_time`: mean, worst |
+|---|---|---|---|
+| Before | 6 | 0.56–0.66 | 0.992, 0.986 |
+| Below 220 kbit/s: forward nothing, dial two at a time, seek six suppliers | 4 | 0.65 | 0.9949, 0.9940 |
+| Stop after three untimed trains; thicker leases from fewer; no hurried reports | 4 | 0.66 | 0.9980, 0.9971 |
+| Much the same, on more seeds | 12 | 0.68 | 0.9974, 0.9953 |
+| A returning tab waits for the keyframe that it is owed | 12 | 0.68 | 0.9987, 0.9976 |
+| The same, on seeds not seen before | 12 | 0.68 | 0.9983, 0.9971 |
+
+Tried beside the second row, a threefold margin for tabs in admission gave 0.9970, for 0.05 of `served`. One dial at a time, and forgiving lost
+pulls, did no good. At 800 kbit/s two seeds had 0.9994 and 0.9993 before, and 0.9994 and 0.9984 after. A few tabs with under
+100 kbit/s still miss a third or more.
+
+## The blackout's shortage is real
+
+When a quarter-size `blackout.toml` loses its best uploaders, those left have 3.4 Mbit/s each and need 2.9, and they find
+little more than that. A third lack lanes for over ten seconds, which no buffer of 8 s covers. Shedding begins at the next fault. We tried putting it off among tabs:
+
+| Shedding | The first 95 s: `on_time` | All 220 s: `served`, `on_time`, shed | 70% of 410 uplinks cut to 0.6: `served` |
+|---|---|---|---|
+| Above a load of 1, as shipped | 0.957 | 0.930, 0.957, 140 | 0.77 |
+| Above 1.24 | 0.990 | 0.922, 0.953, 162 | 0.73 |
+| From 1.24, and then down to 1 | | 0.925, 0.954, 292 (a second seed: 0.914, 0.947, 263) | 0.78 |
+| Never | 0.990 | 0.941, 0.976, 0 | 0.63 |
+
+The short runs misled us. A swarm that is spared stays at its limit, and sheds more when the next fault comes. Never shedding
+does best here, but keeps no promise either and is much worse in a deeper shortage, so nothing was changed.
 
 ## What the model had left out
 
