@@ -68,7 +68,8 @@ switch then cost two seconds of picture. So an alarm that suppliers do not share
 | Scenario 7, three seeds | 0.980 | 0.9996 | 0.9996 |
 | The same with deniable polluters, two seeds | 0.9994 | 0.9993 | 0.983 |
 
-Too brief an alarm cannot spread when it should: 16 s gave 0.977 in the second row, on three seeds. We ship 20 s.
+Too brief an alarm cannot spread when it should: 16 s gave 0.977 in the second row, on three seeds. We ship 20 s,
+and `hostile.toml` now stays open throughout, with a delay of 2.1 s.
 
 **Left.** Against the deniable polluter, a 1.2 Mbit/s swarm with 8% loss and a small origin serves only about 0.9.
 

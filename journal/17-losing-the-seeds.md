@@ -15,7 +15,7 @@ All figures are simulated. `seeds.toml` is in `scenarios/studies/`, and the numb
 
 | `served` | 36 | 11 | 38 | `seeds`, mean of 4 |
 |---|---|---|---|---|
-| At first (`d94aaa6`) | 0.929 | 0.934 | 0.951 | 0.932 |
+| At first (`d94aaa6`) | 0.929 | 0.934 | 0.952 | 0.932 |
 | Silent children lose their lanes after 0.9 s, and the gap is pushed again at once (`1174fb3`) | 0.986 | 0.9997 | 1.0000 | |
 | It is pushed again at 1.2 times the stream's pace (`6ffb0e0`) | 0.9989 | 0.9992 | 0.9999 | 0.9973 |
 | The same at 1.5 times | 0.967 | | | |
