@@ -50,15 +50,17 @@ from 5.5 to 9.3 s. The budget for repairs in `supply/pulls.rs` has since replace
 
 ## What real machines have shown of it
 
-Two fifths, since 56 machines were the most that we could get (`docs/results-machines.md`).
+The whole storm once, on the 215 machines that we could get, and parts of it before (`docs/results-machines.md`).
 
 | Viewers | Machines | Arriving a second | `served`, real / simulated | `join_s.p99`, real / simulated |
 |---|---|---|---|---|
 | 5,150 | 8 | 250 | 1.0000 / 1.0000 | 4.35 / 4.31 |
 | 22,660 | 56 | 1,100 | 1.0000 / 1.0000 | 4.08 / 4.01 |
 | 41,200 | 56 | 2,000 | 0.9994 / 0.9995 | 6.77 / 6.38 |
-| 103,000 | | 5,000 | not run / 0.9993 | not run / 6.99 |
+| 103,000 | 215 | 5,000 | 0.9977 / 0.9993 | 9.06 / 6.99 |
 
 The slowest joins lengthen by over two seconds between the second row and the third. We would have blamed the crowded machines,
-but the simulator does the same, so it is the protocol's doing; we have not traced it. Each real tracker took about 1,000 joins a
-second, against 1,250 in the full storm. A swarm of 100,000, and 250 machines all sending to each other, are still unseen.
+but the simulator does the same, so it is the protocol's doing; we have not traced it.
+
+We launched the last 11 s late, which the early viewers are charged for. Those of the storm itself had 0.9996 and 6.89.
+Forty seconds were not enough to copy the program to 215 machines and start it.
