@@ -57,6 +57,8 @@ household queue, and fails when links slow down.
   a fifth queued for good. An uplink is now probed again if its probe was vague or its estimate has more
   than halved. Probing again whenever the uplink was in demand and had met no queue cost a little in most
   scenarios, and missed the uplink that is too slow to be in demand.
+- **Believing probes down to 46 kbit/s**, and not 154, helped two slow streams a little and a third not at all. But one
+  lying supplier could then stop a newcomer from uploading, which a test caught. It was dropped.
 - **Pacing 25% faster** after 6 s without a queue moved `served` by 0.005 at most in four scenarios, and was dropped.
 - **Short queues are still overrun.** With 20 to 100 ms of buffer under 40 ms of jitter, delay shows nothing, and
   estimates settle 15 to 20% too high. Heeding milder loss cut wire cost there from 1.33 to 1.27, and from 1.70 to

@@ -54,6 +54,10 @@ first, is enough.
 The slowest 1% are mostly those who come in the storm's first seconds: a join needs four round trips, the next
 keyframe may be 2 s away, and it then takes over a second to reach them. [Entry 18](18-gleaning.md) cuts their tail.
 
+Some of them waited for a keyframe from just before they asked, because we allowed 400 ms for the clock's error. It
+can err only by the round trip to the origin, which is now what is allowed. Over two seeds the slowest 1% went from
+4.48 and 4.34 s to 4.04 and 4.85 s, so it is kept for being right, and not for a gain.
+
 **A small origin could not tell the time.** With 200 joins a second behind 2.5 Mbit/s, half of all that was received
 went unplayed. Requests for the time carried no cookie, so the tracker's budget went to letting more in, and those
 already in could not start. They carry one now, and `served` rose from 0.38 to 0.71. The rest is the budget itself.
