@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Writes 76 small scenarios, drawn at random, to find what the given ones do not show.
 
-    draw-scenarios.py DIR    writes DIR/drawn-1.toml and so on, the same at every run
+    draw-scenarios.py DIR               writes DIR/drawn-1.toml and so on, the same at every run
+    draw-scenarios.py DIR FIRST LAST    writes those numbers instead
 
 Each is a storm with the usual churn. The first 40 include origins that are far too small.
 """
@@ -96,7 +97,8 @@ def scenario(number):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 2:
+    if len(sys.argv) not in (2, 4):
         sys.exit(__doc__)
-    for number in range(1, 77):
+    first, last = map(int, sys.argv[2:] or (1, 76))
+    for number in range(first, last + 1):
         pathlib.Path(sys.argv[1], f"drawn-{number}.toml").write_text(scenario(number))

@@ -1,7 +1,8 @@
 //! How many links a viewer keeps and how often they speak, scaled to the stream.
 
 use crate::tuning::{
-    ASSUMED_BITRATE, HOLD, KEEPALIVE, SEED_LEASE, SLOW_STREAM, STALL, SUPPLIERS, THIN_LEASE,
+    ARREARS, ASSUMED_BITRATE, HOLD, KEEPALIVE, SEED_LEASE, SLOW_STREAM, STALL, SUPPLIERS,
+    THIN_LEASE,
 };
 use crate::{Rate, Span};
 
@@ -18,6 +19,8 @@ pub(crate) struct Cadence {
     pub hold: Span,
     /// How long a generation may make no progress before suppliers' parts are pulled from.
     pub stall: Span,
+    /// How far behind the newest a generation is when a pull of it is overdue.
+    pub arrears: Span,
     /// The lanes that the origin gives to each of its children, when it has many.
     pub seed: u8,
 }
@@ -31,8 +34,15 @@ impl Cadence {
             keepalive: KEEPALIVE.scaled(slowness),
             hold: HOLD.scaled(slowness),
             stall: STALL.scaled(slowness * slowness),
+            arrears: ARREARS.scaled(slowness),
             seed: (f64::from(SEED_LEASE) * slowness).round() as u8,
         }
+    }
+
+    /// The pace of a child's routine reports on a data channel, where each costs twice as much.
+    #[inline]
+    pub fn of_channel_reports(self) -> Self {
+        Self { keepalive: self.keepalive * 2, ..self }
     }
 
     /// After this much silence a neighbour is no longer counted on, or pushed to.

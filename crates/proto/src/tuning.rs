@@ -101,10 +101,14 @@ pub const STALL: Span = Span::millis(150);
 pub const EMPTY_STALLS: u8 = 3;
 /// ...and gleans only this many of the generations that it is to play next.
 pub const NEXT_UP: usize = 2;
-/// A viewer that lacks generations this much older than the newest is in arrears (journal 19)...
-pub const ARREARS: Span = Span::millis(1_200);
-/// ...and lets pulls have this share of its uplink, whatever it has leased.
-pub const ARREARS_SHARE: f32 = 0.7;
+/// A child that pulls a generation this much older than the newest is in arrears (journal 19). Its
+/// pulls go ahead of pushes...
+pub const ARREARS: Span = Span::millis(1_300);
+/// ...this many packets at a time...
+pub const RESCUE: u8 = 12;
+/// ...and such children may have this share of an uplink. With much more, pushes fail, and then
+/// everyone is in arrears.
+pub const RESCUE_SHARE: f32 = 0.3;
 /// A viewer pulls no faster than this many times the stream's rate, to spare its downlink.
 pub const CATCH_UP: f64 = 3.5;
 

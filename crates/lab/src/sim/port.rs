@@ -94,13 +94,8 @@ impl WebRtc {
         outbox.clear();
         let due = self.tunnel.settle(now, wire);
         let ip_bytes = std::mem::take(&mut self.meter.ip_bytes);
-        (
-            Carried {
-                ip_bytes: ip_bytes as u32,
-                overhead: ip_bytes.saturating_sub(counted) as u64,
-            },
-            due,
-        )
+        let overhead = self.tunnel.take_declared().unwrap_or(ip_bytes.saturating_sub(counted));
+        (Carried { ip_bytes: ip_bytes as u32, overhead: overhead as u64 }, due)
     }
 }
 

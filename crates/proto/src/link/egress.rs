@@ -42,9 +42,9 @@ impl Meter {
         Self { sent: 0, gate: cap.map(|cap| Box::new(Gate::new(cap, now))) }
     }
 
-    /// Counts bytes that the driver has sent by itself, if there is a cap for them to count against.
+    /// Counts bytes that the driver has sent by itself.
     pub fn charge(&mut self, bytes: u64) {
-        self.sent += if self.gate.is_some() { bytes } else { 0 };
+        self.sent += bytes;
     }
 
     #[inline]

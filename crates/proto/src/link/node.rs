@@ -78,7 +78,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
         self.split(now, out).1.close_all();
     }
 
-    /// Tells a capped node of bytes that its driver has added, such as WebRTC's headers and HTTP,
+    /// Tells the node of bytes that its driver has added, such as WebRTC's headers and HTTP,
     /// so that it paces itself to what is left.
     pub fn charge(&mut self, bytes: u64) {
         self.meter.charge(bytes);

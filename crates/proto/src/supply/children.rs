@@ -52,6 +52,8 @@ pub(super) struct Child {
     /// When it will have been silent for too long to be pushed to.
     pub quiet_at: Instant,
     pub spoke: Instant,
+    /// It has lately pulled something overdue.
+    pub in_arrears_until: Instant,
     /// Messages sent to it.
     pub counter: u8,
     /// Replies to its reports since the last upkeep.
@@ -210,6 +212,7 @@ impl Children {
             strength: STRONG,
             quiet_at: now + self.ledger.cadence.quiet(),
             spoke: now,
+            in_arrears_until: now,
             counter: 0,
             replies: 0,
             allowance: Bucket::new(PULL_BURST, now),

@@ -7,13 +7,14 @@ mod children;
 mod outflow;
 mod pacer;
 mod pulls;
+mod requests;
 mod stock;
 mod train;
 mod waves;
 
 use swarmcast_codec::Digest;
 
-use self::children::{Child, Children, Welcome};
+use self::children::{Child, Children, Ledger, Welcome};
 use self::outflow::Outflow;
 pub(crate) use self::stock::{Mix, Stock};
 use self::train::Trains;
@@ -21,20 +22,11 @@ use crate::cadence::Cadence;
 use crate::generation::MAX_BLOCK_LEN;
 use crate::range::Range;
 use crate::ticket::Door;
-use crate::tuning::{BROAD_HOLD, ORIGIN_RESERVE, REPAIR, VIEWER_LOAD};
+use crate::tuning::{BROAD_HOLD, ORIGIN_RESERVE, VIEWER_LOAD};
+use crate::webrtc::is_tab;
 use crate::window::Window;
 use crate::wire::{Down, DownBody, Farewell, Report, Shown, Status, Up};
 use crate::{Instant, Lanes, LinkId, Manifest, Net, Rate, Span};
-
-/// What a digest or a list of referrals costs a child's allowance, in packets.
-const FAVOUR: f32 = 2.0;
-/// The most replies to one child's reports between upkeeps. They go ahead of the stream, and one
-/// small report can earn dozens.
-const MAX_REPLIES: u8 = 8;
-/// What it costs to be declined again and again.
-const NAGGING: f32 = 16.0;
-/// The most messages of manifests that one child is sent on tuning in.
-const MAX_TUNING_MESSAGES: usize = 16;
 
 pub(crate) struct Supply {
     children: Children,
@@ -210,7 +202,10 @@ impl Supply {
         if let Up::Report(Report { pass: Some(shown), .. }) = up {
             self.on_pass(now, link, shown, net);
         }
-        let quiet_at = now + self.children.ledger.cadence.quiet();
+        let Ledger { cadence, among_tabs, .. } = self.children.ledger;
+        let by_channel = among_tabs || is_tab(net.address(link));
+        let quiet_at =
+            now + if by_channel { cadence.of_channel_reports() } else { cadence }.quiet();
         let Some(child) = self.children.get_mut(link) else { return false };
         if child.welcome == Welcome::Excess {
             self.dismiss(now, link, net);
@@ -244,87 +239,6 @@ impl Supply {
     /// Whether a child's word on delay and loss is worth taking.
     pub fn believes(&mut self, link: LinkId) -> bool {
         self.children.get_mut(link).is_some_and(|child| !child.is_greedy())
-    }
-
-    /// Charges a child for a small service, if it can pay.
-    pub fn grant_favour(&mut self, link: LinkId) -> bool {
-        let child = self.children.get_mut(link).filter(|child| child.allowance.level() >= FAVOUR);
-        child.map(|child| child.allowance.take(FAVOUR)).is_some()
-    }
-
-    fn on_report(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        report: &Report,
-        stock: &impl Stock,
-        net: &mut impl Net,
-    ) {
-        let window = stock.window();
-        let renegotiated = self.children.update(link, report);
-        if report.epoch != self.outflow.status().epoch
-            && let Some(newest) = window.newest()
-        {
-            return self.reply(now, link, DownBody::Manifests(vec![newest.clone()]), net);
-        }
-        if renegotiated {
-            self.reply(now, link, DownBody::Bare, net);
-        }
-        let mut manifests = Vec::new();
-        for pull in report.pulls.iter().take(Report::MAX_PULLS) {
-            let seq = window.widen(pull.seq);
-            if pull.manifest && manifests.len() < Down::MAX_MANIFESTS {
-                manifests.extend(seq.and_then(|seq| window.manifest(seq)).cloned());
-            }
-            let Some(child) = self.children.get_mut(link).filter(|_| pull.count > 0) else {
-                continue;
-            };
-            let held = seq.filter(|&seq| {
-                window.generation(seq).is_some()
-                    || (pull.count <= REPAIR
-                        && stock
-                            .partial(seq)
-                            .is_some_and(|mix| mix.rows.count_ones() >= REPAIR.into()))
-            });
-            let accept = |seq| self.outflow.accept(now, link, seq, pull, &mut child.allowance);
-            if !held.is_some_and(accept) && !child.is_greedy() {
-                // An honest child backs off when it is declined.
-                child.allowance.take(if child.replies >= MAX_REPLIES / 2 { NAGGING } else { 0.0 });
-                self.reply(now, link, DownBody::Declined(pull.ticket), net);
-            }
-        }
-        if !manifests.is_empty() && self.grant_favour(link) {
-            self.say(now, link, DownBody::Manifests(manifests), net);
-        }
-    }
-
-    fn reply(&mut self, now: Instant, link: LinkId, body: DownBody, net: &mut impl Net) {
-        if let Some(child) = self.children.get_mut(link).filter(|it| it.replies < MAX_REPLIES) {
-            child.replies += 1;
-            self.say(now, link, body, net);
-        }
-    }
-
-    fn on_tune(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        back: Span,
-        window: &Window,
-        net: &mut impl Net,
-    ) {
-        let Some(since) = window.newest().map(|newest| newest.time - back) else { return };
-        let recent: Vec<_> = window
-            .manifests()
-            .rev()
-            .take_while(|manifest| manifest.time >= since)
-            .cloned()
-            .collect();
-        for manifests in recent.chunks(Down::MAX_MANIFESTS).take(MAX_TUNING_MESSAGES) {
-            if self.grant_favour(link) {
-                self.say(now, link, DownBody::Manifests(manifests.to_vec()), net);
-            }
-        }
     }
 
     /// Drops dead children, takes back what the uplink cannot carry, and keeps links alive.

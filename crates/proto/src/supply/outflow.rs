@@ -3,15 +3,14 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::children::Children;
+use super::children::{Child, Children};
 use super::pacer::Pacer;
-use super::pulls::Pulls;
+use super::pulls::{Claim, Pulls};
 use super::stock::{self, Stock};
 use super::waves::{Due, Waves};
-use crate::bucket::Bucket;
-use crate::tuning::ARREARS_SHARE;
+
 use crate::window::Window;
-use crate::wire::{Message, Nat, Pull, Stamp, Status};
+use crate::wire::{Message, Nat, Stamp, Status};
 use crate::{Epoch, Instant, LinkId, Net, Rate, Span};
 
 pub(crate) struct Outflow {
@@ -22,9 +21,6 @@ pub(crate) struct Outflow {
     wake: Instant,
     /// What every child is told alike.
     status: Status,
-    /// We have fallen behind, so most likely everyone has. Finishing old generations then matters
-    /// more than starting new ones.
-    pub in_arrears: bool,
     /// Payload bytes sent so far, and those of them that came from unfinished generations.
     pub forwarded: u64,
     pub recoded: u64,
@@ -39,7 +35,7 @@ impl Outflow {
             pacer: Pacer::new(now),
             wake: Instant::NEVER,
             status: Status::default(),
-            in_arrears: false,
+
             forwarded: 0,
             recoded: 0,
             rng: ChaCha8Rng::from_seed(seed),
@@ -90,16 +86,9 @@ impl Outflow {
         self.waves.ended = false;
     }
 
-    /// Takes on a pull, if it can go soon and the child's `allowance` covers it.
-    pub(super) fn accept(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        seq: u32,
-        pull: &Pull,
-        allowance: &mut Bucket,
-    ) -> bool {
-        let accepted = self.pulls.accept(now, link, seq, pull, allowance);
+    /// Takes on a pull, if it can go soon and the child's allowance covers it.
+    pub(super) fn accept(&mut self, now: Instant, child: &mut Child, claim: Claim) -> bool {
+        let accepted = self.pulls.accept(now, child, claim);
         if accepted {
             self.wake = self.wake.min(now);
         }
@@ -108,8 +97,7 @@ impl Outflow {
 
     /// Of an uplink of `capacity` lanes, pulls get what the `pushed` ones leave.
     pub(super) fn upkeep(&mut self, now: Instant, capacity: f32, pushed: f32, stream_pps: f32) {
-        let least = if self.in_arrears { capacity * ARREARS_SHARE } else { 0.0 };
-        self.pulls.set_room(now, capacity, (capacity - pushed).max(least), stream_pps);
+        self.pulls.set_room(now, capacity, (capacity - pushed).max(0.0), stream_pps);
         self.waves.expire(now);
     }
 
@@ -176,7 +164,7 @@ impl Outflow {
             granted: child.lanes.count(),
             limit: ledger.limit(child),
             load: (ledger.load() * 100.0) as u8,
-            spare: self.pulls.spare(child.allowance.level()),
+            spare: self.pulls.spare(now, child),
             ..self.status
         })
     }

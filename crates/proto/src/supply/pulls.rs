@@ -2,14 +2,20 @@
 //!
 //! Pulls get what leases leave over. One is taken whole or not at all, and finished before the
 //! next: a whole generation can be passed on, while two halves cannot.
+//!
+//! A child in arrears need not wait for leftovers. The others have seconds in hand, so a shortage
+//! that is shared among them all costs nobody a picture. See `journal/19-arrears.md`.
 
 use std::collections::VecDeque;
 
+use super::children::Child;
 use super::waves::Due;
 use crate::bucket::Bucket;
-use crate::tuning::{PULL_BURST, PULL_HORIZON, PULL_LIFE, REPAIR, REPAIR_HORIZON};
+use crate::tuning::{
+    PULL_BURST, PULL_HORIZON, PULL_LIFE, REPAIR, REPAIR_HORIZON, RESCUE, RESCUE_SHARE,
+};
 use crate::wire::Pull;
-use crate::{Instant, LinkId};
+use crate::{Instant, LinkId, Span};
 
 /// A child with any allowance left may overdraw it by one generation and its losses.
 const WHOLE: f32 = 36.0;
@@ -17,6 +23,17 @@ const WHOLE: f32 = 36.0;
 const FINE: f32 = 6.0;
 /// How many recent generations' promises are remembered.
 const REMEMBERED: usize = 32;
+/// A child is taken to be in arrears for this long after an overdue pull.
+const ARREARS_MEMORY: Span = Span::secs(1);
+
+/// A pull of something that we hold.
+#[derive(Clone, Copy)]
+pub(super) struct Claim<'a> {
+    pub pull: &'a Pull,
+    pub seq: u32,
+    /// The child should have had this generation long ago.
+    pub is_overdue: bool,
+}
 
 struct Credit {
     link: LinkId,
@@ -57,6 +74,8 @@ pub(super) struct Pulls {
     /// Small pulls, which go ahead of pushes, and how many more of their packets may.
     repairs: Queue,
     express: Bucket,
+    /// How many more packets of overdue pulls may, when that is spent.
+    rescues: Bucket,
     bulk: Queue,
     /// How many packets of large pulls may wait.
     depth: f32,
@@ -72,6 +91,7 @@ impl Pulls {
         Self {
             repairs,
             express: Bucket::new(0.0, now),
+            rescues: Bucket::new(0.0, now),
             bulk,
             depth: 0.0,
             share: 0.0,
@@ -90,6 +110,8 @@ impl Pulls {
         );
         self.depth = (idle_pps * PULL_HORIZON.as_secs_f64() as f32).max(1.0);
         self.share = idle;
+        let rescue_pps = capacity * RESCUE_SHARE * stream_pps / 32.0;
+        self.rescues.fill(now, rescue_pps, rescue_pps * PULL_HORIZON.as_secs_f64() as f32);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -106,10 +128,17 @@ impl Pulls {
         if queued < depth { (depth - queued).max(WHOLE.min(in_time)) } else { 0.0 }
     }
 
-    /// What a child with this allowance is told that it can pull.
+    /// What a child is told that it can pull.
     #[inline]
-    pub fn spare(&self, allowance: f32) -> u8 {
-        let repairs = if self.express.level() > 0.0 { f32::from(REPAIR) } else { 0.0 };
+    pub fn spare(&self, now: Instant, child: &Child) -> u8 {
+        let allowance = child.allowance.level();
+        let repairs = if now < child.in_arrears_until && self.rescues.level() > 0.0 {
+            f32::from(RESCUE)
+        } else if self.express.level() > 0.0 {
+            f32::from(REPAIR)
+        } else {
+            0.0
+        };
         if allowance < 1.0 {
             0
         } else {
@@ -119,14 +148,11 @@ impl Pulls {
 
     /// Queues a pull if it can go soon. A child that asks for more than it was offered runs up a debt, which
     /// a hog never pays off.
-    pub fn accept(
-        &mut self,
-        now: Instant,
-        link: LinkId,
-        seq: u32,
-        pull: &Pull,
-        allowance: &mut Bucket,
-    ) -> bool {
+    pub fn accept(&mut self, now: Instant, child: &mut Child, claim: Claim) -> bool {
+        let (Claim { pull, seq, is_overdue }, allowance) = (claim, &mut child.allowance);
+        if is_overdue {
+            child.in_arrears_until = now + ARREARS_MEMORY;
+        }
         if allowance.level() + WHOLE < f32::from(pull.count.min(REPAIR)) {
             allowance.take(if allowance.level() > -2.0 * PULL_BURST { FINE } else { 0.0 });
             return false;
@@ -134,6 +160,10 @@ impl Pulls {
         let (queue, count) = if pull.count <= REPAIR && self.express.level() > 0.0 {
             self.express.take(pull.count.into());
             (&mut self.repairs, pull.count)
+        } else if is_overdue && self.rescues.level() > 0.0 {
+            let count = pull.count.min(RESCUE);
+            self.rescues.take(count.into());
+            (&mut self.repairs, count)
         } else {
             // A generation that has had its share must leave room for the next.
             let (known, promised) = self.promised[seq as usize % REMEMBERED];
@@ -150,7 +180,7 @@ impl Pulls {
             allowance.take(count.into());
             queue.packets += u32::from(count);
             queue.credits.push_back(Credit {
-                link,
+                link: child.link,
                 seq,
                 ticket: pull.ticket,
                 left: count,

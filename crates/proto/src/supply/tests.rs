@@ -228,6 +228,33 @@ fn repairs_go_before_pushes_and_pushes_before_large_pulls() {
     assert_eq!(shop.recipients()[..4], [2, 1, 1, 0]);
 }
 
+/// On an uplink that pushes all but fill, the shares of it that go to a child that keeps pulling what
+/// is `behind` so many generations, and to pushes.
+fn shares_when_full(behind: u32) -> (f32, f32) {
+    let mut shop = Shop::new(20, &[4, 4, 4, 4, 3]);
+    for seq in 1..=120 {
+        if seq == 21 {
+            shop.net.messages.clear();
+        }
+        shop.publish(seq);
+        for _ in 0..3 {
+            shop.run(Span::millis(50));
+            if seq > behind && shop.status(0).spare > 0 {
+                shop.pull(0, seq - behind, REPAIR);
+            }
+        }
+    }
+    let packets = shop.packets();
+    let pulled = packets.iter().filter(|(_, label)| label.ticket != 0).count();
+    (pulled as f32 / 2_000.0, (packets.len() - pulled) as f32 / 2_000.0)
+}
+
+#[test]
+fn a_child_in_arrears_is_served_ahead_of_pushes_which_keep_most_of_the_uplink() {
+    let ((timely, _), (overdue, pushes)) = (shares_when_full(1), shares_when_full(18));
+    assert!(timely < 0.15 && overdue > 0.2 && pushes > 0.6, "{timely} {overdue} {pushes}");
+}
+
 #[test]
 fn a_pull_of_what_is_not_verified_is_declined() {
     let mut shop = Shop::new(100, &[0]);

@@ -18,7 +18,7 @@ use super::screen::Screen;
 use super::suppliers::slots;
 use super::upload::Upload;
 use crate::ticket::proves_relay;
-use crate::tuning::ARREARS;
+
 use crate::wire::{Coded, Farewell, Postcard, Report, ShortSeq, Shown, SignedTime, Status, Up};
 use crate::{Fidelity, GenerationId, Instant, Lanes, Manifest, Net, Span, StreamKey};
 
@@ -267,8 +267,6 @@ impl Flow {
     }
 
     pub fn upkeep(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
-        let behind = self.receiver.arrears(self.screen.live_from());
-        self.upload.supply.outflow.in_arrears = behind > ARREARS;
         let wariness = &mut self.receiver.wariness;
         wariness.set_exempt(now, mesh.suppliers.are_mostly_tabs());
         wariness.follow(now, mesh.suppliers.iter().filter_map(|(_, it)| Some(it.status?.wary)));

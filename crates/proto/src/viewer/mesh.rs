@@ -227,7 +227,9 @@ impl Mesh {
         self.suppliers.due |= self.suppliers.select(|it| {
             // A lease that has not been confirmed in a round trip was probably lost on the way.
             let confirmed = it.status.is_some_and(|status| status.granted == it.lanes.count());
-            let patience = if confirmed || (is_thrifty && it.status.is_some()) {
+            let patience = if confirmed && it.by_channel {
+                cadence.of_channel_reports().keepalive
+            } else if confirmed || (is_thrifty && it.status.is_some()) {
                 cadence.keepalive
             } else {
                 (it.round_trip + UPKEEP / 2).min(cadence.keepalive)

@@ -80,13 +80,6 @@ impl Receiver {
         self.next_review
     }
 
-    /// How far behind the newest generation those that we lack reach, of those `from` there on.
-    /// A straggler or two does not count.
-    pub fn arrears(&self, from: u32) -> Span {
-        let third = self.chases.seqs_from(from).nth(2).and_then(|seq| self.window.manifest(seq));
-        third.zip(self.window.newest()).map_or(Span::ZERO, |(it, newest)| newest.time - it.time)
-    }
-
     /// Whether a generation has failed its hash and not been mended.
     pub fn is_corrupt(&self, seq: u32) -> bool {
         self.chases

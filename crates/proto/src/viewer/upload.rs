@@ -119,9 +119,7 @@ impl Upload {
 
     /// Sends a probe train to a supplier, unless the trains themselves seem to choke the uplink.
     pub fn probe(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        if self.is_light_among_tabs()
-            && let Some(rate) = self.prober.give_up()
-        {
+        if let Some(rate) = self.prober.give_up() {
             if !std::mem::take(&mut self.is_rechecking) {
                 self.uplink.on_probed(rate);
             }
@@ -202,7 +200,7 @@ impl Upload {
         let is_slim = self.calls_for_thrift() && self.prober.is_done();
         let capacity =
             if is_slim { Rate::ZERO } else { self.uplink.estimate().less(kept).min(self.limit) };
-        let pace = self.uplink.pace().less(kept);
+
         let capacity = if self.among_tabs {
             overheads::leasable(capacity, self.bitrate, self.in_tab)
         } else {
@@ -211,7 +209,8 @@ impl Upload {
         self.supply.set_among_tabs(self.among_tabs);
         self.supply.set_uplink(
             capacity.less(Cadence::of(self.bitrate).upkeep_rate()),
-            pace.min(self.limit),
+            // An estimate rises only when a burst outruns it, so nothing is kept from the pace.
+            self.uplink.pace().min(self.limit),
             self.bitrate,
         );
     }

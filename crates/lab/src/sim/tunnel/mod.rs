@@ -52,6 +52,8 @@ pub struct Tunnel {
     mailed: BTreeMap<SocketAddr, Instant>,
     /// Acknowledgements that have yet to be charged to the uplink.
     owed_bytes: usize,
+    /// Headers and acknowledgements that the node has yet to be told of.
+    declared: usize,
     /// Repeated STUN questions that have yet to be, one at each upkeep.
     reminders: usize,
     calls_made: u64,
@@ -79,6 +81,7 @@ impl Tunnel {
             channels: BTreeMap::new(),
             mailed: BTreeMap::new(),
             owed_bytes: 0,
+            declared: 0,
             reminders: 0,
             calls_made: now.as_micros() as u64,
             next_upkeep: now,
@@ -96,8 +99,9 @@ impl Tunnel {
     ) -> Option<SocketAddr> {
         let from = if from_tab { stand_in::of(real) } else { real.into() };
         let is_open = self.switchboard.is_open(from);
-        self.owed_bytes +=
-            usize::from(is_open) * if self.in_tab { ACK_BYTES.0 } else { ACK_BYTES.1 };
+        let ack = usize::from(is_open) * if self.in_tab { ACK_BYTES.0 } else { ACK_BYTES.1 };
+        self.owed_bytes += ack;
+        self.declared += ack;
         match *datagram {
             [ASK_ADDRESS] => self.tell_address(now, real, wire),
             [TELL_ADDRESS] => self.on_address(now),
@@ -127,6 +131,7 @@ impl Tunnel {
             self.channels.get_mut(&to).filter(|it| it.stage == Stage::Open)
         {
             let extra = omitted + CHANNEL_OVERHEAD;
+            self.declared += CHANNEL_OVERHEAD;
             match &mut channel.window {
                 Some(window) => {
                     window.push(now, datagram.len() + omitted, (datagram.to_vec(), extra))
@@ -146,6 +151,12 @@ impl Tunnel {
                 wire.send(real, datagram, extra);
             }
         }
+    }
+
+    /// What a page would charge its node for since the last call. It cannot see what the browser
+    /// really sends, as a native driver can.
+    pub fn take_declared(&mut self) -> Option<usize> {
+        self.in_tab.then(|| std::mem::take(&mut self.declared))
     }
 
     /// Does what is due, and says when to call it next. Call it after the other two as well.

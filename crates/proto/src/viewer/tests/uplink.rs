@@ -246,6 +246,22 @@ fn room_that_appears_is_found() {
 }
 
 #[test]
+fn a_tab_finds_room_again_after_its_uplink_has_been_slower_than_the_stream() {
+    let mut home = Home::busy(1_500, 0.05);
+    home.upload.enter_tab();
+    home.uplink.rate = Rate::kbps(3_000);
+    home.run(40);
+    home.assert_knows_its_uplink(5);
+}
+
+#[test]
+fn an_uplink_too_slim_to_be_timed_is_not_probed_for_ever() {
+    let mut home = Home::probed(60, 0.0);
+    home.run(3);
+    assert!(home.upload.strength().is_some() && !home.upload.wants_to_probe(home.now + BUFFER * 9));
+}
+
+#[test]
 fn one_childs_poor_downlink_does_not_lower_the_estimate() {
     let mut home = Home::busy(10_000, 0.05);
     home.downlink.rate = Rate::kbps(100);
