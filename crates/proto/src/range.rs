@@ -40,6 +40,11 @@ fn scope(ip: IpAddr) -> Scope {
 }
 
 impl Range {
+    /// Whether `address` is in a range with any of `others`.
+    pub fn is_shared(address: SocketAddr, others: &[SocketAddr]) -> bool {
+        Self::of(address).is_some_and(|range| others.iter().any(|&it| Self::of(it) == Some(range)))
+    }
+
     /// `None` for hosts on our own network, which are not rationed.
     pub fn of(address: SocketAddr) -> Option<Self> {
         let is_rationed = scope(address.ip()) == Scope::Public && !is_private_tab(address);

@@ -50,7 +50,7 @@ impl Call {
 
 pub(super) struct Desk {
     budget: Rate,
-    pool: Pool,
+    pub pool: Pool,
     relays: Relays,
     survey: Survey,
     admission: Admission,

@@ -7,6 +7,7 @@ mod admission;
 mod cookies;
 mod desk;
 mod index;
+mod parties;
 mod pool;
 mod quota;
 mod ration;
@@ -30,7 +31,7 @@ pub use self::survey::Audience;
 use crate::ticket::{Booth, Gate, Inspector};
 use crate::tuning::UPKEEP;
 use crate::webrtc::is_tab;
-use crate::wire::{Answer, Message, Nat, Postcard, Shown};
+use crate::wire::{Answer, Message, Postcard, Shown};
 use crate::{Fidelity, Instant, LinkId, Net, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
@@ -201,9 +202,10 @@ impl Tracker {
         for supplier in suppliers {
             if is_tab(call.from) || is_tab(supplier.contact.address) {
                 self.ration.set_aside(tabs::CALL_BYTES);
-            } else if supplier.nat != Nat::Open {
-                let introduction = Postcard::Introduce { token: supplier.token, viewer: call.from };
-                self.post(supplier.contact.address, &introduction, net);
+            } else if supplier.must_punch(call.from)
+                && let Some(party) = self.desk.pool.parties.join(call.now, &supplier, call.from)
+            {
+                self.post(party.host, &party.introduction(), net);
             }
         }
         Some(answer)
@@ -233,7 +235,10 @@ impl Role for Tracker {
         self.ration.note_overhead(bytes);
     }
 
-    fn on_timer(&mut self, now: Instant, _: &mut impl Net) {
+    fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        for party in self.desk.pool.parties.take_due(now) {
+            self.post(party.host, &party.introduction(), net);
+        }
         if now < self.next_upkeep {
             return;
         }
@@ -244,7 +249,7 @@ impl Role for Tracker {
     }
 
     fn next_timer(&self) -> Instant {
-        self.next_upkeep
+        self.next_upkeep.min(self.desk.pool.parties.due())
     }
 }
 

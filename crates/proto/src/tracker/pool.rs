@@ -8,6 +8,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::index::{Index, Print};
+use super::parties::Parties;
 use super::quota::Quota;
 use super::shelves::{Hand, Lot, Shelves, shelf_of};
 use crate::tuning::LANES;
@@ -22,7 +23,7 @@ const MAX_CLAIM: u16 = 10 * LANES as u16;
 /// A pool of at most this many is looked through for a tab, and not drawn from.
 const SMALL_POOL: usize = 32;
 /// Each time that an advert is handed out, it is taken to lose this many lanes.
-const DEBIT: u16 = 3;
+pub(super) const DEBIT: u16 = 3;
 /// An admitted viewer that has not advertised in this time is taken to have gone.
 const RESERVATION: Span = Span::secs(3);
 const TAB_RESERVATION: Span = Span::secs(6);
@@ -56,11 +57,11 @@ pub(super) struct Entry {
     pub token: u64,
     pub nat: Nat,
     print: Print,
-    shelf: u8,
+    pub shelf: u8,
     advertised: bool,
     starving: bool,
     capacity: u16,
-    room: u16,
+    pub room: u16,
     /// Its place on its shelf, while it has room.
     shelved: Option<u32>,
     /// After this it is likelier to be dead than the others, and is not handed out.
@@ -69,6 +70,11 @@ pub(super) struct Entry {
 }
 
 impl Entry {
+    /// Whether it must be told to expect `viewer`. Setting up a data channel does that by itself.
+    pub fn must_punch(&self, viewer: SocketAddr) -> bool {
+        self.nat != Nat::Open && !is_tab(viewer) && !is_tab(self.contact.address)
+    }
+
     fn open_capacity(&self) -> u64 {
         if self.nat == Nat::Open { self.capacity.into() } else { 0 }
     }
@@ -90,6 +96,7 @@ pub(super) struct Pool {
     /// Relays need none.
     quota: Option<Quota>,
     swept: usize,
+    pub parties: Parties,
 }
 
 /// Whether two viewers speak the same version of IP. A browser tries both.
@@ -285,6 +292,10 @@ impl Pool {
             let Some(id) = hands.pop_front().and_then(|it| self.choose(now, it, fresh)) else {
                 continue;
             };
+            let is_free = |it: &Entry| now < it.stale && it.shelved.is_some() && fresh(it);
+            let id = (self.parties.stand_ins(&self.entries[id as usize], address, rng))
+                .find_map(|host| self.find(host).filter(|&id| is_free(&self.entries[id as usize])))
+                .unwrap_or(id);
             drawn.push(self.hand_out(id, lease));
             if drawn.len() == count {
                 break;

@@ -15,7 +15,7 @@ use crate::wire::{Caller, Nat};
 const BANDS: usize = 8;
 /// ...of this many 4 ms units.
 const BAND_WIDTH: u8 = 13;
-const SHELVES: usize = BANDS * Nat::ALL.len();
+pub(super) const SHELVES: usize = BANDS * Nat::ALL.len();
 /// A draw takes the best of this many at random, which evens out load without a pile-on.
 const CHOICES: usize = 3;
 /// A new viewer behind a NAT learns which kind it is from open suppliers, so it is named this many.

@@ -119,6 +119,15 @@ impl Mesh {
         may_contact(address, self.origin)
     }
 
+    /// Punches towards `viewers`, but once into each range, so that a list multiplies no flood.
+    pub fn expect(&self, viewers: &[SocketAddr], net: &mut impl Net) {
+        for (place, &viewer) in viewers.iter().enumerate() {
+            if self.may_contact(viewer) && !Range::is_shared(viewer, &viewers[..place]) {
+                net.punch(viewer);
+            }
+        }
+    }
+
     /// Dials at `most` this many of `contacts`.
     fn dial(&mut self, now: Instant, contacts: &[Contact], most: usize, net: &mut impl Net) {
         let enough = self.suppliers.iter().count() + most;

@@ -365,10 +365,8 @@ impl Role for Viewer {
                     self.on_denied(now, from, why, net);
                 }
             }
-            Some(Postcard::Introduce { token, viewer })
-                if membership.sender(token).is_some() && self.mesh.may_contact(viewer) =>
-            {
-                net.punch(viewer)
+            Some(Postcard::Introduce { token, viewers }) if membership.sender(token).is_some() => {
+                self.mesh.expect(&viewers, net)
             }
             _ => {}
         }

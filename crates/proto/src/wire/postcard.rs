@@ -136,12 +136,12 @@ pub enum Postcard {
     },
     /// Tracker to viewer.
     Answer(Answer),
-    /// Tracker to a viewer behind a NAT: this viewer is about to dial you.
+    /// Tracker to a viewer behind a NAT: these viewers are about to dial you.
     Introduce {
         /// The token of the viewer behind the NAT.
         token: u64,
-        /// The one that will dial.
-        viewer: SocketAddr,
+        /// At most [`Postcard::MAX_INTRODUCED`] that will dial.
+        viewers: Vec<SocketAddr>,
     },
     /// Viewer to origin: give me a pass for this ticket.
     Redeem(Caller, Box<Redemption>),
@@ -170,6 +170,9 @@ const SHOW: u8 = 19;
 const TIME_PADDING: usize = 32;
 
 impl Postcard {
+    /// The most viewers in one introduction.
+    pub const MAX_INTRODUCED: usize = 8;
+
     /// Parses a postcard.
     pub fn parse(postcard: &[u8]) -> Option<Self> {
         let from = &mut Reader(postcard);
@@ -197,7 +200,12 @@ impl Postcard {
                 seen_as: from.address()?,
             },
             ANSWER => Self::Answer(Answer::read(from)?),
-            INTRODUCE => Self::Introduce { token: from.uint::<8>()?, viewer: from.address()? },
+            INTRODUCE => Self::Introduce {
+                token: from.uint::<8>()?,
+                viewers: from
+                    .list(Reader::address)
+                    .filter(|all| all.len() <= Self::MAX_INTRODUCED)?,
+            },
             REDEEM => Self::Redeem(Caller::read(from)?, Box::new(Redemption::read(from)?)),
             PASS => Self::Pass(from.uint::<8>()?, Box::new(Pass::read(from)?)),
             DENIED => Self::Denied(from.uint::<8>()?, Denial::read(from)?),
@@ -232,8 +240,9 @@ impl Postcard {
                 _ = to.u8(COOKIE).uint::<8>(*token).uint::<8>(*cookie).address(*seen_as)
             }
             Self::Answer(answer) => answer.write(to.u8(ANSWER)),
-            Self::Introduce { token, viewer } => {
-                _ = to.u8(INTRODUCE).uint::<8>(*token).address(*viewer)
+            Self::Introduce { token, viewers } => {
+                to.u8(INTRODUCE).uint::<8>(*token);
+                viewers.iter().for_each(|&viewer| _ = to.address(viewer));
             }
             Self::Redeem(caller, redemption) => redemption.write(caller.write(to.u8(REDEEM))),
             Self::Pass(token, pass) => _ = pass.write(to.u8(PASS).uint::<8>(*token)),

@@ -178,7 +178,8 @@ fn postcard() -> impl Strategy<Value = Postcard> {
             seen_as
         }),
         answer().prop_map(Postcard::Answer),
-        (any::<u64>(), address()).prop_map(|(token, viewer)| Postcard::Introduce { token, viewer }),
+        (any::<u64>(), vec(address(), 0..=Postcard::MAX_INTRODUCED))
+            .prop_map(|(token, viewers)| Postcard::Introduce { token, viewers }),
         (any::<u64>(), shown()).prop_map(|(token, it)| Postcard::Pass(token, Box::new(it.pass))),
         (any::<u64>(), denial).prop_map(|(token, why)| Postcard::Denied(token, why)),
         (shown(), call()).prop_map(|(shown, call)| Postcard::Show(shown, Box::new(call))),

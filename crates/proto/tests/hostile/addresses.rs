@@ -52,7 +52,7 @@ fn corrupt_tracker(
 fn a_tracker_cannot_send_viewers_into_private_networks() {
     let mut swarm = Swarm::playing(0);
     corrupt_tracker(&mut swarm, |real, answer| {
-        let introduce = |viewer| Postcard::Introduce { token: answer.token, viewer };
+        let introduce = |viewer| Postcard::Introduce { token: answer.token, viewers: vec![viewer] };
         let lie = Postcard::Answer(Answer { suppliers: contacts(forbidden()), ..answer.clone() });
         let lies = forbidden().map(introduce).into_iter().chain([lie]);
         lies.map(|it| Datagram::post(real.from, real.to, &it)).collect()
