@@ -157,6 +157,13 @@ pub const HANDOVER: Span = Span::millis(125);
 /// The delay shrinks by this share of the time that passes, and by more when it is seconds too long.
 pub const DELAY_DECAY: f64 = 0.04;
 
+// A crush at the tracker (journal/33-introductions.md)
+
+/// A tracker that admits a viewer and asks for this long a rest has named it only a few suppliers...
+pub const CRUSH_REST: Span = Span::millis(1_200);
+/// ...and for this long the viewer asks its neighbours first. Their choice is poorer, so no longer.
+pub const CRUSH_TIME: Span = Span::secs(6);
+
 // Admission (journal/14-admission.md)
 
 /// A viewer that uploads less than it watches is admitted while the swarm's load is below this...

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use rand_chacha::ChaCha8Rng;
 
 use super::admission::Admission;
+use super::crush::Crush;
 use super::pool::{Entry, Pool};
 use super::ration::Standing;
 use super::relays::Relays;
@@ -12,7 +13,7 @@ use super::seats::Seats;
 use super::survey::{Audience, Survey};
 use super::turnstile::Turnstile;
 use super::{TrackerStats, tabs};
-use crate::tuning::{LANES, SUPPLIERS};
+use crate::tuning::{CRUSH_REST, LANES, SUPPLIERS};
 use crate::webrtc::is_tab;
 use crate::wire::{Advert, Answer, Caller, Verdict};
 use crate::{Instant, Rate, Span};
@@ -54,6 +55,7 @@ pub(super) struct Desk {
     relays: Relays,
     survey: Survey,
     admission: Admission,
+    crush: Crush,
     pub seats: Seats,
     pub turnstile: Turnstile,
     answered: u64,
@@ -70,6 +72,7 @@ impl Desk {
             relays: Relays::new(),
             survey: Survey::new(),
             admission: Admission::default(),
+            crush: Crush::default(),
             seats: Seats::default(),
             turnstile: Turnstile::default(),
             answered: 0,
@@ -109,6 +112,7 @@ impl Desk {
         self.pool.sweep(now);
         self.relays.pool.sweep(now);
         self.survey.upkeep();
+        self.crush.upkeep(self.budget);
         self.admission.upkeep(self.pool.census(), self.own_capacity());
     }
 
@@ -200,6 +204,9 @@ impl Desk {
             _ => self.turn_away(call, verdict, thrifty),
         };
         let suppliers = self.name_suppliers(call, count, &mut answer);
+        if call.counts() {
+            self.crush.note(call.from, &suppliers);
+        }
         // With no viewer to probe, a strong newcomer could never show that it is one.
         if count > 0 && suppliers.is_empty() && call.caller.strength.is_none() {
             answer.origin = answer.origin.or(self.seats.origin_key());
@@ -216,7 +223,10 @@ impl Desk {
         let (again_in, most) = match thrift {
             Some(spent) => (tabs::ADMITTED_REST, tabs::few_suppliers(spent)),
             None if self.is_audience_small() => (Span::ZERO, Answer::MAX_SUPPLIERS),
-            None => (tabs::TOKEN_REST, Answer::MAX_SUPPLIERS),
+            None => match self.crush.most_suppliers() {
+                Some(few) => (CRUSH_REST, few),
+                None => (tabs::TOKEN_REST, Answer::MAX_SUPPLIERS),
+            },
         };
         let mut answer = call.answer(Verdict::Admitted, again_in);
         // In a crowd seats go by adverts, which come from all alike, and not to who asks most.

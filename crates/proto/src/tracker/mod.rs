@@ -5,6 +5,7 @@
 
 mod admission;
 mod cookies;
+mod crush;
 mod desk;
 mod index;
 mod parties;

@@ -8,6 +8,7 @@ use super::diary::Diary;
 use super::event::{Refusal, State};
 use super::leases::Need;
 use crate::ticket::Wallet;
+use crate::tuning::{CRUSH_REST, CRUSH_TIME};
 use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Sample, Verdict};
 use crate::{Instant, Net, Span};
 
@@ -71,6 +72,8 @@ pub(super) struct Membership {
     repeats: u8,
     /// The last tracker to name suppliers asked for a rest.
     tracker_busy: bool,
+    /// Until then it is taken to be in a crush.
+    crush_ends: Instant,
     pub wallet: Option<Box<Wallet>>,
     pub diary: Diary,
 }
@@ -109,6 +112,7 @@ impl Membership {
             unanswered: 0,
             repeats: 0,
             tracker_busy: false,
+            crush_ends: now,
             wallet: None,
             diary: Diary::new(now),
         }
@@ -134,6 +138,10 @@ impl Membership {
 
     pub fn is_tracker_busy(&self) -> bool {
         self.tracker_busy
+    }
+
+    pub fn is_tracker_crushed(&self, now: Instant) -> bool {
+        now < self.crush_ends
     }
 
     /// Whether trackers have stopped answering, or are not finding what we need.
@@ -240,6 +248,8 @@ impl Membership {
             (line.interval, line.next_advert) = (again_in, line.advertised + again_in);
         } else {
             (self.unanswered, self.tracker_busy) = (0, answer.again_in > Span::ZERO);
+            let is_crushed = answer.verdict == Verdict::Admitted && again_in >= CRUSH_REST;
+            self.crush_ends = if is_crushed { now + CRUSH_TIME } else { now };
             self.next_ask =
                 now + again_in.max(URGENT_ASK_PAUSE * (1 + i64::from(self.repeats) / 4));
         }

@@ -302,7 +302,7 @@ impl Mesh {
             let room =
                 if self.suppliers.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
             self.membership.advertise(now, caller, room as u16, net);
-            if self.suppliers.are_among_tabs() {
+            if self.leans_on_neighbours(now) {
                 let offer = (self.membership.nat(), room);
                 self.inquiries.give_notice(now, &self.suppliers, offer, rng, net);
             }
@@ -316,9 +316,14 @@ impl Mesh {
         }
     }
 
-    /// Among tabs, asks suppliers for the others that we need.
+    /// Whether trackers are too dear to be asked first.
+    fn leans_on_neighbours(&self, now: Instant) -> bool {
+        self.suppliers.are_among_tabs() || self.membership.is_tracker_crushed(now)
+    }
+
+    /// Asks suppliers for the others that we need, if we lean on them.
     pub fn inquire(&mut self, now: Instant, rng: &mut impl Rng, net: &mut impl Net) {
-        if self.membership.is_admitted() && self.suppliers.are_among_tabs() {
+        if self.membership.is_admitted() && self.leans_on_neighbours(now) {
             let need = leases::need(&self.suppliers, now);
             if need.suppliers == 0 && !self.is_stale(now) {
                 self.helped = now;
@@ -331,7 +336,7 @@ impl Mesh {
     fn can_spare_trackers(&self, now: Instant) -> bool {
         let useful = self.suppliers.select(|it| it.is_live(now) || leases::is_hopeful(it, now));
         self.membership.is_admitted()
-            && self.suppliers.are_among_tabs()
+            && self.leans_on_neighbours(now)
             && useful.count_ones()
                 >= if self.membership.is_tracker_busy() { 2 } else { MANY_SUPPLIERS }
             && now - self.helped < NEIGHBOURS_TURN
