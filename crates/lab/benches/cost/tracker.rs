@@ -22,6 +22,8 @@ const VIEWERS: u32 = 1_000_000;
 const TIMED_JOINS: u32 = 200_000;
 /// Joins under way at once. Few enough for a socket's buffer, and enough to keep the tracker busy.
 const WINDOW: u32 = 128;
+/// Datagrams read at once.
+const BATCH: usize = 32;
 const PATIENCE: Span = Span::secs(300);
 const RETRY: Span = Span::secs(1);
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
@@ -39,15 +41,17 @@ pub fn measure() -> Fallible {
     std::thread::sleep(Duration::from_millis(500));
     let mut crowd = Crowd::new(tracker.address)?;
     crowd.grow_to(VIEWERS - TIMED_JOINS)?;
+    crowd.renewals = 0;
     let (began, cpu_before) = (clock::now(), tracker.cpu_s()?);
     crowd.grow_to(VIEWERS)?;
     let (wall_s, cpu_s) = ((clock::now() - began).as_secs_f64(), tracker.cpu_s()? - cpu_before);
     let now = clock::now();
     let tracked = crowd.viewers.iter().filter(|viewer| now < viewer.due + RETRY).count();
     println!(
-        "tracker: {:.0} joins a second on {:.2} cores, naming {:.1} suppliers each; {tracked} viewers \
-         in {:.0} MB (target: 20000 on 1, a million in 500)",
+        "tracker: {:.0} joins and {:.0} adverts a second on {:.2} cores, naming {:.1} suppliers \
+         each; {tracked} viewers in {:.0} MB (target: 20000 on 1, a million in 500)",
         f64::from(TIMED_JOINS) / wall_s,
+        f64::from(crowd.renewals) / wall_s,
         cpu_s / wall_s,
         crowd.named as f64 / f64::from(VIEWERS),
         tracker.peak_mb()?,
@@ -79,6 +83,8 @@ struct Crowd {
     alarms: BinaryHeap<Reverse<(Instant, u32)>>,
     joined: u32,
     named: usize,
+    /// Adverts answered, not counting each viewer's first.
+    renewals: u32,
 }
 
 impl Crowd {
@@ -87,12 +93,12 @@ impl Crowd {
         let socket = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?;
         let state = UdpSocketState::new((&socket).into())?;
         state.set_recv_buffer_size((&socket).into(), 4 << 20)?;
-        let (viewers, alarms, joined, named) = Default::default();
-        Ok(Self { socket, state, tracker, viewers, alarms, joined, named })
+        let (viewers, alarms, joined, named, renewals) = Default::default();
+        Ok(Self { socket, state, tracker, viewers, alarms, joined, named, renewals })
     }
 
     fn grow_to(&mut self, size: u32) -> Fallible {
-        let (give_up, mut slots) = (clock::now() + PATIENCE, [[0; 1500]; 32]);
+        let (give_up, mut slots) = (clock::now() + PATIENCE, [[0; 1500]; BATCH]);
         while self.joined < size {
             let now = clock::now();
             if now > give_up {
@@ -102,22 +108,30 @@ impl Crowd {
                 self.viewers.push(Viewer { stage: Stage::Asking, cookie: 0, due: now, alarm: now });
                 self.write(now, index);
             }
-            while let Some(&Reverse((alarm, index))) = self.alarms.peek().filter(|it| it.0.0 <= now)
-            {
-                self.alarms.pop();
-                if self.viewers[index as usize].alarm == alarm {
-                    self.write(now, index);
-                    break;
-                }
+            // As many as a reading can prompt, or quick joins would crowd out the adverts.
+            for _ in 0..BATCH {
+                let Some(index) = self.pop_due(now) else { break };
+                self.write(now, index);
             }
             let mut buffers = slots.each_mut().map(|slot| IoSliceMut::new(slot));
-            let mut metas = [RecvMeta::default(); 32];
+            let mut metas = [RecvMeta::default(); BATCH];
             let filled = self.state.recv((&self.socket).into(), &mut buffers, &mut metas);
             for (buffer, meta) in buffers.iter().zip(metas).take(filled.unwrap_or(0)) {
                 self.read(now, &buffer[..meta.len]);
             }
         }
         Ok(())
+    }
+
+    /// A viewer whose alarm has gone off.
+    fn pop_due(&mut self, now: Instant) -> Option<u32> {
+        loop {
+            let &Reverse((alarm, index)) = self.alarms.peek().filter(|it| it.0.0 <= now)?;
+            self.alarms.pop();
+            if self.viewers[index as usize].alarm == alarm {
+                return Some(index);
+            }
+        }
     }
 
     fn write(&mut self, now: Instant, index: u32) {
@@ -162,6 +176,7 @@ impl Crowd {
                 let viewer = self.viewers.get_mut(answer.token as usize)?;
                 if answer.verdict == Verdict::Noted {
                     self.joined += u32::from(viewer.stage != Stage::Joined);
+                    self.renewals += u32::from(viewer.stage == Stage::Joined);
                     (viewer.stage, viewer.due) = (Stage::Joined, now + answer.again_in);
                     self.set_alarm(answer.token as u32, now + answer.again_in);
                 } else if (answer.verdict, viewer.stage) == (Verdict::Admitted, Stage::Asking) {
