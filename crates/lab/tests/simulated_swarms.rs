@@ -84,6 +84,26 @@ fn browsers_on_very_slim_uplinks_do_not_choke_on_their_own_requests() {
 }
 
 #[test]
+fn an_origin_too_small_to_name_every_supplier_still_lets_a_crowd_in() {
+    let scenario = "
+        seed = 1
+        duration_s = 30
+        stream = { bitrate_kbps = 250 }
+        origin = { cap_kbps = 1250, region = 'near' }
+        network = { loss = 0.05, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = [[30, 110], [110, 50]] }
+        viewers = [
+          { name = 'early', count = 60, join_s = [0, 4], upload_kbps = [300, 3000] },
+          { name = 'crowd', nat = 'cone', count = 600, join_s = [8, 14], upload_kbps = [300, 3000] },
+        ]
+    ";
+    let report = simulate(scenario, Default::default());
+    let figure = |key| report.figure(key).flatten().unwrap();
+    assert_eq!(report.violations.total(), 0);
+    assert!(figure("on_time") >= 0.99, "{}", figure("on_time"));
+    assert!(figure("served") >= 0.9, "{}", figure("served"));
+}
+
+#[test]
 fn one_seed_gives_one_report_whatever_the_number_of_threads() {
     let on = |threads| {
         let options = sim::Options { threads: NonZeroUsize::new(threads), ..Default::default() };

@@ -259,4 +259,6 @@ mod admission_tests;
 #[cfg(test)]
 mod pool_tests;
 #[cfg(test)]
+mod rush_tests;
+#[cfg(test)]
 mod tab_tests;

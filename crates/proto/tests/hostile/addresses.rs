@@ -73,6 +73,20 @@ fn nor_can_a_child() {
 }
 
 #[test]
+fn a_list_of_introductions_aims_no_more_at_one_range_than_a_single_one_does() {
+    let [single, list] = [1, Postcard::MAX_INTRODUCED as u8].map(|count| {
+        let mut swarm = Swarm::playing(0);
+        corrupt_tracker(&mut swarm, move |real, Answer { token, .. }| {
+            let viewers = (1..=count).map(|host| address(77, host, 1)).collect();
+            vec![Datagram::post(real.from, real.to, &Postcard::Introduce { token, viewers })]
+        });
+        swarm.gather(4);
+        swarm.strays.len()
+    });
+    assert!(single > 0 && list < 2 * single, "{list} against {single}");
+}
+
+#[test]
 fn gossip_that_nobody_asked_for_aims_nothing_at_a_third_party() {
     // With the tracker gone and few suppliers, viewers do ask for referrals.
     let mut swarm = Swarm::playing(16);
