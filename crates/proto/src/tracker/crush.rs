@@ -2,16 +2,17 @@
 //! Neighbours then name the rest. See `journal/33-introductions.md`.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use super::pool::Entry;
 use crate::Rate;
 use crate::tuning::{SUPPLIERS, UPKEEP};
 
-/// Naming suppliers may take this share of the budget before anyone is named fewer...
-const EASY_SHARE: f64 = 0.4;
-/// ...and at this share, since cookies, the time and adverts need the rest...
-const FULL_SHARE: f64 = 0.6;
-/// ...only this many are named. With fewer, a viewer would rest too much on its neighbours' word.
+/// A crush deepens as the share of the budget in use goes through this range...
+const SPENT: Range<f64> = 0.75..0.95;
+/// ...and as the share that naming takes goes through this one, whichever is behind.
+const NAMING: Range<f64> = 0.3..0.5;
+/// At its worst this many are named. With fewer, a viewer would rest too much on its neighbours' word.
 const FEWEST: f64 = 4.0;
 /// About what an answer takes, and what each contact and each introduction adds, in IP bytes.
 const ANSWER_BYTES: u64 = 41;
@@ -20,7 +21,7 @@ const INTRODUCTION_BYTES: u64 = 45;
 /// The weight of one upkeep in the average.
 const SMOOTHING: f64 = 0.125;
 
-/// It is told only of proven callers within their range's share, so a flood cannot bring it on.
+/// It is told only of proven callers within their range's share, so a flood alone cannot bring it on.
 #[derive(Default)]
 pub(super) struct Crush {
     /// Since the last upkeep.
@@ -41,9 +42,10 @@ impl Crush {
         self.share += SMOOTHING * (latest - self.share);
     }
 
-    /// The most suppliers to name, if there is a crush.
-    pub fn most_suppliers(&self) -> Option<usize> {
-        let ease = ((FULL_SHARE - self.share) / (FULL_SHARE - EASY_SHARE)).max(0.0);
+    /// The most suppliers to name if there is a crush, when `spent` is the share of the budget in use.
+    pub fn most_suppliers(&self, spent: f64) -> Option<usize> {
+        let left = |range: Range<f64>, share| (range.end - share) / (range.end - range.start);
+        let ease = left(SPENT, spent).max(left(NAMING, self.share)).max(0.0);
         (ease < 1.0).then(|| (FEWEST + (SUPPLIERS as f64 - FEWEST) * ease).round() as usize)
     }
 }

@@ -200,7 +200,7 @@ impl Desk {
         }
         let thrifty = tabs::calls_for_thrift(call.from, self.pool.census(), spent);
         let (mut answer, count) = match verdict {
-            Verdict::Admitted => self.let_in(call, count, thrifty.then_some(spent)),
+            Verdict::Admitted => self.let_in(call, count, thrifty, spent),
             _ => self.turn_away(call, verdict, thrifty),
         };
         let suppliers = self.name_suppliers(call, count, &mut answer);
@@ -216,17 +216,15 @@ impl Desk {
     }
 
     /// Returns the answer so far, and how many of the `count` suppliers asked for are to be named.
-    fn let_in(&mut self, call: &Call, count: usize, thrift: Option<f64>) -> (Answer, usize) {
+    fn let_in(&mut self, call: &Call, count: usize, thrifty: bool, spent: f64) -> (Answer, usize) {
         if !call.is_relay() {
             self.pool.reserve(call.now, call.from, &call.caller);
         }
-        let (again_in, most) = match thrift {
-            Some(spent) => (tabs::ADMITTED_REST, tabs::few_suppliers(spent)),
-            None if self.is_audience_small() => (Span::ZERO, Answer::MAX_SUPPLIERS),
-            None => match self.crush.most_suppliers() {
-                Some(few) => (CRUSH_REST, few),
-                None => (tabs::TOKEN_REST, Answer::MAX_SUPPLIERS),
-            },
+        let (again_in, most) = match self.crush.most_suppliers(spent) {
+            _ if thrifty => (tabs::ADMITTED_REST, tabs::few_suppliers(spent)),
+            _ if self.is_audience_small() => (Span::ZERO, Answer::MAX_SUPPLIERS),
+            Some(few) => (CRUSH_REST, few),
+            None => (tabs::TOKEN_REST, Answer::MAX_SUPPLIERS),
         };
         let mut answer = call.answer(Verdict::Admitted, again_in);
         // In a crowd seats go by adverts, which come from all alike, and not to who asks most.

@@ -16,8 +16,8 @@ use crate::{Instant, Span};
 
 /// The longest that an introduction waits for others.
 const ROUND: Span = Span::millis(25);
-/// The first this many of a round go at once, so a tracker that is not in a rush holds nothing back.
-const UNHURRIED: u32 = 64;
+/// A rush is over this many introductions in a round. Fewer cost too little to make anyone wait.
+const RUSH: u32 = 1_500;
 /// A host has room for a full party, and half as much again.
 const HOST_ROOM: u16 = Postcard::MAX_INTRODUCED as u16 * DEBIT * 3 / 2;
 /// Guests are spread over this many parties on a shelf, so that two of them share few suppliers.
@@ -49,11 +49,18 @@ pub(super) struct Parties {
     round_ends: Instant,
     /// Introductions in this round.
     count: u32,
+    /// The last round was a rush, so parties form in this one.
+    is_rush: bool,
 }
 
 impl Default for Parties {
     fn default() -> Self {
-        Self { forming: Default::default(), round_ends: Instant::LONG_AGO, count: 0 }
+        Self {
+            forming: Default::default(),
+            round_ends: Instant::LONG_AGO,
+            count: 0,
+            is_rush: false,
+        }
     }
 }
 
@@ -76,8 +83,8 @@ impl Parties {
 
     /// Notes that `guest` is about to dial `supplier`. Returns its party, if that is to be sent now.
     pub fn join(&mut self, now: Instant, supplier: &Entry, guest: SocketAddr) -> Option<Party> {
-        if now >= self.round_ends && self.count <= UNHURRIED {
-            (self.round_ends, self.count) = (now + ROUND, 0);
+        if now >= self.round_ends && !self.is_rush {
+            self.begin_round(now);
         }
         self.count += 1;
         let (host, token) = (supplier.contact.address, supplier.token);
@@ -89,16 +96,20 @@ impl Parties {
             return is_full.then(|| alike.swap_remove(place));
         }
         let party = Party { host, token, guests: vec![guest] };
-        if self.count <= UNHURRIED || supplier.room < HOST_ROOM || alike.len() == MOST_PARTIES {
+        if !self.is_rush || supplier.room < HOST_ROOM || alike.len() == MOST_PARTIES {
             return Some(party);
         }
         alike.push(party);
         None
     }
 
+    fn begin_round(&mut self, now: Instant) {
+        (self.is_rush, self.count, self.round_ends) = (self.count > RUSH, 0, now + ROUND);
+    }
+
     /// When [`Self::take_due`] must be called.
     pub fn due(&self) -> Instant {
-        if self.count > UNHURRIED { self.round_ends } else { Instant::NEVER }
+        if self.is_rush { self.round_ends } else { Instant::NEVER }
     }
 
     /// The parties that are to wait no longer.
@@ -106,7 +117,7 @@ impl Parties {
         if now < self.due() {
             return Vec::new();
         }
-        self.count = 0;
+        self.begin_round(now);
         self.forming.iter_mut().flat_map(|alike| alike.drain(..)).collect()
     }
 }

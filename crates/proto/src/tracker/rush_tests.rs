@@ -94,26 +94,26 @@ fn is_roomy(supplier: SocketAddr) -> bool {
 
 #[test]
 fn in_a_rush_every_supplier_is_soon_told_of_every_viewer_and_the_roomy_of_several_at_once() {
-    let (mut office, callers) = (Office::new(WIDE), crowd(1_000));
+    let (mut office, callers) = (Office::new(WIDE), crowd(6_000));
     let named = named(&office.serve(&callers, Span::micros(50)), &callers);
     assert_eq!(named.len(), SUPPLIERS * callers.len());
     office.wait(Span::millis(25));
     assert_eq!(office.introduced(), named);
     let postcards = office.introductions().filter(|(to, _)| is_roomy(*to)).count();
-    assert!(5 * postcards < named.iter().filter(|(to, _)| is_roomy(*to)).count(), "{postcards}");
+    assert!(3 * postcards < named.iter().filter(|(to, _)| is_roomy(*to)).count(), "{postcards}");
 }
 
 #[test]
 fn outside_a_rush_no_introduction_waits() {
-    let (mut office, callers) = (Office::new(WIDE), crowd(200));
-    let named = named(&office.serve(&callers, Span::millis(10)), &callers);
+    let (mut office, callers) = (Office::new(WIDE), crowd(1_000));
+    let named = named(&office.serve(&callers, Span::micros(250)), &callers);
     assert_eq!(office.introduced(), named);
     assert!(office.introductions().all(|(_, viewers)| viewers.len() == 1));
 }
 
 #[test]
 fn claiming_much_room_wins_no_more_viewers_in_a_rush_than_at_other_times() {
-    let callers = crowd(500);
+    let callers = crowd(2_000);
     let [calm, rush] = [Span::millis(10), Span::micros(50)].map(|pause| {
         let named = named(&Office::new(WIDE).serve(&callers, pause), &callers);
         named.iter().filter(|(it, _)| is_roomy(*it)).count() as f64 / named.len() as f64
@@ -124,7 +124,7 @@ fn claiming_much_room_wins_no_more_viewers_in_a_rush_than_at_other_times() {
 #[test]
 fn viewers_in_one_range_are_introduced_apart() {
     let neighbours = |it: SocketAddr| [it, SocketAddr::new(it.ip(), it.port() + 1)];
-    let callers: Vec<_> = crowd(500).into_iter().flat_map(neighbours).collect();
+    let callers: Vec<_> = crowd(1_000).into_iter().flat_map(neighbours).collect();
     let mut office = Office::new(WIDE);
     let named = named(&office.serve(&callers, Span::micros(50)), &callers);
     office.wait(Span::millis(25));
