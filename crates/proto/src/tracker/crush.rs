@@ -9,7 +9,7 @@ use crate::Rate;
 use crate::tuning::{SUPPLIERS, UPKEEP};
 
 /// A crush deepens as the share of the budget in use goes through this range...
-const SPENT: Range<f64> = 0.75..0.95;
+const SPENT: Range<f64> = 0.88..0.98;
 /// ...and as the share that naming takes goes through this one, whichever is behind.
 const NAMING: Range<f64> = 0.3..0.5;
 /// At its worst this many are named. With fewer, a viewer would rest too much on its neighbours' word.

@@ -17,7 +17,7 @@ use crate::{Instant, Span};
 /// The longest that an introduction waits for others.
 const ROUND: Span = Span::millis(25);
 /// A rush is over this many introductions in a round. Fewer cost too little to make anyone wait.
-const RUSH: u32 = 1_500;
+const RUSH: u32 = 2_000;
 /// A host has room for a full party, and half as much again.
 const HOST_ROOM: u16 = Postcard::MAX_INTRODUCED as u16 * DEBIT * 3 / 2;
 /// Guests are spread over this many parties on a shelf, so that two of them share few suppliers.

@@ -136,13 +136,13 @@ fn viewers_in_one_range_are_introduced_apart() {
 
 #[test]
 fn a_small_budget_answers_a_crowd_with_fewer_suppliers_each_and_recovers_afterwards() {
-    // A dozen suppliers for each of 150 a second would take half as much again.
+    // That pays for seven suppliers, and their introductions, for each of 150 callers a second.
     let (mut office, callers) = (Office::new(Rate::kbps(800)), crowd(900));
     let answers = office.serve(&callers, Span::micros(6_667));
-    let late: Vec<_> = answers.iter().filter(|it| it.token >= 300).collect();
-    assert_eq!(late.len(), 600);
+    let late: Vec<_> = answers.iter().filter(|it| it.token >= 450).collect();
+    assert_eq!(late.len(), 450, "after three seconds nobody is ignored");
     assert!(
-        late.iter().all(|it| (4..8).contains(&it.suppliers.len()) && it.again_in >= CRUSH_REST)
+        late.iter().all(|it| (6..=8).contains(&it.suppliers.len()) && it.again_in >= CRUSH_REST)
     );
     let after = office.serve(&callers[..1], Span::secs(2)).pop().unwrap();
     assert!(after.suppliers.len() == SUPPLIERS && after.again_in < CRUSH_REST);
