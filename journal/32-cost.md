@@ -31,6 +31,11 @@ By turns on the EPYC, packed viewers went from 130–138 a core to 148–189, an
 **The second thread and the cap.** The gate counts a datagram before the thread sends it, so a thread that stalls could
 add what it holds to a later second. It holds at most 530 kB, and the gate's cap is lower by that much.
 
+## Third pass
+
+The tracker was bound by datagrams: sending was 68% of its time, and a join sent about 15. Introducing eight newcomers
+with one postcard ([entry 33](33-introductions.md)) took it from 9,800–13,100 joins a second to 23,000–27,000.
+
 ## What did not help
 
 | Tried | Result |
@@ -39,7 +44,8 @@ add what it holds to a later second. It holds at most 530 kB, and the gate's cap
 | `aws-lc` for signatures, which are about a tenth of a packed viewer | 40 µs against 51, so 2% in all, and it lacks `verify_strict`'s checks. `ed25519-dalek` 3 also takes 51 |
 | `aws-lc` for X25519 | 34 µs against 53, on about 3% of a 40 s run. Not worth a second implementation |
 | Huge pages for packed viewers | 28 and 29 CPU seconds against 29 and 29, for 45% more memory |
-| Letting the tracker's crowd sleep when it has nothing to read | We suspected that its spinning slowed the tracker's sends. Each datagram cost about the same, and the crowd fell behind with its adverts. The benchmark is unchanged |
+| Link-time optimisation of the whole program, and unpacking the stream's key once for all signatures | 191, 170 and 180 packed viewers a core against 185, 165 and 180, run side by side. The build takes twice as long |
+| Letting the tracker's crowd sleep when it has nothing to read | We suspected that its spinning slowed the tracker's sends. Each datagram cost about the same, and the crowd fell behind with its adverts. |
 | The simulator built for its own processor | 93, 88 and 83 CPU seconds against 95, 88 and 84, for 6,000 viewers. With profile-guided optimisation too, 84, 81 and 73, and the same report; we did not add that to the build. Its profile is flat, with nothing over a tenth |
 
 `sendmmsg` alone had saved 0.1 µs of 1.2 a datagram, and the first pass dropped it. It came back together with the other
@@ -50,12 +56,10 @@ changes, which we did not time one by one.
 **Packed viewers have no margin on the EPYC.** The profile there is flat: the kernel 42%, coding 11%, Curve25519 10%, the
 cipher 7%. Waking less often than each millisecond would be cheaper, but would blur the delays that the lab emulates.
 
-**The tracker is bound by datagrams.** A join needs no public-key work, and its keyed hashes are under 2%. But it is
-three answers and an introduction to each supplier behind a NAT, about 15 datagrams out in the benchmark, and a million
-viewers advertise 40,000 times a second besides. Sending is 68% of the tracker's time. Over half of that is
-*receiving*, which loopback charges to the sender and a real network would not; a network card has its own cost, which
-we have not measured.
+Nine runs there since the second pass range from 148 to 189, and three under `perf` gave 133, 156 and
+130. A third look found no work to leave out. The lab could share signature checks between a process's viewers, or pass
+their packets without a socket, but then they would no longer cost what viewers cost.
 
-Going further means fewer datagrams. A busy tracker could name one supplier to several newcomers and introduce them in
-one postcard, or ask for adverts more rarely. Both change who is handed to whom, at four times the final's rate of
-joins, so we did not do it for a benchmark. Trackers share nothing, and a second one halves the joins.
+**The tracker's time** is now about half kernel, and a quarter drawing suppliers and finding entries among a million. Much
+of the kernel's part is *receiving*, which loopback charges to the sender and a real network would not; a network card has
+its own cost, which we have not measured.
