@@ -16,6 +16,8 @@ const MAX_REPLIES: u8 = 8;
 const NAGGING: f32 = 16.0;
 /// The most messages of manifests that one child is sent on tuning in.
 const MAX_TUNING_MESSAGES: usize = 16;
+/// An origin with this many lanes, some fifteen streams, seeds a generation well enough with two thirds of them.
+const AMPLE_ORIGIN_LANES: f32 = 500.0;
 
 impl Supply {
     /// Charges a child for a small service, if it can pay.
@@ -77,7 +79,7 @@ impl Supply {
 
     /// `None` unless we hold the generation, or enough of it for a repair.
     fn claim<'p>(&self, pull: &'p Pull, stock: &impl Stock) -> Option<Claim<'p>> {
-        let (window, ledger) = (stock.window(), &self.children.ledger);
+        let window = stock.window();
         let seq = window.widen(pull.seq)?;
         let Some(generation) = window.generation(seq) else {
             let rank = stock.partial(seq)?.rows.count_ones();
@@ -85,9 +87,16 @@ impl Supply {
             return (pull.count <= REPAIR && rank >= REPAIR.into()).then_some(claim);
         };
         let age = window.newest()?.time - generation.manifest().time;
-        // Nobody else can make up for what the origin fails to push.
-        let is_overdue = age > ledger.cadence.arrears && !pull.backlog && !ledger.of_origin;
+        let is_overdue =
+            age > self.children.ledger.cadence.arrears && !pull.backlog && self.rescues();
         Some(Claim { pull, seq, is_overdue })
+    }
+
+    /// Whether the new can afford to wait for the overdue. It cannot where it travels by pulls as
+    /// well, or at a small origin, whose pushes nobody else can make up for.
+    fn rescues(&self) -> bool {
+        self.outflow.status().wary == 0
+            && (!self.children.ledger.of_origin || self.capacity() > AMPLE_ORIGIN_LANES)
     }
 
     fn reply(&mut self, now: Instant, link: LinkId, body: DownBody, net: &mut impl Net) {

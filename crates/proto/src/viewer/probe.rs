@@ -134,6 +134,8 @@ impl Prober {
     fn on_tab_measured(&mut self, gap: Span, error: Span) -> Option<Rate> {
         let is_first = self.tab_gap.is_none();
         let is_doubtful = error * 10 > gap && gap > AMPLE_GAP;
+        // The quickest of several trains is kept, which under heavy jitter would flatter.
+        let gap = gap + error;
         // Admission hangs on it, so the second train goes at once. Later ones wait for new links.
         self.length = self.length.filter(|_| is_first && is_doubtful);
         self.retries = if is_doubtful { self.retries } else { 0 };
