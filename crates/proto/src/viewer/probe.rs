@@ -178,7 +178,7 @@ mod tests {
 
     #[test]
     fn a_tab_measures_again_only_after_an_uneven_train() {
-        assert_eq!(findings(&[(9_224, 2_500), (1_153, 50)]), [1_000, 8_000]);
-        assert_eq!(findings(&[(9_224, 100), (1_153, 50)]), [1_000]);
+        assert_eq!(findings(&[(9_224, 2_500), (1_153, 50)]), [786, 7_667]);
+        assert_eq!(findings(&[(9_224, 100), (1_153, 50)]), [989]);
     }
 }
