@@ -170,5 +170,6 @@ pub const CRUSH_TIME: Span = Span::secs(6);
 pub const ADMIT_LOAD: f64 = 0.91;
 /// ...plus up to this much for its strength and its wait.
 pub const ADMIT_PRIORITY: f64 = 0.05;
-/// Above this load, if viewers are starving, the newest weak ones are shed.
-pub const SHED_LOAD: f64 = 1.0;
+/// Above this load, if viewers are starving, the newest weak ones are shed. It is well above 1 because
+/// their starving is counted in the load, and their delay absorbs a short overload.
+pub const SHED_LOAD: f64 = 1.15;

@@ -23,10 +23,6 @@ const MANY_TABS: f64 = 0.25;
 const WARMING_S: f64 = 1.5;
 /// Nobody is shed unless this share of viewers say that they are falling behind.
 const STARVING_SHARE: f64 = 0.1;
-/// At first, nobody is shed until the load is this much too high...
-const BRIEF_OVERLOAD: f64 = 0.3;
-/// ...and the allowance runs out over this long.
-const BRIEF_S: f64 = 30.0;
 /// The weight of one upkeep in the rates below, which makes them averages over two seconds.
 const SMOOTHING: f64 = 0.05;
 
@@ -42,8 +38,6 @@ pub(super) struct Admission {
     drained: f64,
     /// Weak viewers younger than this many seconds are being shed.
     shed_age_s: f64,
-    /// How long the swarm has lately been overloaded, less how long it has not.
-    overloaded_s: f64,
     /// The census's capacity, less what has come too lately to be in use among tabs.
     warm: f64,
 }
@@ -106,12 +100,7 @@ impl Admission {
         self.origin_capacity > 0
             && f64::from(caller.age_s) < self.shed_age_s
             && !Self::gives_more(caller)
-            && self.load(census.viewers, census) > self.tolerated_load()
-    }
-
-    /// Viewers' delay absorbs a short overload, so a lasting one is tolerated less and less.
-    fn tolerated_load(&self) -> f64 {
-        SHED_LOAD + BRIEF_OVERLOAD * (1.0 - self.overloaded_s / BRIEF_S).max(0.0)
+            && self.load(census.viewers, census) > SHED_LOAD
     }
 
     pub fn upkeep(&mut self, census: Census, origin_capacity: u32) {
@@ -125,11 +114,7 @@ impl Admission {
         self.drain += SMOOTHING * (std::mem::take(&mut self.drained) / period - self.drain);
 
         let starving = census.starving as f64 > STARVING_SHARE * census.viewers as f64;
-        let load = self.load(census.viewers, census);
-        let overloaded = starving && load > SHED_LOAD;
-        self.overloaded_s =
-            (self.overloaded_s + if overloaded { period } else { -period }).clamp(0.0, BRIEF_S);
-        let collapsed = starving && load > self.tolerated_load();
+        let collapsed = starving && self.load(census.viewers, census) > SHED_LOAD;
         self.shed_age_s = if collapsed { (self.shed_age_s * 1.07).clamp(5.0, 1e6) } else { 0.0 };
     }
 }
