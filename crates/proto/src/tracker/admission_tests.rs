@@ -106,7 +106,7 @@ fn a_starving_swarm_sheds_its_newest_weak_viewers_first_and_stops_when_it_fits()
     (0..300).for_each(|_| admission.upkeep(starving, 1));
     assert!(admission.sheds(&caller(0, 600), starving));
     assert!(!admission.sheds(&caller(3 * STREAM, 1), starving));
-    assert!(!admission.sheds(&caller(0, 1), loaded(SHED_LOAD - 0.01)));
+    assert!(!admission.sheds(&caller(0, 1), loaded(SHED_LOAD * 0.99)));
 }
 
 #[test]

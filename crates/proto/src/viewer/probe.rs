@@ -135,7 +135,7 @@ impl Prober {
         let is_first = self.tab_gap.is_none();
         let is_doubtful = error * 10 > gap && gap > AMPLE_GAP;
         // The quickest of several trains is kept, which under heavy jitter would flatter.
-        let gap = gap + error;
+        let gap = gap + error / 2;
         // Admission hangs on it, so the second train goes at once. Later ones wait for new links.
         self.length = self.length.filter(|_| is_first && is_doubtful);
         self.retries = if is_doubtful { self.retries } else { 0 };
@@ -178,7 +178,7 @@ mod tests {
 
     #[test]
     fn a_tab_measures_again_only_after_an_uneven_train() {
-        assert_eq!(findings(&[(9_224, 2_500), (1_153, 50)]), [786, 7_667]);
-        assert_eq!(findings(&[(9_224, 100), (1_153, 50)]), [989]);
+        assert_eq!(findings(&[(9_224, 2_500), (1_153, 50)]), [880, 7_830]);
+        assert_eq!(findings(&[(9_224, 100), (1_153, 50)]), [994]);
     }
 }
