@@ -63,3 +63,5 @@ household queue, and fails when links slow down.
 - **Short queues are still overrun.** With 20 to 100 ms of buffer under 40 ms of jitter, delay shows nothing, and
   estimates settle 15 to 20% too high. Heeding milder loss cut wire cost there from 1.33 to 1.27, and from 1.70 to
   1.47 on a 500 kbit/s stream. But `served` stayed or fell, by up to 0.02: an overrun link is at least full. It was dropped.
+- **An uplink too slim to be timed was probed for ever.** Every viewer now stops after three untimed trains, as tabs already did.
+  With 30 of 130 viewers at 50 to 90 kbit/s, the queue's p99 fell from about 550 ms to 110, and wire cost from 1.27 to 1.24.

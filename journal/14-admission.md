@@ -16,7 +16,7 @@ the lanes that they and the origin can carry.
   estimate from the rate of admissions, so the tracker keeps nothing for it. After 30 s with no end in
   sight the answer is a refusal.
 - Suppliers lease to newcomers up to 92% of their uplink, and to current viewers up to 95%.
-- Above a load of 1, with a tenth of viewers starving, the newest weak viewers are shed and told so.
+- Above a load of 1.15 (1 in the first tables), with a tenth of viewers starving, the newest weak viewers are shed and told so.
 
 Leaving it to suppliers alone was not built. Uplinks wander, so some supplier always has room, and a
 crowd would ratchet its way in until the reserve was gone.
@@ -73,6 +73,26 @@ left to find, and the rest of the gap to the bound is wire cost.
 
 We now ship 0.91 and 0.5, well short of the cliff. With less margin, one boasting address range could tip a full
 swarm open, which a test caught; a claim now counts for ten streams at most, and uses up its range's quota twice as fast.
+
+## When to shed
+
+Shedding later used to gain nothing. That changed once [a shortage was shared out](19-arrears.md): more viewers
+then say that they are behind, which raises the load, while fewer miss anything. In drawn scenario 112 the swarm
+shed 550 viewers as it was already catching up. `served`, as the mean of two seeds:
+
+| Shed above | 112 | 118 | 55 | `collapse` | 70% of uplinks cut to 0.3 for good |
+|---|---|---|---|---|---|
+| 1 | 0.866 | 0.763 | 0.882 | 0.855 | 0.748 |
+| **1.15** | 0.937 | 0.761 | 0.894 | 0.856 | |
+| 1.2 | 0.937 | 0.769 | 0.903 | 0.848 | 0.734 |
+| 1.3 | 0.937 | 0.783 | 0.910 | 0.849 | |
+| 1.3, falling to 1 over 30 s of overload (`89dd7c9`) | 0.937 | 0.743 | 0.905 | 0.837 | 0.727 |
+| 1, but more slowly | 0.898 | 0.749 | 0.886 | 0.843 | |
+| 1, and the shed go to the head of the queue | 0.878 | 0.763 | 0.872 | 0.852 | |
+
+We expected the falling limit to win, by riding out what is brief and being strict with what lasts. It sheds late *and* deep.
+1.15 takes most of the gain and costs `collapse` nothing. Admitting more did not become safe: at a supply of 1.1, a limit
+of 0.95 has `on_time` at 0.87.
 
 ## What else went wrong
 

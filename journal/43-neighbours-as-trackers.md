@@ -87,7 +87,7 @@ Tried beside the second row, a threefold margin for tabs in admission gave 0.997
 pulls, did no good. At 800 kbit/s two seeds had 0.9994 and 0.9993 before, and 0.9994 and 0.9984 after. A few tabs with under
 100 kbit/s still miss a third or more.
 
-## The blackout's shortage is real
+## The blackout's shortage seemed real
 
 When a quarter-size `blackout.toml` loses its best uploaders, those left have 3.4 Mbit/s each and need 2.9, and they find
 little more than that. A third lack lanes for over ten seconds, which no buffer of 8 s covers. Shedding begins at the next fault. We tried putting it off among tabs:
@@ -101,6 +101,7 @@ little more than that. A third lack lanes for over ten seconds, which no buffer 
 
 The short runs misled us. A swarm that is spared stays at its limit, and sheds more when the next fault comes. Never shedding
 does best here, but keeps no promise either and is much worse in a deeper shortage, so nothing was changed.
+We were wrong about the cause: see [entry 45](45-tabs-uplinks.md).
 
 ## What the model had left out
 
