@@ -19,6 +19,11 @@ some of which die, with no coordinator whose loss would end the run.
   somewhere, so it may as well wait at the sender, for company.
 - **Clocks are set by round trips to the first machine.** An envelope says when its packet arrives, and the
   shortest delay in our scenarios is 19 ms. Wall clocks can be further apart than that.
+- **A first machine that comes late does not set the time**, since it may be coming back to a run that is under way. So when
+  all are late, those that finish their 300 ms of asking before any is running hear nobody, and use their wall clocks.
+  That is probably why 107 of 215 were unsure of the time in the storm that we launched late, though we suspected the load.
+  Of twelve hosts started 50 ms apart on one machine, none was unsure when they were in time, and the first two when they were late.
+  We changed the guide, which now copies the program before it chooses the start, and not the lab.
 - **The origin has a machine to itself, and syncs its own record.** If its notes went through the conductor,
   a loss of power could take the note of a generation that viewers went on to play, which would read as
   `wrong_bytes`.
