@@ -71,6 +71,8 @@ pub struct Notepad {
     pub messages: Vec<(LinkId, Vec<u8>)>,
     pub postcards: Vec<wire::Postcard>,
     pub closed: Vec<LinkId>,
+    /// Every link leads to a tab.
+    pub to_tabs: bool,
     sent: u64,
     dials: u16,
 }
@@ -96,7 +98,8 @@ impl Net for Notepad {
     }
 
     fn address(&self, link: LinkId) -> SocketAddr {
-        address(link.0)
+        let real = address(link.0);
+        if self.to_tabs { webrtc::tab_address(&[0; 16], real.ip()) } else { real }
     }
 
     fn send(&mut self, link: LinkId, message: &[u8], omitted: usize) {

@@ -96,3 +96,12 @@ fn messages_and_their_omitted_bytes_count_against_the_cap_and_drops_do_not_count
     assert_eq!(world.in_flight.len(), 10);
     assert_eq!(world.hosts[SUPPLIER].node.sent() - before, 12_800);
 }
+
+#[test]
+fn what_the_driver_adds_counts_as_sent_with_or_without_a_cap() {
+    for config in [config(2), capped(Rate::kbps(1_000), 2)] {
+        let node = &mut World::with_supplier(config).hosts[SUPPLIER].node;
+        node.charge(700);
+        assert_eq!(node.sent(), 700);
+    }
+}

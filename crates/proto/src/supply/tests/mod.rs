@@ -1,0 +1,8 @@
+//! A supplier, as its children see it.
+
+mod arrears;
+mod leases;
+mod pacing;
+mod pulls;
+mod pushes;
+mod shop;
