@@ -1,25 +1,16 @@
 //! The viewers that a node supplies, and the lanes that it has leased to them.
 
+use super::ledger::{EXTRA_OVERLOAD, GIVE_WAY_LOAD, Ledger};
 use crate::bucket::Bucket;
-use crate::cadence::Cadence;
 use crate::range::{LEAST_SHARE, Range};
 use crate::tuning::{
-    EVICTION_LOAD, MAX_LANES, NEWCOMER_LOAD, OVERLOAD, PULL_BURST, PULL_LANES, PULL_SHARE, STRONG,
-    TAB_NEWCOMER_LOAD, VIEWER_LOAD, WARY_PULL_SHARE, YIELD_LOAD,
+    MAX_LANES, OVERLOAD, PULL_BURST, PULL_LANES, PULL_SHARE, STRONG, VIEWER_LOAD, WARY_PULL_SHARE,
 };
 use crate::wire::{Report, Wants};
 use crate::{Instant, Lanes, LinkId};
 
 /// An address range's fair share is a child for every this many lanes of the uplink.
 const LANES_A_FAIR_CHILD: usize = 64;
-/// Extra children may lease up to this share of the uplink...
-const EXTRA_LOAD: f32 = NEWCOMER_LOAD - 0.08;
-/// ...and lose their lanes above this. Both leave room for newcomers.
-const EXTRA_OVERLOAD: f32 = NEWCOMER_LOAD - 0.04;
-/// Among tabs, current viewers may claim newcomers' lanes until they hold this share of the uplink.
-const CLAIM_LOAD: f32 = 0.88;
-/// Newcomers give way above this share.
-const GIVE_WAY_LOAD: f32 = 0.92;
 /// A relay's share of an uplink is that of this many strong viewers.
 const RELAY_WEIGHT: u32 = 6;
 
@@ -47,12 +38,14 @@ pub(super) struct Child {
     pub wants: Wants,
     pub wary: bool,
     pub newcomer: bool,
-    cornered: bool,
+    /// It can reach few other suppliers.
+    pub cornered: bool,
     pub strength: u16,
     /// When it will have been silent for too long to be pushed to.
     pub quiet_at: Instant,
+    /// When it was last sent anything.
     pub spoke: Instant,
-    /// It has lately pulled something overdue.
+    /// Until then it is taken to be in arrears, for having pulled something overdue.
     pub in_arrears_until: Instant,
     /// Messages sent to it.
     pub counter: u8,
@@ -63,7 +56,8 @@ pub(super) struct Child {
 }
 
 impl Child {
-    fn weight(&self, of_origin: bool) -> u32 {
+    /// What its share of the uplink is in proportion to.
+    pub fn weight(&self, of_origin: bool) -> u32 {
         (if of_origin { u32::from(self.strength) + 8 } else { u32::from(STRONG) })
             * if self.welcome == Welcome::Relay { RELAY_WEIGHT } else { 1 }
     }
@@ -77,84 +71,6 @@ impl Child {
     #[inline]
     pub fn awaits(&self, now: Instant, epoch: u8, seq: u32) -> bool {
         self.epoch == epoch && self.wants.contains(seq) && now < self.quiet_at
-    }
-}
-
-/// How much of an uplink is leased, and to how many.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Ledger {
-    /// The uplink, in lanes.
-    pub capacity: f32,
-    pub leased: u32,
-    pub children: u32,
-    /// The sum of their [`Child::weight`]s at the last upkeep.
-    weight: u32,
-    /// Some children can reach few other suppliers, so the rest must make way for them.
-    any_cornered: bool,
-    pub cadence: Cadence,
-    /// The uplink is the origin's.
-    pub of_origin: bool,
-    pub among_tabs: bool,
-    /// Among tabs, the lanes that newcomers held at the last upkeep. Current viewers may claim them.
-    claimable: u32,
-}
-
-impl Ledger {
-    /// Lanes left below `load`.
-    #[inline]
-    pub fn room(&self, load: f32) -> u32 {
-        ((self.capacity * load) as u32).saturating_sub(self.leased)
-    }
-
-    #[inline]
-    pub fn newcomer_load(&self) -> f32 {
-        if self.among_tabs { TAB_NEWCOMER_LOAD } else { NEWCOMER_LOAD }
-    }
-
-    pub fn load(&self) -> f32 {
-        self.leased as f32 / self.capacity.max(1.0)
-    }
-
-    #[inline]
-    fn must_yield(&self, child: &Child) -> bool {
-        self.any_cornered && !child.cornered
-    }
-
-    /// No child keeps more than its share, unless that is thin anyway. The origin favours the strong: in a
-    /// small swarm they must have all of a generation before they can carry the rest.
-    #[inline]
-    fn fair_share(&self, child: &Child) -> u8 {
-        let share = self.capacity * VIEWER_LOAD * child.weight(self.of_origin) as f32
-            / self.weight.max(1) as f32;
-        if child.is_greedy() || (self.must_yield(child) && self.load() > EVICTION_LOAD) {
-            1
-        } else {
-            (share as u8).clamp(self.cadence.thin, MAX_LANES)
-        }
-    }
-
-    /// The most lanes that `child` may hold.
-    #[inline]
-    pub fn limit(&self, child: &Child) -> u8 {
-        let room = self.room(match child.welcome {
-            Welcome::Fair if self.must_yield(child) => YIELD_LOAD,
-            Welcome::Fair if child.newcomer => self.newcomer_load(),
-            Welcome::Fair | Welcome::Relay => VIEWER_LOAD,
-            Welcome::Extra | Welcome::Excess => EXTRA_LOAD,
-        });
-        let claims = child.welcome == Welcome::Fair && !child.newcomer && !self.must_yield(child);
-        let room = if claims && self.claimable > 0 {
-            let ceiling = (self.capacity * CLAIM_LOAD) as u32 + self.claimable;
-            room.max(ceiling.saturating_sub(self.leased))
-        } else {
-            room
-        };
-        (u32::from(child.lanes.count()) + room).min(self.fair_share(child).into()) as u8
-    }
-
-    fn lease(&mut self, child: &mut Child, lanes: Lanes) {
-        self.leased = self.leased - u32::from(child.lanes.count()) + u32::from(lanes.count());
-        child.lanes = lanes;
     }
 }
 

@@ -1,9 +1,10 @@
 //! The sending half of a node, the same for the origin and for viewers.
 //!
 //! Children lease lanes, on which each generation is pushed as it comes in, and pull what they
-//! still lack once it is verified. Repairs go first, then pushes, then large pulls.
+//! still lack once it is verified. Repairs and rescues go first, then pushes, then large pulls.
 
 mod children;
+mod ledger;
 mod outflow;
 mod pacer;
 mod pulls;
@@ -14,7 +15,8 @@ mod waves;
 
 use swarmcast_codec::Digest;
 
-use self::children::{Child, Children, Ledger, Welcome};
+use self::children::{Child, Children, Welcome};
+use self::ledger::Ledger;
 use self::outflow::Outflow;
 pub(crate) use self::stock::{Mix, Stock};
 use self::train::Trains;
@@ -203,6 +205,7 @@ impl Supply {
             self.on_pass(now, link, shown, net);
         }
         let Ledger { cadence, among_tabs, .. } = self.children.ledger;
+        // Every link of a tab is a channel, and a tab is always among tabs.
         let by_channel = among_tabs || is_tab(net.address(link));
         let quiet_at =
             now + if by_channel { cadence.of_channel_reports() } else { cadence }.quiet();

@@ -8,7 +8,6 @@ use super::pacer::Pacer;
 use super::pulls::{Claim, Pulls};
 use super::stock::{self, Stock};
 use super::waves::{Due, Waves};
-
 use crate::window::Window;
 use crate::wire::{Message, Nat, Stamp, Status};
 use crate::{Epoch, Instant, LinkId, Net, Rate, Span};
@@ -35,7 +34,6 @@ impl Outflow {
             pacer: Pacer::new(now),
             wake: Instant::NEVER,
             status: Status::default(),
-
             forwarded: 0,
             recoded: 0,
             rng: ChaCha8Rng::from_seed(seed),

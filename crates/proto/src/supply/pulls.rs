@@ -71,10 +71,11 @@ impl Queue {
 }
 
 pub(super) struct Pulls {
-    /// Small pulls, which go ahead of pushes, and how many more of their packets may.
+    /// What goes ahead of pushes: small pulls, and overdue ones.
     repairs: Queue,
+    /// How many more packets of small pulls may join that queue...
     express: Bucket,
-    /// How many more packets of overdue pulls may, when that is spent.
+    /// ...and how many of overdue ones, when they are large or that is spent.
     rescues: Bucket,
     bulk: Queue,
     /// How many packets of large pulls may wait.
