@@ -1,7 +1,7 @@
 //! Who may join, judged by the whole swarm's load: the lanes that its viewers need, over the lanes
 //! that their uplinks and the origin's can carry.
 
-use super::pool::Census;
+use super::census::Census;
 use crate::Span;
 use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, UPKEEP};
 use crate::wire::{Caller, Nat, Verdict};

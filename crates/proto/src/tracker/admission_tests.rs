@@ -1,5 +1,5 @@
 use super::admission::Admission;
-use super::pool::Census;
+use super::census::Census;
 use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, UPKEEP};
 use crate::wire::{Caller, Nat, Verdict};
 

@@ -4,6 +4,7 @@
 //! through are served at the [`Desk`].
 
 mod admission;
+mod census;
 mod cookies;
 mod crush;
 mod desk;

@@ -3,7 +3,8 @@
 
 use std::net::SocketAddr;
 
-use super::pool::{Census, Pool};
+use super::census::Census;
+use super::pool::Pool;
 use crate::wire::{Advert, Caller};
 use crate::{Instant, Span};
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use rand::Rng;
 
-use super::pool::Census;
+use super::census::Census;
 use crate::Instant;
 use crate::tuning::LANES;
 use crate::wire::{Caller, Nat};

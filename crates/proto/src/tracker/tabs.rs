@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use super::pool::Census;
+use super::census::Census;
 use crate::Span;
 use crate::tuning::SUPPLIERS;
 use crate::webrtc::{LONGEST_HOLD, is_tab};
