@@ -1,5 +1,6 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
+mod config;
 mod cutter;
 mod press;
 mod reach;
@@ -11,6 +12,7 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::config::OriginConfig;
 use self::press::Press;
 use self::reach::Reach;
 use self::release::Release;
@@ -24,8 +26,8 @@ use crate::tuning::{BROAD_ORIGIN, STRONG, UPKEEP};
 use crate::window::Window;
 use crate::wire::{Postcard, Up};
 use crate::{
-    Audience, Epoch, Fidelity, Generation, GenerationId, Instant, Lanes, LinkId, Net, Rate, Role,
-    SigningKey, Span, TicketPolicy, Tracker, TrackerConfig,
+    Audience, Generation, GenerationId, Instant, Lanes, LinkId, Net, Role, Span, Tracker,
+    TrackerConfig,
 };
 
 /// The share of the cap that the origin paces itself to, just inside the link layer's hard gate.
@@ -44,27 +46,6 @@ const LANES_A_RANGE: usize = 64;
 const LONGEST_GAP: f64 = 0.45;
 /// How long after the end the origin goes on serving, at least.
 const LINGER: Span = Span::secs(1);
-
-/// What an origin is told. Its seed is a secret, so it cannot be printed.
-#[derive(Clone)]
-pub struct OriginConfig {
-    /// Signs the stream.
-    pub key: SigningKey,
-    /// The most IP bytes that it may send in any second.
-    pub cap: Rate,
-    /// How far behind the origin a generation may be played.
-    pub max_delay: Span,
-    /// The highest epoch in its log, if any.
-    pub last_epoch: Option<Epoch>,
-    /// Its wall clock, in Unix seconds. A wrong one costs time, never safety.
-    pub wall_clock: u64,
-    /// Who may watch.
-    pub tickets: TicketPolicy,
-    /// Fresh randomness. It must differ at every start.
-    pub seed: [u8; 32],
-    /// [`Fidelity::REAL`], outside simulators.
-    pub fidelity: Fidelity,
-}
 
 /// A snapshot of an origin.
 #[derive(Clone, Copy, Debug, Default)]

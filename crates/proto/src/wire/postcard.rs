@@ -2,36 +2,11 @@
 
 use std::net::SocketAddr;
 
-use super::bytes::{Message, Reader, bit};
-use super::fields::{Nat, read_contact, write_contact};
+use super::answer::Answer;
+use super::bytes::{Message, Reader};
+use super::caller::Caller;
 use super::pass::{Denial, Pass, Redemption, Shown};
-use super::sample::Sample;
-use crate::{Contact, Epoch, LinkKey, Signature, Span, StreamKey};
-
-/// What a viewer says of itself whenever it writes to a tracker.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Caller {
-    /// The tracker's proof that the viewer receives at its address.
-    pub cookie: u64,
-    /// The viewer's secret, which every reply must repeat.
-    pub token: u64,
-    /// Its NAT.
-    pub nat: Nat,
-    /// Its round trip to the origin, in units of 4 ms. Viewers alike in this tend to be near.
-    pub distance: u8,
-    /// Its uplink in lanes, if it has been measured.
-    pub strength: Option<u16>,
-    /// Seconds since it was admitted or, if it has not been, since it first asked.
-    pub age_s: u16,
-    /// It has been admitted.
-    pub admitted: bool,
-    /// The origin already supplies it.
-    pub fed_by_origin: bool,
-    /// It is falling behind the stream.
-    pub starving: bool,
-    /// For the dashboard. Only the origin is told anything.
-    pub sample: Sample,
-}
+use crate::{Epoch, LinkKey, Signature, Span, StreamKey};
 
 /// A viewer's offer of upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,43 +15,6 @@ pub struct Advert {
     pub key: LinkKey,
     /// Lanes that it can still lease.
     pub room: u16,
-}
-
-/// A tracker's decision.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// The advert is noted.
-    Noted,
-    /// Lease from these suppliers.
-    Admitted,
-    /// Wait about this many seconds, or an unknown time if 0. A supplier named is only to probe.
-    Queued(u8),
-    /// There is no room and none in sight.
-    Full,
-    /// Upload has run short: stop watching, and queue again.
-    Shed,
-}
-
-/// A tracker's reply.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Answer {
-    /// The viewer's token.
-    pub token: u64,
-    /// The decision.
-    pub verdict: Verdict,
-    /// When to advertise, or to ask, again.
-    pub again_in: Span,
-    /// The origin's key, if the viewer should dial it.
-    pub origin: Option<LinkKey>,
-    /// At most [`Answer::MAX_SUPPLIERS`] viewers with room.
-    pub suppliers: Vec<Contact>,
-    /// The first this many of them, below 16, are the broadcaster's relays.
-    pub relays: u8,
-}
-
-impl Answer {
-    /// The most suppliers in one answer.
-    pub const MAX_SUPPLIERS: usize = 16;
 }
 
 /// The origin's word that its clock read `time` after it had seen each of `nonces`.
@@ -249,73 +187,5 @@ impl Postcard {
             Self::Denied(token, why) => _ = to.u8(DENIED).uint::<8>(*token).u8(*why as u8),
             Self::Show(shown, inner) => inner.write_to(shown.write(to.u8(SHOW))),
         }
-    }
-}
-
-impl Caller {
-    fn read(from: &mut Reader) -> Option<Self> {
-        let flags = from.u8()?;
-        Some(Self {
-            nat: Nat::from_bits(flags)?,
-            admitted: bit(flags, 2),
-            fed_by_origin: bit(flags, 3),
-            starving: bit(flags, 4),
-            cookie: from.uint::<8>()?,
-            token: from.uint::<8>()?,
-            distance: from.u8()?,
-            strength: Some(from.u16()?).filter(|_| bit(flags, 5)),
-            age_s: from.u16()?,
-            sample: Sample::read(from)?,
-        })
-    }
-
-    fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
-        let flags = [self.admitted, self.fed_by_origin, self.starving, self.strength.is_some()];
-        to.u8(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)) << 2
-            | self.nat as u8)
-            .uint::<8>(self.cookie)
-            .uint::<8>(self.token)
-            .u8(self.distance)
-            .u16(self.strength.unwrap_or(0))
-            .u16(self.age_s);
-        self.sample.write(to)
-    }
-}
-
-impl Answer {
-    fn read(from: &mut Reader) -> Option<Self> {
-        let flags = from.u8()?;
-        Some(Self {
-            verdict: match flags & 7 {
-                0 => Verdict::Noted,
-                1 => Verdict::Admitted,
-                2 => Verdict::Queued(from.u8()?),
-                3 => Verdict::Full,
-                4 => Verdict::Shed,
-                _ => return None,
-            },
-            token: from.uint::<8>()?,
-            again_in: Span::millis(i64::from(from.u16()?)),
-            origin: if bit(flags, 3) { Some(LinkKey(from.array()?)) } else { None },
-            relays: flags >> 4,
-            suppliers: from.list(read_contact).filter(|all| all.len() <= Self::MAX_SUPPLIERS)?,
-        })
-    }
-
-    fn write(&self, to: &mut Message) {
-        let flags = u8::from(self.origin.is_some()) << 3 | self.relays << 4;
-        match self.verdict {
-            Verdict::Noted => to.u8(flags),
-            Verdict::Admitted => to.u8(flags | 1),
-            Verdict::Queued(seconds) => to.u8(flags | 2).u8(seconds),
-            Verdict::Full => to.u8(flags | 3),
-            Verdict::Shed => to.u8(flags | 4),
-        }
-        .uint::<8>(self.token)
-        .u16(self.again_in.as_millis().clamp(0, u16::MAX.into()) as u16);
-        if let Some(key) = self.origin {
-            to.bytes(&key.0);
-        }
-        self.suppliers.iter().for_each(|contact| write_contact(contact, to));
     }
 }

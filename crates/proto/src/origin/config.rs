@@ -1,0 +1,24 @@
+//! What an origin is told when it starts.
+
+use crate::{Epoch, Fidelity, Rate, SigningKey, Span, TicketPolicy};
+
+/// What an origin is told. Its seed is a secret, so it cannot be printed.
+#[derive(Clone)]
+pub struct OriginConfig {
+    /// Signs the stream.
+    pub key: SigningKey,
+    /// The most IP bytes that it may send in any second.
+    pub cap: Rate,
+    /// How far behind the origin a generation may be played.
+    pub max_delay: Span,
+    /// The highest epoch in its log, if any.
+    pub last_epoch: Option<Epoch>,
+    /// Its wall clock, in Unix seconds. A wrong one costs time, never safety.
+    pub wall_clock: u64,
+    /// Who may watch.
+    pub tickets: TicketPolicy,
+    /// Fresh randomness. It must differ at every start.
+    pub seed: [u8; 32],
+    /// [`Fidelity::REAL`], outside simulators.
+    pub fidelity: Fidelity,
+}
