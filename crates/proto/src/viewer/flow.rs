@@ -18,7 +18,6 @@ use super::screen::Screen;
 use super::suppliers::slots;
 use super::upload::Upload;
 use crate::ticket::proves_relay;
-
 use crate::wire::{Coded, Farewell, Postcard, Report, ShortSeq, Shown, SignedTime, Status, Up};
 use crate::{Fidelity, GenerationId, Instant, Lanes, Manifest, Net, Span, StreamKey};
 

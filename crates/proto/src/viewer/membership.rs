@@ -7,6 +7,8 @@ use rand::Rng;
 use super::diary::Diary;
 use super::event::{Refusal, State};
 use super::leases::Need;
+use super::line::Line;
+use super::whereabouts::Whereabouts;
 use crate::ticket::Wallet;
 use crate::tuning::{CRUSH_REST, CRUSH_TIME};
 use crate::wire::{Advert, Answer, Caller, Nat, Postcard, Sample, Verdict};
@@ -20,8 +22,6 @@ const URGENT_ASK_PAUSE: Span = Span::millis(350);
 const ASK_PAUSE: Span = Span::millis(1_500);
 /// By now an admitted viewer has found suppliers, if there are any.
 const SETTLING: Span = Span::secs(3);
-/// The least time between adverts, however much has changed.
-const ADVERT_PAUSE: Span = Span::millis(500);
 /// How long to wait for a tracker whose round trip is not known...
 const FIRST_REPLY_TIME: Span = Span::millis(300);
 /// ...and beyond the round trip for one whose is.
@@ -29,38 +29,12 @@ const REPLY_SLACK: Span = Span::millis(80);
 /// How long a viewer whose ticket was turned down waits to try again.
 const DENIED_PAUSE: Span = Span::secs(5);
 
-struct Line {
-    address: SocketAddr,
-    cookie: u64,
-    /// Our secret with this tracker alone, so that one cannot speak for another.
-    token: u64,
-    /// When to advertise there next, and when that was last done.
-    next_advert: Instant,
-    advertised: Instant,
-    interval: Span,
-    /// The room last advertised there.
-    room: u16,
-}
-
-impl Line {
-    fn post(&self, postcard: Postcard, wallet: Option<&Wallet>, net: &mut impl Net) {
-        let postcard = match wallet.and_then(|wallet| wallet.show_tracker(self.cookie)) {
-            Some(shown) => Postcard::Show(shown, Box::new(postcard)),
-            None => postcard,
-        };
-        net.post(self.address, &postcard.write());
-    }
-}
-
 pub(super) struct Membership {
     /// The separate trackers, then the origin's.
     lines: Vec<Line>,
     /// The line that is asked next.
     current: usize,
-    local: SocketAddr,
-    /// Our public address, as a tracker sees it.
-    public: Option<SocketAddr>,
-    nat: Nat,
+    pub whereabouts: Whereabouts,
     admitted: bool,
     shed: bool,
     /// When we were admitted or, if we have not been, when we first asked.
@@ -89,21 +63,11 @@ impl Membership {
         let first = rng.random_range(0..trackers.len().max(1) as u32) as usize;
         let chosen =
             trackers.iter().cycle().skip(first).take(trackers.len().min(SEPARATE_TRACKERS));
-        let line = |&address| Line {
-            address,
-            cookie: 0,
-            token: rng.random(),
-            next_advert: now,
-            advertised: Instant::LONG_AGO,
-            interval: Span::secs(2),
-            room: 0,
-        };
+        let line = |&address| Line::new(address, rng.random(), now);
         Self {
             lines: chosen.chain([&origin]).map(line).collect(),
             current: 0,
-            local,
-            public: None,
-            nat: Nat::Open,
+            whereabouts: Whereabouts::new(local),
             admitted: false,
             shed: false,
             since: now,
@@ -128,7 +92,7 @@ impl Membership {
     }
 
     pub fn nat(&self) -> Nat {
-        self.nat
+        self.whereabouts.nat()
     }
 
     /// The tracker that a postcard with `token` comes from, whatever its source says.
@@ -152,20 +116,13 @@ impl Membership {
     /// Fills in what only this type knows of the [`Caller`].
     pub fn introduce(&self, now: Instant, caller: Caller) -> Caller {
         let age_s = ((now - self.since).as_millis() / 1_000).min(u16::MAX.into()) as u16;
-        Caller { nat: self.nat, admitted: self.admitted, age_s, ..caller }
+        Caller { nat: self.nat(), admitted: self.admitted, age_s, ..caller }
     }
 
     /// Our uplink has been measured, which may move us up the queue.
     pub fn on_measured(&mut self, now: Instant) {
         if !self.admitted {
             self.ask_soon(now);
-        }
-    }
-
-    /// A supplier other than the origin saw us at `seen_as`.
-    pub fn on_seen(&mut self, seen_as: SocketAddr) {
-        if self.nat != Nat::Open {
-            self.nat = if self.public == Some(seen_as) { Nat::Cone } else { Nat::Symmetric };
         }
     }
 
@@ -177,33 +134,19 @@ impl Membership {
     /// Brings the next advert to the origin forward, since its answer may hold an invitation.
     pub fn call_origin_soon(&mut self) {
         if let Some(line) = self.lines.last_mut() {
-            line.next_advert = line.next_advert.min(line.advertised + ADVERT_PAUSE);
+            line.advertise_soon();
         }
     }
 
     pub fn on_cookie(&mut self, now: Instant, from: SocketAddr, cookie: u64, seen_as: SocketAddr) {
         let Some(index) = self.lines.iter().position(|line| line.address == from) else { return };
-        if std::mem::replace(&mut self.lines[index].cookie, cookie) == cookie {
+        if !self.lines[index].take_cookie(now, cookie) {
             return;
         }
-        (self.lines[index].next_advert, self.lines[index].advertised) = (now, Instant::LONG_AGO);
         if self.unanswered > 0 {
             (self.current, self.next_ask, self.unanswered) = (index, now, 0);
         }
-        if self.public.replace(seen_as).is_none() {
-            self.set_local(self.local);
-        }
-    }
-
-    /// Anyone can dial us if trackers see us at `local`. IPv6 homes have no NAT to give them away,
-    /// but they have firewalls, which need the same punching.
-    pub fn set_local(&mut self, local: SocketAddr) {
-        self.local = local;
-        if self.public.is_none_or(|public| public == local && local.is_ipv4()) {
-            self.nat = Nat::Open;
-        } else if self.nat == Nat::Open {
-            self.nat = Nat::Cone;
-        }
+        self.whereabouts.on_seen_by_tracker(seen_as);
     }
 
     /// We have a pass, and can now ask to be let in.
@@ -244,8 +187,7 @@ impl Membership {
             self.diary.wait_was_told(self.asked);
         }
         if let Verdict::Noted | Verdict::Shed = answer.verdict {
-            let line = self.lines.iter_mut().find(|line| line.address == from)?;
-            (line.interval, line.next_advert) = (again_in, line.advertised + again_in);
+            self.lines.iter_mut().find(|line| line.address == from)?.on_noted(again_in);
         } else {
             (self.unanswered, self.tracker_busy) = (0, answer.again_in > Span::ZERO);
             let is_crushed = answer.verdict == Verdict::Admitted && again_in >= CRUSH_REST;
@@ -329,13 +271,8 @@ impl Membership {
     pub fn advertise(&mut self, now: Instant, caller: Caller, room: u16, net: &mut impl Net) {
         let origin = self.lines.len() - 1;
         for (index, line) in self.lines.iter_mut().enumerate() {
-            let outdated = room.abs_diff(line.room) > (caller.strength.unwrap_or(0) / 3).max(3)
-                && room > line.room;
-            let pause = if line.room == 0 { ADVERT_PAUSE / 5 } else { ADVERT_PAUSE };
-            if now >= line.next_advert || (outdated && now - line.advertised >= pause) {
-                // The answer puts the next one off; without one, this is tried again soon.
-                (line.advertised, line.next_advert, line.room) =
-                    (now, now + (line.interval / 4).max(ADVERT_PAUSE), room);
+            if line.is_advert_due(now, room, caller.strength.unwrap_or(0)) {
+                line.on_advertised(now, room);
                 let sample =
                     if index == origin { self.diary.take_playback() } else { Sample::default() };
                 let caller = Caller { cookie: line.cookie, token: line.token, sample, ..caller };

@@ -1,7 +1,7 @@
 //! The viewer: joins, receives, verifies, plays and forwards.
 //!
 //! The [`Mesh`] finds suppliers and keeps them, and the stream passes from them through the [`Flow`]
-//! to the player and to children. This file hands each what is meant for it, and leads a join.
+//! to the player and to children. This file leads a join, and `dispatch.rs` hands each what is meant for it.
 
 mod assembly;
 mod audit;
@@ -12,12 +12,14 @@ mod clock;
 mod config;
 mod delay;
 mod diary;
+mod dispatch;
 mod errand;
 mod event;
 mod flow;
 mod gleaning;
 mod inquiries;
 mod leases;
+mod line;
 mod membership;
 mod mesh;
 mod meter;
@@ -35,6 +37,7 @@ mod thrift;
 mod uplink;
 mod upload;
 mod wariness;
+mod whereabouts;
 
 use std::net::SocketAddr;
 
@@ -48,10 +51,8 @@ use self::membership::Membership;
 use self::mesh::Mesh;
 use crate::ticket::Wallet;
 use crate::tuning::UPKEEP;
-use crate::wire::{
-    Answer, Caller, Denial, Down, DownBody, Nat, Pass, Postcard, Timing, Up, Verdict,
-};
-use crate::{Instant, LinkId, Net, Rate, Role};
+use crate::wire::{Answer, Caller, Denial, DownBody, Nat, Pass, Timing, Verdict};
+use crate::{Instant, LinkId, Net, Rate};
 
 /// One member of the audience.
 pub struct Viewer {
@@ -79,14 +80,14 @@ impl Viewer {
         }
     }
 
-    /// The next thing that happened. Drain it after every [`Role`] call.
+    /// The next thing that happened. Drain it after every [`Role`](crate::Role) call.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.flow.events.pop_front().inspect(|event| self.mesh.membership.diary.note(event))
     }
 
     /// Replaces [`ViewerConfig::local`]. While a router forwards a port to us, that is our address.
     pub fn set_local(&mut self, local: SocketAddr) {
-        self.mesh.membership.set_local(local);
+        self.mesh.membership.whereabouts.set_local(local);
     }
 
     /// Replaces [`ViewerConfig::origin`], for an origin that has moved.
@@ -179,54 +180,12 @@ impl Viewer {
         }
     }
 
-    #[inline]
-    fn on_down(&mut self, now: Instant, slot: usize, down: Down, net: &mut impl Net) {
-        let same_epoch = self.flow.on_status(now, slot, &down.status, &mut self.mesh);
-        let (flow, mesh) = (&mut self.flow, &mut self.mesh);
-        match down.body {
-            DownBody::Bare => {}
-            DownBody::Relay(shown) => flow.on_relay_proof(slot, &shown, mesh, net),
-            DownBody::Coded(coded) => flow.on_coded(now, slot, &coded, same_epoch, mesh, net),
-            DownBody::Digest(seq, digest) => flow.on_digest(now, slot, seq, &digest, mesh, net),
-            DownBody::Manifests(manifests) => flow.on_manifests(now, slot, manifests, mesh, net),
-            DownBody::Declined(ticket) => {
-                flow.receiver.on_declined(now, slot, ticket, &mut mesh.suppliers)
-            }
-            DownBody::Measured(timing) => self.on_measured(now, slot, timing, net),
-            DownBody::Referrals(contacts) => mesh.on_referrals(now, slot, &contacts, net),
-            DownBody::Bye(_) => mesh.release(now, slot, net),
-        }
-    }
-
     fn on_measured(&mut self, now: Instant, slot: usize, timing: Timing, net: &mut impl Net) {
         let Some(link) = self.mesh.suppliers.get(slot).map(|it| it.link) else { return };
         if self.flow.upload.on_measured(now, link, timing, self.flow.receiver.window.bitrate(), net)
         {
             self.mesh.membership.on_measured(now);
             self.canvass(now, net);
-        }
-    }
-
-    fn on_up(&mut self, now: Instant, link: LinkId, up: &Up, net: &mut impl Net) {
-        let supply = &mut self.flow.upload.supply;
-        if !supply.on_message(now, link, up, &self.flow.receiver, net) {
-            return;
-        }
-        match *up {
-            Up::Report(ref report) if supply.believes(link) => {
-                self.flow.upload.on_feedback(now, link, report.feedback)
-            }
-            Up::Notice(notice) => self.mesh.board.pin(now, link, notice, net),
-            Up::Refer(nat, count) if supply.grant_favour(link) => {
-                let Mesh { board, suppliers, .. } = &mut self.mesh;
-                let contacts =
-                    board.refer(now, (link, nat, count), suppliers, &mut self.flow.rng, net);
-                supply.say(now, link, DownBody::Referrals(contacts), net);
-            }
-            Up::Introduce(viewer) if self.mesh.may_contact(viewer) && supply.grant_favour(link) => {
-                net.punch(viewer)
-            }
-            _ => {}
         }
     }
 
@@ -278,113 +237,6 @@ impl Viewer {
         self.flow.upkeep(now, &self.mesh, net);
         self.canvass(now, net);
         self.flow.show(now, &self.mesh);
-    }
-
-    /// Comes first in every call. After a long freeze, whatever is waiting in the socket is stale.
-    #[inline]
-    fn wake(&mut self, now: Instant, net: &mut impl Net) {
-        self.flow.upload.note(now, net);
-        if self.mesh.is_lost(now) {
-            self.withdraw(now, net);
-            self.mesh.membership.ask_soon(now);
-        }
-    }
-
-    /// Comes last in every call.
-    #[inline]
-    fn flush(&mut self, now: Instant, net: &mut impl Net) {
-        self.flow.flush(now, &mut self.mesh, net);
-    }
-}
-
-impl Role for Viewer {
-    fn would_answer(&self, _: SocketAddr) -> bool {
-        self.mesh.membership.is_admitted() && self.flow.upload.has_place_for_a_child()
-    }
-
-    fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        self.flow.upload.supply.add(now, link, net);
-    }
-
-    fn on_dialled(&mut self, now: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net) {
-        self.wake(now, net);
-        let Some(slot) = self.mesh.suppliers.slot_of(link) else { return self.flush(now, net) };
-        self.mesh.on_dialled(now, slot, seen_as, net);
-        // The lease goes out first, ahead of any probe train.
-        self.flush(now, net);
-        self.mesh.inquire(now, &mut self.flow.rng, net);
-        if self.mesh.suppliers.get(slot).is_some() {
-            self.flow.upload.confirm(now, link, net);
-            if self.mesh.suppliers.select(|it| it.linked).count_ones() <= 2 {
-                self.settle_in(now, link, net);
-            }
-        }
-    }
-
-    fn on_closed(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        self.wake(now, net);
-        match self.mesh.suppliers.slot_of(link) {
-            Some(slot) => _ = self.mesh.suppliers.remove(slot, now),
-            None => self.flow.upload.supply.remove(link),
-        }
-        self.flush(now, net);
-    }
-
-    fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
-        self.wake(now, net);
-        match self.mesh.suppliers.slot_of(link) {
-            Some(slot) => {
-                Down::parse(message).into_iter().for_each(|down| self.on_down(now, slot, down, net))
-            }
-            None => Up::parse(message).into_iter().for_each(|up| self.on_up(now, link, &up, net)),
-        }
-        self.flush(now, net);
-    }
-
-    fn on_postcard(&mut self, now: Instant, _: SocketAddr, postcard: &[u8], net: &mut impl Net) {
-        self.wake(now, net);
-        let membership = &mut self.mesh.membership;
-        match Postcard::parse(postcard) {
-            Some(Postcard::Time(time)) => self.flow.on_time(now, &time, &self.mesh),
-            Some(Postcard::Cookie { token, cookie, seen_as }) => {
-                if let Some(from) = membership.sender(token) {
-                    membership.on_cookie(now, from, cookie, seen_as);
-                    self.canvass(now, net);
-                }
-            }
-            Some(Postcard::Answer(answer)) => {
-                if let Some(from) = membership.sender(answer.token) {
-                    self.on_answer(now, from, &answer, net);
-                }
-            }
-            Some(Postcard::Pass(token, pass)) if membership.sender(token).is_some() => {
-                self.on_pass(now, *pass, net);
-            }
-            Some(Postcard::Denied(token, why)) => {
-                if let Some(from) = membership.sender(token) {
-                    self.on_denied(now, from, why, net);
-                }
-            }
-            Some(Postcard::Introduce { token, viewers }) if membership.sender(token).is_some() => {
-                self.mesh.expect(&viewers, net)
-            }
-            _ => {}
-        }
-        self.flush(now, net);
-    }
-
-    fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
-        self.wake(now, net);
-        if now >= self.next_upkeep {
-            self.upkeep(now, net);
-        } else if now >= self.flow.screen.next_timer() {
-            self.flow.show(now, &self.mesh);
-        }
-        self.flush(now, net);
-    }
-
-    fn next_timer(&self) -> Instant {
-        self.flow.next_timer().min(self.next_upkeep)
     }
 }
 

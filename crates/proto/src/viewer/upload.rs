@@ -200,7 +200,6 @@ impl Upload {
         let is_slim = self.calls_for_thrift() && self.prober.is_done();
         let capacity =
             if is_slim { Rate::ZERO } else { self.uplink.estimate().less(kept).min(self.limit) };
-
         let capacity = if self.among_tabs {
             overheads::leasable(capacity, self.bitrate, self.in_tab)
         } else {
