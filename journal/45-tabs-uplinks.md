@@ -35,7 +35,8 @@ The first 70 s, as the mean of three seeds. Each row adds to the last:
 | [Overdue pulls first](19-arrears.md) (four seeds) | 0.950 | 0.9987 | 4.2 | 1.48 |
 
 Without the last row, one full run of three still shed viewers and had 0.983. With it none of four did, and the worst had 0.996.
-Fewer suppliers gained nothing, and halving the weak tab's reserve gained nothing that lasted.
+Fewer suppliers gained nothing. The last row, and the column "after" above, also had the weak tab's reserve halved. Over full
+runs that was no better (0.9957 against 0.9968), so it is not shipped.
 
 ## Jitter flatters a tab's probe
 
