@@ -65,3 +65,4 @@ household queue, and fails when links slow down.
   1.47 on a 500 kbit/s stream. But `served` stayed or fell, by up to 0.02: an overrun link is at least full. It was dropped.
 - **An uplink too slim to be timed was probed for ever.** Every viewer now stops after three untimed trains, as tabs already did.
   With 30 of 130 viewers at 50 to 90 kbit/s, the queue's p99 fell from about 550 ms to 110, and wire cost from 1.27 to 1.24.
+  At first this left a fast uplink whose trains were merely lost at 153 kbit/s for good. Giving up now counts as a vague probe.

@@ -40,6 +40,7 @@ impl Cadence {
     }
 
     /// The pace of a child's routine reports on a data channel, where each costs twice as much.
+    /// Those to the origin keep the usual pace, since it must know at once when it has lost its children.
     #[inline]
     pub fn of_channel_reports(self) -> Self {
         Self { keepalive: self.keepalive * 2, ..self }

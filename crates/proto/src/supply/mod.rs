@@ -204,9 +204,9 @@ impl Supply {
         if let Up::Report(Report { pass: Some(shown), .. }) = up {
             self.on_pass(now, link, shown, net);
         }
-        let Ledger { cadence, among_tabs, .. } = self.children.ledger;
+        let Ledger { cadence, among_tabs, of_origin, .. } = self.children.ledger;
         // Every link of a tab is a channel, and a tab is always among tabs.
-        let by_channel = among_tabs || is_tab(net.address(link));
+        let by_channel = !of_origin && (among_tabs || is_tab(net.address(link)));
         let quiet_at =
             now + if by_channel { cadence.of_channel_reports() } else { cadence }.quiet();
         let Some(child) = self.children.get_mut(link) else { return false };

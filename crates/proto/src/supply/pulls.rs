@@ -151,7 +151,7 @@ impl Pulls {
     /// a hog never pays off.
     pub fn accept(&mut self, now: Instant, child: &mut Child, claim: Claim) -> bool {
         let (Claim { pull, seq, is_overdue }, allowance) = (claim, &mut child.allowance);
-        let is_overdue = is_overdue && !child.wary;
+        let is_overdue = is_overdue && !child.wary && !child.newcomer;
         if is_overdue {
             child.in_arrears_until = now + ARREARS_MEMORY;
         }

@@ -83,7 +83,8 @@ impl Prober {
     pub fn give_up(&mut self) -> Option<Rate> {
         (self.untimed >= MOST_UNTIMED).then(|| {
             self.skip();
-            (self.untimed, self.retries) = (0, 0);
+            // The trains may only have been lost.
+            (self.untimed, self.retries, self.was_vague) = (0, 0, true);
             Rate::of(PACKET, *self.tab_gap.get_or_insert(MOST_GAP))
         })
     }

@@ -63,6 +63,11 @@ fn nobody_is_rescued_by_a_wary_supplier_and_a_wary_child_by_none() {
 }
 
 #[test]
+fn a_newcomer_is_not_rescued_at_the_cost_of_those_who_are_watching() {
+    assert!(!is_rescued(100, |shop| shop.report(0, |report| report.newcomer = true)));
+}
+
+#[test]
 fn only_an_ample_origin_rescues() {
     let of_origin = |shop: &mut Shop| shop.supply.children.ledger.of_origin = true;
     assert_eq!([100, 1_000].map(|lanes| is_rescued(lanes, of_origin)), [false, true]);

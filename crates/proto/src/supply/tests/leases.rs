@@ -67,5 +67,8 @@ fn a_child_on_a_channel_reports_half_as_often_and_may_lose_as_many_reports_as_an
     let tab = |shop: &mut Shop| shop.net.to_tabs = true;
     let of_a_tab = |shop: &mut Shop| shop.supply.set_among_tabs(true);
     assert_eq!([lanes_kept(pause * 2, tab), lanes_kept(pause * 2, of_a_tab)], [4, 4]);
+    let tab_at_origin =
+        |shop: &mut Shop| (shop.net.to_tabs, shop.supply.children.ledger.of_origin) = (true, true);
+    assert_eq!(lanes_kept(pause * 2, tab_at_origin), 0);
     assert_eq!([lanes_kept(pause * 2, |_| {}), lanes_kept(pause * 4, tab)], [0, 0]);
 }

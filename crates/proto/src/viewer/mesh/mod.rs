@@ -230,7 +230,7 @@ impl Mesh {
         self.suppliers.due |= self.suppliers.select(|it| {
             // A lease that has not been confirmed in a round trip was probably lost on the way.
             let confirmed = it.status.is_some_and(|status| status.granted == it.lanes.count());
-            let patience = if confirmed && it.by_channel {
+            let patience = if confirmed && it.by_channel && !it.is_origin {
                 cadence.of_channel_reports().keepalive
             } else if confirmed || (is_thrifty && it.status.is_some()) {
                 cadence.keepalive

@@ -262,6 +262,15 @@ fn an_uplink_too_slim_to_be_timed_is_not_probed_for_ever() {
 }
 
 #[test]
+fn an_uplink_whose_first_trains_were_all_lost_is_probed_again() {
+    let mut home = Home::probed(20_000, 1.0);
+    home.run(1);
+    home.loss = 0.0;
+    home.run(15);
+    home.assert_knows_its_uplink(1);
+}
+
+#[test]
 fn one_childs_poor_downlink_does_not_lower_the_estimate() {
     let mut home = Home::busy(10_000, 0.05);
     home.downlink.rate = Rate::kbps(100);
