@@ -42,8 +42,11 @@ const LEAST_KEPT_SHARE: f64 = 0.35;
 const MOST_KEPT_SHARE: f64 = 0.85;
 /// One address range may have a seat for every this many lanes: about one seat in seven.
 const LANES_A_RANGE: usize = 64;
-/// A gap longer than this share of the greatest delay could not be made up in time.
+/// A gap or a backlog longer than this share of the greatest delay could not be made up in time.
 const LONGEST_GAP: f64 = 0.45;
+
+/// What went out this soon before a standstill was still being sent or repaired.
+const IN_FLIGHT: Span = Span::millis(600);
 /// How long after the end the origin goes on serving, at least.
 const LINGER: Span = Span::secs(1);
 
@@ -176,9 +179,7 @@ impl Origin {
 
     /// Pushes the last `gap` of the stream again, to the children that still want it.
     fn push_again(&mut self, now: Instant, gap: Span) {
-        if gap > self.config.max_delay.scaled(LONGEST_GAP)
-            || self.window.epoch() != self.press.next.epoch
-        {
+        if self.window.epoch() != self.press.next.epoch {
             return;
         }
         let recent = self.window.seqs().rev().filter_map(|seq| self.window.generation(seq));
@@ -205,7 +206,9 @@ impl Origin {
         self.supply.set_uplink(capacity, pace, self.window.bitrate());
         self.supply.upkeep(now, net);
         let unnoticed = Cadence::of(self.window.bitrate()).quiet() + UPKEEP * 3;
-        if let Some(gap) = self.reach.upkeep(now, self.supply.leased(), unnoticed) {
+        if let Some(gap) = self.reach.upkeep(now, self.supply.leased(), unnoticed)
+            && gap <= self.config.max_delay.scaled(LONGEST_GAP)
+        {
             self.push_again(now, gap);
         }
         // Seats come and go with the tracker's traffic; a little slack saves evictions.
@@ -295,6 +298,10 @@ impl Role for Origin {
             self.upkeep(now, net);
         }
         self.release.note_children(now, self.supply.leased() > 0);
+        let longest = self.config.max_delay.scaled(LONGEST_GAP);
+        if let Some(came) = self.release.notice_backlog(now, longest) {
+            self.push_again(now, now - came + IN_FLIGHT);
+        }
         while let Some(generation) = self.release.pop(now) {
             self.publish(now, generation, net);
         }

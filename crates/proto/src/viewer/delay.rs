@@ -50,6 +50,12 @@ impl Delay {
         (self.current, self.adjusted) = (self.target(), now);
     }
 
+    /// The stream's dates have leapt ahead. Those before the leap may have been far too early, so
+    /// the delay that they called for need not be sat out again.
+    pub fn on_leap(&mut self, age: Span) {
+        self.current = self.current.min(age);
+    }
+
     /// A generation that we followed from its birth has been verified at this age.
     pub fn on_verified(&mut self, now: Instant, age: Span) {
         if now - self.period_began > MEMORY {

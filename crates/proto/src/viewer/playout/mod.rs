@@ -12,6 +12,8 @@ use crate::{Generation, GenerationId, Instant, Manifest, Span};
 
 /// A missing generation is skipped this long before its deadline, to let the next one meet its own.
 const SKIP_LEAD: Span = Span::millis(60);
+/// One generation is dated this long after the last only if the origin or its input stood still.
+const LEAP: Span = Span::millis(1_500);
 /// A tab hands generations over this much early, which is what its player starts with in hand.
 const TAB_LEAD: Span = Span::millis(500);
 
@@ -174,6 +176,11 @@ impl Playout {
             };
             let mut next = head + 1;
             if let Some(generation) = timeline.window.generation(head) {
+                let (manifest, before) =
+                    (generation.manifest(), timeline.window.manifest(head.wrapping_sub(1)));
+                if before.is_some_and(|before| manifest.time - before.time > LEAP) {
+                    self.delay.on_leap(now - timeline.born(manifest));
+                }
                 if !self.offer(
                     now,
                     generation.clone(),

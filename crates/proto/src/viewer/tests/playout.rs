@@ -4,7 +4,9 @@ use std::ops::Range;
 use crate::fixtures::*;
 use crate::viewer::playout::{Playout, Timeline};
 use crate::window::Window;
-use crate::{Epoch, Event, GenerationId, Instant, SkipReason, Span, State};
+use crate::{
+    Epoch, Event, Fidelity, Generation, GenerationId, Instant, Manifest, SkipReason, Span, State,
+};
 
 /// How long after its birth a generation is verified, unless a test says otherwise.
 const LAG: Span = Span::millis(500);
@@ -196,6 +198,23 @@ fn what_grew_too_old_during_a_freeze_is_skipped_although_it_is_here() {
     assert_eq!(cinema.plays().count(), played);
     cinema.run_well(5);
     assert!(!cinema.skips().is_empty());
+}
+
+#[test]
+fn the_delay_that_an_origins_backlog_called_for_is_not_sat_out_again_after_it() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(4);
+    let (stopped, seq) = (cinema.now - cinema.began, cinema.signed);
+    cinema.now += Span::secs(6);
+    for (seq, time) in [(seq, stopped), (seq + 1, stopped + Span::secs(3))] {
+        let manifest = Manifest { time, ..generation(EPOCH, seq, 10).manifest().clone() };
+        verify(&mut cinema.window, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
+    }
+    cinema.show();
+    assert_eq!(
+        cinema.plays().last(),
+        Some((cinema.now, GenerationId { epoch: EPOCH, seq: seq + 1 }))
+    );
 }
 
 #[test]
