@@ -49,5 +49,29 @@ Now the first manifest goes as soon as there is a child, the keyframe 400 ms lat
 at the same gentle pace. With 150 viewers, two kinds of outage, three moments of return and 24 seeds, runs
 with `on_time` under 0.99 fell from 12 of 144 to none.
 
+## An origin that stood still
+
+The outside audit pauses the origin for 3 s, and allows viewers 5 s to resume. They had always taken 4.3, and then one took 7.4.
+On waking, the origin signed the 22 generations that had piled up and sent them at once, to the one child that had not given up on
+it. The others decoded a fifth. All 22 bear the date of the pause's start, so they expired together after 4.3 s, and the scraps
+that were played then had counted as resuming. Those plays also set the delay to its ceiling, so the picture stood still for 3 s more.
+
+The simulator had hidden this, since its source drops what the origin does not read. With one that keeps it, and 47 viewers for 50 s
+(the mean of four seeds):
+
+| | Paused for 2 s: `stalled` | For 3 s: `served`, `stalled` |
+|---|---|---|
+| Before | 0.137 | 0.934, 0.181 |
+| A viewer drops its delay when the dates leap | 0.095 | 0.934, 0.124 |
+| And the backlog waits 1 s, then drains at 1.2 times the rate | 0.057 | 0.977, 0.101 |
+| **The same, waiting 0.6 s** | 0.048 | 0.989, 0.081 |
+| Waiting 0.3 s | 0.042 | 0.995, 0.074 |
+
+We kept 0.6 s, since real children may be slower to return. The last 0.6 s before the pause is pushed again too. That cost 0.01 here,
+but in the audit those generations had been held up for 3 s. A backlog of over 3.6 s cannot be saved, and is left as it was.
+
+**A slip.** The first version took every generation of a healthy stream for a backlog, and even so improved these figures.
+It showed only because a pause too long to trigger it got worse. A test now holds that a steady stream never waits.
+
 **Left.** The gap is still noticed only after 0.9 s, so such a crash stalls the picture for a second or two,
 and the delay then stays high for half a minute.

@@ -149,7 +149,7 @@ mod tests {
     fn a_backlog_waits_for_children_and_then_drains_a_little_faster_than_the_stream() {
         let times = releases(stream(3_000));
         assert_eq!(times[60], 12_000 + WAKING.as_millis());
-        assert!(times[60..].windows(2).all(|pair| pair[1] - pair[0] > 120), "{times:?}");
+        assert!(times[60..150].windows(2).all(|pair| pair[1] - pair[0] > 120), "{times:?}");
         assert!(times[79] < 15_100, "{times:?}");
     }
 

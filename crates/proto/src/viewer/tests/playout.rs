@@ -205,7 +205,11 @@ fn the_delay_that_an_origins_backlog_called_for_is_not_sat_out_again_after_it() 
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(4);
     let (stopped, seq) = (cinema.now - cinema.began, cinema.signed);
-    cinema.now += Span::secs(6);
+    (20..seq).for_each(|seq| verify(&mut cinema.window, generation(EPOCH, seq, 10)));
+    for _ in 0..60 {
+        cinema.now += PERIOD;
+        cinema.show();
+    }
     for (seq, time) in [(seq, stopped), (seq + 1, stopped + Span::secs(3))] {
         let manifest = Manifest { time, ..generation(EPOCH, seq, 10).manifest().clone() };
         verify(&mut cinema.window, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
