@@ -18,6 +18,9 @@ const MAKE_UP: f64 = 0.2;
 const STANDSTILL: Span = Span::millis(1_200);
 /// ...and children that gave up on us meanwhile begin to return in about this long.
 const WAKING: Span = Span::millis(600);
+/// A backlog goes this many times as fast as the stream. New input waits behind it, and would be lost
+/// if we failed again meanwhile.
+const DRAIN: f64 = 2.0;
 
 pub(super) struct Release {
     /// Each with when its first byte came.
@@ -91,7 +94,7 @@ impl Release {
         let Some(&(came, ref generation)) = self.waiting.front() else { return Instant::NEVER };
         let (since, held) = self.held;
         let paced = came + (held - (came - since).scaled(MAKE_UP)).min(held);
-        let paced = self.draining.map_or(paced, |next| paced.max(next));
+        let paced = self.draining.map_or(paced, |next| came.max(next));
         let is_keyframe = generation.manifest().keyframe;
         if is_keyframe { paced.max(self.gathered.min(came + LONGEST_HOLD)) } else { paced }
     }
@@ -106,8 +109,11 @@ impl Release {
         let is_drained = self.waiting.is_empty() && now - came < STANDSTILL;
         let Manifest { bitrate, len, .. } = *generation.manifest();
         // So soon after a standstill, the stream's rate may seem far too low.
-        let next = due + bitrate.scaled(1.0 + MAKE_UP).time_for(len.into()).min(STANDSTILL / 4);
-        self.draining = self.draining.and((!is_drained).then_some(next));
+        let next = due + bitrate.scaled(DRAIN).time_for(len.into()).min(STANDSTILL / 4);
+        if self.draining.is_some() {
+            self.draining = (!is_drained).then_some(next);
+            self.held = (came, Span::ZERO);
+        }
         Some(generation)
     }
 }
@@ -146,11 +152,12 @@ mod tests {
     }
 
     #[test]
-    fn a_backlog_waits_for_children_and_then_drains_a_little_faster_than_the_stream() {
+    fn a_backlog_waits_for_children_and_then_drains_steadily_in_a_few_seconds() {
         let times = releases(stream(3_000));
         assert_eq!(times[60], 12_000 + WAKING.as_millis());
-        assert!(times[60..150].windows(2).all(|pair| pair[1] - pair[0] > 120), "{times:?}");
-        assert!(times[79] < 15_100, "{times:?}");
+        assert!(times[60..100].windows(2).all(|pair| pair[1] - pair[0] > 70), "{times:?}");
+        let waits = times.iter().zip(stream(3_000)).map(|(went, (durable, _))| went - durable);
+        assert!(waits.skip(110).all(|wait| wait == 0), "{times:?}");
     }
 
     #[test]
