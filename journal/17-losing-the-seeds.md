@@ -64,11 +64,15 @@ The simulator had hidden this, since its source drops what the origin does not r
 | Before | 0.137 | 0.934, 0.181 |
 | A viewer drops its delay when the dates leap | 0.095 | 0.934, 0.124 |
 | And the backlog waits 1 s, then drains at 1.2 times the rate | 0.057 | 0.977, 0.101 |
-| **The same, waiting 0.6 s** | 0.048 | 0.989, 0.081 |
+| The same, waiting 0.6 s | 0.048 | 0.989, 0.081 |
 | Waiting 0.3 s | 0.042 | 0.995, 0.074 |
 
 We kept 0.6 s, since real children may be slower to return. The last 0.6 s before the pause is pushed again too. That cost 0.01 here,
 but in the audit those generations had been held up for 3 s. A backlog of over 3.6 s cannot be saved, and is left as it was.
+
+**Too gentle.** The audit then failed another way (`d569750`). New input waited behind the backlog for some 20 s, and when the origin was cut
+off 10 s later it took ten unsent generations with it. We had reused the pace that suits a gap, without asking how long it takes. Draining at 1.5, 1.8 and
+2.5 times the rate all served 0.994 to 0.999 in three seeds, so **it is now twice the rate**, and the queue is empty in about 5 s.
 
 **A slip.** The first version took every generation of a healthy stream for a backlog, and even so improved these figures.
 It showed only because a pause too long to trigger it got worse. A test now holds that a steady stream never waits.
