@@ -73,6 +73,8 @@ but in the audit those generations had been held up for 3 s. A backlog of over 3
 **Too gentle.** The audit then failed another way (`d569750`). New input waited behind the backlog for some 20 s, and when the origin was cut
 off 10 s later it took ten unsent generations with it. We had reused the pace that suits a gap, without asking how long it takes. Draining at 1.5, 1.8 and
 2.5 times the rate all served 0.994 to 0.999 in three seeds, so **it is now twice the rate**, and the queue is empty in about 5 s.
+The audit then passed twice, but its viewers played 45% of the backlog in one run and 99.7% in the other, so real children return less neatly than simulated ones.
+Dropping a backlog and telling viewers so might be sturdier than saving it. We have not built that.
 
 **A slip.** The first version took every generation of a healthy stream for a backlog, and even so improved these figures.
 It showed only because a pause too long to trigger it got worse. A test now holds that a steady stream never waits.
