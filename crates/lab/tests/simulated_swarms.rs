@@ -20,6 +20,16 @@ fn simulate(scenario: &str, options: sim::Options) -> Report {
     Report { run: Run::default(), ..report.unwrap() }
 }
 
+#[track_caller]
+fn assert_reaches(scenario: &str, least: [(&str, f64); 2]) {
+    let report = simulate(scenario, Default::default());
+    assert_eq!(report.violations.total(), 0);
+    for (key, least) in least {
+        let figure = report.figure(key).flatten().unwrap();
+        assert!(figure >= least, "{key} is {figure}");
+    }
+}
+
 #[test]
 fn swarms_keep_every_promise_under_random_faults_and_recover_afterwards() {
     let seeds = soak::Options { first: 0, count: 12, threads: NonZeroUsize::new(4) };
@@ -57,11 +67,7 @@ fn browsers_stay_on_time_through_a_rush_with_polluters_among_them() {
         ]
         faults = [{ kind = 'cut', during_s = [10, 40], rate_per_min = 0.3, back_after_s = [5, 10] }]
     ";
-    let report = simulate(scenario, Default::default());
-    let figure = |key| report.figure(key).flatten().unwrap();
-    assert_eq!(report.violations.total(), 0);
-    assert!(figure("on_time") >= 0.99, "{}", figure("on_time"));
-    assert!(figure("served") >= 0.75, "{}", figure("served"));
+    assert_reaches(scenario, [("on_time", 0.99), ("served", 0.75)]);
 }
 
 #[test]
@@ -77,10 +83,7 @@ fn browsers_on_very_slim_uplinks_do_not_choke_on_their_own_requests() {
           { name = 'slim', transport = 'webrtc', count = 30, join_s = [8, 12], upload_kbps = [100, 130], cross_traffic = 0.5 },
         ]
     ";
-    let report = simulate(scenario, Default::default());
-    let figure = |key| report.figure(key).flatten().unwrap();
-    assert!(figure("on_time") >= 0.999, "{}", figure("on_time"));
-    assert!(figure("served") >= 0.9, "{}", figure("served"));
+    assert_reaches(scenario, [("on_time", 0.999), ("served", 0.9)]);
 }
 
 #[test]
@@ -96,11 +99,7 @@ fn an_origin_too_small_to_name_every_supplier_still_lets_a_crowd_in() {
           { name = 'crowd', nat = 'cone', count = 600, join_s = [8, 14], upload_kbps = [300, 3000] },
         ]
     ";
-    let report = simulate(scenario, Default::default());
-    let figure = |key| report.figure(key).flatten().unwrap();
-    assert_eq!(report.violations.total(), 0);
-    assert!(figure("on_time") >= 0.99, "{}", figure("on_time"));
-    assert!(figure("served") >= 0.9, "{}", figure("served"));
+    assert_reaches(scenario, [("on_time", 0.99), ("served", 0.9)]);
 }
 
 #[test]

@@ -73,13 +73,10 @@ impl Upload {
         self.uplink.estimate().min(self.limit)
     }
 
-    fn is_light_among_tabs(&self) -> bool {
-        self.among_tabs && thrift::is_light(self.bitrate)
-    }
-
     /// Whether the uplink is too slim for anything but watching, or may yet prove to be.
     pub fn calls_for_thrift(&self) -> bool {
-        self.is_light_among_tabs()
+        self.among_tabs
+            && thrift::is_light(self.bitrate)
             && (thrift::is_slim(self.uplink.probed()) || !self.prober.is_done())
     }
 
