@@ -63,6 +63,9 @@ we met it twice more:
   0.993, 0.992 and 0.984 in the first design. With no rescue from or to a wary viewer they serve 0.992, 0.999 and 0.990.
   We found this only by drawing fresh scenarios, and comparing over five seeds.
 
+**It rests on the child's word.** In a test, four children with no lease took 31% of a full uplink from pushes by pulling old generations.
+The share bounds that, and we left it. Newcomers are not rescued, since those who are watching come first.
+
 **Wrong guess:** that the trouble was leases. In the shortage each viewer had over ten lanes a second refused, since
 a supplier offers its last lane to all its children at once, and moved four more. Avoiding nearly full suppliers, not
 moving lanes while short, more hysteresis, and putting up with a brief overload all left the tabs' `on_time` within its noise. They

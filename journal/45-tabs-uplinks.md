@@ -23,6 +23,7 @@ There were two bugs.
 
 Counting bytes by kind showed a third cost. A tab has 17 suppliers and reported to each every 300 ms. With its headers and its
 acknowledgement such a report is 230 bytes, and together they were 5% of the stream. On a channel they now go half as often.
+Those to the origin do not: a review showed that it would have noticed the loss of its children 0.9 s late.
 
 The first 70 s, as the mean of three seeds. Each row adds to the last:
 
