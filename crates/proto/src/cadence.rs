@@ -1,8 +1,8 @@
 //! How many links a viewer keeps and how often they speak, scaled to the stream.
 
 use crate::tuning::{
-    ARREARS, ASSUMED_BITRATE, HOLD, KEEPALIVE, SEED_LEASE, SLOW_STREAM, STALL, SUPPLIERS,
-    THIN_LEASE,
+    ARREARS, ASSUMED_BITRATE, HOLD, KEEPALIVE, ORIGIN_PATIENCE, SEED_LEASE, SLOW_STREAM, STALL,
+    SUPPLIERS, THIN_LEASE,
 };
 use crate::{Rate, Span};
 
@@ -46,6 +46,11 @@ impl Cadence {
         Self { keepalive: self.keepalive * 2, ..self }
     }
 
+    /// After this much silence a neighbour has missed its turn, which a loss can explain.
+    pub fn late(self) -> Span {
+        self.keepalive + Span::millis(150)
+    }
+
     /// After this much silence a neighbour is no longer counted on, or pushed to.
     #[inline]
     pub fn quiet(self) -> Span {
@@ -56,6 +61,11 @@ impl Cadence {
     #[inline]
     pub fn dead(self) -> Span {
         self.quiet() + Span::millis(1_300)
+    }
+
+    /// How long a link is kept once it is quiet. One `with_origin` at either end is kept longer.
+    pub fn grace(self, with_origin: bool) -> Span {
+        (if with_origin { ORIGIN_PATIENCE } else { self.dead() }) - self.quiet()
     }
 
     /// What the reports to a viewer's suppliers take of its uplink.

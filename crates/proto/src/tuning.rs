@@ -24,6 +24,9 @@ pub const UPKEEP: Span = Span::millis(100);
 /// Each end of a link says something this often. After three such silences a neighbour is no
 /// longer counted on, or pushed to.
 pub const KEEPALIVE: Span = Span::millis(300);
+/// The origin and its children wait this long for each other. A swarm whose origin has stood still
+/// is then fed again in one round trip, by the strong viewers that it had chosen (journal 17).
+pub const ORIGIN_PATIENCE: Span = Span::secs(6);
 /// Below this bitrate links are fewer and quieter, or their upkeep would rival the stream.
 pub const SLOW_STREAM: Rate = Rate::kbps(1_500);
 

@@ -99,7 +99,12 @@ impl Cutter {
 
     /// The input's recent rate. The first keyframe alone would make it seem far too high.
     pub fn bitrate(&self, now: Instant) -> Rate {
-        let span = self.recent.front().map_or(Span::ZERO, |&(began, _)| now - began);
-        Rate::of(self.recent.iter().map(|&(_, len)| len as u64).sum(), span.max(Span::millis(700)))
+        let date = |cut: Option<&(Instant, usize)>| cut.map_or(now, |&(began, _)| began);
+        let (first, latest) = (date(self.recent.front()), date(self.recent.back()));
+        // Nobody can say how long a backlog took to make until all of it has been read.
+        let is_backlog = first < latest && now - latest > LONGEST_GENERATION_TIME * 2;
+        let counted = self.recent.iter().filter(|&&(began, _)| !is_backlog || began < latest);
+        let span = (if is_backlog { latest } else { now }) - first;
+        Rate::of(counted.map(|&(_, len)| len as u64).sum(), span.max(Span::millis(700)))
     }
 }

@@ -80,6 +80,17 @@ fn a_backlog_is_cut_by_size_and_keeps_its_old_date() {
 }
 
 #[test]
+fn a_short_backlog_does_not_make_the_stream_seem_slower() {
+    let mut cutter = Cutter::default();
+    for frame in 0..325 {
+        let (now, came) = if frame < 250 { (frame * 40, frame * 40) } else { (13_000, 10_000) };
+        cutter.push(at(now), at(came), &[0; 10_000], frame % 50 == 0);
+        let ratio = cutter.bitrate(at(now)).ratio(Rate::kbps(2_000));
+        assert!(frame < 250 || (0.95..1.05).contains(&ratio), "{ratio} at frame {frame}");
+    }
+}
+
+#[test]
 fn a_backlog_does_not_make_the_stream_seem_faster() {
     let mut cutter = Cutter::default();
     // 2 Mbit/s, of which the frames from 10 s to 20 s are all read at the end of that time.

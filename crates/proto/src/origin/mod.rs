@@ -5,6 +5,7 @@ mod cutter;
 mod press;
 mod reach;
 mod release;
+mod second_push;
 mod timekeeper;
 
 use std::net::SocketAddr;
@@ -15,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 pub use self::config::OriginConfig;
 use self::press::Press;
 use self::reach::Reach;
-use self::release::Release;
+use self::release::{Release, Released};
 use self::timekeeper::Timekeeper;
 use crate::cadence::Cadence;
 use crate::generation::blocks_for;
@@ -42,11 +43,6 @@ const LEAST_KEPT_SHARE: f64 = 0.35;
 const MOST_KEPT_SHARE: f64 = 0.85;
 /// One address range may have a seat for every this many lanes: about one seat in seven.
 const LANES_A_RANGE: usize = 64;
-/// A gap or a backlog longer than this share of the greatest delay could not be made up in time.
-const LONGEST_GAP: f64 = 0.45;
-
-/// What went out this soon before a standstill was still being sent or repaired.
-const IN_FLIGHT: Span = Span::millis(600);
 /// How long after the end the origin goes on serving, at least.
 const LINGER: Span = Span::secs(1);
 
@@ -88,8 +84,8 @@ impl Origin {
         let booth = Booth::new(config.key.clone(), config.tickets.clone());
         Self {
             press: Press::new(&config, rng, now),
-            release: Release::new(config.last_epoch.is_some()),
-            reach: Reach::default(),
+            release: Release::new(config.last_epoch.is_some(), config.max_delay),
+            reach: Reach::new(now),
             window: Window::new(config.max_delay),
             supply,
             tracker: Tracker::new(tracker, now).with_booth(booth),
@@ -161,7 +157,8 @@ impl Origin {
         }
     }
 
-    fn publish(&mut self, now: Instant, generation: Generation, net: &mut impl Net) {
+    fn publish(&mut self, now: Instant, released: Released, net: &mut impl Net) {
+        let Released { generation, is_stale } = released;
         let manifest = generation.manifest().clone();
         if manifest.id.epoch == self.window.epoch() {
             self.supply.pass_on(now, &manifest, Lanes::ALL, net);
@@ -169,22 +166,19 @@ impl Origin {
             self.supply.begin_epoch(now, &manifest, net);
         }
         let seq = manifest.id.seq;
-        self.supply.start_wave(now, seq, blocks_for(manifest.len, manifest.narrow), &self.window);
+        if !is_stale {
+            self.supply.start_wave(
+                now,
+                seq,
+                blocks_for(manifest.len, manifest.narrow),
+                &self.window,
+            );
+        }
         self.window.add_manifest(manifest);
         self.press.broad = self.is_broad();
         self.published += u64::from(self.window.generation(seq).is_none());
         self.window.add_generation(generation);
         self.supply.on_verified(now, seq, &self.window, net);
-    }
-
-    /// Pushes the last `gap` of the stream again, to the children that still want it.
-    fn push_again(&mut self, now: Instant, gap: Span) {
-        if self.window.epoch() != self.press.next.epoch {
-            return;
-        }
-        let recent = self.window.seqs().rev().filter_map(|seq| self.window.generation(seq));
-        let dated = recent.map(|it| (self.press.clock_began + it.manifest().time, it.clone()));
-        self.release.put_back(now, dated.take_while(|(came, _)| now - *came <= gap));
     }
 
     fn is_broad(&self) -> bool {
@@ -200,20 +194,18 @@ impl Origin {
     }
 
     fn upkeep(&mut self, now: Instant, net: &mut impl Net) {
-        self.next_upkeep = now + UPKEEP;
+        // If we are late ourselves, the children's reports may be waiting to be read.
+        if now - std::mem::replace(&mut self.next_upkeep, now + UPKEEP) < UPKEEP {
+            self.supply.notice_hush(now);
+        }
         let pace = self.config.cap.scaled(PACED_SHARE);
         let capacity = pace.scaled(1.0 - self.tracker.egress().ratio(pace));
         self.supply.set_uplink(capacity, pace, self.window.bitrate());
         self.supply.upkeep(now, net);
-        let unnoticed = Cadence::of(self.window.bitrate()).quiet() + UPKEEP * 3;
-        if let Some(gap) = self.reach.upkeep(now, self.supply.leased(), unnoticed)
-            && gap <= self.config.max_delay.scaled(LONGEST_GAP)
-        {
-            self.push_again(now, gap);
-        }
+        self.mend_gap(now);
         // Seats come and go with the tracker's traffic; a little slack saves evictions.
         while self.supply.heard_children(now) > self.seats() + self.seats() / 8
-            && let Some((weakest, _)) = self.supply.weakest()
+            && let Some((weakest, _)) = self.supply.weakest(now)
         {
             self.supply.dismiss(now, weakest, net);
         }
@@ -226,7 +218,7 @@ impl Origin {
                 capacity: self.supply.capacity() as u32,
                 seats: self.seats(),
                 vacant: self.seats().saturating_sub(self.supply.heard_children(now)),
-                weakest: self.supply.weakest().map_or(STRONG, |(_, strength)| strength),
+                weakest: self.supply.weakest(now).map_or(STRONG, |(_, strength)| strength),
             },
         );
     }
@@ -247,7 +239,7 @@ impl Origin {
 
 impl Role for Origin {
     fn would_answer(&self, _: SocketAddr) -> bool {
-        self.supply.children() < 2 * self.seats() + 16
+        self.supply.children() < 3 * self.seats() + 16
     }
 
     fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
@@ -298,14 +290,11 @@ impl Role for Origin {
             self.upkeep(now, net);
         }
         self.release.note_children(now, self.supply.leased() > 0);
-        let longest = self.config.max_delay.scaled(LONGEST_GAP);
-        if let Some(came) = self.release.notice_backlog(now, longest) {
-            self.push_again(now, now - came + IN_FLIGHT);
-        }
-        while let Some(generation) = self.release.pop(now) {
-            self.publish(now, generation, net);
+        while let Some(released) = self.release.pop(now) {
+            self.publish(now, released, net);
         }
         self.announce_epoch(now, net);
+        self.withhold_gap();
         self.tracker.on_timer(now, net);
         self.tell_time(now, net);
         self.supply.pump(now, &self.window, net);
@@ -326,3 +315,5 @@ impl Role for Origin {
 
 #[cfg(test)]
 mod cutter_tests;
+#[cfg(test)]
+mod release_tests;

@@ -7,31 +7,44 @@ use crate::tuning::LANES;
 use crate::{Instant, Span};
 
 /// Once enough children are back, more are given this long to join them.
-const REGROUPING: Span = Span::millis(200);
+const REGROUPING: Span = Span::millis(100);
 /// What is left of the usual reach after each upkeep, so that a smaller audience becomes usual.
 const FADE: f32 = 0.99;
 
-#[derive(Default)]
 pub(super) struct Reach {
     /// The lanes that children have lately held.
     usual: f32,
+    /// When they last held enough.
+    reached: Instant,
     /// Since when generations may not have arrived, and when to push them again.
     gap: Option<(Instant, Instant)>,
 }
 
 impl Reach {
+    pub fn new(now: Instant) -> Self {
+        Self { usual: 0.0, reached: now, gap: None }
+    }
+
+    /// When the gap began, while there is one.
+    pub fn gap(&self) -> Option<Instant> {
+        self.gap.map(|(began, _)| began)
+    }
+
     /// Notes the `lanes` that children hold now, of whom a lost one goes `unnoticed` for a while.
-    /// Returns how far back a gap began, once it is over.
-    pub fn upkeep(&mut self, now: Instant, lanes: u32, unnoticed: Span) -> Option<Span> {
+    /// Returns when a gap began, once it is over.
+    pub fn upkeep(&mut self, now: Instant, lanes: u32, unnoticed: Span) -> Option<Instant> {
         let short = (lanes as f32) < (self.usual / 2.0).min(LANES.into());
         if lanes > 0 {
             self.usual = (self.usual * FADE).max(lanes as f32);
         }
         match &mut self.gap {
-            None if short => self.gap = Some((now - unnoticed, Instant::NEVER)),
+            None if short => self.gap = Some((self.reached - unnoticed, Instant::NEVER)),
+            None => self.reached = now,
             Some((_, over)) if !short => *over = (*over).min(now + REGROUPING),
-            _ => {}
+            Some(_) => {}
         }
-        self.gap.take_if(|(_, over)| now >= *over).map(|(began, _)| now - began)
+        let (began, _) = self.gap.take_if(|(_, over)| now >= *over)?;
+        self.reached = now;
+        Some(began)
     }
 }

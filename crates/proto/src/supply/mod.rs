@@ -4,6 +4,7 @@
 //! still lack once it is verified. Repairs and rescues go first, then pushes, then large pulls.
 
 mod children;
+mod hush;
 mod ledger;
 mod outflow;
 mod pacer;
@@ -85,6 +86,13 @@ impl Supply {
         self.children.ledger.leased
     }
 
+    /// Whether generation `seq` would go out on at least half of the leased lanes.
+    pub fn is_wanted(&self, now: Instant, seq: u32) -> bool {
+        let epoch = self.outflow.status().epoch;
+        let waiting = self.children.iter().filter(|child| child.awaits(now, epoch, seq));
+        2 * waiting.map(|child| u32::from(child.lanes.count())).sum::<u32>() >= self.leased()
+    }
+
     /// Lanes that a newcomer could lease.
     pub fn room(&self) -> u32 {
         self.children.ledger.room(self.children.ledger.newcomer_load())
@@ -95,11 +103,11 @@ impl Supply {
         self.children.ledger.among_tabs = among_tabs;
     }
 
-    /// The child with the poorest uplink, and that uplink in lanes. It is never a relay.
-    pub fn weakest(&self) -> Option<(LinkId, u16)> {
+    /// The child with the poorest uplink, and that uplink in lanes. It is never a relay, nor quiet.
+    pub fn weakest(&self, now: Instant) -> Option<(LinkId, u16)> {
         self.children
             .iter()
-            .filter(|child| child.welcome != Welcome::Relay)
+            .filter(|child| child.welcome != Welcome::Relay && now < child.quiet_at)
             .map(|child| (child.link, child.strength))
             .min_by_key(|&(_, strength)| strength)
     }
@@ -250,7 +258,8 @@ impl Supply {
         let pushed = self.children.refill(now, self.stream_pps, self.outflow.status().wary > 0);
         self.outflow.upkeep(now, self.capacity(), pushed, self.stream_pps);
 
-        let silent = |child: &Child| now > child.quiet_at + (cadence.dead() - cadence.quiet());
+        let grace = cadence.grace(self.children.ledger.of_origin);
+        let silent = |child: &Child| now > child.quiet_at + grace;
         for link in self.children.select(|child| child.welcome == Welcome::Excess || silent(child))
         {
             self.remove(link);

@@ -20,6 +20,8 @@ pub(crate) struct Outflow {
     wake: Instant,
     /// What every child is told alike.
     status: Status,
+    /// Generations from this one on are left out of it.
+    withheld: u32,
     /// Payload bytes sent so far, and those of them that came from unfinished generations.
     pub forwarded: u64,
     pub recoded: u64,
@@ -34,6 +36,7 @@ impl Outflow {
             pacer: Pacer::new(now),
             wake: Instant::NEVER,
             status: Status::default(),
+            withheld: u32::MAX,
             forwarded: 0,
             recoded: 0,
             rng: ChaCha8Rng::from_seed(seed),
@@ -80,8 +83,16 @@ impl Outflow {
 
     /// A child takes "I have it" to mean that no more pushes of it will come.
     pub(super) fn refresh_have(&mut self, window: &Window) {
-        self.status.have = window.have(|seq| self.waves.carries(seq));
+        self.status.have = window.have(|seq| seq >= self.withheld || self.waves.carries(seq));
         self.waves.ended = false;
+    }
+
+    /// Generations from `seq` on will be pushed again, so children are not to pull them.
+    pub fn withhold(&mut self, seq: Option<u32>, window: &Window) {
+        let seq = seq.unwrap_or(u32::MAX);
+        if std::mem::replace(&mut self.withheld, seq) != seq {
+            self.refresh_have(window);
+        }
     }
 
     /// Takes on a pull, if it can go soon and the child's allowance covers it.

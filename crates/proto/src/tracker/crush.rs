@@ -49,3 +49,14 @@ impl Crush {
         (ease < 1.0).then(|| (FEWEST + (SUPPLIERS as f64 - FEWEST) * ease).round() as usize)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_deep_a_crush_four_suppliers_are_named() {
+        let named = |share, spent| Crush { bytes: 0, share }.most_suppliers(spent);
+        assert_eq!([named(0.2, 1.0), named(0.4, 1.0), named(3.0, 3.0)], [None, Some(8), Some(4)]);
+    }
+}

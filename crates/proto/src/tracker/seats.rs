@@ -38,9 +38,10 @@ impl Seats {
     }
 
     /// Invitations take a while to be taken up, so they are given out gradually: the vacancies over
-    /// five upkeeps, and a trickle to displace the weak.
+    /// five upkeeps, or two if most seats are empty, and a trickle to displace the weak.
     pub fn offer(&mut self, seat: Seat) {
-        let fresh = seat.vacant as f32 / 5.0 + seat.seats as f32 / 100.0;
+        let upkeeps = if 2 * seat.vacant > seat.seats { 2.0 } else { 5.0 };
+        let fresh = seat.vacant as f32 / upkeeps + seat.seats as f32 / 100.0;
         self.invitations =
             (self.invitations + fresh).min(seat.vacant as f32 + seat.seats as f32 / 16.0 + 1.0);
         self.origin = Some(seat);

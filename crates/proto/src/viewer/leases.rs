@@ -99,7 +99,10 @@ pub(super) fn assign(suppliers: &mut Suppliers, now: Instant) {
         free = free - supplier.lanes;
     }
 
-    for _ in 0..free.count() + thin {
+    // What the origin offers is taken all at once: the whole swarm may be waiting for it.
+    let of_origin = suppliers.iter().filter(|(_, it)| it.is_origin);
+    let seeds = of_origin.map(|(slot, it)| limits[slot] - it.lanes.count()).max();
+    for _ in 0..free.count() + thin.max(seeds.unwrap_or(0)) {
         let open = suppliers.iter().filter(|(slot, it)| it.lanes.count() < limits[*slot]);
         let offers = open.map(|(slot, it)| (slot, cost(it, it.lanes.count() + 1, thin)));
         let Some((best, best_cost)) = offers.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };

@@ -152,6 +152,39 @@ fn neither_data_nor_a_manifest_leaves_before_it_is_durable() {
     swarm.assert_all_play();
 }
 
+/// Twenty viewers, and the links that the origin has when it wakes from a pause of this long.
+fn pause_origin(span: Span) -> (Swarm, usize) {
+    let mut swarm = Swarm::playing(20);
+    swarm.host(ORIGIN).paused = true;
+    swarm.run(span);
+    swarm.host(ORIGIN).paused = false;
+    swarm.run(Span::millis(2));
+    let children = swarm.origin().0.role.stats().children;
+    (swarm, children)
+}
+
+#[test]
+fn an_origin_that_stood_still_finds_its_children_waiting_and_loses_nothing() {
+    let (mut swarm, children) = pause_origin(Span::secs(3));
+    assert!(children >= 8, "{children}");
+    swarm.run(Span::secs(12));
+    swarm.assert_undisturbed();
+}
+
+#[test]
+fn after_a_standstill_of_any_length_new_input_plays_within_four_seconds() {
+    for seconds in [4, 5, 6, 10] {
+        let (mut swarm, _) = pause_origin(Span::secs(seconds));
+        swarm.run(Span::millis(100));
+        let backlog = swarm.newest().id();
+        swarm.run(Span::millis(3_900));
+        for viewer in &swarm.audience {
+            let (_, latest) = swarm.hosts[viewer].played().next_back().unwrap();
+            assert!(latest > backlog, "{viewer} after {seconds} s");
+        }
+    }
+}
+
 #[test]
 fn a_disk_that_never_answers_does_not_fill_the_origins_memory() {
     let mut swarm = Swarm::playing(0);

@@ -72,3 +72,8 @@ fn only_an_ample_origin_rescues() {
     let of_origin = |shop: &mut Shop| shop.supply.children.ledger.of_origin = true;
     assert_eq!([100, 1_000].map(|lanes| is_rescued(lanes, of_origin)), [false, true]);
 }
+
+#[test]
+fn a_past_from_before_the_child_tuned_in_is_never_overdue() {
+    assert!(!is_rescued(100, |shop| shop.pulls_backlog = true));
+}

@@ -1,6 +1,7 @@
 //! A supplier, as its children see it.
 
 mod arrears;
+mod hush;
 mod leases;
 mod pacing;
 mod pulls;

@@ -36,6 +36,8 @@ pub struct Shop {
     pub net: Notepad,
     /// What each child says at every upkeep, until it falls silent.
     pub reports: Vec<Option<Report>>,
+    /// What they pull is said to be from before they tuned in.
+    pub pulls_backlog: bool,
 }
 
 impl Shop {
@@ -46,7 +48,8 @@ impl Shop {
         supply.begin_epoch(at(0), first.manifest(), &mut net);
         verify(&mut window, first);
         let store = Store { window, arriving: None };
-        let mut shop = Self { now: at(0), supply, store, net, reports: Vec::new() };
+        let mut shop =
+            Self { now: at(0), supply, store, net, reports: Vec::new(), pulls_backlog: false };
         shop.set_capacity(capacity);
         leases.iter().for_each(|&lanes| shop.join(lanes, false));
         shop.run(UPKEEP * 2);
@@ -83,8 +86,13 @@ impl Shop {
     }
 
     pub fn pull(&mut self, child: u16, seq: u32, count: u8) {
-        let pull =
-            Pull { seq: ShortSeq::of(seq), count, manifest: false, backlog: false, ticket: 7 };
+        let pull = Pull {
+            seq: ShortSeq::of(seq),
+            count,
+            manifest: false,
+            backlog: self.pulls_backlog,
+            ticket: 7,
+        };
         self.report(child, |report| report.pulls.push(pull));
     }
 

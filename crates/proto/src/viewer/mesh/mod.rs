@@ -139,6 +139,9 @@ impl Mesh {
     /// Dials whom a tracker names. A queued viewer needs only someone to probe.
     pub fn follow(&mut self, now: Instant, from: SocketAddr, answer: &Answer, net: &mut impl Net) {
         if let Some(key) = answer.origin.filter(|_| from == self.origin) {
+            // An origin that invites us has forgotten the link on which it has long been silent.
+            let grace = self.suppliers.cadence.grace(false);
+            self.release_all(now, |it| it.is_origin && it.linked && now - it.quiet_at > grace, net);
             self.suppliers.dial(now, Contact { address: self.origin, key }, true, net);
         }
         if self.membership.is_admitted() || self.suppliers.iter().count() < 2 {
@@ -218,7 +221,7 @@ impl Mesh {
         self.suppliers.review_narrows(now, bitrate);
         self.release_all(
             now,
-            |it| it.linked && now - it.quiet_at > cadence.dead() - cadence.quiet(),
+            |it| it.linked && now - it.quiet_at > cadence.grace(it.is_origin),
             net,
         );
         if let Some(slot) =

@@ -24,19 +24,26 @@ pub struct Studio {
     /// How long input takes to get from the camera to the origin, which is told its true date.
     pub backlog: Span,
     pub disk_stalled: bool,
+    /// When the origin last looked for input.
+    looked: Option<Instant>,
     unsynced: VecDeque<(Instant, Generation)>,
     unconfirmed: VecDeque<(Instant, Generation)>,
 }
 
 impl Studio {
     pub fn step(&mut self, now: Instant, origin: &mut Origin, promises: &mut Promises) {
-        let filmed = now - self.backlog;
-        let micros = filmed.as_micros();
-        if !self.camera_off && micros % FRAME.as_micros() == 0 {
+        // What was filmed while the origin was paused is all dated from before the pause.
+        let since = self.looked.replace(now).map_or(now, |looked| looked + Span::millis(1));
+        let filmed = (since - self.backlog).as_micros()..=(now - self.backlog).as_micros();
+        let came = since - self.backlog;
+        for micros in
+            filmed.step_by(1_000).filter(|it| it % FRAME.as_micros() == 0 && !self.camera_off)
+        {
             let mut frame = vec![0; FRAME_LEN];
             blake3::Hasher::new().update(&micros.to_be_bytes()).finalize_xof().fill(&mut frame);
             frame.chunks_mut(188).for_each(|it| it[..8].copy_from_slice(&micros.to_be_bytes()));
-            origin.ingest(filmed, &frame, micros % KEYFRAME_INTERVAL.as_micros() == 0);
+            let is_keyframe = micros % KEYFRAME_INTERVAL.as_micros() == 0;
+            origin.ingest_dated(now - self.backlog, came, &frame, is_keyframe);
         }
         while let Some(generation) = origin.poll_record() {
             promises.on_signed(&generation);
