@@ -103,7 +103,7 @@ impl Release {
             (self.paced, self.patience) = (Some(now + GATHERING), now + LONGEST_HOLD);
         }
         let due = self.due();
-        let (_, generation) = self.waiting.pop_front_if(|_| due <= now)?;
+        let (_, generation) = (due <= now).then(|| self.waiting.pop_front())??;
         let (age, Manifest { bitrate, len, .. }) = (now - came, generation.manifest());
         let is_stale = age >= self.stale_age;
         let was_held = due > came && due == self.gathered;
