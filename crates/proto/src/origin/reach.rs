@@ -3,7 +3,8 @@
 //! Pulled from the origin and then from viewer to viewer, such a gap would take many seconds to
 //! cross the swarm, so it is pushed again. See `journal/17-losing-the-seeds.md`.
 
-use crate::tuning::LANES;
+use swarmcast_codec::MAX_BLOCKS;
+
 use crate::{Instant, Span};
 
 /// Once enough children are back, more are given this long to join them.
@@ -33,7 +34,7 @@ impl Reach {
     /// Notes the `lanes` that children hold now, of whom a lost one goes `unnoticed` for a while.
     /// Returns when a gap began, once it is over.
     pub fn upkeep(&mut self, now: Instant, lanes: u32, unnoticed: Span) -> Option<Instant> {
-        let short = (lanes as f32) < (self.usual / 2.0).min(LANES.into());
+        let short = (lanes as f32) < (self.usual / 2.0).min(MAX_BLOCKS as f32);
         if lanes > 0 {
             self.usual = (self.usual * FADE).max(lanes as f32);
         }

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 
 use crate::{Generation, Instant, Manifest, Span};
 
-/// The longest that a keyframe waits for the origin to have children.
-const LONGEST_HOLD: Span = Span::millis(1_500);
+/// The longest that a keyframe waits for the origin to have a child. It is longer than a returning
+/// viewer looks back for one, so that none will choose a keyframe that went out to nobody.
+const LONGEST_HOLD: Span = Span::secs(2);
 /// From the first child's return, about this long until enough others are back.
 const GATHERING: Span = Span::millis(400);
 /// A generation that could have gone this long ago shows that we, or the disk, stood still.
@@ -32,7 +33,9 @@ pub(super) struct Release {
     gathered: Instant,
     /// While we are behind, when the next generation may go.
     paced: Option<Instant>,
-    /// After a standstill, what is paced waits for the children until this at the latest.
+    /// When the last was released.
+    released: Instant,
+    /// After a standstill, everything waits for a first child until this.
     patience: Instant,
     stale_age: Span,
 }
@@ -53,6 +56,7 @@ impl Release {
             had_audience,
             gathered,
             paced: None,
+            released: Instant::LONG_AGO,
             patience: Instant::LONG_AGO,
             stale_age,
         }
@@ -86,34 +90,40 @@ impl Release {
     /// When the next may go.
     pub fn due(&self) -> Instant {
         let Some(&(came, ref generation)) = self.waiting.front() else { return Instant::NEVER };
-        match self.paced {
-            Some(next) => {
-                next.max(came).max(self.gathered.min(self.patience)).min(came + self.stale_age)
-            }
-            None if generation.manifest().keyframe => {
-                self.gathered.clamp(came, came + LONGEST_HOLD)
-            }
-            None => came,
-        }
+        let is_keyframe = generation.manifest().keyframe;
+        let held_until = match self.gathered {
+            Instant::NEVER if is_keyframe => self.patience.max(came + LONGEST_HOLD),
+            Instant::NEVER => self.patience,
+            gathered if is_keyframe || self.paced.is_some() => gathered,
+            _ => came,
+        };
+        held_until.max(self.paced.unwrap_or(came)).clamp(came, came + self.stale_age)
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Released> {
         let &(came, _) = self.waiting.front()?;
-        if self.had_audience && now - self.due() > STANDSTILL {
+        if self.had_audience && now - self.due().max(self.released) > STANDSTILL {
             (self.paced, self.patience) = (Some(now + GATHERING), now + LONGEST_HOLD);
         }
         let due = self.due();
         let (_, generation) = (due <= now).then(|| self.waiting.pop_front())??;
-        let (age, Manifest { bitrate, len, .. }) = (now - came, generation.manifest());
-        let is_stale = age >= self.stale_age;
+        let is_stale = now - came >= self.stale_age;
         let was_held = due > came && due == self.gathered;
-        if (was_held || self.paced.is_some()) && !is_stale {
-            let pace = (1.0 + age.as_secs_f64() / CATCH_UP_TIME.as_secs_f64())
-                .clamp(LEAST_PACE, MOST_PACE);
-            // So soon after a start, the stream's rate may seem far too low.
-            let next = now + bitrate.scaled(pace).time_for((*len).into()).min(STANDSTILL / 4);
-            self.paced = (!self.waiting.is_empty() || age >= STANDSTILL).then_some(next);
+        if !is_stale {
+            self.released = now;
+            let is_behind = !self.waiting.is_empty() || now - came >= STANDSTILL;
+            let paces = (was_held || self.paced.is_some()) && self.gathered != Instant::NEVER;
+            self.paced =
+                (paces && is_behind).then(|| now + turn(generation.manifest(), now - came));
         }
         Some(Released { generation, is_stale })
     }
+}
+
+/// How long a generation that has waited until this `age` takes of a paced release.
+fn turn(manifest: &Manifest, age: Span) -> Span {
+    let pace = 1.0 + age.as_secs_f64() / CATCH_UP_TIME.as_secs_f64();
+    let rate = manifest.bitrate.scaled(pace.clamp(LEAST_PACE, MOST_PACE));
+    // So soon after a start, the stream's rate may seem far too low.
+    rate.time_for(manifest.len.into()).min(STANDSTILL / 4)
 }

@@ -62,7 +62,7 @@ fn a_backlog_drains_whole_and_steadily_in_a_few_seconds() {
 fn a_backlog_waits_for_children_to_return_but_not_for_ever() {
     let began =
         |alone| first_push_from(&fates(std::slice::from_ref(&(9_000..12_000)), alone), 12_000);
-    assert_eq!([0..0, 12_000..12_700, 12_000..40_000].map(began), [12_400, 13_100, 13_500]);
+    assert_eq!([0..0, 12_000..12_700, 12_000..40_000].map(began), [12_400, 13_100, 14_000]);
 }
 
 #[test]
@@ -75,4 +75,15 @@ fn what_is_too_old_to_arrive_in_time_is_not_pushed_and_holds_nothing_up() {
     let fates = fates(std::slice::from_ref(&(9_000..15_000)), 0..0);
     assert_eq!(fates.iter().filter(|fate| fate.1.is_none()).count(), 40);
     assert_steady_and_caught_up_by(&fates, 17_000);
+}
+
+#[test]
+fn a_keyframe_that_returning_viewers_would_look_back_to_has_waited_for_them() {
+    let (seq, came) = (100, 100 * STEP_MS);
+    assert!(full_generation(seq).manifest().keyframe);
+    for back in (came..came + 2_000).step_by(100) {
+        let fates = fates(&[], 5_000..back);
+        assert_eq!(fates[seq as usize].1, Some(back + 400));
+        assert_steady_and_caught_up_by(&fates[seq as usize..], back + 10_000);
+    }
 }

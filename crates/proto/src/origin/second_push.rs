@@ -7,8 +7,8 @@ use crate::Instant;
 use crate::cadence::Cadence;
 use crate::tuning::UPKEEP;
 
-/// A gap longer than this share of the greatest delay could not be made up in time.
-const LONGEST_GAP: f64 = 0.45;
+/// After a gap longer than this share of the greatest delay, viewers start afresh at a keyframe.
+const LONGEST_GAP: f64 = 0.85;
 
 impl Origin {
     /// Once a gap is over, has its generations go again, from the first that children still want.

@@ -12,7 +12,7 @@ use crate::{Generation, GenerationId, Instant, Manifest, Span};
 
 /// A missing generation is skipped this long before its deadline, to let the next one meet its own.
 const SKIP_LEAD: Span = Span::millis(60);
-/// One generation is dated this long after the last only if the origin or its input stood still.
+/// A generation dated this long after the last one played follows an outage, or a standstill.
 const LEAP: Span = Span::millis(1_500);
 /// A tab hands generations over this much early, which is what its player starts with in hand.
 const TAB_LEAD: Span = Span::millis(500);
@@ -58,6 +58,8 @@ pub(super) struct Playout {
     phase: Phase,
     /// The first generation neither played nor reported skipped, once any has been played.
     expected: Option<GenerationId>,
+    /// The date of the last one played, or never.
+    last_born: Instant,
     /// The last epoch's verified generations that are still to be played, with their times.
     leftovers: VecDeque<(Generation, Instant)>,
     pub delay: Delay,
@@ -80,6 +82,7 @@ impl Playout {
         Self {
             phase: Phase::Tuning { asked: now },
             expected: None,
+            last_born: Instant::NEVER,
             leftovers: VecDeque::new(),
             delay: Delay::new(limit - SKIP_LEAD * 2, now),
             in_tab: false,
@@ -176,11 +179,6 @@ impl Playout {
             };
             let mut next = head + 1;
             if let Some(generation) = timeline.window.generation(head) {
-                let (manifest, before) =
-                    (generation.manifest(), timeline.window.manifest(head.wrapping_sub(1)));
-                if before.is_some_and(|before| manifest.time - before.time > LEAP) {
-                    self.delay.on_leap(now - timeline.born(manifest));
-                }
                 if !self.offer(
                     now,
                     generation.clone(),
@@ -232,6 +230,9 @@ impl Playout {
         gap: SkipReason,
         events: &mut VecDeque<Event>,
     ) -> bool {
+        if born - self.last_born > LEAP {
+            self.delay.on_leap(now - born);
+        }
         let due = born + self.delay.current() - if self.in_tab { TAB_LEAD } else { Span::ZERO };
         if now < due && !self.unpaced {
             self.wake = due;
@@ -247,7 +248,7 @@ impl Playout {
             self.skip_to(next, SkipReason::Late, events);
         } else {
             self.delay.on_play(now, now - born);
-            self.expected = Some(next);
+            (self.expected, self.last_born) = (Some(next), born);
             self.broken &= !generation.manifest().keyframe;
             events.push_back(Event::Play {
                 generation,

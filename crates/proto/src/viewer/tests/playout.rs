@@ -222,6 +222,24 @@ fn the_delay_that_an_origins_backlog_called_for_is_not_sat_out_again_after_it() 
 }
 
 #[test]
+fn nor_is_a_long_delay_after_a_standstill_that_left_nothing_in_the_window() {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run(Span::secs(20), |seq| Some(if seq < 40 { LAG } else { Span::secs(6) }));
+    let seq = cinema.signed;
+    (cinema.window.seqs().start..seq)
+        .for_each(|seq| verify(&mut cinema.window, generation(EPOCH, seq, 10)));
+    for _ in 0..Span::secs(10).as_millis() / PERIOD.as_millis() {
+        cinema.now += PERIOD;
+        cinema.show();
+    }
+    let time = cinema.now - cinema.began - LAG;
+    let manifest = Manifest { time, ..generation(EPOCH, seq, 10).manifest().clone() };
+    verify(&mut cinema.window, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
+    cinema.show();
+    assert_eq!(cinema.plays().last(), Some((cinema.now, GenerationId { epoch: EPOCH, seq })));
+}
+
+#[test]
 fn after_a_short_outage_play_resumes_where_it_stopped() {
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(30);
