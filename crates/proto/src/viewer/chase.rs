@@ -48,6 +48,8 @@ pub(super) struct Chase {
     pub next_review: Instant,
     /// At its last review, there was no room for all that it had to pull.
     pub is_wanting: bool,
+    has_failed_pull: bool,
+    is_late: bool,
     next_manifest_request: Instant,
     gleaning: Option<Gleaning>,
     pushed: [Pushed; MAX_SUPPLIERS],
@@ -69,6 +71,8 @@ impl Chase {
             grew: now,
             next_review: Instant::NEVER,
             is_wanting: false,
+            has_failed_pull: false,
+            is_late: false,
             next_manifest_request: now,
             gleaning: None,
             pushed: Default::default(),
@@ -96,13 +100,15 @@ impl Chase {
         suppliers: &mut Suppliers,
     ) {
         let grace = suppliers.jitter.grace();
-        self.progress = now;
+        if label.ticket == 0 || crate::tuning::PATIENCE_FROM_PUSHES == 0 {
+            self.progress = now;
+        }
         if label.ticket == 0 && useful {
             self.gleaning = None;
         } else if let Some(gleaning) = &mut self.gleaning {
             gleaning.on_packet(slot, useful);
         }
-        let awaits_pushes = self.holders == 0 && self.gleaning.is_none();
+        let awaits_pushes = self.holders == 0 && self.gleaning.is_none() && !self.is_nearly();
         self.next_review = now + if awaits_pushes { suppliers.cadence.stall } else { grace };
         if label.ticket == 0 {
             let pushed = &mut self.pushed[slot];
@@ -118,13 +124,30 @@ impl Chase {
                 supplier.strikes = 0;
                 supplier.judge(if useful { 1.0 } else { 0.0 });
             }
+            let failed = !useful;
             pull.coming = pull.coming.min(label.left);
             if pull.coming <= REPAIR {
                 pull.due = pull.due.min(now + grace + SERVICE);
             }
+            self.has_failed_pull |= failed;
         } else if let Some(supplier) = suppliers.get_mut(slot).filter(|it| it.by_channel) {
             supplier.on_late_answer();
         }
+    }
+
+    pub fn is_nearly(&self) -> bool {
+        self.assembly.as_ref().is_some_and(|it| {
+            !it.has_failed()
+                && it.missing() <= usize::from(crate::tuning::EARLY_MISSING)
+                && 3 * it.missing() <= it.layout().shape.blocks()
+        })
+    }
+
+    fn pushers(&self, now: Instant, suppliers: &Suppliers) -> Mask {
+        let pushed = (0..MAX_SUPPLIERS)
+            .filter(|&slot| self.pushed[slot].useful > 0)
+            .fold(0, |mask, slot| mask | 1 << slot);
+        pushed & !self.tried & suppliers.select(|it| it.is_live(now) && it.trusted)
     }
 
     fn pending(&mut self, slot: usize, ticket: u8) -> Option<&mut Errand> {
@@ -176,6 +199,7 @@ impl Chase {
         net: &mut impl Net,
     ) {
         (self.next_review, self.is_wanting) = (Instant::NEVER, false);
+        self.is_late = (means.outlook.live_from..means.outlook.late_before).contains(&self.seq);
         let holders = slots(self.holders)
             .filter(|&slot| means.suppliers.get(slot).is_some_and(|it| it.is_live(now)));
         let mut holders = holders.fold(0, |mask, slot| mask | 1 << slot);
@@ -184,6 +208,16 @@ impl Chase {
         } else if holders == 0 {
             if self.holders != 0 {
                 self.next_review = now + PUSH_PATIENCE;
+            }
+            if self.is_nearly() && !means.wary && !self.has_failed_pull && self.gleaning.is_none() {
+                let missing = self.assembly.as_ref().map_or(0, Assembly::missing);
+                let pulled = self.pulls_coming(now, means.suppliers);
+                let deficit =
+                    missing.saturating_sub(pulled + self.pushes_coming(now, 0, means.suppliers));
+                if (1..=3).contains(&deficit) {
+                    let pushers = self.pushers(now, means.suppliers);
+                    self.pull(now, deficit as u8, pushers, means);
+                }
             }
             return self.glean(now, means);
         }
@@ -202,7 +236,17 @@ impl Chase {
             self.pushes_coming(now, holders, means.suppliers)
         };
         if missing > pulled + pushed {
-            self.pull(now, (missing - pulled - pushed) as u8, holders, means);
+            let near = if crate::tuning::REPAIR_FROM_PARTS > 0
+                && missing <= 3
+                && !means.wary
+                && !self.has_failed_pull
+                && self.assembly.as_ref().is_some_and(|it| !it.has_failed())
+            {
+                self.pushers(now, means.suppliers)
+            } else {
+                0
+            };
+            self.pull(now, (missing - pulled - pushed) as u8, holders | near, means);
             self.glean(now, means);
         }
     }
@@ -249,6 +293,7 @@ impl Chase {
 
     fn pulls_coming(&mut self, now: Instant, suppliers: &mut Suppliers) -> usize {
         for pull in self.pulls.extract_if(.., |pull| pull.coming == 0 || pull.due <= now) {
+            self.has_failed_pull |= pull.coming > 0;
             if let Some(supplier) = suppliers.get_mut(pull.slot.into()).filter(|_| !pull.answered) {
                 supplier.strikes = supplier.strikes.saturating_add(1);
                 supplier.judge(0.0);
@@ -271,13 +316,28 @@ impl Chase {
         {
             let left =
                 self.pushed[slot].left.unwrap_or_else(|| supplier.quota(self.seq, self.carrying));
+            let left = if crate::tuning::INFER_LOSSES > 0
+                && supplier.pushing > self.seq
+                && (self.pushed[slot].left.is_some() || crate::tuning::INFER_LOSSES > 1)
+            {
+                0
+            } else {
+                left
+            };
             coming += usize::from(left);
             owing |= Mask::from(left > 0) << slot;
         }
         // A lone holder is likely the origin, or a liar: either way the rest have yet to get going.
-        let patience = if holders.count_ones() > 1 { PUSH_PATIENCE } else { PUSH_PATIENCE * 2 };
+        let patience = if holders.count_ones() > 1 {
+            if self.is_late { crate::tuning::LATE_PATIENCE } else { PUSH_PATIENCE }
+        } else {
+            PUSH_PATIENCE * 2
+        };
         let believed = slots(holders).any(|slot| suppliers.get(slot).is_some_and(|it| it.trusted));
         let deadline = self.progress + if believed { patience } else { patience * 3 };
+        if holders == 0 {
+            return coming;
+        }
         if coming > 0 && now >= deadline {
             self.written_off = true;
             suppliers.due |= owing;
@@ -305,6 +365,16 @@ impl Chase {
             holders &= !(1 << errand.slot);
             count -= errand.coming;
             self.wake_by(errand.due);
+            self.pulls.push(errand);
+        }
+        if deficit <= crate::tuning::HEDGED_DEFICIT
+            && !means.outlook.in_order
+            && !means.wary
+            && (self.is_late || (self.has_failed_pull && crate::tuning::HEDGE_RETRIES > 0))
+            && let Some(errand) = means
+                .best(1, holders, self.tried)
+                .and_then(|slot| means.place(slot, self.seq, deficit))
+        {
             self.pulls.push(errand);
         }
     }

@@ -44,6 +44,7 @@ pub(super) struct Outlook {
     pub head: Option<u32>,
     /// Generations before this one are about to be played.
     pub urgent_before: u32,
+    pub late_before: u32,
     /// Generations before this one are from before we tuned in.
     pub live_from: u32,
     /// Our links are narrow, so the oldest generation must have all that it lacks before the next.

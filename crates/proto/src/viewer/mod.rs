@@ -198,7 +198,7 @@ impl Viewer {
         let caller = Caller {
             distance: (self.flow.screen.clock.round_trip().as_millis() / 4).min(255) as u8,
             strength: self.flow.upload.strength().map(worth),
-            starving: self.flow.screen.is_falling_behind(),
+            behind: self.flow.screen.is_falling_behind(),
             ..Caller::default()
         };
         self.mesh.canvass(now, caller, self.flow.upload.supply.room(), &mut self.flow.rng, net);

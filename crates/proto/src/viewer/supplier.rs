@@ -41,6 +41,7 @@ pub(super) struct Supplier {
     /// Pulls for the next report.
     pub pulls: Vec<Pull>,
     pub ticket: u8,
+    pub pushing: u32,
     pub meter: Meter,
     /// One end is in a browser, so the dial waits for a data channel.
     pub by_channel: bool,
@@ -79,6 +80,7 @@ impl Supplier {
             trusted: is_origin,
             pulls: Vec::new(),
             ticket: 0,
+            pushing: 0,
             meter: Meter::default(),
             by_channel: in_tab || is_tab(contact.address),
             narrows: (in_tab && is_tab(contact.address)).then(|| Narrows::new(now).into()),

@@ -182,7 +182,7 @@ impl Suppliers {
     fn note_loss(&mut self, received: f32, lost: f32) {
         let kept = (LOSS_MEMORY / self.sent).min(1.0);
         (self.sent, self.lost) = (self.sent * kept + received + lost, self.lost * kept + lost);
-        let ideal = 32.0 / (1.0 - self.loss());
+        let ideal = 32.0 / (1.0 - self.loss()) - crate::tuning::LANES_FORGONE;
         if (ideal - f32::from(self.demand)).abs() > 0.7 {
             self.demand = (ideal.round() as u8).clamp(32, MAX_LANES);
         }

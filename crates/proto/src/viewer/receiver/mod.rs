@@ -236,6 +236,20 @@ impl Receiver {
         suppliers.get_mut(slot)?.on_data(now);
         let seq = self.window.widen(coded.label.seq).filter(|_| same_epoch);
         seq.inspect(|&seq| self.open_through(now, seq, suppliers));
+        if let Some(seq) =
+            seq.filter(|_| coded.label.ticket == 0 && crate::tuning::INFER_LOSSES > 0)
+        {
+            let before = std::mem::replace(&mut suppliers.get_mut(slot)?.pushing, seq);
+            let review = now + suppliers.jitter.grace();
+            if before < seq {
+                for chase in self.chases.among(|it| (before..seq).contains(&it)) {
+                    if chase.holders != 0 || chase.is_nearly() {
+                        chase.next_review = chase.next_review.min(review);
+                        self.next_review = self.next_review.min(review);
+                    }
+                }
+            }
+        }
         let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.chases.find(seq)?))) else {
             let complete = seq.is_some_and(|seq| self.window.generation(seq).is_some());
             *(if complete { &mut self.intake.overshoot } else { &mut self.intake.late }) += size;
