@@ -96,7 +96,13 @@ pub const PULL_LANES: f32 = 1.5;
 pub const PULL_SHARE: f32 = 0.5;
 /// ...or this share, if nothing is pushed on that lease or the supplier is the origin.
 pub const WARY_PULL_SHARE: f32 = 4.0;
-/// Pushes that are still missing this long after the last progress are written off.
+/// With this few packets missing, a repair may come from a supplier's part (journal 24).
+pub const NEARLY_WHOLE: usize = 8;
+/// Once a pull has failed, a repair of up to this many packets is asked of two suppliers...
+pub const HEDGE: u8 = 2;
+/// ...if the second has leased less than this percentage of its uplink.
+pub const HEDGE_LOAD: u8 = 88;
+/// Pushes that are still missing this long after the last one are written off.
 pub const PUSH_PATIENCE: Span = Span::millis(200);
 /// With no holder in sight and no progress for this long, a viewer gleans from suppliers' parts.
 pub const STALL: Span = Span::millis(150);
@@ -176,26 +182,3 @@ pub const ADMIT_PRIORITY: f64 = 0.05;
 /// Above this load, if viewers are starving, the newest weak ones are shed. It is well above 1 because
 /// their starving is counted in the load, and their delay absorbs a short overload.
 pub const SHED_LOAD: f64 = 1.15;
-
-// Rival designs, on trial (journal/24-the-slow-tail.md and journal/11-uplink.md)
-
-/// 1: an answered pull does not renew the patience with pushes.
-pub const PATIENCE_FROM_PUSHES: u8 = 1;
-/// 1: a repair that has failed is asked of two suppliers.
-pub const HEDGE_RETRIES: u8 = 0;
-/// So is any repair of a generation this much older than usual...
-pub const HEDGE_LATENESS: Span = Span::millis(9000);
-/// ...whose pushes are waited for only this long.
-pub const LATE_PATIENCE: Span = Span::millis(200);
-/// A push of a later generation ends a supplier's debt. 1: only if it had begun to pay. 2: always.
-pub const INFER_LOSSES: u8 = 2;
-/// The most packets that are asked for twice.
-pub const HEDGED_DEFICIT: u8 = 2;
-/// How many fewer lanes to lease than loss calls for.
-pub const LANES_FORGONE: f32 = 0.0;
-/// With this few packets missing, repairs need not wait for a holder.
-pub const EARLY_MISSING: u8 = 8;
-/// 1: even if there is a holder, a nearer supplier's part will do.
-pub const REPAIR_FROM_PARTS: u8 = 1;
-/// 1: a lack of lanes is no strain when shedding.
-pub const SHED_ONLY_IF_BEHIND: u8 = 0;

@@ -94,7 +94,7 @@ impl Tactic for Blackhole {
 
     fn edit_postcard(&self, postcard: &mut Postcard) {
         if let Postcard::Advertise(caller, advert) = postcard {
-            (caller.strength, caller.starving, caller.behind) = (Some(CLAIMED_LANES), false, false);
+            (caller.strength, caller.starving) = (Some(CLAIMED_LANES), false);
             advert.room = CLAIMED_LANES;
         }
     }

@@ -94,20 +94,13 @@ impl Admission {
         self.waits_given += wait.as_secs_f64();
     }
 
-    /// A lack of lanes alone is no strain here: any hiccup brings one on in a full swarm, and it passes.
-    fn is_overloaded(&self, census: Census) -> bool {
-        let starving =
-            if crate::tuning::SHED_ONLY_IF_BEHIND > 0 { census.behind } else { census.starving };
-        self.load(census.viewers, Census { starving, ..census }) > SHED_LOAD
-    }
-
     /// Whether a current viewer must go, so that the others can watch.
     pub fn sheds(&self, caller: &Caller, census: Census) -> bool {
         // A separate tracker cannot count the origin's upload or the relays', so it must not judge.
         self.origin_capacity > 0
             && f64::from(caller.age_s) < self.shed_age_s
             && !Self::gives_more(caller)
-            && self.is_overloaded(census)
+            && self.load(census.viewers, census) > SHED_LOAD
     }
 
     pub fn upkeep(&mut self, census: Census, origin_capacity: u32) {
@@ -121,7 +114,7 @@ impl Admission {
         self.drain += SMOOTHING * (std::mem::take(&mut self.drained) / period - self.drain);
 
         let starving = census.starving as f64 > STARVING_SHARE * census.viewers as f64;
-        let collapsed = starving && self.is_overloaded(census);
+        let collapsed = starving && self.load(census.viewers, census) > SHED_LOAD;
         self.shed_age_s = if collapsed { (self.shed_age_s * 1.07).clamp(5.0, 1e6) } else { 0.0 };
     }
 }

@@ -6,9 +6,7 @@ pub(super) struct Census {
     pub viewers: usize,
     /// Viewers that were admitted and have yet to.
     pub expected: usize,
-    /// Those that lack lanes or are behind, and those of them that are behind.
     pub starving: usize,
-    pub behind: usize,
     /// Those of either kind that are in browsers.
     pub tabs: usize,
     /// The sum of their uplinks, in lanes.

@@ -9,10 +9,11 @@ use super::assembly::Assembly;
 use super::audit::Audit;
 use super::errand::{Errand, Means, SERVICE};
 use super::gleaning::Gleaning;
-use super::suppliers::{MAX_SUPPLIERS, Mask, Suppliers, slots};
-use crate::tuning::{EMPTY_STALLS, PUSH_PATIENCE, REPAIR};
+use super::pushes::Pushes;
+use super::suppliers::{Mask, Suppliers, slots};
+use crate::tuning::{EMPTY_STALLS, HEDGE, NEARLY_WHOLE, PUSH_PATIENCE, REPAIR};
 use crate::wire::{Label, Pull, ShortSeq};
-use crate::{Instant, Lanes, Net, Span};
+use crate::{Instant, Net, Span};
 
 /// How soon to try again when nobody could be asked.
 const RETRY: Span = Span::millis(40);
@@ -20,19 +21,11 @@ const RETRY: Span = Span::millis(40);
 /// A push that helps after this many stalls without progress is taken for a second one.
 const REVIVAL_STALLS: i64 = 5;
 
-/// What one supplier has pushed.
-#[derive(Clone, Copy, Default)]
-struct Pushed {
-    useful: u8,
-    /// How many it last said would follow.
-    left: Option<u8>,
-}
-
 pub(super) struct Chase {
     pub seq: u32,
     /// There is one as soon as the generation's length is known.
     pub assembly: Option<Assembly>,
-    pub carrying: Lanes,
+    pub pushes: Pushes,
     /// Suppliers that say they have verified it.
     pub holders: Mask,
     /// Holders that have failed us over it, and those that seem to have polluted it.
@@ -41,18 +34,17 @@ pub(super) struct Chase {
     /// We no longer count on pushes, and have asked that they stop.
     pub written_off: bool,
     pub audit: Option<Audit>,
-    /// When a packet last came or, if later, when a trusted holder was first known.
+    /// When a push last came or, if later, when a trusted holder was first known.
     pub progress: Instant,
     /// When its rank last rose.
     grew: Instant,
     pub next_review: Instant,
     /// At its last review, there was no room for all that it had to pull.
     pub is_wanting: bool,
-    has_failed_pull: bool,
-    is_late: bool,
     next_manifest_request: Instant,
     gleaning: Option<Gleaning>,
-    pushed: [Pushed; MAX_SUPPLIERS],
+    /// A pull of it has gone unanswered, or brought nothing new.
+    was_let_down: bool,
     pulls: Vec<Errand>,
 }
 
@@ -61,7 +53,7 @@ impl Chase {
         Self {
             seq,
             assembly: None,
-            carrying: Lanes::NONE,
+            pushes: Pushes::new(seq),
             holders: 0,
             tried: 0,
             accused: 0,
@@ -71,11 +63,9 @@ impl Chase {
             grew: now,
             next_review: Instant::NEVER,
             is_wanting: false,
-            has_failed_pull: false,
-            is_late: false,
             next_manifest_request: now,
             gleaning: None,
-            pushed: Default::default(),
+            was_let_down: false,
             pulls: Vec::new(),
         }
     }
@@ -100,20 +90,16 @@ impl Chase {
         suppliers: &mut Suppliers,
     ) {
         let grace = suppliers.jitter.grace();
-        if label.ticket == 0 || crate::tuning::PATIENCE_FROM_PUSHES == 0 {
-            self.progress = now;
-        }
         if label.ticket == 0 && useful {
             self.gleaning = None;
         } else if let Some(gleaning) = &mut self.gleaning {
             gleaning.on_packet(slot, useful);
         }
-        let awaits_pushes = self.holders == 0 && self.gleaning.is_none() && !self.is_nearly();
+        let awaits_pushes = self.holders == 0 && self.gleaning.is_none() && !self.is_nearly_whole();
         self.next_review = now + if awaits_pushes { suppliers.cadence.stall } else { grace };
         if label.ticket == 0 {
-            let pushed = &mut self.pushed[slot];
-            pushed.useful = pushed.useful.saturating_add(useful.into());
-            pushed.left = Some(pushed.left.map_or(label.left, |left| left.min(label.left)));
+            self.progress = now;
+            self.pushes.note(slot, label, useful);
         } else if let Some(pull) = self.pending(slot, label.ticket) {
             if !std::mem::replace(&mut pull.answered, true)
                 && let Some(supplier) = suppliers.get_mut(slot)
@@ -124,30 +110,23 @@ impl Chase {
                 supplier.strikes = 0;
                 supplier.judge(if useful { 1.0 } else { 0.0 });
             }
-            let failed = !useful;
             pull.coming = pull.coming.min(label.left);
             if pull.coming <= REPAIR {
                 pull.due = pull.due.min(now + grace + SERVICE);
             }
-            self.has_failed_pull |= failed;
+            self.was_let_down |= !useful;
         } else if let Some(supplier) = suppliers.get_mut(slot).filter(|it| it.by_channel) {
             supplier.on_late_answer();
         }
     }
 
-    pub fn is_nearly(&self) -> bool {
-        self.assembly.as_ref().is_some_and(|it| {
-            !it.has_failed()
-                && it.missing() <= usize::from(crate::tuning::EARLY_MISSING)
-                && 3 * it.missing() <= it.layout().shape.blocks()
-        })
-    }
-
-    fn pushers(&self, now: Instant, suppliers: &Suppliers) -> Mask {
-        let pushed = (0..MAX_SUPPLIERS)
-            .filter(|&slot| self.pushed[slot].useful > 0)
-            .fold(0, |mask, slot| mask | 1 << slot);
-        pushed & !self.tried & suppliers.select(|it| it.is_live(now) && it.trusted)
+    /// Whether so little is missing that a repair might finish it.
+    #[inline]
+    pub fn is_nearly_whole(&self) -> bool {
+        self.assembly
+            .as_ref()
+            .filter(|it| !it.has_failed())
+            .is_some_and(|it| it.missing() <= NEARLY_WHOLE.min(it.layout().shape.blocks() / 3))
     }
 
     fn pending(&mut self, slot: usize, ticket: u8) -> Option<&mut Errand> {
@@ -168,20 +147,10 @@ impl Chase {
         for mask in [&mut self.holders, &mut self.tried, &mut self.accused] {
             *mask &= !(1 << slot);
         }
-        self.pushed[slot] = Pushed::default();
+        self.pushes.forget(slot);
         self.pulls.retain(|pull| usize::from(pull.slot) != slot);
         self.assembly.iter_mut().for_each(|assembly| assembly.forget(slot));
         self.next_review = self.next_review.min(now + RETRY);
-    }
-
-    /// Scores each supplier on the pushes that it owed, once the generation is complete.
-    pub fn judge_pushes(&self, suppliers: &mut Suppliers) {
-        for (slot, supplier) in suppliers.iter_mut() {
-            let quota = supplier.quota(self.seq, self.carrying);
-            if quota > 0 {
-                supplier.judge(f32::from(self.pushed[slot].useful) / f32::from(quota));
-            }
-        }
     }
 
     /// Begins to look for a digest.
@@ -199,29 +168,19 @@ impl Chase {
         net: &mut impl Net,
     ) {
         (self.next_review, self.is_wanting) = (Instant::NEVER, false);
-        self.is_late = (means.outlook.live_from..means.outlook.late_before).contains(&self.seq);
         let holders = slots(self.holders)
             .filter(|&slot| means.suppliers.get(slot).is_some_and(|it| it.is_live(now)));
         let mut holders = holders.fold(0, |mask, slot| mask | 1 << slot);
         if holders & !self.accused != 0 {
             holders &= !self.accused;
-        } else if holders == 0 {
-            if self.holders != 0 {
-                self.next_review = now + PUSH_PATIENCE;
-            }
-            if self.is_nearly() && !means.wary && !self.has_failed_pull && self.gleaning.is_none() {
-                let missing = self.assembly.as_ref().map_or(0, Assembly::missing);
-                let pulled = self.pulls_coming(now, means.suppliers);
-                let deficit =
-                    missing.saturating_sub(pulled + self.pushes_coming(now, 0, means.suppliers));
-                if (1..=3).contains(&deficit) {
-                    let pushers = self.pushers(now, means.suppliers);
-                    self.pull(now, deficit as u8, pushers, means);
-                }
-            }
+        } else if holders == 0 && self.holders != 0 {
+            self.next_review = now + PUSH_PATIENCE;
+        }
+        let parts = self.parts(now, means);
+        if holders | parts == 0 {
             return self.glean(now, means);
         }
-        if !has_manifest {
+        if !has_manifest && holders != 0 {
             self.request_manifest(now, holders, means);
         }
         if let Some(audit) = &mut self.audit {
@@ -229,26 +188,28 @@ impl Chase {
             return self.wake_by(due.max(now + RETRY));
         }
         let Some(missing) = self.assembly.as_ref().map(Assembly::missing) else { return };
-        let pulled = self.pulls_coming(now, means.suppliers);
-        let pushed = if means.wary || missing <= pulled {
-            0
-        } else {
-            self.pushes_coming(now, holders, means.suppliers)
-        };
-        if missing > pulled + pushed {
-            let near = if crate::tuning::REPAIR_FROM_PARTS > 0
-                && missing <= 3
-                && !means.wary
-                && !self.has_failed_pull
-                && self.assembly.as_ref().is_some_and(|it| !it.has_failed())
-            {
-                self.pushers(now, means.suppliers)
-            } else {
-                0
-            };
-            self.pull(now, (missing - pulled - pushed) as u8, holders | near, means);
+        let mut deficit = missing.saturating_sub(self.pulls_coming(now, means.suppliers));
+        if deficit > 0 && !means.wary {
+            deficit = deficit.saturating_sub(self.pushes_coming(now, holders, means.suppliers));
+        }
+        let sources =
+            holders | if deficit < REPAIR.into() && !self.was_let_down { parts } else { 0 };
+        if deficit > 0 && sources != 0 {
+            self.pull(now, deficit as u8, sources, means);
+        }
+        if deficit > 0 || holders == 0 {
             self.glean(now, means);
         }
+    }
+
+    /// The suppliers whose part of it will do for a repair. Any part most likely holds something that
+    /// we lack, so we need not wait for a holder, and can ask the nearest.
+    fn parts(&self, now: Instant, means: &Means<impl Rng>) -> Mask {
+        if means.wary || self.was_let_down || self.gleaning.is_some() || !self.is_nearly_whole() {
+            return 0;
+        }
+        let trusted = means.suppliers.select(|it| it.is_live(now) && it.trusted);
+        self.pushes.senders() & trusted & !self.tried
     }
 
     /// Asks suppliers that are not holders for what has stopped coming any other way.
@@ -293,7 +254,7 @@ impl Chase {
 
     fn pulls_coming(&mut self, now: Instant, suppliers: &mut Suppliers) -> usize {
         for pull in self.pulls.extract_if(.., |pull| pull.coming == 0 || pull.due <= now) {
-            self.has_failed_pull |= pull.coming > 0;
+            self.was_let_down |= pull.coming > 0;
             if let Some(supplier) = suppliers.get_mut(pull.slot.into()).filter(|_| !pull.answered) {
                 supplier.strikes = supplier.strikes.saturating_add(1);
                 supplier.judge(0.0);
@@ -314,38 +275,23 @@ impl Chase {
         for (slot, supplier) in
             suppliers.iter().filter(|(slot, it)| self.holders >> slot & 1 == 0 && it.is_live(now))
         {
-            let left =
-                self.pushed[slot].left.unwrap_or_else(|| supplier.quota(self.seq, self.carrying));
-            let left = if crate::tuning::INFER_LOSSES > 0
-                && supplier.pushing > self.seq
-                && (self.pushed[slot].left.is_some() || crate::tuning::INFER_LOSSES > 1)
-            {
-                0
-            } else {
-                left
-            };
+            let left = self.pushes.coming(slot, supplier);
             coming += usize::from(left);
             owing |= Mask::from(left > 0) << slot;
         }
-        // A lone holder is likely the origin, or a liar: either way the rest have yet to get going.
-        let patience = if holders.count_ones() > 1 {
-            if self.is_late { crate::tuning::LATE_PATIENCE } else { PUSH_PATIENCE }
-        } else {
-            PUSH_PATIENCE * 2
-        };
-        let believed = slots(holders).any(|slot| suppliers.get(slot).is_some_and(|it| it.trusted));
-        let deadline = self.progress + if believed { patience } else { patience * 3 };
-        if holders == 0 {
+        if coming == 0 || holders == 0 {
             return coming;
         }
-        if coming > 0 && now >= deadline {
+        // A lone holder is likely the origin, or a liar: either way the rest have yet to get going.
+        let patience = if holders.count_ones() > 1 { PUSH_PATIENCE } else { PUSH_PATIENCE * 2 };
+        let believed = slots(holders).any(|slot| suppliers.get(slot).is_some_and(|it| it.trusted));
+        let deadline = self.progress + if believed { patience } else { patience * 3 };
+        if now >= deadline {
             self.written_off = true;
             suppliers.due |= owing;
             return 0;
         }
-        if coming > 0 {
-            self.wake_by(deadline);
-        }
+        self.wake_by(deadline);
         coming
     }
 
@@ -367,15 +313,8 @@ impl Chase {
             self.wake_by(errand.due);
             self.pulls.push(errand);
         }
-        if deficit <= crate::tuning::HEDGED_DEFICIT
-            && !means.outlook.in_order
-            && !means.wary
-            && (self.is_late || (self.has_failed_pull && crate::tuning::HEDGE_RETRIES > 0))
-            && let Some(errand) = means
-                .best(1, holders, self.tried)
-                .and_then(|slot| means.place(slot, self.seq, deficit))
-        {
-            self.pulls.push(errand);
+        if self.was_let_down && deficit <= HEDGE {
+            self.pulls.extend(means.hedge(self.seq, deficit, holders, self.tried));
         }
     }
 

@@ -5,7 +5,7 @@ use rand::Rng;
 use super::supplier::Supplier;
 use super::suppliers::{Mask, Suppliers, slots};
 use crate::bucket::Bucket;
-use crate::tuning::{COURTESY, PULL_LIFE, REPAIR, STRENGTH_STEPS};
+use crate::tuning::{COURTESY, HEDGE_LOAD, PULL_LIFE, REPAIR, STRENGTH_STEPS};
 use crate::wire::{Pull, ShortSeq};
 use crate::{Instant, Span};
 
@@ -44,7 +44,6 @@ pub(super) struct Outlook {
     pub head: Option<u32>,
     /// Generations before this one are about to be played.
     pub urgent_before: u32,
-    pub late_before: u32,
     /// Generations before this one are from before we tuned in.
     pub live_from: u32,
     /// Our links are narrow, so the oldest generation must have all that it lacks before the next.
@@ -92,6 +91,17 @@ impl<R: Rng> Means<'_, R> {
         let scored = slots(holders)
             .filter_map(|slot| Some((slot, expected_ms(slot, self.suppliers.get(slot)?)?)));
         scored.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
+    }
+
+    /// Asks for a repair a second time, of one of these `holders` that has upload to spare.
+    /// The slowest generation in some fifty sets the delay, and that is one whose repair failed twice.
+    pub fn hedge(&mut self, seq: u32, count: u8, holders: Mask, tried: Mask) -> Option<Errand> {
+        if self.wary || self.outlook.in_order || seq < self.outlook.live_from {
+            return None;
+        }
+        let idle = self.suppliers.select(|it| it.status.is_some_and(|it| it.load < HEDGE_LOAD));
+        let slot = self.best(count, holders & idle, tried)?;
+        self.place(slot, seq, count)
     }
 
     /// Asks a supplier for as many of `count` packets as it can spare.

@@ -296,7 +296,6 @@ impl Flow {
             let outlook = Outlook {
                 head: self.screen.head(),
                 urgent_before: self.screen.urgent_before(now, &self.receiver.window),
-                late_before: self.screen.late_before(now, &self.receiver.window),
                 live_from: self.screen.live_from(),
                 in_order: mesh.suppliers.in_tab,
                 strength: self.upload.presumed_strength(),

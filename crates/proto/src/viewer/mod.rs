@@ -17,6 +17,7 @@ mod errand;
 mod event;
 mod flow;
 mod gleaning;
+mod hiccup;
 mod inquiries;
 mod leases;
 mod line;
@@ -27,6 +28,7 @@ mod narrows;
 mod overheads;
 mod playout;
 mod probe;
+mod pushes;
 mod receiver;
 mod recheck;
 mod screen;
@@ -198,7 +200,7 @@ impl Viewer {
         let caller = Caller {
             distance: (self.flow.screen.clock.round_trip().as_millis() / 4).min(255) as u8,
             strength: self.flow.upload.strength().map(worth),
-            behind: self.flow.screen.is_falling_behind(),
+            starving: self.flow.screen.is_falling_behind(),
             ..Caller::default()
         };
         self.mesh.canvass(now, caller, self.flow.upload.supply.room(), &mut self.flow.rng, net);

@@ -79,12 +79,6 @@ impl Screen {
         self.timeline(now, window).map_or(0, |timeline| self.playout.urgent_before(now, timeline))
     }
 
-    pub fn late_before(&self, now: Instant, window: &Window) -> u32 {
-        let Some(timeline) = self.timeline(now, window) else { return 0 };
-        let made = now - timeline.began - self.lag() - crate::tuning::HEDGE_LATENESS;
-        window.manifests().rev().take(16).find(|it| it.time < made).map_or(0, |it| it.id.seq + 1)
-    }
-
     /// The window is about to move on to a later epoch.
     pub fn end_epoch(&mut self, now: Instant, window: &Window) {
         self.playout.end_epoch(now, self.timeline(now, window));

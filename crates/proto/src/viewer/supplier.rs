@@ -25,6 +25,8 @@ pub(super) struct Supplier {
     pub lanes: Lanes,
     /// The first generation that it was asked to push.
     pub push_from: Option<u32>,
+    /// The generation of its latest push.
+    pub pushing: u32,
     pub round_trip: Span,
     /// The share of what it should have sent lately that came, in time and of use.
     pub delivery: f32,
@@ -41,7 +43,6 @@ pub(super) struct Supplier {
     /// Pulls for the next report.
     pub pulls: Vec<Pull>,
     pub ticket: u8,
-    pub pushing: u32,
     pub meter: Meter,
     /// One end is in a browser, so the dial waits for a data channel.
     pub by_channel: bool,
@@ -71,6 +72,7 @@ impl Supplier {
             status: None,
             lanes: Lanes::NONE,
             push_from: None,
+            pushing: 0,
             round_trip: Span::ZERO,
             delivery: 0.9,
             strikes: 0,
@@ -80,7 +82,6 @@ impl Supplier {
             trusted: is_origin,
             pulls: Vec::new(),
             ticket: 0,
-            pushing: 0,
             meter: Meter::default(),
             by_channel: in_tab || is_tab(contact.address),
             narrows: (in_tab && is_tab(contact.address)).then(|| Narrows::new(now).into()),

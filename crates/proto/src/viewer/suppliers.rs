@@ -142,7 +142,7 @@ impl Suppliers {
 
     /// Asks them all to push from generation `seq` on.
     pub fn push_from(&mut self, seq: u32) {
-        self.iter_mut().for_each(|(_, supplier)| supplier.push_from = Some(seq));
+        self.iter_mut().for_each(|(_, it)| (it.push_from, it.pushing) = (Some(seq), 0));
         self.due = self.select(|it| it.linked);
     }
 
@@ -182,7 +182,7 @@ impl Suppliers {
     fn note_loss(&mut self, received: f32, lost: f32) {
         let kept = (LOSS_MEMORY / self.sent).min(1.0);
         (self.sent, self.lost) = (self.sent * kept + received + lost, self.lost * kept + lost);
-        let ideal = 32.0 / (1.0 - self.loss()) - crate::tuning::LANES_FORGONE;
+        let ideal = 32.0 / (1.0 - self.loss());
         if (ideal - f32::from(self.demand)).abs() > 0.7 {
             self.demand = (ideal.round() as u8).clamp(32, MAX_LANES);
         }

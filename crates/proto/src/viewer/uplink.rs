@@ -5,6 +5,7 @@
 //! link's rate. Loss counts only when it is far above the usual: children that arrive while
 //! the queue is full take that for the path's own delay, and then loss is the only sign left.
 
+use super::hiccup::Hiccup;
 use crate::tuning::{OWN_QUEUE, PACE_GAIN, UNMEASURED_UPLINK};
 use crate::wire::{Feedback, Stamp};
 use crate::{Instant, LinkId, Rate, Span};
@@ -20,15 +21,6 @@ const TAB_WITNESSES: usize = 5;
 const SHORTEST_ROUND: Span = Span::millis(70);
 /// ...and, if children are few, this long.
 const LONGEST_ROUND: Span = Span::millis(450);
-/// A round that meets a queue leaves at least this share of the estimate...
-const DEEPEST_CUT: f64 = 0.6;
-/// ...or this share, if the last met none: a hiccup on the path looks the same, for one round.
-const FIRST_CUT: f64 = 0.6;
-const DEEP_CUT: f64 = 0.75;
-const DRAIN_PROOF: f64 = 0.7;
-const CALM: Span = Span::secs(15);
-const HICCUP: Span = Span::millis(1500);
-const LEAST_FALL: Span = Span::millis(10);
 /// The estimate never falls below this.
 const FLOOR: Rate = Rate::kbps(40);
 
@@ -83,8 +75,7 @@ pub(super) struct Uplink {
     probed: Rate,
     /// The last round's sample, if it met a queue of ours.
     congested: Option<Sample>,
-    before_cut: (Rate, Instant),
-    deeply_cut: Instant,
+    hiccup: Hiccup,
     round: Round,
     losses: Tally,
     /// The share of packets that get through when no queue overflows.
@@ -108,8 +99,7 @@ impl Uplink {
             witnesses: WITNESSES,
             probed: UNMEASURED_UPLINK,
             congested: None,
-            before_cut: (Rate::ZERO, Instant::LONG_AGO),
-            deeply_cut: now,
+            hiccup: Hiccup::new(now),
             round: Round { tally: Tally { began: now, ..Tally::default() }, ..Round::default() },
             losses: Tally { began: now, ..Tally::default() },
             usually_delivered: 1.0,
@@ -240,22 +230,11 @@ impl Uplink {
         }
     }
 
-    /// A hiccup on the path looks like a queue of ours, and cuts the estimate deeply. But then it
-    /// clears at about the old rate. This is believed only of a queue that came after a long calm.
-    fn undo_hiccup(&mut self, sample: Sample, delivered: f64) {
-        let Some(earlier) = self.congested else { return };
-        let (rate, cut) = self.before_cut;
-        let drained = self.carried(earlier, sample).scaled(delivered.min(1.0));
-        if sample.sent - cut < HICCUP
-            && earlier.queue > sample.queue + LEAST_FALL
-            && drained > rate.scaled(DRAIN_PROOF)
-        {
-            self.estimate = drained.min(rate).max(self.estimate);
-        }
-    }
-
     fn conclude(&mut self, sample: Sample, delivered: f64) {
-        self.undo_hiccup(sample, delivered);
+        if let Some(earlier) = self.congested.filter(|earlier| earlier.queue > sample.queue) {
+            let drained = self.carried(earlier, sample).scaled(delivered.min(1.0));
+            self.estimate = self.estimate.max(self.hiccup.restored(sample.sent, drained));
+        }
         // On a slow link even a lone packet takes a while.
         if sample.queue <= OWN_QUEUE + self.estimate.time_for(1280) {
             self.congested = None;
@@ -274,15 +253,9 @@ impl Uplink {
         let halfway = Rate::bytes_per_sec(
             (carried.as_bytes_per_sec() + self.estimate.as_bytes_per_sec()) / 2,
         );
-        let least =
-            self.estimate.scaled(if self.congested.is_some() { DEEPEST_CUT } else { FIRST_CUT });
+        let least = self.estimate.scaled(0.6);
         let estimate = carried.clamp(least, halfway.max(least)).max(FLOOR);
-        if estimate < self.estimate.scaled(DEEP_CUT) {
-            if sample.sent - self.deeply_cut > CALM {
-                self.before_cut = (self.estimate, sample.sent);
-            }
-            self.deeply_cut = sample.sent;
-        }
+        self.hiccup.on_cut(sample.sent, self.estimate, estimate);
         self.estimate = estimate;
         self.congested = Some(sample);
     }

@@ -23,10 +23,8 @@ pub struct Caller {
     pub admitted: bool,
     /// The origin already supplies it.
     pub fed_by_origin: bool,
-    /// It lacks lanes, or is behind.
+    /// It is falling behind the stream.
     pub starving: bool,
-    /// Half of the greatest delay has gone by the time that it has a generation.
-    pub behind: bool,
     /// For the dashboard. Only the origin is told anything.
     pub sample: Sample,
 }
@@ -39,7 +37,6 @@ impl Caller {
             admitted: bit(flags, 2),
             fed_by_origin: bit(flags, 3),
             starving: bit(flags, 4),
-            behind: bit(flags, 6),
             cookie: from.uint::<8>()?,
             token: from.uint::<8>()?,
             distance: from.u8()?,
@@ -50,13 +47,7 @@ impl Caller {
     }
 
     pub(super) fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
-        let flags = [
-            self.admitted,
-            self.fed_by_origin,
-            self.starving,
-            self.strength.is_some(),
-            self.behind,
-        ];
+        let flags = [self.admitted, self.fed_by_origin, self.starving, self.strength.is_some()];
         to.u8(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)) << 2
             | self.nat as u8)
             .uint::<8>(self.cookie)

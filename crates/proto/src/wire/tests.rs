@@ -92,12 +92,12 @@ prop_compose! {
 
 prop_compose! {
     fn caller()(
-        nat in nat(), [admitted, fed_by_origin, starving, behind] in any::<[bool; 4]>(),
+        nat in nat(), [admitted, fed_by_origin, starving] in any::<[bool; 3]>(),
         (cookie, token, distance, strength, delay) in any::<(u64, u64, u8, Option<u16>, u8)>(),
         [age_s, played, missed, waited_cs] in any::<[u16; 4]>(),
     ) -> Caller {
         let sample = Sample { played, missed, delay, waited_cs };
-        Caller { cookie, token, nat, distance, strength, age_s, admitted, fed_by_origin, starving, behind, sample }
+        Caller { cookie, token, nat, distance, strength, age_s, admitted, fed_by_origin, starving, sample }
     }
 }
 

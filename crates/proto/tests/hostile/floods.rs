@@ -180,13 +180,7 @@ fn adverts_from_one_range_neither_swamp_the_pool_nor_close_the_gates_nor_shed_an
         let mut callers = callers.iter().cycle();
         assert_joins_go_on(&mut swarm, Span::secs(5), |swarm| {
             let &(from, caller) = callers.next().unwrap();
-            let lie = Caller {
-                strength: Some(strength),
-                starving: true,
-                behind: true,
-                age_s: 9_999,
-                ..caller
-            };
+            let lie = Caller { strength: Some(strength), starving: true, age_s: 9_999, ..caller };
             swarm.inject(Datagram::post(from, ORIGIN, &advertise(lie)));
         });
     }

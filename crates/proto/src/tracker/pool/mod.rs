@@ -33,7 +33,6 @@ pub(super) struct Entry {
     pub shelf: u8,
     advertised: bool,
     starving: bool,
-    behind: bool,
     capacity: u16,
     pub room: u16,
     /// Its place on its shelf, while it has room.
@@ -113,7 +112,6 @@ impl Pool {
                 shelf: shelf_of(caller),
                 advertised: false,
                 starving: false,
-                behind: false,
                 capacity: caller.strength.unwrap_or(0).min(MAX_CLAIM),
                 room: 0,
                 shelved: None,
@@ -142,7 +140,6 @@ impl Pool {
             shelf: shelf_of(caller),
             advertised: true,
             starving: caller.starving,
-            behind: caller.behind,
             capacity,
             room: advert.room.min(capacity),
             shelved: None,
@@ -175,7 +172,6 @@ impl Pool {
         self.census.expected += usize::from(!entry.advertised);
         self.census.tabs += usize::from(is_tab(entry.contact.address));
         self.census.starving += usize::from(entry.starving);
-        self.census.behind += usize::from(entry.behind);
         self.census.capacity += u64::from(entry.capacity);
         self.census.symmetric += usize::from(entry.nat == Nat::Symmetric);
         self.census.open_capacity += entry.open_capacity();
@@ -193,7 +189,6 @@ impl Pool {
         self.census.expected -= usize::from(!entry.advertised);
         self.census.tabs -= usize::from(is_tab(address));
         self.census.starving -= usize::from(entry.starving);
-        self.census.behind -= usize::from(entry.behind);
         self.census.capacity -= u64::from(entry.capacity);
         self.census.symmetric -= usize::from(entry.nat == Nat::Symmetric);
         self.census.open_capacity -= entry.open_capacity();

@@ -38,7 +38,7 @@ impl Mesh {
         }
         let caller = Caller {
             fed_by_origin: origin != silent,
-            starving: caller.behind || (need.urgent && self.membership.has_settled(now)),
+            starving: caller.starving || (need.urgent && self.membership.has_settled(now)),
             ..self.membership.introduce(now, caller)
         };
         self.inquire(now, rng, net);

@@ -175,7 +175,7 @@ impl Receiver {
         let chase = &mut self.chases[index];
         if chase.assembly.as_ref().is_none_or(|assembly| Some(assembly.layout()) != layout) {
             self.intake.polluted += chase.assembly.as_ref().map_or(0, Assembly::held);
-            chase.carrying =
+            chase.pushes.carrying =
                 Lanes::carrying(chase.seq, layout.map_or(0, |layout| layout.shape.blocks()));
             chase.assembly = layout.map(|layout| Assembly::new(layout, self.spare.take()));
         }
@@ -218,6 +218,19 @@ impl Receiver {
         Some(self.conclude(now, index, suppliers, rng))
     }
 
+    /// A supplier's pushes have gone past `seqs`, so what it owes of them can be pulled at `review`.
+    #[inline]
+    fn on_moved_on(&mut self, review: Instant, seqs: std::ops::Range<u32>) {
+        if seqs.is_empty() {
+            return;
+        }
+        let passed = self.chases.among(|seq| seqs.contains(&seq));
+        for chase in passed.filter(|chase| chase.holders != 0 || chase.is_nearly_whole()) {
+            chase.next_review = chase.next_review.min(review);
+            self.next_review = self.next_review.min(review);
+        }
+    }
+
     /// Takes in a packet. `None` if it was of no use.
     #[inline]
     pub fn on_coded(
@@ -235,19 +248,11 @@ impl Receiver {
         self.intake.received += size;
         suppliers.get_mut(slot)?.on_data(now);
         let seq = self.window.widen(coded.label.seq).filter(|_| same_epoch);
-        seq.inspect(|&seq| self.open_through(now, seq, suppliers));
-        if let Some(seq) =
-            seq.filter(|_| coded.label.ticket == 0 && crate::tuning::INFER_LOSSES > 0)
-        {
-            let before = std::mem::replace(&mut suppliers.get_mut(slot)?.pushing, seq);
-            let review = now + suppliers.jitter.grace();
-            if before < seq {
-                for chase in self.chases.among(|it| (before..seq).contains(&it)) {
-                    if chase.holders != 0 || chase.is_nearly() {
-                        chase.next_review = chase.next_review.min(review);
-                        self.next_review = self.next_review.min(review);
-                    }
-                }
+        if let Some(seq) = seq {
+            self.open_through(now, seq, suppliers);
+            if coded.label.ticket == 0 {
+                let before = std::mem::replace(&mut suppliers.get_mut(slot)?.pushing, seq);
+                self.on_moved_on(now + suppliers.jitter.grace(), before..seq);
             }
         }
         let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.chases.find(seq)?))) else {

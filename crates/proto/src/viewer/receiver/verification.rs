@@ -44,7 +44,7 @@ impl Receiver {
                 });
             }
             if !self.wariness.is_wary(now) {
-                chase.judge_pushes(suppliers);
+                chase.pushes.judge(suppliers);
             }
         }
         self.spare = chase.assembly;
