@@ -98,3 +98,27 @@ impl Disk for Folder {
         File::open(&self.path)?.sync_all()
     }
 }
+
+/// A sync that works leaves no trace short of a power cut. But Linux refuses to sync `/dev/null`,
+/// which it lets anyone open and write, so that refusal shows that it was asked.
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    const UNSYNCABLE: &str = "/dev/null";
+    const REFUSED: Result<(), io::ErrorKind> = Err(io::ErrorKind::InvalidInput);
+
+    #[test]
+    fn syncing_a_segment_reaches_the_kernel_and_reports_its_refusal() {
+        let segment = File::options().append(true).open(UNSYNCABLE).unwrap();
+        let mut folder = Folder { path: PathBuf::new(), open: Some(segment) };
+        folder.append(b"a record").unwrap();
+        assert_eq!(folder.sync().map_err(|error| error.kind()), REFUSED);
+    }
+
+    #[test]
+    fn syncing_names_reaches_the_kernel_and_reports_its_refusal() {
+        let mut folder = Folder::new(Path::new(UNSYNCABLE));
+        assert_eq!(folder.sync_names().map_err(|error| error.kind()), REFUSED);
+    }
+}

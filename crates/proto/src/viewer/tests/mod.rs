@@ -5,5 +5,6 @@ mod delay;
 mod leases;
 mod membership;
 mod playout;
+mod repairs;
 mod uplink;
 mod wariness;

@@ -22,6 +22,8 @@ const PARENT: LinkId = LinkId(CHILDREN);
 const ONE_WAY: Span = Span::millis(25);
 const JITTER_US: i64 = 5_000;
 const BUFFER: Span = Span::millis(200);
+/// What a hiccup adds to each packet's journey.
+const HOLD_UP: Span = Span::millis(300);
 
 /// A drop-tail queue in front of a wire.
 #[derive(Clone, Copy)]
@@ -56,6 +58,8 @@ struct Home {
     /// The first child's.
     downlink: Bottleneck,
     loss: f64,
+    /// Packets that set out before this are held up on the path, beyond our own queue.
+    hiccup_ends: Instant,
     parent: Supply,
     children: Vec<Suppliers>,
     /// By arrival and a number to break ties: the link, whether it is inbound, and the message.
@@ -74,6 +78,7 @@ impl Home {
             uplink: Bottleneck::of(kbps),
             downlink: Bottleneck::of(1_000_000),
             loss,
+            hiccup_ends: Instant::LONG_AGO,
             parent: Supply::new(1, [2; 32], at(0)),
             children: Vec::new(),
             flying: BTreeMap::new(),
@@ -183,6 +188,8 @@ impl Home {
 
     fn fly(&mut self, left: Instant, link: LinkId, inbound: bool, message: &[u8]) {
         if !self.rng.random_bool(self.loss) {
+            // Those that follow a hiccup do not overtake it.
+            let left = left.max(left.min(self.hiccup_ends) + HOLD_UP);
             let arrival = left + ONE_WAY + Span::micros(self.rng.random_range(0..JITTER_US));
             self.flying.insert((arrival, self.rng.random()), (link, inbound, message.to_vec()));
         }
@@ -226,6 +233,32 @@ fn a_sudden_drop_is_followed_and_the_households_queue_drains() {
     home.run(3);
     home.assert_knows_its_uplink(10);
     assert!(home.uplink.free - home.now < BUFFER / 2);
+}
+
+#[test]
+fn a_hiccup_on_the_path_after_a_long_calm_leaves_the_estimate_near_what_it_was() {
+    for kbps in [2_000, 5_000, 10_000] {
+        let mut home = Home::busy(kbps, 0.05);
+        home.run(10);
+        let before = home.upload.estimate();
+        home.hiccup_ends = home.now + Span::millis(500);
+        home.run(2);
+        let kept = home.upload.estimate().ratio(before);
+        assert!((0.9..1.1).contains(&kept), "{kept} of what it was, at {kbps} kbit/s");
+    }
+}
+
+#[test]
+fn a_real_drop_after_a_long_calm_is_not_taken_for_a_hiccup() {
+    for kbps in [3_000, 5_000] {
+        let mut home = Home::busy(10_000, 0.05);
+        home.run(10);
+        home.uplink.rate = Rate::kbps(kbps);
+        home.run(1);
+        assert!(home.upload.estimate() < home.uplink.rate.scaled(1.2), "at {kbps} kbit/s");
+        home.run(2);
+        home.assert_knows_its_uplink(5);
+    }
 }
 
 #[test]
