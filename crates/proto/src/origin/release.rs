@@ -16,13 +16,13 @@ const GATHERING: Span = Span::millis(400);
 /// A generation that could have gone this long ago shows that we, or the disk, stood still.
 const STANDSTILL: Span = Span::millis(1_200);
 /// What has waited goes faster than the stream by its age over this...
-const CATCH_UP_TIME: Span = Span::secs(3);
+const CATCH_UP_TIME: Span = Span::millis(1_500);
 /// ...but at least this many times as fast, or the last of it would linger...
-const LEAST_PACE: f64 = 1.2;
+const LEAST_PACE: f64 = 1.5;
 /// ...and at most this, or pushes would expire in viewers' queues.
 const MOST_PACE: f64 = 2.0;
 /// A generation older than this share of the greatest delay would not cross the swarm in time.
-const STALE_AGE: f64 = 0.72;
+const STALE_AGE: f64 = 0.8;
 
 pub(super) struct Release {
     /// Each with when its first byte came.
@@ -111,7 +111,7 @@ impl Release {
         let was_held = due > came && due == self.gathered;
         if !is_stale {
             self.released = now;
-            let is_behind = !self.waiting.is_empty() || now - came >= STANDSTILL;
+            let is_behind = !self.waiting.is_empty();
             let paces = (was_held || self.paced.is_some()) && self.gathered != Instant::NEVER;
             self.paced =
                 (paces && is_behind).then(|| now + turn(generation.manifest(), now - came));

@@ -39,9 +39,13 @@ fn first_push_from(fates: &[Fate], millis: i64) -> i64 {
 /// Nothing is pushed at much over twice the stream's rate, and from this time on nothing waits.
 #[track_caller]
 fn assert_steady_and_caught_up_by(fates: &[Fate], millis: i64) {
-    let pushes: Vec<_> = fates.iter().filter_map(|fate| fate.1).collect();
-    // The first that need not wait may follow closely on the last that did.
-    assert!(pushes.windows(2).filter(|pair| pair[1] - pair[0] < 70).count() <= 1, "{pushes:?}");
+    // Only the first that need not wait may follow closely, on the last that did.
+    let pushed: Vec<_> =
+        fates.iter().filter_map(|&(durable, went)| Some((durable, went?))).collect();
+    let is_steady = |pair: &[(i64, i64)]| {
+        pair[1].1 - pair[0].1 > 70 || (pair[0].1 > pair[0].0 && pair[1].1 == pair[1].0)
+    };
+    assert!(pushed.windows(2).all(is_steady), "{fates:?}");
     let mut later = fates.iter().filter(|(durable, _)| *durable >= millis);
     assert!(later.all(|&(durable, went)| went == Some(durable)), "{fates:?}");
 }
@@ -55,7 +59,7 @@ fn a_steady_stream_is_never_held() {
 fn a_backlog_drains_whole_and_steadily_in_a_few_seconds() {
     let fates = fates(std::slice::from_ref(&(9_000..12_000)), 0..0);
     assert!(fates.iter().all(|fate| fate.1.is_some()));
-    assert_steady_and_caught_up_by(&fates, 21_000);
+    assert_steady_and_caught_up_by(&fates, 16_650);
 }
 
 #[test]
@@ -67,14 +71,15 @@ fn a_backlog_waits_for_children_to_return_but_not_for_ever() {
 
 #[test]
 fn a_second_standstill_while_it_drains_causes_no_burst() {
-    assert_steady_and_caught_up_by(&fates(&[9_000..12_000, 13_000..14_500], 0..0), 26_000);
+    assert_steady_and_caught_up_by(&fates(&[9_000..12_000, 13_000..14_500], 0..0), 20_000);
 }
 
 #[test]
-fn what_is_too_old_to_arrive_in_time_is_not_pushed_and_holds_nothing_up() {
-    let fates = fates(std::slice::from_ref(&(9_000..15_000)), 0..0);
-    assert_eq!(fates.iter().filter(|fate| fate.1.is_none()).count(), 40);
-    assert_steady_and_caught_up_by(&fates, 17_000);
+fn what_is_too_old_to_arrive_in_time_is_not_pushed_and_new_input_waits_only_for_the_children() {
+    let fates = fates(std::slice::from_ref(&(9_000..15_600)), 0..0);
+    assert_eq!(fates.iter().filter(|fate| fate.1.is_none()).count(), 44);
+    assert_eq!(first_push_from(&fates, 15_600), 16_000);
+    assert_steady_and_caught_up_by(&fates, 16_650);
 }
 
 #[test]

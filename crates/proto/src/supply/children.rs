@@ -106,8 +106,10 @@ impl Children {
         if index >= self.slots.len() {
             self.slots.resize_with(index + 1, || None);
         }
-        let kin =
-            |it: &&Child| range.is_some() && it.range == range && it.welcome != Welcome::Excess;
+        // The origin keeps silent links for longer, but not their places in a range.
+        let grace = self.ledger.cadence.grace(false);
+        let counts = |it: &Child| it.welcome != Welcome::Excess && now <= it.quiet_at + grace;
+        let kin = |it: &&Child| range.is_some() && it.range == range && counts(it);
         let share = |lanes| LEAST_SHARE.max(self.ledger.capacity as usize / lanes);
         let welcome = match self.iter().filter(kin).count() {
             kin if kin < share(LANES_A_FAIR_CHILD) => Welcome::Fair,

@@ -186,6 +186,19 @@ fn after_a_standstill_of_any_length_new_input_plays_within_four_seconds() {
 }
 
 #[test]
+fn viewers_that_crashed_do_not_keep_their_ranges_places_at_the_origin() {
+    let mut swarm = Swarm::playing(0);
+    let homes: Vec<_> =
+        (1..=6).map(|host| swarm.join_at(address(300, host, 5000), ORIGIN)).collect();
+    swarm.run(Span::secs(8));
+    swarm.hosts.retain(|at, _| !homes.contains(at));
+    swarm.run(Span::millis(500));
+    let back = swarm.join_at(address(300, 9, 5000), ORIGIN);
+    swarm.run(Span::secs(4));
+    assert!(swarm.is_playing(back));
+}
+
+#[test]
 fn a_disk_that_never_answers_does_not_fill_the_origins_memory() {
     let mut swarm = Swarm::playing(0);
     let (now, origin) = (swarm.now, &mut swarm.origin().0.role);

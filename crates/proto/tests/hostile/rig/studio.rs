@@ -43,7 +43,7 @@ impl Studio {
             blake3::Hasher::new().update(&micros.to_be_bytes()).finalize_xof().fill(&mut frame);
             frame.chunks_mut(188).for_each(|it| it[..8].copy_from_slice(&micros.to_be_bytes()));
             let is_keyframe = micros % KEYFRAME_INTERVAL.as_micros() == 0;
-            origin.ingest_dated(now - self.backlog, came, &frame, is_keyframe);
+            origin.ingest_dated(now, came, &frame, is_keyframe);
         }
         while let Some(generation) = origin.poll_record() {
             promises.on_signed(&generation);
