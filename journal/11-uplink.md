@@ -66,3 +66,25 @@ household queue, and fails when links slow down.
 - **An uplink too slim to be timed was probed for ever.** Every viewer now stops after three untimed trains, as tabs already did.
   With 30 of 130 viewers at 50 to 90 kbit/s, the queue's p99 fell from about 550 ms to 110, and wire cost from 1.27 to 1.24.
   At first this left a fast uplink whose trains were merely lost at 153 kbit/s for good. Giving up now counts as a vague probe.
+
+## A hiccup is not a queue
+
+In one audit the machine held every packet up for a tenth of a second. The swarm was full, its delay rose by 1.3 s, and four viewers were shed.
+We believe that viewers took the hold-up for their own queues, and cut their estimates by up to 40% together. The simulator does the same when
+all packets are held for 0.2 s and the excess then fades over 0.8 s. Pausing the viewers, which we tried first, showed nothing.
+
+The first column is the audit's crowd with that hiccup, in 30 seeds. The others are means of 15 runs in which upload really runs short.
+The rivals in the second and third rows are in `17953d5`.
+
+| | Worst `on_time` with the hiccup | `served` when short | Queue p99 in `tight.toml`, ms |
+|---|---|---|---|
+| As it was | 0.987 | 0.857 | 153 |
+| Shed only if viewers are behind, not just short of lanes | 0.993 | 0.849 | 153 |
+| The same, and the first round of a queue cuts by 10% at most | 1.000 | 0.841 | 170 |
+| Take any cut of 15% back if the queue drains fast | 1.000 | 0.843 | 209 |
+| Only the first such cut in 10 s | 1.000 | 0.005 less than before ¹ | 170 |
+
+¹ On a slightly different set of runs.
+
+Anything that doubts a queue is slower to believe a real one. We ship the last, made stricter: a cut of 25%, after 15 s without one. It too has 1.000 in
+the first column. **It is not a cure.** If the excess takes 1.3 s to fade, viewers are still shed: mean `on_time` is 0.980, against 0.939 before.

@@ -79,5 +79,54 @@ Dropping a backlog and telling viewers so might be sturdier than saving it. We h
 **A slip.** The first version took every generation of a healthy stream for a backlog, and even so improved these figures.
 It showed only because a pause too long to trigger it got worse. A test now holds that a steady stream never waits.
 
-**Left.** The gap is still noticed only after 0.9 s, so such a crash stalls the picture for a second or two,
-and the delay then stays high for half a minute.
+## A shorter gap
+
+The gap was still noticed only after 0.9 s, or 1.6 s on a slow stream. In the 30 drawn scenarios that crash the origin's
+children, most had a median delay 0.5 to 1.5 s higher than the same scenario without that crash. A trace of the origin's leases showed where the
+time went: 1.7 s to notice, 1.1 s to refill, and then a second push that began too early in the stream and raced with pulls of the same generations.
+
+Each row takes one mend away. The figures are means of 12 runs: `seeds.toml`, the same at 500 kbit/s, and the same with a larger and more distant origin.
+
+| | Ready p99, s | Delay p50, s | `stalled` |
+|---|---|---|---|
+| None of the mends | 3.31 | 3.45 | 0.030 |
+| All of them | 2.82 | 3.00 | 0.015 |
+| Not giving up on children when most miss one report | 3.12 | 3.27 | 0.024 |
+| Pushing the whole gap again, wanted or not | 3.07 | 3.20 | 0.020 |
+| Offering the gap for pulling meanwhile | 2.92 | 3.13 | 0.020 |
+| Inviting new children over 0.5 s, not 0.2 | 2.92 | 3.12 | 0.018 |
+| Children taking four of the origin's lanes at a time | 2.94 | 3.10 | 0.019 |
+| No crash at all | 2.21 | 2.24 | 0.005 |
+
+Scenario 112, which had `on_time` of 0.9996, 0.983 and 0.965 in three seeds, now has 0.9949, 0.9988 and 0.9984.
+
+**We were wrong that a false alarm costs nothing.** Nobody wanted the second push, but new input still queued behind it. That happened at
+cold starts, and cost a slow stream over a second for its first ten. With no fault at all, mending it took the median join there from 3.4 to 2.7 s.
+
+We thought of keeping spare children linked and idle. Once the gap was noticed in 0.4 s, refilling took only 0.3 s more, so we did not build it.
+
+## One rule for what has waited
+
+Gaps and backlogs had a pace each, and fixed waits that guessed when children would return. Now the origin and its children wait 6 s for each
+other, so after a short pause they are simply there. Whatever has waited goes at 1.5 to 2 times the rate once children have leased, and what is too
+old is only announced. The audit's viewers, who had played 45% of a 3 s backlog on one seed, played all of it on both. A pace of 1.2 to 2 did no better in 26 runs,
+and took 7 s to drain. So the 1.5 that did harm in the first table no longer does.
+
+**The audit failed again** (`12b59fe`): a few viewers took up to 6.5 s to resume after outages of 10 s. We had been treating one run of
+it as a measurement. With its outages in the simulator at 120 random moments, the runs in which some viewer took over 5 s were:
+
+| | Cut for 10 s | Paused for 10 s | Cut for 6 s |
+|---|---|---|---|
+| `12b59fe` ¹ | 30 | 41 | 118 |
+| Keyframes wait 2 s for a child, not 1.5; the delay drops after any long gap in play | 11 | 0 | |
+| Those that queue behind a held keyframe are not taken for a backlog | 0 | 0 | 107 |
+| Gaps of up to 6.8 s are pushed again, not 3.6 (`6a3c4db`) | | | 0 |
+
+¹ This row counted a few viewers twice over a restart.
+
+A returning viewer looks back 1.5 s and a round trip for a keyframe, and waits for it as long as it can still be played. If the origin had sent that
+one to nobody, the wait was 5 s, and the viewer then kept a delay of 7 s into the next outage.
+
+**The price.** New input now waits 0.4 s for children even after a backlog too old to save, where it used to go at once. The first viewer to join
+a swarm that has emptied waits 0.6 to 1.9 s for its picture, against 0.2 to 0.7. A pause of over about 3.8 s loses part of its backlog, and a swarm of
+three, which could take the old burst, loses more than it did.

@@ -76,10 +76,12 @@ fn a_second_standstill_while_it_drains_causes_no_burst() {
 
 #[test]
 fn what_is_too_old_to_arrive_in_time_is_not_pushed_and_new_input_waits_only_for_the_children() {
-    let fates = fates(std::slice::from_ref(&(9_000..15_600)), 0..0);
-    assert_eq!(fates.iter().filter(|fate| fate.1.is_none()).count(), 44);
-    assert_eq!(first_push_from(&fates, 15_600), 16_000);
-    assert_steady_and_caught_up_by(&fates, 16_650);
+    for (woke, backlog) in [(15_000, 40), (15_600, 44)] {
+        let fates = fates(std::slice::from_ref(&(9_000..woke)), 0..0);
+        assert_eq!(fates.iter().filter(|fate| fate.1.is_none()).count(), backlog);
+        assert_eq!(first_push_from(&fates, woke), woke + 400);
+        assert_steady_and_caught_up_by(&fates, woke + 1_050);
+    }
 }
 
 #[test]
