@@ -82,7 +82,7 @@ It showed only because a pause too long to trigger it got worse. A test now hold
 ## A shorter gap
 
 The gap was still noticed only after 0.9 s, or 1.6 s on a slow stream. In the 30 drawn scenarios that crash the origin's
-children, most had a median delay 0.5 to 1.5 s higher than the same scenario without that crash. A trace of the origin's leases showed where the
+children, most had a median delay 0.5 to 1.5 s higher than the same scenario without that crash. A trace of the origin's leases on a slow stream showed where the
 time went: 1.7 s to notice, 1.1 s to refill, and then a second push that began too early in the stream and raced with pulls of the same generations.
 
 Each row takes one mend away. The figures are means of 12 runs: `seeds.toml`, the same at 500 kbit/s, and the same with a larger and more distant origin.
@@ -128,5 +128,5 @@ A returning viewer looks back 1.5 s and a round trip for a keyframe, and waits f
 one to nobody, the wait was 5 s, and the viewer then kept a delay of 7 s into the next outage.
 
 **The price.** New input now waits 0.4 s for children even after a backlog too old to save, where it used to go at once. The first viewer to join
-a swarm that has emptied waits 0.6 to 1.9 s for its picture, against 0.2 to 0.7. A pause of over about 3.8 s loses part of its backlog, and a swarm of
+a swarm that has emptied waits 0.6 to 1.9 s for its picture, against 0.2 to 0.7. A pause of 4 s or more loses part of its backlog, and a swarm of
 three, which could take the old burst, loses more than it did.

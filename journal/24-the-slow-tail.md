@@ -11,7 +11,7 @@ We timed 55,000 generations in a small final, of 11,600 viewers. All figures her
 | The slowest 3% | 572 | 876 | 996 | 1,493 | 2.65 | 66% |
 
 The burst adds 0.2 s at most. The rest is a chain of waits: for a push whose last packet was lost, then for a supplier
-to finish the generation and say so, then for a pull, of which one in nine is lost, and then for another.
+to finish the generation and say so, then for a pull, of which one in ten is lost, and then for another.
 
 ## What was tried
 
@@ -56,4 +56,4 @@ of median readiness, and delay ranks above waste.
 **Wrong guess:** that repairs from parts would let pollution in. In 22 polluted runs `served` was 0.9943 before and 0.9941 after,
 and refusing parts after a bad hash gave 0.9932.
 
-**The price** is waste: 0.4 points at 2 Mbit/s, and 1.8 at 300 kbit/s, where one spare packet is an eighth of a generation.
+**The price** is waste: 0.4 points at 2 Mbit/s, and 1.8 at 300 kbit/s, where one spare packet is a tenth of a generation.
