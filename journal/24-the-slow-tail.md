@@ -50,6 +50,8 @@ a supplier with room. In the rehearsal:
 | The same with 33 lanes | 3.14 | 1.78 | 1.6% | 1.200 |
 | As shipped (`e73bc4d`) | 3.13 | 1.74 | 2.7% | 1.212 |
 
+In the final, the median delay fell from 1.67 to 1.46 s, and waste rose from 2.2 to 2.5%.
+
 The 33 lanes are tempting: less delay than we began with, and a third less waste. But in the small final they cost 0.09 s of delay and 0.15 s
 of median readiness, and delay ranks above waste.
 
