@@ -71,7 +71,8 @@ household queue, and fails when links slow down.
 
 In one audit the machine held every packet up for a tenth of a second. The swarm was full, its delay rose by 1.3 s, and four viewers were shed.
 We believe that viewers took the hold-up for their own queues, and cut their estimates by up to 40% together. The simulator does the same when
-all packets are held for 0.2 s and the excess then fades over 0.8 s. Pausing the viewers, which we tried first, showed nothing.
+all packets are held for 0.2 s and the excess then fades over 0.8 s. That change to it is not committed.
+Pausing the viewers, which we tried first, showed nothing.
 
 The first column is the audit's crowd with that hiccup, in 30 seeds. The others are means of 15 runs in which upload really runs short.
 The rivals in the second and third rows are in `17953d5`.

@@ -122,7 +122,7 @@ it as a measurement. With its outages in the simulator at 120 random moments, th
 | Those that queue behind a held keyframe are not taken for a backlog | 0 | 0 | 107 |
 | Gaps of up to 6.8 s are pushed again, not 3.6 (`6a3c4db`) | | | 0 |
 
-¹ This row counted a few viewers twice over a restart.
+¹ This row counted a few viewers twice over a restart. All the rows used a simulator changed to keep a paused origin's input, which we did not commit.
 
 A returning viewer looks back 1.5 s and a round trip for a keyframe, and waits for it as long as it can still be played. If the origin had sent that
 one to nobody, the wait was 5 s, and the viewer then kept a delay of 7 s into the next outage.

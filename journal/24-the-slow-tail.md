@@ -55,6 +55,15 @@ In the final, the median delay fell from 1.67 to 1.46 s, and waste rose from 2.2
 The 33 lanes are tempting: less delay than we began with, and a third less waste. But in the small final they cost 0.09 s of delay and 0.15 s
 of median readiness, and delay ranks above waste.
 
+We also tried simply playing closer to the edge, on the same 31 scenarios. It only trades delay for stalls, so we left it:
+
+| | Delay p50, s | `stalled` |
+|---|---|---|
+| As it was | 2.81 | 0.036 |
+| No margin for widely spread ages | 2.64 | 0.039 |
+| Half that margin, and a memory of 3 s for 5 | 2.73 | 0.041 |
+| The delay shrinks by 6% of the time, not 4% | 2.77 | 0.039 |
+
 **Wrong guess:** that repairs from parts would let pollution in. In 22 polluted runs `served` was 0.9943 before and 0.9941 after,
 and refusing parts after a bad hash gave 0.9932.
 
