@@ -88,9 +88,9 @@ export class Swarm {
   get stats() {
     if (this.#signal.aborted) return undefined;
     const stats = this.#tab.stats();
-    const { received, forwarded, suppliers, children, uplink, lanes, lag } = stats;
+    const { received, forwarded, parents, children, uplink, lanes, lag } = stats;
     stats.free();
-    return { received, forwarded, suppliers, children, uplink, lanes, lag };
+    return { received, forwarded, parents, children, uplink, lanes, lag };
   }
 
   #call(method, ...details) {

@@ -59,7 +59,7 @@ try {
 
 function tabulate(visit, began) {
   const { first_picture_s, after_loading_s, delay_s, stalls } = summarise([visit], began);
-  const { link, played, skipped, suppliers, children, uplink, lag, forwarded, received } = visit;
+  const { link, played, skipped, parents, children, uplink, lag, forwarded, received } = visit;
   return {
     kbps: Math.round(link.kbps),
     estimate: uplink,
@@ -67,7 +67,7 @@ function tabulate(visit, began) {
     loaded: after_loading_s.max,
     lag: Number(lag?.toFixed(2)),
     delay: delay_s.max,
-    ...{ played, skipped, stalls, suppliers, children },
+    ...{ played, skipped, stalls, parents, children },
     gave: Number((forwarded / received).toFixed(2)),
   };
 }

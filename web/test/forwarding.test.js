@@ -78,7 +78,7 @@ test("a tab and a native viewer, both behind routers, feed each other", async (t
   await start(await stage.host({ filters: true }), ["watch", origin.link, "--events", events]);
   await expectForwarding(page);
   await until(page, () => existsSync(events) && readFileSync(events, "utf8").includes("played"));
-  await until(page, ({ suppliers }) => suppliers === 2);
+  await until(page, ({ parents }) => parents === 2);
   await expectMotion(page);
 });
 

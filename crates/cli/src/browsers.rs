@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow};
 use swarmcast_node::WebRtc;
 use swarmcast_node::gateway::{GatewayConfig, Page, Tls};
-use swarmcast_proto::WatchLink;
+use swarmcast_proto::StreamUrl;
 
 use crate::address;
 use crate::status::Status;
@@ -31,7 +31,7 @@ impl Args {
         &self,
         socket: &mut WebRtc,
         name: &str,
-        link: &WatchLink,
+        link: &StreamUrl,
         status: &Status,
     ) -> Result<()> {
         let bound = socket.beneath().local_addr()?;
@@ -59,10 +59,10 @@ impl Args {
         tls.map(Some).map_err(|error| anyhow!("check --tls-cert and --tls-key: {error}"))
     }
 
-    fn load_page(&self, link: &WatchLink) -> Result<Option<Page>> {
+    fn load_page(&self, link: &StreamUrl) -> Result<Option<Page>> {
         let Some(folder) = &self.page else { return Ok(None) };
         // Whoever opens the page must bring their own ticket.
-        let link = WatchLink { ticket: None, ..link.clone() }.to_string();
+        let link = StreamUrl { ticket: None, ..link.clone() }.to_string();
         Page::load(folder, &link).map(Some).map_err(|error| {
             anyhow!("cannot read the page in {}: {error}; run make web", folder.display())
         })

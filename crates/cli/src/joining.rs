@@ -4,14 +4,14 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, anyhow};
 use swarmcast_node::{Udp, any_port_like, fresh_seed, local_ip_towards};
-use swarmcast_proto::{Fidelity, Rate, ViewerConfig, WatchLink};
+use swarmcast_proto::{Fidelity, Rate, StreamUrl, ViewerConfig};
 
 use crate::status::Status;
 use crate::{MAX_DELAY, address};
 
 /// Finds the swarm and opens a socket to it.
 pub fn prepare(
-    link: &WatchLink,
+    link: &StreamUrl,
     listen: Option<SocketAddr>,
     max_upload: Option<Rate>,
     status: &Status,

@@ -5,23 +5,23 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Result, anyhow};
-use swarmcast_proto::WatchLink;
+use swarmcast_proto::StreamUrl;
 
 const NAME: &str = "link";
 
 /// Reads a command's `LINK`: the link itself, or a file that holds it.
-pub fn parse(text: &str) -> Result<WatchLink, String> {
+pub fn parse(text: &str) -> Result<StreamUrl, String> {
     let from_file = Path::new(text).is_file().then(|| fs::read_to_string(text).ok()).flatten();
     from_file.as_deref().unwrap_or(text).parse().map_err(|error| format!("{error}"))
 }
 
 /// The link as one word for a shell.
-pub fn quoted(link: &WatchLink) -> String {
+pub fn quoted(link: &StreamUrl) -> String {
     if link.paid { format!("'{link}'") } else { link.to_string() }
 }
 
 /// The link in an origin's data folder.
-pub fn read(data: &Path) -> Result<WatchLink> {
+pub fn read(data: &Path) -> Result<StreamUrl> {
     let path = data.join(NAME);
     let text = fs::read_to_string(&path).map_err(|error| {
         anyhow!("cannot read {}: {error}; name an origin's --data folder", path.display())
@@ -30,7 +30,7 @@ pub fn read(data: &Path) -> Result<WatchLink> {
 }
 
 /// Replaces the link in one step, so that a script waiting for it never reads half.
-pub fn write(data: &Path, link: &WatchLink) -> Result<()> {
+pub fn write(data: &Path, link: &StreamUrl) -> Result<()> {
     let (path, draft) = (data.join(NAME), data.join("link.new"));
     let replace = || -> io::Result<()> {
         let mut file = File::create(&draft)?;

@@ -25,10 +25,10 @@ use std::process::ExitCode;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use clap_complete::Shell;
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 
 /// No generation is played further behind the origin than this.
-const MAX_DELAY: Span = Span::secs(8);
+const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 
 /// Live video that viewers forward to each other.
 #[derive(Parser)]

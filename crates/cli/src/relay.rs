@@ -5,9 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 use anyhow::{Result, bail, ensure};
 use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
-use swarmcast_proto::link::{NodeConfig, RELAY_LINKS};
+use swarmcast_proto::link::{NodeConfig, RELAY_CONNECTIONS};
 use swarmcast_proto::{
-    Event, Instant, Rate, Refusal, State, Ticket, Viewer, ViewerConfig, ViewerStats, WatchLink,
+    Event, Instant, Rate, Refusal, State, StreamUrl, Ticket, Viewer, ViewerConfig, ViewerStats,
 };
 
 use crate::quantity::{megabits, megabytes, parse_rate};
@@ -25,7 +25,7 @@ Example:
 pub struct Args {
     /// The link from `swarmcast ticket --relay`, or a file that holds it
     #[arg(value_parser = link_file::parse)]
-    link: WatchLink,
+    link: StreamUrl,
     /// The most to send in any second, in kbit, Mbit or Gbit. Viewers are admitted on its strength
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     cap: Rate,
@@ -42,7 +42,7 @@ pub struct Args {
     log: json_log::Args,
 }
 
-fn is_for_relays(ticket: &Ticket, link: &WatchLink, config: &ViewerConfig) -> bool {
+fn is_for_relays(ticket: &Ticket, link: &StreamUrl, config: &ViewerConfig) -> bool {
     // Whether it has expired is for the origin's clock to say.
     ticket.check(&link.stream, &[], 0, config.fidelity).is_ok_and(|claims| claims.relay)
 }
@@ -62,8 +62,8 @@ pub fn run(args: &Args) -> Result<()> {
 
     let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
     let (stream, cap) = (config.stream, Some(args.cap));
-    let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_links: RELAY_LINKS };
-    let socket = WebRtc::new(socket, RELAY_LINKS, cap)?;
+    let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_connections: RELAY_CONNECTIONS };
+    let socket = WebRtc::new(socket, RELAY_CONNECTIONS, cap)?;
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     let (mut state, mut sent) = (State::Connecting, Meter::default());
     while !stop.is_asked() && !matches!(state, State::Ended | State::Refused(Refusal::Ticket(_))) {
@@ -103,10 +103,10 @@ fn describe(state: State, driver: &Driver<Viewer, WebRtc>, out: Rate) -> String 
 }
 
 fn reading(state: State, stats: &ViewerStats) -> Reading {
-    let ready = state == State::Live && stats.suppliers > 0;
+    let ready = state == State::Live && stats.parents > 0;
     let figures = vec![
         Figure::new("children", "Neighbours that it sends to", stats.children as f64),
-        Figure::new("suppliers", "Neighbours that it receives from", stats.suppliers as f64),
+        Figure::new("suppliers", "Neighbours that it receives from", stats.parents as f64),
         Figure::new(
             "lag_seconds",
             "How old a generation is once verified",

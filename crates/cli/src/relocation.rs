@@ -4,12 +4,12 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 
 use swarmcast_node::clock;
-use swarmcast_proto::{Event, Instant, Span, Viewer};
+use swarmcast_proto::{Event, Instant, TimeDelta, Viewer};
 
 use crate::status::Status;
 
 /// The name is looked up this often while no video comes.
-const INTERVAL: Span = Span::secs(5);
+const INTERVAL: TimeDelta = TimeDelta::secs(5);
 
 pub struct Relocation {
     name: String,

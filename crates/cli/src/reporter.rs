@@ -5,12 +5,12 @@ use std::net::{SocketAddr, TcpListener};
 use anyhow::Result;
 use swarmcast_node::clock;
 use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::address;
 use crate::status::{Meter, Status};
 
-const INTERVAL: Span = Span::secs(1);
+const INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// A warning comes, and goes, only after this many readings in a row, so that it does not flicker.
 const STEADY_READINGS: u8 = 3;
 
@@ -51,7 +51,7 @@ impl Reporter {
         &mut self,
         status: &mut Status,
         (sent, cap): (u64, Rate),
-        read: impl FnOnce(Span) -> Reading,
+        read: impl FnOnce(TimeDelta) -> Reading,
     ) {
         let now = clock::now();
         let elapsed = now - self.taken;

@@ -9,12 +9,12 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use swarmcast_node::clock;
 use swarmcast_node::monitor::{Reading, Warning};
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::json_log::{self, Format};
 
-const TERMINAL_INTERVAL: Span = Span::secs(1);
-const LOG_INTERVAL: Span = Span::secs(5);
+const TERMINAL_INTERVAL: TimeDelta = TimeDelta::secs(1);
+const LOG_INTERVAL: TimeDelta = TimeDelta::secs(5);
 /// How long an exit waits for the last lines to be written.
 const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -23,7 +23,7 @@ pub struct Status {
     lines: Option<SyncSender<Line>>,
     /// Disconnects when the thread ends.
     flushed: Receiver<()>,
-    interval: Span,
+    interval: TimeDelta,
     shown: Instant,
     format: Format,
     /// The figures to put in a status that is written as JSON.
@@ -89,7 +89,7 @@ impl Status {
     }
 
     /// Shows a new status line if one is due. `describe` is told how old the last one is.
-    pub fn update(&mut self, describe: impl FnOnce(Span) -> String) {
+    pub fn update(&mut self, describe: impl FnOnce(TimeDelta) -> String) {
         let now = clock::now();
         if now - self.shown >= self.interval {
             let (text, figures) = (describe(now - self.shown), self.figures.take());
@@ -129,7 +129,7 @@ pub struct Meter(u64);
 
 impl Meter {
     /// The rate since the last reading, which was `elapsed` ago.
-    pub fn read(&mut self, total_bytes: u64, elapsed: Span) -> Rate {
+    pub fn read(&mut self, total_bytes: u64, elapsed: TimeDelta) -> Rate {
         Rate::of(total_bytes - std::mem::replace(&mut self.0, total_bytes), elapsed)
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::pkcs8::DecodePublicKey;
 use swarmcast_node::{clock, fresh_seed, key_file};
-use swarmcast_proto::{Claims, Fidelity, IssuerKey, Ticket, TicketPolicy, WatchLink};
+use swarmcast_proto::{Claims, Fidelity, IssuerKey, StreamUrl, Ticket, TicketPolicy};
 
 use crate::link_file;
 
@@ -87,5 +87,5 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let ticket = Ticket::mint(&claims, &link.stream, &key, Fidelity::REAL)
         .map_err(|_| anyhow!("the ticket would be too long; choose a shorter --subject"))?;
-    Ok(writeln!(io::stdout(), "{}", WatchLink { ticket: Some(ticket), ..link })?)
+    Ok(writeln!(io::stdout(), "{}", StreamUrl { ticket: Some(ticket), ..link })?)
 }

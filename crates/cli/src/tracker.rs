@@ -6,7 +6,7 @@ use anyhow::Result;
 use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::link::NodeConfig;
-use swarmcast_proto::{Fidelity, Instant, Rate, Tracker, TrackerConfig, TrackerStats, WatchLink};
+use swarmcast_proto::{Fidelity, Instant, Rate, StreamUrl, Tracker, TrackerConfig, TrackerStats};
 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
@@ -17,7 +17,7 @@ use crate::{address, browsers, json_log, link_file, reporter};
 pub struct Args {
     /// The broadcast's watch link, or a file that holds it
     #[arg(value_parser = link_file::parse)]
-    link: WatchLink,
+    link: StreamUrl,
     /// The address to listen on: UDP, and TCP for browsers. Give it to the origin as --tracker
     #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7351")]
     #[arg(value_parser = address::parse)]
@@ -53,7 +53,7 @@ pub fn run(args: &Args) -> Result<()> {
         seed: fresh_seed()?,
         fidelity: Fidelity::REAL,
     };
-    let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_links: 0 };
+    let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_connections: 0 };
     let mut driver = Driver::new(Tracker::new(config, started), node, socket);
     let mut sent = Meter::default();
     while !stop.is_asked() {
@@ -61,7 +61,10 @@ pub fn run(args: &Args) -> Result<()> {
         reporter.update(&mut status, (driver.sent(), args.cap), |_| reading(driver.role().stats()));
         status.update(|elapsed| {
             let (stats, out) = (driver.role().stats(), megabits(sent.read(driver.sent(), elapsed)));
-            format!("{} viewers with room, {} answers, out {out}", stats.adverts, stats.answered)
+            format!(
+                "{} viewers with room, {} answers, out {out}",
+                stats.announcements, stats.answered
+            )
         });
     }
     Ok(())
@@ -69,7 +72,11 @@ pub fn run(args: &Args) -> Result<()> {
 
 fn reading(stats: TrackerStats) -> Reading {
     let figures = vec![
-        Figure::new("tracked_viewers", "Viewers whose adverts it holds", stats.adverts as f64),
+        Figure::new(
+            "tracked_viewers",
+            "Viewers whose adverts it holds",
+            stats.announcements as f64,
+        ),
         Figure::new("answers_total", "Requests for suppliers answered", stats.answered as f64),
     ];
     Reading { state: "tracking", ready: true, figures, ..Reading::default() }

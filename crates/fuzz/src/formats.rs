@@ -3,21 +3,21 @@
 use swarmcast_node::ts::{PACKET_BYTES, Packet, Reader};
 use swarmcast_proto::link::{Node, NodeConfig, Outbox};
 use swarmcast_proto::webrtc::Request;
-use swarmcast_proto::wire::{Down, Postcard, Up};
-use swarmcast_proto::{Fidelity, Instant, MAX_MESSAGE, Span, WatchLink};
+use swarmcast_proto::wire::{Downstream, TrackerMessage, Upstream};
+use swarmcast_proto::{Fidelity, Instant, MAX_MESSAGE, StreamUrl, TimeDelta};
 
 /// Whatever parses is written back to the same meaning, and no datagram earns a stranger more than
 /// three times its length from an origin.
 pub fn wire(input: &[u8]) {
     let message = &input[..input.len().min(MAX_MESSAGE)];
-    if let Some(down) = Down::parse(message) {
-        assert_eq!(Down::parse(&down.write()).as_ref(), Some(&down));
+    if let Some(down) = Downstream::parse(message) {
+        assert_eq!(Downstream::parse(&down.write()).as_ref(), Some(&down));
     }
-    if let Some(up) = Up::parse(message) {
-        assert_eq!(Up::parse(&up.write()), Some(up));
+    if let Some(up) = Upstream::parse(message) {
+        assert_eq!(Upstream::parse(&up.write()), Some(up));
     }
-    if let Some(postcard) = Postcard::parse(message) {
-        assert_eq!(Postcard::parse(&postcard.write()), Some(postcard));
+    if let Some(postcard) = TrackerMessage::parse(message) {
+        assert_eq!(TrackerMessage::parse(&postcard.write()), Some(postcard));
     }
 
     if let Some(request) = Request::parse(input) {
@@ -27,10 +27,10 @@ pub fn wire(input: &[u8]) {
 
     let (now, mut out) = (Instant::ZERO, Outbox::default());
     let config =
-        NodeConfig { stream: crate::key().stream(), seed: [1; 32], cap: None, max_links: 4 };
+        NodeConfig { stream: crate::key().stream(), seed: [1; 32], cap: None, max_connections: 4 };
     let mut node: Node<_> = Node::new(crate::origin(0, 1, Fidelity::REAL, now), config, now);
     node.handle_datagram(now, ([64, 0, 0, 1], 1).into(), &mut input.to_vec(), &mut out);
-    node.handle_timer(now + Span::secs(1), &mut out);
+    node.handle_timer(now + TimeDelta::secs(1), &mut out);
     assert!(out.iter().map(|it| it.datagram.len()).sum::<usize>() <= 3 * input.len());
 }
 
@@ -59,7 +59,7 @@ pub fn ts(input: &[u8]) {
 
 /// Any text gives a link that prints back as itself, or an error that is safe to put on a terminal.
 pub fn watch_link(input: &[u8]) {
-    match String::from_utf8_lossy(input).parse::<WatchLink>() {
+    match String::from_utf8_lossy(input).parse::<StreamUrl>() {
         Ok(link) => assert_eq!(link.to_string().parse(), Ok(link)),
         Err(error) => assert!(!error.to_string().contains(char::is_control)),
     }

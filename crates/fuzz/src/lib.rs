@@ -13,11 +13,11 @@ pub use formats::{ts, watch_link, wire};
 pub use log::log;
 pub use neighbour::neighbour;
 use swarmcast_proto::{
-    Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, Span, TicketPolicy,
+    Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, TicketPolicy, TimeDelta,
 };
 pub use ticket::ticket;
 
-const MAX_DELAY: Span = Span::secs(8);
+const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 
 fn key() -> SigningKey {
     SigningKey::from_bytes(&[7; 32])

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use swarmcast_node::{Socket, WebRtc};
-use swarmcast_proto::Range;
+use swarmcast_proto::IpPrefix;
 use swarmcast_proto::link::Transmit;
 
 const STRANGER: ([u8; 4], u16) = ([64, 0, 0, 1], 1);
@@ -26,7 +26,7 @@ impl Socket for OneDatagram {
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
         for Transmit { to, .. } in datagrams {
-            assert!(Range::of(to).is_some(), "a stranger had us send to {to}");
+            assert!(IpPrefix::of(to).is_some(), "a stranger had us send to {to}");
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS, RELAY_LINKS, VIEWER_LINKS};
+use swarmcast_proto::link::{
+    NodeConfig, ORIGIN_CONNECTIONS, RELAY_CONNECTIONS, VIEWER_CONNECTIONS,
+};
 use swarmcast_proto::webrtc::PLAYER_BUFFER;
 use swarmcast_proto::{
     Claims, Epoch, Fidelity, OriginConfig, Rate, SigningKey, StreamKey, Ticket, TicketPolicy,
@@ -34,15 +36,15 @@ impl<'w> Configs<'w> {
 
     /// The links of whatever runs on `host`.
     pub fn node(&self, host: HostId, seed: [u8; 32]) -> NodeConfig {
-        let (cap, max_links) = match self.world.host(host).kind {
-            HostKind::Origin => (Some(self.world.scenario.origin.cap), ORIGIN_LINKS),
+        let (cap, max_connections) = match self.world.host(host).kind {
+            HostKind::Origin => (Some(self.world.scenario.origin.cap), ORIGIN_CONNECTIONS),
             HostKind::Tracker => (Some(TRACKER_CAP), 0),
             HostKind::Viewer { .. } => match self.world.relay_cap(host) {
-                Some(cap) => (Some(cap), RELAY_LINKS),
-                None => (None, VIEWER_LINKS),
+                Some(cap) => (Some(cap), RELAY_CONNECTIONS),
+                None => (None, VIEWER_CONNECTIONS),
             },
         };
-        NodeConfig { stream: self.stream(), seed, cap, max_links }
+        NodeConfig { stream: self.stream(), seed, cap, max_connections }
     }
 
     /// The origin, which found `last_epoch` on its disk and starts at `wall_clock` Unix seconds.

@@ -1,7 +1,7 @@
 //! Counts of durations, which add up to the same whatever the order.
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 
 /// Longer durations share the last bin, and read as the longest seen.
 const MAX_BINS: usize = 1 << 16;
@@ -17,7 +17,7 @@ pub struct Histogram<const BIN_US: u64 = 1_000> {
 impl<const BIN_US: u64> Histogram<BIN_US> {
     /// Counts one duration.
     #[inline]
-    pub fn record(&mut self, span: Span) {
+    pub fn record(&mut self, span: TimeDelta) {
         let micros = span.as_micros().max(0) as u64;
         let bin = (micros.div_ceil(BIN_US) as usize).min(MAX_BINS);
         if bin >= self.bins.len() {
@@ -46,7 +46,7 @@ impl<const BIN_US: u64> Histogram<BIN_US> {
     }
 
     /// The least duration that `per_mille` thousandths do not exceed; `None` if infinite or empty.
-    pub fn quantile(&self, per_mille: u64) -> Option<Span> {
+    pub fn quantile(&self, per_mille: u64) -> Option<TimeDelta> {
         let rank = (self.count() * per_mille).div_ceil(1_000).max(1);
         let mut seen = 0;
         let bin = self.bins.iter().position(|count| {
@@ -54,6 +54,6 @@ impl<const BIN_US: u64> Histogram<BIN_US> {
             seen >= rank
         })?;
         let top = if bin == MAX_BINS { u64::MAX } else { bin as u64 * BIN_US };
-        Some(Span::micros(top.min(self.longest_us) as i64))
+        Some(TimeDelta::micros(top.min(self.longest_us) as i64))
     }
 }

@@ -4,7 +4,7 @@
 //! can write them down as [`Stamped`] lines for the runner to replay.
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::{Epoch, Event, Generation, GenerationId, Instant, Intake, State};
+use swarmcast_proto::{Epoch, Event, Generation, GenerationId, Instant, ReceiveCounters, State};
 
 /// An observation and when it was made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +77,7 @@ pub enum ViewerObservation {
     /// It told its user where it stands.
     Told(Standing),
     /// Its decoder's running totals. Take them every few seconds, and last thing in its life.
-    Intake(#[serde(with = "IntakeFields")] Intake),
+    ReceiveCounters(#[serde(with = "IntakeFields")] ReceiveCounters),
     /// Its uplink from now on, after cross traffic and throttling. It is 0 until first observed.
     Uplink {
         /// The rate.
@@ -106,7 +106,7 @@ impl ViewerObservation {
             Event::State(State::Connecting | State::Queued { .. }) => Self::Told(Standing::Waiting),
             Event::State(State::Refused(_)) => Self::Told(Standing::Refused),
             Event::State(State::Live | State::Ended) => Self::Told(Standing::Admitted),
-            Event::Shunned(_) => return None,
+            Event::Banned(_) => return None,
         })
     }
 }
@@ -192,7 +192,7 @@ struct IdFields {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Intake")]
+#[serde(remote = "ReceiveCounters")]
 struct IntakeFields {
     received: u64,
     dependent: u64,

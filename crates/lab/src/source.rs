@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::scenario::{Scenario, Stream};
@@ -10,9 +10,9 @@ use crate::scenario::{Scenario, Stream};
 /// Frames a second.
 pub const FRAME_RATE: u32 = 25;
 /// The time between frames.
-pub const FRAME_INTERVAL: Span = Span::micros(1_000_000 / FRAME_RATE as i64);
+pub const FRAME_INTERVAL: TimeDelta = TimeDelta::micros(1_000_000 / FRAME_RATE as i64);
 /// A frame that the origin has not read by this age is lost, for the source never waits.
-const PATIENCE: Span = Span::secs(1);
+const PATIENCE: TimeDelta = TimeDelta::secs(1);
 /// The length of a transport packet.
 pub const PACKET_LEN: usize = 188;
 

@@ -4,8 +4,8 @@
 //! session, or a signed message that was changed. They keep nothing secret, and stop no attacker
 //! who knows how they work.
 
-use swarmcast_proto::link::{AnswerBox, AnswerText, Cipher, HelloBox, HelloText};
-use swarmcast_proto::{LinkKey, Signature, Signatures, SigningKey, StreamKey};
+use swarmcast_proto::link::{Cipher, InitPayload, ResponsePayload, SealedInit, SealedResponse};
+use swarmcast_proto::{PeerKey, Signature, Signatures, SigningKey, StreamKey};
 
 /// Stands in for Ed25519, with a 64-bit checksum of the key and the message.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +31,7 @@ impl Signatures for StandInSignatures {
 /// tie the packet to its session, direction and counter.
 #[derive(Clone, Copy, Debug)]
 pub struct StandInCipher {
-    key: LinkKey,
+    key: PeerKey,
     stream: u64,
 }
 
@@ -47,43 +47,51 @@ impl StandInSession {
         Self { sending: transcript as u32, receiving: (transcript >> 32) as u32 }
     }
 
-    fn of_supplier(transcript: u64) -> Self {
+    fn of_parent(transcript: u64) -> Self {
         Self::of_dialler(transcript.rotate_left(32))
     }
 }
 
 impl Cipher for StandInCipher {
     /// A checksum of the handshake so far.
-    type Dial = u64;
+    type Attempt = u64;
     type Session = StandInSession;
 
     const CARRIED_TAG_LEN: usize = size_of::<u32>();
 
     fn new(entropy: [u8; 32], stream: StreamKey) -> Self {
-        Self { key: LinkKey(entropy), stream: checksum(0, &stream.0) }
+        Self { key: PeerKey(entropy), stream: checksum(0, &stream.0) }
     }
 
-    fn key(&self) -> LinkKey {
+    fn key(&self) -> PeerKey {
         self.key
     }
 
-    fn dial(&self, entropy: [u8; 32], to: LinkKey, text: HelloText) -> Option<(u64, HelloBox)> {
+    fn connect(
+        &self,
+        entropy: [u8; 32],
+        to: PeerKey,
+        text: InitPayload,
+    ) -> Option<(u64, SealedInit)> {
         Some(write_box(checksum(self.stream, &to.0), &entropy, &text))
     }
 
     fn answer(
         &self,
         entropy: [u8; 32],
-        hello: &HelloBox,
-        text: AnswerText,
-    ) -> Option<(StandInSession, HelloText, AnswerBox)> {
+        hello: &SealedInit,
+        text: ResponsePayload,
+    ) -> Option<(StandInSession, InitPayload, SealedResponse)> {
         let (transcript, heard) = read_box(checksum(self.stream, &self.key.0), hello)?;
         let (transcript, answer) = write_box(transcript, &entropy, &text);
-        Some((StandInSession::of_supplier(transcript), heard, answer))
+        Some((StandInSession::of_parent(transcript), heard, answer))
     }
 
-    fn finish(dial: &mut u64, answer: &AnswerBox) -> Option<(StandInSession, AnswerText)> {
-        let (transcript, heard) = read_box(*dial, answer)?;
+    fn finish(
+        connect: &mut u64,
+        answer: &SealedResponse,
+    ) -> Option<(StandInSession, ResponsePayload)> {
+        let (transcript, heard) = read_box(*connect, answer)?;
         Some((StandInSession::of_dialler(transcript), heard))
     }
 

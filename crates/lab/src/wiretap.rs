@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::{Contact, Instant, LinkId, LinkKey, Net, Role, wire};
+use swarmcast_proto::{ConnectionId, Instant, Net, PeerAddress, PeerKey, Role, wire};
 
 use crate::observation::OriginObservation;
 
@@ -43,7 +43,7 @@ impl<R> Wiretap<R> {
 struct Tapped<'a, N>(&'a mut N, &'a mut Notes);
 
 impl<N: Net> Net for Tapped<'_, N> {
-    fn send(&mut self, link: LinkId, message: &[u8], omitted: usize) {
+    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
         let Self(net, notes) = self;
         if let Some((tag, seq)) = wire::generation_of(message)
             && notes.released[usize::from(seq as u8)].replace((tag, seq)) != Some((tag, seq))
@@ -51,12 +51,12 @@ impl<N: Net> Net for Tapped<'_, N> {
             notes.overheard.push(Overheard::Released(OriginObservation::Released { tag, seq }));
         }
         if wire::carries_stream(message) {
-            notes.overheard.push(Overheard::Fed(net.address(link)));
+            notes.overheard.push(Overheard::Fed(net.address(conn)));
         }
-        net.send(link, message, omitted);
+        net.send(conn, message, omitted);
     }
 
-    fn key(&self) -> LinkKey {
+    fn key(&self) -> PeerKey {
         self.0.key()
     }
 
@@ -64,50 +64,62 @@ impl<N: Net> Net for Tapped<'_, N> {
         self.0.sent()
     }
 
-    fn dial(&mut self, contact: Contact) -> Option<LinkId> {
-        self.0.dial(contact)
+    fn connect(&mut self, contact: PeerAddress) -> Option<ConnectionId> {
+        self.0.connect(contact)
     }
 
     fn punch(&mut self, viewer: SocketAddr) {
         self.0.punch(viewer);
     }
 
-    fn close(&mut self, link: LinkId) {
-        self.0.close(link);
+    fn close(&mut self, conn: ConnectionId) {
+        self.0.close(conn);
     }
 
-    fn address(&self, link: LinkId) -> SocketAddr {
-        self.0.address(link)
+    fn address(&self, conn: ConnectionId) -> SocketAddr {
+        self.0.address(conn)
     }
 
-    fn post(&mut self, to: SocketAddr, postcard: &[u8]) {
-        self.0.post(to, postcard);
+    fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
+        self.0.send_unconnected(to, payload);
     }
 }
 
 impl<R: Role> Role for Wiretap<R> {
-    fn would_answer(&self, from: SocketAddr) -> bool {
-        self.role.would_answer(from)
+    fn should_accept(&self, from: SocketAddr) -> bool {
+        self.role.should_accept(from)
     }
 
-    fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        self.role.on_answered(now, link, &mut Tapped(net, &mut self.notes));
+    fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.role.on_accepted(now, conn, &mut Tapped(net, &mut self.notes));
     }
 
-    fn on_dialled(&mut self, now: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net) {
-        self.role.on_dialled(now, link, seen_as, &mut Tapped(net, &mut self.notes));
+    fn on_connected(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        reflexive_address: SocketAddr,
+        net: &mut impl Net,
+    ) {
+        self.role.on_connected(now, conn, reflexive_address, &mut Tapped(net, &mut self.notes));
     }
 
-    fn on_closed(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        self.role.on_closed(now, link, &mut Tapped(net, &mut self.notes));
+    fn on_closed(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.role.on_closed(now, conn, &mut Tapped(net, &mut self.notes));
     }
 
-    fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
-        self.role.on_message(now, link, message, &mut Tapped(net, &mut self.notes));
+    fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
+        self.role.on_message(now, conn, message, &mut Tapped(net, &mut self.notes));
     }
 
-    fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
-        self.role.on_postcard(now, from, postcard, &mut Tapped(net, &mut self.notes));
+    fn on_unconnected(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) {
+        self.role.on_unconnected(now, from, payload, &mut Tapped(net, &mut self.notes));
     }
 
     fn on_overhead(&mut self, bytes: u64) {

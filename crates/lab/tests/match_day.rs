@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use swarmcast_lab::report::{Report, Second};
 use swarmcast_lab::sim;
-use swarmcast_proto::{Audience, Span};
+use swarmcast_proto::{SwarmStats, TimeDelta};
 
 /// 150 viewers with upload to spare, and then 250 with hardly any.
 fn overloaded(origin: &str, more: &str) -> Report {
@@ -41,7 +41,7 @@ fn mean(values: impl Iterator<Item = f64>) -> f64 {
     values.iter().sum::<f64>() / values.len() as f64
 }
 
-fn shown(report: &Report, seconds: Range<usize>, read: impl Fn(&Audience) -> f64) -> f64 {
+fn shown(report: &Report, seconds: Range<usize>, read: impl Fn(&SwarmStats) -> f64) -> f64 {
     let second = |at: swarmcast_proto::Instant| (at.as_micros() / 1_000_000) as usize;
     let during = report.run.dashboard.iter().filter(|(at, _)| seconds.contains(&second(*at)));
     mean(during.map(|(_, audience)| read(audience)))
@@ -61,7 +61,7 @@ fn assert_within_a_tenth(what: &str, shown: f64, truth: f64) {
 fn the_dashboard_is_within_a_tenth_of_the_truth_in_a_swarm_with_a_queue() {
     for trackers in ["trackers = 0", "trackers = 2"] {
         let report = overloaded(trackers, "");
-        let compare = |what, read: fn(&Audience) -> f64, real: fn(&Second) -> f64| {
+        let compare = |what, read: fn(&SwarmStats) -> f64, real: fn(&Second) -> f64| {
             // The dashboard runs about five seconds behind.
             assert_within_a_tenth(what, shown(&report, 35..50, read), truth(&report, 30..45, real));
         };
@@ -71,7 +71,7 @@ fn the_dashboard_is_within_a_tenth_of_the_truth_in_a_swarm_with_a_queue() {
         compare("on time", |it| it.on_time.unwrap(), |it| it.on_time.unwrap());
         compare(
             "delay",
-            |it| it.delay_p50.map(Span::as_secs_f64).unwrap(),
+            |it| it.delay_p50.map(TimeDelta::as_secs_f64).unwrap(),
             |it| it.delay_p50_s.unwrap(),
         );
     }

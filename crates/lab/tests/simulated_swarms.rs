@@ -87,7 +87,7 @@ fn browsers_on_very_slim_uplinks_do_not_choke_on_their_own_requests() {
 }
 
 #[test]
-fn an_origin_too_small_to_name_every_supplier_still_lets_a_crowd_in() {
+fn an_origin_too_small_to_name_every_parent_still_lets_a_crowd_in() {
     let scenario = "
         seed = 1
         duration_s = 30

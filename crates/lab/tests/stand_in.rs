@@ -5,46 +5,52 @@ use std::net::SocketAddr;
 use swarmcast_lab::stand_in::{StandInCipher, StandInSignatures};
 use swarmcast_proto::link::{Cipher, Node, NodeConfig, Noise, Outbox};
 use swarmcast_proto::{
-    Contact, Fidelity, Instant, LinkId, LinkKey, Net, Role, SigningKey, StreamKey,
+    ConnectionId, Fidelity, Instant, Net, PeerAddress, PeerKey, Role, SigningKey, StreamKey,
 };
 
 /// Dials on its timer. Each end answers a message with a shorter one, and closes on an empty one.
 #[derive(Default)]
 struct Countdown {
-    dials: Option<Contact>,
+    connects: Option<PeerAddress>,
     heard: Vec<usize>,
 }
 
 impl Role for Countdown {
-    fn would_answer(&self, _: SocketAddr) -> bool {
+    fn should_accept(&self, _: SocketAddr) -> bool {
         true
     }
 
-    fn on_answered(&mut self, _: Instant, link: LinkId, net: &mut impl Net) {
-        net.punch(net.address(link));
+    fn on_accepted(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
+        net.punch(net.address(conn));
     }
 
-    fn on_dialled(&mut self, _: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net) {
-        assert_eq!(seen_as, address(0));
-        net.send(link, &[7; 3], 100);
+    fn on_connected(
+        &mut self,
+        _: Instant,
+        conn: ConnectionId,
+        reflexive_address: SocketAddr,
+        net: &mut impl Net,
+    ) {
+        assert_eq!(reflexive_address, address(0));
+        net.send(conn, &[7; 3], 100);
     }
 
-    fn on_closed(&mut self, _: Instant, link: LinkId, net: &mut impl Net) {
-        net.post(net.address(link), b"bye");
+    fn on_closed(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
+        net.send_unconnected(net.address(conn), b"bye");
     }
 
-    fn on_message(&mut self, _: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
+    fn on_message(&mut self, _: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         self.heard.push(message.len());
         match message {
-            [7, shorter @ ..] => net.send(link, shorter, 0),
-            _ => net.close(link),
+            [7, shorter @ ..] => net.send(conn, shorter, 0),
+            _ => net.close(conn),
         }
     }
 
-    fn on_postcard(&mut self, _: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {}
+    fn on_unconnected(&mut self, _: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {}
 
     fn on_timer(&mut self, _: Instant, net: &mut impl Net) {
-        self.dials.take().and_then(|contact| net.dial(contact));
+        self.connects.take().and_then(|contact| net.connect(contact));
     }
 
     fn next_timer(&self) -> Instant {
@@ -59,11 +65,15 @@ fn address(node: usize) -> SocketAddr {
 /// What each datagram of a whole conversation is charged, and what each end heard.
 fn converse<C: Cipher>() -> (Vec<usize>, [Vec<usize>; 2]) {
     let mut nodes = [1, 2].map(|seed| {
-        let config =
-            NodeConfig { stream: StreamKey([1; 32]), seed: [seed; 32], cap: None, max_links: 8 };
+        let config = NodeConfig {
+            stream: StreamKey([1; 32]),
+            seed: [seed; 32],
+            cap: None,
+            max_connections: 8,
+        };
         Node::<_, C>::new(Countdown::default(), config, Instant::ZERO)
     });
-    nodes[0].role_mut().dials = Some(Contact { address: address(1), key: nodes[1].key() });
+    nodes[0].role_mut().connects = Some(PeerAddress { address: address(1), key: nodes[1].key() });
     let (mut out, mut charges, mut sender) = (Outbox::default(), Vec::new(), 0);
     nodes[0].handle_timer(Instant::ZERO, &mut out);
     while !out.is_empty() {
@@ -91,17 +101,17 @@ fn a_conversation_is_charged_the_same_with_either_cipher() {
 }
 
 fn refuses_mix_ups<C: Cipher>() {
-    let [viewer, supplier] = [1, 2].map(|seed| C::new([seed; 32], StreamKey([1; 32])));
-    let (_, for_another_key) = viewer.dial([3; 32], LinkKey([9; 32]), [0; 2]).unwrap();
-    assert!(supplier.answer([4; 32], &for_another_key, [0; 20]).is_none());
+    let [viewer, parent] = [1, 2].map(|seed| C::new([seed; 32], StreamKey([1; 32])));
+    let (_, for_another_key) = viewer.connect([3; 32], PeerKey([9; 32]), [0; 2]).unwrap();
+    assert!(parent.answer([4; 32], &for_another_key, [0; 20]).is_none());
 
-    let (mut dial, hello) = viewer.dial([3; 32], supplier.key(), [1, 2]).unwrap();
+    let (mut connect, hello) = viewer.connect([3; 32], parent.key(), [1, 2]).unwrap();
     assert!(C::new([2; 32], StreamKey([9; 32])).answer([4; 32], &hello, [0; 20]).is_none());
-    let (down, heard, answer) = supplier.answer([4; 32], &hello, [5; 20]).unwrap();
-    let (another_session, ..) = supplier.answer([6; 32], &hello, [5; 20]).unwrap();
-    let (mut another_dial, _) = viewer.dial([7; 32], supplier.key(), [1, 2]).unwrap();
+    let (down, heard, answer) = parent.answer([4; 32], &hello, [5; 20]).unwrap();
+    let (another_session, ..) = parent.answer([6; 32], &hello, [5; 20]).unwrap();
+    let (mut another_dial, _) = viewer.connect([7; 32], parent.key(), [1, 2]).unwrap();
     assert!(C::finish(&mut another_dial, &answer).is_none());
-    let (up, told) = C::finish(&mut dial, &answer).unwrap();
+    let (up, told) = C::finish(&mut connect, &answer).unwrap();
     assert_eq!((heard, told), ([1, 2], [5; 20]));
 
     let mut tag = vec![0; C::CARRIED_TAG_LEN];
@@ -119,7 +129,7 @@ fn both_ciphers_refuse_another_key_stream_dial_session_direction_or_counter() {
 
 #[test]
 fn a_simulated_link_fits_in_a_cache_line() {
-    assert_eq!(Node::<Countdown, StandInCipher>::BYTES_PER_LINK, 64);
+    assert_eq!(Node::<Countdown, StandInCipher>::BYTES_PER_CONNECTION, 64);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 /// Linux stops its monotonic clock during suspend, so a laptop would wake up and play old video.
 #[cfg(any(target_os = "linux", target_os = "android"))]
@@ -15,7 +15,7 @@ const CLOCK: ClockId = ClockId::Monotonic;
 /// The monotonic time, which is the same for every thread and process of a host.
 pub fn now() -> Instant {
     let time = clock_gettime(CLOCK);
-    Instant::ZERO + Span::secs(time.tv_sec) + Span::micros(time.tv_nsec / 1_000)
+    Instant::ZERO + TimeDelta::secs(time.tv_sec) + TimeDelta::micros(time.tv_nsec / 1_000)
 }
 
 /// How long it is until `moment`; zero if that has passed.
@@ -33,7 +33,7 @@ pub fn wall_at(moment: Instant) -> Duration {
     // Being held up between reading the two clocks would shift the answer by as much.
     loop {
         let (before, wall, after) = (now(), wall(), now());
-        if after - before < Span::millis(1) {
+        if after - before < TimeDelta::millis(1) {
             let since_us = (before - moment).as_micros().max(0);
             return wall.saturating_sub(Duration::from_micros(since_us as u64));
         }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io;
 use std::time::Duration;
 
-use swarmcast_proto::link::{Node, NodeConfig, Outbox, is_hello};
+use swarmcast_proto::link::{Node, NodeConfig, Outbox, is_handshake_init};
 use swarmcast_proto::{Instant, Role};
 
 use crate::{Socket, clock};
@@ -55,7 +55,7 @@ impl<R: Role, S: Socket> Driver<R, S> {
         socket.receive(|from, datagram| {
             let (now, queued) = (clock::now(), outbox.iter().len());
             node.handle_datagram(now, from, datagram, &mut outbox);
-            let dials = outbox.iter().skip(queued).filter(|it| is_hello(it.datagram));
+            let dials = outbox.iter().skip(queued).filter(|it| is_handshake_init(it.datagram));
             introductions.extend(dials.map(|hello| (hello.to, from)));
             drain(node.role_mut(), now);
         })?;

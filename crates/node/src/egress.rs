@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_proto::link::Gate;
+use swarmcast_proto::link::EgressLimiter;
 use swarmcast_proto::{Instant, Rate};
 
 use crate::clock;
@@ -13,13 +13,13 @@ use crate::clock;
 pub(crate) struct Egress(Arc<Mutex<Account>>);
 
 struct Account {
-    gate: Option<Gate>,
+    gate: Option<EgressLimiter>,
     sent: u64,
 }
 
 impl Egress {
     pub fn new(cap: Option<Rate>) -> Self {
-        let gate = cap.map(|cap| Gate::new(cap, clock::now()));
+        let gate = cap.map(|cap| EgressLimiter::new(cap, clock::now()));
         Self(Arc::new(Mutex::new(Account { gate, sent: 0 })))
     }
 

@@ -122,7 +122,8 @@ mod tests {
     const NOW: Instant = Instant::from_micros(1_000_000);
 
     fn node() -> Node<Origin> {
-        let config = NodeConfig { stream: key().stream(), seed: [0; 32], cap: None, max_links: 1 };
+        let config =
+            NodeConfig { stream: key().stream(), seed: [0; 32], cap: None, max_connections: 1 };
         Node::new(origin_with("KppKp"), config, NOW)
     }
 

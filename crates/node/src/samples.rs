@@ -1,7 +1,7 @@
 //! Signed generations for tests, made by a real origin on virtual time.
 
 use swarmcast_proto::{
-    Fidelity, Generation, Instant, Origin, OriginConfig, Rate, SigningKey, Span,
+    Fidelity, Generation, Instant, Origin, OriginConfig, Rate, SigningKey, TimeDelta,
 };
 
 pub fn key() -> SigningKey {
@@ -13,7 +13,7 @@ pub fn origin_with(script: &str) -> Origin {
     let config = OriginConfig {
         key: key(),
         cap: Rate::kbps(10_000),
-        max_delay: Span::secs(8),
+        max_delay: TimeDelta::secs(8),
         last_epoch: None,
         wall_clock: 1,
         tickets: Default::default(),
@@ -23,7 +23,7 @@ pub fn origin_with(script: &str) -> Origin {
     let (mut origin, mut now) = (Origin::new(config, Instant::ZERO), Instant::ZERO);
     for letter in script.chars() {
         origin.ingest(now, &[0x47; 180 * 188], letter == 'K');
-        now += Span::millis(150);
+        now += TimeDelta::millis(150);
     }
     origin.finish(now);
     origin

@@ -10,16 +10,16 @@ use std::thread;
 use std::time::Duration;
 
 use swarmcast_proto::link::Transmit;
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::{Socket, clock};
 
 /// Below this, asking for the stream would leave next to nothing for forwarding it.
 pub const LEAST_UPLOAD_LIMIT: Rate = Rate::kbps(250);
 /// A burst must cover a full packet, and a timer that is this late.
-const BURST: (u64, Span) = (1_300, Span::millis(8));
+const BURST: (u64, TimeDelta) = (1_300, TimeDelta::millis(8));
 /// A datagram that would wait longer than this is dropped.
-const LONGEST_QUEUE: Span = Span::millis(300);
+const LONGEST_QUEUE: TimeDelta = TimeDelta::millis(300);
 
 /// A socket that sends no more than its limit in any sliding second, IP headers included.
 pub struct Throttled<S> {
@@ -84,7 +84,7 @@ impl Waiting {
 struct Line {
     rate: Rate,
     /// How much idle time may be saved up.
-    burst: Span,
+    burst: TimeDelta,
     /// When a line of this rate would have finished with what has been sent.
     busy_until: Instant,
     queue: VecDeque<Waiting>,
@@ -110,8 +110,8 @@ impl Line {
     }
 
     /// Rounded up, or small packets on a fast line would go free.
-    fn cost(&self, datagram: &Waiting) -> Span {
-        self.rate.time_for(datagram.ip_bytes()) + Span::micros(1)
+    fn cost(&self, datagram: &Waiting) -> TimeDelta {
+        self.rate.time_for(datagram.ip_bytes()) + TimeDelta::micros(1)
     }
 
     fn next_due(&self) -> Option<Instant> {
@@ -138,7 +138,7 @@ mod tests {
         let (mut line, mut now, mut left) =
             (Line::new(limit, Instant::ZERO), Instant::ZERO, vec![]);
         for &(pause_us, count, len) in offers {
-            now += Span::micros(pause_us);
+            now += TimeDelta::micros(pause_us);
             for _ in 0..count {
                 line.push(Waiting { to: "[::1]:1".parse().unwrap(), bytes: vec![0; len] });
             }
@@ -165,7 +165,7 @@ mod tests {
         ) {
             let left = departures(Rate::kbps(kbps), &offers);
             for (index, &(start, _)) in left.iter().enumerate() {
-                let second = left[index..].iter().take_while(|it| it.0 - start <= Span::secs(1));
+                let second = left[index..].iter().take_while(|it| it.0 - start <= TimeDelta::secs(1));
                 prop_assert!(second.map(|it| it.1).sum::<u64>() <= kbps * 125);
             }
         }

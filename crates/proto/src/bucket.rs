@@ -1,16 +1,16 @@
 //! A token bucket for pacing, whose rate changes and which may go into debt. Limits that must
-//! hold to the byte use the links' own.
+//! hold to the byte use the connections' own.
 
 use crate::Instant;
 
 /// Tokens that refill at a rate which its owner may change at will.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Bucket {
+pub(crate) struct TokenBucket {
     tokens: f32,
     filled: Instant,
 }
 
-impl Bucket {
+impl TokenBucket {
     pub fn new(tokens: f32, now: Instant) -> Self {
         Self { tokens, filled: now }
     }

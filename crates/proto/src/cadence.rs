@@ -1,40 +1,40 @@
-//! How many links a viewer keeps and how often they speak, scaled to the stream.
+//! How many connections a viewer keeps and how often they speak, scaled to the stream.
 
 use crate::tuning::{
-    ARREARS, ASSUMED_BITRATE, HOLD, KEEPALIVE, ORIGIN_PATIENCE, SEED_LEASE, SLOW_STREAM, STALL,
-    SUPPLIERS, THIN_LEASE,
+    ASSUMED_BITRATE, HOLD, KEEPALIVE, ORIGIN_PATIENCE, OVERDUE_AGE, PARENTS, SEED_LEASE,
+    SLOW_STREAM, STALL, THIN_LEASE,
 };
-use crate::{Rate, Span};
+use crate::{Rate, TimeDelta};
 
-/// Both ends of a link work it out from the bitrate in the manifests, so they agree closely enough.
+/// Both ends of a connection work it out from the bitrate in the manifests, so they agree closely enough.
 #[derive(Clone, Copy)]
-pub(crate) struct Cadence {
-    /// How many suppliers to keep.
-    pub suppliers: usize,
+pub(crate) struct MeshTimers {
+    /// How many parents to keep.
+    pub parents: usize,
     /// The most lanes that it is good to lease from one viewer.
     pub thin: u8,
     /// Each end says something this often.
-    pub keepalive: Span,
+    pub keepalive: TimeDelta,
     /// How long the first packets of a generation wait for others to mix with.
-    pub hold: Span,
-    /// How long a generation may make no progress before suppliers' parts are pulled from.
-    pub stall: Span,
+    pub hold: TimeDelta,
+    /// How long a generation may make no progress before parents' parts are pulled from.
+    pub stall: TimeDelta,
     /// How far behind the newest a generation is when a pull of it is overdue.
-    pub arrears: Span,
+    pub overdue_age: TimeDelta,
     /// The lanes that the origin gives to each of its children, when it has many.
     pub seed: u8,
 }
 
-impl Cadence {
+impl MeshTimers {
     pub fn of(bitrate: Rate) -> Self {
         let slowness = SLOW_STREAM.ratio(bitrate).sqrt().clamp(1.0, 2.0);
         Self {
-            suppliers: (SUPPLIERS as f64 / slowness.sqrt()).round() as usize,
+            parents: (PARENTS as f64 / slowness.sqrt()).round() as usize,
             thin: (f64::from(THIN_LEASE) * slowness.sqrt()).round() as u8,
             keepalive: KEEPALIVE.scaled(slowness),
             hold: HOLD.scaled(slowness),
             stall: STALL.scaled(slowness * slowness),
-            arrears: ARREARS.scaled(slowness),
+            overdue_age: OVERDUE_AGE.scaled(slowness),
             seed: (f64::from(SEED_LEASE) * slowness).round() as u8,
         }
     }
@@ -47,34 +47,34 @@ impl Cadence {
     }
 
     /// After this much silence a neighbour has missed its turn, which a loss can explain.
-    pub fn late(self) -> Span {
-        self.keepalive + Span::millis(150)
+    pub fn late(self) -> TimeDelta {
+        self.keepalive + TimeDelta::millis(150)
     }
 
     /// After this much silence a neighbour is no longer counted on, or pushed to.
     #[inline]
-    pub fn quiet(self) -> Span {
+    pub fn quiet(self) -> TimeDelta {
         self.keepalive * 3
     }
 
     /// After this much it is dropped.
     #[inline]
-    pub fn dead(self) -> Span {
-        self.quiet() + Span::millis(1_300)
+    pub fn dead(self) -> TimeDelta {
+        self.quiet() + TimeDelta::millis(1_300)
     }
 
-    /// How long a link is kept once it is quiet. One `with_origin` at either end is kept longer.
-    pub fn grace(self, with_origin: bool) -> Span {
+    /// How long a connection is kept once it is quiet. One `with_origin` at either end is kept longer.
+    pub fn grace(self, with_origin: bool) -> TimeDelta {
         (if with_origin { ORIGIN_PATIENCE } else { self.dead() }) - self.quiet()
     }
 
-    /// What the reports to a viewer's suppliers take of its uplink.
-    pub fn upkeep_rate(self) -> Rate {
-        Rate::of(75 * self.suppliers as u64, self.keepalive)
+    /// What the reports to a viewer's parents take of its uplink.
+    pub fn control_rate(self) -> Rate {
+        Rate::of(75 * self.parents as u64, self.keepalive)
     }
 }
 
-impl Default for Cadence {
+impl Default for MeshTimers {
     fn default() -> Self {
         Self::of(ASSUMED_BITRATE)
     }

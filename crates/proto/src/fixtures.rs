@@ -6,20 +6,20 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::generation::MAX_GENERATION_LEN;
-use crate::window::Window;
+use crate::window::GenerationCache;
 use crate::*;
 
 pub const EPOCH: Epoch = Epoch { count: 1_000, nonce: 11 };
 pub const NEXT_EPOCH: Epoch = Epoch { count: 1_001, nonce: 12 };
-pub const MAX_DELAY: Span = Span::secs(8);
+pub const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 pub const BITRATE: Rate = Rate::kbps(2_000);
 /// The stream has a generation this often...
-pub const PERIOD: Span = Span::millis(100);
+pub const PERIOD: TimeDelta = TimeDelta::millis(100);
 /// ...and a keyframe in one of this many.
 pub const KEYFRAME_EVERY: u32 = 20;
 
 pub fn at(millis: i64) -> Instant {
-    Instant::ZERO + Span::millis(millis)
+    Instant::ZERO + TimeDelta::millis(millis)
 }
 
 pub fn rng() -> ChaCha8Rng {
@@ -41,13 +41,13 @@ pub fn generation(epoch: Epoch, seq: u32, len: usize) -> Generation {
     let mut bytes = vec![0; len];
     ChaCha8Rng::seed_from_u64(seq.into()).fill(&mut bytes[..]);
     let manifest = Manifest {
-        broad: false,
+        high_fanout: false,
         id: GenerationId { epoch, seq },
         time: PERIOD * i64::from(seq),
         bitrate: BITRATE,
         keyframe: len > 0 && seq.is_multiple_of(KEYFRAME_EVERY),
         last: len == 0,
-        narrow: false,
+        small_mtu: false,
         len: 0,
         hash: [0; 32],
         signature: [0; 64],
@@ -60,54 +60,54 @@ pub fn full_generation(seq: u32) -> Generation {
     generation(EPOCH, seq, MAX_GENERATION_LEN)
 }
 
-pub fn verify(window: &mut Window, generation: Generation) {
-    window.add_manifest(generation.manifest().clone());
-    window.add_generation(generation);
+pub fn verify(cache: &mut GenerationCache, generation: Generation) {
+    cache.add_manifest(generation.manifest().clone());
+    cache.add_generation(generation);
 }
 
 /// Keeps what is sent, and delivers nothing.
 #[derive(Default)]
 pub struct Notepad {
-    pub messages: Vec<(LinkId, Vec<u8>)>,
-    pub postcards: Vec<wire::Postcard>,
-    pub closed: Vec<LinkId>,
-    /// Every link leads to a tab.
+    pub messages: Vec<(ConnectionId, Vec<u8>)>,
+    pub payloads: Vec<wire::TrackerMessage>,
+    pub closed: Vec<ConnectionId>,
+    /// Every connection leads to a tab.
     pub to_tabs: bool,
     sent: u64,
-    dials: u16,
+    connects: u16,
 }
 
 impl Net for Notepad {
-    fn key(&self) -> LinkKey {
-        LinkKey([0xff; 32])
+    fn key(&self) -> PeerKey {
+        PeerKey([0xff; 32])
     }
 
     fn sent(&self) -> u64 {
         self.sent
     }
 
-    fn dial(&mut self, _: Contact) -> Option<LinkId> {
-        self.dials += 1;
-        Some(LinkId(self.dials - 1))
+    fn connect(&mut self, _: PeerAddress) -> Option<ConnectionId> {
+        self.connects += 1;
+        Some(ConnectionId(self.connects - 1))
     }
 
     fn punch(&mut self, _: SocketAddr) {}
 
-    fn close(&mut self, link: LinkId) {
-        self.closed.push(link);
+    fn close(&mut self, conn: ConnectionId) {
+        self.closed.push(conn);
     }
 
-    fn address(&self, link: LinkId) -> SocketAddr {
-        let real = address(link.0);
+    fn address(&self, conn: ConnectionId) -> SocketAddr {
+        let real = address(conn.0);
         if self.to_tabs { webrtc::tab_address(&[0; 16], real.ip()) } else { real }
     }
 
-    fn send(&mut self, link: LinkId, message: &[u8], omitted: usize) {
-        self.sent += (message.len() + omitted + LINK_OVERHEAD + UDP_OVERHEAD) as u64;
-        self.messages.push((link, message.to_vec()));
+    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
+        self.sent += (message.len() + omitted + CONNECTION_OVERHEAD + UDP_OVERHEAD) as u64;
+        self.messages.push((conn, message.to_vec()));
     }
 
-    fn post(&mut self, _: SocketAddr, postcard: &[u8]) {
-        self.postcards.extend(wire::Postcard::parse(postcard));
+    fn send_unconnected(&mut self, _: SocketAddr, payload: &[u8]) {
+        self.payloads.extend(wire::TrackerMessage::parse(payload));
     }
 }

@@ -5,25 +5,25 @@ use std::sync::Arc;
 use swarmcast_codec::{MAX_BLOCKS, Shape};
 
 use crate::wire::{Message, Reader, bit};
-use crate::{Epoch, Fidelity, GenerationId, Rate, Signature, SigningKey, Span, StreamKey};
+use crate::{Epoch, Fidelity, GenerationId, Rate, Signature, SigningKey, StreamKey, TimeDelta};
 
 /// The longest block: what is left of a message after its status, label and coefficients.
 pub(crate) const MAX_BLOCK_LEN: usize = 1175;
 /// The longest generation: 200 whole transport packets.
 pub(crate) const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN;
 
-/// The longest block of a stream. A `narrow` one, with its headers and an acknowledgement, fills one
+/// The longest block of a stream. A `small_mtu` one, with its headers and an acknowledgement, fills one
 /// of a browser's SCTP packets; any more and it would be split in two. See
 /// `journal/41-data-channels.md`.
 #[inline]
-pub(crate) fn max_block_len(narrow: bool) -> usize {
-    if narrow { 1058 } else { MAX_BLOCK_LEN }
+pub(crate) fn max_block_len(small_mtu: bool) -> usize {
+    if small_mtu { 1058 } else { MAX_BLOCK_LEN }
 }
 
 /// How many blocks a generation of `len` bytes has.
 #[inline]
-pub(crate) fn blocks_for(len: u16, narrow: bool) -> usize {
-    usize::from(len).div_ceil(max_block_len(narrow))
+pub(crate) fn blocks_for(len: u16, small_mtu: bool) -> usize {
+    usize::from(len).div_ceil(max_block_len(small_mtu))
 }
 
 /// How a generation is divided for coding.
@@ -32,7 +32,7 @@ pub(crate) struct Layout {
     /// Its length in stream bytes.
     pub len: u16,
     /// Its blocks are short enough for browsers.
-    pub narrow: bool,
+    pub small_mtu: bool,
     /// What is coded of it.
     pub shape: Shape,
     /// The bytes of each block that [`Fidelity::block_limit`] leaves out.
@@ -42,13 +42,13 @@ pub(crate) struct Layout {
 impl Layout {
     /// `None` if there are no bytes, or too many.
     #[inline]
-    pub fn of(len: u16, narrow: bool, fidelity: Fidelity) -> Option<Self> {
-        let blocks = blocks_for(len, narrow);
+    pub fn of(len: u16, small_mtu: bool, fidelity: Fidelity) -> Option<Self> {
+        let blocks = blocks_for(len, small_mtu);
         let block_len = len.div_ceil(blocks.max(1) as u16);
         let kept = usize::from(block_len).min(fidelity.block_limit);
         Some(Self {
             len,
-            narrow,
+            small_mtu,
             shape: Shape::new(blocks, kept)?,
             omitted: block_len - kept as u16,
         })
@@ -71,19 +71,19 @@ pub struct Manifest {
     /// Its number.
     pub id: GenerationId,
     /// When its first byte reached the origin, at the earliest, on the origin's clock.
-    pub time: Span,
+    pub time: TimeDelta,
     /// Its length in stream bytes.
     pub len: u16,
-    /// The stream's recent rate, by which suppliers price a lease.
+    /// The stream's recent rate, by which parents price a lease.
     pub bitrate: Rate,
     /// A player can start at its first byte.
     pub keyframe: bool,
     /// It is empty, and marks the end of the broadcast.
     pub last: bool,
     /// Its blocks are short enough for browsers.
-    pub narrow: bool,
+    pub small_mtu: bool,
     /// The origin has hundreds of children, so packets differ from the first hop on.
-    pub broad: bool,
+    pub high_fanout: bool,
     /// BLAKE3 of its bytes.
     pub hash: [u8; 32],
     /// The origin's signature over all of the above.
@@ -100,7 +100,7 @@ impl Manifest {
     }
 
     pub(crate) fn layout(&self, fidelity: Fidelity) -> Option<Layout> {
-        Layout::of(self.len, self.narrow, fidelity)
+        Layout::of(self.len, self.small_mtu, fidelity)
     }
 
     fn signed_bytes(&self, stream: &StreamKey) -> Message {
@@ -114,8 +114,8 @@ impl Manifest {
             .epoch
             .write(to.u8(u8::from(self.keyframe)
                 | u8::from(self.last) << 1
-                | u8::from(self.narrow) << 2
-                | u8::from(self.broad) << 3))
+                | u8::from(self.small_mtu) << 2
+                | u8::from(self.high_fanout) << 3))
             .u32(self.id.seq)
             .uint::<6>(self.time.as_micros() as u64)
             .u16(self.len)
@@ -132,10 +132,10 @@ impl Manifest {
         Some(Self {
             keyframe: bit(flags, 0),
             last: bit(flags, 1),
-            narrow: bit(flags, 2),
-            broad: bit(flags, 3),
+            small_mtu: bit(flags, 2),
+            high_fanout: bit(flags, 3),
             id: GenerationId { epoch: Epoch::read(from)?, seq: from.u32()? },
-            time: Span::micros(from.uint::<6>()? as i64),
+            time: TimeDelta::micros(from.uint::<6>()? as i64),
             len: from.u16()?,
             bitrate: Rate::bytes_per_sec(from.uint::<3>()?),
             hash: from.array()?,

@@ -1,7 +1,7 @@
 //! Lanes: the unit in which upload is leased.
 //!
 //! A lane carries one packet of a full generation, and of a shorter one either one packet or none.
-//! A viewer gives each lane to one supplier, so that the suppliers' pushes add up to a generation
+//! A viewer gives each lane to one parent, so that the parents' pushes add up to a generation
 //! of any length without their having to agree on anything.
 
 use std::ops::{BitAnd, BitOr, Sub};
@@ -56,7 +56,7 @@ impl Lanes {
         Self(1 << lane | 1 << ((lane + 15) % 32))
     }
 
-    /// What one lane of a stream costs its supplier, headers and manifests included.
+    /// What one lane of a stream costs its parent, headers and manifests included.
     pub fn price(bitrate: Rate) -> Rate {
         let payload = bitrate.scaled(1.0 / MAX_BLOCKS as f64);
         payload.scaled(1.105).max(payload + LANE_OVERHEAD)

@@ -32,10 +32,14 @@ pub use keys::{Fidelity, Signature, Signatures, SigningKey, StreamKey};
 pub use lanes::Lanes;
 pub use numbering::{Epoch, GenerationId};
 pub use origin::{Origin, OriginConfig, OriginStats};
-pub use range::Range;
-pub use role::{Contact, LINK_OVERHEAD, LinkId, LinkKey, MAX_MESSAGE, Net, Role, UDP_OVERHEAD};
+pub use range::IpPrefix;
+pub use role::{
+    CONNECTION_OVERHEAD, ConnectionId, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role, UDP_OVERHEAD,
+};
 pub use ticket::{Claims, IssuerKey, MalformedTicket, Ticket, TicketPolicy};
-pub use tracker::{Audience, Tracker, TrackerConfig, TrackerStats};
-pub use units::{Instant, Rate, Span};
-pub use viewer::{Event, Intake, Refusal, SkipReason, State, Viewer, ViewerConfig, ViewerStats};
-pub use watch_link::{WatchLink, WatchLinkError};
+pub use tracker::{SwarmStats, Tracker, TrackerConfig, TrackerStats};
+pub use units::{Instant, Rate, TimeDelta};
+pub use viewer::{
+    Event, ReceiveCounters, Refusal, SkipReason, State, Viewer, ViewerConfig, ViewerStats,
+};
+pub use watch_link::{StreamUrl, StreamUrlError};

@@ -1,15 +1,15 @@
-//! Address ranges: the unit in which trust is rationed, since keys and ports cost nothing.
+//! IP prefixes: the unit in which trust is rationed, since keys and ports cost nothing.
 
 use std::net::{IpAddr, SocketAddr};
 
 use crate::webrtc::{TAB_PREFIX, is_private_tab};
 
-/// However small a table, one range may have this many places in it.
+/// However small a table, one prefix may have this many places in it.
 pub(crate) const LEAST_SHARE: usize = 3;
 
 /// A public /24 or /48.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Range(pub(crate) [u8; 6]);
+pub struct IpPrefix(pub(crate) [u8; 6]);
 
 /// How far an address reaches.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,10 +39,11 @@ fn scope(ip: IpAddr) -> Scope {
     }
 }
 
-impl Range {
-    /// Whether `address` is in a range with any of `others`.
+impl IpPrefix {
+    /// Whether `address` is in a prefix with any of `others`.
     pub fn is_shared(address: SocketAddr, others: &[SocketAddr]) -> bool {
-        Self::of(address).is_some_and(|range| others.iter().any(|&it| Self::of(it) == Some(range)))
+        Self::of(address)
+            .is_some_and(|prefix| others.iter().any(|&it| Self::of(it) == Some(prefix)))
     }
 
     /// `None` for hosts on our own network, which are not rationed.

@@ -6,80 +6,92 @@ use crate::Instant;
 
 /// The bytes that IPv4 and UDP add to a datagram.
 pub const UDP_OVERHEAD: usize = 28;
-/// The bytes that a link adds to a message: its header and authentication tag.
-pub const LINK_OVERHEAD: usize = 22;
+/// The bytes that a connection adds to a message: its header and authentication tag.
+pub const CONNECTION_OVERHEAD: usize = 22;
 /// The longest message. With its headers it fills 1,280 IP bytes.
-pub const MAX_MESSAGE: usize = 1280 - UDP_OVERHEAD - LINK_OVERHEAD;
+pub const MAX_MESSAGE: usize = 1280 - UDP_OVERHEAD - CONNECTION_OVERHEAD;
 
-/// Names one link of a node. Ids are small, so they can index a table, and are reused once closed.
+/// Names one connection of a node. Ids are small, so they can index a table, and are reused once closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct LinkId(pub u16);
+pub struct ConnectionId(pub u16);
 
 /// The public key by which a node proves itself to those who dial it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct LinkKey(pub [u8; 32]);
+pub struct PeerKey(pub [u8; 32]);
 
 /// What it takes to dial a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Contact {
+pub struct PeerAddress {
     /// Where it was last seen.
     pub address: SocketAddr,
     /// Who must answer.
-    pub key: LinkKey,
+    pub key: PeerKey,
 }
 
 /// What a role can do to the network.
 ///
-/// A *link* is authenticated and encrypted, and may lose or reorder messages but never repeats one.
-/// It runs from the viewer that dials to the supplier that answers. A *postcard* is a single
+/// A *connection* is authenticated and encrypted, and may lose or reorder messages but never repeats one.
+/// It runs from the viewer that dials to the parent that answers. A *tracker message* is a single
 /// datagram in the clear, for talking to trackers; its sender's address may be forged.
 pub trait Net {
     /// This node's own key.
-    fn key(&self) -> LinkKey;
+    fn key(&self) -> PeerKey;
 
     /// IP bytes sent so far, handshakes and omitted bytes included.
     fn sent(&self) -> u64;
 
-    /// Starts a link, which ends in [`Role::on_dialled`] or [`Role::on_closed`]. `None` if there
+    /// Starts a connection, which ends in [`Role::on_connected`] or [`Role::on_closed`]. `None` if there
     /// are too many.
-    fn dial(&mut self, contact: Contact) -> Option<LinkId>;
+    fn connect(&mut self, contact: PeerAddress) -> Option<ConnectionId>;
 
     /// Opens our NAT to a viewer that is about to dial us, and shows it the address to use.
     fn punch(&mut self, viewer: SocketAddr);
 
-    /// Ends a link or a dial, and tells the other end. [`Role::on_closed`] is not called for it.
-    fn close(&mut self, link: LinkId);
+    /// Ends a connection or a dial, and tells the other end. [`Role::on_closed`] is not called for it.
+    fn close(&mut self, conn: ConnectionId);
 
-    /// Where the other end of a link is now.
-    fn address(&self, link: LinkId) -> SocketAddr;
+    /// Where the other end of a connection is now.
+    fn address(&self, conn: ConnectionId) -> SocketAddr;
 
-    /// Sends on a link. `omitted` more bytes are charged but not carried; it is zero unless
+    /// Sends on a connection. `omitted` more bytes are charged but not carried; it is zero unless
     /// [`Fidelity`](crate::Fidelity) shortens payloads.
-    fn send(&mut self, link: LinkId, message: &[u8], omitted: usize);
+    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize);
 
-    /// Sends a postcard, which costs one byte more than UDP does.
-    fn post(&mut self, to: SocketAddr, postcard: &[u8]);
+    /// Sends a tracker message, which costs one byte more than UDP does.
+    fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]);
 }
 
-/// One of the protocol's state machines. Roles time out their own silent links.
+/// One of the protocol's state machines. Roles time out their own silent connections.
 pub trait Role {
     /// Whether to answer a dial from this address.
-    fn would_answer(&self, from: SocketAddr) -> bool;
+    fn should_accept(&self, from: SocketAddr) -> bool;
 
     /// A viewer has dialled us and proved its address. Its first message follows at once.
-    fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net);
+    fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net);
 
-    /// Our dial went through. The supplier saw it come from `seen_as`.
-    fn on_dialled(&mut self, now: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net);
+    /// Our dial went through. The parent saw it come from `reflexive_address`.
+    fn on_connected(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        reflexive_address: SocketAddr,
+        net: &mut impl Net,
+    );
 
-    /// A dial failed, or the other end closed the link.
-    fn on_closed(&mut self, now: Instant, link: LinkId, net: &mut impl Net);
+    /// A dial failed, or the other end closed the connection.
+    fn on_closed(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net);
 
-    /// A message arrived on a link.
-    fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net);
+    /// A message arrived on a connection.
+    fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net);
 
-    /// A postcard arrived.
-    fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net);
+    /// A tracker message arrived.
+    fn on_unconnected(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    );
 
     /// The driver has sent this many bytes on top of the role's own.
     fn on_overhead(&mut self, _bytes: u64) {}

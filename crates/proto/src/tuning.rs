@@ -1,15 +1,15 @@
 //! The protocol's tunables, each with its reason. Each heading names the journal entry that chose them.
 
-use crate::{Rate, Span};
+use crate::{Rate, TimeDelta};
 
 // Generations (journal/10-scheduling.md)
 
 /// A generation is cut at this age if it has [`FEW_BLOCKS`]: each hop's delay grows with it.
-pub const GENERATION_TIME: Span = Span::millis(150);
+pub const GENERATION_TIME: TimeDelta = TimeDelta::millis(150);
 /// Fewer blocks than this mix poorly, so a slow stream waits for them...
 pub const FEW_BLOCKS: usize = 16;
 /// ...but no longer than this.
-pub const LONGEST_GENERATION_TIME: Span = Span::millis(300);
+pub const LONGEST_GENERATION_TIME: TimeDelta = TimeDelta::millis(300);
 /// What lanes are priced at before the stream's rate is known.
 pub const ASSUMED_BITRATE: Rate = Rate::kbps(2_000);
 /// What a lane costs beside its payload, at least: manifests and control do not shrink (journal 31).
@@ -17,38 +17,38 @@ pub const LANE_OVERHEAD: Rate = Rate::bytes_per_sec(290);
 /// Data is accepted this far beyond the newest signed generation, since it can outrun manifests.
 pub const UNSIGNED_LEAD: u32 = 16;
 
-// Links (journal/13-neighbours.md)
+// Connections (journal/13-neighbours.md)
 
-/// How often links, leases and trackers are looked after.
-pub const UPKEEP: Span = Span::millis(100);
-/// Each end of a link says something this often. After three such silences a neighbour is no
+/// How often connections, leases and trackers are looked after.
+pub const TICK: TimeDelta = TimeDelta::millis(100);
+/// Each end of a connection says something this often. After three such silences a neighbour is no
 /// longer counted on, or pushed to.
-pub const KEEPALIVE: Span = Span::millis(300);
+pub const KEEPALIVE: TimeDelta = TimeDelta::millis(300);
 /// The origin and its children wait this long for each other. A swarm whose origin has stood still
 /// is then fed again in one round trip, by the strong viewers that it had chosen (journal 17).
-pub const ORIGIN_PATIENCE: Span = Span::secs(6);
-/// Below this bitrate links are fewer and quieter, or their upkeep would rival the stream.
+pub const ORIGIN_PATIENCE: TimeDelta = TimeDelta::secs(6);
+/// Below this bitrate connections are fewer and quieter, or their tick would rival the stream.
 pub const SLOW_STREAM: Rate = Rate::kbps(1_500);
 
 // Leases (journal/13-neighbours.md)
 
 /// The lanes that a viewer is taken to need: a generation's 32, and two against loss.
 pub const LANES: u8 = 34;
-/// The most that it leases, however lossy its link.
+/// The most that it leases, however lossy its connection.
 pub const MAX_LANES: u8 = 38;
-/// A supplier can push this many packets soon after it has as many; more must wait for its rank.
+/// A parent can push this many packets soon after it has as many; more must wait for its rank.
 pub const THIN_LEASE: u8 = 4;
-/// How many suppliers a viewer keeps.
-pub const SUPPLIERS: usize = 12;
+/// How many parents a viewer keeps.
+pub const PARENTS: usize = 12;
 /// The share of an uplink that newcomers may lease up to.
 pub const NEWCOMER_LOAD: f32 = 0.92;
-/// The same among tabs, which take seconds to replace a supplier (journal/43-neighbours-as-trackers.md).
+/// The same among tabs, which take seconds to replace a parent (journal/43-neighbours-as-trackers.md).
 pub const TAB_NEWCOMER_LOAD: f32 = 0.84;
 /// The share that current viewers may lease up to. The rest is for repairs.
 pub const VIEWER_LOAD: f32 = 0.95;
 /// Above this share, leases are taken back.
 pub const OVERLOAD: f32 = 1.00;
-/// A supplier of viewers behind symmetric NATs leases to others only below this share...
+/// A parent of viewers behind symmetric NATs leases to others only below this share...
 pub const YIELD_LOAD: f32 = 0.55;
 /// ...and above this one takes back all but a lane from them (journal/15-nat.md).
 pub const EVICTION_LOAD: f32 = 0.8;
@@ -57,7 +57,7 @@ pub const EVICTION_LOAD: f32 = 0.8;
 pub const ORIGIN_RESERVE: f32 = 0.25;
 /// The origin ranks viewers by uplink only up to this many lanes, so that boasting wins nothing.
 pub const STRONG: u16 = 100;
-/// A supplier that delivers less than this share of what it should is replaced.
+/// A parent that delivers less than this share of what it should is replaced.
 pub const POOR_DELIVERY: f32 = 0.5;
 
 /// The origin's leases are thicker, so that each of its children has something to mix at once.
@@ -67,11 +67,11 @@ pub const SEED_LEASE: u8 = 8;
 
 /// A generation's first packets wait this long for others to mix with. Sent on at once, the few
 /// that left the origin first would flood the mesh, and a quarter of all packets would be useless.
-pub const HOLD: Span = Span::millis(100);
+pub const HOLD: TimeDelta = TimeDelta::millis(100);
 /// An origin that can carry this many streams has so many children that its leases can be thin...
-pub const BROAD_ORIGIN: f64 = 100.0;
+pub const HIGH_FANOUT_STREAMS: f64 = 100.0;
 /// ...and this share of the hold is enough.
-pub const BROAD_HOLD: f64 = 0.35;
+pub const HIGH_FANOUT_HOLD: f64 = 0.35;
 /// Above this rank nothing is held: one round of pushes goes for every [`MIX_STEP`] more.
 pub const MIX_LEAD: u8 = 8;
 /// See [`MIX_LEAD`].
@@ -81,43 +81,43 @@ pub const MIX_STEP: u8 = 2;
 
 /// A pull of at most this many packets is a repair, and goes ahead of pushes.
 pub const REPAIR: u8 = 4;
-/// A supplier accepts the repairs that it can send in this time.
-pub const REPAIR_HORIZON: Span = Span::millis(75);
+/// A parent accepts the repairs that it can send in this time.
+pub const REPAIR_HORIZON: TimeDelta = TimeDelta::millis(75);
 
-/// A supplier accepts the larger pulls that it can send in this time...
-pub const PULL_HORIZON: Span = Span::millis(250);
+/// A parent accepts the larger pulls that it can send in this time...
+pub const PULL_HORIZON: TimeDelta = TimeDelta::millis(250);
 /// ...and forgets what it has not sent in this time.
-pub const PULL_LIFE: Span = Span::millis(400);
-/// The most packets that a child may pull from one supplier in a burst.
+pub const PULL_LIFE: TimeDelta = TimeDelta::millis(400);
+/// The most packets that a child may pull from one parent in a burst.
 pub const PULL_BURST: f32 = 96.0;
 /// In the long run it may pull this many lanes' worth, plus this share of its lease...
 pub const PULL_LANES: f32 = 1.5;
 /// See [`PULL_LANES`].
 pub const PULL_SHARE: f32 = 0.5;
-/// ...or this share, if nothing is pushed on that lease or the supplier is the origin.
-pub const WARY_PULL_SHARE: f32 = 4.0;
-/// With this few packets missing, a repair may come from a supplier's part (journal 24).
+/// ...or this share, if nothing is pushed on that lease or the parent is the origin.
+pub const PULL_ONLY_SHARE: f32 = 4.0;
+/// With this few packets missing, a repair may come from a parent's part (journal 24).
 pub const NEARLY_WHOLE: usize = 8;
-/// Once a pull has failed, a repair of up to this many packets is asked of two suppliers...
+/// Once a pull has failed, a repair of up to this many packets is asked of two parents...
 pub const HEDGE: u8 = 2;
 /// ...if the second has leased less than this percentage of its uplink.
 pub const HEDGE_LOAD: u8 = 88;
 /// Pushes that are still missing this long after the last one are written off.
-pub const PUSH_PATIENCE: Span = Span::millis(200);
-/// With no holder in sight and no progress for this long, a viewer gleans from suppliers' parts.
-pub const STALL: Span = Span::millis(150);
+pub const PUSH_PATIENCE: TimeDelta = TimeDelta::millis(200);
+/// With no holder in sight and no progress for this long, a viewer gleans from parents' parts.
+pub const STALL: TimeDelta = TimeDelta::millis(150);
 /// If it has under half of the generation, or holders that do not help, it waits this many stalls...
 pub const EMPTY_STALLS: u8 = 3;
 /// ...and gleans only this many of the generations that it is to play next.
 pub const NEXT_UP: usize = 2;
 /// A child that pulls a generation this much older than the newest is in arrears (journal 19). Its
 /// pulls go ahead of pushes...
-pub const ARREARS: Span = Span::millis(1_300);
+pub const OVERDUE_AGE: TimeDelta = TimeDelta::millis(1_300);
 /// ...this many packets at a time...
-pub const RESCUE: u8 = 12;
+pub const LATE_REPAIR: u8 = 12;
 /// ...and such children may have this share of an uplink. With much more, pushes fail, and then
 /// everyone is in arrears.
-pub const RESCUE_SHARE: f32 = 0.3;
+pub const LATE_REPAIR_SHARE: f32 = 0.3;
 /// A viewer pulls no faster than this many times the stream's rate, to spare its downlink.
 pub const CATCH_UP: f64 = 3.5;
 
@@ -126,7 +126,7 @@ pub const CATCH_UP: f64 = 3.5;
 /// What an uplink is taken for until it has been measured.
 pub const UNMEASURED_UPLINK: Rate = Rate::kbps(300);
 /// A queue this long, seen by several children, is our own.
-pub const OWN_QUEUE: Span = Span::millis(30);
+pub const OWN_QUEUE: TimeDelta = TimeDelta::millis(30);
 /// Bursts leave this much faster than the estimate, which is how it finds more room.
 pub const PACE_GAIN: f64 = 1.08;
 
@@ -137,41 +137,41 @@ pub const TOLERATED_POLLUTION: f32 = 0.7;
 /// ...beyond this many at once.
 pub const TOLERATED_POLLUTION_BURST: f32 = 1.5;
 /// The alarm has fifteen steps, each this long.
-pub const WARY_STEP: Span = Span::secs(4);
-/// It is raised only this far until suppliers confirm it, or lone alarms would add up to a general one.
+pub const ALERT_STEP: TimeDelta = TimeDelta::secs(4);
+/// It is raised only this far until parents confirm it, or lone alarms would add up to a general one.
 pub const LONE_ALARM: u8 = 5;
 /// For each of these uplinks, in lanes, that a wary viewer falls short of, it waits for one more
 /// holder before it pulls a generation...
-pub const STRENGTH_STEPS: [u16; 2] = [70, 30];
+pub const UPLOAD_STEPS: [u16; 2] = [70, 30];
 /// ...or for this long.
-pub const COURTESY: Span = Span::millis(500);
+pub const REQUEST_DEFERRAL: TimeDelta = TimeDelta::millis(500);
 
 // Playout (journal/12-join-storm.md)
 
 /// How far the delay stays above the slowest recent generation.
-pub const PLAYOUT_MARGIN: Span = Span::millis(150);
+pub const PLAYOUT_MARGIN: TimeDelta = TimeDelta::millis(150);
 /// Where generations' ages vary widely, this share of the excess is added.
 pub const SPREAD_MARGIN: f64 = 0.3;
 /// The slowest generation is expected this much later than the usual one.
-pub const HEADROOM: Span = Span::millis(350);
+pub const HEADROOM: TimeDelta = TimeDelta::millis(350);
 /// A keyframe from before the viewer asked is used if it is at most this much older than the delay...
-pub const HEAD_START: Span = Span::millis(1_500);
-/// ...less this much when suppliers are scarce, since fetching the past then slows everyone's join.
-pub const SCARCITY: Span = Span::millis(2_000);
+pub const HEAD_START: TimeDelta = TimeDelta::millis(1_500);
+/// ...less this much when parents are scarce, since fetching the past then slows everyone's join.
+pub const SCARCITY: TimeDelta = TimeDelta::millis(2_000);
 /// No write to a player begins in this last share of the greatest delay: half a second of eight.
 /// A busy machine can hold a write up once it has been decided on. See `journal/23-late-plays.md`.
 pub const WRITE_SLACK: f64 = 1.0 / 16.0;
 /// The least time that a driver is given to begin that write.
-pub const HANDOVER: Span = Span::millis(125);
+pub const HANDOVER: TimeDelta = TimeDelta::millis(125);
 /// The delay shrinks by this share of the time that passes, and by more when it is seconds too long.
 pub const DELAY_DECAY: f64 = 0.04;
 
 // A crush at the tracker (journal/33-introductions.md)
 
-/// A tracker that admits a viewer and asks for this long a rest has named it only a few suppliers...
-pub const CRUSH_REST: Span = Span::millis(1_200);
+/// A tracker that admits a viewer and asks for this long a rest has named it only a few parents...
+pub const OVERLOAD_RETRY_AFTER: TimeDelta = TimeDelta::millis(1_200);
 /// ...and for this long the viewer asks its neighbours first. Their choice is poorer, so no longer.
-pub const CRUSH_TIME: Span = Span::secs(6);
+pub const OVERLOAD_TIME: TimeDelta = TimeDelta::secs(6);
 
 // Admission (journal/14-admission.md)
 
@@ -179,6 +179,6 @@ pub const CRUSH_TIME: Span = Span::secs(6);
 pub const ADMIT_LOAD: f64 = 0.91;
 /// ...plus up to this much for its strength and its wait.
 pub const ADMIT_PRIORITY: f64 = 0.05;
-/// Above this load, if viewers are starving, the newest weak ones are shed. It is well above 1 because
-/// their starving is counted in the load, and their delay absorbs a short overload.
+/// Above this load, if viewers are lagging, the newest weak ones are shed. It is well above 1 because
+/// their lagging is counted in the load, and their delay absorbs a short overload.
 pub const SHED_LOAD: f64 = 1.15;

@@ -27,9 +27,9 @@ impl Instant {
 
 /// A signed length of time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Span(i64);
+pub struct TimeDelta(i64);
 
-impl Span {
+impl TimeDelta {
     /// No time at all.
     pub const ZERO: Self = Self(0);
 
@@ -86,41 +86,41 @@ macro_rules! operator {
     };
 }
 
-operator!(Add::add, Instant, Span => Instant);
-operator!(Sub::sub, Instant, Span => Instant);
-operator!(Sub::sub, Instant, Instant => Span);
-operator!(Add::add, Span, Span => Span);
-operator!(Sub::sub, Span, Span => Span);
+operator!(Add::add, Instant, TimeDelta => Instant);
+operator!(Sub::sub, Instant, TimeDelta => Instant);
+operator!(Sub::sub, Instant, Instant => TimeDelta);
+operator!(Add::add, TimeDelta, TimeDelta => TimeDelta);
+operator!(Sub::sub, TimeDelta, TimeDelta => TimeDelta);
 
 operator!(Add::add, Rate, Rate => Rate);
 
-impl AddAssign<Span> for Instant {
+impl AddAssign<TimeDelta> for Instant {
     #[inline]
-    fn add_assign(&mut self, span: Span) {
+    fn add_assign(&mut self, span: TimeDelta) {
         self.0 += span.0;
     }
 }
 
-impl AddAssign for Span {
+impl AddAssign for TimeDelta {
     #[inline]
-    fn add_assign(&mut self, span: Span) {
+    fn add_assign(&mut self, span: TimeDelta) {
         self.0 += span.0;
     }
 }
 
-impl Mul<i64> for Span {
-    type Output = Span;
+impl Mul<i64> for TimeDelta {
+    type Output = TimeDelta;
     #[inline]
-    fn mul(self, factor: i64) -> Span {
-        Span(self.0 * factor)
+    fn mul(self, factor: i64) -> TimeDelta {
+        TimeDelta(self.0 * factor)
     }
 }
 
-impl Div<i64> for Span {
-    type Output = Span;
+impl Div<i64> for TimeDelta {
+    type Output = TimeDelta;
     #[inline]
-    fn div(self, divisor: i64) -> Span {
-        Span(self.0 / divisor)
+    fn div(self, divisor: i64) -> TimeDelta {
+        TimeDelta(self.0 / divisor)
     }
 }
 
@@ -143,8 +143,8 @@ impl Rate {
     }
 
     /// The rate at which `bytes` take `span`.
-    pub fn of(bytes: u64, span: Span) -> Self {
-        Self((bytes as f64 / span.max(Span::micros(1)).as_secs_f64()) as u64)
+    pub fn of(bytes: u64, span: TimeDelta) -> Self {
+        Self((bytes as f64 / span.max(TimeDelta::micros(1)).as_secs_f64()) as u64)
     }
 
     /// The rate in bytes a second.
@@ -173,12 +173,12 @@ impl Rate {
     }
 
     /// How long `bytes` take, rounded up.
-    pub fn time_for(self, bytes: u64) -> Span {
-        Span(bytes.saturating_mul(1_000_000).div_ceil(self.0.max(1)).min(1 << 60) as i64)
+    pub fn time_for(self, bytes: u64) -> TimeDelta {
+        TimeDelta(bytes.saturating_mul(1_000_000).div_ceil(self.0.max(1)).min(1 << 60) as i64)
     }
 
     /// How many bytes pass in `span`.
-    pub fn bytes_in(self, span: Span) -> u64 {
+    pub fn bytes_in(self, span: TimeDelta) -> u64 {
         (self.0 as f64 * span.as_secs_f64()) as u64
     }
 }

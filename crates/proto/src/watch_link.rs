@@ -11,7 +11,7 @@ const MAX_TRACKERS: usize = 32;
 
 /// Names a stream and says where to ask for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct WatchLink {
+pub struct StreamUrl {
     /// The key that signs everything a viewer will play.
     pub stream: StreamKey,
     /// The origin, as `host:port`.
@@ -24,9 +24,9 @@ pub struct WatchLink {
     pub ticket: Option<Ticket>,
 }
 
-/// Why some text is not a [`WatchLink`]. Each message is one line that says how to mend it.
+/// Why some text is not a [`StreamUrl`]. Each message is one line that says how to mend it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum WatchLinkError {
+pub enum StreamUrlError {
     /// It does not have the outline of a link.
     #[error("a watch link looks like swarmcast://KEY@HOST:PORT; copy the broadcaster's whole line")]
     Outline,
@@ -47,7 +47,7 @@ pub enum WatchLinkError {
     Option,
 }
 
-impl fmt::Display for WatchLink {
+impl fmt::Display for StreamUrl {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{SCHEME}{}@{}", hex::encode(self.stream.0), self.origin)?;
         self.trackers.iter().try_for_each(|tracker| write!(f, ",{tracker}"))?;
@@ -59,41 +59,41 @@ impl fmt::Display for WatchLink {
     }
 }
 
-impl FromStr for WatchLink {
-    type Err = WatchLinkError;
+impl FromStr for StreamUrl {
+    type Err = StreamUrlError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (key, addresses) = (text.trim().strip_prefix(SCHEME))
             .and_then(|rest| rest.split_once('@'))
-            .ok_or(WatchLinkError::Outline)?;
-        let stream = StreamKey(hex::FromHex::from_hex(key).map_err(|_| WatchLinkError::Key)?);
+            .ok_or(StreamUrlError::Outline)?;
+        let stream = StreamKey(hex::FromHex::from_hex(key).map_err(|_| StreamUrlError::Key)?);
         let (addresses, options) = addresses.split_once('?').unwrap_or((addresses, ""));
         let mut addresses = addresses.split(',').map(host_and_port);
-        let origin = addresses.next().ok_or(WatchLinkError::Outline)??;
+        let origin = addresses.next().ok_or(StreamUrlError::Outline)??;
         let trackers = addresses.collect::<Result<Vec<_>, _>>()?;
         if trackers.len() > MAX_TRACKERS {
-            return Err(WatchLinkError::TooManyTrackers);
+            return Err(StreamUrlError::TooManyTrackers);
         }
-        let mut link = Self { stream, origin, trackers, paid: false, ticket: None };
+        let mut conn = Self { stream, origin, trackers, paid: false, ticket: None };
         for option in options.split_terminator('&') {
             match option.strip_prefix("ticket=") {
-                Some(ticket) => link.ticket = Some(ticket.parse()?),
-                None if option == "paid" => link.paid = true,
-                None => return Err(WatchLinkError::Option),
+                Some(ticket) => conn.ticket = Some(ticket.parse()?),
+                None if option == "paid" => conn.paid = true,
+                None => return Err(StreamUrlError::Option),
             }
         }
-        Ok(link)
+        Ok(conn)
     }
 }
 
-fn host_and_port(text: &str) -> Result<String, WatchLinkError> {
+fn host_and_port(text: &str) -> Result<String, StreamUrlError> {
     let in_name = |c: char| c.is_ascii_alphanumeric() || "-._".contains(c);
     let valid = text.rsplit_once(':').is_some_and(|(host, port)| {
         let named = !host.is_empty() && host.chars().all(in_name);
         port.parse::<u16>().is_ok_and(|port| port != 0)
             && (named || text.parse::<SocketAddr>().is_ok())
     });
-    if valid { Ok(text.to_owned()) } else { Err(WatchLinkError::Address(text.to_owned())) }
+    if valid { Ok(text.to_owned()) } else { Err(StreamUrlError::Address(text.to_owned())) }
 }
 
 #[cfg(test)]
@@ -102,17 +102,17 @@ mod tests {
 
     use super::*;
 
-    fn parse(addresses: &str) -> Result<WatchLink, WatchLinkError> {
+    fn parse(addresses: &str) -> Result<StreamUrl, StreamUrlError> {
         format!("swarmcast://{}@{addresses}", "ab".repeat(32)).parse()
     }
 
     #[test]
     fn a_link_survives_printing_and_a_trailing_newline() {
-        let link = parse("example.org:7000,[2001:db8::1]:1,192.0.2.1:65535\n").unwrap();
-        assert_eq!(link.stream, StreamKey([0xab; 32]));
-        assert_eq!(link.origin, "example.org:7000");
-        assert_eq!(link.trackers, ["[2001:db8::1]:1", "192.0.2.1:65535"]);
-        assert_eq!(link.to_string().parse(), Ok(link));
+        let conn = parse("example.org:7000,[2001:db8::1]:1,192.0.2.1:65535\n").unwrap();
+        assert_eq!(conn.stream, StreamKey([0xab; 32]));
+        assert_eq!(conn.origin, "example.org:7000");
+        assert_eq!(conn.trackers, ["[2001:db8::1]:1", "192.0.2.1:65535"]);
+        assert_eq!(conn.to_string().parse(), Ok(conn));
     }
 
     #[test]
@@ -122,23 +122,23 @@ mod tests {
             ("?ticket=a.b.c", false, Some("a.b.c")),
             ("?paid&ticket=a.b.c", true, Some("a.b.c")),
         ] {
-            let link = parse(&format!("a:1,b:2{options}")).unwrap();
-            assert_eq!((link.paid, link.ticket.as_ref().map(Ticket::as_str)), (paid, ticket));
-            assert!(link.to_string().ends_with(&format!("b:2{options}")));
-            assert!(!format!("{link:?}").contains("a.b.c"));
+            let conn = parse(&format!("a:1,b:2{options}")).unwrap();
+            assert_eq!((conn.paid, conn.ticket.as_ref().map(Ticket::as_str)), (paid, ticket));
+            assert!(conn.to_string().ends_with(&format!("b:2{options}")));
+            assert!(!format!("{conn:?}").contains("a.b.c"));
         }
         assert_eq!(parse("a:1?ticket=a.b"), Err(MalformedTicket.into()));
-        assert_eq!(parse("a:1?pai"), Err(WatchLinkError::Option));
+        assert_eq!(parse("a:1?pai"), Err(StreamUrlError::Option));
     }
 
     #[test]
     fn the_damaged_part_of_a_link_is_named() {
-        assert_eq!("https://example.org".parse::<WatchLink>(), Err(WatchLinkError::Outline));
-        assert_eq!("swarmcast://abcd@a:1".parse::<WatchLink>(), Err(WatchLinkError::Key));
+        assert_eq!("https://example.org".parse::<StreamUrl>(), Err(StreamUrlError::Outline));
+        assert_eq!("swarmcast://abcd@a:1".parse::<StreamUrl>(), Err(StreamUrlError::Key));
         for bad in ["", "a", "a:", ":1", "a:0", "a:65536", "::1:7", "a b:1", "[a]:1"] {
-            assert_eq!(parse(&format!("a:1,{bad}")), Err(WatchLinkError::Address(bad.into())));
+            assert_eq!(parse(&format!("a:1,{bad}")), Err(StreamUrlError::Address(bad.into())));
         }
-        assert_eq!(parse(&["a:1"; 34].join(",")), Err(WatchLinkError::TooManyTrackers));
+        assert_eq!(parse(&["a:1"; 34].join(",")), Err(StreamUrlError::TooManyTrackers));
     }
 
     proptest! {
@@ -147,7 +147,7 @@ mod tests {
             addresses in "([a-c\\[\\]:\né]{0,4}:[0-9]{0,5},?){0,3}",
         ) {
             match parse(&addresses) {
-                Ok(link) => prop_assert_eq!(link.to_string().parse(), Ok(link)),
+                Ok(conn) => prop_assert_eq!(conn.to_string().parse(), Ok(conn)),
                 Err(error) => prop_assert_eq!(error.to_string().lines().count(), 1),
             }
         }

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use crate::tuning::{ASSUMED_BITRATE, UNSIGNED_LEAD};
-use crate::wire::{Have, ShortSeq};
-use crate::{Epoch, Generation, Manifest, Rate, Span};
+use crate::wire::{Have, TruncatedSeq};
+use crate::{Epoch, Generation, Manifest, Rate, TimeDelta};
 
 /// Bounds the window whatever the bitrate.
 const MAX_SLOTS: u32 = 4_096;
@@ -28,17 +28,17 @@ impl Slot {
 }
 
 /// Manifests and generations by their place in the epoch. The last slot always has a manifest.
-pub(crate) struct Window {
+pub(crate) struct GenerationCache {
     epoch: Epoch,
     first: u32,
     slots: VecDeque<Slot>,
-    keep: Span,
+    keep: TimeDelta,
     bitrate: Rate,
 }
 
-impl Window {
+impl GenerationCache {
     /// An empty window that keeps `keep` of the stream. Its epoch precedes every real one.
-    pub fn new(keep: Span) -> Self {
+    pub fn new(keep: TimeDelta) -> Self {
         Self {
             epoch: Epoch::default(),
             first: 0,
@@ -68,7 +68,7 @@ impl Window {
 
     /// The place that a neighbour means, unless it is further ahead than the origin can have got.
     #[inline]
-    pub fn widen(&self, seq: ShortSeq) -> Option<u32> {
+    pub fn widen(&self, seq: TruncatedSeq) -> Option<u32> {
         let end = self.seqs().end;
         seq.widen(end).filter(|&seq| !self.slots.is_empty() && seq < end + UNSIGNED_LEAD)
     }
@@ -132,7 +132,7 @@ impl Window {
         self.forget_before(horizon);
     }
 
-    fn forget_before(&mut self, horizon: Span) {
+    fn forget_before(&mut self, horizon: TimeDelta) {
         let expired = self.manifests().take_while(|manifest| manifest.time < horizon).last();
         let first = expired.map_or(self.first, |manifest| manifest.id.seq + 1);
         let first = first.max(self.seqs().end.saturating_sub(MAX_SLOTS));
@@ -159,7 +159,7 @@ impl Window {
             .enumerate()
             .fold(0, |bits, (i, has)| bits | u32::from(has) << i);
         let run = older.take(u8::MAX.into()).take_while(|&has| has).count() as u8;
-        Have { newest: ShortSeq::of(newest), recent, run }
+        Have { newest: TruncatedSeq::of(newest), recent, run }
     }
 }
 
@@ -172,61 +172,59 @@ mod tests {
         generation(epoch, seq, 10).manifest().clone()
     }
 
-    fn window_of(seqs: impl IntoIterator<Item = u32>, keep: Span) -> Window {
-        let mut window = Window::new(keep);
-        seqs.into_iter().for_each(|seq| verify(&mut window, generation(EPOCH, seq, 10)));
-        window
+    fn window_of(seqs: impl IntoIterator<Item = u32>, keep: TimeDelta) -> GenerationCache {
+        let mut cache = GenerationCache::new(keep);
+        seqs.into_iter().for_each(|seq| verify(&mut cache, generation(EPOCH, seq, 10)));
+        cache
     }
 
     #[test]
     fn manifests_take_their_places_in_any_order() {
-        let window = window_of([7, 3, 9, 5], MAX_DELAY);
-        assert_eq!(window.manifests().map(|it| it.id.seq).collect::<Vec<_>>(), [3, 5, 7, 9]);
-        assert!(
-            window.seqs().all(|seq| window.generation(seq).is_none_or(|it| it.id().seq == seq))
-        );
-        assert_eq!(window.seqs(), 3..10);
+        let cache = window_of([7, 3, 9, 5], MAX_DELAY);
+        assert_eq!(cache.manifests().map(|it| it.id.seq).collect::<Vec<_>>(), [3, 5, 7, 9]);
+        assert!(cache.seqs().all(|seq| cache.generation(seq).is_none_or(|it| it.id().seq == seq)));
+        assert_eq!(cache.seqs(), 3..10);
     }
 
     #[test]
     fn a_repeated_manifest_does_not_undo_a_verified_generation() {
-        let mut window = window_of([4], MAX_DELAY);
-        window.add_manifest(manifest(EPOCH, 4));
-        assert!(window.generation(4).is_some());
+        let mut cache = window_of([4], MAX_DELAY);
+        cache.add_manifest(manifest(EPOCH, 4));
+        assert!(cache.generation(4).is_some());
     }
 
     #[test]
     fn what_is_too_old_is_forgotten_and_cannot_be_replayed_in() {
-        let mut window = window_of(0..=50, PERIOD * 10);
-        window.add_manifest(manifest(EPOCH, 39));
-        assert_eq!(window.seqs(), 40..51);
+        let mut cache = window_of(0..=50, PERIOD * 10);
+        cache.add_manifest(manifest(EPOCH, 39));
+        assert_eq!(cache.seqs(), 40..51);
     }
 
     #[test]
     fn a_later_epoch_replaces_everything_and_an_earlier_one_is_ignored() {
-        let mut window = window_of(0..5, MAX_DELAY);
-        window.add_manifest(manifest(NEXT_EPOCH, 2));
-        window.add_manifest(manifest(EPOCH, 6));
-        assert_eq!((window.epoch(), window.seqs()), (NEXT_EPOCH, 2..3));
-        assert_eq!(window.generation(2), None);
+        let mut cache = window_of(0..5, MAX_DELAY);
+        cache.add_manifest(manifest(NEXT_EPOCH, 2));
+        cache.add_manifest(manifest(EPOCH, 6));
+        assert_eq!((cache.epoch(), cache.seqs()), (NEXT_EPOCH, 2..3));
+        assert_eq!(cache.generation(2), None);
     }
 
     #[test]
     fn a_neighbour_cannot_name_a_place_far_beyond_the_newest_manifest() {
-        let window = window_of([65_535], MAX_DELAY);
-        let widen = |seq| window.widen(ShortSeq::of(seq));
+        let cache = window_of([65_535], MAX_DELAY);
+        let widen = |seq| cache.widen(TruncatedSeq::of(seq));
         let furthest = 65_535 + UNSIGNED_LEAD;
         assert_eq!([widen(furthest), widen(furthest + 1)], [Some(furthest), None]);
-        assert_eq!(Window::new(MAX_DELAY).widen(ShortSeq(0)), None);
+        assert_eq!(GenerationCache::new(MAX_DELAY).widen(TruncatedSeq(0)), None);
     }
 
     #[test]
     fn it_offers_what_is_verified_back_to_the_first_old_gap_less_what_is_withheld() {
         let seqs = 65_500..65_570;
-        let mut window =
+        let mut cache =
             window_of(seqs.clone().filter(|seq| ![65_510, 65_560].contains(seq)), MAX_DELAY);
-        window.add_manifest(manifest(EPOCH, 65_560));
-        let have = window.have(|seq| seq == 65_569);
+        cache.add_manifest(manifest(EPOCH, 65_560));
+        let have = cache.have(|seq| seq == 65_569);
         let offered: Vec<_> = (65_400..65_700).filter(|&seq| have.contains(seq)).collect();
         assert_eq!(offered, (65_511..65_569).filter(|&seq| seq != 65_560).collect::<Vec<_>>());
     }

@@ -1,24 +1,24 @@
 //! When to make an HTTP request to a tracker that no channel reaches.
 
-use swarmcast_proto::link::postcard_in;
-use swarmcast_proto::webrtc::{LONGEST_HOLD, Request, TabSecret};
-use swarmcast_proto::wire::Postcard;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::link::unconnected_payload;
+use swarmcast_proto::webrtc::{MAX_POLL_WAIT, Request, TabSecret};
+use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::{Instant, TimeDelta};
 
 /// Enough that one stalled connection holds up nothing else.
 const MOST_REQUESTS: usize = 4;
 /// Answers come one by one, so while a reply is on its way another request should be waiting.
 const ANSWER_LISTENERS: usize = 2;
-/// Long enough for a tracker to reply to a postcard.
-const REPLY_HOLD: Span = Span::millis(100);
+/// Long enough for a tracker to reply to a tracker message.
+const REPLY_HOLD: TimeDelta = TimeDelta::millis(100);
 /// A wait shorter than this is not worth a request.
-const LEAST_HOLD: Span = Span::millis(60);
+const LEAST_HOLD: TimeDelta = TimeDelta::millis(60);
 /// After a request has failed, none is made just to wait for this long.
-const REST: Span = Span::millis(500);
+const REST: TimeDelta = TimeDelta::millis(500);
 
 #[derive(Default)]
 pub struct Mailbox {
-    letters: Vec<Vec<u8>>,
+    datagrams: Vec<Vec<u8>>,
     /// The requests under way, and those among them that are waiting for mail.
     requests: Vec<u32>,
     listeners: Vec<u32>,
@@ -29,17 +29,18 @@ pub struct Mailbox {
 
 impl Mailbox {
     pub fn push(&mut self, now: Instant, letter: &[u8]) {
-        if let Some(Postcard::Advertise(_, advert)) = postcard_in(letter).and_then(Postcard::parse)
-            && advert.room > 0
+        if let Some(TrackerMessage::Announce(_, announcement)) =
+            unconnected_payload(letter).and_then(TrackerMessage::parse)
+            && announcement.room > 0
         {
-            // The tracker counts from the advert's arrival, which a lost packet can delay.
-            self.listen_until = now + LONGEST_HOLD + LONGEST_HOLD / 4;
+            // The tracker counts from the announcement's arrival, which a lost packet can delay.
+            self.listen_until = now + MAX_POLL_WAIT + MAX_POLL_WAIT / 4;
         }
-        self.letters.retain(|earlier| earlier != letter);
-        if self.letters.len() == Request::MAX_LETTERS {
-            self.letters.remove(0);
+        self.datagrams.retain(|earlier| earlier != letter);
+        if self.datagrams.len() == Request::MAX_DATAGRAMS {
+            self.datagrams.remove(0);
         }
-        self.letters.push(letter.to_vec());
+        self.datagrams.push(letter.to_vec());
     }
 
     /// The request to make now under `number`, if any, given whether we await an answer to an offer.
@@ -50,20 +51,20 @@ impl Mailbox {
         secret: TabSecret,
         number: u32,
     ) -> Option<Request> {
-        let wait = if awaits_answer { LONGEST_HOLD } else { self.listen_until - now };
+        let wait = if awaits_answer { MAX_POLL_WAIT } else { self.listen_until - now };
         let wanted = if awaits_answer { ANSWER_LISTENERS } else { 1 };
         let listens = self.listeners.len() < wanted && wait >= LEAST_HOLD && now >= self.rest_until;
-        if self.requests.len() == MOST_REQUESTS || (self.letters.is_empty() && !listens) {
+        if self.requests.len() == MOST_REQUESTS || (self.datagrams.is_empty() && !listens) {
             return None;
         }
         let hold = match (listens, self.listeners.first()) {
             (true, _) => wait.max(REPLY_HOLD),
             (false, None) => REPLY_HOLD,
-            (false, Some(_)) => Span::ZERO,
+            (false, Some(_)) => TimeDelta::ZERO,
         };
         self.listeners.extend(listens.then_some(number));
         self.requests.push(number);
-        Some(Request { secret, hold, letters: std::mem::take(&mut self.letters) })
+        Some(Request { secret, hold, datagrams: std::mem::take(&mut self.datagrams) })
     }
 
     /// A request has ended. Returns whether it was one of ours.
@@ -80,19 +81,22 @@ impl Mailbox {
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::LinkKey;
-    use swarmcast_proto::wire::{Advert, Caller};
+    use swarmcast_proto::PeerKey;
+    use swarmcast_proto::wire::{Announcement, RequestHeader};
 
     use super::*;
 
-    /// How long requests are kept open in all, with a tracker that never has mail, after an advert.
-    fn time_connected(room: u16) -> Span {
-        let advert = Postcard::Advertise(Caller::default(), Advert { key: LinkKey([0; 32]), room });
+    /// How long requests are kept open in all, with a tracker that never has mail, after an announcement.
+    fn time_connected(room: u16) -> TimeDelta {
+        let announcement = TrackerMessage::Announce(
+            RequestHeader::default(),
+            Announcement { key: PeerKey([0; 32]), room },
+        );
         let (mut mailbox, mut now) = (Mailbox::default(), Instant::ZERO);
-        mailbox.push(now, &[&[4], &advert.write()[..]].concat());
+        mailbox.push(now, &[&[4], &announcement.write()[..]].concat());
         for number in 0..100 {
             let Some(request) = mailbox.poll(now, false, [0; 16], number) else { continue };
-            now += request.hold.min(LONGEST_HOLD);
+            now += request.hold.min(MAX_POLL_WAIT);
             assert!(mailbox.finish(now, number, true));
         }
         now - Instant::ZERO
@@ -100,7 +104,7 @@ mod tests {
 
     #[test]
     fn a_tab_waits_for_offers_only_briefly_and_only_if_it_has_room() {
-        assert!((LONGEST_HOLD..LONGEST_HOLD * 2).contains(&time_connected(9)));
+        assert!((MAX_POLL_WAIT..MAX_POLL_WAIT * 2).contains(&time_connected(9)));
         assert_eq!(time_connected(0), REPLY_HOLD);
     }
 

@@ -4,10 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use swarmcast_proto::link::{Node, NodeConfig, Outbox};
 use swarmcast_proto::webrtc::{
-    ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Step, Switchboard, TabSecret, is_letter,
-    is_signal,
+    ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Signalling, Step, TabSecret, is_signal,
+    may_go_by_http,
 };
-use swarmcast_proto::{Fidelity, Instant, Rate, Span, Viewer, ViewerConfig, WatchLink};
+use swarmcast_proto::{Fidelity, Instant, Rate, StreamUrl, TimeDelta, Viewer, ViewerConfig};
 use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
@@ -16,7 +16,7 @@ use crate::screen::Screen;
 use crate::{Host, sdp};
 
 /// No picture is shown further behind the origin than this.
-const MAX_DELAY: Span = Span::secs(8);
+const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 /// Each peer connection costs a browser a socket and a megabyte or so.
 const MAX_CHANNELS: usize = 96;
 /// Of the owner's limit, what is left after WebRTC's handshakes and checks.
@@ -35,7 +35,7 @@ pub struct Tab {
     config: ViewerConfig,
     node: Node<Viewer>,
     outbox: Outbox,
-    switchboard: Switchboard,
+    signalling: Signalling,
     channels: Channels,
     secret: TabSecret,
     /// The origin's comes first.
@@ -53,12 +53,12 @@ pub struct Stats {
     /// Payload bytes forwarded.
     pub forwarded: f64,
     /// Neighbours that it receives from.
-    pub suppliers: u32,
+    pub parents: u32,
     /// Neighbours that it sends to.
     pub children: u32,
     /// What it believes its uplink can carry, in kbit/s.
     pub uplink: u32,
-    /// Lanes leased from its suppliers.
+    /// Lanes leased from its parents.
     pub lanes: u8,
     /// How many seconds old a generation usually is when it has been verified.
     pub lag: f64,
@@ -82,7 +82,8 @@ fn tracker_address(index: usize, authority: &str) -> SocketAddr {
 fn new_node(config: &mut ViewerConfig, now: Instant) -> Node<Viewer> {
     let seed = blake3::derive_key("swarmcast tab link seed", &config.seed);
     config.seed = blake3::derive_key("swarmcast tab viewer seed", &config.seed);
-    let links = NodeConfig { stream: config.stream, seed, cap: None, max_links: 2 * MAX_CHANNELS };
+    let links =
+        NodeConfig { stream: config.stream, seed, cap: None, max_connections: 2 * MAX_CHANNELS };
     Node::new(Viewer::new(config.clone(), now).in_tab().unpaced(), links, now).in_tab()
 }
 
@@ -97,7 +98,7 @@ impl Tab {
         max_upload_kbps: Option<u32>,
         host: Host,
     ) -> Result<Tab, String> {
-        let link = link.parse::<WatchLink>().map_err(|error| error.to_string())?;
+        let link = link.parse::<StreamUrl>().map_err(|error| error.to_string())?;
         let trackers: Vec<_> = (std::iter::once(link.origin).chain(link.trackers).enumerate())
             .map(|(index, authority)| Tracker {
                 address: tracker_address(index, &authority),
@@ -122,7 +123,7 @@ impl Tab {
             node: new_node(&mut config, instant(now)),
             config,
             outbox: Outbox::default(),
-            switchboard: Switchboard::new(MAX_CHANNELS),
+            signalling: Signalling::new(MAX_CHANNELS),
             channels: Channels::default(),
             secret: *secret.first_chunk().expect("a key has 32 bytes"),
             trackers,
@@ -147,7 +148,7 @@ impl Tab {
     pub fn on_timer(&mut self, now: f64) {
         let now = instant(now);
         self.node.handle_timer(now, &mut self.outbox);
-        self.switchboard.upkeep(now);
+        self.signalling.tick(now);
         self.settle(now, None);
     }
 
@@ -155,7 +156,7 @@ impl Tab {
     #[wasm_bindgen(js_name = onDatagram)]
     pub fn on_datagram(&mut self, now: f64, channel: u32, mut datagram: Vec<u8>) {
         if let Some(peer) = self.channels.peer(channel) {
-            self.switchboard.on_datagram(instant(now), peer, &datagram);
+            self.signalling.on_datagram(instant(now), peer, &datagram);
             self.node.charge(ACK_BYTES as u64);
             self.receive(instant(now), peer, &mut datagram);
         }
@@ -169,7 +170,7 @@ impl Tab {
             it.mailbox.finish(now, request, reply.is_some()).then_some(it.address)
         };
         let Some(from) = self.trackers.iter_mut().find_map(finish) else { return };
-        for mut letter in reply.into_iter().flat_map(|reply| reply.letters) {
+        for mut letter in reply.into_iter().flat_map(|reply| reply.datagrams) {
             self.receive(now, from, &mut letter);
         }
         self.settle(now, None);
@@ -187,7 +188,7 @@ impl Tab {
     /// A channel has opened.
     #[wasm_bindgen(js_name = onOpen)]
     pub fn on_open(&mut self, now: f64, channel: u32) {
-        self.tell_switchboard(now, channel, Switchboard::on_open);
+        self.tell_switchboard(now, channel, Signalling::on_open);
     }
 
     /// A channel has closed or failed.
@@ -219,9 +220,9 @@ impl Tab {
     pub fn stats(&self) -> Stats {
         let stats = self.node.role().stats();
         Stats {
-            received: stats.intake.received as f64,
+            received: stats.counters.received as f64,
             forwarded: stats.forwarded as f64,
-            suppliers: stats.suppliers as u32,
+            parents: stats.parents as u32,
             children: stats.children as u32,
             uplink: stats.uplink.as_kbps() as u32,
             lanes: stats.lanes_in,
@@ -235,10 +236,10 @@ impl Tab {
         &mut self,
         now: f64,
         channel: u32,
-        news: impl FnOnce(&mut Switchboard, Instant, SocketAddr),
+        news: impl FnOnce(&mut Signalling, Instant, SocketAddr),
     ) {
         if let Some(peer) = self.channels.peer(channel) {
-            news(&mut self.switchboard, instant(now), peer);
+            news(&mut self.signalling, instant(now), peer);
             self.settle(instant(now), None);
         }
     }
@@ -247,7 +248,7 @@ impl Tab {
         if is_signal(datagram) {
             // Trackers never dial, so an offer in one's name is a stranger's bid for our postcards.
             let welcome = |peer| self.trackers.iter().all(|tracker| tracker.address != peer);
-            self.switchboard.on_signal(now, from, datagram, welcome);
+            self.signalling.on_signal(now, from, datagram, welcome);
         } else {
             self.node.handle_datagram(now, from, datagram, &mut self.outbox);
         }
@@ -260,11 +261,11 @@ impl Tab {
         outbox.iter().for_each(|it| self.route(now, it.to, it.datagram, cause));
         outbox.clear();
         self.outbox = outbox;
-        while let Some(step) = self.switchboard.poll() {
+        while let Some(step) = self.signalling.poll() {
             self.take_step(now, step);
         }
         for Tracker { authority, address, mailbox } in &mut self.trackers {
-            let awaits = self.switchboard.awaits(*address) && !self.switchboard.is_open(*address);
+            let awaits = self.signalling.awaits(*address) && !self.signalling.is_open(*address);
             if let Some(request) = mailbox.poll(now, awaits, self.secret, self.requests) {
                 self.host.post(self.requests, authority, &request.write());
                 self.requests += 1;
@@ -282,7 +283,7 @@ impl Tab {
             }
             Step::Answered(peer, answer) => self.channels.accept(peer, answer, &self.host),
             Step::HangUp(peer) => self.channels.hang_up(peer, &self.host),
-            Step::Relay(to, _) if !self.switchboard.is_open(to) => {}
+            Step::Relay(to, _) if !self.signalling.is_open(to) => {}
             Step::Send(to, datagram) | Step::Relay(to, datagram) => {
                 self.route(now, to, &datagram, None);
             }
@@ -290,11 +291,11 @@ impl Tab {
     }
 
     fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8], cause: Option<SocketAddr>) {
-        if self.switchboard.is_open(to) {
+        if self.signalling.is_open(to) {
             self.channels.send(to, datagram, &self.host);
             self.node.charge(CHANNEL_OVERHEAD as u64);
-        } else if !is_letter(datagram) {
-            self.switchboard.dial(now, to, datagram, cause);
+        } else if !may_go_by_http(datagram) {
+            self.signalling.connect(now, to, datagram, cause);
         } else if let Some(tracker) = self.trackers.iter_mut().find(|it| it.address == to) {
             tracker.mailbox.push(now, datagram);
         }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use swarmcast_node::ts::Damage;
 use swarmcast_node::{Driver, Ingest, Input, Recorder, WebRtc, clock};
-use swarmcast_proto::{Instant, Origin, Rate, Span};
+use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 
 use super::dashboard::{Flow, Snapshot};
 use crate::quantity::{megabits, megabytes};
@@ -109,7 +109,7 @@ impl Broadcast {
         Snapshot { flow: self.flow(input), input, damage: self.damage, stats, audience }
     }
 
-    fn describe(&mut self, elapsed: Span) -> String {
+    fn describe(&mut self, elapsed: TimeDelta) -> String {
         let stats = self.driver.role().stats();
         let read = self.read.read(self.read_bytes, elapsed);
         let state = self.flow(read).name();

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use anyhow::{Result, ensure};
 use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
 use swarmcast_node::ts::Damage;
-use swarmcast_proto::{Audience, OriginStats, Rate, Span};
+use swarmcast_proto::{OriginStats, Rate, SwarmStats, TimeDelta};
 
 use crate::quantity::megabits;
 use crate::reporter::{Reporter, rate};
@@ -99,7 +99,7 @@ pub struct Snapshot {
     pub input: Rate,
     pub damage: Damage,
     pub stats: OriginStats,
-    pub audience: Audience,
+    pub audience: SwarmStats,
 }
 
 impl Snapshot {
@@ -116,9 +116,10 @@ impl Snapshot {
     fn figures(&self) -> Vec<Figure> {
         let Self { audience, stats, damage, .. } = self;
         let count = |name, help, count: u64| Figure::new(name, help, count as f64);
-        let time =
-            |name, help, span: Option<Span>| Figure::new(name, help, span.map(Span::as_secs_f64));
-        let queue_at = audience.supply.scaled(Audience::QUEUE_LOAD);
+        let time = |name, help, span: Option<TimeDelta>| {
+            Figure::new(name, help, span.map(TimeDelta::as_secs_f64))
+        };
+        let queue_at = audience.supply.scaled(SwarmStats::QUEUE_LOAD);
         vec![
             count("viewers", "Viewers admitted and still heard from", audience.watching as u64),
             Figure::new(
@@ -143,20 +144,20 @@ impl Snapshot {
     }
 }
 
-fn lateness(audience: &Audience) -> Option<Warning> {
+fn lateness(audience: &SwarmStats) -> Option<Warning> {
     let missed = 1.0 - audience.on_time.filter(|&share| share < PROMISED_ON_TIME)?;
     let text = format!("Viewers are missing {:.1}% of the video.", 100.0 * missed);
     Some(Warning { code: "late", text })
 }
 
 /// The sum allows nothing for the upload that those in the queue will bring, so it errs high.
-fn shortage(audience: &Audience) -> Option<Warning> {
-    let &Audience { demand, demand_each, supply, .. } = audience;
+fn shortage(audience: &SwarmStats) -> Option<Warning> {
+    let &SwarmStats { demand, demand_each, supply, .. } = audience;
     let queued = audience.queued.round();
     let needed = |viewers: f64| {
         let bytes_per_sec =
             demand.as_bytes_per_sec() + demand_each.scaled(viewers).as_bytes_per_sec();
-        Rate::bytes_per_sec(bytes_per_sec).scaled(1.0 / Audience::QUEUE_LOAD)
+        Rate::bytes_per_sec(bytes_per_sec).scaled(1.0 / SwarmStats::QUEUE_LOAD)
     };
     // Those who are being admitted as fast as they ask are no sign of a shortage.
     if needed(1.0) <= supply || supply == Rate::ZERO {
@@ -183,26 +184,26 @@ mod tests {
     use super::*;
 
     /// Viewers who need 2 Mbit/s each, in a swarm that can send 100.
-    fn swarm(watching: u64, queued: f64) -> Audience {
+    fn swarm(watching: u64, queued: f64) -> SwarmStats {
         let (demand_each, supply) = (Rate::kbps(2_000), Rate::kbps(100_000));
         let demand = Rate::kbps(2_000 * watching);
-        Audience { queued, demand, demand_each, supply, ..Audience::default() }
+        SwarmStats { queued, demand, demand_each, supply, ..SwarmStats::default() }
     }
 
     #[test]
     fn a_shortage_is_announced_as_it_nears_and_then_priced() {
-        let full = (50.0 * Audience::QUEUE_LOAD) as u64;
+        let full = (50.0 * SwarmStats::QUEUE_LOAD) as u64;
         assert_eq!(shortage(&swarm(full - 2, 30.0)), None);
         assert_eq!(shortage(&swarm(full + 1, 0.2)).unwrap().code, "supply_tight");
         let Warning { code, text } = shortage(&swarm(50, 50.0)).unwrap();
-        let lack = format!("{:.1} Mbit/s", 200.0 / Audience::QUEUE_LOAD - 100.0);
+        let lack = format!("{:.1} Mbit/s", 200.0 / SwarmStats::QUEUE_LOAD - 100.0);
         assert_eq!(code, "supply_short");
         assert!(text.contains("50 viewers are waiting") && text.contains(&lack), "{text}");
     }
 
     #[test]
     fn lateness_is_announced_below_the_promised_share() {
-        let at = |on_time| lateness(&Audience { on_time, ..Audience::default() });
+        let at = |on_time| lateness(&SwarmStats { on_time, ..SwarmStats::default() });
         assert_eq!((at(None), at(Some(0.995))), (None, None));
         assert!(at(Some(0.95)).unwrap().text.contains("5.0%"));
     }

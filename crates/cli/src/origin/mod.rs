@@ -10,8 +10,8 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, bail};
 use swarmcast_node::log::{DataFolder, Log};
 use swarmcast_node::{Driver, Recorder, Udp, WebRtc, clock, fresh_seed, key_file};
-use swarmcast_proto::link::{NodeConfig, ORIGIN_LINKS};
-use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKey, WatchLink};
+use swarmcast_proto::link::{NodeConfig, ORIGIN_CONNECTIONS};
+use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKey, StreamUrl};
 
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
@@ -92,8 +92,12 @@ pub fn run(args: &Args) -> Result<()> {
         seed: fresh_seed()?,
         fidelity: Fidelity::REAL,
     };
-    let node =
-        NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_links: ORIGIN_LINKS };
+    let node = NodeConfig {
+        stream,
+        seed: fresh_seed()?,
+        cap: Some(args.cap),
+        max_connections: ORIGIN_CONNECTIONS,
+    };
     let reporter = dashboard::start(&args.dashboard, &status)?;
     if let bytes @ 1.. = log.discarded_bytes() {
         status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));
@@ -104,7 +108,7 @@ pub fn run(args: &Args) -> Result<()> {
     }
     let recorder = Recorder::start(log, socket.waker());
     let cap = socket.prepare_for(args.cap)?;
-    let mut socket = WebRtc::new(socket, ORIGIN_LINKS, Some(cap))?;
+    let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     args.browsers.open(&mut socket, &link.origin, &link, &status)?;
     let origin = Origin::new(config, started).with_input_since(ingest.earliest());
     let driver = Driver::new(origin, node, socket);
@@ -149,7 +153,7 @@ fn listen_beside_tcp(address: SocketAddr) -> Result<Udp> {
     }
 }
 
-fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<WatchLink> {
+fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<StreamUrl> {
     let origin = match args.advertise.as_deref().map(|host| (host, host.parse::<IpAddr>())) {
         None => address::reachable(bound).to_string(),
         Some((_, Ok(ip))) => SocketAddr::new(ip, bound.port()).to_string(),
@@ -157,6 +161,6 @@ fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<WatchL
         Some((host, _)) => format!("{host}:{}", bound.port()),
     };
     let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
-    let text = WatchLink { stream, origin, trackers, paid, ticket: None }.to_string();
+    let text = StreamUrl { stream, origin, trackers, paid, ticket: None }.to_string();
     text.parse().map_err(|error| anyhow!("check --advertise and --tracker: {error}"))
 }

@@ -157,7 +157,9 @@ fn name(cause: Cause) -> &'static str {
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::{Epoch, Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, Span};
+    use swarmcast_proto::{
+        Epoch, Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, TimeDelta,
+    };
 
     use super::*;
 
@@ -189,11 +191,11 @@ mod tests {
     #[test]
     fn a_play_is_stamped_with_the_time_of_its_write_however_late_the_line_is_written() {
         let generation = any_generation();
-        let written = clock::now() - Span::secs(60);
+        let written = clock::now() - TimeDelta::secs(60);
         let latest_ms = clock::wall().as_millis() as u64 - 59_000;
 
         let file = tempfile::NamedTempFile::new().unwrap();
-        let played = Outcome::Played { generation, born: written - Span::secs(2), written };
+        let played = Outcome::Played { generation, born: written - TimeDelta::secs(2), written };
         Events::new(file.reopen().ok()).record(&played, None);
         let line: serde_json::Value = serde_json::from_reader(file).unwrap();
         assert!(line["unix_ms"].as_u64().unwrap() < latest_ms && line["delay_ms"] == 2_000);

@@ -10,8 +10,8 @@ use std::net::SocketAddr;
 use anyhow::{Result, bail};
 use swarmcast_node::player::Cue;
 use swarmcast_node::{Driver, Forward, PortMap, Throttled, WebRtc, clock, fresh_seed};
-use swarmcast_proto::link::{NodeConfig, VIEWER_LINKS};
-use swarmcast_proto::{Instant, Rate, Refusal, Span, State, Viewer, ViewerConfig, WatchLink};
+use swarmcast_proto::link::{NodeConfig, VIEWER_CONNECTIONS};
+use swarmcast_proto::{Instant, Rate, Refusal, State, StreamUrl, TimeDelta, Viewer, ViewerConfig};
 
 use self::players::Players;
 use self::progress::Progress;
@@ -28,13 +28,13 @@ Examples:
   swarmcast watch LINK --output - | ffplay -";
 
 /// How long players get to take what is queued when a signal cuts the broadcast short.
-const GRACE_AFTER_SIGNAL: Span = Span::millis(300);
+const GRACE_AFTER_SIGNAL: TimeDelta = TimeDelta::millis(300);
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The broadcast's watch link, or a file that holds it
     #[arg(value_parser = link_file::parse)]
-    link: WatchLink,
+    link: StreamUrl,
     #[command(flatten)]
     players: players::Args,
     /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
@@ -65,8 +65,8 @@ pub fn run(args: &Args) -> Result<()> {
     let (local, port_map) = (config.local, ask_for_port(args, &config));
     let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
     let (stream, seed) = (config.stream, fresh_seed()?);
-    let node = NodeConfig { stream, seed, cap: None, max_links: VIEWER_LINKS };
-    let socket = WebRtc::new(socket, VIEWER_LINKS, None)?;
+    let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
+    let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     let mut progress = Progress::new();
     while !stop.is_asked() && !progress.is_over() && players.is_open() {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use swarmcast_node::clock;
 use swarmcast_node::player::{self, Cue, HttpServer, Queue};
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 
 use super::events::{Events, Tally};
 use super::launch::{self, Launched};
@@ -103,7 +103,7 @@ impl Players {
     }
 
     /// Gives players up to `grace` to take what is queued. A signal cuts the wait short.
-    pub fn finish(mut self, grace: Span, stop: &Stop) -> Result<Tally> {
+    pub fn finish(mut self, grace: TimeDelta, stop: &Stop) -> Result<Tally> {
         drop(self.output);
         self.http.close();
         let (give_up, already_asked) = (clock::now() + grace, stop.is_asked());

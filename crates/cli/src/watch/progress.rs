@@ -2,19 +2,19 @@
 
 use swarmcast_node::{Driver, Throttled, Udp, WebRtc, clock};
 use swarmcast_proto::wire::Nat;
-use swarmcast_proto::{Event, Instant, Refusal, Span, State, Viewer};
+use swarmcast_proto::{Event, Instant, Refusal, State, TimeDelta, Viewer};
 
 use super::players::Players;
 use crate::quantity::{megabits, megabytes};
 use crate::status::{Meter, Status};
 
 /// Connecting for longer than this deserves a hint.
-const USUAL_CONNECT: Span = Span::secs(10);
+const USUAL_CONNECT: TimeDelta = TimeDelta::secs(10);
 
 pub struct Progress {
     pub state: State,
     since: Instant,
-    delay: Option<Span>,
+    delay: Option<TimeDelta>,
     received: Meter,
     sent: Meter,
 }
@@ -33,7 +33,7 @@ impl Progress {
         match *event {
             Event::Play { delay, .. } => self.delay = Some(delay),
             Event::State(state) => (self.state, self.since) = (state, now),
-            Event::Shunned(address) => status.note(format!("Dropped {address}: it sent bad data.")),
+            Event::Banned(address) => status.note(format!("Dropped {address}: it sent bad data.")),
             _ => {}
         }
     }
@@ -42,14 +42,14 @@ impl Progress {
         &mut self,
         driver: &Driver<Viewer, WebRtc<Throttled<Udp>>>,
         players: &Players,
-        elapsed: Span,
+        elapsed: TimeDelta,
     ) -> String {
         let stats = driver.role().stats();
         format!(
             "{}: in {} from {}, out {} to {}, {}, sent {}, {}",
             self.headline(),
-            megabits(self.received.read(stats.intake.received, elapsed)),
-            stats.suppliers,
+            megabits(self.received.read(stats.counters.received, elapsed)),
+            stats.parents,
             megabits(self.sent.read(driver.sent(), elapsed)),
             stats.children,
             players.tally(),

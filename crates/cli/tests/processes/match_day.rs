@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use ed25519_dalek::pkcs8::EncodePublicKey;
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
 use serde_json::Value;
-use swarmcast_proto::{Claims, Fidelity, SigningKey, Ticket, WatchLink};
+use swarmcast_proto::{Claims, Fidelity, SigningKey, StreamUrl, Ticket};
 
 use crate::rig::{Encoder, Process, Rig, Viewer, take_turn, wait_until, watch_on};
 
@@ -137,11 +137,11 @@ fn a_paid_stream_plays_for_tickets_from_the_origin_or_its_shop_and_for_nobody_el
     let mut origin = rig.origin(&format!("{ORIGIN} --require-tickets --ticket-issuer shop.pem"));
     let _encoder = Encoder::start(&mut origin);
     let sold_by = |secret: u8| {
-        let link: WatchLink = rig.link().parse().unwrap();
+        let link: StreamUrl = rig.link().parse().unwrap();
         let claims = Claims { expires_s: u32::MAX.into(), subject: None, relay: false };
         let key = SigningKey::from_bytes(&[secret; 32]);
         let ticket = Ticket::mint(&claims, &link.stream, &key, Fidelity::REAL).ok();
-        WatchLink { ticket, ..link }.to_string()
+        StreamUrl { ticket, ..link }.to_string()
     };
 
     let paying = [ticket(&rig, ""), sold_by(2)].map(|link| Viewer::recording(&link, ""));

@@ -3,7 +3,7 @@
 mod swarm;
 mod wires;
 
-use swarmcast_proto::{Instant, Net, Span};
+use swarmcast_proto::{Instant, Net, TimeDelta};
 
 use self::swarm::{LIAR, ORIGIN, STEP, Swarm};
 use self::wires::{Kind, NODES, Packet, Port};
@@ -13,13 +13,13 @@ use crate::script::Script;
 const WARM_UP_STEPS: usize = 200;
 /// Bounds on one input, which keep the search quick.
 const MAX_DEEDS: usize = 64;
-const MAX_TIME: Span = Span::secs(24);
+const MAX_TIME: TimeDelta = TimeDelta::secs(24);
 
 /// A standing change to one kind of message.
 #[derive(Clone, Copy)]
 struct Habit {
-    /// It applies to every postcard, rather than to what the liar sends on links.
-    postcards: bool,
+    /// It applies to every tracker message, rather than to what the liar sends on links.
+    payloads: bool,
     /// The low four bits of the first byte.
     kind: u8,
     /// It applies to one such message in this many.
@@ -47,8 +47,8 @@ impl Adversary {
         let (len, kind) = (packet.bytes.len(), packet.bytes.first().map(|flags| flags & 15));
         for habit in &self.habits {
             let reaches = match packet.kind {
-                Kind::Postcard => habit.postcards,
-                Kind::Message => !habit.postcards && packet.from == LIAR,
+                Kind::TrackerMessage => habit.payloads,
+                Kind::Message => !habit.payloads && packet.from == LIAR,
                 _ => false,
             };
             if reaches && kind == Some(habit.kind) && self.seen.is_multiple_of(habit.every) {
@@ -77,7 +77,7 @@ impl Adversary {
         let deed = script.byte();
         match deed % 16 {
             0..4 => self.habits.push(Habit {
-                postcards: deed % 16 == 3,
+                payloads: deed % 16 == 3,
                 kind: deed / 16,
                 every: 1 + usize::from(script.byte() % 16),
                 at: script.byte().into(),
@@ -107,9 +107,9 @@ impl Adversary {
 
 /// The liar sends a message on one of its links.
 fn say(swarm: &mut Swarm, which: u8, message: &[u8]) {
-    let links: Vec<_> = swarm.wires.links_of(LIAR).collect();
-    if let Some(&link) = links.iter().cycle().nth(which.into()) {
-        Port(&mut swarm.wires, LIAR).send(link, message, 0);
+    let conns: Vec<_> = swarm.wires.links_of(LIAR).collect();
+    if let Some(&conn) = conns.iter().cycle().nth(which.into()) {
+        Port(&mut swarm.wires, LIAR).send(conn, message, 0);
     }
 }
 

@@ -9,7 +9,7 @@ use crate::MAX_DELAY;
 
 pub const ORIGIN: usize = 0;
 pub const LIAR: usize = 1;
-pub const STEP: Span = Span::millis(10);
+pub const STEP: TimeDelta = TimeDelta::millis(10);
 const KEYFRAME_STEPS: i64 = 60;
 /// About 1 Mbit/s.
 const STEP_BYTES: usize = 7 * 188;
@@ -135,7 +135,7 @@ impl Swarm {
                 let made = Instant::ZERO + STEP * i64::from(step);
                 assert!(self.wires.now - made <= MAX_DELAY, "played late");
             }
-            Event::Shunned(who) => assert_eq!(who, address(LIAR), "an honest node was shunned"),
+            Event::Banned(who) => assert_eq!(who, address(LIAR), "an honest node was shunned"),
             _ => {}
         }
     }

@@ -13,10 +13,12 @@ use std::{fs, thread};
 use swarmcast_lab::source::{PACKET_LEN, Source};
 use swarmcast_node::{Driver, Udp, clock, fresh_seed};
 use swarmcast_proto::link::NodeConfig;
-use swarmcast_proto::wire::{Caller, Down, Postcard, Pull, Report, Status, Up, Wants};
+use swarmcast_proto::wire::{
+    Downstream, Pull, ReceiverReport, RequestHeader, Status, TrackerMessage, Upstream, Wants,
+};
 use swarmcast_proto::{
-    Contact, Instant, LINK_OVERHEAD, Lanes, LinkId, LinkKey, Net, Role, Span, StreamKey,
-    UDP_OVERHEAD, WatchLink,
+    CONNECTION_OVERHEAD, ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Role, StreamKey,
+    StreamUrl, TimeDelta, UDP_OVERHEAD,
 };
 
 use crate::Fallible;
@@ -29,13 +31,13 @@ origin = { cap_kbps = 1_000_000, region = "here" }
 network = { loss = 0, regions = ["here"], rtt_ms = [[0]] }
 "#;
 const CAP_BYTES: f64 = 1e9 / 8.0;
-const SETTLED: Span = Span::secs(10);
-const END: Span = Span::secs(22);
-/// About as many as such an origin has seats for.
+const SETTLED: TimeDelta = TimeDelta::secs(10);
+const END: TimeDelta = TimeDelta::secs(22);
+/// About as many as such an origin has slots for.
 const CHILDREN_EACH: i64 = 240;
 const THREADS: usize = 6;
-const REPORT_EVERY: Span = Span::millis(100);
-const BIN: Span = Span::millis(10);
+const REPORT_EVERY: TimeDelta = TimeDelta::millis(100);
+const BIN: TimeDelta = TimeDelta::millis(10);
 
 pub fn measure() -> Fallible {
     let folder = tempfile::tempdir()?;
@@ -52,8 +54,8 @@ pub fn measure() -> Fallible {
         })
     });
     thread::sleep(Duration::from_secs(3));
-    let stream = fs::read_to_string(data.join("link"))?.parse::<WatchLink>()?.stream;
-    let contact = Contact { address: origin.address, key: ask_for_key(origin.address)? };
+    let stream = fs::read_to_string(data.join("link"))?.parse::<StreamUrl>()?.stream;
+    let contact = PeerAddress { address: origin.address, key: ask_for_key(origin.address)? };
 
     allow_many_sockets()?;
     let bins: Vec<_> = (0..bin_of(END)).map(|_| AtomicU64::new(0)).collect();
@@ -67,7 +69,7 @@ pub fn measure() -> Fallible {
         Ok((origin.cpu_s()? - before) / (END - SETTLED).as_secs_f64())
     })?;
     let bins: Vec<_> = bins.into_iter().map(|bin| bin.into_inner() as f64 / CAP_BYTES).collect();
-    let seconds = bins.windows(bin_of(Span::secs(1))).map(|second| second.iter().sum());
+    let seconds = bins.windows(bin_of(TimeDelta::secs(1))).map(|second| second.iter().sum());
     println!(
         "origin:  {:.1}% of 1 Gbit/s on {cores:.2} cores, {:.1}% in its busiest second \
          (target: 90% on 2, never over 100%)",
@@ -93,29 +95,33 @@ fn allow_many_sockets() -> Fallible {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
-/// The origin's tracker tells it to a viewer for which there is a seat.
-fn ask_for_key(origin: SocketAddr) -> Fallible<LinkKey> {
+/// The origin's tracker tells it to a viewer for which there is a slot.
+fn ask_for_key(origin: SocketAddr) -> Fallible<PeerKey> {
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
     socket.set_read_timeout(Some(Duration::from_secs(5)))?;
-    let (mut caller, mut reply) = (Caller { strength: Some(100), ..Caller::default() }, [0; 1500]);
+    let (mut header, mut reply) =
+        (RequestHeader { upload_lanes: Some(100), ..RequestHeader::default() }, [0; 1500]);
     for _ in 0..2 {
-        socket.send_to(&crate::tracker::datagram(&Postcard::Ask(caller, 1)), origin)?;
+        socket
+            .send_to(&crate::tracker::datagram(&TrackerMessage::PeerRequest(header, 1)), origin)?;
         let len = socket.recv(&mut reply)?;
-        match Postcard::parse(&reply[1..len]) {
-            Some(Postcard::Cookie { cookie, .. }) => caller.cookie = cookie,
-            Some(Postcard::Answer(answer)) => return Ok(answer.origin.ok_or("it has no seat")?),
+        match TrackerMessage::parse(&reply[1..len]) {
+            Some(TrackerMessage::Cookie { cookie, .. }) => header.cookie = cookie,
+            Some(TrackerMessage::PeerResponse(answer)) => {
+                return Ok(answer.origin.ok_or("it has no seat")?);
+            }
             _ => {}
         }
     }
     Err("the origin did not answer".into())
 }
 
-fn run_children(stream: StreamKey, origin: Contact, meter: Meter) -> Fallible {
+fn run_children(stream: StreamKey, origin: PeerAddress, meter: Meter) -> Fallible {
     let mut children = Vec::new();
     for nth in 0..CHILDREN_EACH {
-        let next_report = clock::now() + Span::secs(2) / CHILDREN_EACH * nth;
-        let child = Child { origin, meter, link: None, status: None, ticket: 0, next_report };
-        let config = NodeConfig { stream, seed: fresh_seed()?, cap: None, max_links: 1 };
+        let next_report = clock::now() + TimeDelta::secs(2) / CHILDREN_EACH * nth;
+        let child = Child { origin, meter, conn: None, status: None, ticket: 0, next_report };
+        let config = NodeConfig { stream, seed: fresh_seed()?, cap: None, max_connections: 1 };
         children.push(Driver::new(child, config, Udp::bind((Ipv4Addr::LOCALHOST, 0).into())?));
     }
     while clock::now() < meter.began + END {
@@ -126,7 +132,7 @@ fn run_children(stream: StreamKey, origin: Contact, meter: Meter) -> Fallible {
     Ok(())
 }
 
-fn bin_of(elapsed: Span) -> usize {
+fn bin_of(elapsed: TimeDelta) -> usize {
     (elapsed.as_micros() / BIN.as_micros()) as usize
 }
 
@@ -138,9 +144,9 @@ struct Meter<'a> {
 }
 
 struct Child<'a> {
-    origin: Contact,
+    origin: PeerAddress,
     meter: Meter<'a>,
-    link: Option<LinkId>,
+    conn: Option<ConnectionId>,
     /// The origin's latest, once the link is up.
     status: Option<Status>,
     ticket: u8,
@@ -148,52 +154,52 @@ struct Child<'a> {
 }
 
 impl Role for Child<'_> {
-    fn would_answer(&self, _: SocketAddr) -> bool {
+    fn should_accept(&self, _: SocketAddr) -> bool {
         false
     }
 
-    fn on_answered(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {}
+    fn on_accepted(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
 
-    fn on_dialled(&mut self, _: Instant, _: LinkId, _: SocketAddr, _: &mut impl Net) {
+    fn on_connected(&mut self, _: Instant, _: ConnectionId, _: SocketAddr, _: &mut impl Net) {
         self.status = Some(Status::default());
     }
 
-    fn on_closed(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {
-        (self.link, self.status) = (None, None);
+    fn on_closed(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {
+        (self.conn, self.status) = (None, None);
     }
 
-    fn on_message(&mut self, now: Instant, _: LinkId, message: &[u8], _: &mut impl Net) {
+    fn on_message(&mut self, now: Instant, _: ConnectionId, message: &[u8], _: &mut impl Net) {
         if let Some(bin) = self.meter.bins.get(bin_of(now - self.meter.began)) {
-            bin.fetch_add((message.len() + LINK_OVERHEAD + UDP_OVERHEAD) as u64, Relaxed);
+            bin.fetch_add((message.len() + CONNECTION_OVERHEAD + UDP_OVERHEAD) as u64, Relaxed);
         }
-        self.status = Down::parse(message).map(|down| down.status);
+        self.status = Downstream::parse(message).map(|down| down.status);
     }
 
-    fn on_postcard(&mut self, _: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {}
+    fn on_unconnected(&mut self, _: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {}
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         if now < self.next_report {
             return;
         }
         self.next_report = now + REPORT_EVERY;
-        self.link = self.link.or_else(|| net.dial(self.origin));
-        let Some((link, Status { epoch, have, .. })) = self.link.zip(self.status) else { return };
+        self.conn = self.conn.or_else(|| net.connect(self.origin));
+        let Some((conn, Status { epoch, have, .. })) = self.conn.zip(self.status) else { return };
         self.ticket = self.ticket % u8::MAX + 1;
-        let report = Report {
+        let report = ReceiverReport {
             epoch,
             lanes: Lanes::ALL,
             wants: Wants { from: have.newest, except: 0 },
-            strength: 100,
+            upload_lanes: 100,
             pulls: vec![Pull {
                 seq: have.newest,
                 count: if self.ticket.is_multiple_of(4) { 8 } else { 2 },
                 manifest: false,
                 backlog: false,
-                ticket: self.ticket,
+                request_id: self.ticket,
             }],
-            ..Report::default()
+            ..ReceiverReport::default()
         };
-        net.send(link, &Up::Report(report).write(), 0);
+        net.send(conn, &Upstream::Report(report).write(), 0);
     }
 
     fn next_timer(&self) -> Instant {

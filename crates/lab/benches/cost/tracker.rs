@@ -1,7 +1,7 @@
 //! How fast a tracker takes a million viewers in, and how much memory they cost it.
 //!
-//! A join is three exchanges: for a cookie, for suppliers, and the first advert. Each viewer has a
-//! loopback address of its own, and advertises again when told to, so the last joins are timed on
+//! A join is three exchanges: for a cookie, for parents, and the first announcement. Each viewer has a
+//! loopback address of its own, and announces again when told to, so the last joins are timed on
 //! top of a whole swarm's routine traffic.
 
 use std::cmp::Reverse;
@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use swarmcast_node::clock;
-use swarmcast_proto::wire::{Advert, Caller, Nat, Postcard, Verdict};
-use swarmcast_proto::{Instant, LinkKey, Span};
+use swarmcast_proto::wire::{AdmissionDecision, Announcement, Nat, RequestHeader, TrackerMessage};
+use swarmcast_proto::{Instant, PeerKey, TimeDelta};
 
 use crate::Fallible;
 use crate::server::Server;
@@ -24,20 +24,20 @@ const TIMED_JOINS: u32 = 200_000;
 const WINDOW: u32 = 128;
 /// Datagrams read at once.
 const BATCH: usize = 32;
-const PATIENCE: Span = Span::secs(300);
-const RETRY: Span = Span::secs(1);
+const PATIENCE: TimeDelta = TimeDelta::secs(300);
+const RETRY: TimeDelta = TimeDelta::secs(1);
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
-/// What the link layer puts before a postcard.
-const POSTCARD: u8 = 4;
+/// What the link layer puts before a tracker message.
+const UNCONNECTED: u8 = 4;
 
-pub fn datagram(postcard: &Postcard) -> Vec<u8> {
-    [&[POSTCARD][..], &postcard.write()].concat()
+pub fn datagram(payload: &TrackerMessage) -> Vec<u8> {
+    [&[UNCONNECTED][..], &payload.write()].concat()
 }
 
 pub fn measure() -> Fallible {
     let log = tempfile::NamedTempFile::new()?;
-    let link = format!("swarmcast://{}@127.0.0.1:9", "ab".repeat(32));
-    let tracker = Server::start(&["tracker", &link], log.path())?;
+    let conn = format!("swarmcast://{}@127.0.0.1:9", "ab".repeat(32));
+    let tracker = Server::start(&["tracker", &conn], log.path())?;
     std::thread::sleep(Duration::from_millis(500));
     let mut crowd = Crowd::new(tracker.address)?;
     crowd.grow_to(VIEWERS - TIMED_JOINS)?;
@@ -69,7 +69,7 @@ enum Stage {
 struct Viewer {
     stage: Stage,
     cookie: u64,
-    /// When the tracker expects its next advert.
+    /// When the tracker expects its next announcement.
     due: Instant,
     /// When it next writes, unless it hears something first.
     alarm: Instant,
@@ -83,7 +83,7 @@ struct Crowd {
     alarms: BinaryHeap<Reverse<(Instant, u32)>>,
     joined: u32,
     named: usize,
-    /// Adverts answered, not counting each viewer's first.
+    /// Announcements answered, not counting each viewer's first.
     renewals: u32,
 }
 
@@ -108,7 +108,7 @@ impl Crowd {
                 self.viewers.push(Viewer { stage: Stage::Asking, cookie: 0, due: now, alarm: now });
                 self.write(now, index);
             }
-            // As many as a reading can prompt, or quick joins would crowd out the adverts.
+            // As many as a reading can prompt, or quick joins would crowd out the announcements.
             for _ in 0..BATCH {
                 let Some(index) = self.pop_due(now) else { break };
                 self.write(now, index);
@@ -136,24 +136,24 @@ impl Crowd {
 
     fn write(&mut self, now: Instant, index: u32) {
         let viewer = &self.viewers[index as usize];
-        let caller = Caller {
+        let header = RequestHeader {
             cookie: viewer.cookie,
             token: index.into(),
             nat: if index.is_multiple_of(4) { Nat::Open } else { Nat::Cone },
             distance: (index % 70) as u8,
-            strength: Some(60 + (index % 100) as u16),
+            upload_lanes: Some(60 + (index % 100) as u16),
             // The first few were let in by the origin.
             admitted: viewer.stage != Stage::Asking || index < WINDOW,
-            ..Caller::default()
+            ..RequestHeader::default()
         };
-        let postcard = match viewer.stage {
-            Stage::Asking => Postcard::Ask(caller, 14),
-            _ => Postcard::Advertise(caller, Advert { key: LinkKey([7; 32]), room: 60 }),
+        let payload = match viewer.stage {
+            Stage::Asking => TrackerMessage::PeerRequest(header, 14),
+            _ => TrackerMessage::Announce(header, Announcement { key: PeerKey([7; 32]), room: 60 }),
         };
         let transmit = Transmit {
             destination: self.tracker,
             ecn: None,
-            contents: &datagram(&postcard),
+            contents: &datagram(&payload),
             segment_size: None,
             src_ip: Some(Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + index).into()),
         };
@@ -167,21 +167,23 @@ impl Crowd {
     }
 
     fn read(&mut self, now: Instant, datagram: &[u8]) -> Option<()> {
-        match Postcard::parse(datagram.strip_prefix(&[POSTCARD])?)? {
-            Postcard::Cookie { token, cookie, .. } => {
+        match TrackerMessage::parse(datagram.strip_prefix(&[UNCONNECTED])?)? {
+            TrackerMessage::Cookie { token, cookie, .. } => {
                 self.viewers.get_mut(token as usize)?.cookie = cookie;
                 self.write(now, token as u32);
             }
-            Postcard::Answer(answer) => {
+            TrackerMessage::PeerResponse(answer) => {
                 let viewer = self.viewers.get_mut(answer.token as usize)?;
-                if answer.verdict == Verdict::Noted {
+                if answer.decision == AdmissionDecision::AnnounceAck {
                     self.joined += u32::from(viewer.stage != Stage::Joined);
                     self.renewals += u32::from(viewer.stage == Stage::Joined);
-                    (viewer.stage, viewer.due) = (Stage::Joined, now + answer.again_in);
-                    self.set_alarm(answer.token as u32, now + answer.again_in);
-                } else if (answer.verdict, viewer.stage) == (Verdict::Admitted, Stage::Asking) {
+                    (viewer.stage, viewer.due) = (Stage::Joined, now + answer.retry_after);
+                    self.set_alarm(answer.token as u32, now + answer.retry_after);
+                } else if (answer.decision, viewer.stage)
+                    == (AdmissionDecision::Admitted, Stage::Asking)
+                {
                     viewer.stage = Stage::Admitted;
-                    self.named += answer.suppliers.len();
+                    self.named += answer.parents.len();
                     self.write(now, answer.token as u32);
                 }
             }

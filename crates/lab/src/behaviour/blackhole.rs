@@ -1,25 +1,28 @@
 //! An attacker that promises everything and sends nothing.
 //!
 //! Its viewer is never told what children ask for, so it never runs out of room, and goes on with
-//! all that makes a supplier look alive: adverts, measurements, referrals and the manifests
+//! all that makes a parent look alive: announcements, measurements, referrals and the manifests
 //! that a newcomer asks for.
 
 use std::collections::BTreeMap;
 
-use swarmcast_proto::wire::{Down, DownBody, Have, Message, Postcard, ShortSeq, Stamp, Status, Up};
-use swarmcast_proto::{Instant, Lanes, LinkId, Net, Span};
+use swarmcast_proto::wire::{
+    Downstream, DownstreamBody, Have, Message, Status, Timestamp, TrackerMessage, TruncatedSeq,
+    Upstream,
+};
+use swarmcast_proto::{ConnectionId, Instant, Lanes, Net, TimeDelta};
 
 use super::tactic::{Fate, Tactic};
 
 /// Often enough that no child gives it up for silence.
-const CHATTER: Span = Span::millis(100);
+const CHATTER: TimeDelta = TimeDelta::millis(100);
 /// About 35 Mbit/s at the usual bitrate: the best in most audiences, and still believable.
 const CLAIMED_LANES: u16 = 500;
 
 pub struct Blackhole {
-    children: BTreeMap<LinkId, Child>,
-    /// The epoch's tag and the newest generation that any supplier has offered.
-    newest: Option<(u8, ShortSeq)>,
+    children: BTreeMap<ConnectionId, Child>,
+    /// The epoch's tag and the newest generation that any parent has offered.
+    newest: Option<(u8, TruncatedSeq)>,
     next_chatter: Instant,
 }
 
@@ -32,22 +35,22 @@ struct Child {
 }
 
 impl Child {
-    fn boast(&mut self, now: Instant, truth: Status, newest: Option<(u8, ShortSeq)>) -> Status {
+    fn boast(&mut self, now: Instant, truth: Status, newest: Option<(u8, TruncatedSeq)>) -> Status {
         self.last_status = Some(truth);
         self.counter = self.counter.wrapping_add(1);
         let everything = |(epoch, newest)| (epoch, Have { newest, recent: u32::MAX, run: u8::MAX });
         let (epoch, have) = newest.map_or((truth.epoch, truth.have), everything);
         Status {
             epoch,
-            stamp: Stamp::at(now),
+            stamp: Timestamp::at(now),
             counter: self.counter,
             have,
             granted: self.asked.count(),
             limit: Lanes::ALL.count(),
             load: 0,
-            spare: u8::MAX,
+            pull_credit: u8::MAX,
             lag: 1,
-            wary: 0,
+            verify_first: 0,
             ..truth
         }
     }
@@ -59,7 +62,7 @@ impl Blackhole {
     }
 
     fn overhear(&mut self, Status { epoch, have, .. }: Status) {
-        let is_newer = |(known_epoch, known): (u8, ShortSeq)| {
+        let is_newer = |(known_epoch, known): (u8, TruncatedSeq)| {
             epoch != known_epoch || have.newest.0.wrapping_sub(known.0).cast_signed() > 0
         };
         if have.recent != 0 && self.newest.is_none_or(is_newer) {
@@ -73,42 +76,42 @@ impl Tactic for Blackhole {
         true
     }
 
-    fn incoming(&mut self, link: LinkId, message: &[u8]) -> Option<Message> {
-        if let Some(down) = Down::parse(message) {
+    fn incoming(&mut self, conn: ConnectionId, message: &[u8]) -> Option<Message> {
+        if let Some(down) = Downstream::parse(message) {
             self.overhear(down.status);
         }
-        let Up::Report(mut report) = Up::parse(message)? else { return None };
-        self.children.entry(link).or_default().asked = std::mem::take(&mut report.lanes);
+        let Upstream::Report(mut report) = Upstream::parse(message)? else { return None };
+        self.children.entry(conn).or_default().asked = std::mem::take(&mut report.lanes);
         report.pulls.clear();
-        Some(Up::Report(report).write())
+        Some(Upstream::Report(report).write())
     }
 
-    fn outgoing(&mut self, now: Instant, link: LinkId, message: &[u8]) -> Fate {
-        let Some(mut down) = Down::parse(message) else { return Fate::Sent };
-        if matches!(down.body, DownBody::Coded(_) | DownBody::Declined(_)) {
+    fn outgoing(&mut self, now: Instant, conn: ConnectionId, message: &[u8]) -> Fate {
+        let Some(mut down) = Downstream::parse(message) else { return Fate::Sent };
+        if matches!(down.body, DownstreamBody::Coded(_) | DownstreamBody::Reject(_)) {
             return Fate::Dropped;
         }
-        down.status = self.children.entry(link).or_default().boast(now, down.status, self.newest);
+        down.status = self.children.entry(conn).or_default().boast(now, down.status, self.newest);
         Fate::Replaced(down.write())
     }
 
-    fn edit_postcard(&self, postcard: &mut Postcard) {
-        if let Postcard::Advertise(caller, advert) = postcard {
-            (caller.strength, caller.starving) = (Some(CLAIMED_LANES), false);
-            advert.room = CLAIMED_LANES;
+    fn edit_postcard(&self, payload: &mut TrackerMessage) {
+        if let TrackerMessage::Announce(header, announcement) = payload {
+            (header.upload_lanes, header.lagging) = (Some(CLAIMED_LANES), false);
+            announcement.room = CLAIMED_LANES;
         }
     }
 
-    fn forget(&mut self, link: LinkId) {
-        self.children.remove(&link);
+    fn forget(&mut self, conn: ConnectionId) {
+        self.children.remove(&conn);
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut dyn Net) {
         self.next_chatter = now + CHATTER;
-        for (link, child) in &mut self.children {
+        for (conn, child) in &mut self.children {
             if let Some(truth) = child.last_status {
                 let status = child.boast(now, truth, self.newest);
-                net.send(*link, &Down { status, body: DownBody::Bare }.write(), 0);
+                net.send(*conn, &Downstream { status, body: DownstreamBody::Keepalive }.write(), 0);
             }
         }
     }

@@ -16,7 +16,9 @@ use std::net::SocketAddr;
 use blackhole::Blackhole;
 use hog::Hog;
 use polluter::{DeniablePolluter, Polluter, SlyPolluter};
-use swarmcast_proto::{Event, Instant, LinkId, Net, Rate, Role, Viewer, ViewerConfig, ViewerStats};
+use swarmcast_proto::{
+    ConnectionId, Event, Instant, Net, Rate, Role, Viewer, ViewerConfig, ViewerStats,
+};
 use tactic::{Tactic, Tampered};
 
 use crate::scenario::Behaviour;
@@ -85,38 +87,50 @@ macro_rules! call {
 }
 
 impl Role for Actor {
-    fn would_answer(&self, from: SocketAddr) -> bool {
-        self.viewer.would_answer(from)
+    fn should_accept(&self, from: SocketAddr) -> bool {
+        self.viewer.should_accept(from)
             || self.tactic.as_ref().is_some_and(|tactic| tactic.answers_everyone())
     }
 
-    fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        call!(self.on_answered(now, link; net));
+    fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        call!(self.on_accepted(now, conn; net));
     }
 
-    fn on_dialled(&mut self, now: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net) {
-        call!(self.on_dialled(now, link, seen_as; net));
+    fn on_connected(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        reflexive_address: SocketAddr,
+        net: &mut impl Net,
+    ) {
+        call!(self.on_connected(now, conn, reflexive_address; net));
     }
 
-    fn on_closed(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+    fn on_closed(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         if let Some(tactic) = &mut self.tactic {
-            tactic.forget(link);
+            tactic.forget(conn);
         }
-        call!(self.on_closed(now, link; net));
+        call!(self.on_closed(now, conn; net));
     }
 
     #[inline]
-    fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
+    fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         let Some(tactic) = self.tactic.as_deref_mut() else {
-            return self.viewer.on_message(now, link, message, net);
+            return self.viewer.on_message(now, conn, message, net);
         };
-        let rewritten = tactic.incoming(link, message);
+        let rewritten = tactic.incoming(conn, message);
         let message = rewritten.as_deref().unwrap_or(message);
-        self.viewer.on_message(now, link, message, &mut Tampered { tactic, now, net });
+        self.viewer.on_message(now, conn, message, &mut Tampered { tactic, now, net });
     }
 
-    fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
-        call!(self.on_postcard(now, from, postcard; net));
+    fn on_unconnected(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) {
+        call!(self.on_unconnected(now, from, payload; net));
     }
 
     #[inline]

@@ -1,12 +1,14 @@
 //! Attackers that send corrupt data.
 
-use swarmcast_proto::wire::{Coded, Down, DownBody, Farewell, Message, Up};
-use swarmcast_proto::{Instant, LinkId, Span};
+use swarmcast_proto::wire::{
+    CloseReason, CodedPacket, Downstream, DownstreamBody, Message, Upstream,
+};
+use swarmcast_proto::{ConnectionId, Instant, TimeDelta};
 
 use super::tactic::{Fate, Tactic};
 use crate::world::Dice;
 
-const SLY_GOOD_BEHAVIOUR: Span = Span::secs(20);
+const SLY_GOOD_BEHAVIOUR: TimeDelta = TimeDelta::secs(20);
 const SLY_SHARE: f64 = 1.0 / 50.0;
 
 /// Corrupts every payload and vouches for it. It lies to audits too, which would blame the honest.
@@ -21,14 +23,14 @@ impl Polluter {
 }
 
 impl Tactic for Polluter {
-    fn outgoing(&mut self, _: Instant, _: LinkId, message: &[u8]) -> Fate {
-        let Some(mut down) = Down::parse(message) else { return Fate::Sent };
+    fn outgoing(&mut self, _: Instant, _: ConnectionId, message: &[u8]) -> Fate {
+        let Some(mut down) = Downstream::parse(message) else { return Fate::Sent };
         match &mut down.body {
-            DownBody::Coded(coded) => {
-                coded.label.verified = true;
+            DownstreamBody::Coded(coded) => {
+                coded.header.verified = true;
                 corrupted(&down, &mut self.dice)
             }
-            DownBody::Digest(_, digest) => {
+            DownstreamBody::Digest(_, digest) => {
                 scramble(&mut digest.0, &mut self.dice);
                 Fate::Replaced(down.write())
             }
@@ -52,14 +54,15 @@ impl SlyPolluter {
 }
 
 impl Tactic for SlyPolluter {
-    fn incoming(&mut self, _: LinkId, message: &[u8]) -> Option<Message> {
-        self.is_shunned |= Up::parse(message) == Some(Up::Bye(Farewell::Shunned))
-            || Down::parse(message).is_some_and(|it| it.body == DownBody::Bye(Farewell::Shunned));
+    fn incoming(&mut self, _: ConnectionId, message: &[u8]) -> Option<Message> {
+        self.is_shunned |= Upstream::parse(message) == Some(Upstream::Close(CloseReason::Banned))
+            || Downstream::parse(message)
+                .is_some_and(|it| it.body == DownstreamBody::Close(CloseReason::Banned));
         None
     }
 
-    fn outgoing(&mut self, now: Instant, _: LinkId, message: &[u8]) -> Fate {
-        match Down::parse(message) {
+    fn outgoing(&mut self, now: Instant, _: ConnectionId, message: &[u8]) -> Fate {
+        match Downstream::parse(message) {
             Some(down) if now >= self.turns_at && self.dice.chance(SLY_SHARE) => {
                 corrupted(&down, &mut self.dice)
             }
@@ -86,22 +89,21 @@ impl DeniablePolluter {
 }
 
 impl Tactic for DeniablePolluter {
-    fn outgoing(&mut self, now: Instant, _: LinkId, message: &[u8]) -> Fate {
-        let is_deniable =
-            |down: &Down| matches!(down.body, DownBody::Coded(it) if !it.label.verified);
-        match Down::parse(message).filter(is_deniable) {
+    fn outgoing(&mut self, now: Instant, _: ConnectionId, message: &[u8]) -> Fate {
+        let is_deniable = |down: &Downstream| matches!(down.body, DownstreamBody::Coded(it) if !it.header.verified);
+        match Downstream::parse(message).filter(is_deniable) {
             Some(down) if now >= self.turns_at => corrupted(&down, &mut self.dice),
             _ => Fate::Sent,
         }
     }
 }
 
-fn corrupted(down: &Down<'_>, dice: &mut Dice) -> Fate {
-    let DownBody::Coded(coded) = down.body else { return Fate::Sent };
+fn corrupted(down: &Downstream<'_>, dice: &mut Dice) -> Fate {
+    let DownstreamBody::Coded(coded) = down.body else { return Fate::Sent };
     let mut payload = coded.payload.to_vec();
     scramble(&mut payload, dice);
-    let body = DownBody::Coded(Coded { payload: &payload, ..coded });
-    Fate::Replaced(Down { status: down.status, body }.write())
+    let body = DownstreamBody::Coded(CodedPacket { payload: &payload, ..coded });
+    Fate::Replaced(Downstream { status: down.status, body }.write())
 }
 
 /// Changes every byte. Fresh errors each time cannot be cancelled against one another.

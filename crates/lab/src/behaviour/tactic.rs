@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::wire::{Message, Postcard};
-use swarmcast_proto::{Contact, Instant, LinkId, LinkKey, Net};
+use swarmcast_proto::wire::{Message, TrackerMessage};
+use swarmcast_proto::{ConnectionId, Instant, Net, PeerAddress, PeerKey};
 
 /// One way to attack. Whatever it does not override goes on as the viewer intends.
 pub trait Tactic: Send + Sync {
@@ -13,18 +13,18 @@ pub trait Tactic: Send + Sync {
     }
 
     /// What the viewer should hear instead of `message`, if anything.
-    fn incoming(&mut self, _link: LinkId, _message: &[u8]) -> Option<Message> {
+    fn incoming(&mut self, _link: ConnectionId, _message: &[u8]) -> Option<Message> {
         None
     }
 
     /// What becomes of a message from the viewer.
-    fn outgoing(&mut self, now: Instant, link: LinkId, message: &[u8]) -> Fate;
+    fn outgoing(&mut self, now: Instant, conn: ConnectionId, message: &[u8]) -> Fate;
 
-    /// Edits a postcard from the viewer.
-    fn edit_postcard(&self, _postcard: &mut Postcard) {}
+    /// Edits a tracker message from the viewer.
+    fn edit_postcard(&self, _postcard: &mut TrackerMessage) {}
 
     /// The link has closed, and its id may be given to another.
-    fn forget(&mut self, _link: LinkId) {}
+    fn forget(&mut self, _link: ConnectionId) {}
 
     /// Sends what the viewer never would.
     fn on_timer(&mut self, _now: Instant, _net: &mut dyn Net) {}
@@ -55,7 +55,7 @@ pub struct Tampered<'a> {
 }
 
 impl Net for Tampered<'_> {
-    fn key(&self) -> LinkKey {
+    fn key(&self) -> PeerKey {
         self.net.key()
     }
 
@@ -63,34 +63,35 @@ impl Net for Tampered<'_> {
         self.net.sent()
     }
 
-    fn dial(&mut self, contact: Contact) -> Option<LinkId> {
-        self.net.dial(contact)
+    fn connect(&mut self, contact: PeerAddress) -> Option<ConnectionId> {
+        self.net.connect(contact)
     }
 
     fn punch(&mut self, viewer: SocketAddr) {
         self.net.punch(viewer);
     }
 
-    fn close(&mut self, link: LinkId) {
-        self.tactic.forget(link);
-        self.net.close(link);
+    fn close(&mut self, conn: ConnectionId) {
+        self.tactic.forget(conn);
+        self.net.close(conn);
     }
 
-    fn address(&self, link: LinkId) -> SocketAddr {
-        self.net.address(link)
+    fn address(&self, conn: ConnectionId) -> SocketAddr {
+        self.net.address(conn)
     }
 
-    fn send(&mut self, link: LinkId, message: &[u8], omitted: usize) {
-        match self.tactic.outgoing(self.now, link, message) {
-            Fate::Sent => self.net.send(link, message, omitted),
-            Fate::Replaced(forgery) => self.net.send(link, &forgery, omitted),
+    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
+        match self.tactic.outgoing(self.now, conn, message) {
+            Fate::Sent => self.net.send(conn, message, omitted),
+            Fate::Replaced(forgery) => self.net.send(conn, &forgery, omitted),
             Fate::Dropped => {}
         }
     }
 
-    fn post(&mut self, to: SocketAddr, postcard: &[u8]) {
-        let mut postcard = Postcard::parse(postcard).expect("the viewer writes valid postcards");
-        self.tactic.edit_postcard(&mut postcard);
-        self.net.post(to, &postcard.write());
+    fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
+        let mut payload =
+            TrackerMessage::parse(payload).expect("the viewer writes valid postcards");
+        self.tactic.edit_postcard(&mut payload);
+        self.net.send_unconnected(to, &payload.write());
     }
 }

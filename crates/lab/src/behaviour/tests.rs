@@ -1,12 +1,13 @@
 use swarmcast_proto::wire::{
-    Coded, Down, DownBody, Farewell, Have, Label, Pull, Report, ShortSeq, Status, Up,
+    CloseReason, CodedPacket, Downstream, DownstreamBody, Have, PacketHeader, Pull, ReceiverReport,
+    Status, TruncatedSeq, Upstream,
 };
-use swarmcast_proto::{Lanes, Span};
+use swarmcast_proto::{Lanes, TimeDelta};
 
 use super::tactic::Fate;
 use super::*;
 
-const LINK: LinkId = LinkId(3);
+const LINK: ConnectionId = ConnectionId(3);
 const PAYLOAD: [u8; 100] = [7; 100];
 
 fn dice() -> Dice {
@@ -14,19 +15,27 @@ fn dice() -> Dice {
 }
 
 fn recoded_packet() -> Vec<u8> {
-    let label =
-        Label { seq: ShortSeq(9), len: 100, narrow: false, verified: false, ticket: 0, left: 0 };
-    let body = DownBody::Coded(Coded { label, coefficients: &[1], payload: &PAYLOAD });
-    Down { status: Status::default(), body }.write().to_vec()
+    let header = PacketHeader {
+        seq: TruncatedSeq(9),
+        len: 100,
+        small_mtu: false,
+        verified: false,
+        request_id: 0,
+        left: 0,
+    };
+    let body = DownstreamBody::Coded(CodedPacket { header, coefficients: &[1], payload: &PAYLOAD });
+    Downstream { status: Status::default(), body }.write().to_vec()
 }
 
 fn status_with(have: Have) -> Vec<u8> {
-    Down { status: Status { have, ..Status::default() }, body: DownBody::Bare }.write().to_vec()
+    Downstream { status: Status { have, ..Status::default() }, body: DownstreamBody::Keepalive }
+        .write()
+        .to_vec()
 }
 
 /// What reaches the network when the viewer sends `message`, `secs` into its life.
 fn sent(tactic: &mut impl Tactic, secs: i64, message: &[u8]) -> Option<Vec<u8>> {
-    match tactic.outgoing(Instant::ZERO + Span::secs(secs), LINK, message) {
+    match tactic.outgoing(Instant::ZERO + TimeDelta::secs(secs), LINK, message) {
         Fate::Sent => Some(message.to_vec()),
         Fate::Replaced(forgery) => Some(forgery.to_vec()),
         Fate::Dropped => None,
@@ -36,8 +45,8 @@ fn sent(tactic: &mut impl Tactic, secs: i64, message: &[u8]) -> Option<Vec<u8>> 
 #[test]
 fn a_polluter_corrupts_the_payload_alone_and_vouches_for_it() {
     let forgery = sent(&mut Polluter::new(dice()), 0, &recoded_packet()).unwrap();
-    let DownBody::Coded(coded) = Down::parse(&forgery).unwrap().body else { panic!() };
-    assert!(coded.label.verified);
+    let DownstreamBody::Coded(coded) = Downstream::parse(&forgery).unwrap().body else { panic!() };
+    assert!(coded.header.verified);
     assert_eq!((coded.coefficients, coded.payload.len()), (&[1][..], PAYLOAD.len()));
     assert!(coded.payload.iter().all(|byte| *byte != 7));
 }
@@ -54,39 +63,51 @@ fn a_sly_polluter_behaves_for_twenty_seconds_and_then_corrupts_one_packet_in_fif
 #[test]
 fn a_sly_polluter_gives_up_its_key_when_shunned_but_not_when_merely_dropped() {
     let mut sly = SlyPolluter::new(dice(), Instant::ZERO);
-    sly.incoming(LINK, &Up::Bye(Farewell::Surplus).write());
+    sly.incoming(LINK, &Upstream::Close(CloseReason::NotNeeded).write());
     assert!(!sly.is_exposed());
-    sly.incoming(LINK, &Up::Bye(Farewell::Shunned).write());
+    sly.incoming(LINK, &Upstream::Close(CloseReason::Banned).write());
     assert!(sly.is_exposed());
 }
 
 #[test]
 fn a_blackhole_grants_every_lane_and_claims_every_generation_but_sends_none() {
     let mut hole = Blackhole::new(Instant::ZERO);
-    hole.incoming(LinkId(0), &status_with(Have { newest: ShortSeq(90), recent: 1, run: 0 }));
-    let pulls =
-        vec![Pull { seq: ShortSeq(90), count: 5, manifest: false, backlog: false, ticket: 1 }];
-    let asked = Report { lanes: Lanes::ALL.lowest(11), pulls, ..Report::default() };
-    let heard = hole.incoming(LINK, &Up::Report(asked).write()).unwrap();
-    assert_eq!(Up::parse(&heard), Some(Up::Report(Report::default())));
+    hole.incoming(
+        ConnectionId(0),
+        &status_with(Have { newest: TruncatedSeq(90), recent: 1, run: 0 }),
+    );
+    let pulls = vec![Pull {
+        seq: TruncatedSeq(90),
+        count: 5,
+        manifest: false,
+        backlog: false,
+        request_id: 1,
+    }];
+    let asked = ReceiverReport { lanes: Lanes::ALL.lowest(11), pulls, ..ReceiverReport::default() };
+    let heard = hole.incoming(LINK, &Upstream::Report(asked).write()).unwrap();
+    assert_eq!(Upstream::parse(&heard), Some(Upstream::Report(ReceiverReport::default())));
 
     assert_eq!(sent(&mut hole, 0, &recoded_packet()), None);
     let boast = sent(&mut hole, 0, &status_with(Have::default())).unwrap();
-    let status = Down::parse(&boast).unwrap().status;
-    assert_eq!((status.granted, status.spare), (11, u8::MAX));
+    let status = Downstream::parse(&boast).unwrap().status;
+    assert_eq!((status.granted, status.pull_credit), (11, u8::MAX));
     assert!((0..=90).all(|seq| status.have.contains(seq)));
 }
 
 #[test]
-fn a_hog_asks_for_every_lane_and_pulls_whatever_its_supplier_has() {
+fn a_hog_asks_for_every_lane_and_pulls_whatever_its_parent_has() {
     let mut hog = Hog::new(Instant::ZERO);
-    let have = Have { newest: ShortSeq(90), recent: 0b10101, run: 0 };
+    let have = Have { newest: TruncatedSeq(90), recent: 0b10101, run: 0 };
     hog.incoming(LINK, &status_with(have));
-    let modest = Up::Report(Report { newcomer: true, ..Report::default() }).write();
-    let Some(Up::Report(report)) = Up::parse(&sent(&mut hog, 0, &modest).unwrap()) else {
+    let modest =
+        Upstream::Report(ReceiverReport { newcomer: true, ..ReceiverReport::default() }).write();
+    let Some(Upstream::Report(report)) = Upstream::parse(&sent(&mut hog, 0, &modest).unwrap())
+    else {
         panic!()
     };
     assert!(report.lanes == Lanes::ALL && !report.newcomer);
-    assert!(report.pulls.iter().all(|pull| have.contains(pull.seq.0.into()) && pull.ticket != 0));
+    assert!(
+        report.pulls.iter().all(|pull| have.contains(pull.seq.0.into()) && pull.request_id != 0)
+    );
     assert!(report.pulls.iter().map(|pull| u32::from(pull.count)).sum::<u32>() > 100);
 }

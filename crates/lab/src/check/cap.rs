@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 /// Follows every packet that leaves the origin's host, across restarts.
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ impl Cap {
     /// Whether sending `ip_bytes` at `at` keeps the promise.
     pub fn admits(&mut self, at: Instant, ip_bytes: u32) -> bool {
         while let Some(&(sent, bytes)) = self.last_second.front()
-            && at - sent >= Span::secs(1)
+            && at - sent >= TimeDelta::secs(1)
         {
             self.last_second.pop_front();
             self.last_second_bytes -= u64::from(bytes);

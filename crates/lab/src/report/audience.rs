@@ -1,7 +1,7 @@
 //! The figures that are given for each group as well as for everyone.
 
 use serde::Serialize;
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 
 use super::Percentiles;
 use crate::tally::{Audience, Fraction};
@@ -50,7 +50,7 @@ impl AudienceFigures {
             served_p1: first_percentile(&audience.served_each),
             on_time: audience.on_time.value(),
             on_time_p1: first_percentile(&audience.on_time_each),
-            join_s: Percentiles::of(&audience.join, Span::secs(1)),
+            join_s: Percentiles::of(&audience.join, TimeDelta::secs(1)),
             viewers: ViewerCounts {
                 asked: admitted + refused + queued_at_end + left_unserved,
                 admitted,

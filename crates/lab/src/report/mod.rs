@@ -17,7 +17,7 @@ pub use page::page;
 pub use run::Run;
 use serde::Serialize;
 pub use series::{Second, Series};
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 pub use table::Table;
 
 use crate::check::Violations;
@@ -80,7 +80,7 @@ pub struct Percentiles {
 }
 
 impl Percentiles {
-    fn of<const BIN_US: u64>(histogram: &Histogram<BIN_US>, unit: Span) -> Self {
+    fn of<const BIN_US: u64>(histogram: &Histogram<BIN_US>, unit: TimeDelta) -> Self {
         let at = |per_mille| {
             Some(histogram.quantile(per_mille)?.as_micros() as f64 / unit.as_micros() as f64)
         };
@@ -137,8 +137,8 @@ impl Report {
         Self {
             audience: AudienceFigures::new(&everyone, ticks),
             on_time_worst_10s: series::worst_on_time(ledger, tally),
-            ready_s: Percentiles::of(&ready, Span::secs(1)),
-            delay_s: Percentiles::of(&tally.delay.all, Span::secs(1)),
+            ready_s: Percentiles::of(&ready, TimeDelta::secs(1)),
+            delay_s: Percentiles::of(&tally.delay.all, TimeDelta::secs(1)),
             stalled: tally.stalled.value(),
             wasted: of_received(tally.payload.wasted()),
             waste: Waste {
@@ -151,7 +151,7 @@ impl Report {
             },
             wire_cost: Fraction { part: sent, whole: tally.verified_in_time_bytes }.value(),
             origin_peak: ledger.cap.peak(),
-            uplink_queue_ms: Percentiles::of(&tally.traffic.uplink_waits, Span::millis(1)),
+            uplink_queue_ms: Percentiles::of(&tally.traffic.uplink_waits, TimeDelta::millis(1)),
             supply: supply(scenario, tally, ticks),
             violations,
             diagnosis: Diagnosis {

@@ -1,14 +1,14 @@
 //! A run, second by second.
 
 use serde::Serialize;
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 
 use crate::histogram::Histogram;
 use crate::scenario::Scenario;
 use crate::source::{FRAME_RATE, Source};
 use crate::tally::{Audience, Fraction, Ledger, TICK, Tally};
 
-const TICKS_PER_SECOND: usize = (Span::secs(1).as_micros() / TICK.as_micros()) as usize;
+const TICKS_PER_SECOND: usize = (TimeDelta::secs(1).as_micros() / TICK.as_micros()) as usize;
 
 /// One second of a run. Viewers are counted as it begins; the figures of frames and generations
 /// belong to the second in which the source produced them.

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use swarmcast_node::clock;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::company::Company;
 use super::lab_clock::LabClock;
@@ -22,15 +22,15 @@ use crate::scenario::{MachineFault, MachineFaults, Mishap};
 use crate::world::{Action, Change, HostId, HostKind, Meters, Outages, World};
 
 /// The origin and the trackers are up when the run begins, so they start this much earlier.
-const HEAD_START: Span = Span::millis(500);
+const HEAD_START: TimeDelta = TimeDelta::millis(500);
 /// The longest that Ctrl-C goes unnoticed.
-const GLANCE: Span = Span::millis(50);
+const GLANCE: TimeDelta = TimeDelta::millis(50);
 /// A storm has thousands of actions a second, which need not each wake every conductor.
-const LEAST_SLEEP: Span = Span::millis(2);
+const LEAST_SLEEP: TimeDelta = TimeDelta::millis(2);
 /// How long after the end the processes get to hand in their last notes.
-const LAST_NOTES: Span = Span::secs(5);
+const LAST_NOTES: TimeDelta = TimeDelta::secs(5);
 /// A viewer that wakes from a pause is behind with its packets through no fault of the machine's.
-const WAKING: Span = Span::millis(500);
+const WAKING: TimeDelta = TimeDelta::millis(500);
 
 /// Dropping it stops every process and then deletes the origin's folder.
 pub struct Conductor<'w> {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use swarmcast_node::clock;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 /// Reads [`Instant::ZERO`] as the run begins. Nodes never see it: they have the machine's clock.
 #[derive(Clone, Copy, Debug)]
 pub struct LabClock {
-    machine_lead: Span,
+    machine_lead: TimeDelta,
 }
 
 impl LabClock {

@@ -1,16 +1,16 @@
 //! Whether the machine kept up, and what the run cost it.
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 
 /// A packet that waits longer than this for the processor looks to its node like a filling queue.
-const LATE: Span = Span::millis(10);
+const LATE: TimeDelta = TimeDelta::millis(10);
 /// With more packets late than this, the figures describe the machine as much as the protocol.
 const TOLERATED_SHARE: f64 = 0.01;
 /// Joins and faults later than this are no longer those of the scenario.
-const TOLERATED_ACTION_LAG: Span = Span::millis(250);
+const TOLERATED_ACTION_LAG: TimeDelta = TimeDelta::millis(250);
 /// The origin dates a frame when it reads it, so a later one eats into the margin for `too_late`.
-const TOLERATED_FRAME_LAG: Span = Span::millis(100);
+const TOLERATED_FRAME_LAG: TimeDelta = TimeDelta::millis(100);
 
 /// How far behind its plan a run fell.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -40,7 +40,7 @@ pub struct Lateness {
 }
 
 impl Lateness {
-    pub fn record(&mut self, lag: Span) {
+    pub fn record(&mut self, lag: TimeDelta) {
         let lag_us = lag.as_micros();
         let late = u64::from(lag > LATE);
         self.merge(&Self { packets: 1, late, total_us: lag_us, worst_us: lag_us });
@@ -67,7 +67,7 @@ pub struct Load {
 
 impl Load {
     pub fn judge(Lags { packets, action_us, frame_us }: Lags) -> Self {
-        let [action, frame] = [action_us, frame_us].map(Span::micros);
+        let [action, frame] = [action_us, frame_us].map(TimeDelta::micros);
         let count = packets.packets.max(1) as f64;
         let late_packet_share = packets.late as f64 / count;
         Self {
@@ -134,7 +134,8 @@ mod tests {
 
     fn with_late_packets(per_mille: i64) -> Lags {
         let mut packets = Lateness::default();
-        (0..1000).for_each(|n| packets.record(Span::millis(if n < per_mille { 40 } else { 1 })));
+        (0..1000)
+            .for_each(|n| packets.record(TimeDelta::millis(if n < per_mille { 40 } else { 1 })));
         Lags { packets, action_us: 20_000, frame_us: 20_000 }
     }
 

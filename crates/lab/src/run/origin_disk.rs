@@ -8,12 +8,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::observation::Stamped;
 use crate::scenario::Disk;
 
-const OLD_DISK_AGE: Span = Span::secs(30);
+const OLD_DISK_AGE: TimeDelta = TimeDelta::secs(30);
 
 /// How far the log reached at some moment. The default is before its start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,7 +102,7 @@ mod tests {
         let mut disk = OriginDisk::within(&std::env::temp_dir()).unwrap();
         let log = disk.path().join("log");
         fs::create_dir(&log).unwrap();
-        let at = |secs| Instant::ZERO + Span::secs(secs);
+        let at = |secs| Instant::ZERO + TimeDelta::secs(secs);
         fs::write(log.join("0.seg"), "old").unwrap();
         disk.synced(Stamped::new(at(10), LogEnd::of(disk.path()).unwrap()));
         fs::write(log.join("0.seg"), "old, newer").unwrap();

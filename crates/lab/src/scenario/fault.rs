@@ -1,6 +1,6 @@
 //! What goes wrong during a run.
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::Between;
 
@@ -12,7 +12,7 @@ pub struct Fault {
     /// Viewers are hit throughout this window; everything else when it opens.
     pub during: Between<Instant>,
     /// How long it lasts; for good if `None`.
-    pub back_after: Option<Between<Span>>,
+    pub back_after: Option<Between<TimeDelta>>,
 }
 
 /// What a fault does, and to whom.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::str::FromStr;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::ScenarioError;
 use super::field::{Field, Parsed, Table, document};
@@ -69,7 +69,7 @@ fn fault(field: &Field, machines: u32) -> Parsed<MachineFault> {
     const KINDS: &[(&str, Mishap)] =
         &[("crash", Mishap::Crash), ("pause", Mishap::Pause), ("cut", Mishap::Cut)];
     let table = field.table()?.only("host kind start_s end_s")?;
-    let moment = |seconds| Instant::ZERO + Span::from_secs_f64(seconds);
+    let moment = |seconds| Instant::ZERO + TimeDelta::from_secs_f64(seconds);
     let start_s = table.need("start_s")?.number(0.0..=LONGEST_RUN_S)?;
     let end_s = table.maybe("end_s", |end| end.number(start_s..=LONGEST_RUN_S))?;
     Ok(MachineFault {

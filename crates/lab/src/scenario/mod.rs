@@ -13,7 +13,7 @@ pub use expectation::{Bound, Expectation};
 pub use fault::{Disk, Fault, FaultKind, Harm, Pick, Quota, Victims};
 pub use field::ScenarioError;
 pub use machine_faults::{MachineFault, MachineFaults, Mishap};
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 /// A checked scenario, with every default filled in. Parse one with [`str::parse`].
 #[derive(Clone, Debug, PartialEq)]
@@ -21,7 +21,7 @@ pub struct Scenario {
     /// Decides every random draw.
     pub seed: u64,
     /// How long the run lasts.
-    pub duration: Span,
+    pub duration: TimeDelta,
     /// What is broadcast.
     pub stream: Stream,
     /// The origin's host.
@@ -58,11 +58,11 @@ pub struct Stream {
     /// The mean rate of the bytes that are played.
     pub bitrate: Rate,
     /// The time between keyframes.
-    pub keyframe_every: Span,
+    pub keyframe_every: TimeDelta,
     /// The share of the bytes that arrives with the keyframes.
     pub keyframe_share: f64,
     /// How far behind the origin a generation may be played.
-    pub max_delay: Span,
+    pub max_delay: TimeDelta,
 }
 
 /// The origin's host.
@@ -86,11 +86,11 @@ pub struct Network {
     /// The mean length of a sender's runs of losses; 1 means independent losses.
     pub loss_burst: f64,
     /// The most extra delay, one way.
-    pub jitter: Span,
+    pub jitter: TimeDelta,
     /// The regions' names.
     pub regions: Vec<String>,
     /// The round trip between each pair of regions.
-    pub rtt: Vec<Vec<Span>>,
+    pub rtt: Vec<Vec<TimeDelta>>,
 }
 
 /// Viewers whose links are drawn from the same ranges: rates log-uniformly, the rest uniformly.
@@ -107,9 +107,9 @@ pub struct Group {
     /// The downlink.
     pub download: Between<Rate>,
     /// The length of each link's drop-tail queue.
-    pub buffer: Between<Span>,
+    pub buffer: Between<TimeDelta>,
     /// Delay added one way at this end.
-    pub access: Between<Span>,
+    pub access: Between<TimeDelta>,
     /// The greatest share of the uplink that other traffic takes.
     pub cross_traffic: f64,
     /// Loss on this link, each way.
@@ -119,7 +119,7 @@ pub struct Group {
     /// What stands between a viewer and the network.
     pub nat: Nat,
     /// The error of a viewer's wall clock.
-    pub clock_error: Between<Span>,
+    pub clock_error: Between<TimeDelta>,
     /// What these viewers do.
     pub behaviour: Behaviour,
     /// What carries their datagrams.

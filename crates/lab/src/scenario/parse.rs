@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use super::field::{Field, Parsed, Table, document};
 use super::{
@@ -278,11 +278,11 @@ impl Between<f64> {
     }
 }
 
-fn secs(seconds: f64) -> Span {
-    Span::micros((seconds * 1e6).round() as i64)
+fn secs(seconds: f64) -> TimeDelta {
+    TimeDelta::micros((seconds * 1e6).round() as i64)
 }
 
-fn millis(millis: f64) -> Span {
+fn millis(millis: f64) -> TimeDelta {
     secs(millis / 1e3)
 }
 

@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, SocketAddrV4};
 
 use swarmcast_proto::Instant;
-use swarmcast_proto::link::{Gate, Outbox, Transmit};
+use swarmcast_proto::link::{EgressLimiter, Outbox, Transmit};
 
 use super::post::Outgoing;
 use super::program::Carried;
@@ -56,7 +56,7 @@ pub struct WebRtc {
 
 /// Counts bytes as they really are, and holds a capped node to its cap in those too.
 struct Meter {
-    gate: Option<Gate>,
+    gate: Option<EgressLimiter>,
     ip_bytes: usize,
 }
 
@@ -65,7 +65,7 @@ struct MeteredPort<'a>(&'a mut Meter, Port<'a>);
 impl WebRtc {
     pub fn new(world: &World, id: HostId, now: Instant) -> Self {
         let cap = (id == HostId::ORIGIN).then_some(world.scenario.origin.cap);
-        let gate = cap.or(world.relay_cap(id)).map(|cap| Gate::new(cap, now));
+        let gate = cap.or(world.relay_cap(id)).map(|cap| EgressLimiter::new(cap, now));
         Self { tunnel: Tunnel::new(world, id, now), meter: Meter { gate, ip_bytes: 0 } }
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::link::Outbox;
-use swarmcast_proto::{Audience, Instant, Rate, ViewerStats};
+use swarmcast_proto::{Instant, Rate, SwarmStats, ViewerStats};
 
 use crate::tally::{Ledger, Tally};
 use crate::world::{Change, Dice, HostId};
@@ -80,7 +80,7 @@ pub trait Cast: Sync {
     fn update(&self, ledger: &mut Ledger);
 
     /// What the origin made of its swarm, second by second.
-    fn dashboard(&self) -> Vec<(Instant, Audience)> {
+    fn dashboard(&self) -> Vec<(Instant, SwarmStats)> {
         Vec::new()
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use swarmcast_proto::link::Outbox;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::bag::Label;
 use super::port::{Account, Port, WebRtc};
@@ -108,7 +108,7 @@ impl<'w> Station<'w> {
         around: &mut Surroundings<'_, 'w>,
     ) {
         let (now, from) = (label.due(), label.from());
-        self.run_until(now + Span::micros(1), around);
+        self.run_until(now + TimeDelta::micros(1), around);
         if self.line.lets_in(now, from, label.to_port) {
             match &mut self.unread {
                 None => self.read(now, from.into(), datagram, around),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use parking_lot::Mutex;
 use swarmcast_proto::link::NodeConfig;
-use swarmcast_proto::{Instant, LinkId, Net, Role, Span};
+use swarmcast_proto::{ConnectionId, Instant, Net, Role, TimeDelta};
 
 use super::engine::{self, Settings};
 use super::program::{Cast, Launch, Program};
@@ -14,7 +14,7 @@ use crate::tally::Ledger;
 use crate::world::{HostId, World};
 
 /// Who heard from whom, and how long after its own start.
-type Heard = (HostId, Span, SocketAddr);
+type Heard = (HostId, TimeDelta, SocketAddr);
 
 /// Viewers write to the origin every 10 ms. It passes each sender's address on to the next, and
 /// that one writes to it, so the order in which anyone hears things changes all that follows.
@@ -28,19 +28,22 @@ struct Chatter<'a> {
 }
 
 impl Role for Chatter<'_> {
-    fn on_postcard(&mut self, now: Instant, from: SocketAddr, text: &[u8], net: &mut impl Net) {
+    fn on_unconnected(&mut self, now: Instant, from: SocketAddr, text: &[u8], net: &mut impl Net) {
         self.heard.lock().push((self.id, now - self.started, from));
         if self.id == HostId::ORIGIN {
-            net.post(from, std::mem::replace(&mut self.last_sender, from.to_string()).as_bytes());
+            net.send_unconnected(
+                from,
+                std::mem::replace(&mut self.last_sender, from.to_string()).as_bytes(),
+            );
         } else if let Ok(peer) = String::from_utf8_lossy(text).parse() {
-            net.post(peer, &[b'x'; 221]);
+            net.send_unconnected(peer, &[b'x'; 221]);
         }
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         if self.next <= now {
-            net.post(self.origin, &[b'x'; 71]);
-            self.next = now + Span::millis(10);
+            net.send_unconnected(self.origin, &[b'x'; 71]);
+            self.next = now + TimeDelta::millis(10);
         }
     }
 
@@ -48,13 +51,13 @@ impl Role for Chatter<'_> {
         if self.id == HostId::ORIGIN { Instant::NEVER } else { self.next }
     }
 
-    fn would_answer(&self, _: SocketAddr) -> bool {
+    fn should_accept(&self, _: SocketAddr) -> bool {
         false
     }
-    fn on_answered(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {}
-    fn on_dialled(&mut self, _: Instant, _: LinkId, _: SocketAddr, _: &mut impl Net) {}
-    fn on_closed(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {}
-    fn on_message(&mut self, _: Instant, _: LinkId, _: &[u8], _: &mut impl Net) {}
+    fn on_accepted(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
+    fn on_connected(&mut self, _: Instant, _: ConnectionId, _: SocketAddr, _: &mut impl Net) {}
+    fn on_closed(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
+    fn on_message(&mut self, _: Instant, _: ConnectionId, _: &[u8], _: &mut impl Net) {}
 }
 
 struct Chatters<'w>(&'w World, Mutex<Vec<Heard>>);
@@ -62,11 +65,12 @@ struct Chatters<'w>(&'w World, Mutex<Vec<Heard>>);
 impl Cast for Chatters<'_> {
     fn launch(&self, Launch { now, host: id, dice, .. }: Launch<'_>) -> Box<dyn Program + '_> {
         let Self(world, heard) = self;
-        let (clock, origin) = (Clock::new(Span::ZERO, dice), world.server_address(HostId::ORIGIN));
+        let (clock, origin) =
+            (Clock::new(TimeDelta::ZERO, dice), world.server_address(HostId::ORIGIN));
         let started = clock.read(now);
         let role = Chatter { id, origin, started, next: started, last_sender: "-".into(), heard };
         let stream = world.origin_key().stream();
-        let config = NodeConfig { stream, seed: dice.bytes(), cap: None, max_links: 0 };
+        let config = NodeConfig { stream, seed: dice.bytes(), cap: None, max_connections: 0 };
         Box::new(Clocked::<_, StandInCipher>::new(role, config, clock, now))
     }
 
@@ -94,12 +98,15 @@ fn chatter(network: &str, viewers: &str, faults: &str, threads: usize) -> Vec<He
     heard
 }
 
-fn times_heard_by(host: HostId, heard: &[Heard]) -> Vec<Span> {
+fn times_heard_by(host: HostId, heard: &[Heard]) -> Vec<TimeDelta> {
     heard.iter().filter(|heard| heard.0 == host).map(|heard| heard.1).collect()
 }
 
-fn count_between(times: &[Span], from_ms: i64, until_ms: i64) -> usize {
-    times.iter().filter(|at| (Span::millis(from_ms)..Span::millis(until_ms)).contains(at)).count()
+fn count_between(times: &[TimeDelta], from_ms: i64, until_ms: i64) -> usize {
+    times
+        .iter()
+        .filter(|at| (TimeDelta::millis(from_ms)..TimeDelta::millis(until_ms)).contains(at))
+        .count()
 }
 
 const VIEWER: HostId = HostId(1);
@@ -109,8 +116,8 @@ const LONE_VIEWER: &str = "count = 1, access_ms = [5, 5], download_kbps = [240, 
 fn a_round_trip_takes_both_queues_and_the_path_to_the_microsecond() {
     let heard = chatter("loss = 0", LONE_VIEWER, "", 1);
     // 100 bytes up at 800 kbit/s, 20 ms each way, and 30 bytes down at 240 kbit/s.
-    assert_eq!(times_heard_by(HostId::ORIGIN, &heard)[0], Span::millis(1 + 20));
-    let downloaded = times_heard_by(VIEWER, &heard)[0] - Span::millis(1 + 20 + 20);
+    assert_eq!(times_heard_by(HostId::ORIGIN, &heard)[0], TimeDelta::millis(1 + 20));
+    let downloaded = times_heard_by(VIEWER, &heard)[0] - TimeDelta::millis(1 + 20 + 20);
     assert!((999..=1000).contains(&downloaded.as_micros()), "{downloaded:?}");
 }
 

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 const SECOND_US: u64 = 1_000_000;
 
@@ -17,7 +17,7 @@ pub struct Windows {
 
 impl Windows {
     /// Windows of at most `longest`, up to `end`.
-    pub fn new(longest: Span, end: Instant) -> Self {
+    pub fn new(longest: TimeDelta, end: Instant) -> Self {
         Self { per_second: SECOND_US.div_ceil(longest.as_micros() as u64), end }
     }
 
@@ -48,11 +48,14 @@ mod tests {
 
     #[test]
     fn windows_tile_time_and_none_is_too_long() {
-        let windows = Windows::new(Span::millis(17), Instant::NEVER);
+        let windows = Windows::new(TimeDelta::millis(17), Instant::NEVER);
         for window in 0..500 {
             let Range { start, end } = windows.time(window);
-            assert!(end - start <= Span::millis(17));
-            assert_eq!((windows.of(start), windows.of(end - Span::micros(1))), (window, window));
+            assert!(end - start <= TimeDelta::millis(17));
+            assert_eq!(
+                (windows.of(start), windows.of(end - TimeDelta::micros(1))),
+                (window, window)
+            );
             assert_eq!(windows.starts_second(window), start.as_micros() % 1_000_000 == 0);
         }
     }

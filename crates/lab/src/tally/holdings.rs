@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use swarmcast_proto::{Instant, Intake};
+use swarmcast_proto::{Instant, ReceiveCounters};
 
 use super::sums::Payload;
 use super::{Ledger, Tally};
@@ -19,13 +19,13 @@ pub struct Held {
 #[derive(Clone, Debug)]
 pub struct Holdings {
     held: VecDeque<Held>,
-    intake: Intake,
+    counters: ReceiveCounters,
     intake_taken: Instant,
 }
 
 impl Holdings {
     pub fn new(at: Instant) -> Self {
-        Self { held: VecDeque::new(), intake: Intake::default(), intake_taken: at }
+        Self { held: VecDeque::new(), counters: ReceiveCounters::default(), intake_taken: at }
     }
 
     pub fn hold(&mut self, held: Held) {
@@ -51,15 +51,15 @@ impl Holdings {
     }
 
     /// Counts what the decoder's totals have gained since they were last taken.
-    pub fn took_in(&mut self, at: Instant, intake: Intake, tally: &mut Tally) {
-        let before = std::mem::replace(&mut self.intake, intake);
+    pub fn took_in(&mut self, at: Instant, counters: ReceiveCounters, tally: &mut Tally) {
+        let before = std::mem::replace(&mut self.counters, counters);
         let gained = Payload {
-            received: intake.received.saturating_sub(before.received),
-            dependent: intake.dependent.saturating_sub(before.dependent),
-            overshoot: intake.overshoot.saturating_sub(before.overshoot),
-            late: intake.late.saturating_sub(before.late),
-            polluted: intake.polluted.saturating_sub(before.polluted),
-            padding: intake.padding.saturating_sub(before.padding),
+            received: counters.received.saturating_sub(before.received),
+            dependent: counters.dependent.saturating_sub(before.dependent),
+            overshoot: counters.overshoot.saturating_sub(before.overshoot),
+            late: counters.late.saturating_sub(before.late),
+            polluted: counters.polluted.saturating_sub(before.polluted),
+            padding: counters.padding.saturating_sub(before.padding),
             unplayed: 0,
         };
         tally.payload.merge(&gained);

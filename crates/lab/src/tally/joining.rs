@@ -1,6 +1,6 @@
 //! How long a viewer waited for a steady picture.
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::sums::Audience;
 use crate::source::FRAME_RATE;
@@ -8,12 +8,12 @@ use crate::source::FRAME_RATE;
 /// A picture is steady once this many frames have been watchable in a row.
 const STEADY_FRAMES: u32 = 2 * FRAME_RATE;
 /// A viewer that is stopped sooner than this, without a steady picture, says nothing about joining.
-const FAIR_CHANCE: Span = Span::secs(10);
+const FAIR_CHANCE: TimeDelta = TimeDelta::secs(10);
 
 #[derive(Clone, Debug)]
 pub enum Joining {
     Waiting { asked: Instant, streak_began: Instant, streak_frames: u32 },
-    Took(Span),
+    Took(TimeDelta),
     LeftOut,
 }
 

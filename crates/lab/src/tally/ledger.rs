@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use swarmcast_proto::{GenerationId, Instant, Span};
+use swarmcast_proto::{GenerationId, Instant, TimeDelta};
 
 use super::steps::second_of;
 use crate::check::cap::Cap;
@@ -35,7 +35,7 @@ pub(crate) struct Entry {
 pub struct Ledger {
     source: Source,
     block_limit: usize,
-    pub(super) max_delay: Span,
+    pub(super) max_delay: TimeDelta,
     pub(super) end: Instant,
     pub(super) behaviours: Vec<Behaviour>,
     pub(crate) entries: Vec<Entry>,

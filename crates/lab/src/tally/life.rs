@@ -88,7 +88,9 @@ impl Life {
                 self.presence.standing = standing;
                 self.shed |= self.played.is_some() && standing == Standing::Refused;
             }
-            ViewerObservation::Intake(intake) => self.holdings.took_in(within_run, intake, tally),
+            ViewerObservation::ReceiveCounters(counters) => {
+                self.holdings.took_in(within_run, counters, tally)
+            }
             ViewerObservation::Uplink { bytes_per_sec } if self.behaviour == Behaviour::Honest => {
                 self.presence.advance(within_run, tally);
                 self.presence.uplink_bytes_per_sec = bytes_per_sec;

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::steps::Steps;
 use super::sums::Fraction;
@@ -88,7 +88,7 @@ impl Spell {
         ledger: &Ledger,
         tally: &mut Tally,
     ) {
-        let not_yet_due = at - ledger.max_delay + Span::micros(1);
+        let not_yet_due = at - ledger.max_delay + TimeDelta::micros(1);
         account.served.merge(self.settle_frames(not_yet_due, ledger, tally));
         if let Some(first_played) = first_played {
             self.settle_generations(first_played, not_yet_due, account, ledger, tally);

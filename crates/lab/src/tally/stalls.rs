@@ -1,11 +1,11 @@
 //! When a viewer's picture moved, and when it froze.
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::Tally;
 
 /// A longer gap between watchable frames is a stall.
-const LONGEST_GAP: Span = Span::millis(500);
+const LONGEST_GAP: TimeDelta = TimeDelta::millis(500);
 
 /// One connected spell's stalls.
 #[derive(Clone, Debug)]

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 /// How often the audience is counted.
-pub const TICK: Span = Span::millis(100);
+pub const TICK: TimeDelta = TimeDelta::millis(100);
 
 /// The second of the run in which `at` lies.
 pub fn second_of(at: Instant) -> u32 {

@@ -1,6 +1,6 @@
 //! The sums that lives are added to. Nothing here rounds, so the order of adding cannot matter.
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::Traffic;
 use super::steps::{Steps, second_of};
@@ -122,7 +122,7 @@ pub struct Durations {
 }
 
 impl Durations {
-    pub fn record(&mut self, generation_time: Instant, duration: Span) {
+    pub fn record(&mut self, generation_time: Instant, duration: TimeDelta) {
         self.all.record(duration);
         grown(&mut self.by_second, second_of(generation_time) as usize).record(duration);
     }

@@ -1,7 +1,7 @@
 //! What the links carried, other than the origin's.
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 
 use crate::histogram::Histogram;
 
@@ -21,7 +21,7 @@ impl Traffic {
 
     /// A packet waited this long in the uplink queue of an honest or freeloading viewer.
     #[inline]
-    pub fn waited(&mut self, wait: Span) {
+    pub fn waited(&mut self, wait: TimeDelta) {
         self.uplink_waits.record(wait);
     }
 

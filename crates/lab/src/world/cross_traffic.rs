@@ -42,7 +42,7 @@ impl CrossTraffic {
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::Span;
+    use swarmcast_proto::TimeDelta;
 
     use super::*;
     use crate::world::Purpose;
@@ -52,7 +52,7 @@ mod tests {
         let mut traffic = CrossTraffic::new(0.5, Dice::new(1, Purpose::CrossTraffic, 0));
         let (mut changes, mut total) = (0, 0.0);
         for tenth in 0..1_000_000 {
-            changes += u32::from(traffic.advance(Instant::ZERO + Span::millis(100 * tenth)));
+            changes += u32::from(traffic.advance(Instant::ZERO + TimeDelta::millis(100 * tenth)));
             total += traffic.share();
         }
         assert!((9_600..10_300).contains(&changes), "{changes}");

@@ -5,7 +5,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::scenario::Between;
 
@@ -66,7 +66,7 @@ impl Dice {
     }
 
     /// Uniform in the range.
-    pub fn span(&mut self, range: Between<Span>) -> Span {
+    pub fn span(&mut self, range: Between<TimeDelta>) -> TimeDelta {
         range.low + (range.high - range.low).scaled(self.unit())
     }
 
@@ -81,9 +81,9 @@ impl Dice {
     }
 
     /// The wait for the next of some events that come at random, `mean_s` apart on average.
-    pub fn wait(&mut self, mean_s: f64) -> Span {
+    pub fn wait(&mut self, mean_s: f64) -> TimeDelta {
         const LONGER_THAN_ANY_RUN_S: f64 = 1e9;
-        Span::from_secs_f64((-mean_s * (1.0 - self.unit()).ln()).min(LONGER_THAN_ANY_RUN_S))
+        TimeDelta::from_secs_f64((-mean_s * (1.0 - self.unit()).ln()).min(LONGER_THAN_ANY_RUN_S))
     }
 
     /// An index into `weights`, in proportion to them.

@@ -1,12 +1,12 @@
 //! The machines of a run, and what is drawn for each.
 
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use super::{Dice, Purpose};
 use crate::scenario::{Nat, Scenario};
 
 const TRACKER_LINK: Rate = Rate::kbps(100_000);
-const TRACKER_BUFFER: Span = Span::millis(50);
+const TRACKER_BUFFER: TimeDelta = TimeDelta::millis(50);
 
 /// Numbers the hosts: the origin, then the separate trackers, then the viewers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,9 +59,9 @@ pub struct Host {
     /// Its downlink.
     pub download: Rate,
     /// The length of the queue in each direction.
-    pub buffer: Span,
+    pub buffer: TimeDelta,
     /// Delay added at this end, each way.
-    pub access: Span,
+    pub access: TimeDelta,
     /// The greatest share of the uplink that other traffic takes.
     pub cross_traffic: f64,
     /// Loss on its link, each way.
@@ -69,7 +69,7 @@ pub struct Host {
     /// What stands between it and the network.
     pub nat: Nat,
     /// How wrong its clock is.
-    pub clock_error: Span,
+    pub clock_error: TimeDelta,
 }
 
 pub(super) fn draw_all(scenario: &Scenario) -> Vec<Host> {
@@ -94,11 +94,11 @@ fn server(kind: HostKind, region: usize) -> Host {
         upload: TRACKER_LINK,
         download: TRACKER_LINK,
         buffer: TRACKER_BUFFER,
-        access: Span::ZERO,
+        access: TimeDelta::ZERO,
         cross_traffic: 0.0,
         extra_loss: 0.0,
         nat: Nat::None,
-        clock_error: Span::ZERO,
+        clock_error: TimeDelta::ZERO,
     }
 }
 

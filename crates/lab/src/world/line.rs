@@ -4,7 +4,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use super::cross_traffic::CrossTraffic;
 use super::loss::Loss;
@@ -18,7 +18,7 @@ use crate::scenario::Nat;
 pub struct Line {
     id: HostId,
     region: usize,
-    access: Span,
+    access: TimeDelta,
     public: Ipv4Addr,
     local: SocketAddrV4,
     nat: Option<Box<Mappings>>,
@@ -39,7 +39,7 @@ pub struct Line {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Sent {
     /// Its wait in the uplink's queue, if it got in.
-    pub waited: Option<Span>,
+    pub waited: Option<TimeDelta>,
     /// Where it is going, unless it is lost on the way.
     pub flight: Option<Flight>,
 }

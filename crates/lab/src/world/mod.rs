@@ -23,7 +23,7 @@ pub use dice::{Dice, Purpose};
 pub use host::{Host, HostId, HostKind};
 pub use line::{Flight, Line, Sent};
 pub use outages::Outages;
-use swarmcast_proto::{Instant, Rate, SigningKey, Span};
+use swarmcast_proto::{Instant, Rate, SigningKey, TimeDelta};
 pub use timeline::Timeline;
 pub use victims::Meters;
 
@@ -32,7 +32,7 @@ use crate::scenario::{Behaviour, FaultKind, Scenario, Transport};
 /// Where the origin and the trackers listen.
 const SERVER_PORT: u16 = 7400;
 /// No packet is quicker than this, so that simulated time can move on in steps.
-const LEAST_DELAY: Span = Span::micros(250);
+const LEAST_DELAY: TimeDelta = TimeDelta::micros(250);
 
 /// Everything about a run that is settled before it starts.
 #[derive(Debug)]
@@ -145,7 +145,7 @@ impl World {
     }
 
     /// No packet takes less than this from one host to another.
-    pub fn least_delay(&self) -> Span {
+    pub fn least_delay(&self) -> TimeDelta {
         let least_rtt = self.scenario.network.rtt.iter().flatten().min().copied();
         // Servers have no access delay, but every packet has a viewer at one end at least.
         let least_access = self.scenario.groups.iter().map(|group| group.access.low).min();
@@ -154,14 +154,14 @@ impl World {
 
     /// The fixed part of the delay from a region to a host; `None` across a partition.
     #[inline]
-    fn delay_to(&self, to: HostId, from_region: usize, at: Instant) -> Option<Span> {
+    fn delay_to(&self, to: HostId, from_region: usize, at: Instant) -> Option<TimeDelta> {
         let place = self.places[to.index()];
         let to_region = place.region as usize;
         let severed = self.partitions.iter().any(|partition| {
             partition.during.contains(&at) && partition.separates(from_region, to_region)
         });
         let rtt = self.scenario.network.rtt[from_region][to_region];
-        (!severed).then(|| rtt / 2 + Span::micros(place.access_us.into()))
+        (!severed).then(|| rtt / 2 + TimeDelta::micros(place.access_us.into()))
     }
 }
 

@@ -3,11 +3,11 @@
 use std::net::SocketAddrV4;
 
 use rustc_hash::FxHashMap;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::Dice;
 
-const IDLE_LIMIT: Span = Span::secs(30);
+const IDLE_LIMIT: TimeDelta = TimeDelta::secs(30);
 
 /// A port from the range that programs and NATs choose from.
 pub fn any_port(dice: &mut Dice) -> u16 {
@@ -89,7 +89,7 @@ mod tests {
     }
 
     fn at_s(secs: i64) -> Instant {
-        Instant::ZERO + Span::secs(secs)
+        Instant::ZERO + TimeDelta::secs(secs)
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The drop-tail queue in front of a link.
 
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 /// However short the buffer, it holds four full packets.
 const LEAST_BUFFER_BYTES: f64 = 4.0 * 1280.0;
@@ -21,14 +21,14 @@ pub struct Queue {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Passage {
     /// How long it stood behind other packets.
-    pub waited: Span,
+    pub waited: TimeDelta,
     /// When its last byte left.
     pub leaves: Instant,
 }
 
 impl Queue {
     /// An empty queue.
-    pub fn new(rate: Rate, buffer: Span) -> Self {
+    pub fn new(rate: Rate, buffer: TimeDelta) -> Self {
         Self { empty_at_ns: 0, buffer_ns: buffer.as_micros() * 1000, ns_per_byte: pace(rate) }
     }
 
@@ -52,8 +52,8 @@ impl Queue {
             return None;
         }
         self.empty_at_ns = now_ns + held_ns;
-        let leaves = now + Span::micros(held_ns / 1000);
-        Some(Passage { waited: Span::micros(waited_ns / 1000), leaves })
+        let leaves = now + TimeDelta::micros(held_ns / 1000);
+        Some(Passage { waited: TimeDelta::micros(waited_ns / 1000), leaves })
     }
 }
 
@@ -66,22 +66,22 @@ mod tests {
     use super::*;
 
     fn at_ms(ms: i64) -> Instant {
-        Instant::ZERO + Span::millis(ms)
+        Instant::ZERO + TimeDelta::millis(ms)
     }
 
     #[test]
     fn a_burst_is_spaced_at_the_link_rate_and_its_tail_dropped() {
-        let mut queue = Queue::new(Rate::kbps(800), Span::millis(100));
+        let mut queue = Queue::new(Rate::kbps(800), TimeDelta::millis(100));
         let passages: Vec<_> = (0..15).filter_map(|_| queue.offer(at_ms(0), 1000)).collect();
         assert_eq!(passages.len(), 10);
-        assert_eq!(passages[9], Passage { waited: Span::millis(90), leaves: at_ms(100) });
+        assert_eq!(passages[9], Passage { waited: TimeDelta::millis(90), leaves: at_ms(100) });
         let after_draining = queue.offer(at_ms(500), 1000);
-        assert_eq!(after_draining, Some(Passage { waited: Span::ZERO, leaves: at_ms(510) }));
+        assert_eq!(after_draining, Some(Passage { waited: TimeDelta::ZERO, leaves: at_ms(510) }));
     }
 
     #[test]
     fn the_shortest_buffer_holds_four_packets() {
-        let mut queue = Queue::new(Rate::kbps(500), Span::millis(1));
+        let mut queue = Queue::new(Rate::kbps(500), TimeDelta::millis(1));
         assert_eq!((0..9).filter_map(|_| queue.offer(at_ms(0), 1280)).count(), 4);
     }
 }

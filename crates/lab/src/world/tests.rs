@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::*;
 
@@ -19,7 +19,7 @@ fn world(viewer_keys: &str, faults: &str) -> World {
 const HOMES: &str = "upload_kbps = [500, 20000]";
 
 fn at_s(secs: i64) -> Instant {
-    Instant::ZERO + Span::secs(secs)
+    Instant::ZERO + TimeDelta::secs(secs)
 }
 
 /// Higher hosts upload faster, after a head start for the lower ones. The origin feeds every
@@ -33,7 +33,7 @@ impl Meters for Rigged {
     }
 
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant> {
-        [self.0, self.0 - Span::secs(12)].get(host.index() % 100).copied()
+        [self.0, self.0 - TimeDelta::secs(12)].get(host.index() % 100).copied()
     }
 }
 
@@ -71,11 +71,11 @@ fn a_packet_takes_its_queue_both_access_delays_and_half_the_round_trip() {
     line.send(&world, at_s(0), to, 1000);
     let second = line.send(&world, at_s(0), to, 1000);
     let flight = second.flight.unwrap();
-    assert_eq!((second.waited, flight.to), (Some(Span::millis(10)), far));
-    assert_eq!(flight.arrives - at_s(0), Span::millis(20 + 3 + 50 + 3));
+    assert_eq!((second.waited, flight.to), (Some(TimeDelta::millis(10)), far));
+    assert_eq!(flight.arrives - at_s(0), TimeDelta::millis(20 + 3 + 50 + 3));
     line.throttle(&world, 0.5);
     let slowed = line.send(&world, at_s(1), to, 500).flight.unwrap();
-    assert_eq!(slowed.arrives - at_s(1), Span::millis(10 + 56));
+    assert_eq!(slowed.arrives - at_s(1), TimeDelta::millis(10 + 56));
 }
 
 #[test]
@@ -83,16 +83,16 @@ fn a_host_behind_a_nat_hears_replies_only_while_uncut_and_on_the_same_socket() {
     let world = world("upload_kbps = [800, 800]\nnat = 'cone'", "");
     let mut line = Line::new(&world, viewer_in(&world, 0));
     let origin = world.server_address(HostId::ORIGIN);
-    let seen_as = line.send(&world, at_s(0), origin, 100).flight.unwrap().from;
+    let reflexive_address = line.send(&world, at_s(0), origin, 100).flight.unwrap().from;
     let (SocketAddr::V4(origin), SocketAddr::V4(local)) = (origin, line.local()) else { panic!() };
-    assert!(local.ip().is_private() && !seen_as.ip().is_private());
+    assert!(local.ip().is_private() && !reflexive_address.ip().is_private());
     line.set_cut(true);
-    assert!(!line.lets_in(at_s(1), origin, seen_as.port()));
+    assert!(!line.lets_in(at_s(1), origin, reflexive_address.port()));
     assert_eq!(line.send(&world, at_s(1), origin.into(), 100).flight, None);
     line.set_cut(false);
-    assert!(line.lets_in(at_s(2), origin, seen_as.port()));
+    assert!(line.lets_in(at_s(2), origin, reflexive_address.port()));
     line.reopen(&world);
-    assert!(!line.lets_in(at_s(3), origin, seen_as.port()));
+    assert!(!line.lets_in(at_s(3), origin, reflexive_address.port()));
 }
 
 #[test]

@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::victims::{Candidates, LATELY, Meters, share_of};
 use super::{Action, Change, Dice, HostId, Purpose, World};
 use crate::scenario::{FaultKind, Harm, Pick, Quota};
 
 /// A victim that another fault has down when its moment comes is tried this often until it is back.
-const RETRY: Span = Span::secs(1);
+const RETRY: TimeDelta = TimeDelta::secs(1);
 
 #[derive(Clone, Copy, Debug)]
 enum Step {

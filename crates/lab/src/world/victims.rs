@@ -2,13 +2,13 @@
 
 use std::cmp::Reverse;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::{Dice, HostId, HostKind, World};
 use crate::scenario::{Pick, Victims};
 
 /// How far back the picks look.
-pub(super) const LATELY: Span = Span::secs(10);
+pub(super) const LATELY: TimeDelta = TimeDelta::secs(10);
 
 /// What the links have carried so far, for faults that aim.
 pub trait Meters {

@@ -5,7 +5,7 @@ use swarmcast_lab::observation::ViewerObservation::{
 };
 use swarmcast_lab::observation::{OriginObservation, Standing, ViewerObservation};
 use swarmcast_lab::report::ViewerCounts;
-use swarmcast_proto::{Intake, Span};
+use swarmcast_proto::{ReceiveCounters, TimeDelta};
 
 use crate::script::{Broadcast, GENERATION_LEN, id, ratio};
 
@@ -155,15 +155,21 @@ fn ready_is_the_time_of_verifying_even_for_a_generation_that_is_never_played() {
 #[test]
 fn unplayed_bytes_are_waste_only_if_the_viewer_stayed_until_they_were_due() {
     let mut broadcast = Broadcast::whole();
-    let intake = |received| {
-        let wasted =
-            Intake { received, dependent: 1, overshoot: 2, late: 4, polluted: 8, padding: 16 };
-        ViewerObservation::Intake(wasted)
+    let counters = |received| {
+        let wasted = ReceiveCounters {
+            received,
+            dependent: 1,
+            overshoot: 2,
+            late: 4,
+            polluted: 8,
+            padding: 16,
+        };
+        ViewerObservation::ReceiveCounters(wasted)
     };
     broadcast
         .viewer(0)
         .plays(0..10)
-        .sees(3_000, intake(50_000))
+        .sees(3_000, counters(50_000))
         .sees(3_000, Verified { id: id(1, 10) })
         .sees(10_000, Abandoned { id: id(1, 11), held: 500 })
         .sees(19_000, Verified { id: id(1, 90) })
@@ -172,7 +178,7 @@ fn unplayed_bytes_are_waste_only_if_the_viewer_stayed_until_they_were_due() {
         .sees(30_000, Abandoned { id: id(1, 12), held: 60 })
         .sees(30_000, Abandoned { id: id(1, 91), held: 7_000 })
         .sees(55_000, Verified { id: id(1, 270) })
-        .sees(60_000, intake(100_000))
+        .sees(60_000, counters(100_000))
         .stays();
     let report = broadcast.report();
     assert_eq!(report.waste.unplayed, ratio(9_400 + 500 + 60, 100_000));
@@ -193,7 +199,8 @@ fn wire_cost_is_all_bytes_sent_over_those_verified_in_time() {
 #[test]
 fn queue_waits_are_ranked_over_packets_and_rounded_up() {
     let mut broadcast = Broadcast::whole();
-    (1..=200).for_each(|wait| broadcast.tally.traffic.waited(Span::micros(wait * 1_000 - 500)));
+    (1..=200)
+        .for_each(|wait| broadcast.tally.traffic.waited(TimeDelta::micros(wait * 1_000 - 500)));
     let waits = broadcast.report().uplink_queue_ms;
     assert_eq!([waits.p50, waits.p99, waits.max], [100.0, 198.0, 199.5].map(Some));
 }

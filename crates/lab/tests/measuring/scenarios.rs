@@ -6,7 +6,7 @@ use swarmcast_lab::scenario::{
     Behaviour, Between, Bound, Disk, Expectation, FaultKind, Harm, Nat, Pick, Quota, Scenario,
     Victims,
 };
-use swarmcast_proto::{Rate, Span};
+use swarmcast_proto::{Rate, TimeDelta};
 
 use crate::script::{SCENARIO, ms};
 
@@ -39,16 +39,25 @@ fn every_key_reaches_its_field() {
     let Scenario { stream, origin, network, groups, faults, .. } = &scenario;
     assert_eq!((scenario.seed, scenario.end()), (7, ms(120_000)));
     assert_eq!((stream.bitrate, stream.keyframe_share), (Rate::kbps(1_500), 0.1));
-    assert_eq!((stream.keyframe_every, stream.max_delay), (Span::secs(1), Span::secs(6)));
+    assert_eq!((stream.keyframe_every, stream.max_delay), (TimeDelta::secs(1), TimeDelta::secs(6)));
     assert_eq!((origin.cap, origin.region, origin.trackers), (Rate::kbps(20_000), 1, 2));
-    assert_eq!((network.loss, network.loss_burst, network.jitter), (0.02, 3.0, Span::millis(15)));
-    assert_eq!(network.rtt[1], [Span::millis(90), Span::micros(25_500)]);
+    assert_eq!(
+        (network.loss, network.loss_burst, network.jitter),
+        (0.02, 3.0, TimeDelta::millis(15))
+    );
+    assert_eq!(network.rtt[1], [TimeDelta::millis(90), TimeDelta::micros(25_500)]);
     let phones = &groups[1];
     assert_eq!((phones.count, phones.join), (200, Between { low: ms(20_000), high: ms(50_000) }));
     assert_eq!((phones.upload.low, phones.download.high), (Rate::kbps(300), Rate::kbps(30_000)));
-    assert_eq!((phones.buffer.high, phones.access.low), (Span::millis(900), Span::millis(15)));
+    assert_eq!(
+        (phones.buffer.high, phones.access.low),
+        (TimeDelta::millis(900), TimeDelta::millis(15))
+    );
     assert_eq!((phones.cross_traffic, phones.extra_loss), (0.3, 0.01));
-    assert_eq!((&phones.regions[..], phones.clock_error.low), (&[0.25, 0.75][..], Span::secs(-30)));
+    assert_eq!(
+        (&phones.regions[..], phones.clock_error.low),
+        (&[0.25, 0.75][..], TimeDelta::secs(-30))
+    );
     assert_eq!((phones.nat, phones.behaviour), (Nat::Symmetric, Behaviour::Freeload));
     let anyone =
         Victims { quota: Quota::PerMinute(0.1), pick: Pick::Random, group: None, region: None };
@@ -66,7 +75,10 @@ fn every_key_reaches_its_field() {
         FaultKind::OriginCrash { disk: Disk::Empty },
     ];
     assert_eq!(faults.iter().map(|fault| fault.kind).collect::<Vec<_>>(), kinds);
-    assert_eq!(faults[0].back_after, Some(Between { low: Span::secs(5), high: Span::secs(15) }));
+    assert_eq!(
+        faults[0].back_after,
+        Some(Between { low: TimeDelta::secs(5), high: TimeDelta::secs(15) })
+    );
     assert_eq!((faults[3].during.low, faults[3].back_after), (ms(85_000), None));
 }
 

@@ -19,7 +19,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{Method, StatusCode, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use swarmcast_proto::Rate;
-use swarmcast_proto::webrtc::{MAIL_SHARE, Reply, Request, is_letter, tab_address};
+use swarmcast_proto::webrtc::{HTTP_SHARE, Reply, Request, may_go_by_http, tab_address};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -74,7 +74,7 @@ impl Gateway {
         driver: Waker,
     ) -> io::Result<Mailroom> {
         let share = |share| Egress::new(cap.map(|cap| cap.scaled(share)));
-        let budget = Budget { all: egress, mail: share(MAIL_SHARE), files: share(FILE_SHARE) };
+        let budget = Budget { all: egress, mail: share(HTTP_SHARE), files: share(FILE_SHARE) };
         let mailroom = Mailroom::new(driver);
         let gateway = Arc::new(Self { mailroom: mailroom.clone(), budget, tls, page });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -155,10 +155,10 @@ impl Gateway {
     async fn exchange(&self, body: Incoming, from: IpAddr) -> Result<Response, StatusCode> {
         let body = timeout(PATIENCE, Limited::new(body, LONGEST_BODY).collect()).await;
         let request = body.ok().and_then(|body| Request::parse(&body.ok()?.to_bytes()));
-        let request = request.filter(|it| it.letters.iter().all(|letter| is_letter(letter)));
+        let request = request.filter(|it| it.datagrams.iter().all(|letter| may_go_by_http(letter)));
         let request = request.ok_or(StatusCode::BAD_REQUEST)?;
-        let letters = self.mailroom.exchange(tab_address(&request.secret, from), request).await;
-        Ok(Response::new(Reply { letters }.write().into()))
+        let datagrams = self.mailroom.exchange(tab_address(&request.secret, from), request).await;
+        Ok(Response::new(Reply { datagrams }.write().into()))
     }
 
     fn file(&self, path: &str) -> Result<Response, StatusCode> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use swarmcast_proto::Range;
+use swarmcast_proto::IpPrefix;
 
 const MOST_CONNECTIONS: u64 = 1 << 15;
 /// Descriptors that connections may never take. An origin that cannot open its log must stop.
@@ -28,7 +28,7 @@ pub(super) fn affordable() -> usize {
     allowed.saturating_sub(RESERVED_DESCRIPTORS).max(1) as usize
 }
 
-type Counts = Arc<Mutex<HashMap<Range, usize>>>;
+type Counts = Arc<Mutex<HashMap<IpPrefix, usize>>>;
 
 pub(super) struct Shares {
     counts: Counts,
@@ -36,7 +36,7 @@ pub(super) struct Shares {
 }
 
 /// One connection's part of its range's share, which it gives back when dropped.
-pub(super) struct Share(Option<Range>, Counts);
+pub(super) struct Share(Option<IpPrefix>, Counts);
 
 impl Shares {
     pub fn of(connections: usize) -> Self {
@@ -45,7 +45,7 @@ impl Shares {
 
     /// `None` if the caller's range has all that it may.
     pub fn take(&self, from: SocketAddr) -> Option<Share> {
-        let range = Range::of(from);
+        let range = IpPrefix::of(from);
         if let Some(range) = range {
             let mut counts = self.counts.lock();
             *Some(counts.entry(range).or_default()).filter(|count| **count < self.share)? += 1;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::clock;
 
@@ -16,15 +16,15 @@ use crate::clock;
 const GLANCE: Duration = Duration::from_millis(10);
 /// While we look away for this long, a pipe may fill and hold its writer up. What that writer
 /// goes on to deliver is old too, even if the pipe is empty for a moment first.
-const STALL: Span = Span::millis(200);
+const STALL: TimeDelta = TimeDelta::millis(200);
 /// Such a backlog is over once the pauses between deliveries add up to this.
-const SETTLING: Span = Span::millis(150);
+const SETTLING: TimeDelta = TimeDelta::millis(150);
 /// The most that one pause counts for, since the writer may be waiting for the processor too.
-const LONGEST_PAUSE: Span = Span::millis(50);
+const LONGEST_PAUSE: TimeDelta = TimeDelta::millis(50);
 /// A writer that has been free to write for this long has no backlog.
-const IDLE: Span = Span::secs(3);
+const IDLE: TimeDelta = TimeDelta::secs(3);
 /// Stalls with less than this of pauses between them are remembered as one, which bounds the list.
-const APART: Span = Span::millis(10);
+const APART: TimeDelta = TimeDelta::millis(10);
 
 /// Tells the earliest that what is in a pipe or socket can have been put there.
 pub struct Arrivals {
@@ -33,21 +33,21 @@ pub struct Arrivals {
     /// Since when every look has found it empty, with no stall.
     dry_since: Option<Instant>,
     /// The sum of all pauses between deliveries.
-    pauses: Span,
+    pauses: TimeDelta,
     /// For each stall that is not over, oldest first: `seen_empty` and `pauses` as it began.
-    stalls: VecDeque<(Instant, Span)>,
+    stalls: VecDeque<(Instant, TimeDelta)>,
 }
 
 impl Arrivals {
     /// For an input that was empty, or did not exist, at `moment`.
     pub fn since(moment: Instant) -> Self {
-        let (pauses, stalls) = (Span::ZERO, VecDeque::new());
+        let (pauses, stalls) = (TimeDelta::ZERO, VecDeque::new());
         Self { looked: moment, seen_empty: moment, dry_since: None, pauses, stalls }
     }
 
     /// For an input that is older than we are. What it holds already may have lain there since
     /// another origin died, so it is taken to be `too_old`: recorded, but never played.
-    pub fn inherited(input: impl AsFd, too_old: Span) -> Self {
+    pub fn inherited(input: impl AsFd, too_old: TimeDelta) -> Self {
         let now = clock::now();
         let is_empty = is_readable(input, Duration::ZERO).is_ok_and(|readable| !readable);
         Self::since(if is_empty { now } else { now - too_old })
@@ -111,7 +111,7 @@ mod tests {
 
         fn look_after(&mut self, ms: i64, found: bool) -> i64 {
             self.1 += ms;
-            let now = Instant::ZERO + Span::millis(self.1);
+            let now = Instant::ZERO + TimeDelta::millis(self.1);
             self.0.note(now, now, found);
             (self.0.earliest() - Instant::ZERO).as_millis()
         }
@@ -168,7 +168,7 @@ mod tests {
     #[test]
     fn only_what_was_in_a_pipe_before_we_first_looked_is_too_old() {
         let ((reader, mut writer), before) = (io::pipe().unwrap(), clock::now());
-        let too_old = Span::secs(3_600);
+        let too_old = TimeDelta::secs(3_600);
         assert!(Arrivals::inherited(&reader, too_old).earliest() >= before);
         writer.write_all(b"old").unwrap();
         assert!(Arrivals::inherited(&reader, too_old).earliest() <= clock::now() - too_old);

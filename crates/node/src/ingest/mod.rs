@@ -18,7 +18,7 @@ use std::task::Waker;
 use std::thread;
 use std::time::Duration;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 pub use self::arrival::Arrivals;
 use self::pieces::{DatedReader, Pieces, Tap};
@@ -226,7 +226,8 @@ impl Inlet {
             self.damage = Damage { places: earlier.places + places, bytes: earlier.bytes + bytes };
             for (mut came, chunk) in chunks {
                 if let Some(schedule) = &mut schedule {
-                    came = began + Span::micros(schedule.due(&chunk.packets).as_micros() as i64);
+                    came =
+                        began + TimeDelta::micros(schedule.due(&chunk.packets).as_micros() as i64);
                     thread::sleep(clock::until(came));
                 }
                 started |= chunk.keyframe;

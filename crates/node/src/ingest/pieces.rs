@@ -101,14 +101,15 @@ impl DatedReader {
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::Span;
+    use swarmcast_proto::TimeDelta;
 
     use super::*;
     use crate::ts::PACKET_BYTES;
     use crate::ts::samples::clock_reading;
 
     fn dates_s(reader: &mut DatedReader, came_s: i64, bytes: &[u8]) -> Vec<i64> {
-        let chunks = reader.push((Instant::ZERO + Span::secs(came_s), bytes.to_vec())).unwrap();
+        let chunks =
+            reader.push((Instant::ZERO + TimeDelta::secs(came_s), bytes.to_vec())).unwrap();
         chunks.iter().map(|(came, _)| (*came - Instant::ZERO).as_millis() / 1_000).collect()
     }
 

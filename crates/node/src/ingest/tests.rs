@@ -65,5 +65,5 @@ fn a_file_is_dated_by_its_schedule_however_late_it_is_read() {
     let mut ingest = Ingest::start(file.reopen().unwrap(), Arrivals::since(clock::now()), waker);
     let first = next_date(&mut ingest);
     release(hold, &mut ingest);
-    assert_eq!(next_date(&mut ingest) - first, Span::millis(20));
+    assert_eq!(next_date(&mut ingest) - first, TimeDelta::millis(20));
 }

@@ -13,14 +13,14 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::exposition;
 use super::history::{Entry, History};
 use crate::clock;
 
 /// With no reading for this long, the server's loop has stopped turning.
-const STUCK: Span = Span::secs(10);
+const STUCK: TimeDelta = TimeDelta::secs(10);
 
 /// The page holds no figures, so anyone may have it.
 const PAGE: [(&str, &str, &str); 5] = [

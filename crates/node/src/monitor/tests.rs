@@ -1,7 +1,7 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 
-use swarmcast_proto::Span;
+use swarmcast_proto::TimeDelta;
 
 use super::*;
 
@@ -82,7 +82,7 @@ fn a_server_whose_readings_stop_is_unhealthy() {
     let history = History::new(false);
     history.add(reading(1.0));
     let taken = history.latest().unwrap().taken;
-    let is_healthy = |secs| routes::current(&history, taken + Span::secs(secs)).is_ok();
+    let is_healthy = |secs| routes::current(&history, taken + TimeDelta::secs(secs)).is_ok();
     assert_eq!([9, 11].map(is_healthy), [true, false]);
 }
 

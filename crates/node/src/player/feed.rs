@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use swarmcast_proto::{GenerationId, Instant, Span};
+use swarmcast_proto::{GenerationId, Instant, TimeDelta};
 
 use super::{Cause, Cue, Outcome, Sink};
 use crate::clock;
@@ -14,7 +14,7 @@ use crate::clock;
 const BACKLOG: usize = 256;
 /// A player that has missed something rejoins at a keyframe no older than this, and so at the live
 /// edge. From the head of its queue it would run along the deadline, and soon miss again.
-const REJOIN_WITHIN: Span = Span::millis(1_000);
+const REJOIN_WITHIN: TimeDelta = TimeDelta::millis(1_000);
 
 /// A new player's two ends.
 pub fn queue() -> (Queue, Feed) {

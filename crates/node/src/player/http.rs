@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::hls::Segmenter;
 use super::request::{self, Request, Resource, refuse};
@@ -25,9 +25,9 @@ const SEND_BUFFER_BYTES: usize = 128 << 10;
 /// The longest run since a keyframe that is kept for newcomers. It must fit in their queues.
 const MOST_RECENT: usize = 128;
 /// A player that asks for the playlist before there is one is kept waiting this long.
-const PLAYLIST_PATIENCE: Span = Span::secs(30);
+const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
 /// An HLS player that has asked for nothing for this long has gone.
-const HLS_ABSENCE: Span = Span::secs(8);
+const HLS_ABSENCE: TimeDelta = TimeDelta::secs(8);
 const MPEG_TS: &str = "video/mp2t";
 
 /// A running server.

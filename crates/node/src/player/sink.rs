@@ -79,13 +79,13 @@ mod tests {
     use std::os::fd::OwnedFd;
     use std::os::unix::net::UnixStream;
 
-    use swarmcast_proto::Span;
+    use swarmcast_proto::TimeDelta;
 
     use super::*;
 
     /// Offers until one is refused, which never happens if a write blocks. Returns the bytes taken.
     fn fill(sink: &mut File, len: usize) -> usize {
-        let soon = || clock::now() + Span::millis(30);
+        let soon = || clock::now() + TimeDelta::millis(30);
         assert!(sink.offer(&vec![1; len], Instant::NEVER).unwrap());
         len * (1..).find(|_| !sink.offer(&vec![1; len], soon()).unwrap()).unwrap()
     }
@@ -118,7 +118,7 @@ mod tests {
     #[test]
     fn nothing_is_written_after_its_deadline_even_if_there_is_room() {
         let mut file = tempfile::tempfile().unwrap();
-        assert!(!file.offer(b"old", clock::now() - Span::micros(1)).unwrap());
+        assert!(!file.offer(b"old", clock::now() - TimeDelta::micros(1)).unwrap());
         assert_eq!(file.metadata().unwrap().len(), 0);
     }
 
@@ -128,7 +128,7 @@ mod tests {
         let mut sink = File::from(OwnedFd::from(writer));
         fill(&mut sink, 37_600);
         drop(reader);
-        let error = sink.offer(&[1; 37_600], clock::now() + Span::secs(60)).unwrap_err();
+        let error = sink.offer(&[1; 37_600], clock::now() + TimeDelta::secs(60)).unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::BrokenPipe);
     }
 }

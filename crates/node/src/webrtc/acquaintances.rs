@@ -4,10 +4,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashSet;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 /// An address is remembered for one to two of these. Adverts are at most this far apart.
-const PERIOD: Span = Span::secs(60);
+const PERIOD: TimeDelta = TimeDelta::secs(60);
 /// A flood shortens the period rather than fill the memory.
 const MOST: usize = 1 << 20;
 /// A large set misses the cache for every address. Put in this many at once, the waits overlap.

@@ -97,7 +97,7 @@ impl Channel {
         }
     }
 
-    pub fn upkeep(&mut self, now: Instant, wire: &mut Wire) {
+    pub fn tick(&mut self, now: Instant, wire: &mut Wire) {
         if let Some(dtls) = self.dtls.as_mut().filter(|_| self.sctp.phase == Phase::Listening) {
             let outcome = dtls.handle_timeout(std::time::Instant::now());
             self.drain(now, outcome.is_ok(), wire, &mut |_| {});

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use swarmcast_proto::webrtc::{Description, Switchboard};
-use swarmcast_proto::{Instant, Range};
+use swarmcast_proto::webrtc::{Description, Signalling};
+use swarmcast_proto::{Instant, IpPrefix};
 
 use super::channel::{Channel, Identity};
 use super::sctp::Phase;
@@ -24,7 +24,7 @@ pub(super) struct Channels {
 }
 
 /// Tells the switchboard if a channel has opened or closed since it was `before`.
-fn report(now: Instant, tab: SocketAddr, before: Phase, after: Phase, board: &mut Switchboard) {
+fn report(now: Instant, tab: SocketAddr, before: Phase, after: Phase, board: &mut Signalling) {
     match after {
         Phase::Open if before != after => board.on_open(now, tab),
         Phase::Closed => board.hang_up(tab),
@@ -66,7 +66,7 @@ impl Channels {
         for candidate in &theirs.candidates {
             // Anyone may send an offer, and no NAT stands between us and a private address.
             if let Ok(ip) = candidate.host.parse::<IpAddr>()
-                && Range::of((ip, candidate.port).into()).is_some()
+                && IpPrefix::of((ip, candidate.port).into()).is_some()
             {
                 (0..2).for_each(|_| wire.send(now, (ip, candidate.port).into(), &[0]));
             }
@@ -93,7 +93,7 @@ impl Channels {
         now: Instant,
         from: SocketAddr,
         record: &[u8],
-        (board, wire): (&mut Switchboard, &mut Wire),
+        (board, wire): (&mut Signalling, &mut Wire),
         arrivals: &mut Vec<(SocketAddr, Vec<u8>)>,
     ) {
         let Some(&tab) = self.by_path.get(&from) else { return };
@@ -106,10 +106,10 @@ impl Channels {
         report(now, tab, before, channel.phase(), board);
     }
 
-    pub fn upkeep(&mut self, now: Instant, board: &mut Switchboard, wire: &mut Wire) {
+    pub fn tick(&mut self, now: Instant, board: &mut Signalling, wire: &mut Wire) {
         for (&tab, channel) in &mut self.all {
             let before = channel.phase();
-            channel.upkeep(now, wire);
+            channel.tick(now, wire);
             report(now, tab, before, channel.phase(), board);
         }
     }

@@ -8,15 +8,15 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
-use swarmcast_proto::webrtc::{REMINDER_SHARE, STUN_SHARE};
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::webrtc::{STUN_KEEPALIVE_SHARE, STUN_SHARE};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::Egress;
 
 /// Asking again this soon means that our answer was lost.
-const GATHERING: Span = Span::secs(5);
+const GATHERING: TimeDelta = TimeDelta::secs(5);
 /// A port is remembered for one to two of these after it last asked. Retries are at most 8 s apart.
-const PERIOD: Span = Span::secs(12);
+const PERIOD: TimeDelta = TimeDelta::secs(12);
 /// A flood shortens the period rather than fill the memory.
 const MOST: usize = 1 << 21;
 
@@ -36,7 +36,7 @@ impl Mirror {
         let share = |share| Egress::new(cap.map(|cap| cap.scaled(share)));
         Self {
             questions: share(STUN_SHARE),
-            reminders: share(REMINDER_SHARE),
+            reminders: share(STUN_KEEPALIVE_SHARE),
             hasher: RandomState::new(),
             recent: FxHashMap::default(),
             older: FxHashMap::default(),
@@ -66,9 +66,9 @@ mod tests {
     fn new_connections_are_answered_however_many_old_ones_keep_asking() {
         const NEW_EACH_MS: u32 = 5;
         let mut mirror = Mirror::new(Some(Rate::kbps(25_000)));
-        let (began, mut answered) = (clock::now() + Span::secs(1), [0; 2]);
+        let (began, mut answered) = (clock::now() + TimeDelta::secs(1), [0; 2]);
         for number in 0..60_000 * NEW_EACH_MS {
-            let now = began + Span::millis((number / NEW_EACH_MS).into());
+            let now = began + TimeDelta::millis((number / NEW_EACH_MS).into());
             for asker in (0..=number).rev().step_by(10_000 * NEW_EACH_MS as usize) {
                 let from = (asker.to_be_bytes(), 1).into();
                 answered[usize::from(asker != number)] += u32::from(mirror.answers(now, from, 60));

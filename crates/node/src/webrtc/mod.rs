@@ -19,8 +19,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use swarmcast_proto::link::Transmit;
-use swarmcast_proto::webrtc::{Step, Switchboard, is_letter, is_signal, is_tab};
-use swarmcast_proto::{Instant, Rate, Span};
+use swarmcast_proto::webrtc::{Signalling, Step, is_signal, is_tab, may_go_by_http};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::acquaintances::Acquaintances;
 use self::channels::Channels;
@@ -35,7 +35,7 @@ const STUN: RangeInclusive<u8> = 0..=3;
 const OURS: RangeInclusive<u8> = 4..=14;
 const DTLS: RangeInclusive<u8> = 20..=63;
 /// How often channels' timers are looked at.
-const UPKEEP: Span = Span::millis(25);
+const UPKEEP: TimeDelta = TimeDelta::millis(25);
 
 /// A socket, with data channels on the same port and, for a tracker, a gateway beside it.
 pub struct WebRtc<S = Udp> {
@@ -43,7 +43,7 @@ pub struct WebRtc<S = Udp> {
     wire: Wire,
     cap: Option<Rate>,
     channels: Channels,
-    switchboard: Switchboard,
+    signalling: Signalling,
     /// A tracker's mailroom, and its answers to STUN.
     front: Option<(Mailroom, Mirror)>,
     acquaintances: Acquaintances,
@@ -51,7 +51,7 @@ pub struct WebRtc<S = Udp> {
     introductions: Vec<(SocketAddr, SocketAddr)>,
     /// IP bytes that the node knows of.
     counted: u64,
-    next_upkeep: Instant,
+    next_tick: Instant,
 }
 
 impl WebRtc<Udp> {
@@ -73,12 +73,12 @@ impl<S: Socket> WebRtc<S> {
             wire: Wire::new(Egress::new(cap)),
             cap,
             channels: Channels::new()?,
-            switchboard: Switchboard::new(max_channels),
+            signalling: Signalling::new(max_channels),
             front: None,
             acquaintances: Acquaintances::default(),
             introductions: Vec::new(),
             counted: 0,
-            next_upkeep: Instant::ZERO,
+            next_tick: Instant::ZERO,
         })
     }
 
@@ -104,8 +104,8 @@ impl<S: Socket> WebRtc<S> {
         if !is_tab(to) {
             return self.wire.send(now, to, datagram);
         }
-        let is_open = self.switchboard.is_open(to);
-        if let Some((mailroom, _)) = self.front.as_ref().filter(|_| is_letter(datagram))
+        let is_open = self.signalling.is_open(to);
+        if let Some((mailroom, _)) = self.front.as_ref().filter(|_| may_go_by_http(datagram))
             && (!is_open || mailroom.is_waiting(to))
         {
             mailroom.leave(to, datagram);
@@ -113,19 +113,19 @@ impl<S: Socket> WebRtc<S> {
             channel.send(now, datagram, &mut self.wire);
         } else {
             let cause = self.introductions.iter().find(|(tab, _)| *tab == to).map(|it| it.1);
-            self.switchboard.dial(now, to, datagram, cause);
+            self.signalling.connect(now, to, datagram, cause);
         }
     }
 
     fn take_steps(&mut self, now: Instant) {
-        while let Some(step) = self.switchboard.poll() {
+        while let Some(step) = self.signalling.poll() {
             match step {
                 Step::Connect(tab, offer) => match self.channels.add(tab) {
                     Ok(ours) => {
                         offer.inspect(|theirs| Channels::punch(now, theirs, &mut self.wire));
-                        self.switchboard.on_described(now, tab, ours);
+                        self.signalling.on_described(now, tab, ours);
                     }
-                    Err(_) => self.switchboard.hang_up(tab),
+                    Err(_) => self.signalling.hang_up(tab),
                 },
                 Step::Answered(_, theirs) => Channels::punch(now, &theirs, &mut self.wire),
                 Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.wire),
@@ -140,8 +140,8 @@ impl<S: Socket> WebRtc<S> {
 
 impl<S: Socket> Socket for WebRtc<S> {
     fn wait(&mut self, timeout: Duration) -> io::Result<()> {
-        let upkeep = if self.channels.is_empty() { Instant::NEVER } else { self.next_upkeep };
-        self.socket.wait(timeout.min(clock::until(upkeep)))
+        let tick = if self.channels.is_empty() { Instant::NEVER } else { self.next_tick };
+        self.socket.wait(timeout.min(clock::until(tick)))
     }
 
     fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
@@ -157,7 +157,7 @@ impl<S: Socket> Socket for WebRtc<S> {
             match datagram.first() {
                 Some(first) if STUN.contains(first) => self.on_stun(now, from, &datagram),
                 Some(first) if DTLS.contains(first) => {
-                    let parts = (&mut self.switchboard, &mut self.wire);
+                    let parts = (&mut self.signalling, &mut self.wire);
                     self.channels.on_record(now, from, &datagram, parts, &mut arrivals);
                 }
                 _ if self.acquaintances.contains(from) => arrivals.push((from, datagram)),
@@ -169,7 +169,7 @@ impl<S: Socket> Socket for WebRtc<S> {
                 // The origin is called directly, so nobody can take a tab's place there.
                 let direct_only = self.front.is_some();
                 let welcome = |peer| is_tab(peer) && (peer == from || !direct_only);
-                self.switchboard.on_signal(now, from, &datagram, welcome);
+                self.signalling.on_signal(now, from, &datagram, welcome);
             } else {
                 deliver(from, &mut datagram);
             }
@@ -188,10 +188,10 @@ impl<S: Socket> Socket for WebRtc<S> {
             self.route(now, transmit.to, transmit.datagram);
         }
         self.introductions.clear();
-        if now >= self.next_upkeep {
-            self.next_upkeep = now + UPKEEP;
-            self.channels.upkeep(now, &mut self.switchboard, &mut self.wire);
-            self.switchboard.upkeep(now);
+        if now >= self.next_tick {
+            self.next_tick = now + UPKEEP;
+            self.channels.tick(now, &mut self.signalling, &mut self.wire);
+            self.signalling.tick(now);
         }
         self.take_steps(now);
         self.wire.flush(&mut self.socket);

@@ -5,7 +5,7 @@
 //! So this one sends at once and never again, and acknowledges everything up to the newest that it
 //! has seen, which keeps the browser's window open too.
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 const PORT: u16 = 5000;
 const DATA: u8 = 0;
@@ -32,10 +32,10 @@ const EXTENSIONS: [u8; 9] = [192, 0, 0, 4, 128, 8, 0, 5, FORWARD_TSN];
 const WINDOW_BYTES: u32 = 1 << 20;
 const LONGEST_MESSAGE: usize = 1_500;
 /// An acknowledgement waits this long to ride with data, unless this much is unacknowledged.
-const ACK_DELAY: Span = Span::millis(150);
+const ACK_DELAY: TimeDelta = TimeDelta::millis(150);
 const ACK_AFTER_BYTES: usize = 1_000;
 /// A browser repeats its half of the handshake only after a second, so we repeat ours sooner.
-const HANDSHAKE_REPEAT: Span = Span::millis(150);
+const HANDSHAKE_REPEAT: TimeDelta = TimeDelta::millis(150);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
@@ -149,7 +149,7 @@ impl Association {
             self.newest_seen = tsn;
         }
         self.unacked_bytes += len.max(1);
-        let wait = if self.unacked_bytes > ACK_AFTER_BYTES { Span::ZERO } else { ACK_DELAY };
+        let wait = if self.unacked_bytes > ACK_AFTER_BYTES { TimeDelta::ZERO } else { ACK_DELAY };
         self.due = self.due.min(now + wait);
     }
 

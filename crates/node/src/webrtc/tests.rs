@@ -63,9 +63,9 @@ fn provoke(node: &mut WebRtc<Paper>, from: u8, datagram: &[u8]) -> Datagrams {
 }
 
 /// A switchboard that has called `peer` through `via`, and its offer.
-fn call(peer: SocketAddr, via: u8, candidates: &[SocketAddr]) -> (Switchboard, Vec<u8>) {
-    let mut board = Switchboard::new(1);
-    board.dial(Instant::ZERO, peer, &[6], Some(host(via)));
+fn call(peer: SocketAddr, via: u8, candidates: &[SocketAddr]) -> (Signalling, Vec<u8>) {
+    let mut board = Signalling::new(1);
+    board.connect(Instant::ZERO, peer, &[6], Some(host(via)));
     board.poll();
     let (ufrag, password) = ("tab".into(), "secret".into());
     let candidates = candidates.iter().map(|&address| address.into()).collect();
@@ -76,7 +76,7 @@ fn call(peer: SocketAddr, via: u8, candidates: &[SocketAddr]) -> (Switchboard, V
 }
 
 fn passed_on(from: SocketAddr, signal: &[u8]) -> Vec<u8> {
-    let mut tracker = Switchboard::new(0);
+    let mut tracker = Signalling::new(0);
     tracker.on_signal(Instant::ZERO, from, signal, |_| false);
     let Some(Step::Relay(_, signal)) = tracker.poll() else { panic!("not passed on") };
     signal
@@ -150,7 +150,7 @@ fn a_tabs_signal_is_passed_on_only_to_someone_that_the_node_is_in_touch_with() {
     for (to, is_passed_on) in [(TRACKER, true), (VICTIM, false)] {
         let mut node = node_that_has_written_to(&[TRACKER]);
         let (_, offer) = call(host(to), NODE, &[]);
-        node.switchboard.on_signal(Instant::ZERO, tab(), &offer, |_| false);
+        node.signalling.on_signal(Instant::ZERO, tab(), &offer, |_| false);
         assert_eq!(reaches(&provoke(&mut node, HOME, &[]), to), is_passed_on);
     }
 }

@@ -19,7 +19,7 @@ mod assembly {
 
     use super::{Key, Nonce, SHORT, Tag};
 
-    /// Making one is a copy, and keeping one would cost a link a kilobyte of room meant for AES.
+    /// Making one is a copy, and keeping one would cost a connection a kilobyte of room meant for AES.
     fn cipher(key: &Key) -> LessSafeKey {
         LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key).expect("the key has 32 bytes"))
     }

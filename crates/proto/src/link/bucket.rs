@@ -1,18 +1,18 @@
 //! A token bucket in exact integer arithmetic, since a cap may never be exceeded by rounding.
 
-use crate::{Instant, Span};
+use crate::{Instant, TimeDelta};
 
 /// Levels are kept in millionths, so that a microsecond's refill is never rounded away.
-const SCALE: u64 = Span::secs(1).as_micros() as u64;
+const SCALE: u64 = TimeDelta::secs(1).as_micros() as u64;
 
-pub(super) struct Bucket {
+pub(super) struct ExactTokenBucket {
     per_sec: u64,
     size: u64,
     level: u64,
     filled_at: Instant,
 }
 
-impl Bucket {
+impl ExactTokenBucket {
     pub fn empty(per_sec: u64, size: u64, now: Instant) -> Self {
         Self { per_sec, size: size.saturating_mul(SCALE), level: 0, filled_at: now }
     }

@@ -1,29 +1,29 @@
-//! The cryptography that links need, as a trait so that a simulator can stand in for it.
+//! The cryptography that connections need, as a trait so that a simulator can stand in for it.
 
-use crate::{LINK_OVERHEAD, LinkKey, StreamKey};
+use crate::{CONNECTION_OVERHEAD, PeerKey, StreamKey};
 
 /// The bytes in the clear at the front of a sealed packet.
 pub const HEADER_LEN: usize = 6;
 /// The bytes that an authentication tag costs.
-pub const TAG_LEN: usize = LINK_OVERHEAD - HEADER_LEN;
+pub const TAG_LEN: usize = CONNECTION_OVERHEAD - HEADER_LEN;
 const EPHEMERAL_LEN: usize = 32;
 
-/// What a dialler tells a supplier in the handshake.
-pub type HelloText = [u8; 2];
-/// What a supplier tells a dialler in the handshake.
-pub type AnswerText = [u8; 20];
-/// A [`HelloText`] that only the supplier can read.
-pub type HelloBox = [u8; EPHEMERAL_LEN + size_of::<HelloText>() + TAG_LEN];
-/// An [`AnswerText`] that only the supplier can have written.
-pub type AnswerBox = [u8; EPHEMERAL_LEN + size_of::<AnswerText>() + TAG_LEN];
+/// What an initiator tells a parent in the handshake.
+pub type InitPayload = [u8; 2];
+/// What a parent tells an initiator in the handshake.
+pub type ResponsePayload = [u8; 20];
+/// A [`InitPayload`] that only the parent can read.
+pub type SealedInit = [u8; EPHEMERAL_LEN + size_of::<InitPayload>() + TAG_LEN];
+/// An [`ResponsePayload`] that only the parent can have written.
+pub type SealedResponse = [u8; EPHEMERAL_LEN + size_of::<ResponsePayload>() + TAG_LEN];
 
 /// One node's identity, with a one-round-trip handshake and a packet cipher.
 ///
 /// Each `entropy` is secret and fresh, and is all the randomness an implementation may use.
 pub trait Cipher: Send + Sized {
-    /// A dialler's state while it waits for the answer.
-    type Dial: Send;
-    /// One end's keys for a link.
+    /// An initiator's state while it waits for the answer.
+    type Attempt: Send;
+    /// One end's keys for a connection.
     type Session: Send;
 
     /// How many of the [`TAG_LEN`] bytes travel. The rest are charged as omitted.
@@ -33,26 +33,29 @@ pub trait Cipher: Send + Sized {
     fn new(entropy: [u8; 32], stream: StreamKey) -> Self;
 
     /// The public half of the identity.
-    fn key(&self) -> LinkKey;
+    fn key(&self) -> PeerKey;
 
     /// Starts a handshake that only the owner of `to` can answer.
-    fn dial(
+    fn connect(
         &self,
         entropy: [u8; 32],
-        to: LinkKey,
-        text: HelloText,
-    ) -> Option<(Self::Dial, HelloBox)>;
+        to: PeerKey,
+        text: InitPayload,
+    ) -> Option<(Self::Attempt, SealedInit)>;
 
     /// Answers a handshake, unless it was meant for another key or stream.
     fn answer(
         &self,
         entropy: [u8; 32],
-        hello: &HelloBox,
-        text: AnswerText,
-    ) -> Option<(Self::Session, HelloText, AnswerBox)>;
+        init: &SealedInit,
+        text: ResponsePayload,
+    ) -> Option<(Self::Session, InitPayload, SealedResponse)>;
 
-    /// Ends a handshake. After a false answer, `dial` can still take the true one.
-    fn finish(dial: &mut Self::Dial, answer: &AnswerBox) -> Option<(Self::Session, AnswerText)>;
+    /// Ends a handshake. After a false answer, `connect` can still take the true one.
+    fn finish(
+        connect: &mut Self::Attempt,
+        answer: &SealedResponse,
+    ) -> Option<(Self::Session, ResponsePayload)>;
 
     /// Encrypts `body` in place and writes the carried part of its `tag`.
     fn seal(session: &Self::Session, counter: u64, header: &[u8], body: &mut [u8], tag: &mut [u8]);

@@ -1,65 +1,69 @@
-//! The dialler's side of the handshake: retries, cookies and hole punching.
+//! The initiator's side of the handshake: retries, cookies and hole punching.
 
 use std::net::SocketAddr;
 
-use super::cipher::{AnswerBox, Cipher, HelloBox};
+use super::cipher::{Cipher, SealedInit, SealedResponse};
 use super::egress::Egress;
-use super::packet::{self, Cookie, HELLOS_PER_PUNCH, Handshake, Hello, Token};
+use super::packet::{self, Cookie, Handshake, INITS_PER_PUNCH, Init, Token};
 use super::secrets::Secrets;
-use super::table::Link;
+use super::table::Connection;
 use crate::webrtc::is_tab;
-use crate::{Contact, Instant, LinkId, LinkKey, Span};
+use crate::{ConnectionId, Instant, PeerAddress, PeerKey, TimeDelta};
 
 /// When a dial repeats its hello. See `journal/02-links.md`.
-const REPEATS: [Span; 4] =
-    [Span::millis(250), Span::millis(500), Span::millis(900), Span::millis(1_400)];
-const GIVE_UP: Span = Span::secs(2);
+const REPEATS: [TimeDelta; 4] = [
+    TimeDelta::millis(250),
+    TimeDelta::millis(500),
+    TimeDelta::millis(900),
+    TimeDelta::millis(1_400),
+];
+const GIVE_UP: TimeDelta = TimeDelta::secs(2);
 /// A dial through a data channel waits for that to open, so it goes on for longer, at a steady pace.
-const CHANNEL_GIVE_UP: Span = Span::secs(4);
-const CHANNEL_REPEAT: Span = Span::millis(250);
+const CHANNEL_GIVE_UP: TimeDelta = TimeDelta::secs(4);
+const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(250);
 /// The contact's address, and those of the latest punches.
 const MAX_ROUTES: usize = 4;
 /// A punch can overtake the introduction that makes us dial, but not by long.
-const EARLY_PUNCH_LIFE: Span = Span::secs(1);
+const EARLY_PUNCH_LIFE: TimeDelta = TimeDelta::secs(1);
 const MAX_EARLY_PUNCHES: usize = 16;
 
-/// One address at which a dial looks for the supplier.
+/// One address at which a dial looks for the parent.
 struct Route {
     address: SocketAddr,
     token: Token,
     cookie: Option<Cookie>,
     /// A punch's source may be forged, so it gets only the hellos that it has paid for.
-    hellos_left: u8,
+    inits_left: u8,
 }
 
 impl Route {
-    fn new(address: SocketAddr, hellos_left: u8, secrets: &mut Secrets) -> Self {
-        Self { address, token: secrets.draw(), cookie: None, hellos_left }
+    fn new(address: SocketAddr, inits_left: u8, secrets: &mut Secrets) -> Self {
+        Self { address, token: secrets.draw(), cookie: None, inits_left }
     }
 
-    fn greet(&mut self, boxed: &HelloBox, egress: &mut Egress) {
-        if self.hellos_left > 0 {
-            self.hellos_left -= 1;
-            let hello = Hello { token: self.token, cookie: self.cookie.unwrap_or_default(), boxed };
-            Handshake::Hello(hello).send(self.address, egress);
+    fn send_init(&mut self, boxed: &SealedInit, egress: &mut Egress) {
+        if self.inits_left > 0 {
+            self.inits_left -= 1;
+            let init = Init { token: self.token, cookie: self.cookie.unwrap_or_default(), boxed };
+            Handshake::Init(init).send(self.address, egress);
         }
     }
 }
 
-struct Dial<C: Cipher> {
-    link: LinkId,
-    key: LinkKey,
-    state: C::Dial,
-    hello: HelloBox,
+struct Attempt<C: Cipher> {
+    conn: ConnectionId,
+    key: PeerKey,
+    state: C::Attempt,
+    init: SealedInit,
     started: Instant,
     due: Instant,
     by_channel: bool,
     routes: Vec<Route>,
 }
 
-impl<C: Cipher> Dial<C> {
-    fn greet_all(&mut self, egress: &mut Egress) {
-        self.routes.iter_mut().for_each(|route| route.greet(&self.hello, egress));
+impl<C: Cipher> Attempt<C> {
+    fn send_inits(&mut self, egress: &mut Egress) {
+        self.routes.iter_mut().for_each(|route| route.send_init(&self.init, egress));
         let next = match self.by_channel {
             true => Some(egress.now + CHANNEL_REPEAT),
             false => {
@@ -75,7 +79,7 @@ impl<C: Cipher> Dial<C> {
 
     /// Credits a punch to the route it came by, and returns that route's place.
     fn credit(&mut self, from: SocketAddr, secrets: &mut Secrets) -> usize {
-        let place =
+        let index =
             self.routes.iter().position(|route| route.address == from).unwrap_or_else(|| {
                 if self.routes.len() == MAX_ROUTES {
                     self.routes.remove(1);
@@ -83,55 +87,56 @@ impl<C: Cipher> Dial<C> {
                 self.routes.push(Route::new(from, 0, secrets));
                 self.routes.len() - 1
             });
-        let left = &mut self.routes[place].hellos_left;
-        *left = left.saturating_add(HELLOS_PER_PUNCH);
-        place
+        let left = &mut self.routes[index].inits_left;
+        *left = left.saturating_add(INITS_PER_PUNCH);
+        index
     }
 }
 
-pub(super) struct Dials<C: Cipher> {
+pub(super) struct Initiator<C: Cipher> {
     pub in_tab: bool,
-    pending: Vec<Dial<C>>,
+    pending: Vec<Attempt<C>>,
     /// Punches that matched no dial, oldest first, with when they lapse.
-    early_punches: Vec<(Instant, Contact)>,
+    early_punches: Vec<(Instant, PeerAddress)>,
 }
 
-impl<C: Cipher> Dials<C> {
+impl<C: Cipher> Initiator<C> {
     pub fn new() -> Self {
         Self { in_tab: false, pending: Vec::new(), early_punches: Vec::new() }
     }
 
     pub fn start(
         &mut self,
-        link: LinkId,
-        Contact { address, key }: Contact,
-        (state, hello): (C::Dial, HelloBox),
+        conn: ConnectionId,
+        PeerAddress { address, key }: PeerAddress,
+        (state, init): (C::Attempt, SealedInit),
         secrets: &mut Secrets,
         egress: &mut Egress,
     ) {
         let now = egress.now;
         let routes = vec![Route::new(address, u8::MAX, secrets)];
         let by_channel = self.in_tab || is_tab(address);
-        let mut dial = Dial { link, key, state, hello, started: now, due: now, by_channel, routes };
+        let mut attempt =
+            Attempt { conn, key, state, init, started: now, due: now, by_channel, routes };
         for (lapses, punch) in self.early_punches.extract_if(.., |(_, punch)| punch.key == key) {
             if now < lapses {
-                dial.credit(punch.address, secrets);
+                attempt.credit(punch.address, secrets);
             }
         }
-        dial.greet_all(egress);
-        self.pending.push(dial);
+        attempt.send_inits(egress);
+        self.pending.push(attempt);
     }
 
-    /// Says whether `link` was being dialled.
-    pub fn cancel(&mut self, link: LinkId) -> bool {
-        let place = self.pending.iter().position(|dial| dial.link == link);
-        place.map(|place| self.remove(place)).is_some()
+    /// Says whether `conn` was being dialled.
+    pub fn cancel(&mut self, conn: ConnectionId) -> bool {
+        let index = self.pending.iter().position(|attempt| attempt.conn == conn);
+        index.map(|index| self.remove(index)).is_some()
     }
 
-    pub fn on_punch(&mut self, punch: Contact, secrets: &mut Secrets, egress: &mut Egress) {
-        if let Some(dial) = self.pending.iter_mut().find(|dial| dial.key == punch.key) {
-            let place = dial.credit(punch.address, secrets);
-            dial.routes[place].greet(&dial.hello, egress);
+    pub fn on_punch(&mut self, punch: PeerAddress, secrets: &mut Secrets, egress: &mut Egress) {
+        if let Some(attempt) = self.pending.iter_mut().find(|attempt| attempt.key == punch.key) {
+            let index = attempt.credit(punch.address, secrets);
+            attempt.routes[index].send_init(&attempt.init, egress);
             return;
         }
         self.early_punches.retain(|&(lapses, other)| egress.now < lapses && other != punch);
@@ -142,59 +147,63 @@ impl<C: Cipher> Dials<C> {
     }
 
     pub fn on_retry(&mut self, token: Token, cookie: Cookie, egress: &mut Egress) {
-        let Some((place, route)) = self.find(token) else { return };
-        let dial = &mut self.pending[place];
-        let route = &mut dial.routes[route];
+        let Some((index, route)) = self.find(token) else { return };
+        let attempt = &mut self.pending[index];
+        let route = &mut attempt.routes[route];
         // Only the first is answered at once, or the two ends could chase each other.
         if route.cookie.replace(cookie).is_none() {
-            route.hellos_left = u8::MAX;
-            route.greet(&dial.hello, egress);
+            route.inits_left = u8::MAX;
+            route.send_init(&attempt.init, egress);
         }
     }
 
-    /// The finished link and how the supplier saw us. The link's address is the one that the token
+    /// The finished connection and how the parent saw us. The connection's address is the one that the token
     /// was sent to, because the answer's own source could be forged.
-    pub fn on_answer(
+    pub fn on_response(
         &mut self,
         token: Token,
-        answer: &AnswerBox,
-    ) -> Option<(LinkId, Link<C>, SocketAddr)> {
-        let (place, route) = self.find(token)?;
-        let (session, text) = C::finish(&mut self.pending[place].state, answer)?;
-        let (remote, seen_as) = packet::read_answer_text(text);
-        let dial = self.remove(place);
-        Some((dial.link, Link::new(session, dial.routes[route].address, remote, true), seen_as))
+        answer: &SealedResponse,
+    ) -> Option<(ConnectionId, Connection<C>, SocketAddr)> {
+        let (index, route) = self.find(token)?;
+        let (session, text) = C::finish(&mut self.pending[index].state, answer)?;
+        let (remote, reflexive_address) = packet::read_response_payload(text);
+        let attempt = self.remove(index);
+        Some((
+            attempt.conn,
+            Connection::new(session, attempt.routes[route].address, remote, true),
+            reflexive_address,
+        ))
     }
 
     /// Forgets one dial that has run out of time.
-    pub fn pop_failed(&mut self, now: Instant) -> Option<LinkId> {
-        let place = self.pending.iter().position(|dial| now >= dial.deadline())?;
-        Some(self.remove(place).link)
+    pub fn pop_failed(&mut self, now: Instant) -> Option<ConnectionId> {
+        let index = self.pending.iter().position(|attempt| now >= attempt.deadline())?;
+        Some(self.remove(index).conn)
     }
 
-    pub fn repeat_hellos(&mut self, egress: &mut Egress) {
+    pub fn repeat_inits(&mut self, egress: &mut Egress) {
         let now = egress.now;
-        for dial in self.pending.iter_mut().filter(|dial| dial.due <= now) {
-            dial.greet_all(egress);
+        for attempt in self.pending.iter_mut().filter(|attempt| attempt.due <= now) {
+            attempt.send_inits(egress);
         }
     }
 
     pub fn next_timer(&self) -> Instant {
-        self.pending.iter().map(|dial| dial.due).min().unwrap_or(Instant::NEVER)
+        self.pending.iter().map(|attempt| attempt.due).min().unwrap_or(Instant::NEVER)
     }
 
     fn find(&self, token: Token) -> Option<(usize, usize)> {
-        self.pending.iter().enumerate().find_map(|(place, dial)| {
-            Some((place, dial.routes.iter().position(|route| route.token == token)?))
+        self.pending.iter().enumerate().find_map(|(index, attempt)| {
+            Some((index, attempt.routes.iter().position(|route| route.token == token)?))
         })
     }
 
-    fn remove(&mut self, place: usize) -> Dial<C> {
-        let dial = self.pending.remove(place);
+    fn remove(&mut self, index: usize) -> Attempt<C> {
+        let attempt = self.pending.remove(index);
         if self.pending.is_empty() {
             // A viewer dials in one burst as it joins, and seldom after.
             self.pending.shrink_to_fit();
         }
-        dial
+        attempt
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::bucket::Bucket;
+use super::bucket::ExactTokenBucket;
 use super::outbox::{Outbox, ip_len};
 use crate::{Instant, Rate};
 
@@ -14,15 +14,15 @@ const BURST_PERCENT: u64 = 2;
 const LEAST_BURST_BYTES: u64 = 2_600;
 
 /// Lets no sliding second hold more bytes than a cap allows.
-pub struct Gate(Bucket);
+pub struct EgressLimiter(ExactTokenBucket);
 
-impl Gate {
+impl EgressLimiter {
     /// It starts empty, because a run that has just died may have spent its burst.
     pub fn new(cap: Rate, now: Instant) -> Self {
         let share = |percent| cap.as_bytes_per_sec().saturating_mul(percent) / 100;
         let peak = share(PEAK_PERCENT);
         let burst = share(BURST_PERCENT).max(LEAST_BURST_BYTES).min(peak / 2);
-        Self(Bucket::empty(peak - burst, burst, now))
+        Self(ExactTokenBucket::empty(peak - burst, burst, now))
     }
 
     /// Whether `bytes` may be sent now. If so, they are counted.
@@ -32,14 +32,14 @@ impl Gate {
     }
 }
 
-pub(super) struct Meter {
+pub(super) struct EgressCounter {
     sent: u64,
-    gate: Option<Box<Gate>>,
+    limiter: Option<Box<EgressLimiter>>,
 }
 
-impl Meter {
+impl EgressCounter {
     pub fn new(cap: Option<Rate>, now: Instant) -> Self {
-        Self { sent: 0, gate: cap.map(|cap| Box::new(Gate::new(cap, now))) }
+        Self { sent: 0, limiter: cap.map(|cap| Box::new(EgressLimiter::new(cap, now))) }
     }
 
     /// Counts bytes that the driver has sent by itself.
@@ -56,7 +56,7 @@ impl Meter {
 /// What it takes to send, for the length of one call into the node.
 pub(super) struct Egress<'a> {
     pub now: Instant,
-    pub meter: &'a mut Meter,
+    pub counter: &'a mut EgressCounter,
     pub out: &'a mut Outbox,
 }
 
@@ -70,10 +70,10 @@ impl Egress<'_> {
         omitted: usize,
     ) -> Option<&mut [u8]> {
         let cost = ip_len(to, parts.iter().map(|part| part.len()).sum::<usize>() + omitted);
-        if self.meter.gate.as_mut().is_some_and(|gate| !gate.take(self.now, cost)) {
+        if self.counter.limiter.as_mut().is_some_and(|limiter| !limiter.take(self.now, cost)) {
             return None;
         }
-        self.meter.sent += cost as u64;
+        self.counter.sent += cost as u64;
         Some(self.out.push(to, parts, omitted))
     }
 }

@@ -1,22 +1,22 @@
-//! A node's links, and the [`Net`] through which its role works them.
+//! A node's connections, and the [`Net`] through which its role works them.
 
 use std::net::SocketAddr;
 
 use super::NodeConfig;
-use super::answers::Answers;
+use super::answers::Responder;
 use super::cipher::Cipher;
-use super::dials::Dials;
+use super::dials::Initiator;
 use super::egress::Egress;
 use super::packet::{self, Handshake, Kind, Sealed};
 use super::secrets::{Purpose, Secrets};
 use super::table::{Order, Slot, Table};
-use crate::{Contact, Instant, LinkId, LinkKey, MAX_MESSAGE, Net, Role};
+use crate::{ConnectionId, Instant, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role};
 
 /// Two, so that one loss does not leave the viewer without our address.
 const PUNCHES: usize = 2;
 
 /// All of a node but its role and its way out.
-pub(super) struct Links<C: Cipher> {
+pub(super) struct Connections<C: Cipher> {
     /// No handshake needs attention before this.
     pub due: Instant,
     table: Table<C>,
@@ -27,51 +27,51 @@ pub(super) struct Links<C: Cipher> {
 struct Setup<C: Cipher> {
     cipher: C,
     secrets: Secrets,
-    dials: Dials<C>,
-    answers: Answers,
+    initiator: Initiator<C>,
+    responder: Responder,
 }
 
-impl<C: Cipher> Links<C> {
+impl<C: Cipher> Connections<C> {
     pub fn new(config: &NodeConfig) -> Self {
         let mut secrets = Secrets::new(&config.seed);
         let cipher = C::new(secrets.draw(), config.stream);
-        let answers = Answers::new(config.max_links, config.cap);
-        let setup = Box::new(Setup { cipher, secrets, dials: Dials::new(), answers });
-        Self { due: Instant::NEVER, table: Table::new(config.max_links), setup }
+        let responder = Responder::new(config.max_connections, config.cap);
+        let setup = Box::new(Setup { cipher, secrets, initiator: Initiator::new(), responder });
+        Self { due: Instant::NEVER, table: Table::new(config.max_connections), setup }
     }
 
-    pub fn key(&self) -> LinkKey {
+    pub fn key(&self) -> PeerKey {
         self.setup.cipher.key()
     }
 
     pub fn set_in_tab(&mut self) {
-        self.setup.dials.in_tab = true;
+        self.setup.initiator.in_tab = true;
     }
 
     fn reschedule(&mut self) {
-        self.due = self.setup.dials.next_timer().min(self.setup.answers.next_timer());
+        self.due = self.setup.initiator.next_timer().min(self.setup.responder.next_timer());
     }
 }
 
-/// A node's links for the length of one call.
+/// A node's connections for the length of one call.
 pub(super) struct Endpoint<'a, C: Cipher> {
-    pub links: &'a mut Links<C>,
+    pub connections: &'a mut Connections<C>,
     pub egress: Egress<'a>,
 }
 
 impl<C: Cipher> Endpoint<'_, C> {
     #[inline]
     pub fn on_sealed(&mut self, from: SocketAddr, mut packet: Sealed, role: &mut impl Role) {
-        let (now, id) = (self.egress.now, packet.link);
-        let Some(link) = self.links.table.keyed(id) else { return };
-        let Some(order) = link.open(&mut packet) else { return };
-        let usual = packet.kind == Kind::Message && link.proven && link.is_at(from);
+        let (now, id) = (self.egress.now, packet.conn);
+        let Some(conn) = self.connections.table.keyed(id) else { return };
+        let Some(order) = conn.open(&mut packet) else { return };
+        let usual = packet.kind == Kind::Message && conn.proven && conn.is_at(from);
         if usual || self.on_unusual(from, &packet, order, role) {
             role.on_message(now, id, packet.body, self);
         }
     }
 
-    /// Handles a control packet, a link's first message or one from a new address. Says whether
+    /// Handles a control packet, a connection's first message or one from a new address. Says whether
     /// the role should have it.
     #[cold]
     fn on_unusual(
@@ -81,61 +81,61 @@ impl<C: Cipher> Endpoint<'_, C> {
         order: Order,
         role: &mut impl Role,
     ) -> bool {
-        let (now, id) = (self.egress.now, packet.link);
-        let Links { table, setup, .. } = &mut *self.links;
-        let Some(link) = table.keyed(id) else { return false };
+        let (now, id) = (self.egress.now, packet.conn);
+        let Connections { table, setup, .. } = &mut *self.connections;
+        let Some(conn) = table.keyed(id) else { return false };
         let cookie = <packet::Cookie>::try_from(&*packet.body);
-        match (packet.kind, link.proven, cookie) {
+        match (packet.kind, conn.proven, cookie) {
             (Kind::Message, proven, _) => {
-                if order == Order::Newest && !link.is_at(from) && link.take_challenge(now) {
+                if order == Order::Newest && !conn.is_at(from) && conn.take_challenge(now) {
                     let cookie = setup.secrets.cookie(now, from, Purpose::Move(id));
-                    link.send_to(from, Kind::Challenge, &cookie, 0, &mut self.egress);
+                    conn.send_to(from, Kind::PathChallenge, &cookie, 0, &mut self.egress);
                 }
                 if !proven {
-                    link.proven = true;
-                    setup.answers.settle(id);
-                    role.on_answered(now, id, self);
+                    conn.proven = true;
+                    setup.responder.settle(id);
+                    role.on_accepted(now, id, self);
                 }
-                return self.links.table.proven(id).is_some();
+                return self.connections.table.proven(id).is_some();
             }
             (Kind::Close, true, _) => self.report_closed(id, role),
             (Kind::Close, false, _) => {
-                setup.answers.settle(id);
+                setup.responder.settle(id);
                 table.release(id);
             }
-            (Kind::Challenge, true, Ok(cookie)) => {
-                link.send(Kind::Response, &cookie, 0, &mut self.egress);
+            (Kind::PathChallenge, true, Ok(cookie)) => {
+                conn.send(Kind::PathResponse, &cookie, 0, &mut self.egress);
             }
-            (Kind::Response, true, Ok(cookie)) => {
+            (Kind::PathResponse, true, Ok(cookie)) => {
                 if setup.secrets.proves(now, from, Purpose::Move(id), cookie) {
-                    link.move_to(from);
+                    conn.move_to(from);
                 }
             }
-            (Kind::Challenge | Kind::Response, ..) => {}
+            (Kind::PathChallenge | Kind::PathResponse, ..) => {}
         }
         false
     }
 
     #[cold]
     pub fn on_handshake(&mut self, from: SocketAddr, packet: Handshake, role: &mut impl Role) {
-        let Self { links: Links { table, setup, due }, egress } = self;
-        let Setup { cipher, secrets, dials, answers } = &mut **setup;
+        let Self { connections: Connections { table, setup, due }, egress } = self;
+        let Setup { cipher, secrets, initiator, responder } = &mut **setup;
         match packet {
             Handshake::Punch(key) => {
-                dials.on_punch(Contact { address: from, key }, secrets, egress)
+                initiator.on_punch(PeerAddress { address: from, key }, secrets, egress)
             }
-            Handshake::Retry(token, cookie) => dials.on_retry(token, cookie, egress),
-            Handshake::Hello(hello) => {
-                if role.would_answer(from) && answers.admit(from, hello, secrets, egress) {
-                    answers.answer(from, hello, cipher, secrets.draw(), table, egress);
-                    *due = answers.next_timer().min(*due);
+            Handshake::Retry(token, cookie) => initiator.on_retry(token, cookie, egress),
+            Handshake::Init(init) => {
+                if role.should_accept(from) && responder.admit(from, init, secrets, egress) {
+                    responder.answer(from, init, cipher, secrets.draw(), table, egress);
+                    *due = responder.next_timer().min(*due);
                 }
             }
-            Handshake::Answer(token, answer) => {
-                if let Some((id, link, seen_as)) = dials.on_answer(token, answer) {
-                    table.set(id, Slot::Keyed(link));
-                    self.links.reschedule();
-                    role.on_dialled(self.egress.now, id, seen_as, self);
+            Handshake::Response(token, answer) => {
+                if let Some((id, conn, reflexive_address)) = initiator.on_response(token, answer) {
+                    table.set(id, Slot::Keyed(conn));
+                    self.connections.reschedule();
+                    role.on_connected(self.egress.now, id, reflexive_address, self);
                 }
             }
         }
@@ -143,46 +143,47 @@ impl<C: Cipher> Endpoint<'_, C> {
 
     #[cold]
     pub fn on_timer(&mut self, role: &mut impl Role) {
-        while let Some(id) = self.links.setup.dials.pop_failed(self.egress.now) {
+        while let Some(id) = self.connections.setup.initiator.pop_failed(self.egress.now) {
             self.report_closed(id, role);
         }
-        self.links.setup.dials.repeat_hellos(&mut self.egress);
-        self.links.setup.answers.expire(self.egress.now, &mut self.links.table);
-        self.links.reschedule();
+        self.connections.setup.initiator.repeat_inits(&mut self.egress);
+        self.connections.setup.responder.expire(self.egress.now, &mut self.connections.table);
+        self.connections.reschedule();
     }
 
     pub fn close_all(&mut self) {
-        self.links.table.ids().for_each(|id| self.close(id));
+        self.connections.table.ids().for_each(|id| self.close(id));
     }
 
-    /// The id stays taken during the call, so a dial made in it cannot be mistaken for this link.
-    fn report_closed(&mut self, id: LinkId, role: &mut impl Role) {
-        self.links.table.set(id, Slot::Held(self.address(id)));
+    /// The id stays taken during the call, so a dial made in it cannot be mistaken for this connection.
+    fn report_closed(&mut self, id: ConnectionId, role: &mut impl Role) {
+        self.connections.table.set(id, Slot::Held(self.address(id)));
         role.on_closed(self.egress.now, id, self);
-        self.links.table.release(id);
+        self.connections.table.release(id);
     }
 }
 
 impl<C: Cipher> Net for Endpoint<'_, C> {
-    fn key(&self) -> LinkKey {
-        self.links.key()
+    fn key(&self) -> PeerKey {
+        self.connections.key()
     }
 
     #[inline]
     fn sent(&self) -> u64 {
-        self.egress.meter.sent()
+        self.egress.counter.sent()
     }
 
-    fn dial(&mut self, contact: Contact) -> Option<LinkId> {
-        let Links { table, setup, .. } = &mut *self.links;
+    fn connect(&mut self, contact: PeerAddress) -> Option<ConnectionId> {
+        let Connections { table, setup, .. } = &mut *self.connections;
         let id = table.hold(contact.address)?;
-        let Some(begun) = setup.cipher.dial(setup.secrets.draw(), contact.key, id.0.to_be_bytes())
+        let Some(begun) =
+            setup.cipher.connect(setup.secrets.draw(), contact.key, id.0.to_be_bytes())
         else {
             table.release(id);
             return None;
         };
-        setup.dials.start(id, contact, begun, &mut setup.secrets, &mut self.egress);
-        self.links.reschedule();
+        setup.initiator.start(id, contact, begun, &mut setup.secrets, &mut self.egress);
+        self.connections.reschedule();
         Some(id)
     }
 
@@ -192,29 +193,29 @@ impl<C: Cipher> Net for Endpoint<'_, C> {
         }
     }
 
-    fn close(&mut self, id: LinkId) {
-        if let Some(link) = self.links.table.proven(id) {
-            link.send(Kind::Close, &[], 0, &mut self.egress);
-            self.links.table.release(id);
-        } else if self.links.setup.dials.cancel(id) {
-            self.links.table.release(id);
-            self.links.reschedule();
+    fn close(&mut self, id: ConnectionId) {
+        if let Some(conn) = self.connections.table.proven(id) {
+            conn.send(Kind::Close, &[], 0, &mut self.egress);
+            self.connections.table.release(id);
+        } else if self.connections.setup.initiator.cancel(id) {
+            self.connections.table.release(id);
+            self.connections.reschedule();
         }
     }
 
-    fn address(&self, id: LinkId) -> SocketAddr {
-        self.links.table.address(id)
+    fn address(&self, id: ConnectionId) -> SocketAddr {
+        self.connections.table.address(id)
     }
 
     #[inline]
-    fn send(&mut self, id: LinkId, message: &[u8], omitted: usize) {
+    fn send(&mut self, id: ConnectionId, message: &[u8], omitted: usize) {
         debug_assert!(message.len() + omitted <= MAX_MESSAGE);
-        if let Some(link) = self.links.table.proven(id) {
-            link.send(Kind::Message, message, omitted, &mut self.egress);
+        if let Some(conn) = self.connections.table.proven(id) {
+            conn.send(Kind::Message, message, omitted, &mut self.egress);
         }
     }
 
-    fn post(&mut self, to: SocketAddr, postcard: &[u8]) {
-        packet::send_postcard(to, postcard, &mut self.egress);
+    fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
+        packet::send_unconnected(to, payload, &mut self.egress);
     }
 }

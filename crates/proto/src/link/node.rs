@@ -1,42 +1,46 @@
-//! What a driver holds: a role together with its links.
+//! What a driver holds: a role together with its connections.
 
 use std::net::SocketAddr;
 
-use super::egress::{Egress, Meter};
-use super::endpoint::{Endpoint, Links};
+use super::egress::{Egress, EgressCounter};
+use super::endpoint::{Connections, Endpoint};
 use super::packet::Packet;
 use super::table::Slot;
 use super::{Cipher, Noise, Outbox};
-use crate::{Instant, LinkKey, Rate, Role, StreamKey};
+use crate::{Instant, PeerKey, Rate, Role, StreamKey};
 
 /// How to set up a [`Node`]. It holds a secret, so it cannot be printed.
 #[derive(Clone)]
 pub struct NodeConfig {
-    /// Links form only between nodes of the same stream.
+    /// Connections form only between nodes of the same stream.
     pub stream: StreamKey,
     /// The source of the node's key and of all its randomness. On a real network it must be secret,
     /// and new at every start.
     pub seed: [u8; 32],
     /// No sliding second holds more IP bytes than this allows. What would exceed it is dropped.
     pub cap: Option<Rate>,
-    /// The most links, dials and half-open links together. Every link's id is below it.
-    pub max_links: usize,
+    /// The most connections, dials and half-open connections together. Every connection's id is below it.
+    pub max_connections: usize,
 }
 
 /// A role on a UDP port.
 pub struct Node<R: Role, C: Cipher = Noise> {
-    links: Links<C>,
-    meter: Meter,
+    connections: Connections<C>,
+    counter: EgressCounter,
     role: R,
 }
 
 impl<R: Role, C: Cipher> Node<R, C> {
-    /// The memory that an established link takes, which is all that its packets touch.
-    pub const BYTES_PER_LINK: usize = size_of::<Slot<C>>();
+    /// The memory that an established connection takes, which is all that its packets touch.
+    pub const BYTES_PER_CONNECTION: usize = size_of::<Slot<C>>();
 
-    /// A node with no links yet.
+    /// A node with no connections yet.
     pub fn new(role: R, config: NodeConfig, now: Instant) -> Self {
-        Self { links: Links::new(&config), meter: Meter::new(config.cap, now), role }
+        Self {
+            connections: Connections::new(&config),
+            counter: EgressCounter::new(config.cap, now),
+            role,
+        }
     }
 
     /// Takes in a datagram, decrypting it in place. Anything that is not valid is ignored.
@@ -51,7 +55,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
         let (role, mut net) = self.split(now, out);
         match Packet::parse(datagram, C::CARRIED_TAG_LEN) {
             Some(Packet::Sealed(packet)) => net.on_sealed(from, packet, role),
-            Some(Packet::Postcard(postcard)) => role.on_postcard(now, from, postcard, &mut net),
+            Some(Packet::Unconnected(payload)) => role.on_unconnected(now, from, payload, &mut net),
             Some(Packet::Handshake(packet)) => net.on_handshake(from, packet, role),
             None => {}
         }
@@ -61,7 +65,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
     #[inline]
     pub fn handle_timer(&mut self, now: Instant, out: &mut Outbox) {
         let (role, mut net) = self.split(now, out);
-        if net.links.due <= now {
+        if net.connections.due <= now {
             net.on_timer(role);
         }
         role.on_timer(now, &mut net);
@@ -70,10 +74,10 @@ impl<R: Role, C: Cipher> Node<R, C> {
     /// When [`Self::handle_timer`] should next be called. Any `&mut` call may change it.
     #[inline]
     pub fn next_timer(&self) -> Instant {
-        self.links.due.min(self.role.next_timer())
+        self.connections.due.min(self.role.next_timer())
     }
 
-    /// Says goodbye on every link, without telling the role. Drop the node afterwards.
+    /// Says goodbye on every connection, without telling the role. Drop the node afterwards.
     pub fn shut_down(&mut self, now: Instant, out: &mut Outbox) {
         self.split(now, out).1.close_all();
     }
@@ -81,13 +85,13 @@ impl<R: Role, C: Cipher> Node<R, C> {
     /// Tells the node of bytes that its driver has added, such as WebRTC's headers and HTTP,
     /// so that it paces itself to what is left.
     pub fn charge(&mut self, bytes: u64) {
-        self.meter.charge(bytes);
+        self.counter.charge(bytes);
         self.role.on_overhead(bytes);
     }
 
     /// Says that the node runs in a tab, where every dial must first wait for a data channel.
     pub fn in_tab(mut self) -> Self {
-        self.links.set_in_tab();
+        self.connections.set_in_tab();
         self
     }
 
@@ -102,13 +106,13 @@ impl<R: Role, C: Cipher> Node<R, C> {
     }
 
     /// The key by which others dial this node.
-    pub fn key(&self) -> LinkKey {
-        self.links.key()
+    pub fn key(&self) -> PeerKey {
+        self.connections.key()
     }
 
     /// IP bytes sent so far, handshakes and omitted bytes included.
     pub fn sent(&self) -> u64 {
-        self.meter.sent()
+        self.counter.sent()
     }
 
     #[inline]
@@ -117,7 +121,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
         now: Instant,
         out: &'a mut Outbox,
     ) -> (&'a mut R, Endpoint<'a, C>) {
-        let egress = Egress { now, meter: &mut self.meter, out };
-        (&mut self.role, Endpoint { links: &mut self.links, egress })
+        let egress = Egress { now, counter: &mut self.counter, out };
+        (&mut self.role, Endpoint { connections: &mut self.connections, egress })
     }
 }

@@ -7,20 +7,20 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::{Builder, HandshakeState, types};
 
 use super::aead;
-use super::cipher::{AnswerBox, AnswerText, Cipher, HelloBox, HelloText, TAG_LEN};
-use crate::{LinkKey, StreamKey};
+use super::cipher::{Cipher, InitPayload, ResponsePayload, SealedInit, SealedResponse, TAG_LEN};
+use crate::{PeerKey, StreamKey};
 
 const PATTERN: &str = "Noise_NK_25519_ChaChaPoly_BLAKE2s";
 const PROLOGUE_PREFIX: &[u8] = b"swarmcast link 1";
 
-/// `Noise_NK_25519_ChaChaPoly_BLAKE2s`: the supplier proves its key, and the dialler has none.
+/// `Noise_NK_25519_ChaChaPoly_BLAKE2s`: the parent proves its key, and the initiator has none.
 pub struct Noise {
     secret: [u8; 32],
-    key: LinkKey,
+    key: PeerKey,
     prologue: Vec<u8>,
 }
 
-/// A link's two keys. They are taken out of `snow` because its transport can neither work in place
+/// A connection's two keys. They are taken out of `snow` because its transport can neither work in place
 /// nor authenticate a header.
 pub struct Keys {
     sending: [u8; 32],
@@ -43,7 +43,7 @@ impl Noise {
 }
 
 impl Cipher for Noise {
-    type Dial = Box<HandshakeState>;
+    type Attempt = Box<HandshakeState>;
     type Session = Keys;
 
     const CARRIED_TAG_LEN: usize = TAG_LEN;
@@ -52,40 +52,43 @@ impl Cipher for Noise {
         let mut pair =
             DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("X25519 is built in");
         pair.set(&secret);
-        let key = LinkKey(pair.pubkey().try_into().expect("X25519 keys have 32 bytes"));
+        let key = PeerKey(pair.pubkey().try_into().expect("X25519 keys have 32 bytes"));
         Self { secret, key, prologue: [PROLOGUE_PREFIX, &stream.0].concat() }
     }
 
-    fn key(&self) -> LinkKey {
+    fn key(&self) -> PeerKey {
         self.key
     }
 
-    fn dial(
+    fn connect(
         &self,
         entropy: [u8; 32],
-        to: LinkKey,
-        text: HelloText,
-    ) -> Option<(Self::Dial, HelloBox)> {
+        to: PeerKey,
+        text: InitPayload,
+    ) -> Option<(Self::Attempt, SealedInit)> {
         let builder = self.builder(entropy)?.remote_public_key(&to.0).ok()?;
         let mut handshake = Box::new(builder.build_initiator().ok()?);
-        let hello = write(&mut handshake, &text)?;
-        Some((handshake, hello))
+        let init = write(&mut handshake, &text)?;
+        Some((handshake, init))
     }
 
     fn answer(
         &self,
         entropy: [u8; 32],
-        hello: &HelloBox,
-        text: AnswerText,
-    ) -> Option<(Keys, HelloText, AnswerBox)> {
+        init: &SealedInit,
+        text: ResponsePayload,
+    ) -> Option<(Keys, InitPayload, SealedResponse)> {
         let builder = self.builder(entropy)?.local_private_key(&self.secret).ok()?;
         let mut handshake = builder.build_responder().ok()?;
-        let heard = read(&mut handshake, hello)?;
+        let heard = read(&mut handshake, init)?;
         let answer = write(&mut handshake, &text)?;
         Some((Keys::of(&mut handshake), heard, answer))
     }
 
-    fn finish(handshake: &mut Self::Dial, answer: &AnswerBox) -> Option<(Keys, AnswerText)> {
+    fn finish(
+        handshake: &mut Self::Attempt,
+        answer: &SealedResponse,
+    ) -> Option<(Keys, ResponsePayload)> {
         let heard = read(handshake, answer)?;
         Some((Keys::of(handshake), heard))
     }

@@ -2,51 +2,51 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use super::cipher::{AnswerBox, AnswerText, HEADER_LEN, HelloBox};
+use super::cipher::{HEADER_LEN, ResponsePayload, SealedInit, SealedResponse};
 use super::egress::Egress;
-use crate::{LINK_OVERHEAD, LinkId, LinkKey, MAX_MESSAGE};
+use crate::{CONNECTION_OVERHEAD, ConnectionId, MAX_MESSAGE, PeerKey};
 
 // RFC 7983 leaves first bytes 4 to 15 free, so WebRTC can share our port.
-const POSTCARD: u8 = 4;
+const UNCONNECTED: u8 = 4;
 const PUNCH: u8 = 5;
-const HELLO: u8 = 6;
+const INIT: u8 = 6;
 const RETRY: u8 = 7;
-const ANSWER: u8 = 8;
+const RESPONSE: u8 = 8;
 const MESSAGE: u8 = 9;
 const CLOSE: u8 = 10;
-const CHALLENGE: u8 = 11;
-const RESPONSE: u8 = 12;
+const PATH_CHALLENGE: u8 = 11;
+const PATH_RESPONSE: u8 = 12;
 
-/// A dialler's random name for one address that it tries. Whoever echoes it receives there.
+/// An initiator's random name for one address that it tries. Whoever echoes it receives there.
 pub(super) type Token = [u8; 8];
 /// A keyed hash of an address. Whoever returns it receives there.
 pub(super) type Cookie = [u8; 8];
 
-const HELLO_LEN: usize = 1 + size_of::<(Token, Cookie, HelloBox)>();
+const INIT_LEN: usize = 1 + size_of::<(Token, Cookie, SealedInit)>();
 pub(super) const RETRY_LEN: usize = 1 + size_of::<(Token, Cookie)>();
-pub(super) const ANSWER_LEN: usize = 1 + size_of::<(Token, AnswerBox)>();
+pub(super) const RESPONSE_LEN: usize = 1 + size_of::<(Token, SealedResponse)>();
 const PUNCH_PADDING: [u8; 12] = [0; 12];
-const PUNCH_LEN: usize = 1 + size_of::<LinkKey>() + PUNCH_PADDING.len();
+const PUNCH_LEN: usize = 1 + size_of::<PeerKey>() + PUNCH_PADDING.len();
 
 /// The most bytes that an unproven address gets for each one that it sent.
 const AMPLIFICATION: usize = 3;
 /// A punch is padded until it pays for two.
-pub(super) const HELLOS_PER_PUNCH: u8 = (AMPLIFICATION * PUNCH_LEN / HELLO_LEN) as u8;
-const _: () = assert!(HELLOS_PER_PUNCH == 2 && ANSWER_LEN <= AMPLIFICATION * HELLO_LEN);
+pub(super) const INITS_PER_PUNCH: u8 = (AMPLIFICATION * PUNCH_LEN / INIT_LEN) as u8;
+const _: () = assert!(INITS_PER_PUNCH == 2 && RESPONSE_LEN <= AMPLIFICATION * INIT_LEN);
 
 /// How many low bits of a packet's counter travel.
 pub(super) const COUNTER_BITS: u32 = 24;
 
 pub(super) enum Packet<'a> {
     Sealed(Sealed<'a>),
-    Postcard(&'a [u8]),
+    Unconnected(&'a [u8]),
     Handshake(Handshake<'a>),
 }
 
-/// A packet on a link, not yet authenticated.
+/// A packet on a connection, not yet authenticated.
 pub(super) struct Sealed<'a> {
     pub kind: Kind,
-    pub link: LinkId,
+    pub conn: ConnectionId,
     pub short_counter: u32,
     pub header: &'a [u8],
     pub body: &'a mut [u8],
@@ -59,44 +59,44 @@ pub(super) struct Sealed<'a> {
 pub(super) enum Kind {
     Message = MESSAGE,
     Close = CLOSE,
-    Challenge = CHALLENGE,
-    Response = RESPONSE,
+    PathChallenge = PATH_CHALLENGE,
+    PathResponse = PATH_RESPONSE,
 }
 
 #[derive(Clone, Copy)]
 pub(super) enum Handshake<'a> {
-    Punch(LinkKey),
-    Hello(Hello<'a>),
+    Punch(PeerKey),
+    Init(Init<'a>),
     Retry(Token, Cookie),
-    Answer(Token, &'a AnswerBox),
+    Response(Token, &'a SealedResponse),
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Hello<'a> {
+pub(super) struct Init<'a> {
     pub token: Token,
     pub cookie: Cookie,
-    pub boxed: &'a HelloBox,
+    pub boxed: &'a SealedInit,
 }
 
 impl<'a> Packet<'a> {
     #[inline]
     pub fn parse(datagram: &'a mut [u8], tag_len: usize) -> Option<Self> {
-        if datagram.len() > MAX_MESSAGE + LINK_OVERHEAD {
+        if datagram.len() > MAX_MESSAGE + CONNECTION_OVERHEAD {
             return None;
         }
         let kind = match *datagram.first()? {
             MESSAGE => Kind::Message,
             CLOSE => Kind::Close,
-            CHALLENGE => Kind::Challenge,
-            RESPONSE => Kind::Response,
-            POSTCARD => return Some(Self::Postcard(&datagram[1..])),
+            PATH_CHALLENGE => Kind::PathChallenge,
+            PATH_RESPONSE => Kind::PathResponse,
+            UNCONNECTED => return Some(Self::Unconnected(&datagram[1..])),
             other => return Handshake::parse(other, &datagram[1..]).map(Self::Handshake),
         };
         let (header, rest) = datagram.split_first_chunk_mut::<HEADER_LEN>()?;
         let (body, tag) = rest.split_at_mut(rest.len().checked_sub(tag_len)?);
-        let link = LinkId(u16::from_be_bytes([header[1], header[2]]));
+        let conn = ConnectionId(u16::from_be_bytes([header[1], header[2]]));
         let short_counter = u32::from_be_bytes([0, header[3], header[4], header[5]]);
-        Some(Self::Sealed(Sealed { kind, link, short_counter, header, body, tag }))
+        Some(Self::Sealed(Sealed { kind, conn, short_counter, header, body, tag }))
     }
 }
 
@@ -104,16 +104,16 @@ impl<'a> Handshake<'a> {
     fn parse(kind: u8, rest: &'a [u8]) -> Option<Self> {
         if kind == PUNCH {
             let (key, padding) = rest.split_first_chunk()?;
-            return (padding == PUNCH_PADDING).then_some(Self::Punch(LinkKey(*key)));
+            return (padding == PUNCH_PADDING).then_some(Self::Punch(PeerKey(*key)));
         }
         let (&token, rest) = rest.split_first_chunk()?;
         match kind {
-            HELLO => {
+            INIT => {
                 let (&cookie, boxed) = rest.split_first_chunk()?;
-                Some(Self::Hello(Hello { token, cookie, boxed: boxed.try_into().ok()? }))
+                Some(Self::Init(Init { token, cookie, boxed: boxed.try_into().ok()? }))
             }
             RETRY => Some(Self::Retry(token, rest.try_into().ok()?)),
-            ANSWER => Some(Self::Answer(token, rest.try_into().ok()?)),
+            RESPONSE => Some(Self::Response(token, rest.try_into().ok()?)),
             _ => None,
         }
     }
@@ -121,32 +121,32 @@ impl<'a> Handshake<'a> {
     pub fn send(self, to: SocketAddr, egress: &mut Egress) {
         match self {
             Self::Punch(key) => egress.send(to, [&[PUNCH], &key.0, &PUNCH_PADDING], 0),
-            Self::Hello(Hello { token, cookie, boxed }) => {
-                egress.send(to, [&[HELLO], &token, &cookie, boxed], 0)
+            Self::Init(Init { token, cookie, boxed }) => {
+                egress.send(to, [&[INIT], &token, &cookie, boxed], 0)
             }
             Self::Retry(token, cookie) => egress.send(to, [&[RETRY], &token, &cookie], 0),
-            Self::Answer(token, boxed) => egress.send(to, [&[ANSWER], &token, boxed], 0),
+            Self::Response(token, boxed) => egress.send(to, [&[RESPONSE], &token, boxed], 0),
         };
     }
 }
 
 /// Whether a datagram begins a dial.
-pub fn is_hello(datagram: &[u8]) -> bool {
-    datagram.first() == Some(&HELLO)
+pub fn is_handshake_init(datagram: &[u8]) -> bool {
+    datagram.first() == Some(&INIT)
 }
 
-/// The postcard in a datagram, if it is one.
-pub fn postcard_in(datagram: &[u8]) -> Option<&[u8]> {
-    datagram.strip_prefix(&[POSTCARD])
+/// The tracker message in a datagram, if it is one.
+pub fn unconnected_payload(datagram: &[u8]) -> Option<&[u8]> {
+    datagram.strip_prefix(&[UNCONNECTED])
 }
 
-pub(super) fn send_postcard(to: SocketAddr, postcard: &[u8], egress: &mut Egress) {
-    egress.send(to, [&[POSTCARD], postcard], 0);
+pub(super) fn send_unconnected(to: SocketAddr, payload: &[u8], egress: &mut Egress) {
+    egress.send(to, [&[UNCONNECTED], payload], 0);
 }
 
 #[inline]
-pub(super) fn header(kind: Kind, link: LinkId, counter: u64) -> [u8; HEADER_LEN] {
-    let [link_high, link_low] = link.0.to_be_bytes();
+pub(super) fn header(kind: Kind, conn: ConnectionId, counter: u64) -> [u8; HEADER_LEN] {
+    let [link_high, link_low] = conn.0.to_be_bytes();
     let [.., high, middle, low] = counter.to_be_bytes();
     [kind as u8, link_high, link_low, high, middle, low]
 }
@@ -163,16 +163,19 @@ pub(super) fn address_bytes(address: SocketAddr) -> [u8; 18] {
     bytes
 }
 
-pub(super) fn write_answer_text(link: LinkId, seen_as: SocketAddr) -> AnswerText {
-    let mut text = AnswerText::default();
-    text[..2].copy_from_slice(&link.0.to_be_bytes());
-    text[2..].copy_from_slice(&address_bytes(seen_as));
+pub(super) fn write_response_payload(
+    conn: ConnectionId,
+    reflexive_address: SocketAddr,
+) -> ResponsePayload {
+    let mut text = ResponsePayload::default();
+    text[..2].copy_from_slice(&conn.0.to_be_bytes());
+    text[2..].copy_from_slice(&address_bytes(reflexive_address));
     text
 }
 
-pub(super) fn read_answer_text(text: AnswerText) -> (LinkId, SocketAddr) {
+pub(super) fn read_response_payload(text: ResponsePayload) -> (ConnectionId, SocketAddr) {
     let [link_high, link_low, ip @ .., port_high, port_low] = text;
     let port = u16::from_be_bytes([port_high, port_low]);
-    let seen_as = SocketAddr::new(Ipv6Addr::from(ip).to_canonical(), port);
-    (LinkId(u16::from_be_bytes([link_high, link_low])), seen_as)
+    let reflexive_address = SocketAddr::new(Ipv6Addr::from(ip).to_canonical(), port);
+    (ConnectionId(u16::from_be_bytes([link_high, link_low])), reflexive_address)
 }

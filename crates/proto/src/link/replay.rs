@@ -1,4 +1,4 @@
-//! Which packet counters a link has already accepted.
+//! Which packet counters a connection has already accepted.
 
 use super::packet::COUNTER_BITS;
 

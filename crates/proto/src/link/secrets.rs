@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use super::packet::{Cookie, Token, address_bytes};
-use crate::{Instant, LinkId, Span};
+use crate::{ConnectionId, Instant, TimeDelta};
 
 /// A cookie is good in the period that made it and the next.
-const COOKIE_PERIOD: Span = Span::secs(4);
+const COOKIE_PERIOD: TimeDelta = TimeDelta::secs(4);
 
 pub(super) struct Secrets {
     cookie_key: [u8; 32],
@@ -17,8 +17,8 @@ pub(super) struct Secrets {
 /// What a cookie is for. It is worth nothing anywhere else.
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
-    Hello(Token),
-    Move(LinkId),
+    Init(Token),
+    Move(ConnectionId),
 }
 
 impl Secrets {
@@ -42,8 +42,8 @@ impl Secrets {
         hasher.update(&period.to_be_bytes()).update(&address_bytes(address));
         // The purposes differ in length, so they cannot be confused.
         match purpose {
-            Purpose::Hello(token) => hasher.update(&token),
-            Purpose::Move(link) => hasher.update(&link.0.to_be_bytes()),
+            Purpose::Init(token) => hasher.update(&token),
+            Purpose::Move(conn) => hasher.update(&conn.0.to_be_bytes()),
         };
         prefix(hasher.finalize())
     }

@@ -1,4 +1,4 @@
-//! A node's links, indexed by the id that arrives in each packet.
+//! A node's connections, indexed by the id that arrives in each packet.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -7,35 +7,40 @@ use super::cipher::{Cipher, HEADER_LEN, TAG_LEN};
 use super::egress::Egress;
 use super::packet::{self, Kind, Sealed};
 use super::replay::ReplayWindow;
-use crate::{Instant, LinkId, Span};
+use crate::{ConnectionId, Instant, TimeDelta};
 
-/// A link challenges new addresses at most once in each period of this length.
-const CHALLENGE_PERIOD: Span = Span::millis(100);
+/// A connection challenges new addresses at most once in each period of this length.
+const CHALLENGE_PERIOD: TimeDelta = TimeDelta::millis(100);
 
-/// One end of a link that has keys.
-pub(super) struct Link<C: Cipher> {
+/// One end of a connection that has keys.
+pub(super) struct Connection<C: Cipher> {
     session: C::Session,
     next_counter: u64,
     window: ReplayWindow,
     // Apart, these take 19 bytes; a `SocketAddr` takes 32.
     ip: IpAddr,
     port: u16,
-    /// The other end's name for the link.
-    remote: LinkId,
+    /// The other end's name for the connection.
+    remote: ConnectionId,
     challenged_in_period: u8,
-    /// The other end has shown that it receives at our address for it, and the role knows the link.
+    /// The other end has shown that it receives at our address for it, and the role knows the connection.
     pub proven: bool,
 }
 
-/// An authentic packet's place among those of its link.
+/// An authentic packet's place among those of its connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Order {
     Newest,
     Overtaken,
 }
 
-impl<C: Cipher> Link<C> {
-    pub fn new(session: C::Session, address: SocketAddr, remote: LinkId, proven: bool) -> Self {
+impl<C: Cipher> Connection<C> {
+    pub fn new(
+        session: C::Session,
+        address: SocketAddr,
+        remote: ConnectionId,
+        proven: bool,
+    ) -> Self {
         Self {
             session,
             next_counter: 0,
@@ -106,13 +111,13 @@ pub(super) enum Slot<C: Cipher> {
     Free,
     /// The id is taken but has no keys: it is being dialled, or the role is hearing of its end.
     Held(SocketAddr),
-    Keyed(Link<C>),
+    Keyed(Connection<C>),
 }
 
 pub(super) struct Table<C: Cipher> {
     slots: Vec<Slot<C>>,
     /// Oldest first, so that an id rests for as long as it can.
-    free: VecDeque<LinkId>,
+    free: VecDeque<ConnectionId>,
     limit: usize,
 }
 
@@ -121,14 +126,14 @@ impl<C: Cipher> Table<C> {
         Self { slots: Vec::new(), free: VecDeque::new(), limit: limit.min(u16::MAX.into()) }
     }
 
-    /// Takes an id for a link to `address`.
-    pub fn hold(&mut self, address: SocketAddr) -> Option<LinkId> {
+    /// Takes an id for a connection to `address`.
+    pub fn hold(&mut self, address: SocketAddr) -> Option<ConnectionId> {
         let id = self.free.pop_front().or_else(|| self.grow())?;
         self.set(id, Slot::Held(address));
         Some(id)
     }
 
-    fn grow(&mut self) -> Option<LinkId> {
+    fn grow(&mut self) -> Option<ConnectionId> {
         let len = self.slots.len();
         if len == self.limit {
             return None;
@@ -138,42 +143,42 @@ impl<C: Cipher> Table<C> {
             self.slots.reserve_exact(8 + len / 4);
         }
         self.slots.push(Slot::Free);
-        Some(LinkId(len as u16))
+        Some(ConnectionId(len as u16))
     }
 
-    pub fn set(&mut self, id: LinkId, slot: Slot<C>) {
+    pub fn set(&mut self, id: ConnectionId, slot: Slot<C>) {
         self.slots[usize::from(id.0)] = slot;
     }
 
-    pub fn release(&mut self, id: LinkId) {
+    pub fn release(&mut self, id: ConnectionId) {
         self.set(id, Slot::Free);
         self.free.push_back(id);
     }
 
     #[inline]
-    pub fn keyed(&mut self, id: LinkId) -> Option<&mut Link<C>> {
+    pub fn keyed(&mut self, id: ConnectionId) -> Option<&mut Connection<C>> {
         match self.slots.get_mut(usize::from(id.0))? {
-            Slot::Keyed(link) => Some(link),
+            Slot::Keyed(conn) => Some(conn),
             Slot::Free | Slot::Held(_) => None,
         }
     }
 
     #[inline]
-    pub fn proven(&mut self, id: LinkId) -> Option<&mut Link<C>> {
-        self.keyed(id).filter(|link| link.proven)
+    pub fn proven(&mut self, id: ConnectionId) -> Option<&mut Connection<C>> {
+        self.keyed(id).filter(|conn| conn.proven)
     }
 
     /// The unspecified address, if the id is not in use.
-    pub fn address(&self, id: LinkId) -> SocketAddr {
+    pub fn address(&self, id: ConnectionId) -> SocketAddr {
         match self.slots.get(usize::from(id.0)) {
-            Some(Slot::Keyed(link)) => link.address(),
+            Some(Slot::Keyed(conn)) => conn.address(),
             Some(Slot::Held(address)) => *address,
             Some(Slot::Free) | None => (Ipv4Addr::UNSPECIFIED, 0).into(),
         }
     }
 
     /// Every id that has ever been in use.
-    pub fn ids(&self) -> impl Iterator<Item = LinkId> + use<C> {
-        (0..self.slots.len() as u16).map(LinkId)
+    pub fn ids(&self) -> impl Iterator<Item = ConnectionId> + use<C> {
+        (0..self.slots.len() as u16).map(ConnectionId)
     }
 }

@@ -1,6 +1,6 @@
 //! What an origin is told when it starts.
 
-use crate::{Epoch, Fidelity, Rate, SigningKey, Span, TicketPolicy};
+use crate::{Epoch, Fidelity, Rate, SigningKey, TicketPolicy, TimeDelta};
 
 /// What an origin is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -10,7 +10,7 @@ pub struct OriginConfig {
     /// The most IP bytes that it may send in any second.
     pub cap: Rate,
     /// How far behind the origin a generation may be played.
-    pub max_delay: Span,
+    pub max_delay: TimeDelta,
     /// The highest epoch in its log, if any.
     pub last_epoch: Option<Epoch>,
     /// Its wall clock, in Unix seconds. A wrong one costs time, never safety.

@@ -6,37 +6,37 @@ use swarmcast_codec::MAX_BLOCKS;
 
 use crate::generation::{MAX_BLOCK_LEN, max_block_len};
 use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
-use crate::{Instant, Rate, Span};
+use crate::{Instant, Rate, TimeDelta};
 
 const TS_PACKET_LEN: usize = 188;
 /// The stream's rate is averaged over this long, which spans several keyframes.
-const RATE_WINDOW: Span = Span::secs(8);
+const RATE_WINDOW: TimeDelta = TimeDelta::secs(8);
 
 /// A generation's bytes, before it has a number.
-pub(super) struct Cut {
+pub(super) struct Segment {
     /// The earliest that its first byte can have come.
     pub began: Instant,
     pub keyframe: bool,
-    pub narrow: bool,
+    pub small_mtu: bool,
     pub bytes: Vec<u8>,
 }
 
 /// Cuts at every keyframe, at the size limit, and by age.
 #[derive(Default)]
-pub(super) struct Cutter {
-    open: Option<Cut>,
+pub(super) struct Segmenter {
+    open: Option<Segment>,
     /// When we got the open one's first byte. Counting from its date would cut a backlog into crumbs.
     opened: Instant,
-    closed: VecDeque<Cut>,
+    closed: VecDeque<Segment>,
     /// Each recent cut's date and length. By when it was opened, a backlog would seem a torrent.
     recent: VecDeque<(Instant, usize)>,
     /// A keyframe has come, so there is somewhere to start playing.
     started: bool,
-    /// See [`Manifest::narrow`](crate::Manifest::narrow).
-    pub narrow: bool,
+    /// See [`Manifest::small_mtu`](crate::Manifest::small_mtu).
+    pub small_mtu: bool,
 }
 
-impl Cutter {
+impl Segmenter {
     /// Takes packets that `came` no earlier than that.
     pub fn push(&mut self, now: Instant, came: Instant, mut packets: &[u8], mut keyframe: bool) {
         if keyframe || now >= self.deadline() {
@@ -49,13 +49,13 @@ impl Cutter {
             if self.open.is_none() {
                 self.opened = now;
             }
-            let open = self.open.get_or_insert_with(|| Cut {
+            let open = self.open.get_or_insert_with(|| Segment {
                 began: came,
                 keyframe,
-                narrow: self.narrow,
+                small_mtu: self.small_mtu,
                 bytes: Vec::new(),
             });
-            let most = MAX_BLOCKS * max_block_len(open.narrow) / TS_PACKET_LEN * TS_PACKET_LEN;
+            let most = MAX_BLOCKS * max_block_len(open.small_mtu) / TS_PACKET_LEN * TS_PACKET_LEN;
             let (taken, rest) = packets.split_at(packets.len().min(most - open.bytes.len()));
             open.bytes.extend_from_slice(taken);
             packets = rest;
@@ -90,10 +90,10 @@ impl Cutter {
 
     /// Drops what is not yet signed, and waits for a keyframe again.
     pub fn restart(&mut self) {
-        *self = Self { narrow: self.narrow, ..Self::default() };
+        *self = Self { small_mtu: self.small_mtu, ..Self::default() };
     }
 
-    pub fn pop(&mut self) -> Option<Cut> {
+    pub fn pop(&mut self) -> Option<Segment> {
         self.closed.pop_front()
     }
 
@@ -105,6 +105,6 @@ impl Cutter {
         let is_backlog = first < latest && now - latest > LONGEST_GENERATION_TIME * 2;
         let counted = self.recent.iter().filter(|&&(began, _)| !is_backlog || began < latest);
         let span = (if is_backlog { latest } else { now }) - first;
-        Rate::of(counted.map(|&(_, len)| len as u64).sum(), span.max(Span::millis(700)))
+        Rate::of(counted.map(|&(_, len)| len as u64).sum(), span.max(TimeDelta::millis(700)))
     }
 }

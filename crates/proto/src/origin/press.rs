@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use rand_chacha::ChaCha8Rng;
 
 use super::OriginConfig;
-use super::cutter::{Cut, Cutter};
-use crate::tuning::{ASSUMED_BITRATE, BROAD_ORIGIN};
+use super::cutter::{Segment, Segmenter};
+use crate::tuning::{ASSUMED_BITRATE, HIGH_FANOUT_STREAMS};
 use crate::{Epoch, Fidelity, Generation, GenerationId, Instant, Manifest, SigningKey};
 
 /// A run steps past a later epoch only this often, so that two origins with one key cannot
@@ -14,17 +14,17 @@ use crate::{Epoch, Fidelity, Generation, GenerationId, Instant, Manifest, Signin
 const MAX_CATCH_UPS: u8 = 8;
 /// Input is dropped while this many generations await the disk. Drivers stop reading long before.
 const MAX_BACKLOG: usize = 1_024;
-pub(super) struct Press {
+pub(super) struct Signer {
     key: SigningKey,
     fidelity: Fidelity,
     /// What manifests are to say of the origin's size.
-    pub broad: bool,
+    pub high_fanout: bool,
     catch_ups: u8,
     /// The number of the next generation.
     pub next: GenerationId,
     /// What signed times count from. It stays when the epoch changes, for input that is on its way.
     pub clock_began: Instant,
-    pub cutter: Cutter,
+    pub segmenter: Segmenter,
     /// Signed, but not yet handed to the log.
     unrecorded: VecDeque<Generation>,
     /// Handed to the log. Only [`Self::recorded`] moves them on.
@@ -33,18 +33,18 @@ pub(super) struct Press {
     rng: ChaCha8Rng,
 }
 
-impl Press {
+impl Signer {
     /// Starts a new epoch.
     pub fn new(config: &OriginConfig, mut rng: ChaCha8Rng, now: Instant) -> Self {
         let count = config.wall_clock.max(config.last_epoch.map_or(1, |last| last.count + 1));
         Self {
             key: config.key.clone(),
             fidelity: config.fidelity,
-            broad: config.cap.ratio(ASSUMED_BITRATE) >= BROAD_ORIGIN,
+            high_fanout: config.cap.ratio(ASSUMED_BITRATE) >= HIGH_FANOUT_STREAMS,
             catch_ups: 0,
             next: GenerationId { epoch: Epoch::draw(count, config.last_epoch, &mut rng), seq: 0 },
             clock_began: now,
-            cutter: Cutter::default(),
+            segmenter: Segmenter::default(),
             unrecorded: VecDeque::new(),
             recording: VecDeque::new(),
             ended: None,
@@ -54,16 +54,16 @@ impl Press {
 
     pub fn ingest(&mut self, now: Instant, came: Instant, packets: &[u8], keyframe: bool) {
         if came < self.clock_began || self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
-            self.cutter.await_keyframe();
+            self.segmenter.await_keyframe();
         } else if self.ended.is_none() {
-            self.cutter.push(now, came, packets, keyframe);
+            self.segmenter.push(now, came, packets, keyframe);
             self.sign_cuts(now);
         }
     }
 
     pub fn on_timer(&mut self, now: Instant) {
-        if now >= self.cutter.deadline() {
-            self.cutter.close();
+        if now >= self.segmenter.deadline() {
+            self.segmenter.close();
             self.sign_cuts(now);
         }
     }
@@ -71,9 +71,12 @@ impl Press {
     pub fn finish(&mut self, now: Instant) {
         if self.ended.is_none() {
             self.ended = Some(now);
-            self.cutter.close();
+            self.segmenter.close();
             self.sign_cuts(now);
-            self.sign(now, Cut { began: now, keyframe: false, narrow: false, bytes: Vec::new() });
+            self.sign(
+                now,
+                Segment { began: now, keyframe: false, small_mtu: false, bytes: Vec::new() },
+            );
         }
     }
 
@@ -95,19 +98,19 @@ impl Press {
     }
 
     fn sign_cuts(&mut self, now: Instant) {
-        while let Some(cut) = self.cutter.pop() {
+        while let Some(cut) = self.segmenter.pop() {
             self.sign(now, cut);
         }
     }
 
-    fn sign(&mut self, now: Instant, cut: Cut) {
+    fn sign(&mut self, now: Instant, cut: Segment) {
         let manifest = Manifest {
             id: self.next,
             time: cut.began - self.clock_began,
-            bitrate: self.cutter.bitrate(now).min(Manifest::MAX_BITRATE),
+            bitrate: self.segmenter.bitrate(now).min(Manifest::MAX_BITRATE),
             keyframe: cut.keyframe,
-            narrow: cut.narrow,
-            broad: self.broad,
+            small_mtu: cut.small_mtu,
+            high_fanout: self.high_fanout,
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
@@ -129,7 +132,7 @@ impl Press {
             let epoch = Epoch::draw(later.count + 1, [later, self.next.epoch], &mut self.rng);
             self.catch_ups += 1;
             self.next = GenerationId { epoch, seq: 0 };
-            self.cutter.restart();
+            self.segmenter.restart();
         }
     }
 }

@@ -5,14 +5,14 @@
 
 use swarmcast_codec::MAX_BLOCKS;
 
-use crate::{Instant, Span};
+use crate::{Instant, TimeDelta};
 
 /// Once enough children are back, more are given this long to join them.
-const REGROUPING: Span = Span::millis(100);
-/// What is left of the usual reach after each upkeep, so that a smaller audience becomes usual.
+const REGROUPING: TimeDelta = TimeDelta::millis(100);
+/// What is left of the usual reach after each tick, so that a smaller audience becomes usual.
 const FADE: f32 = 0.99;
 
-pub(super) struct Reach {
+pub(super) struct SeedCoverage {
     /// The lanes that children have lately held.
     usual: f32,
     /// When they last held enough.
@@ -21,7 +21,7 @@ pub(super) struct Reach {
     gap: Option<(Instant, Instant)>,
 }
 
-impl Reach {
+impl SeedCoverage {
     pub fn new(now: Instant) -> Self {
         Self { usual: 0.0, reached: now, gap: None }
     }
@@ -33,7 +33,7 @@ impl Reach {
 
     /// Notes the `lanes` that children hold now, of whom a lost one goes `unnoticed` for a while.
     /// Returns when a gap began, once it is over.
-    pub fn upkeep(&mut self, now: Instant, lanes: u32, unnoticed: Span) -> Option<Instant> {
+    pub fn tick(&mut self, now: Instant, lanes: u32, unnoticed: TimeDelta) -> Option<Instant> {
         let short = (lanes as f32) < (self.usual / 2.0).min(MAX_BLOCKS as f32);
         if lanes > 0 {
             self.usual = (self.usual * FADE).max(lanes as f32);

@@ -6,17 +6,17 @@
 
 use std::collections::VecDeque;
 
-use crate::{Generation, Instant, Manifest, Span};
+use crate::{Generation, Instant, Manifest, TimeDelta};
 
 /// The longest that a keyframe waits for the origin to have a child. It is longer than a returning
 /// viewer looks back for one, so that none will choose a keyframe that went out to nobody.
-const LONGEST_HOLD: Span = Span::secs(2);
+const LONGEST_HOLD: TimeDelta = TimeDelta::secs(2);
 /// From the first child's return, about this long until enough others are back.
-const GATHERING: Span = Span::millis(400);
+const GATHERING: TimeDelta = TimeDelta::millis(400);
 /// A generation that could have gone this long ago shows that we, or the disk, stood still.
-const STANDSTILL: Span = Span::millis(1_200);
+const STANDSTILL: TimeDelta = TimeDelta::millis(1_200);
 /// What has waited goes faster than the stream by its age over this...
-const CATCH_UP_TIME: Span = Span::millis(1_500);
+const CATCH_UP_TIME: TimeDelta = TimeDelta::millis(1_500);
 /// ...but at least this many times as fast, or the last of it would linger...
 const LEAST_PACE: f64 = 1.5;
 /// ...and at most this, or pushes would expire in viewers' queues.
@@ -24,7 +24,7 @@ const MOST_PACE: f64 = 2.0;
 /// A generation older than this share of the greatest delay would not cross the swarm in time.
 const STALE_AGE: f64 = 0.8;
 
-pub(super) struct Release {
+pub(super) struct PublishQueue {
     /// Each with when its first byte came.
     waiting: VecDeque<(Instant, Generation)>,
     /// There has been a child, or an earlier run.
@@ -37,7 +37,7 @@ pub(super) struct Release {
     released: Instant,
     /// After a standstill, everything waits for a first child until this.
     patience: Instant,
-    stale_age: Span,
+    stale_age: TimeDelta,
 }
 
 /// A generation whose turn has come.
@@ -47,8 +47,8 @@ pub(super) struct Released {
     pub is_stale: bool,
 }
 
-impl Release {
-    pub fn new(had_audience: bool, max_delay: Span) -> Self {
+impl PublishQueue {
+    pub fn new(had_audience: bool, max_delay: TimeDelta) -> Self {
         let gathered = if had_audience { Instant::NEVER } else { Instant::LONG_AGO };
         let stale_age = max_delay.scaled(STALE_AGE);
         Self {
@@ -121,7 +121,7 @@ impl Release {
 }
 
 /// How long a generation that has waited until this `age` takes of a paced release.
-fn turn(manifest: &Manifest, age: Span) -> Span {
+fn turn(manifest: &Manifest, age: TimeDelta) -> TimeDelta {
     let pace = 1.0 + age.as_secs_f64() / CATCH_UP_TIME.as_secs_f64();
     let rate = manifest.bitrate.scaled(pace.clamp(LEAST_PACE, MOST_PACE));
     // So soon after a start, the stream's rate may seem far too low.

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use super::release::Release;
+use super::release::PublishQueue;
 use crate::fixtures::{MAX_DELAY, at, full_generation};
 
 const STEP_MS: i64 = 150;
@@ -17,13 +17,13 @@ fn fates(still: &[Range<i64>], alone: Range<i64>) -> Vec<Fate> {
     };
     let input: Vec<_> = (0..200).map(|seq| dates(seq * STEP_MS)).collect();
     let mut fates: Vec<Fate> = input.iter().map(|&(durable, _)| (durable, None)).collect();
-    let mut release = Release::new(false, MAX_DELAY);
+    let mut queue = PublishQueue::new(false, MAX_DELAY);
     for millis in (0..40_000).filter(|millis| !still.iter().any(|it| it.contains(millis))) {
-        release.note_children(at(millis), !alone.contains(&millis));
+        queue.note_children(at(millis), !alone.contains(&millis));
         for (seq, &(_, date)) in input.iter().enumerate().filter(|(_, it)| it.0 == millis) {
-            release.push(at(date), full_generation(seq as u32));
+            queue.push(at(date), full_generation(seq as u32));
         }
-        while let Some(released) = release.pop(at(millis)) {
+        while let Some(released) = queue.pop(at(millis)) {
             let seq = released.generation.id().seq as usize;
             fates[seq].1 = (!released.is_stale).then_some(millis);
         }

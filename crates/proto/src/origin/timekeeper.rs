@@ -2,18 +2,18 @@
 
 use std::net::SocketAddr;
 
-use crate::wire::{Postcard, SignedTime};
-use crate::{Epoch, Fidelity, Instant, SigningKey, Span};
+use crate::wire::{SignedTime, TrackerMessage};
+use crate::{Epoch, Fidelity, Instant, SigningKey, TimeDelta};
 
 /// How long a request waits for others to share its signature.
-const BATCH_TIME: Span = Span::millis(3);
+const BATCH_TIME: TimeDelta = TimeDelta::millis(3);
 
-pub(super) struct Timekeeper {
+pub(super) struct TimeServer {
     askers: Vec<(SocketAddr, u64)>,
     due: Instant,
 }
 
-impl Timekeeper {
+impl TimeServer {
     pub fn new() -> Self {
         Self { askers: Vec::new(), due: Instant::NEVER }
     }
@@ -33,14 +33,14 @@ impl Timekeeper {
     pub fn answer(
         &mut self,
         epoch: Epoch,
-        time: Span,
+        time: TimeDelta,
         key: &SigningKey,
         fidelity: Fidelity,
-    ) -> (Postcard, Vec<SocketAddr>) {
+    ) -> (TrackerMessage, Vec<SocketAddr>) {
         self.due = Instant::NEVER;
         let (askers, nonces) = self.askers.drain(..).unzip();
         let mut signed = SignedTime { epoch, time, nonces, signature: [0; 64] };
         signed.signature = fidelity.signatures.sign(key, &signed.signed_bytes(&key.stream()));
-        (Postcard::Time(signed), askers)
+        (TrackerMessage::TimeResponse(signed), askers)
     }
 }

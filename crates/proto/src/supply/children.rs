@@ -1,22 +1,22 @@
 //! The viewers that a node supplies, and the lanes that it has leased to them.
 
-use super::ledger::{EXTRA_OVERLOAD, GIVE_WAY_LOAD, Ledger};
-use crate::bucket::Bucket;
-use crate::range::{LEAST_SHARE, Range};
+use super::ledger::{EXTRA_OVERLOAD, GIVE_WAY_LOAD, LaneAllocator};
+use crate::bucket::TokenBucket;
+use crate::range::{IpPrefix, LEAST_SHARE};
 use crate::tuning::{
-    MAX_LANES, OVERLOAD, PULL_BURST, PULL_LANES, PULL_SHARE, STRONG, VIEWER_LOAD, WARY_PULL_SHARE,
+    MAX_LANES, OVERLOAD, PULL_BURST, PULL_LANES, PULL_ONLY_SHARE, PULL_SHARE, STRONG, VIEWER_LOAD,
 };
-use crate::wire::{Report, Wants};
-use crate::{Instant, Lanes, LinkId};
+use crate::wire::{ReceiverReport, Wants};
+use crate::{ConnectionId, Instant, Lanes};
 
-/// An address range's fair share is a child for every this many lanes of the uplink.
+/// An IP prefix's fair share is a child for every this many lanes of the uplink.
 const LANES_A_FAIR_CHILD: usize = 64;
 /// A relay's share of an uplink is that of this many strong viewers.
 const RELAY_WEIGHT: u32 = 6;
 
-/// How a child stands, given how many of its address range came before it.
+/// How a child stands, given how many of its IP prefix came before it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Welcome {
+pub(super) enum PriorityClass {
     Fair,
     /// It is one of the broadcaster's relays, on which thousands may depend.
     Relay,
@@ -28,43 +28,43 @@ pub(super) enum Welcome {
 }
 
 pub(super) struct Child {
-    pub link: LinkId,
+    pub conn: ConnectionId,
     /// Where it dialled from. Moving does not free a place there.
-    pub range: Option<Range>,
-    pub welcome: Welcome,
+    pub prefix: Option<IpPrefix>,
+    pub class: PriorityClass,
     /// The lanes granted.
     pub lanes: Lanes,
     pub epoch: u8,
     pub wants: Wants,
-    pub wary: bool,
+    pub verify_first: bool,
     pub newcomer: bool,
-    /// It can reach few other suppliers.
-    pub cornered: bool,
-    pub strength: u16,
+    /// It can reach few other parents.
+    pub symmetric_nat: bool,
+    pub upload_lanes: u16,
     /// When it will have been silent for too long to be pushed to.
     pub quiet_at: Instant,
     /// When it was last sent anything.
     pub spoke: Instant,
     /// Until then it is taken to be in arrears, for having pulled something overdue.
-    pub in_arrears_until: Instant,
+    pub overdue_until: Instant,
     /// Messages sent to it.
     pub counter: u8,
-    /// Replies to its reports since the last upkeep.
+    /// Replies to its reports since the last tick.
     pub replies: u8,
     /// Packets that it may still pull, and other favours priced in packets.
-    pub allowance: Bucket,
+    pub pull_tokens: TokenBucket,
 }
 
 impl Child {
     /// What its share of the uplink is in proportion to.
     pub fn weight(&self, of_origin: bool) -> u32 {
-        (if of_origin { u32::from(self.strength) + 8 } else { u32::from(STRONG) })
-            * if self.welcome == Welcome::Relay { RELAY_WEIGHT } else { 1 }
+        (if of_origin { u32::from(self.upload_lanes) + 8 } else { u32::from(STRONG) })
+            * if self.class == PriorityClass::Relay { RELAY_WEIGHT } else { 1 }
     }
 
     /// It goes on asking when it has been told that it can have no more.
-    pub fn is_greedy(&self) -> bool {
-        self.allowance.level() < -PULL_BURST
+    pub fn is_over_quota(&self) -> bool {
+        self.pull_tokens.level() < -PULL_BURST
     }
 
     /// Whether it wants to hear of a generation unasked.
@@ -74,109 +74,114 @@ impl Child {
     }
 }
 
-/// Children by link. A child keeps its place, so that a push can go round them a few at a time.
+/// Children by connection. A child keeps its place, so that a push can go round them a few at a time.
 pub(super) struct Children {
     pub slots: Vec<Option<Child>>,
-    pub ledger: Ledger,
-    /// One address range may have a child for every this many lanes of the uplink.
-    lanes_a_range: usize,
+    pub allocator: LaneAllocator,
+    /// One IP prefix may have a child for every this many lanes of the uplink.
+    lanes_per_prefix_child: usize,
 }
 
 impl Children {
-    pub fn new(lanes_a_range: usize) -> Self {
-        Self { slots: Vec::new(), ledger: Ledger::default(), lanes_a_range }
+    pub fn new(lanes_per_prefix_child: usize) -> Self {
+        Self { slots: Vec::new(), allocator: LaneAllocator::default(), lanes_per_prefix_child }
     }
 
     #[inline]
-    pub fn get_mut(&mut self, link: LinkId) -> Option<&mut Child> {
-        self.slots.get_mut(usize::from(link.0))?.as_mut()
+    pub fn get_mut(&mut self, conn: ConnectionId) -> Option<&mut Child> {
+        self.slots.get_mut(usize::from(conn.0))?.as_mut()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Child> {
         self.slots.iter().flatten()
     }
 
-    /// The links of the children that pass `test`.
-    pub fn select(&self, test: impl Fn(&Child) -> bool) -> Vec<LinkId> {
-        self.iter().filter(|child| test(child)).map(|child| child.link).collect()
+    /// The connections of the children that pass `test`.
+    pub fn select(&self, test: impl Fn(&Child) -> bool) -> Vec<ConnectionId> {
+        self.iter().filter(|child| test(child)).map(|child| child.conn).collect()
     }
 
-    pub fn add(&mut self, now: Instant, link: LinkId, range: Option<Range>) {
-        let index = usize::from(link.0);
+    pub fn add(&mut self, now: Instant, conn: ConnectionId, prefix: Option<IpPrefix>) {
+        let index = usize::from(conn.0);
         if index >= self.slots.len() {
             self.slots.resize_with(index + 1, || None);
         }
-        // The origin keeps silent links for longer, but not their places in a range.
-        let grace = self.ledger.cadence.grace(false);
-        let counts = |it: &Child| it.welcome != Welcome::Excess && now <= it.quiet_at + grace;
-        let kin = |it: &&Child| range.is_some() && it.range == range && counts(it);
-        let share = |lanes| LEAST_SHARE.max(self.ledger.capacity as usize / lanes);
-        let welcome = match self.iter().filter(kin).count() {
-            kin if kin < share(LANES_A_FAIR_CHILD) => Welcome::Fair,
-            kin if kin < share(self.lanes_a_range) => Welcome::Extra,
-            _ => Welcome::Excess,
+        // The origin keeps silent connections for longer, but not their places in a prefix.
+        let grace = self.allocator.timers.grace(false);
+        let counts = |it: &Child| it.class != PriorityClass::Excess && now <= it.quiet_at + grace;
+        let same_prefix = |it: &&Child| prefix.is_some() && it.prefix == prefix && counts(it);
+        let share = |lanes| LEAST_SHARE.max(self.allocator.capacity as usize / lanes);
+        let class = match self.iter().filter(same_prefix).count() {
+            same_prefix if same_prefix < share(LANES_A_FAIR_CHILD) => PriorityClass::Fair,
+            same_prefix if same_prefix < share(self.lanes_per_prefix_child) => PriorityClass::Extra,
+            _ => PriorityClass::Excess,
         };
-        self.ledger.children += 1;
+        self.allocator.children += 1;
         self.slots[index] = Some(Child {
-            link,
-            range,
-            welcome,
+            conn,
+            prefix,
+            class,
             lanes: Lanes::NONE,
             epoch: 0,
             wants: Wants::default(),
-            wary: false,
+            verify_first: false,
             newcomer: true,
-            cornered: false,
-            strength: STRONG,
-            quiet_at: now + self.ledger.cadence.quiet(),
+            symmetric_nat: false,
+            upload_lanes: STRONG,
+            quiet_at: now + self.allocator.timers.quiet(),
             spoke: now,
-            in_arrears_until: now,
+            overdue_until: now,
             counter: 0,
             replies: 0,
-            allowance: Bucket::new(PULL_BURST, now),
+            pull_tokens: TokenBucket::new(PULL_BURST, now),
         });
     }
 
-    /// A child has shown a relay's pass. The broadcaster's relays may well share a range.
-    pub fn promote(&mut self, link: LinkId) {
-        if let Some(child) = self.get_mut(link) {
-            (child.welcome, child.range) = (Welcome::Relay, None);
+    /// A child has shown a relay's pass. The broadcaster's relays may well share a prefix.
+    pub fn promote(&mut self, conn: ConnectionId) {
+        if let Some(child) = self.get_mut(conn) {
+            (child.class, child.prefix) = (PriorityClass::Relay, None);
         }
     }
 
-    pub fn remove(&mut self, link: LinkId) {
-        if let Some(mut child) = self.slots.get_mut(usize::from(link.0)).and_then(Option::take) {
-            self.ledger.lease(&mut child, Lanes::NONE);
-            self.ledger.children -= 1;
+    pub fn remove(&mut self, conn: ConnectionId) {
+        if let Some(mut child) = self.slots.get_mut(usize::from(conn.0)).and_then(Option::take) {
+            self.allocator.lease(&mut child, Lanes::NONE);
+            self.allocator.children -= 1;
         }
     }
 
     /// Takes in a child's report. Returns whether it asked for other lanes than it had.
-    pub fn update(&mut self, link: LinkId, report: &Report) -> bool {
-        let Some(Some(child)) = self.slots.get_mut(usize::from(link.0)) else { return false };
+    pub fn update(&mut self, conn: ConnectionId, report: &ReceiverReport) -> bool {
+        let Some(Some(child)) = self.slots.get_mut(usize::from(conn.0)) else { return false };
         child.epoch = report.epoch;
         child.wants = report.wants;
-        child.wary = report.wary;
+        child.verify_first = report.verify_first;
         child.newcomer = report.newcomer;
-        child.cornered = report.cornered;
-        child.strength = if child.is_greedy() { 0 } else { report.strength.min(STRONG) };
+        child.symmetric_nat = report.symmetric_nat;
+        child.upload_lanes =
+            if child.is_over_quota() { 0 } else { report.upload_lanes.min(STRONG) };
         let changed = child.lanes != report.lanes;
         if changed {
-            let limit = self.ledger.limit(child);
-            self.ledger.lease(child, report.lanes.lowest(limit));
+            let limit = self.allocator.limit(child);
+            self.allocator.lease(child, report.lanes.lowest(limit));
         }
         changed
     }
 
-    /// Tops up what each child may pull, more so where nothing is pushed, as when we are `wary`.
+    /// Tops up what each child may pull, more so where nothing is pushed, as when we are `verify_first`.
     /// Returns how many lanes are pushed on.
-    pub fn refill(&mut self, now: Instant, stream_pps: f32, wary: bool) -> f32 {
-        let (of_origin, mut pushed) = (self.ledger.of_origin, 0.0);
+    pub fn refill(&mut self, now: Instant, stream_pps: f32, verify_first: bool) -> f32 {
+        let (of_origin, mut pushed) = (self.allocator.of_origin, 0.0);
         for child in self.slots.iter_mut().flatten() {
             let lanes = f32::from(child.lanes.count());
-            let pulls_only = wary || (child.wary && !of_origin);
-            let share = if pulls_only || of_origin { WARY_PULL_SHARE } else { PULL_SHARE };
-            child.allowance.fill(now, stream_pps * (PULL_LANES + lanes * share) / 32.0, PULL_BURST);
+            let pulls_only = verify_first || (child.verify_first && !of_origin);
+            let share = if pulls_only || of_origin { PULL_ONLY_SHARE } else { PULL_SHARE };
+            child.pull_tokens.fill(
+                now,
+                stream_pps * (PULL_LANES + lanes * share) / 32.0,
+                PULL_BURST,
+            );
             child.replies = 0;
             pushed += if pulls_only { 0.0 } else { lanes };
         }
@@ -184,53 +189,54 @@ impl Children {
     }
 
     /// Takes from newcomers what current viewers have claimed. Returns those that lost some.
-    fn settle_claims(&mut self) -> Vec<LinkId> {
-        let (ledger, mut trimmed) = (&mut self.ledger, Vec::new());
-        let (among_tabs, ceiling) = (ledger.among_tabs, (ledger.capacity * GIVE_WAY_LOAD) as u32);
-        ledger.claimable = 0;
+    fn settle_claims(&mut self) -> Vec<ConnectionId> {
+        let (allocator, mut trimmed) = (&mut self.allocator, Vec::new());
+        let (among_tabs, ceiling) =
+            (allocator.among_tabs, (allocator.capacity * GIVE_WAY_LOAD) as u32);
+        allocator.claimable = 0;
         for child in self.slots.iter_mut().flatten().filter(|it| among_tabs && it.newcomer) {
             let held = u32::from(child.lanes.count());
-            let kept = held.saturating_sub(ledger.leased.saturating_sub(ceiling));
+            let kept = held.saturating_sub(allocator.leased.saturating_sub(ceiling));
             if kept < held {
-                ledger.lease(child, child.lanes.lowest(kept as u8));
-                trimmed.push(child.link);
+                allocator.lease(child, child.lanes.lowest(kept as u8));
+                trimmed.push(child.conn);
             }
-            ledger.claimable += kept;
+            allocator.claimable += kept;
         }
         trimmed
     }
 
     /// Takes lanes back from the silent, and then the largest leases first, until the uplink can carry the rest.
     /// Returns the children that lost some.
-    pub fn trim(&mut self, now: Instant) -> Vec<LinkId> {
-        self.ledger.any_cornered =
-            !self.ledger.of_origin && self.iter().any(|child| child.cornered);
+    pub fn trim(&mut self, now: Instant) -> Vec<ConnectionId> {
+        self.allocator.any_symmetric_nat =
+            !self.allocator.of_origin && self.iter().any(|child| child.symmetric_nat);
         let heard = self.iter().filter(|child| now < child.quiet_at);
-        self.ledger.weight = heard.map(|child| child.weight(self.ledger.of_origin)).sum();
+        self.allocator.weight = heard.map(|child| child.weight(self.allocator.of_origin)).sum();
         let mut trimmed = self.settle_claims();
-        let ledger = &mut self.ledger;
+        let allocator = &mut self.allocator;
         for child in self.slots.iter_mut().flatten().filter(|it| it.lanes != Lanes::NONE) {
-            let extra = child.welcome == Welcome::Extra && ledger.load() > EXTRA_OVERLOAD;
+            let extra = child.class == PriorityClass::Extra && allocator.load() > EXTRA_OVERLOAD;
             if extra || now >= child.quiet_at {
-                ledger.lease(child, Lanes::NONE);
-                trimmed.push(child.link);
+                allocator.lease(child, Lanes::NONE);
+                trimmed.push(child.conn);
             }
         }
-        let allowed = if ledger.load() > OVERLOAD {
-            (ledger.capacity * VIEWER_LOAD) as u32
+        let allowed = if allocator.load() > OVERLOAD {
+            (allocator.capacity * VIEWER_LOAD) as u32
         } else {
             u32::MAX
         };
         for ceiling in (0..=MAX_LANES).rev() {
             for child in self.slots.iter_mut().flatten() {
-                let fair = ledger.fair_share(child);
-                let kept = if ledger.leased > allowed { fair.min(ceiling) } else { fair };
+                let fair = allocator.fair_share(child);
+                let kept = if allocator.leased > allowed { fair.min(ceiling) } else { fair };
                 if child.lanes.count() > kept {
-                    ledger.lease(child, child.lanes.lowest(kept));
-                    trimmed.push(child.link);
+                    allocator.lease(child, child.lanes.lowest(kept));
+                    trimmed.push(child.conn);
                 }
             }
-            if ledger.leased <= allowed {
+            if allocator.leased <= allowed {
                 break;
             }
         }

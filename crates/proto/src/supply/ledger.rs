@@ -1,8 +1,8 @@
 //! How much of an uplink is leased, and the most that each child may hold of it.
 
-use super::children::{Child, Welcome};
+use super::children::{Child, PriorityClass};
 use crate::Lanes;
-use crate::cadence::Cadence;
+use crate::cadence::MeshTimers;
 use crate::tuning::{
     EVICTION_LOAD, MAX_LANES, NEWCOMER_LOAD, TAB_NEWCOMER_LOAD, VIEWER_LOAD, YIELD_LOAD,
 };
@@ -17,24 +17,24 @@ const CLAIM_LOAD: f32 = 0.88;
 pub(super) const GIVE_WAY_LOAD: f32 = 0.92;
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Ledger {
+pub(super) struct LaneAllocator {
     /// The uplink, in lanes.
     pub capacity: f32,
     pub leased: u32,
     pub children: u32,
-    /// The sum of their [`Child::weight`]s at the last upkeep.
+    /// The sum of their [`Child::weight`]s at the last tick.
     pub weight: u32,
-    /// Some children can reach few other suppliers, so the rest must make way for them.
-    pub any_cornered: bool,
-    pub cadence: Cadence,
+    /// Some children can reach few other parents, so the rest must make way for them.
+    pub any_symmetric_nat: bool,
+    pub timers: MeshTimers,
     /// The uplink is the origin's.
     pub of_origin: bool,
     pub among_tabs: bool,
-    /// Among tabs, the lanes that newcomers held at the last upkeep. Current viewers may claim them.
+    /// Among tabs, the lanes that newcomers held at the last tick. Current viewers may claim them.
     pub claimable: u32,
 }
 
-impl Ledger {
+impl LaneAllocator {
     /// Lanes left below `load`.
     #[inline]
     pub fn room(&self, load: f32) -> u32 {
@@ -52,7 +52,7 @@ impl Ledger {
 
     #[inline]
     fn must_yield(&self, child: &Child) -> bool {
-        self.any_cornered && !child.cornered
+        self.any_symmetric_nat && !child.symmetric_nat
     }
 
     /// No child keeps more than its share, unless that is thin anyway. The origin favours the strong: in a
@@ -61,23 +61,24 @@ impl Ledger {
     pub fn fair_share(&self, child: &Child) -> u8 {
         let share = self.capacity * VIEWER_LOAD * child.weight(self.of_origin) as f32
             / self.weight.max(1) as f32;
-        if child.is_greedy() || (self.must_yield(child) && self.load() > EVICTION_LOAD) {
+        if child.is_over_quota() || (self.must_yield(child) && self.load() > EVICTION_LOAD) {
             1
         } else {
-            (share as u8).clamp(self.cadence.thin, MAX_LANES)
+            (share as u8).clamp(self.timers.thin, MAX_LANES)
         }
     }
 
     /// The most lanes that `child` may hold.
     #[inline]
     pub fn limit(&self, child: &Child) -> u8 {
-        let room = self.room(match child.welcome {
-            Welcome::Fair if self.must_yield(child) => YIELD_LOAD,
-            Welcome::Fair if child.newcomer => self.newcomer_load(),
-            Welcome::Fair | Welcome::Relay => VIEWER_LOAD,
-            Welcome::Extra | Welcome::Excess => EXTRA_LOAD,
+        let room = self.room(match child.class {
+            PriorityClass::Fair if self.must_yield(child) => YIELD_LOAD,
+            PriorityClass::Fair if child.newcomer => self.newcomer_load(),
+            PriorityClass::Fair | PriorityClass::Relay => VIEWER_LOAD,
+            PriorityClass::Extra | PriorityClass::Excess => EXTRA_LOAD,
         });
-        let claims = child.welcome == Welcome::Fair && !child.newcomer && !self.must_yield(child);
+        let claims =
+            child.class == PriorityClass::Fair && !child.newcomer && !self.must_yield(child);
         let room = if claims && self.claimable > 0 {
             let ceiling = (self.capacity * CLAIM_LOAD) as u32 + self.claimable;
             room.max(ceiling.saturating_sub(self.leased))

@@ -6,14 +6,14 @@ use rand_chacha::ChaCha8Rng;
 use super::children::{Child, Children};
 use super::pacer::Pacer;
 use super::pulls::{Claim, Pulls};
-use super::stock::{self, Stock};
-use super::waves::{Due, Waves};
-use crate::window::Window;
-use crate::wire::{Message, Nat, Stamp, Status};
-use crate::{Epoch, Instant, LinkId, Net, Rate, Span};
+use super::stock::{self, GenerationSource};
+use super::waves::{Due, PushQueue};
+use crate::window::GenerationCache;
+use crate::wire::{Message, Nat, Status, Timestamp};
+use crate::{ConnectionId, Epoch, Instant, Net, Rate, TimeDelta};
 
-pub(crate) struct Outflow {
-    waves: Waves,
+pub(crate) struct SendScheduler {
+    pushes: PushQueue,
     pulls: Pulls,
     pacer: Pacer,
     /// When the pacer lets the next packet go, if one is waiting.
@@ -28,10 +28,10 @@ pub(crate) struct Outflow {
     rng: ChaCha8Rng,
 }
 
-impl Outflow {
+impl SendScheduler {
     pub(super) fn new(seed: [u8; 32], now: Instant) -> Self {
         Self {
-            waves: Waves::default(),
+            pushes: PushQueue::default(),
             pulls: Pulls::new(now),
             pacer: Pacer::new(now),
             wake: Instant::NEVER,
@@ -48,50 +48,50 @@ impl Outflow {
     }
 
     pub(super) fn next_timer(&self) -> Instant {
-        self.wake.min(self.waves.next_release)
+        self.wake.min(self.pushes.next_release)
     }
 
     pub(super) fn set_pace(&mut self, pace: Rate) {
         self.pacer.set_rate(pace);
     }
 
-    /// Sets what children are told of a viewer. While `wary` it pushes nothing.
-    pub fn describe(&mut self, nat: Nat, lag: Span, wary: u8) {
+    /// Sets what children are told of a viewer. While `verify_first` it pushes nothing.
+    pub fn describe(&mut self, nat: Nat, lag: TimeDelta, verify_first: u8) {
         self.status.nat = nat;
         self.status.lag = (lag.as_millis() / 32).clamp(0, 255) as u8;
-        self.status.wary = wary;
+        self.status.verify_first = verify_first;
     }
 
     pub(super) fn begin_epoch(&mut self, now: Instant, epoch: Epoch) {
-        (self.waves, self.pulls) = (Waves::default(), Pulls::new(now));
+        (self.pushes, self.pulls) = (PushQueue::default(), Pulls::new(now));
         (self.status.epoch, self.status.have) = (epoch.tag(), Default::default());
     }
 
-    pub(super) fn start_wave(&mut self, held_until: Instant, seq: u32, blocks: usize) {
-        if self.status.wary == 0 {
-            self.waves.start(held_until, seq, blocks);
+    pub(super) fn start_push(&mut self, held_until: Instant, seq: u32, blocks: usize) {
+        if self.status.verify_first == 0 {
+            self.pushes.start(held_until, seq, blocks);
         }
     }
 
     /// A generation's rank has changed.
     #[inline]
-    pub fn on_progress(&mut self, now: Instant, seq: u32, stock: &impl Stock) {
-        if self.waves.release(now, seq, stock) && self.wake == Instant::NEVER {
+    pub fn on_progress(&mut self, now: Instant, seq: u32, source: &impl GenerationSource) {
+        if self.pushes.release(now, seq, source) && self.wake == Instant::NEVER {
             self.wake = now;
         }
     }
 
     /// A child takes "I have it" to mean that no more pushes of it will come.
-    pub(super) fn refresh_have(&mut self, window: &Window) {
-        self.status.have = window.have(|seq| seq >= self.withheld || self.waves.carries(seq));
-        self.waves.ended = false;
+    pub(super) fn refresh_have(&mut self, cache: &GenerationCache) {
+        self.status.have = cache.have(|seq| seq >= self.withheld || self.pushes.carries(seq));
+        self.pushes.ended = false;
     }
 
     /// Generations from `seq` on will be pushed again, so children are not to pull them.
-    pub fn withhold(&mut self, seq: Option<u32>, window: &Window) {
+    pub fn withhold(&mut self, seq: Option<u32>, cache: &GenerationCache) {
         let seq = seq.unwrap_or(u32::MAX);
         if std::mem::replace(&mut self.withheld, seq) != seq {
-            self.refresh_have(window);
+            self.refresh_have(cache);
         }
     }
 
@@ -105,9 +105,9 @@ impl Outflow {
     }
 
     /// Of an uplink of `capacity` lanes, pulls get what the `pushed` ones leave.
-    pub(super) fn upkeep(&mut self, now: Instant, capacity: f32, pushed: f32, stream_pps: f32) {
+    pub(super) fn tick(&mut self, now: Instant, capacity: f32, pushed: f32, stream_pps: f32) {
         self.pulls.set_room(now, capacity, (capacity - pushed).max(0.0), stream_pps);
-        self.waves.expire(now);
+        self.pushes.expire(now);
     }
 
     /// Sends what is due and the pacer allows.
@@ -116,40 +116,46 @@ impl Outflow {
         &mut self,
         now: Instant,
         children: &mut Children,
-        stock: &impl Stock,
+        source: &impl GenerationSource,
         net: &mut impl Net,
     ) {
-        if self.waves.next_release <= now {
-            self.waves.release_held(now);
+        if self.pushes.next_release <= now {
+            self.pushes.release_held(now);
             self.wake = self.wake.min(now);
         }
         while self.wake <= now {
-            if self.pulls.is_empty() && !self.waves.has_work() {
+            if self.pulls.is_empty() && !self.pushes.has_work() {
                 self.wake = Instant::NEVER;
             } else if let Err(wake) = self.pacer.permit(now, net.sent()) {
                 self.wake = wake;
             } else {
                 let due = (self.pulls.next_repair(now))
-                    .or_else(|| self.waves.next(now, self.status.epoch, children))
+                    .or_else(|| self.pushes.next(now, self.status.epoch, children))
                     .or_else(|| self.pulls.next_bulk(now));
-                if self.waves.ended {
-                    self.refresh_have(stock.window());
+                if self.pushes.ended {
+                    self.refresh_have(source.cache());
                 }
                 if let Some(due) = due
-                    && let Some(status) = self.status_for(now, due.link, children)
+                    && let Some(status) = self.status_for(now, due.conn, children)
                 {
-                    self.send(&due, &status, stock, net);
+                    self.send(&due, &status, source, net);
                 }
             }
         }
     }
 
-    fn send(&mut self, due: &Due, status: &Status, stock: &impl Stock, net: &mut impl Net) {
+    fn send(
+        &mut self,
+        due: &Due,
+        status: &Status,
+        source: &impl GenerationSource,
+        net: &mut impl Net,
+    ) {
         let mut message = Message::default();
         if let Some((layout, verified)) =
-            stock::code(due, status, stock, &mut self.rng, &mut message)
+            stock::code(due, status, source, &mut self.rng, &mut message)
         {
-            net.send(due.link, &message, layout.omitted.into());
+            net.send(due.conn, &message, layout.omitted.into());
             self.forwarded += layout.block_len() as u64;
             self.recoded += if verified { 0 } else { layout.block_len() as u64 };
         }
@@ -160,20 +166,20 @@ impl Outflow {
     pub(super) fn status_for(
         &self,
         now: Instant,
-        link: LinkId,
+        conn: ConnectionId,
         children: &mut Children,
     ) -> Option<Status> {
-        let ledger = children.ledger;
-        let child = children.get_mut(link)?;
+        let allocator = children.allocator;
+        let child = children.get_mut(conn)?;
         child.spoke = now;
         child.counter = child.counter.wrapping_add(1);
         Some(Status {
-            stamp: Stamp::at(now),
+            stamp: Timestamp::at(now),
             counter: child.counter,
             granted: child.lanes.count(),
-            limit: ledger.limit(child),
-            load: (ledger.load() * 100.0) as u8,
-            spare: self.pulls.spare(now, child),
+            limit: allocator.limit(child),
+            load: (allocator.load() * 100.0) as u8,
+            pull_credit: self.pulls.pull_credit(now, child),
             ..self.status
         })
     }

@@ -1,24 +1,24 @@
 //! One pacer for the whole uplink.
 
-use crate::bucket::Bucket;
-use crate::{Instant, MAX_MESSAGE, Rate, Span};
+use crate::bucket::TokenBucket;
+use crate::{Instant, MAX_MESSAGE, Rate, TimeDelta};
 
 /// The longest burst. Waking for less would cost a timer for every packet.
-const BURST: Span = Span::millis(10);
+const BURST: TimeDelta = TimeDelta::millis(10);
 /// The longest wait, since the rate may have risen by then.
-const LONGEST_WAIT: Span = Span::millis(200);
+const LONGEST_WAIT: TimeDelta = TimeDelta::millis(200);
 
 /// Spaces out stream data. It is charged for everything that the node sends, so control traffic
 /// comes first without ever waiting.
 pub(super) struct Pacer {
     bytes_per_sec: f32,
-    bytes: Bucket,
+    bytes: TokenBucket,
     charged: u64,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { bytes_per_sec: 1.0, bytes: Bucket::new(0.0, now), charged: 0 }
+        Self { bytes_per_sec: 1.0, bytes: TokenBucket::new(0.0, now), charged: 0 }
     }
 
     pub fn set_rate(&mut self, rate: Rate) {
@@ -37,7 +37,7 @@ impl Pacer {
                 // While upload is off, control traffic would run up a debt without end.
                 let most_debt = self.bytes_per_sec + MAX_MESSAGE as f32;
                 self.bytes.take((level + most_debt).min(0.0));
-                let wait = Span::from_secs_f64(f64::from(-level / self.bytes_per_sec));
+                let wait = TimeDelta::from_secs_f64(f64::from(-level / self.bytes_per_sec));
                 Err(now + wait.min(LONGEST_WAIT) + BURST / 2)
             }
         }

@@ -1,4 +1,4 @@
-//! Which pulls a supplier takes on, and the order in which it serves them.
+//! Which pulls a parent takes on, and the order in which it serves them.
 //!
 //! Pulls get what leases leave over. One is taken whole or not at all, and finished before the
 //! next: a whole generation can be passed on, while two halves cannot.
@@ -10,21 +10,21 @@ use std::collections::VecDeque;
 
 use super::children::Child;
 use super::waves::Due;
-use crate::bucket::Bucket;
+use crate::bucket::TokenBucket;
 use crate::tuning::{
-    PULL_BURST, PULL_HORIZON, PULL_LIFE, REPAIR, REPAIR_HORIZON, RESCUE, RESCUE_SHARE,
+    LATE_REPAIR, LATE_REPAIR_SHARE, PULL_BURST, PULL_HORIZON, PULL_LIFE, REPAIR, REPAIR_HORIZON,
 };
 use crate::wire::Pull;
-use crate::{Instant, LinkId, Span};
+use crate::{ConnectionId, Instant, TimeDelta};
 
 /// A child with any allowance left may overdraw it by one generation and its losses.
 const WHOLE: f32 = 36.0;
 /// What asking beyond that costs, in packets.
-const FINE: f32 = 6.0;
+const OVERDRAFT_PENALTY: f32 = 6.0;
 /// How many recent generations' promises are remembered.
 const REMEMBERED: usize = 32;
 /// A child is taken to be in arrears for this long after an overdue pull.
-const ARREARS_MEMORY: Span = Span::secs(1);
+const OVERDUE_MEMORY: TimeDelta = TimeDelta::secs(1);
 
 /// A pull of something that we hold.
 #[derive(Clone, Copy)]
@@ -36,9 +36,9 @@ pub(super) struct Claim<'a> {
 }
 
 struct Credit {
-    link: LinkId,
+    conn: ConnectionId,
     seq: u32,
-    ticket: u8,
+    request_id: u8,
     left: u8,
     expires: Instant,
 }
@@ -58,9 +58,9 @@ impl Queue {
                 credit.left -= 1;
                 self.packets -= 1;
                 return Some(Due {
-                    link: credit.link,
+                    conn: credit.conn,
                     seq: credit.seq,
-                    ticket: credit.ticket,
+                    request_id: credit.request_id,
                     left: credit.left,
                 });
             }
@@ -74,9 +74,9 @@ pub(super) struct Pulls {
     /// What goes ahead of pushes: small pulls, and overdue ones.
     repairs: Queue,
     /// How many more packets of small pulls may join that queue...
-    express: Bucket,
+    express: TokenBucket,
     /// ...and how many of overdue ones, when they are large or that is spent.
-    rescues: Bucket,
+    rescues: TokenBucket,
     bulk: Queue,
     /// How many packets of large pulls may wait.
     depth: f32,
@@ -91,8 +91,8 @@ impl Pulls {
         let (repairs, bulk) = Default::default();
         Self {
             repairs,
-            express: Bucket::new(0.0, now),
-            rescues: Bucket::new(0.0, now),
+            express: TokenBucket::new(0.0, now),
+            rescues: TokenBucket::new(0.0, now),
             bulk,
             depth: 0.0,
             share: 0.0,
@@ -111,7 +111,7 @@ impl Pulls {
         );
         self.depth = (idle_pps * PULL_HORIZON.as_secs_f64() as f32).max(1.0);
         self.share = idle;
-        let rescue_pps = capacity * RESCUE_SHARE * stream_pps / 32.0;
+        let rescue_pps = capacity * LATE_REPAIR_SHARE * stream_pps / 32.0;
         self.rescues.fill(now, rescue_pps, rescue_pps * PULL_HORIZON.as_secs_f64() as f32);
     }
 
@@ -131,39 +131,43 @@ impl Pulls {
 
     /// What a child is told that it can pull.
     #[inline]
-    pub fn spare(&self, now: Instant, child: &Child) -> u8 {
-        let allowance = child.allowance.level();
-        let repairs = if now < child.in_arrears_until && self.rescues.level() > 0.0 {
-            f32::from(RESCUE)
+    pub fn pull_credit(&self, now: Instant, child: &Child) -> u8 {
+        let pull_tokens = child.pull_tokens.level();
+        let repairs = if now < child.overdue_until && self.rescues.level() > 0.0 {
+            f32::from(LATE_REPAIR)
         } else if self.express.level() > 0.0 {
             f32::from(REPAIR)
         } else {
             0.0
         };
-        if allowance < 1.0 {
+        if pull_tokens < 1.0 {
             0
         } else {
-            self.room(self.depth).min(allowance + WHOLE).max(repairs) as u8
+            self.room(self.depth).min(pull_tokens + WHOLE).max(repairs) as u8
         }
     }
 
     /// Queues a pull if it can go soon. A child that asks for more than it was offered runs up a debt, which
     /// a hog never pays off.
     pub fn accept(&mut self, now: Instant, child: &mut Child, claim: Claim) -> bool {
-        let (Claim { pull, seq, is_overdue }, allowance) = (claim, &mut child.allowance);
-        let is_overdue = is_overdue && !child.wary && !child.newcomer;
+        let (Claim { pull, seq, is_overdue }, pull_tokens) = (claim, &mut child.pull_tokens);
+        let is_overdue = is_overdue && !child.verify_first && !child.newcomer;
         if is_overdue {
-            child.in_arrears_until = now + ARREARS_MEMORY;
+            child.overdue_until = now + OVERDUE_MEMORY;
         }
-        if allowance.level() + WHOLE < f32::from(pull.count.min(REPAIR)) {
-            allowance.take(if allowance.level() > -2.0 * PULL_BURST { FINE } else { 0.0 });
+        if pull_tokens.level() + WHOLE < f32::from(pull.count.min(REPAIR)) {
+            pull_tokens.take(if pull_tokens.level() > -2.0 * PULL_BURST {
+                OVERDRAFT_PENALTY
+            } else {
+                0.0
+            });
             return false;
         }
         let (queue, count) = if pull.count <= REPAIR && self.express.level() > 0.0 {
             self.express.take(pull.count.into());
             (&mut self.repairs, pull.count)
         } else if is_overdue && self.rescues.level() > 0.0 {
-            let count = pull.count.min(RESCUE);
+            let count = pull.count.min(LATE_REPAIR);
             self.rescues.take(count.into());
             (&mut self.repairs, count)
         } else {
@@ -172,19 +176,20 @@ impl Pulls {
             let promised = if known == seq as u16 { promised } else { 0 };
             let depth =
                 if !pull.backlog && f32::from(promised) > self.share * 0.7 { 0.25 } else { 1.0 };
-            let count =
-                pull.count.min(self.room(self.depth * depth).min(allowance.level() + WHOLE) as u8);
+            let count = pull
+                .count
+                .min(self.room(self.depth * depth).min(pull_tokens.level() + WHOLE) as u8);
             self.promised[seq as usize % REMEMBERED] =
                 (seq as u16, promised.saturating_add(count.into()));
             (&mut self.bulk, count)
         };
         if count > 0 {
-            allowance.take(count.into());
+            pull_tokens.take(count.into());
             queue.packets += u32::from(count);
             queue.credits.push_back(Credit {
-                link: child.link,
+                conn: child.conn,
                 seq,
-                ticket: pull.ticket,
+                request_id: pull.request_id,
                 left: count,
                 expires: now + PULL_LIFE,
             });

@@ -5,11 +5,11 @@ use swarmcast_codec::{Decoder, MAX_BLOCKS, encode};
 
 use super::waves::Due;
 use crate::generation::Layout;
-use crate::window::Window;
-use crate::wire::{Label, Message, ShortSeq, Status};
+use crate::window::GenerationCache;
+use crate::wire::{Message, PacketHeader, Status, TruncatedSeq};
 
 /// A partly received generation.
-pub(crate) struct Mix<'a> {
+pub(crate) struct PartialGeneration<'a> {
     pub layout: Layout,
     pub decoder: &'a Decoder,
     /// The rows that may be passed on, one bit each.
@@ -17,30 +17,30 @@ pub(crate) struct Mix<'a> {
 }
 
 /// The generations that a node can send from.
-pub(crate) trait Stock {
+pub(crate) trait GenerationSource {
     /// Those that it has verified.
-    fn window(&self) -> &Window;
+    fn cache(&self) -> &GenerationCache;
     /// One that it is still receiving.
-    fn partial(&self, seq: u32) -> Option<Mix<'_>>;
+    fn partial(&self, seq: u32) -> Option<PartialGeneration<'_>>;
 }
 
-impl Stock for Window {
-    fn window(&self) -> &Window {
+impl GenerationSource for GenerationCache {
+    fn cache(&self) -> &GenerationCache {
         self
     }
 
-    fn partial(&self, _: u32) -> Option<Mix<'_>> {
+    fn partial(&self, _: u32) -> Option<PartialGeneration<'_>> {
         None
     }
 }
 
-/// Writes a fresh random combination of all that `stock` holds of the generation that is `due`.
+/// Writes a fresh random combination of all that `source` holds of the generation that is `due`.
 /// Returns its layout and whether it was verified, or `None` if nothing is held.
 #[inline]
 pub(super) fn code(
     due: &Due,
     status: &Status,
-    stock: &impl Stock,
+    source: &impl GenerationSource,
     rng: &mut impl RngCore,
     to: &mut Message,
 ) -> Option<(Layout, bool)> {
@@ -49,31 +49,32 @@ pub(super) fn code(
     // With one row, a zero weight would make an empty packet.
     weights = weights.map(|weight| weight.max(1));
 
-    let label = |layout: Layout, verified| Label {
-        seq: ShortSeq::of(due.seq),
+    let header = |layout: Layout, verified| PacketHeader {
+        seq: TruncatedSeq::of(due.seq),
         len: layout.len,
-        narrow: layout.narrow,
+        small_mtu: layout.small_mtu,
         verified,
-        ticket: due.ticket,
+        request_id: due.request_id,
         left: due.left,
     };
-    if let Some(generation) = stock.window().generation(due.seq) {
+    if let Some(generation) = source.cache().generation(due.seq) {
         let (layout, blocks) = generation.blocks()?;
         let coefficients = &weights[..layout.shape.blocks()];
         let payload = status
-            .write_coded(&label(layout, true), to)
+            .write_coded(&header(layout, true), to)
             .bytes(coefficients)
             .extend(layout.shape.block_len());
         encode(layout.shape, blocks, coefficients, payload);
         return Some((layout, true));
     }
 
-    let Mix { layout, decoder, rows } = stock.partial(due.seq).filter(|mix| mix.rows != 0)?;
+    let PartialGeneration { layout, decoder, rows } =
+        source.partial(due.seq).filter(|mix| mix.rows != 0)?;
     for (row, weight) in weights.iter_mut().enumerate() {
         *weight *= (rows >> row & 1) as u8;
     }
     let packet = status
-        .write_coded(&label(layout, false), to)
+        .write_coded(&header(layout, false), to)
         .extend(layout.shape.blocks() + layout.shape.block_len());
     let (coefficients, payload) = packet.split_at_mut(layout.shape.blocks());
     decoder.recode(&weights[..decoder.rank()], coefficients, payload);

@@ -1,10 +1,10 @@
 //! Timing a child's probe train.
 
-use crate::wire::{Probe, Timing};
-use crate::{Instant, LinkId, Span};
+use crate::wire::{Probe, ProbeResult};
+use crate::{ConnectionId, Instant, TimeDelta};
 
 /// A train is over once nothing of it has come for this long. Its tail is often dropped.
-const TAIL: Span = Span::millis(90);
+const TAIL: TimeDelta = TimeDelta::millis(90);
 
 /// Fits a line through a train's arrival times. The slope is the time that one packet takes on the
 /// child's uplink; loss only removes points, and jitter averages out.
@@ -33,33 +33,33 @@ impl Train {
         self.ends
     }
 
-    pub fn timing(&self) -> Option<Timing> {
+    pub fn timing(&self) -> Option<ProbeResult> {
         let [n, x, y, xx, xy, yy] = self.sums;
         let (xx, xy, yy) = (xx - x * x / n, xy - x * y / n, yy - y * y / n);
         (n >= 3.0 && xx > 0.0).then(|| {
             let slope = xy / xx;
             let error = ((yy - slope * xy).max(0.0) / (n - 2.0) / xx).sqrt();
-            Timing { train: self.id, gap_us: slope as u32, error_us: error as u32 }
+            ProbeResult { train: self.id, gap_us: slope as u32, error_us: error as u32 }
         })
     }
 }
 
 /// The trains that are arriving, at most one from each child.
 #[derive(Default)]
-pub(super) struct Trains(Vec<(LinkId, Train)>);
+pub(super) struct Trains(Vec<(ConnectionId, Train)>);
 
 impl Trains {
-    pub fn add(&mut self, now: Instant, link: LinkId, probe: Probe) {
-        self.0.retain(|(owner, train)| *owner != link || train.id == probe.train);
-        let index = self.0.iter().position(|(owner, _)| *owner == link).unwrap_or_else(|| {
-            self.0.push((link, Train::new(probe.train, now)));
+    pub fn add(&mut self, now: Instant, conn: ConnectionId, probe: Probe) {
+        self.0.retain(|(owner, train)| *owner != conn || train.id == probe.train);
+        let index = self.0.iter().position(|(owner, _)| *owner == conn).unwrap_or_else(|| {
+            self.0.push((conn, Train::new(probe.train, now)));
             self.0.len() - 1
         });
         self.0[index].1.add(now, probe);
     }
 
-    pub fn forget(&mut self, link: LinkId) {
-        self.0.retain(|(owner, _)| *owner != link);
+    pub fn forget(&mut self, conn: ConnectionId) {
+        self.0.retain(|(owner, _)| *owner != conn);
     }
 
     pub fn next_end(&self) -> Instant {
@@ -68,9 +68,9 @@ impl Trains {
 
     /// A train that is over, and its timing if enough of it came.
     #[inline]
-    pub fn pop_ended(&mut self, now: Instant) -> Option<(LinkId, Option<Timing>)> {
+    pub fn pop_ended(&mut self, now: Instant) -> Option<(ConnectionId, Option<ProbeResult>)> {
         let index = self.0.iter().position(|(_, train)| train.ends() <= now)?;
-        let (link, train) = self.0.swap_remove(index);
-        Some((link, train.timing()))
+        let (conn, train) = self.0.swap_remove(index);
+        Some((conn, train.timing()))
     }
 }

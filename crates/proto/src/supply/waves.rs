@@ -1,14 +1,14 @@
 //! Pushing: each generation goes round the children in a wave, one packet to each in every round.
 
-use super::Stock;
+use super::GenerationSource;
 use super::children::{Child, Children};
 use crate::tuning::{LANES, MAX_LANES, MIX_LEAD, MIX_STEP, THIN_LEASE};
-use crate::{Instant, Lanes, LinkId, Span};
+use crate::{ConnectionId, Instant, Lanes, TimeDelta};
 
 /// By now the children have pulled what a wave has not brought.
-const WAVE_LIFE: Span = Span::millis(2_000);
+const PUSH_LIFE: TimeDelta = TimeDelta::millis(2_000);
 
-struct Wave {
+struct Push {
     seq: u32,
     carrying: Lanes,
     /// Until then only what is well mixed may go.
@@ -22,15 +22,15 @@ struct Wave {
     cursor: usize,
     /// Some child is due a packet in the next round.
     more: bool,
-    /// The lanes of the wary children passed so far in this round. See [`Wave::quota`].
+    /// The lanes of the wary children passed so far in this round. See [`Push::quota`].
     pooled: u8,
 }
 
-impl Wave {
+impl Push {
     /// How many packets a child is due. A wary one can pass on nothing short of a whole generation,
     /// so the origin pools the lanes of such children and gives them whole ones by turns.
     fn quota(&mut self, child: &Child, by_turns: bool) -> u8 {
-        if !child.wary {
+        if !child.verify_first {
             return (child.lanes & self.carrying).count();
         }
         if !by_turns {
@@ -61,39 +61,39 @@ impl Wave {
 
 /// A packet that is due.
 pub(super) struct Due {
-    pub link: LinkId,
+    pub conn: ConnectionId,
     pub seq: u32,
     /// The pull's ticket, or 0 for a push.
-    pub ticket: u8,
+    pub request_id: u8,
     /// How many more will follow it.
     pub left: u8,
 }
 
 /// The waves under way, oldest first. They hold no packets: each is coded as it is sent.
-pub(super) struct Waves {
-    waves: Vec<Wave>,
+pub(super) struct PushQueue {
+    pushes: Vec<Push>,
     /// When a held round may next go.
     pub next_release: Instant,
     /// A wave has ended since this was last cleared.
     pub ended: bool,
 }
 
-impl Default for Waves {
+impl Default for PushQueue {
     fn default() -> Self {
-        Self { waves: Vec::new(), next_release: Instant::NEVER, ended: false }
+        Self { pushes: Vec::new(), next_release: Instant::NEVER, ended: false }
     }
 }
 
-impl Waves {
+impl PushQueue {
     /// Starts a generation's wave, from the beginning if it had one.
     pub fn start(&mut self, held_until: Instant, seq: u32, blocks: usize) {
-        self.waves.retain(|wave| wave.seq != seq);
-        let at = self.waves.partition_point(|wave| wave.seq < seq);
+        self.pushes.retain(|push| push.seq != seq);
+        let at = self.pushes.partition_point(|push| push.seq < seq);
         let carrying = Lanes::carrying(seq, blocks);
 
-        self.waves.insert(
+        self.pushes.insert(
             at,
-            Wave {
+            Push {
                 seq,
                 carrying,
                 held_until,
@@ -109,54 +109,54 @@ impl Waves {
 
     /// Lets a wave go as far as its generation's rank allows. Returns whether that is further.
     #[inline]
-    pub fn release(&mut self, now: Instant, seq: u32, stock: &impl Stock) -> bool {
-        let Some(wave) = self.waves.iter_mut().find(|wave| wave.seq == seq) else { return false };
-        wave.rank = match stock.partial(seq) {
+    pub fn release(&mut self, now: Instant, seq: u32, source: &impl GenerationSource) -> bool {
+        let Some(push) = self.pushes.iter_mut().find(|push| push.seq == seq) else { return false };
+        push.rank = match source.partial(seq) {
             Some(mix) => Some(mix.rows.count_ones() as u8),
-            None => stock.window().generation(seq).is_none().then_some(0),
+            None => source.cache().generation(seq).is_none().then_some(0),
         };
-        self.next_release = self.next_release.min(wave.release(now));
-        wave.round < wave.released
+        self.next_release = self.next_release.min(push.release(now));
+        push.round < push.released
     }
 
     /// Lets go the rounds that have been held long enough.
     pub fn release_held(&mut self, now: Instant) {
         self.next_release =
-            self.waves.iter_mut().map(|wave| wave.release(now)).fold(Instant::NEVER, Instant::min);
+            self.pushes.iter_mut().map(|push| push.release(now)).fold(Instant::NEVER, Instant::min);
     }
 
     pub fn carries(&self, seq: u32) -> bool {
-        self.waves.iter().any(|wave| wave.seq == seq)
+        self.pushes.iter().any(|push| push.seq == seq)
     }
 
     pub fn has_work(&self) -> bool {
-        self.waves.iter().any(|wave| wave.round < wave.released)
+        self.pushes.iter().any(|push| push.round < push.released)
     }
 
     pub fn expire(&mut self, now: Instant) {
-        let before = self.waves.len();
-        self.waves.retain(|wave| now - wave.held_until < WAVE_LIFE);
-        self.ended |= self.waves.len() < before;
+        let before = self.pushes.len();
+        self.pushes.retain(|push| now - push.held_until < PUSH_LIFE);
+        self.ended |= self.pushes.len() < before;
     }
 
     pub fn next(&mut self, now: Instant, epoch: u8, children: &Children) -> Option<Due> {
         loop {
-            let index = self.waves.iter().position(|wave| wave.round < wave.released)?;
-            let wave = &mut self.waves[index];
-            while let Some(slot) = children.slots.get(wave.cursor) {
-                wave.cursor += 1;
+            let index = self.pushes.iter().position(|push| push.round < push.released)?;
+            let push = &mut self.pushes[index];
+            while let Some(slot) = children.slots.get(push.cursor) {
+                push.cursor += 1;
                 let Some(child) = slot else { continue };
-                let quota = wave.quota(child, children.ledger.of_origin);
-                if quota > wave.round && child.awaits(now, epoch, wave.seq) {
-                    let left = quota - wave.round - 1;
-                    wave.more |= left > 0;
-                    return Some(Due { link: child.link, seq: wave.seq, ticket: 0, left });
+                let quota = push.quota(child, children.allocator.of_origin);
+                if quota > push.round && child.awaits(now, epoch, push.seq) {
+                    let left = quota - push.round - 1;
+                    push.more |= left > 0;
+                    return Some(Due { conn: child.conn, seq: push.seq, request_id: 0, left });
                 }
             }
-            if std::mem::take(&mut wave.more) {
-                (wave.round, wave.cursor, wave.pooled) = (wave.round + 1, 0, 0);
+            if std::mem::take(&mut push.more) {
+                (push.round, push.cursor, push.pooled) = (push.round + 1, 0, 0);
             } else {
-                self.waves.remove(index);
+                self.pushes.remove(index);
                 self.ended = true;
             }
         }

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 
-use super::{Inspector, TicketPolicy};
-use crate::wire::{Denial, Pass, Redemption};
+use super::{CredentialVerifier, TicketPolicy};
+use crate::wire::{Credential, CredentialRequest, Denial};
 use crate::{Instant, SigningKey};
 
 /// A ticket works from this many networks: enough for a household on the move, too few to post it.
@@ -17,7 +17,7 @@ struct Uses {
     networks: Vec<u64>,
 }
 
-pub(crate) struct Booth {
+pub(crate) struct CredentialIssuer {
     key: SigningKey,
     policy: TicketPolicy,
     /// By the ticket's hash.
@@ -32,20 +32,21 @@ fn network_of(ip: IpAddr) -> u64 {
     }
 }
 
-impl Booth {
+impl CredentialIssuer {
     pub fn new(key: SigningKey, policy: TicketPolicy) -> Self {
         Self { key, policy, uses: HashMap::new() }
     }
 
     /// The caller has proved that it is at `from`.
-    pub(super) fn redeem(
+    pub(super) fn exchange(
         &mut self,
         now: Instant,
         from: IpAddr,
-        Redemption { holder, ticket }: &Redemption,
-        inspector: &Inspector,
-    ) -> Result<Pass, Denial> {
-        let (Inspector { stream, fidelity, .. }, issued_s) = (inspector, inspector.unix_s(now));
+        CredentialRequest { holder, ticket }: &CredentialRequest,
+        verifier: &CredentialVerifier,
+    ) -> Result<Credential, Denial> {
+        let (CredentialVerifier { stream, fidelity, .. }, issued_s) =
+            (verifier, verifier.unix_s(now));
         let claims = ticket.check(stream, &self.policy.issuers, issued_s, *fidelity)?;
         if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
             let hash = blake3::hash(ticket.as_str().as_bytes());
@@ -53,7 +54,7 @@ impl Booth {
             let unused = Uses { expires_s: claims.expires_s, networks: Vec::new() };
             self.uses.entry(id).or_insert(unused).add(network_of(from))?;
         }
-        let mut pass = Pass {
+        let mut pass = Credential {
             holder: *holder,
             issued_s,
             expires_s: claims.expires_s,

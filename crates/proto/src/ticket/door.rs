@@ -1,70 +1,76 @@
-//! A supplier checks the pass of whoever dials it. On a paid stream nobody is a child until then.
+//! A parent checks the pass of whoever dials it. On a paid stream nobody is a child until then.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::Inspector;
-use crate::wire::{Challenge, Shown};
-use crate::{Instant, LinkId, Net, Span};
+use super::CredentialVerifier;
+use crate::wire::{Challenge, CredentialProof};
+use crate::{ConnectionId, Instant, Net, TimeDelta};
 
 /// A pass comes with the first report, so this allows for several losses in a row.
-const PATIENCE: Span = Span::secs(2);
-/// So that callers without a pass cannot take up every link.
+const PATIENCE: TimeDelta = TimeDelta::secs(2);
+/// So that callers without a pass cannot take up every connection.
 const MAX_WAITING: usize = 64;
 
-struct Guest {
+struct Authorized {
     expires_s: u64,
     relay: bool,
 }
 
-pub(crate) struct Door {
-    inspector: Inspector,
+pub(crate) struct PeerAuthorizer {
+    verifier: CredentialVerifier,
     paid: bool,
-    /// Links that have shown nothing yet, oldest first.
-    waiting: VecDeque<(LinkId, Instant)>,
-    guests: BTreeMap<LinkId, Guest>,
+    /// Connections that have shown nothing yet, oldest first.
+    waiting: VecDeque<(ConnectionId, Instant)>,
+    authorized: BTreeMap<ConnectionId, Authorized>,
 }
 
-impl Door {
-    pub fn new(inspector: Inspector, paid: bool) -> Self {
-        Self { inspector, paid, waiting: VecDeque::new(), guests: BTreeMap::new() }
+impl PeerAuthorizer {
+    pub fn new(verifier: CredentialVerifier, paid: bool) -> Self {
+        Self { verifier, paid, waiting: VecDeque::new(), authorized: BTreeMap::new() }
     }
 
-    /// Whether a link that has just been answered must wait until it has shown a pass.
-    pub fn holds(&mut self, now: Instant, link: LinkId) -> bool {
-        self.waiting.extend(self.paid.then_some((link, now)));
+    /// Whether a connection that has just been answered must wait until it has shown a pass.
+    pub fn holds(&mut self, now: Instant, conn: ConnectionId) -> bool {
+        self.waiting.extend(self.paid.then_some((conn, now)));
         self.paid
     }
 
-    /// Checks a pass, unless this link has shown one already. Returns whether it is good.
-    pub fn check(&mut self, now: Instant, link: LinkId, shown: &Shown, net: &impl Net) -> bool {
-        if !self.guests.contains_key(&link) {
-            if self.inspector.inspect(now, shown, Challenge::Supplier(net.key())).is_err() {
+    /// Checks a pass, unless this connection has shown one already. Returns whether it is good.
+    pub fn check(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        shown: &CredentialProof,
+        net: &impl Net,
+    ) -> bool {
+        if !self.authorized.contains_key(&conn) {
+            if self.verifier.inspect(now, shown, Challenge::Parent(net.key())).is_err() {
                 return false;
             }
-            self.forget(link);
-            let guest = Guest { expires_s: shown.pass.expires_s, relay: shown.pass.relay };
-            self.guests.insert(link, guest);
+            self.forget(conn);
+            let peer = Authorized { expires_s: shown.pass.expires_s, relay: shown.pass.relay };
+            self.authorized.insert(conn, peer);
         }
         true
     }
 
-    pub fn is_relay(&self, link: LinkId) -> bool {
-        self.guests.get(&link).is_some_and(|guest| guest.relay)
+    pub fn is_relay(&self, conn: ConnectionId) -> bool {
+        self.authorized.get(&conn).is_some_and(|peer| peer.relay)
     }
 
-    pub fn forget(&mut self, link: LinkId) {
-        self.waiting.retain(|&(waiting, _)| waiting != link);
-        self.guests.remove(&link);
+    pub fn forget(&mut self, conn: ConnectionId) {
+        self.waiting.retain(|&(waiting, _)| waiting != conn);
+        self.authorized.remove(&conn);
     }
 
-    /// The links to close: those that have waited too long, and those whose pass has run out.
-    pub fn unwelcome(&self, now: Instant) -> Vec<LinkId> {
-        let excess = self.waiting.len().saturating_sub(MAX_WAITING);
+    /// The connections to close: those that have waited too long, and those whose pass has run out.
+    pub fn unwelcome(&self, now: Instant) -> Vec<ConnectionId> {
+        let queuing_delay = self.waiting.len().saturating_sub(MAX_WAITING);
         let idle = (self.waiting.iter().enumerate())
-            .take_while(|&(place, &(_, since))| place < excess || now - since > PATIENCE)
-            .map(|(_, &(link, _))| link);
-        let unix_s = self.inspector.unix_s(now);
-        let expired = self.guests.iter().filter(|(_, guest)| guest.expires_s <= unix_s);
-        idle.chain(expired.map(|(&link, _)| link)).collect()
+            .take_while(|&(place, &(_, since))| place < queuing_delay || now - since > PATIENCE)
+            .map(|(_, &(conn, _))| conn);
+        let unix_s = self.verifier.unix_s(now);
+        let expired = self.authorized.iter().filter(|(_, peer)| peer.expires_s <= unix_s);
+        idle.chain(expired.map(|(&conn, _)| conn)).collect()
     }
 }

@@ -3,40 +3,40 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
-use super::{Booth, Inspector};
-use crate::bucket::Bucket;
-use crate::wire::{Challenge, Denial, Pass, Redemption, Shown};
-use crate::{Instant, Span};
+use super::{CredentialIssuer, CredentialVerifier};
+use crate::bucket::TokenBucket;
+use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
+use crate::{Instant, TimeDelta};
 
 /// Tickets and passes checked in a second, at most: above the joins of the biggest storm that we
 /// rehearse, and less than one core can do.
 const CHECKS_PER_SEC: f32 = 6_000.0;
 /// Bounds the table. Beyond it, a pass is checked each time that it is shown.
-const MAX_GUESTS: usize = 1 << 20;
+const MAX_AUTHORIZED: usize = 1 << 20;
 /// Longer than any viewer goes without calling.
-const MEMORY: Span = Span::secs(90);
+const MEMORY: TimeDelta = TimeDelta::secs(90);
 
-struct Guest {
+struct Authorized {
     holder: [u8; 32],
     expires_s: u64,
     relay: bool,
     seen: Instant,
 }
 
-pub(crate) struct Gate {
-    inspector: Inspector,
+pub(crate) struct TrackerAuthorizer {
+    verifier: CredentialVerifier,
     paid: bool,
     /// Only the origin's tracker has one.
-    pub booth: Option<Booth>,
-    guests: HashMap<SocketAddr, Guest>,
-    checks: Bucket,
+    pub issuer: Option<CredentialIssuer>,
+    authorized: HashMap<SocketAddr, Authorized>,
+    checks: TokenBucket,
     next_sweep: Instant,
 }
 
-impl Gate {
-    pub fn new(inspector: Inspector, paid: bool, now: Instant) -> Self {
-        let (guests, checks) = (HashMap::new(), Bucket::new(CHECKS_PER_SEC, now));
-        Self { inspector, paid, booth: None, guests, checks, next_sweep: now + MEMORY }
+impl TrackerAuthorizer {
+    pub fn new(verifier: CredentialVerifier, paid: bool, now: Instant) -> Self {
+        let (authorized, checks) = (HashMap::new(), TokenBucket::new(CHECKS_PER_SEC, now));
+        Self { verifier, paid, issuer: None, authorized, checks, next_sweep: now + MEMORY }
     }
 
     /// Whether a caller, who has proved its address with `cookie`, may be answered and is a relay.
@@ -46,19 +46,19 @@ impl Gate {
         now: Instant,
         from: SocketAddr,
         cookie: u64,
-        shown: Option<&Shown>,
+        shown: Option<&CredentialProof>,
     ) -> Option<Result<bool, Denial>> {
         let unproven = |why| if self.paid { Err(why) } else { Ok(false) };
         let Some(shown) = shown else { return Some(unproven(Denial::Missing)) };
-        if let Some(guest) = self.guests.get_mut(&from)
-            && guest.holder == shown.pass.holder
-            && guest.expires_s > self.inspector.unix_s(now)
+        if let Some(peer) = self.authorized.get_mut(&from)
+            && peer.holder == shown.pass.holder
+            && peer.expires_s > self.verifier.unix_s(now)
         {
-            guest.seen = now;
-            return Some(Ok(guest.relay));
+            peer.seen = now;
+            return Some(Ok(peer.relay));
         }
         afford_check(&mut self.checks, now)?;
-        if let Err(why) = self.inspector.inspect(now, shown, Challenge::Tracker(cookie)) {
+        if let Err(why) = self.verifier.inspect(now, shown, Challenge::Tracker(cookie)) {
             return Some(unproven(why));
         }
         self.remember(now, from, &shown.pass);
@@ -66,36 +66,36 @@ impl Gate {
     }
 
     /// A pass for a ticket. `None` if we are too busy, or are not the origin.
-    pub fn redeem(
+    pub fn exchange(
         &mut self,
         now: Instant,
         from: SocketAddr,
-        redemption: &Redemption,
-    ) -> Option<Result<Pass, Denial>> {
-        let booth = self.booth.as_mut()?;
+        credential_request: &CredentialRequest,
+    ) -> Option<Result<Credential, Denial>> {
+        let issuer = self.issuer.as_mut()?;
         afford_check(&mut self.checks, now)?;
-        let outcome = booth.redeem(now, from.ip(), redemption, &self.inspector);
+        let outcome = issuer.exchange(now, from.ip(), credential_request, &self.verifier);
         Some(outcome.inspect(|pass| self.remember(now, from, pass)))
     }
 
-    fn remember(&mut self, now: Instant, from: SocketAddr, pass: &Pass) {
-        if self.guests.len() < MAX_GUESTS {
-            let Pass { holder, expires_s, relay, .. } = *pass;
-            self.guests.insert(from, Guest { holder, expires_s, relay, seen: now });
+    fn remember(&mut self, now: Instant, from: SocketAddr, pass: &Credential) {
+        if self.authorized.len() < MAX_AUTHORIZED {
+            let Credential { holder, expires_s, relay, .. } = *pass;
+            self.authorized.insert(from, Authorized { holder, expires_s, relay, seen: now });
         }
     }
 
-    pub fn upkeep(&mut self, now: Instant) {
+    pub fn tick(&mut self, now: Instant) {
         if now >= self.next_sweep {
             self.next_sweep = now + MEMORY;
-            self.guests.retain(|_, guest| now - guest.seen < MEMORY);
-            if let Some(booth) = &mut self.booth {
-                booth.forget_expired(self.inspector.unix_s(now));
+            self.authorized.retain(|_, peer| now - peer.seen < MEMORY);
+            if let Some(issuer) = &mut self.issuer {
+                issuer.forget_expired(self.verifier.unix_s(now));
             }
         }
     }
 }
 
-fn afford_check(checks: &mut Bucket, now: Instant) -> Option<()> {
+fn afford_check(checks: &mut TokenBucket, now: Instant) -> Option<()> {
     (checks.fill(now, CHECKS_PER_SEC, CHECKS_PER_SEC / 20.0) >= 1.0).then(|| checks.take(1.0))
 }

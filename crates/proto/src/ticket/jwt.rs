@@ -80,7 +80,7 @@ fn decode<T: DeserializeOwned>(part: &str) -> Option<T> {
 }
 
 impl Ticket {
-    /// The longest, so that it fits in one postcard.
+    /// The longest, so that it fits in one tracker message.
     pub const MAX_LEN: usize = 1_024;
 
     /// Makes a ticket for `stream`. It fails only if the subject is too long.

@@ -7,8 +7,8 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use proptest::prelude::*;
 
 use super::*;
-use crate::wire::Postcard;
-use crate::{LinkKey, SigningKey, Span};
+use crate::wire::TrackerMessage;
+use crate::{PeerKey, SigningKey, TimeDelta};
 
 const TODAY_S: u64 = 1_800_000_000;
 const EDDSA: &str = r#"{"alg":"EdDSA"}"#;
@@ -38,13 +38,18 @@ fn for_an_hour() -> Ticket {
     signed(&origin(), EDDSA, r#"{"aud":"STREAM","exp":1800003600}"#)
 }
 
-fn inspector() -> Inspector {
-    Inspector { stream: origin().stream(), fidelity: Fidelity::REAL, calendar: (TODAY_S, START) }
+fn verifier() -> CredentialVerifier {
+    CredentialVerifier {
+        stream: origin().stream(),
+        fidelity: Fidelity::REAL,
+        calendar: (TODAY_S, START),
+    }
 }
 
-fn gate() -> Gate {
-    let mut gate = Gate::new(inspector(), true, START);
-    gate.booth = Some(Booth::new(origin(), TicketPolicy { required: true, issuers: Vec::new() }));
+fn gate() -> TrackerAuthorizer {
+    let mut gate = TrackerAuthorizer::new(verifier(), true, START);
+    gate.issuer =
+        Some(CredentialIssuer::new(origin(), TicketPolicy { required: true, issuers: Vec::new() }));
     gate
 }
 
@@ -52,18 +57,18 @@ fn host(number: u8) -> SocketAddr {
     ([192, 0, 2, number], 7000).into()
 }
 
-fn wallet(secret: u8) -> Wallet {
-    Wallet::new(for_an_hour(), origin().stream(), Fidelity::REAL, &[secret; 32])
+fn credentials(secret: u8) -> Credentials {
+    Credentials::new(for_an_hour(), origin().stream(), Fidelity::REAL, &[secret; 32])
 }
 
-fn pass_for(wallet: &Wallet) -> Pass {
-    gate().redeem(START, host(1), &wallet.redemption().unwrap()).unwrap().unwrap()
+fn pass_for(credentials: &Credentials) -> Credential {
+    gate().exchange(START, host(1), &credentials.credential_request().unwrap()).unwrap().unwrap()
 }
 
-fn wallet_with_a_pass(secret: u8) -> Wallet {
-    let mut wallet = wallet(secret);
-    assert!(wallet.take(START, pass_for(&wallet)));
-    wallet
+fn wallet_with_a_pass(secret: u8) -> Credentials {
+    let mut credentials = credentials(secret);
+    assert!(credentials.take(START, pass_for(&credentials)));
+    credentials
 }
 
 #[test]
@@ -80,7 +85,7 @@ fn a_ticket_from_a_common_jwt_library_is_good() {
 
 #[test]
 fn a_ticket_must_be_for_this_stream_at_this_time() {
-    for (payload, verdict) in [
+    for (payload, decision) in [
         (r#"{"aud":["other","STREAM"],"exp":1800000001.5,"nbf":1800000030}"#, Ok(())),
         (r#"{"aud":"STREAM","exp":1800000000}"#, Err(Denial::Expired)),
         (r#"{"aud":"STREAM","exp":-1}"#, Err(Denial::Expired)),
@@ -91,7 +96,7 @@ fn a_ticket_must_be_for_this_stream_at_this_time() {
         (r#"{"aud":"other","exp":1800003600}"#, Err(Denial::Invalid)),
         (r#"{"exp":1800003600}"#, Err(Denial::Invalid)),
     ] {
-        assert_eq!(check(&signed(&shop(), EDDSA, payload)).map(|_| ()), verdict, "{payload}");
+        assert_eq!(check(&signed(&shop(), EDDSA, payload)).map(|_| ()), decision, "{payload}");
     }
 }
 
@@ -117,30 +122,28 @@ fn only_the_origins_own_key_can_name_a_relay() {
 
 #[test]
 fn one_ticket_works_from_five_networks_however_often_it_is_used_there() {
-    let (mut gate, redemption) = (gate(), wallet(7).redemption().unwrap());
-    let mut from = |number| gate.redeem(START, host(number), &redemption).unwrap().map(|_| ());
+    let (mut gate, credential_request) = (gate(), credentials(7).credential_request().unwrap());
+    let mut from =
+        |number| gate.exchange(START, host(number), &credential_request).unwrap().map(|_| ());
     assert!([1, 2, 3, 4, 5, 1, 5].into_iter().all(|number| from(number).is_ok()));
     assert_eq!(from(6), Err(Denial::Shared));
 }
 
 #[test]
 fn a_wallet_takes_only_a_pass_that_the_origin_made_for_it() {
-    let (mut ours, theirs) = (wallet(7), wallet(8));
+    let (mut ours, theirs) = (credentials(7), credentials(8));
     assert!(!ours.take(START, pass_for(&theirs)));
-    assert!(!ours.take(START, Pass { paid: false, ..pass_for(&ours) }));
+    assert!(!ours.take(START, Credential { paid: false, ..pass_for(&ours) }));
     assert!(ours.take(START, pass_for(&ours)));
 }
 
 #[test]
 fn whoever_is_shown_a_pass_cannot_show_it_on() {
-    let (us, them) = (LinkKey([1; 32]), LinkKey([2; 32]));
-    let shown = wallet_with_a_pass(7).show_supplier(us, false, false).unwrap();
-    let at = |challenge| inspector().inspect(START, &shown, challenge);
-    assert_eq!(at(Challenge::Supplier(us)), Ok(()));
-    assert_eq!(
-        [at(Challenge::Supplier(them)), at(Challenge::Tracker(1))],
-        [Err(Denial::Invalid); 2]
-    );
+    let (us, them) = (PeerKey([1; 32]), PeerKey([2; 32]));
+    let shown = wallet_with_a_pass(7).show_parent(us, false, false).unwrap();
+    let at = |challenge| verifier().inspect(START, &shown, challenge);
+    assert_eq!(at(Challenge::Parent(us)), Ok(()));
+    assert_eq!([at(Challenge::Parent(them)), at(Challenge::Tracker(1))], [Err(Denial::Invalid); 2]);
 }
 
 #[test]
@@ -149,9 +152,9 @@ fn a_tracker_admits_a_pass_only_from_its_holder_and_until_it_expires() {
     assert_eq!(gate.admit(START, host(1), 11, Some(&shown)), Some(Ok(false)));
     assert_eq!(gate.admit(START, host(1), 11, None), Some(Err(Denial::Missing)));
     assert_eq!(gate.admit(START, host(2), 22, Some(&shown)), Some(Err(Denial::Invalid)));
-    let promoted = Shown { pass: Pass { relay: true, ..shown.pass }, ..*shown };
+    let promoted = CredentialProof { pass: Credential { relay: true, ..shown.pass }, ..*shown };
     assert_eq!(gate.admit(START, host(3), 11, Some(&promoted)), Some(Err(Denial::Invalid)));
-    let later = START + Span::secs(3_600);
+    let later = START + TimeDelta::secs(3_600);
     assert_eq!(gate.admit(later, host(1), 11, Some(&shown)), Some(Err(Denial::Expired)));
 }
 
@@ -176,17 +179,17 @@ proptest! {
 
     #[test]
     fn the_longest_ticket_crosses_the_wire_whole(text in "[a-z]{1,20}\\.[A-Z_]{916}\\.[0-9-]{86}") {
-        let redemption = crate::wire::Redemption { holder: [5; 32], ticket: text.parse().unwrap() };
-        let postcard = Postcard::Redeem(Default::default(), Box::new(redemption));
-        prop_assert_eq!(Postcard::parse(&postcard.write()), Some(postcard));
+        let credential_request = crate::wire::CredentialRequest { holder: [5; 32], ticket: text.parse().unwrap() };
+        let payload = TrackerMessage::CredentialRequest(Default::default(), Box::new(credential_request));
+        prop_assert_eq!(TrackerMessage::parse(&payload.write()), Some(payload));
     }
 }
 
 #[test]
 fn a_crowd_of_callers_without_a_pass_is_thinned_at_once_and_the_oldest_go_first() {
-    let mut door = Door::new(inspector(), true);
-    (0..1_000).for_each(|link| assert!(door.holds(START, crate::LinkId(link))));
-    let closed = door.unwelcome(START);
+    let mut authorizer = PeerAuthorizer::new(verifier(), true);
+    (0..1_000).for_each(|conn| assert!(authorizer.holds(START, crate::ConnectionId(conn))));
+    let closed = authorizer.unwelcome(START);
     assert!((900..1_000).contains(&closed.len()));
-    assert!(closed.iter().map(|link| link.0).eq(0..closed.len() as u16));
+    assert!(closed.iter().map(|conn| conn.0).eq(0..closed.len() as u16));
 }

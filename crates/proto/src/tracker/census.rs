@@ -1,12 +1,12 @@
 //! Totals over the viewers that a tracker knows of, by which it admits and sheds.
 
 #[derive(Clone, Copy, Default)]
-pub(super) struct Census {
-    /// Viewers that have advertised.
+pub(super) struct SwarmTotals {
+    /// Viewers that have announced.
     pub viewers: usize,
     /// Viewers that were admitted and have yet to.
     pub expected: usize,
-    pub starving: usize,
+    pub lagging: usize,
     /// Those of either kind that are in browsers.
     pub tabs: usize,
     /// The sum of their uplinks, in lanes.
@@ -16,7 +16,7 @@ pub(super) struct Census {
     pub open_capacity: u64,
 }
 
-impl Census {
+impl SwarmTotals {
     pub fn share_of_tabs(&self) -> f64 {
         self.tabs as f64 / (self.viewers + self.expected).max(1) as f64
     }

@@ -5,76 +5,76 @@ use std::net::SocketAddr;
 use rand_chacha::ChaCha8Rng;
 
 use super::admission::Admission;
-use super::crush::Crush;
-use super::pool::{Entry, Pool};
-use super::ration::Standing;
+use super::crush::Overload;
+use super::pool::{Entry, PeerTable};
+use super::ration::Priority;
 use super::relays::Relays;
-use super::seats::Seats;
-use super::survey::{Audience, Survey};
-use super::turnstile::Turnstile;
+use super::seats::OriginSlots;
+use super::survey::{QoeAggregator, SwarmStats};
+use super::turnstile::BrowserJoinLimiter;
 use super::{TrackerStats, tabs};
-use crate::tuning::{CRUSH_REST, LANES, SUPPLIERS};
+use crate::tuning::{LANES, OVERLOAD_RETRY_AFTER, PARENTS};
 use crate::webrtc::is_tab;
-use crate::wire::{Advert, Answer, Caller, Verdict};
-use crate::{Instant, Rate, Span};
+use crate::wire::{AdmissionDecision, Announcement, PeerResponse, RequestHeader};
+use crate::{Instant, Rate, TimeDelta};
 
-/// Replies to adverts take this share of the budget, and so do replies to queued viewers.
+/// Replies to announcements take this share of the budget, and so do replies to queued viewers.
 const ROUTINE_SHARE: f64 = 0.08;
 /// About the size of such a reply.
 const ROUTINE_REPLY_LEN: u64 = 45;
-/// However large the budget, adverts are asked for no faster than this, a second.
+/// However large the budget, announcements are asked for no faster than this, a second.
 const MAX_ROUTINE_RATE: f64 = 40_000.0;
 
 /// Who is calling, and when.
-pub(super) struct Call {
+pub(super) struct Request {
     pub now: Instant,
     pub from: SocketAddr,
-    pub caller: Caller,
-    pub standing: Standing,
+    pub header: RequestHeader,
+    pub priority: Priority,
 }
 
-impl Call {
+impl Request {
     fn is_relay(&self) -> bool {
-        self.standing == Standing::Relay
+        self.priority == Priority::Relay
     }
 
     /// A range that asks more than its share is answered, but changes nothing for anyone else.
     fn counts(&self) -> bool {
-        self.standing >= Standing::Proven
+        self.priority >= Priority::Proven
     }
 
-    fn answer(&self, verdict: Verdict, again_in: Span) -> Answer {
-        let token = self.caller.token;
-        Answer { token, verdict, again_in, origin: None, suppliers: vec![], relays: 0 }
+    fn answer(&self, decision: AdmissionDecision, retry_after: TimeDelta) -> PeerResponse {
+        let token = self.header.token;
+        PeerResponse { token, decision, retry_after, origin: None, parents: vec![], relays: 0 }
     }
 }
 
-pub(super) struct Desk {
+pub(super) struct RequestHandler {
     budget: Rate,
-    pub pool: Pool,
+    pub table: PeerTable,
     relays: Relays,
-    survey: Survey,
+    qoe: QoeAggregator,
     admission: Admission,
-    crush: Crush,
-    pub seats: Seats,
-    pub turnstile: Turnstile,
+    overload: Overload,
+    pub slots: OriginSlots,
+    pub browser_joins: BrowserJoinLimiter,
     answered: u64,
-    /// Until then, tabs are taken to be looking for suppliers.
+    /// Until then, tabs are taken to be looking for parents.
     search_ends: Instant,
     rng: ChaCha8Rng,
 }
 
-impl Desk {
+impl RequestHandler {
     pub fn new(budget: Rate, rng: ChaCha8Rng) -> Self {
         Self {
             budget,
-            pool: Pool::of_viewers(),
+            table: PeerTable::of_viewers(),
             relays: Relays::new(),
-            survey: Survey::new(),
+            qoe: QoeAggregator::new(),
             admission: Admission::default(),
-            crush: Crush::default(),
-            seats: Seats::default(),
-            turnstile: Turnstile::default(),
+            overload: Overload::default(),
+            slots: OriginSlots::default(),
+            browser_joins: BrowserJoinLimiter::default(),
             answered: 0,
             search_ends: Instant::LONG_AGO,
             rng,
@@ -82,184 +82,213 @@ impl Desk {
     }
 
     pub fn stats(&self) -> TrackerStats {
-        TrackerStats { adverts: self.pool.census().viewers, answered: self.answered }
+        TrackerStats { announcements: self.table.totals().viewers, answered: self.answered }
     }
 
-    pub fn audience(&self, lane: Rate) -> Audience {
-        let (census, price) = (self.pool.census(), |lanes: u64| lane.scaled(lanes as f64));
-        Audience {
-            watching: census.viewers,
-            supply: price(census.capacity + u64::from(self.own_capacity())),
-            demand: price(census.viewers as u64 * u64::from(LANES)),
+    pub fn audience(&self, lane: Rate) -> SwarmStats {
+        let (totals, price) = (self.table.totals(), |lanes: u64| lane.scaled(lanes as f64));
+        SwarmStats {
+            watching: totals.viewers,
+            supply: price(totals.capacity + u64::from(self.own_capacity())),
+            demand: price(totals.viewers as u64 * u64::from(LANES)),
             demand_each: price(LANES.into()),
             relays: self.relays.count(),
             relay_supply: price(self.relays.capacity().into()),
-            ..self.survey.audience()
+            ..self.qoe.audience()
         }
     }
 
     pub fn is_audience_small(&self) -> bool {
-        let census = self.pool.census();
-        census.viewers + census.expected < tabs::SMALL_AUDIENCE
+        let totals = self.table.totals();
+        totals.viewers + totals.expected < tabs::SMALL_AUDIENCE
     }
 
     /// The lanes that the broadcaster's own machines can carry.
     fn own_capacity(&self) -> u32 {
-        self.seats.capacity().saturating_add(self.relays.capacity())
+        self.slots.capacity().saturating_add(self.relays.capacity())
     }
 
-    pub fn upkeep(&mut self, now: Instant) {
-        self.pool.sweep(now);
-        self.relays.pool.sweep(now);
-        self.survey.upkeep();
-        self.crush.upkeep(self.budget);
-        self.admission.upkeep(self.pool.census(), self.own_capacity());
+    pub fn tick(&mut self, now: Instant) {
+        self.table.sweep(now);
+        self.relays.table.sweep(now);
+        self.qoe.tick();
+        self.overload.tick(self.budget);
+        self.admission.tick(self.table.totals(), self.own_capacity());
     }
 
     /// How often `callers` may each call, so that answering them all stays cheap.
-    fn routine_interval(&self, callers: f64, least: Span) -> Span {
+    fn routine_interval(&self, callers: f64, least: TimeDelta) -> TimeDelta {
         let per_sec = self.budget.scaled(ROUTINE_SHARE).as_bytes_per_sec() / ROUTINE_REPLY_LEN;
-        Span::from_secs_f64(callers / (per_sec as f64).clamp(1.0, MAX_ROUTINE_RATE))
-            .clamp(least, Span::secs(60))
+        TimeDelta::from_secs_f64(callers / (per_sec as f64).clamp(1.0, MAX_ROUTINE_RATE))
+            .clamp(least, TimeDelta::secs(60))
     }
 
-    /// What a round of everyone's adverts costs, in adverts over UDP.
-    fn advert_cost(&self) -> f64 {
-        let census = self.pool.census();
-        (census.viewers + census.tabs * (tabs::ADVERT_COST - 1)) as f64
+    /// What a round of everyone's announcements costs, in announcements over UDP.
+    fn announce_cost(&self) -> f64 {
+        let totals = self.table.totals();
+        (totals.viewers + totals.tabs * (tabs::ANNOUNCE_COST - 1)) as f64
     }
 
-    fn advert_interval(&self) -> Span {
-        self.routine_interval(self.advert_cost(), Span::secs(2))
+    fn announce_interval(&self) -> TimeDelta {
+        self.routine_interval(self.announce_cost(), TimeDelta::secs(2))
     }
 
-    fn mail_interval(&self, now: Instant) -> Span {
-        let least = tabs::least_advert_interval(self.pool.census().tabs, now < self.search_ends);
-        self.routine_interval(self.advert_cost(), least)
+    fn http_interval(&self, now: Instant) -> TimeDelta {
+        let least = tabs::least_announce_interval(self.table.totals().tabs, now < self.search_ends);
+        self.routine_interval(self.announce_cost(), least)
     }
 
-    fn note(&mut self, call: &Call) {
-        if call.standing == Standing::Proven {
-            self.survey.note(&call.caller, self.advert_interval());
+    fn note(&mut self, request: &Request) {
+        if request.priority == Priority::Proven {
+            self.qoe.note(&request.header, self.announce_interval());
         }
     }
 
     /// A relay is always welcome at the origin.
-    fn seat_relay(&self, call: &Call, answer: &mut Answer) {
-        if call.is_relay() && !call.caller.fed_by_origin {
-            answer.origin = self.seats.origin_key();
+    fn invite_relay(&self, request: &Request, answer: &mut PeerResponse) {
+        if request.is_relay() && !request.header.fed_by_origin {
+            answer.origin = self.slots.origin_key();
         }
     }
 
-    pub fn on_advert(&mut self, call: &Call, advert: Advert) -> Answer {
-        let Call { now, from, ref caller, standing } = *call;
-        self.note(call);
-        if call.is_relay() {
-            let again_in = self.relays.on_advert(now, from, caller, advert);
-            let mut answer = call.answer(Verdict::Noted, again_in);
-            self.seat_relay(call, &mut answer);
+    pub fn on_announce(&mut self, request: &Request, announcement: Announcement) -> PeerResponse {
+        let Request { now, from, ref header, priority } = *request;
+        self.note(request);
+        if request.is_relay() {
+            let retry_after = self.relays.on_announce(now, from, header, announcement);
+            let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
+            self.invite_relay(request, &mut answer);
             return answer;
         }
-        let by_mail = is_tab(from) && !(caller.fed_by_origin && self.seats.origin_key().is_some());
-        let again_in = if by_mail { self.mail_interval(now) } else { self.advert_interval() };
-        if self.admission.sheds(caller, self.pool.census()) {
-            self.pool.remove(from);
-            return call.answer(Verdict::Shed, again_in);
+        let by_http = is_tab(from) && !(header.fed_by_origin && self.slots.origin_key().is_some());
+        let retry_after = if by_http { self.http_interval(now) } else { self.announce_interval() };
+        if self.admission.sheds(header, self.table.totals()) {
+            self.table.remove(from);
+            return request.answer(AdmissionDecision::Shed, retry_after);
         }
-        self.pool.advertise(now, from, caller, advert, again_in);
-        if by_mail {
-            self.pool.withdraw_at(from, now + tabs::OFFER_WINDOW);
+        self.table.announce(now, from, header, announcement, retry_after);
+        if by_http {
+            self.table.withdraw_at(from, now + tabs::OFFER_WINDOW);
         }
-        let mut answer = call.answer(Verdict::Noted, again_in);
-        if standing == Standing::Proven && self.pool.contains(from) {
-            answer.origin = self.seats.invite(caller, self.pool.census().viewers);
+        let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
+        if priority == Priority::Proven && self.table.contains(from) {
+            answer.origin = self.slots.invite(header, self.table.totals().viewers);
         }
         answer
     }
 
-    /// Answers a request for `count` suppliers, when `spent` is the share of the budget in use.
+    /// Answers a request for `count` parents, when `spent` is the share of the budget in use.
     /// Those that it names are returned too, since some must be told to expect the caller.
-    pub fn on_ask(&mut self, call: &Call, count: usize, spent: f64) -> (Answer, Vec<Entry>) {
-        self.note(call);
+    pub fn on_peer_request(
+        &mut self,
+        request: &Request,
+        count: usize,
+        spent: f64,
+    ) -> (PeerResponse, Vec<Entry>) {
+        self.note(request);
         self.answered += 1;
-        let is_known = call.is_relay() || self.pool.has_place_for(call.from, &call.caller);
-        let needs_turn = is_tab(call.from) && !is_known && !call.caller.admitted;
-        if needs_turn && !self.turnstile.is_open() {
-            return (self.turn_away(call, Verdict::Queued(0), true).0, Vec::new());
+        let is_known =
+            request.is_relay() || self.table.has_place_for(request.from, &request.header);
+        let needs_turn = is_tab(request.from) && !is_known && !request.header.admitted;
+        if needs_turn && !self.browser_joins.is_open() {
+            return (self.turn_away(request, AdmissionDecision::Queued(0), true).0, Vec::new());
         }
-        let verdict = if is_known {
-            Verdict::Admitted
+        let decision = if is_known {
+            AdmissionDecision::Admitted
         } else {
-            self.admission.judge(&call.caller, self.pool.census())
+            self.admission.judge(&request.header, self.table.totals())
         };
-        if needs_turn && verdict == Verdict::Admitted {
-            self.turnstile.pass();
+        if needs_turn && decision == AdmissionDecision::Admitted {
+            self.browser_joins.pass();
         }
-        if is_tab(call.from) && (!call.caller.admitted || call.caller.starving) {
-            self.search_ends = call.now + tabs::SEARCH_TIME;
+        if is_tab(request.from) && (!request.header.admitted || request.header.lagging) {
+            self.search_ends = request.now + tabs::SEARCH_TIME;
         }
-        let thrifty = tabs::calls_for_thrift(call.from, self.pool.census(), spent);
-        let (mut answer, count) = match verdict {
-            Verdict::Admitted => self.let_in(call, count, thrifty, spent),
-            _ => self.turn_away(call, verdict, thrifty),
+        let saving = tabs::needs_low_bandwidth(request.from, self.table.totals(), spent);
+        let (mut answer, count) = match decision {
+            AdmissionDecision::Admitted => self.let_in(request, count, saving, spent),
+            _ => self.turn_away(request, decision, saving),
         };
-        let suppliers = self.name_suppliers(call, count, &mut answer);
-        if call.counts() {
-            self.crush.note(call.from, &suppliers);
+        let parents = self.name_parents(request, count, &mut answer);
+        if request.counts() {
+            self.overload.note(request.from, &parents);
         }
         // With no viewer to probe, a strong newcomer could never show that it is one.
-        if count > 0 && suppliers.is_empty() && call.caller.strength.is_none() {
-            answer.origin = answer.origin.or(self.seats.origin_key());
+        if count > 0 && parents.is_empty() && request.header.upload_lanes.is_none() {
+            answer.origin = answer.origin.or(self.slots.origin_key());
         }
-        self.seat_relay(call, &mut answer);
-        (answer, suppliers)
+        self.invite_relay(request, &mut answer);
+        (answer, parents)
     }
 
-    /// Returns the answer so far, and how many of the `count` suppliers asked for are to be named.
-    fn let_in(&mut self, call: &Call, count: usize, thrifty: bool, spent: f64) -> (Answer, usize) {
-        if !call.is_relay() {
-            self.pool.reserve(call.now, call.from, &call.caller);
+    /// Returns the answer so far, and how many of the `count` parents asked for are to be named.
+    fn let_in(
+        &mut self,
+        request: &Request,
+        count: usize,
+        saving: bool,
+        spent: f64,
+    ) -> (PeerResponse, usize) {
+        if !request.is_relay() {
+            self.table.reserve(request.now, request.from, &request.header);
         }
-        let (again_in, most) = match self.crush.most_suppliers(spent) {
-            _ if thrifty => (tabs::ADMITTED_REST, tabs::few_suppliers(spent)),
-            _ if self.is_audience_small() => (Span::ZERO, Answer::MAX_SUPPLIERS),
-            Some(few) => (CRUSH_REST, few),
-            None => (tabs::TOKEN_REST, Answer::MAX_SUPPLIERS),
+        let (retry_after, most) = match self.overload.most_parents(spent) {
+            _ if saving => (tabs::ADMITTED_REST, tabs::few_parents(spent)),
+            _ if self.is_audience_small() => (TimeDelta::ZERO, PeerResponse::MAX_PARENTS),
+            Some(few) => (OVERLOAD_RETRY_AFTER, few),
+            None => (tabs::TOKEN_REST, PeerResponse::MAX_PARENTS),
         };
-        let mut answer = call.answer(Verdict::Admitted, again_in);
-        // In a crowd seats go by adverts, which come from all alike, and not to who asks most.
-        let viewers = self.pool.census().viewers;
-        if call.counts() && self.pool.contains(call.from) && !self.seats.are_scarce(viewers) {
-            answer.origin = self.seats.invite(&call.caller, viewers);
+        let mut answer = request.answer(AdmissionDecision::Admitted, retry_after);
+        // In a crowd slots go by announcements, which come from all alike, and not to who asks most.
+        let viewers = self.table.totals().viewers;
+        if request.counts() && self.table.contains(request.from) && !self.slots.are_scarce(viewers)
+        {
+            answer.origin = self.slots.invite(&request.header, viewers);
         }
         (answer, count.min(most))
     }
 
-    /// Returns the answer so far, and how many suppliers are to be named for the caller to probe.
-    fn turn_away(&mut self, call: &Call, verdict: Verdict, thrifty: bool) -> (Answer, usize) {
-        let (cost, patience, to_probe) = match thrifty {
+    /// Returns the answer so far, and how many parents are to be named for the caller to probe.
+    fn turn_away(
+        &mut self,
+        request: &Request,
+        decision: AdmissionDecision,
+        saving: bool,
+    ) -> (PeerResponse, usize) {
+        let (cost, patience, to_probe) = match saving {
             true => (tabs::REFUSAL_COST, tabs::QUEUED_REST, 1),
-            false => (1.0, Span::millis(100) * i64::from(call.caller.age_s.clamp(3, 50)), 2),
+            false => {
+                (1.0, TimeDelta::millis(100) * i64::from(request.header.age_s.clamp(3, 50)), 2)
+            }
         };
         // Channels are slow to open, so where it is cheap a tab opens them all while it is measured.
-        let is_cheap = !thrifty && is_tab(call.from) && self.is_audience_small();
-        let to_probe = if is_cheap { SUPPLIERS } else { to_probe };
-        let again_in = self.routine_interval(self.admission.queued() * cost, patience);
-        if call.counts() {
-            self.admission.turn_away(again_in);
+        let is_cheap = !saving && is_tab(request.from) && self.is_audience_small();
+        let to_probe = if is_cheap { PARENTS } else { to_probe };
+        let retry_after = self.routine_interval(self.admission.queued() * cost, patience);
+        if request.counts() {
+            self.admission.turn_away(retry_after);
         }
-        (call.answer(verdict, again_in), if call.caller.strength.is_none() { to_probe } else { 0 })
+        (
+            request.answer(decision, retry_after),
+            if request.header.upload_lanes.is_none() { to_probe } else { 0 },
+        )
     }
 
-    fn name_suppliers(&mut self, call: &Call, count: usize, answer: &mut Answer) -> Vec<Entry> {
-        let Call { now, from, ref caller, .. } = *call;
-        let (lease, rng) = (call.counts() && answer.verdict == Verdict::Admitted, &mut self.rng);
+    fn name_parents(
+        &mut self,
+        request: &Request,
+        count: usize,
+        answer: &mut PeerResponse,
+    ) -> Vec<Entry> {
+        let Request { now, from, ref header, .. } = *request;
+        let (lease, rng) =
+            (request.counts() && answer.decision == AdmissionDecision::Admitted, &mut self.rng);
         let quota =
-            if call.is_relay() { count } else { self.relays.quota(count, self.pool.census()) };
-        let mut suppliers = self.relays.pool.draw(now, from, caller, quota, lease, rng);
-        answer.relays = suppliers.len().min(15) as u8;
-        suppliers.extend(self.pool.draw(now, from, caller, count - suppliers.len(), lease, rng));
-        answer.suppliers = suppliers.iter().map(|supplier| supplier.contact).collect();
-        suppliers
+            if request.is_relay() { count } else { self.relays.quota(count, self.table.totals()) };
+        let mut parents = self.relays.table.draw(now, from, header, quota, lease, rng);
+        answer.relays = parents.len().min(15) as u8;
+        parents.extend(self.table.draw(now, from, header, count - parents.len(), lease, rng));
+        answer.parents = parents.iter().map(|parent| parent.contact).collect();
+        parents
     }
 }

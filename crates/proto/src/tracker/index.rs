@@ -10,9 +10,9 @@ use hashbrown::HashTable;
 
 /// A secret hash of an address. Two addresses may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Print(u32);
+pub(super) struct AddressHash(u32);
 
-impl Print {
+impl AddressHash {
     /// The table looks at both ends of a 64-bit hash.
     fn widen(self) -> u64 {
         u64::from(self.0) << 32 | u64::from(self.0)
@@ -22,28 +22,35 @@ impl Print {
 #[derive(Default)]
 pub(super) struct Index {
     hasher: RandomState,
-    places: HashTable<(Print, u32)>,
+    places: HashTable<(AddressHash, u32)>,
 }
 
 impl Index {
-    pub fn print(&self, address: SocketAddr) -> Print {
-        Print(self.hasher.hash_one(address) as u32)
+    pub fn address_hash(&self, address: SocketAddr) -> AddressHash {
+        AddressHash(self.hasher.hash_one(address) as u32)
     }
 
     /// The places of all the addresses that have this print.
-    pub fn places(&self, print: Print) -> impl Iterator<Item = u32> {
-        self.places.iter_hash(print.widen()).filter(move |it| it.0 == print).map(|it| it.1)
+    pub fn places(&self, address_hash: AddressHash) -> impl Iterator<Item = u32> {
+        self.places
+            .iter_hash(address_hash.widen())
+            .filter(move |it| it.0 == address_hash)
+            .map(|it| it.1)
     }
 
-    pub fn insert(&mut self, print: Print, place: u32) {
-        self.places.insert_unique(print.widen(), (print, place), |it| it.0.widen());
+    pub fn insert(&mut self, address_hash: AddressHash, place: u32) {
+        self.places.insert_unique(address_hash.widen(), (address_hash, place), |it| it.0.widen());
     }
 
-    pub fn remove(&mut self, print: Print, place: u32) {
-        self.places.find_entry(print.widen(), |it| it.1 == place).expect("it was put in").remove();
+    pub fn remove(&mut self, address_hash: AddressHash, place: u32) {
+        self.places
+            .find_entry(address_hash.widen(), |it| it.1 == place)
+            .expect("it was put in")
+            .remove();
     }
 
-    pub fn relocate(&mut self, print: Print, from: u32, to: u32) {
-        self.places.find_mut(print.widen(), |it| it.1 == from).expect("it was put in").1 = to;
+    pub fn relocate(&mut self, address_hash: AddressHash, from: u32, to: u32) {
+        self.places.find_mut(address_hash.widen(), |it| it.1 == from).expect("it was put in").1 =
+            to;
     }
 }

@@ -1,7 +1,7 @@
 //! The tracker: tells viewers who has upload to spare, and whether there is enough to let them in.
 //!
 //! This file is its door, which checks cookies and passes and keeps to the budget. Callers that get
-//! through are served at the [`Desk`].
+//! through are served at the [`RequestHandler`].
 
 mod admission;
 mod census;
@@ -26,15 +26,15 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::cookies::Cookies;
-use self::desk::{Call, Desk};
-use self::ration::{Ration, Standing};
-pub(crate) use self::seats::Seat;
-pub use self::survey::Audience;
-use crate::ticket::{Booth, Gate, Inspector};
-use crate::tuning::UPKEEP;
+use self::desk::{Request, RequestHandler};
+use self::ration::{LoadShedder, Priority};
+pub(crate) use self::seats::OriginOffer;
+pub use self::survey::SwarmStats;
+use crate::ticket::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
+use crate::tuning::TICK;
 use crate::webrtc::is_tab;
-use crate::wire::{Answer, Message, Postcard, Shown};
-use crate::{Fidelity, Instant, LinkId, Net, Rate, Role, StreamKey, UDP_OVERHEAD};
+use crate::wire::{CredentialProof, Message, PeerResponse, TrackerMessage};
+use crate::{ConnectionId, Fidelity, Instant, Net, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -56,19 +56,19 @@ pub struct TrackerConfig {
 /// A snapshot of a tracker.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TrackerStats {
-    /// Viewers whose adverts it holds.
-    pub adverts: usize,
-    /// Requests for suppliers that it has answered.
+    /// Viewers whose announcements it holds.
+    pub announcements: usize,
+    /// Requests for parents that it has answered.
     pub answered: u64,
 }
 
 /// Soft state only: it shares nothing, and starts empty.
 pub struct Tracker {
-    ration: Ration,
+    shedder: LoadShedder,
     cookies: Cookies,
-    gate: Gate,
-    desk: Desk,
-    next_upkeep: Instant,
+    authorizer: TrackerAuthorizer,
+    handler: RequestHandler,
+    next_tick: Instant,
 }
 
 impl Tracker {
@@ -77,137 +77,162 @@ impl Tracker {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let secret: [u8; 32] = rng.random();
         let TrackerConfig { stream, fidelity, .. } = config;
-        let inspector = Inspector { stream, fidelity, calendar: (config.wall_clock, now) };
+        let verifier = CredentialVerifier { stream, fidelity, calendar: (config.wall_clock, now) };
         Self {
-            ration: Ration::new(
+            shedder: LoadShedder::new(
                 config.budget,
                 blake3::derive_key("swarmcast ration", &secret),
                 now,
             ),
             cookies: Cookies { key: blake3::keyed_hash(&secret, &config.stream.0).into() },
-            gate: Gate::new(inspector, config.paid, now),
-            desk: Desk::new(config.budget, rng),
-            next_upkeep: now,
+            authorizer: TrackerAuthorizer::new(verifier, config.paid, now),
+            handler: RequestHandler::new(config.budget, rng),
+            next_tick: now,
         }
     }
 
     /// A snapshot.
     pub fn stats(&self) -> TrackerStats {
-        self.desk.stats()
+        self.handler.stats()
     }
 
     /// Lets the origin's own tracker exchange tickets for passes.
-    pub(crate) fn with_booth(mut self, booth: Booth) -> Self {
-        self.gate.booth = Some(booth);
+    pub(crate) fn with_issuer(mut self, issuer: CredentialIssuer) -> Self {
+        self.authorizer.issuer = Some(issuer);
         self
     }
 
     /// The swarm as this tracker sees it, given what a lane costs.
-    pub(crate) fn audience(&self, lane: Rate) -> Audience {
-        self.desk.audience(lane)
+    pub(crate) fn audience(&self, lane: Rate) -> SwarmStats {
+        self.handler.audience(lane)
     }
 
     /// What it has been sending lately.
     pub(crate) fn egress(&self) -> Rate {
-        self.ration.egress()
+        self.shedder.egress()
     }
 
-    /// Called by the origin at each upkeep.
-    pub(crate) fn offer(&mut self, now: Instant, seat: Seat) {
-        self.desk.turnstile.upkeep(now, seat.afford, self.ration.egress());
-        self.desk.seats.offer(seat);
+    /// Called by the origin at each tick.
+    pub(crate) fn offer(&mut self, now: Instant, offer: OriginOffer) {
+        self.handler.browser_joins.tick(now, offer.afford, self.shedder.egress());
+        self.handler.slots.offer(offer);
     }
 
     /// Whether the budget allows a reply to a caller that may have no cookie. TCP has proved a
     /// tab's address.
     pub(crate) fn can_reply(&mut self, now: Instant, to: SocketAddr, cookie: u64) -> bool {
         let proven = is_tab(to) || (cookie != 0 && self.cookies.check(now, to, cookie).is_ok());
-        self.ration.admit(now, to, proven).is_some()
+        self.shedder.admit(now, to, proven).is_some()
     }
 
-    pub(crate) fn post(&mut self, to: SocketAddr, postcard: &Postcard, net: &mut impl Net) {
+    pub(crate) fn send_unconnected(
+        &mut self,
+        to: SocketAddr,
+        payload: &TrackerMessage,
+        net: &mut impl Net,
+    ) {
         let mut message = Message::default();
-        postcard.write_to(&mut message);
-        net.post(to, &message);
-        self.ration.spend(message.len() + 1 + UDP_OVERHEAD);
-        self.ration.set_aside(if is_tab(to) { tabs::LETTER_BYTES } else { 0 });
+        payload.write_to(&mut message);
+        net.send_unconnected(to, &message);
+        self.shedder.spend(message.len() + 1 + UDP_OVERHEAD);
+        self.shedder.set_aside(if is_tab(to) { tabs::HTTP_MESSAGE_BYTES } else { 0 });
     }
 
     pub(crate) fn handle(
         &mut self,
         now: Instant,
         from: SocketAddr,
-        postcard: Postcard,
+        payload: TrackerMessage,
         net: &mut impl Net,
     ) {
-        let (shown, postcard) = match postcard {
-            Postcard::Show(shown, inner) => (Some(shown), *inner),
+        let (shown, payload) = match payload {
+            TrackerMessage::WithCredential(shown, inner) => (Some(shown), *inner),
             bare => (None, bare),
         };
-        let (Postcard::Ask(caller, _)
-        | Postcard::Advertise(caller, _)
-        | Postcard::Redeem(caller, _)) = postcard
+        let (TrackerMessage::PeerRequest(header, _)
+        | TrackerMessage::Announce(header, _)
+        | TrackerMessage::CredentialRequest(header, _)) = payload
         else {
             return;
         };
 
         // Letting in more tabs must not use up what those already let in need to start playing.
-        if is_tab(from) && !caller.admitted && self.ration.is_short(now) {
+        if is_tab(from) && !header.admitted && self.shedder.is_short(now) {
             return;
         }
-        let proof = self.cookies.check(now, from, caller.cookie);
+        let proof = self.cookies.check(now, from, header.cookie);
         // TCP has proved a tab's address, so its first request can be answered along with its cookie.
         // In a large audience it is not: the tab has yet to learn its distance, to be matched by.
-        let is_first_ask = matches!(postcard, Postcard::Ask(..)) && shown.is_none();
+        let is_first_ask = matches!(payload, TrackerMessage::PeerRequest(..)) && shown.is_none();
         let is_proven =
-            proof.is_ok() || (is_tab(from) && self.desk.is_audience_small() && is_first_ask);
-        let Some(standing) = self.ration.admit(now, from, is_proven) else { return };
+            proof.is_ok() || (is_tab(from) && self.handler.is_audience_small() && is_first_ask);
+        let Some(priority) = self.shedder.admit(now, from, is_proven) else { return };
         if is_proven {
-            self.serve(Call { now, from, caller, standing }, postcard, shown.as_deref(), net);
+            self.serve(Request { now, from, header, priority }, payload, shown.as_deref(), net);
         }
         if let Err(cookie) = proof {
-            self.post(from, &Postcard::Cookie { token: caller.token, cookie, seen_as: from }, net);
+            self.send_unconnected(
+                from,
+                &TrackerMessage::Cookie { token: header.token, cookie, reflexive_address: from },
+                net,
+            );
         }
     }
 
     /// For a caller that has proved its address.
-    fn serve(&mut self, call: Call, postcard: Postcard, shown: Option<&Shown>, net: &mut impl Net) {
-        let Call { now, from, caller, standing } = call;
-        let denied = |why| Postcard::Denied(caller.token, why);
-        let reply = match postcard {
-            Postcard::Redeem(_, redemption) => {
-                self.gate.redeem(now, from, &redemption).map(|outcome| {
-                    outcome.map_or_else(denied, |pass| Postcard::Pass(caller.token, Box::new(pass)))
+    fn serve(
+        &mut self,
+        request: Request,
+        payload: TrackerMessage,
+        shown: Option<&CredentialProof>,
+        net: &mut impl Net,
+    ) {
+        let Request { now, from, header, priority } = request;
+        let denied = |why| TrackerMessage::Denied(header.token, why);
+        let reply = match payload {
+            TrackerMessage::CredentialRequest(_, credential_request) => {
+                self.authorizer.exchange(now, from, &credential_request).map(|outcome| {
+                    outcome.map_or_else(denied, |pass| {
+                        TrackerMessage::Credential(header.token, Box::new(pass))
+                    })
                 })
             }
-            _ => match self.gate.admit(now, from, caller.cookie, shown) {
+            _ => match self.authorizer.admit(now, from, header.cookie, shown) {
                 Some(Ok(relay)) => {
-                    let standing = if relay { Standing::Relay } else { standing };
-                    let call = Call { now, from, caller, standing };
-                    self.answer(&call, &postcard, net).map(Postcard::Answer)
+                    let priority = if relay { Priority::Relay } else { priority };
+                    let request = Request { now, from, header, priority };
+                    self.answer(&request, &payload, net).map(TrackerMessage::PeerResponse)
                 }
                 Some(Err(why)) => Some(denied(why)),
                 None => None,
             },
         };
-        reply.inspect(|reply| self.post(from, reply, net));
+        reply.inspect(|reply| self.send_unconnected(from, reply, net));
     }
 
-    fn answer(&mut self, call: &Call, postcard: &Postcard, net: &mut impl Net) -> Option<Answer> {
-        let count = match *postcard {
-            Postcard::Advertise(_, advert) => return Some(self.desk.on_advert(call, advert)),
-            Postcard::Ask(_, count) => count.into(),
+    fn answer(
+        &mut self,
+        request: &Request,
+        payload: &TrackerMessage,
+        net: &mut impl Net,
+    ) -> Option<PeerResponse> {
+        let count = match *payload {
+            TrackerMessage::Announce(_, announcement) => {
+                return Some(self.handler.on_announce(request, announcement));
+            }
+            TrackerMessage::PeerRequest(_, count) => count.into(),
             _ => return None,
         };
-        let spent = self.ration.egress().ratio(self.ration.budget());
-        let (answer, suppliers) = self.desk.on_ask(call, count, spent);
-        for supplier in suppliers {
-            if is_tab(call.from) || is_tab(supplier.contact.address) {
-                self.ration.set_aside(tabs::CALL_BYTES);
-            } else if supplier.must_punch(call.from)
-                && let Some(party) = self.desk.pool.parties.join(call.now, &supplier, call.from)
+        let spent = self.shedder.egress().ratio(self.shedder.budget());
+        let (answer, parents) = self.handler.on_peer_request(request, count, spent);
+        for parent in parents {
+            if is_tab(request.from) || is_tab(parent.contact.address) {
+                self.shedder.set_aside(tabs::CALL_BYTES);
+            } else if parent.must_punch(request.from)
+                && let Some(batch) =
+                    self.handler.table.batches.join(request.now, &parent, request.from)
             {
-                self.post(party.host, &party.introduction(), net);
+                self.send_unconnected(batch.target, &batch.introduction(), net);
             }
         }
         Some(answer)
@@ -215,43 +240,49 @@ impl Tracker {
 }
 
 impl Role for Tracker {
-    fn would_answer(&self, _: SocketAddr) -> bool {
+    fn should_accept(&self, _: SocketAddr) -> bool {
         false
     }
 
-    fn on_answered(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {}
+    fn on_accepted(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
 
-    fn on_dialled(&mut self, _: Instant, _: LinkId, _: SocketAddr, _: &mut impl Net) {}
+    fn on_connected(&mut self, _: Instant, _: ConnectionId, _: SocketAddr, _: &mut impl Net) {}
 
-    fn on_closed(&mut self, _: Instant, _: LinkId, _: &mut impl Net) {}
+    fn on_closed(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
 
-    fn on_message(&mut self, _: Instant, _: LinkId, _: &[u8], _: &mut impl Net) {}
+    fn on_message(&mut self, _: Instant, _: ConnectionId, _: &[u8], _: &mut impl Net) {}
 
-    fn on_postcard(&mut self, now: Instant, from: SocketAddr, postcard: &[u8], net: &mut impl Net) {
-        if let Some(postcard) = Postcard::parse(postcard) {
-            self.handle(now, from, postcard, net);
+    fn on_unconnected(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) {
+        if let Some(payload) = TrackerMessage::parse(payload) {
+            self.handle(now, from, payload, net);
         }
     }
 
     fn on_overhead(&mut self, bytes: u64) {
-        self.ration.note_overhead(bytes);
+        self.shedder.note_overhead(bytes);
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
-        for party in self.desk.pool.parties.take_due(now) {
-            self.post(party.host, &party.introduction(), net);
+        for batch in self.handler.table.batches.take_due(now) {
+            self.send_unconnected(batch.target, &batch.introduction(), net);
         }
-        if now < self.next_upkeep {
+        if now < self.next_tick {
             return;
         }
-        self.next_upkeep = now + UPKEEP;
-        self.ration.upkeep();
-        self.gate.upkeep(now);
-        self.desk.upkeep(now);
+        self.next_tick = now + TICK;
+        self.shedder.tick();
+        self.authorizer.tick(now);
+        self.handler.tick(now);
     }
 
     fn next_timer(&self) -> Instant {
-        self.next_upkeep.min(self.desk.pool.parties.due())
+        self.next_tick.min(self.handler.table.batches.due())
     }
 }
 

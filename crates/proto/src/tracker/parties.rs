@@ -1,6 +1,6 @@
-//! Introducing several newcomers to one supplier with one postcard. See `journal/33-introductions.md`.
+//! Introducing several newcomers to one parent with one tracker message. See `journal/33-introductions.md`.
 //!
-//! Most of a join's datagrams are introductions. In a rush, a supplier with much room is made the
+//! Most of a join's datagrams are introductions. In a rush, a parent with much room is made the
 //! host of a party, and stands in for others like it until the party is full. Every host takes as
 //! many guests as any other, so nobody's chance of being named changes.
 
@@ -9,111 +9,118 @@ use std::net::SocketAddr;
 use rand::Rng;
 
 use super::pool::{DEBIT, Entry};
-use super::shelves::SHELVES;
-use crate::range::Range;
-use crate::wire::Postcard;
-use crate::{Instant, Span};
+use super::shelves::BUCKETS;
+use crate::range::IpPrefix;
+use crate::wire::TrackerMessage;
+use crate::{Instant, TimeDelta};
 
 /// The longest that an introduction waits for others.
-const ROUND: Span = Span::millis(25);
+const ROUND: TimeDelta = TimeDelta::millis(25);
 /// A rush is over this many introductions in a round. Fewer cost too little to make anyone wait.
-const RUSH: u32 = 2_000;
+const HIGH_RATE: u32 = 2_000;
 /// A host has room for a full party, and half as much again.
-const HOST_ROOM: u16 = Postcard::MAX_INTRODUCED as u16 * DEBIT * 3 / 2;
-/// Guests are spread over this many parties on a shelf, so that two of them share few suppliers.
+const TARGET_ROOM: u16 = TrackerMessage::MAX_PUNCH_TARGETS as u16 * DEBIT * 3 / 2;
+/// Guests are spread over this many parties on a shelf, so that two of them share few parents.
 const SPREAD: usize = 16;
 /// Bounds the parties on a shelf.
-const MOST_PARTIES: usize = 2 * SPREAD;
+const MAX_BATCHES: usize = 2 * SPREAD;
 
-/// Viewers that are about to dial one supplier.
-pub(super) struct Party {
-    pub host: SocketAddr,
+/// Viewers that are about to dial one parent.
+pub(super) struct PunchBatch {
+    pub target: SocketAddr,
     token: u64,
-    guests: Vec<SocketAddr>,
+    initiators: Vec<SocketAddr>,
 }
 
-impl Party {
-    /// A host punches only once into each range.
-    fn welcomes(&self, guest: SocketAddr) -> bool {
-        !Range::is_shared(guest, &self.guests)
+impl PunchBatch {
+    /// A host punches only once into each prefix.
+    fn welcomes(&self, initiator: SocketAddr) -> bool {
+        !IpPrefix::is_shared(initiator, &self.initiators)
     }
 
-    pub fn introduction(self) -> Postcard {
-        Postcard::Introduce { token: self.token, viewers: self.guests }
+    pub fn introduction(self) -> TrackerMessage {
+        TrackerMessage::PunchRequest { token: self.token, viewers: self.initiators }
     }
 }
 
-pub(super) struct Parties {
+pub(super) struct PunchBatches {
     /// By their hosts' shelves.
-    forming: [Vec<Party>; SHELVES],
+    forming: [Vec<PunchBatch>; BUCKETS],
     round_ends: Instant,
     /// Introductions in this round.
     count: u32,
     /// The last round was a rush, so parties form in this one.
-    is_rush: bool,
+    is_high_rate: bool,
 }
 
-impl Default for Parties {
+impl Default for PunchBatches {
     fn default() -> Self {
         Self {
             forming: Default::default(),
             round_ends: Instant::LONG_AGO,
             count: 0,
-            is_rush: false,
+            is_high_rate: false,
         }
     }
 }
 
-impl Parties {
-    /// The hosts that could be named to `guest` in place of the supplier `drawn`, in random order.
+impl PunchBatches {
+    /// The hosts that could be named to `initiator` in place of the parent `drawn`, in random order.
     pub fn stand_ins(
         &self,
         drawn: &Entry,
-        guest: SocketAddr,
+        initiator: SocketAddr,
         rng: &mut impl Rng,
     ) -> impl Iterator<Item = SocketAddr> {
-        let alike = &self.forming[usize::from(drawn.shelf)];
+        let alike = &self.forming[usize::from(drawn.bucket)];
         let (before, after) =
-            match alike.len() >= SPREAD && drawn.room >= HOST_ROOM && drawn.must_punch(guest) {
+            match alike.len() >= SPREAD && drawn.room >= TARGET_ROOM && drawn.must_punch(initiator)
+            {
                 true => alike.split_at(rng.random_range(0..alike.len() as u32) as usize),
                 false => Default::default(),
             };
-        after.iter().chain(before).filter(move |it| it.welcomes(guest)).map(|it| it.host)
+        after.iter().chain(before).filter(move |it| it.welcomes(initiator)).map(|it| it.target)
     }
 
-    /// Notes that `guest` is about to dial `supplier`. Returns its party, if that is to be sent now.
-    pub fn join(&mut self, now: Instant, supplier: &Entry, guest: SocketAddr) -> Option<Party> {
-        if now >= self.round_ends && !self.is_rush {
+    /// Notes that `initiator` is about to dial `parent`. Returns its party, if that is to be sent now.
+    pub fn join(
+        &mut self,
+        now: Instant,
+        parent: &Entry,
+        initiator: SocketAddr,
+    ) -> Option<PunchBatch> {
+        if now >= self.round_ends && !self.is_high_rate {
             self.begin_round(now);
         }
         self.count += 1;
-        let (host, token) = (supplier.contact.address, supplier.token);
-        let alike = &mut self.forming[usize::from(supplier.shelf)];
-        let is_its_own = |it: &Party| (it.token, it.host) == (token, host) && it.welcomes(guest);
+        let (target, token) = (parent.contact.address, parent.token);
+        let alike = &mut self.forming[usize::from(parent.bucket)];
+        let is_its_own =
+            |it: &PunchBatch| (it.token, it.target) == (token, target) && it.welcomes(initiator);
         if let Some(place) = alike.iter().position(is_its_own) {
-            alike[place].guests.push(guest);
-            let is_full = alike[place].guests.len() == Postcard::MAX_INTRODUCED;
+            alike[place].initiators.push(initiator);
+            let is_full = alike[place].initiators.len() == TrackerMessage::MAX_PUNCH_TARGETS;
             return is_full.then(|| alike.swap_remove(place));
         }
-        let party = Party { host, token, guests: vec![guest] };
-        if !self.is_rush || supplier.room < HOST_ROOM || alike.len() == MOST_PARTIES {
-            return Some(party);
+        let batch = PunchBatch { target, token, initiators: vec![initiator] };
+        if !self.is_high_rate || parent.room < TARGET_ROOM || alike.len() == MAX_BATCHES {
+            return Some(batch);
         }
-        alike.push(party);
+        alike.push(batch);
         None
     }
 
     fn begin_round(&mut self, now: Instant) {
-        (self.is_rush, self.count, self.round_ends) = (self.count > RUSH, 0, now + ROUND);
+        (self.is_high_rate, self.count, self.round_ends) = (self.count > HIGH_RATE, 0, now + ROUND);
     }
 
     /// When [`Self::take_due`] must be called.
     pub fn due(&self) -> Instant {
-        if self.is_rush { self.round_ends } else { Instant::NEVER }
+        if self.is_high_rate { self.round_ends } else { Instant::NEVER }
     }
 
     /// The parties that are to wait no longer.
-    pub fn take_due(&mut self, now: Instant) -> Vec<Party> {
+    pub fn take_due(&mut self, now: Instant) -> Vec<PunchBatch> {
         if now < self.due() {
             return Vec::new();
         }

@@ -5,9 +5,9 @@
 
 use std::net::SocketAddr;
 
-use crate::bucket::Bucket;
-use crate::range::Range;
-use crate::tuning::UPKEEP;
+use crate::bucket::TokenBucket;
+use crate::range::IpPrefix;
+use crate::tuning::TICK;
 use crate::wire::Message;
 use crate::{Instant, Rate};
 
@@ -15,21 +15,21 @@ use crate::{Instant, Rate};
 const BURST_S: f32 = 0.025;
 /// Each standing may draw at least this much deeper than the last: more than any one answer takes.
 const LEAST_STEP_BYTES: f32 = 2_000.0;
-/// Ranges are counted in this many cells. Those that share a cell share its allowance.
+/// Prefixes are counted in this many cells. Those that share a cell share its allowance.
 const CELLS: usize = 4_096;
-/// A range's fair share is this many recent answers...
+/// A prefix's fair share is this many recent answers...
 const FAIR_ANSWERS: f32 = 8.0;
 /// ...and this part of them all.
 const FAIR_SHARE: f32 = 1.0 / 64.0;
-/// What is left of the counts after each upkeep, so that "recent" is the last 0.8 s.
+/// What is left of the counts after each tick, so that "recent" is the last 0.8 s.
 const FADE: f32 = 0.875;
 /// Room to remember who was ignored: for about a second, in a flood of 50,000 a second.
 const IGNORED: usize = 1 << 17;
 
 /// What a caller has shown, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Standing {
-    /// Nothing, or its range has had more than its share.
+pub(crate) enum Priority {
+    /// Nothing, or its prefix has had more than its share.
     Stranger,
     /// It has asked again after being ignored, which a flood from random sources does not.
     Persistent,
@@ -39,13 +39,13 @@ pub(crate) enum Standing {
     Relay,
 }
 
-pub(super) struct Ration {
+pub(super) struct LoadShedder {
     budget: Rate,
-    allowance: Bucket,
-    /// Bytes sent since the last upkeep, and the smoothed rate before that.
+    pull_tokens: TokenBucket,
+    /// Bytes sent since the last tick, and the smoothed rate before that.
     spent: u64,
     egress: Rate,
-    /// Recent answers that went ahead of strangers, by range and in all.
+    /// Recent answers that went ahead of strangers, by prefix and in all.
     favoured: Vec<f32>,
     all_favoured: f32,
     /// Fingerprints of unproven addresses that got no answer. Empty until one does not.
@@ -53,11 +53,11 @@ pub(super) struct Ration {
     key: [u8; 32],
 }
 
-impl Ration {
+impl LoadShedder {
     pub fn new(budget: Rate, key: [u8; 32], now: Instant) -> Self {
         Self {
             budget,
-            allowance: Bucket::new(0.0, now),
+            pull_tokens: TokenBucket::new(0.0, now),
             spent: 0,
             egress: Rate::ZERO,
             favoured: vec![0.0; CELLS],
@@ -85,7 +85,7 @@ impl Ration {
     /// The allowance, and how much deeper each standing may draw on it.
     fn level_and_step(&mut self, now: Instant) -> (f32, f32) {
         let per_sec = self.budget.as_bytes_per_sec() as f32;
-        let level = self.allowance.fill(now, per_sec, per_sec * BURST_S);
+        let level = self.pull_tokens.fill(now, per_sec, per_sec * BURST_S);
         (level, (per_sec * BURST_S / 2.0).max(LEAST_STEP_BYTES))
     }
 
@@ -96,39 +96,40 @@ impl Ration {
     }
 
     /// The caller's standing, if it is to be answered. Those that are not will ask again.
-    pub fn admit(&mut self, now: Instant, from: SocketAddr, proven: bool) -> Option<Standing> {
+    pub fn admit(&mut self, now: Instant, from: SocketAddr, proven: bool) -> Option<Priority> {
         let (level, step) = self.level_and_step(now);
         let claim = match proven {
-            true => Standing::Proven,
-            false if level >= 0.0 => return Some(Standing::Stranger),
-            false if self.was_ignored(from) => Standing::Persistent,
+            true => Priority::Proven,
+            false if level >= 0.0 => return Some(Priority::Stranger),
+            false if self.was_ignored(from) => Priority::Persistent,
             false => return None,
         };
-        // Forged sources are counted apart, so that they cannot use up a range's proven share.
-        let cell = Range::of(from).map(|range| (self.hash(&range.0) + usize::from(proven)) % CELLS);
+        // Forged sources are counted apart, so that they cannot use up a prefix's proven share.
+        let cell =
+            IpPrefix::of(from).map(|prefix| (self.hash(&prefix.0) + usize::from(proven)) % CELLS);
         let fair = FAIR_ANSWERS + FAIR_SHARE * self.all_favoured;
         let greedy = cell.is_some_and(|cell| self.favoured[cell] >= fair);
-        let standing = if greedy { Standing::Stranger } else { claim };
-        if level < -step * f32::from(standing as u8) {
+        let priority = if greedy { Priority::Stranger } else { claim };
+        if level < -step * f32::from(priority as u8) {
             return None;
         }
         if let Some(cell) = cell.filter(|_| !greedy) {
             self.favoured[cell] += 1.0;
             self.all_favoured += 1.0;
         }
-        Some(standing)
+        Some(priority)
     }
 
     /// Notes that `from` has called while the budget was short, and says if it had before.
     fn was_ignored(&mut self, from: SocketAddr) -> bool {
         let hash = self.hash(Message::default().address(from));
         self.ignored.resize(IGNORED, 0);
-        let print = (hash / IGNORED) as u16 + 1;
-        std::mem::replace(&mut self.ignored[hash % IGNORED], print) == print
+        let address_hash = (hash / IGNORED) as u16 + 1;
+        std::mem::replace(&mut self.ignored[hash % IGNORED], address_hash) == address_hash
     }
 
     pub fn spend(&mut self, bytes: usize) {
-        self.allowance.take(bytes as f32);
+        self.pull_tokens.take(bytes as f32);
         self.spent += bytes as u64;
     }
 
@@ -139,11 +140,11 @@ impl Ration {
 
     /// Sets aside what the driver is going to send on account of an answer.
     pub fn set_aside(&mut self, bytes: usize) {
-        self.allowance.take(bytes as f32);
+        self.pull_tokens.take(bytes as f32);
     }
 
-    pub fn upkeep(&mut self) {
-        let latest = Rate::of(std::mem::take(&mut self.spent), UPKEEP);
+    pub fn tick(&mut self) {
+        let latest = Rate::of(std::mem::take(&mut self.spent), TICK);
         self.egress = Rate::bytes_per_sec(
             (7 * self.egress.as_bytes_per_sec() + latest.as_bytes_per_sec()) / 8,
         );

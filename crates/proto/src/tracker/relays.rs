@@ -3,47 +3,47 @@
 
 use std::net::SocketAddr;
 
-use super::census::Census;
-use super::pool::Pool;
-use crate::wire::{Advert, Caller};
-use crate::{Instant, Span};
+use super::census::SwarmTotals;
+use super::pool::PeerTable;
+use crate::wire::{Announcement, RequestHeader};
+use crate::{Instant, TimeDelta};
 
 /// Relays are few and their room matters, so they call this often however large the audience.
-const INTERVAL: Span = Span::millis(500);
+const INTERVAL: TimeDelta = TimeDelta::millis(500);
 
 pub(super) struct Relays {
-    pub pool: Pool,
+    pub table: PeerTable,
 }
 
 impl Relays {
     pub fn new() -> Self {
-        Self { pool: Pool::of_relays() }
+        Self { table: PeerTable::of_relays() }
     }
 
     pub fn count(&self) -> usize {
-        self.pool.census().viewers
+        self.table.totals().viewers
     }
 
     /// The sum of their uplinks, in lanes.
     pub fn capacity(&self) -> u32 {
-        self.pool.census().capacity.try_into().unwrap_or(u32::MAX)
+        self.table.totals().capacity.try_into().unwrap_or(u32::MAX)
     }
 
-    /// How many of `count` suppliers should be relays, for them to be as busy as `viewers` are.
-    pub fn quota(&self, count: usize, viewers: Census) -> usize {
-        let ours = self.pool.census().capacity;
+    /// How many of `count` parents should be relays, for them to be as busy as `viewers` are.
+    pub fn quota(&self, count: usize, viewers: SwarmTotals) -> usize {
+        let ours = self.table.totals().capacity;
         (count as u64 * ours).div_ceil((ours + viewers.capacity).max(1)) as usize
     }
 
     /// Returns when the relay is to call again.
-    pub fn on_advert(
+    pub fn on_announce(
         &mut self,
         now: Instant,
         from: SocketAddr,
-        caller: &Caller,
-        advert: Advert,
-    ) -> Span {
-        self.pool.advertise(now, from, caller, advert, INTERVAL);
+        header: &RequestHeader,
+        announcement: Announcement,
+    ) -> TimeDelta {
+        self.table.announce(now, from, header, announcement, INTERVAL);
         INTERVAL
     }
 }

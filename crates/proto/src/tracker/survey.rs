@@ -1,11 +1,11 @@
-//! How the audience is doing, from the samples that viewers' postcards carry. It keeps nothing
+//! How the audience is doing, from the samples that viewers' tracker messages carry. It keeps nothing
 //! about any one viewer, so it is the same size for ten of them as for a million.
 
-use crate::tuning::UPKEEP;
-use crate::wire::{Caller, Sample};
-use crate::{Rate, Span};
+use crate::tuning::TICK;
+use crate::wire::{QoeReport, RequestHeader};
+use crate::{Rate, TimeDelta};
 
-/// What is left of a sample's weight after one upkeep. It makes the figures three-second averages.
+/// What is left of a sample's weight after one tick. It makes the figures three-second averages.
 const FADE: f32 = 0.967;
 /// More generations than any stream has in a second. No sample counts for more.
 const MOST_GENERATIONS_PER_SEC: f32 = 50.0;
@@ -14,7 +14,7 @@ const LEAST_WEIGHT: f32 = 1.0;
 
 /// The origin's estimate of its swarm.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Audience {
+pub struct SwarmStats {
     /// Viewers that have been admitted and are still heard from.
     pub watching: usize,
     /// Viewers that are waiting to be admitted.
@@ -22,9 +22,9 @@ pub struct Audience {
     /// The share of generations that were played, not skipped. `None` if nobody has said.
     pub on_time: Option<f64>,
     /// How far behind the origin half of the audience is.
-    pub delay_p50: Option<Span>,
+    pub delay_p50: Option<TimeDelta>,
     /// How far behind 99 in a hundred are.
-    pub delay_p99: Option<Span>,
+    pub delay_p99: Option<TimeDelta>,
     /// What the origin, relays and viewers can send in all.
     pub supply: Rate,
     /// What it takes to send the stream to those watching, with headers and losses.
@@ -37,48 +37,53 @@ pub struct Audience {
     pub relay_supply: Rate,
 }
 
-impl Audience {
+impl SwarmStats {
     /// The share of the supply that the demand may take before weak uploaders are queued.
     pub const QUEUE_LOAD: f64 = crate::tuning::ADMIT_LOAD;
 }
 
-pub(super) struct Survey {
+pub(super) struct QoeAggregator {
     /// Generations played, by the delay in the sample.
     played: [f32; 256],
     missed: f32,
-    /// The waiting told since the last upkeep, and the queue that it has added up to.
+    /// The waiting told since the last tick, and the queue that it has added up to.
     waited_s: f32,
     queued: f32,
 }
 
-impl Survey {
+impl QoeAggregator {
     pub fn new() -> Self {
         Self { played: [0.0; 256], missed: 0.0, waited_s: 0.0, queued: 0.0 }
     }
 
     /// A caller has sent a sample, and is to call again after about `interval`.
-    pub fn note(&mut self, &Caller { sample, distance, .. }: &Caller, interval: Span) {
+    pub fn note(
+        &mut self,
+        &RequestHeader { sample, distance, .. }: &RequestHeader,
+        interval: TimeDelta,
+    ) {
         let covers_s = 2.0 * interval.as_secs_f64() as f32 + 15.0;
         let (played, missed) = (f32::from(sample.played), f32::from(sample.missed));
         let weight = (covers_s * MOST_GENERATIONS_PER_SEC / (played + missed)).min(1.0);
         // A viewer's clock errs late by the trip of its request for the time: half its distance.
-        let error = (2 * i64::from(distance) + Sample::DELAY_UNIT_MS / 2) / Sample::DELAY_UNIT_MS;
+        let error =
+            (2 * i64::from(distance) + QoeReport::DELAY_UNIT_MS / 2) / QoeReport::DELAY_UNIT_MS;
         self.played[usize::from(sample.delay.saturating_sub(error as u8))] += played * weight;
         self.missed += missed * weight;
         self.waited_s += (f32::from(sample.waited_cs) / 100.0).min(covers_s);
     }
 
-    pub fn upkeep(&mut self) {
+    pub fn tick(&mut self) {
         let weights = self.played.iter_mut().chain([&mut self.missed, &mut self.queued]);
         // Left to fade for ever, they would turn subnormal and slow.
         weights.for_each(|weight| *weight = if *weight < 1e-6 { 0.0 } else { *weight * FADE });
         // Little's law: each second of waiting told in a second is one viewer in the queue.
         self.queued +=
-            (1.0 - FADE) * std::mem::take(&mut self.waited_s) / UPKEEP.as_secs_f64() as f32;
+            (1.0 - FADE) * std::mem::take(&mut self.waited_s) / TICK.as_secs_f64() as f32;
     }
 
     /// The figures that samples give.
-    pub fn audience(&self) -> Audience {
+    pub fn audience(&self) -> SwarmStats {
         let played: f32 = self.played.iter().sum();
         let due = played + self.missed;
         let delay = |share: f32| {
@@ -88,14 +93,14 @@ impl Survey {
                 below >= share * played
             };
             let bin = self.played.iter().position(reaches).filter(|_| played >= LEAST_WEIGHT)?;
-            Some(Span::millis(bin as i64 * Sample::DELAY_UNIT_MS))
+            Some(TimeDelta::millis(bin as i64 * QoeReport::DELAY_UNIT_MS))
         };
-        Audience {
+        SwarmStats {
             queued: self.queued.into(),
             on_time: (due >= LEAST_WEIGHT).then(|| f64::from(played / due)),
             delay_p50: delay(0.5),
             delay_p99: delay(0.99),
-            ..Audience::default()
+            ..SwarmStats::default()
         }
     }
 }

@@ -1,9 +1,9 @@
 //! How fast the origin lets tabs in. See `journal/43-neighbours-as-trackers.md`.
 //!
 //! Each one costs it mail now and STUN for as long as it stays, out of the same cap as the stream.
-//! If the stream ran short, every tab would look for better suppliers, which costs more still.
+//! If the stream ran short, every tab would look for better parents, which costs more still.
 
-use crate::bucket::Bucket;
+use crate::bucket::TokenBucket;
 use crate::{Instant, Rate};
 
 /// What a tab's first seconds cost the origin.
@@ -19,14 +19,14 @@ const TRICKLE: f32 = 0.5;
 
 /// A separate tracker carries no stream, and never closes it.
 #[derive(Default)]
-pub(super) struct Turnstile(Option<Bucket>);
+pub(super) struct BrowserJoinLimiter(Option<TokenBucket>);
 
-impl Turnstile {
+impl BrowserJoinLimiter {
     /// Notes what the origin can `afford` to send beside the stream, and what it is `spending`.
-    pub fn upkeep(&mut self, now: Instant, afford: Rate, spending: Rate) {
+    pub fn tick(&mut self, now: Instant, afford: Rate, spending: Rate) {
         let [afford, left] = [afford, afford.less(spending)].map(|it| it.as_bytes_per_sec() as f32);
         let per_sec = (afford.min(left / TAPER) / JOIN_BYTES).max(TRICKLE);
-        let turns = self.0.get_or_insert(Bucket::new(SAVED_TURNS, now));
+        let turns = self.0.get_or_insert(TokenBucket::new(SAVED_TURNS, now));
         turns.fill(now, per_sec, (per_sec * SAVED_S).max(SAVED_TURNS));
     }
 
@@ -42,19 +42,19 @@ impl Turnstile {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tuning::UPKEEP;
+    use crate::tuning::TICK;
 
     /// How many of an endless crowd get in during 10 s, of 8 Mbit/s that can be afforded.
     fn let_in(spending_kbps: u64) -> usize {
-        let (mut turnstile, mut count) = (Turnstile::default(), 0);
+        let (mut browser_joins, mut count) = (BrowserJoinLimiter::default(), 0);
         for tick in 0..100 {
-            turnstile.upkeep(
-                Instant::ZERO + UPKEEP * tick,
+            browser_joins.tick(
+                Instant::ZERO + TICK * tick,
                 Rate::kbps(8_000),
                 Rate::kbps(spending_kbps),
             );
-            while turnstile.is_open() {
-                turnstile.pass();
+            while browser_joins.is_open() {
+                browser_joins.pass();
                 count += 1;
             }
         }

@@ -4,45 +4,45 @@ use swarmcast_codec::{Decoder, Digest, MAX_BLOCKS, encode};
 
 use super::suppliers::{Mask, slots};
 use crate::generation::Layout;
-use crate::supply::Mix;
-use crate::wire::Coded;
+use crate::supply::PartialGeneration;
+use crate::wire::CodedPacket;
 use crate::{Fidelity, Generation, Manifest};
 
-/// Stands for the sender of a row that no one supplier answers for.
+/// Stands for the sender of a row that no one parent answers for.
 const NOBODY: u8 = u8::MAX;
 /// After this many failures nothing held is worth keeping.
 const MAX_FAILURES: u8 = 4;
 
 /// A packet that a digest called bad, kept until the true generation can prove it.
-struct Exhibit {
+struct Evidence {
     sender: u8,
     coefficients: Vec<u8>,
     payload: Vec<u8>,
 }
 
-pub(super) struct Assembly {
+pub(super) struct GenerationDecoder {
     layout: Layout,
     decoder: Decoder,
-    /// The supplier's slot for each row.
+    /// The parent's slot for each row.
     senders: [u8; MAX_BLOCKS],
     /// Rows whose senders said that they had verified the generation.
-    vouched: u32,
+    claimed_verified: u32,
     /// Rows that may be passed on.
     mixable: u32,
     /// How often it has failed its hash.
     failures: u8,
-    exhibits: Vec<Exhibit>,
+    evidence: Vec<Evidence>,
 }
 
 /// What a digest showed.
 pub(super) struct Finding {
-    /// The suppliers that vouched for a bad packet, if the digest is honest.
+    /// The parents that vouched for a bad packet, if the digest is honest.
     pub accused: Mask,
-    /// Bad data came by way of a trusted supplier's recoding, so it is spreading through the mesh.
+    /// Bad data came by way of a trusted parent's recoding, so it is spreading through the mesh.
     pub spreading: bool,
 }
 
-impl Assembly {
+impl GenerationDecoder {
     /// An empty assembly, in the memory of a `spare` one if there is one.
     pub fn new(layout: Layout, spare: Option<Self>) -> Self {
         let decoder = spare.map_or_else(
@@ -56,10 +56,10 @@ impl Assembly {
             layout,
             decoder,
             senders: [NOBODY; MAX_BLOCKS],
-            vouched: 0,
+            claimed_verified: 0,
             mixable: 0,
             failures: 0,
-            exhibits: Vec::new(),
+            evidence: Vec::new(),
         }
     }
 
@@ -84,8 +84,8 @@ impl Assembly {
 
     /// What may be passed on: nothing, once it is known to be polluted.
     #[inline]
-    pub fn mix(&self) -> Mix<'_> {
-        Mix {
+    pub fn mix(&self) -> PartialGeneration<'_> {
+        PartialGeneration {
             layout: self.layout,
             decoder: &self.decoder,
             rows: if self.has_failed() { 0 } else { self.mixable },
@@ -94,18 +94,18 @@ impl Assembly {
 
     /// Returns whether the packet raised the rank.
     #[inline]
-    pub fn absorb(&mut self, coded: &Coded, sender: usize, trusted: bool) -> bool {
+    pub fn absorb(&mut self, coded: &CodedPacket, sender: usize, has_verified_data: bool) -> bool {
         let row = self.decoder.rank();
         let raised = self.decoder.absorb(coded.coefficients, coded.payload);
         if raised {
             self.senders[row] = sender as u8;
-            self.vouched |= u32::from(coded.label.verified) << row;
-            self.mixable |= u32::from(trusted) << row;
+            self.claimed_verified |= u32::from(coded.header.verified) << row;
+            self.mixable |= u32::from(has_verified_data) << row;
         }
         raised
     }
 
-    /// The suppliers of these rows.
+    /// The parents of these rows.
     fn senders_of(&self, rows: u32) -> Mask {
         slots(rows)
             .map(|row| self.senders[row])
@@ -121,13 +121,13 @@ impl Assembly {
         self.senders_of(self.rows())
     }
 
-    /// A supplier has gone, and another may take its slot.
+    /// A parent has gone, and another may take its slot.
     pub fn forget(&mut self, slot: usize) {
         self.senders
             .iter_mut()
             .filter(|sender| usize::from(**sender) == slot)
             .for_each(|it| *it = NOBODY);
-        self.exhibits.retain(|exhibit| usize::from(exhibit.sender) != slot);
+        self.evidence.retain(|item| usize::from(item.sender) != slot);
     }
 
     /// Decodes a full assembly and checks it.
@@ -145,11 +145,11 @@ impl Assembly {
         self.failures = self.failures % MAX_FAILURES + 1;
     }
 
-    /// The supplier that vouched for every row of a failed assembly, which proves it a polluter.
+    /// The parent that vouched for every row of a failed assembly, which proves it a polluter.
     pub fn sole_culprit(&self) -> Option<usize> {
         let sender = self.senders[0];
         let alone = slots(self.rows()).all(|row| self.senders[row] == sender);
-        (alone && sender != NOBODY && self.vouched == self.rows()).then_some(sender.into())
+        (alone && sender != NOBODY && self.claimed_verified == self.rows()).then_some(sender.into())
     }
 
     /// Whether digests have failed to mend it so often that it is best to start again.
@@ -160,23 +160,23 @@ impl Assembly {
     /// Drops every row.
     pub fn wipe(&mut self) {
         self.decoder.retain(0);
-        (self.vouched, self.mixable) = (0, 0);
+        (self.claimed_verified, self.mixable) = (0, 0);
     }
 
     /// Removes the errors that a digest shows. A lying digest costs packets, and convicts nobody.
     pub fn cleanse(&mut self, seed: &[u8; 16], digest: &Digest) -> Finding {
         let bad = self.decoder.failing(seed, digest);
         let finding = Finding {
-            accused: self.senders_of(bad & self.vouched),
-            spreading: bad & !self.vouched & self.mixable != 0,
+            accused: self.senders_of(bad & self.claimed_verified),
+            spreading: bad & !self.claimed_verified & self.mixable != 0,
         };
-        for row in slots(bad & self.vouched).filter(|&row| self.senders[row] != NOBODY) {
+        for row in slots(bad & self.claimed_verified).filter(|&row| self.senders[row] != NOBODY) {
             let (coefficients, payload) = self.decoder.row(row);
             let sender = self.senders[row];
-            if self.exhibits.len() < MAX_BLOCKS
-                && self.exhibits.iter().all(|exhibit| exhibit.sender != sender)
+            if self.evidence.len() < MAX_BLOCKS
+                && self.evidence.iter().all(|item| item.sender != sender)
             {
-                self.exhibits.push(Exhibit {
+                self.evidence.push(Evidence {
                     sender,
                     coefficients: coefficients.to_vec(),
                     payload: payload.to_vec(),
@@ -184,24 +184,25 @@ impl Assembly {
             }
         }
 
-        let (senders, vouched, good) = (self.senders, self.vouched, self.rows() & !bad);
+        let (senders, claimed_verified, good) =
+            (self.senders, self.claimed_verified, self.rows() & !bad);
         self.decoder.cleanse(seed, digest);
-        (self.senders, self.vouched, self.mixable) = ([NOBODY; MAX_BLOCKS], 0, 0);
+        (self.senders, self.claimed_verified, self.mixable) = ([NOBODY; MAX_BLOCKS], 0, 0);
         for (new, old) in slots(good).enumerate() {
             self.senders[new] = senders[old];
-            self.vouched |= (vouched >> old & 1) << new;
+            self.claimed_verified |= (claimed_verified >> old & 1) << new;
         }
         finding
     }
 
-    /// The suppliers that vouched for a packet which the true generation contradicts.
+    /// The parents that vouched for a packet which the true generation contradicts.
     pub fn convict(&self, truth: &Generation) -> Mask {
         let Some((layout, blocks)) = truth.blocks() else { return 0 };
-        let lied = |exhibit: &&Exhibit| {
+        let lied = |item: &&Evidence| {
             let mut payload = vec![0; layout.shape.block_len()];
-            encode(layout.shape, blocks, &exhibit.coefficients, &mut payload);
-            payload != exhibit.payload
+            encode(layout.shape, blocks, &item.coefficients, &mut payload);
+            payload != item.payload
         };
-        self.exhibits.iter().filter(lied).fold(0, |mask, exhibit| mask | 1 << exhibit.sender)
+        self.evidence.iter().filter(lied).fold(0, |mask, item| mask | 1 << item.sender)
     }
 }

@@ -2,19 +2,19 @@
 
 use rand::Rng;
 
-use super::errand::{Means, SERVICE};
+use super::errand::{RepairContext, SERVICE};
 use super::suppliers::Mask;
-use crate::wire::{ShortSeq, Up};
+use crate::wire::{TruncatedSeq, Upstream};
 use crate::{Instant, Net};
 
-pub(super) struct Audit {
+pub(super) struct ChecksumRequest {
     /// Drawn after the packets came, so that no polluter could have made them fit it.
     pub seed: [u8; 16],
     asked: Mask,
     due: Instant,
 }
 
-impl Audit {
+impl ChecksumRequest {
     pub fn new(seed: [u8; 16], now: Instant) -> Self {
         Self { seed, asked: 0, due: now }
     }
@@ -29,17 +29,21 @@ impl Audit {
         seq: u32,
         holders: Mask,
         tried: Mask,
-        means: &mut Means<impl Rng>,
+        context: &mut RepairContext<impl Rng>,
         net: &mut impl Net,
     ) -> Instant {
         let fresh = if holders & !self.asked == 0 { holders } else { holders & !self.asked };
-        if means.now >= self.due
-            && let Some(slot) = means.best(0, fresh, tried)
-            && let Some(supplier) = means.suppliers.get(slot)
+        if context.now >= self.due
+            && let Some(slot) = context.best(0, fresh, tried)
+            && let Some(parent) = context.parents.get(slot)
         {
-            net.send(supplier.link, &Up::Audit(ShortSeq::of(seq), self.seed).write(), 0);
+            net.send(
+                parent.conn,
+                &Upstream::ChecksumRequest(TruncatedSeq::of(seq), self.seed).write(),
+                0,
+            );
             self.asked |= 1 << slot;
-            self.due = means.now + supplier.round_trip + SERVICE;
+            self.due = context.now + parent.rtt + SERVICE;
         }
         self.due
     }

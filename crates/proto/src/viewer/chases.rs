@@ -2,63 +2,66 @@
 
 use std::ops::{Index, IndexMut};
 
-use super::chase::Chase;
+use super::chase::PendingGeneration;
 use crate::Instant;
-use crate::wire::{ShortSeq, Wants};
+use crate::wire::{TruncatedSeq, Wants};
 
 /// The most generations chased at once.
-pub(super) const MAX_CHASES: usize = 512;
+pub(super) const MAX_PENDING: usize = 512;
 
 #[derive(Default)]
-pub(super) struct Chases {
+pub(super) struct ReceiveWindow {
     /// Oldest first. Their places in the stream are kept beside them for searching.
-    chases: Vec<(u32, Box<Chase>)>,
+    window: Vec<(u32, Box<PendingGeneration>)>,
     /// Everything wanted before this one is chased or verified. `None` until we are tuned in.
     pub opened: Option<u32>,
 }
 
-impl Chases {
+impl ReceiveWindow {
     /// The index of generation `seq`, which holds until one is added or removed.
     #[inline]
     pub fn find(&self, seq: u32) -> Option<usize> {
-        self.chases.iter().rposition(|(it, _)| *it == seq)
+        self.window.iter().rposition(|(it, _)| *it == seq)
     }
 
     #[inline]
-    pub fn get(&self, seq: u32) -> Option<&Chase> {
+    pub fn get(&self, seq: u32) -> Option<&PendingGeneration> {
         Some(&self[self.find(seq)?])
     }
 
     /// Their places, from `seq` on.
     pub fn seqs_from(&self, seq: u32) -> impl Iterator<Item = u32> {
-        self.chases.iter().map(|(it, _)| *it).filter(move |&it| it >= seq)
+        self.window.iter().map(|(it, _)| *it).filter(move |&it| it >= seq)
     }
 
     /// Returns the index of a new chase, unless there is one already or no room.
     pub fn add(&mut self, seq: u32, now: Instant) -> Option<usize> {
-        let index = self.chases.binary_search_by_key(&seq, |(seq, _)| *seq).err()?;
-        (self.chases.len() < MAX_CHASES).then(|| {
-            self.chases.insert(index, (seq, Box::new(Chase::new(seq, now))));
+        let index = self.window.binary_search_by_key(&seq, |(seq, _)| *seq).err()?;
+        (self.window.len() < MAX_PENDING).then(|| {
+            self.window.insert(index, (seq, Box::new(PendingGeneration::new(seq, now))));
             index
         })
     }
 
-    pub fn remove(&mut self, index: usize) -> Box<Chase> {
-        self.chases.remove(index).1
+    pub fn remove(&mut self, index: usize) -> Box<PendingGeneration> {
+        self.window.remove(index).1
     }
 
-    pub fn drain_before(&mut self, seq: u32) -> impl Iterator<Item = Box<Chase>> {
-        let count = self.chases.iter().take_while(|(it, _)| *it < seq).count();
-        self.chases.drain(..count).map(|(_, chase)| chase)
+    pub fn drain_before(&mut self, seq: u32) -> impl Iterator<Item = Box<PendingGeneration>> {
+        let count = self.window.iter().take_while(|(it, _)| *it < seq).count();
+        self.window.drain(..count).map(|(_, pending)| pending)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Chase> {
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut PendingGeneration> {
         self.among(|_| true)
     }
 
     /// Those whose places pass `test`.
-    pub fn among(&mut self, test: impl Fn(u32) -> bool) -> impl Iterator<Item = &mut Chase> {
-        self.chases.iter_mut().filter(move |(seq, _)| test(*seq)).map(|(_, chase)| &mut **chase)
+    pub fn among(
+        &mut self,
+        test: impl Fn(u32) -> bool,
+    ) -> impl Iterator<Item = &mut PendingGeneration> {
+        self.window.iter_mut().filter(move |(seq, _)| test(*seq)).map(|(_, pending)| &mut **pending)
     }
 
     /// Those about to be played, then the newest, which children are waiting for too, and last the
@@ -67,9 +70,9 @@ impl Chases {
         &mut self,
         live_from: u32,
         urgent_before: u32,
-    ) -> impl Iterator<Item = &mut Chase> {
-        let split = self.chases.partition_point(|(seq, _)| *seq < live_from);
-        let (backlog, live) = self.chases.split_at_mut(split);
+    ) -> impl Iterator<Item = &mut PendingGeneration> {
+        let split = self.window.partition_point(|(seq, _)| *seq < live_from);
+        let (backlog, live) = self.window.split_at_mut(split);
         let split = live.partition_point(|(seq, _)| *seq < urgent_before);
         let (urgent, fresh) = live.split_at_mut(split);
         urgent.iter_mut().chain(fresh.iter_mut().rev()).chain(backlog).map(|(_, it)| &mut **it)
@@ -79,31 +82,31 @@ impl Chases {
     pub fn wants(&self, from: u32) -> Wants {
         let opened = self.opened.unwrap_or(from);
         let wanted = self
-            .chases
+            .window
             .iter()
-            .filter(|(seq, chase)| *seq >= from && !chase.written_off)
+            .filter(|(seq, pending)| *seq >= from && !pending.push_timed_out)
             .map(|(seq, _)| *seq);
         let from = wanted.clone().next().unwrap_or(opened.max(from));
         let settled = 1u32.checked_shl(opened.saturating_sub(from)).map_or(u32::MAX, |bit| bit - 1);
         let except = wanted
             .filter_map(|seq| 1u32.checked_shl(seq - from))
             .fold(settled, |bits, bit| bits & !bit);
-        Wants { from: ShortSeq::of(from), except }
+        Wants { from: TruncatedSeq::of(from), except }
     }
 }
 
-impl Index<usize> for Chases {
-    type Output = Chase;
+impl Index<usize> for ReceiveWindow {
+    type Output = PendingGeneration;
 
     #[inline]
-    fn index(&self, index: usize) -> &Chase {
-        &self.chases[index].1
+    fn index(&self, index: usize) -> &PendingGeneration {
+        &self.window[index].1
     }
 }
 
-impl IndexMut<usize> for Chases {
+impl IndexMut<usize> for ReceiveWindow {
     #[inline]
-    fn index_mut(&mut self, index: usize) -> &mut Chase {
-        &mut self.chases[index].1
+    fn index_mut(&mut self, index: usize) -> &mut PendingGeneration {
+        &mut self.window[index].1
     }
 }

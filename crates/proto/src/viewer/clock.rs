@@ -9,16 +9,16 @@ use std::collections::VecDeque;
 use rand::Rng;
 
 use crate::wire::SignedTime;
-use crate::{Epoch, Fidelity, Instant, Span, StreamKey};
+use crate::{Epoch, Fidelity, Instant, StreamKey, TimeDelta};
 
 /// How often the time is asked for again, against drift.
-const REFRESH: Span = Span::secs(600);
+const REFRESH: TimeDelta = TimeDelta::secs(600);
 /// Two clocks are taken to drift apart by no more than one part in this many.
 const DRIFT: i64 = 5_000;
 /// An answer that took longer than this may err by as much, so a better one is soon asked for.
-const SLOW: Span = Span::secs(1);
+const SLOW: TimeDelta = TimeDelta::secs(1);
 /// The least time from an answer to the next request.
-const REST: Span = Span::millis(300);
+const REST: TimeDelta = TimeDelta::millis(300);
 /// How many unanswered requests are remembered.
 const MAX_NONCES: usize = 8;
 
@@ -33,14 +33,14 @@ struct Reading {
 }
 
 #[derive(Default)]
-pub(super) struct Clock {
+pub(super) struct ClockSync {
     reading: Option<Reading>,
     nonces: VecDeque<(u64, Instant)>,
     next_request: Option<Instant>,
-    round_trip: Span,
+    rtt: TimeDelta,
 }
 
-impl Clock {
+impl ClockSync {
     /// When `epoch` began, at the earliest, if that is known.
     pub fn began(&self, epoch: Epoch, now: Instant) -> Option<Instant> {
         let reading = self.reading.filter(|reading| reading.epoch == epoch)?;
@@ -48,8 +48,8 @@ impl Clock {
     }
 
     /// The round trip to the origin, or zero until it is known.
-    pub fn round_trip(&self) -> Span {
-        self.round_trip
+    pub fn rtt(&self) -> TimeDelta {
+        self.rtt
     }
 
     /// A nonce to send to the origin, if the time of `epoch` is unknown or stale.
@@ -60,7 +60,7 @@ impl Clock {
             return None;
         }
         // After a restart the whole swarm asks at once, so retries are spread out and slow down.
-        let pause = Span::millis(250 + 100 * self.nonces.len() as i64);
+        let pause = TimeDelta::millis(250 + 100 * self.nonces.len() as i64);
         self.next_request = Some(now + pause.scaled(rng.random_range(1.0..1.5)));
         if self.nonces.len() == MAX_NONCES {
             self.nonces.pop_front();
@@ -88,7 +88,7 @@ impl Clock {
                 .max(self.began(signed.epoch, sent).unwrap_or(Instant::LONG_AGO));
             let stale = now + if now - sent > SLOW { SLOW } else { REFRESH };
             self.reading = Some(Reading { epoch: signed.epoch, began, taken: sent, stale });
-            self.round_trip = (now - sent).min(SLOW);
+            self.rtt = (now - sent).min(SLOW);
             self.nonces.clear();
             self.next_request = Some(now + REST);
         }

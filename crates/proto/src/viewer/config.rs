@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Fidelity, Rate, Span, StreamKey, Ticket};
+use crate::{Fidelity, Rate, StreamKey, Ticket, TimeDelta};
 
 /// All that a viewer knows at the start. Its upload rate, its NAT and the time are not among it.
 /// Its seed is a secret, so it cannot be printed.
@@ -17,7 +17,7 @@ pub struct ViewerConfig {
     /// This host's own address on the route to the origin. If others see the same, there is no NAT.
     pub local: SocketAddr,
     /// How far behind the origin a generation may be played.
-    pub max_delay: Span,
+    pub max_delay: TimeDelta,
     /// The owner's limit on upload. [`Rate::ZERO`] forwards nothing, and says so.
     pub max_upload: Option<Rate>,
     /// For a paid stream. With a relay's ticket, `max_upload` is taken for the uplink's true rate.

@@ -1,22 +1,22 @@
-//! What a viewer notes for the origin's dashboard between one postcard and the next.
+//! What a viewer notes for the origin's dashboard between one tracker message and the next.
 
 use super::event::{Event, SkipReason};
-use crate::wire::Sample;
-use crate::{Instant, Span};
+use crate::wire::QoeReport;
+use crate::{Instant, TimeDelta};
 
-pub(super) struct Diary {
+pub(super) struct QoeStats {
     played: u32,
     missed: u32,
     /// The delays of those played, summed.
-    delays: Span,
+    delays: TimeDelta,
     /// When the origin was last told of our wait, and up to what moment.
     asked: Instant,
     told_until: Instant,
 }
 
-impl Diary {
+impl QoeStats {
     pub fn new(now: Instant) -> Self {
-        Self { played: 0, missed: 0, delays: Span::ZERO, asked: now, told_until: now }
+        Self { played: 0, missed: 0, delays: TimeDelta::ZERO, asked: now, told_until: now }
     }
 
     /// What a viewer misses while it is paused or cut off says nothing about the swarm.
@@ -35,21 +35,21 @@ impl Diary {
         }
     }
 
-    /// For an advert. If that is lost, so is the sample, which favours no outcome.
-    pub fn take_playback(&mut self) -> Sample {
+    /// For an announcement. If that is lost, so is the sample, which favours no outcome.
+    pub fn take_playback(&mut self) -> QoeReport {
         let clamp = |count: &mut u32| std::mem::take(count).min(u16::MAX.into()) as u16;
         let mean = std::mem::take(&mut self.delays) / i64::from(self.played.max(1));
-        let delay = (mean.as_millis() + Sample::DELAY_UNIT_MS / 2) / Sample::DELAY_UNIT_MS;
+        let delay = (mean.as_millis() + QoeReport::DELAY_UNIT_MS / 2) / QoeReport::DELAY_UNIT_MS;
         let (played, missed) = (clamp(&mut self.played), clamp(&mut self.missed));
-        Sample { played, missed, delay: delay.min(255) as u8, waited_cs: 0 }
+        QoeReport { played, missed, delay: delay.min(255) as u8, waited_cs: 0 }
     }
 
     /// For a request to be admitted. A wait is told again until the origin answers, because a busy
     /// origin drops requests just when the queue is longest.
-    pub fn waiting(&self, now: Instant) -> Sample {
+    pub fn waiting(&self, now: Instant) -> QoeReport {
         let waited_cs = ((self.horizon(now) - self.told_until).as_millis() / 10)
             .clamp(0, u16::MAX.into()) as u16;
-        Sample { waited_cs, ..Sample::default() }
+        QoeReport { waited_cs, ..QoeReport::default() }
     }
 
     /// The origin has answered the request that was sent when we `asked`.

@@ -1,81 +1,91 @@
-//! Handing each message, postcard and timer to the part of the viewer that it is meant for.
+//! Handing each message, tracker message and timer to the part of the viewer that it is meant for.
 
 use std::net::SocketAddr;
 
 use super::Viewer;
 use super::mesh::Mesh;
-use crate::wire::{Down, DownBody, Postcard, Up};
-use crate::{Instant, LinkId, Net, Role};
+use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream};
+use crate::{ConnectionId, Instant, Net, Role};
 
 impl Role for Viewer {
-    fn would_answer(&self, _: SocketAddr) -> bool {
-        self.mesh.membership.is_admitted() && self.flow.upload.has_place_for_a_child()
+    fn should_accept(&self, _: SocketAddr) -> bool {
+        self.mesh.trackers.is_admitted() && self.flow.upload.has_place_for_a_child()
     }
 
-    fn on_answered(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        self.flow.upload.supply.add(now, link, net);
+    fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.flow.upload.sender.add(now, conn, net);
     }
 
-    fn on_dialled(&mut self, now: Instant, link: LinkId, seen_as: SocketAddr, net: &mut impl Net) {
+    fn on_connected(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        reflexive_address: SocketAddr,
+        net: &mut impl Net,
+    ) {
         self.wake(now, net);
-        let Some(slot) = self.mesh.suppliers.slot_of(link) else { return self.flush(now, net) };
-        self.mesh.on_dialled(now, slot, seen_as, net);
+        let Some(slot) = self.mesh.parents.slot_of(conn) else { return self.flush(now, net) };
+        self.mesh.on_connected(now, slot, reflexive_address, net);
         // The lease goes out first, ahead of any probe train.
         self.flush(now, net);
-        self.mesh.inquire(now, &mut self.flow.rng, net);
-        if self.mesh.suppliers.get(slot).is_some() {
-            self.flow.upload.confirm(now, link, net);
-            if self.mesh.suppliers.select(|it| it.linked).count_ones() <= 2 {
-                self.settle_in(now, link, net);
+        self.mesh.request_peers(now, &mut self.flow.rng, net);
+        if self.mesh.parents.get(slot).is_some() {
+            self.flow.upload.confirm(now, conn, net);
+            if self.mesh.parents.select(|it| it.connected).count_ones() <= 2 {
+                self.on_parent_ready(now, conn, net);
             }
         }
     }
 
-    fn on_closed(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+    fn on_closed(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         self.wake(now, net);
-        match self.mesh.suppliers.slot_of(link) {
-            Some(slot) => _ = self.mesh.suppliers.remove(slot, now),
-            None => self.flow.upload.supply.remove(link),
+        match self.mesh.parents.slot_of(conn) {
+            Some(slot) => _ = self.mesh.parents.remove(slot, now),
+            None => self.flow.upload.sender.remove(conn),
         }
         self.flush(now, net);
     }
 
-    fn on_message(&mut self, now: Instant, link: LinkId, message: &[u8], net: &mut impl Net) {
+    fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         self.wake(now, net);
-        match self.mesh.suppliers.slot_of(link) {
-            Some(slot) => {
-                Down::parse(message).into_iter().for_each(|down| self.on_down(now, slot, down, net))
+        match self.mesh.parents.slot_of(conn) {
+            Some(slot) => Downstream::parse(message)
+                .into_iter()
+                .for_each(|down| self.on_down(now, slot, down, net)),
+            None => {
+                Upstream::parse(message).into_iter().for_each(|up| self.on_up(now, conn, &up, net))
             }
-            None => Up::parse(message).into_iter().for_each(|up| self.on_up(now, link, &up, net)),
         }
         self.flush(now, net);
     }
 
-    fn on_postcard(&mut self, now: Instant, _: SocketAddr, postcard: &[u8], net: &mut impl Net) {
+    fn on_unconnected(&mut self, now: Instant, _: SocketAddr, payload: &[u8], net: &mut impl Net) {
         self.wake(now, net);
-        let membership = &mut self.mesh.membership;
-        match Postcard::parse(postcard) {
-            Some(Postcard::Time(time)) => self.flow.on_time(now, &time, &self.mesh),
-            Some(Postcard::Cookie { token, cookie, seen_as }) => {
-                if let Some(from) = membership.sender(token) {
-                    membership.on_cookie(now, from, cookie, seen_as);
-                    self.canvass(now, net);
+        let trackers = &mut self.mesh.trackers;
+        match TrackerMessage::parse(payload) {
+            Some(TrackerMessage::TimeResponse(time)) => self.flow.on_time(now, &time, &self.mesh),
+            Some(TrackerMessage::Cookie { token, cookie, reflexive_address }) => {
+                if let Some(from) = trackers.sender(token) {
+                    trackers.on_cookie(now, from, cookie, reflexive_address);
+                    self.discover(now, net);
                 }
             }
-            Some(Postcard::Answer(answer)) => {
-                if let Some(from) = membership.sender(answer.token) {
+            Some(TrackerMessage::PeerResponse(answer)) => {
+                if let Some(from) = trackers.sender(answer.token) {
                     self.on_answer(now, from, &answer, net);
                 }
             }
-            Some(Postcard::Pass(token, pass)) if membership.sender(token).is_some() => {
-                self.on_pass(now, *pass, net);
+            Some(TrackerMessage::Credential(token, pass)) if trackers.sender(token).is_some() => {
+                self.on_credential(now, *pass, net);
             }
-            Some(Postcard::Denied(token, why)) => {
-                if let Some(from) = membership.sender(token) {
+            Some(TrackerMessage::Denied(token, why)) => {
+                if let Some(from) = trackers.sender(token) {
                     self.on_denied(now, from, why, net);
                 }
             }
-            Some(Postcard::Introduce { token, viewers }) if membership.sender(token).is_some() => {
+            Some(TrackerMessage::PunchRequest { token, viewers })
+                if trackers.sender(token).is_some() =>
+            {
                 self.mesh.expect(&viewers, net)
             }
             _ => {}
@@ -85,16 +95,16 @@ impl Role for Viewer {
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         self.wake(now, net);
-        if now >= self.next_upkeep {
-            self.upkeep(now, net);
-        } else if now >= self.flow.screen.next_timer() {
+        if now >= self.next_tick {
+            self.tick(now, net);
+        } else if now >= self.flow.playout.next_timer() {
             self.flow.show(now, &self.mesh);
         }
         self.flush(now, net);
     }
 
     fn next_timer(&self) -> Instant {
-        self.flow.next_timer().min(self.next_upkeep)
+        self.flow.next_timer().min(self.next_tick)
     }
 }
 
@@ -104,8 +114,8 @@ impl Viewer {
     fn wake(&mut self, now: Instant, net: &mut impl Net) {
         self.flow.upload.note(now, net);
         if self.mesh.is_lost(now) {
-            self.withdraw(now, net);
-            self.mesh.membership.ask_soon(now);
+            self.disconnect_all(now, net);
+            self.mesh.trackers.ask_soon(now);
         }
     }
 
@@ -116,41 +126,49 @@ impl Viewer {
     }
 
     #[inline]
-    fn on_down(&mut self, now: Instant, slot: usize, down: Down, net: &mut impl Net) {
+    fn on_down(&mut self, now: Instant, slot: usize, down: Downstream, net: &mut impl Net) {
         let same_epoch = self.flow.on_status(now, slot, &down.status, &mut self.mesh);
         let (flow, mesh) = (&mut self.flow, &mut self.mesh);
         match down.body {
-            DownBody::Bare => {}
-            DownBody::Relay(shown) => flow.on_relay_proof(slot, &shown, mesh, net),
-            DownBody::Coded(coded) => flow.on_coded(now, slot, &coded, same_epoch, mesh, net),
-            DownBody::Digest(seq, digest) => flow.on_digest(now, slot, seq, &digest, mesh, net),
-            DownBody::Manifests(manifests) => flow.on_manifests(now, slot, manifests, mesh, net),
-            DownBody::Declined(ticket) => {
-                flow.receiver.on_declined(now, slot, ticket, &mut mesh.suppliers)
+            DownstreamBody::Keepalive => {}
+            DownstreamBody::Relay(shown) => flow.on_relay_proof(slot, &shown, mesh, net),
+            DownstreamBody::Coded(coded) => flow.on_coded(now, slot, &coded, same_epoch, mesh, net),
+            DownstreamBody::Digest(seq, digest) => {
+                flow.on_digest(now, slot, seq, &digest, mesh, net)
             }
-            DownBody::Measured(timing) => self.on_measured(now, slot, timing, net),
-            DownBody::Referrals(contacts) => mesh.on_referrals(now, slot, &contacts, net),
-            DownBody::Bye(_) => mesh.release(now, slot, net),
+            DownstreamBody::Manifests(manifests) => {
+                flow.on_manifests(now, slot, manifests, mesh, net)
+            }
+            DownstreamBody::Reject(request_id) => {
+                flow.receiver.on_reject(now, slot, request_id, &mut mesh.parents)
+            }
+            DownstreamBody::ProbeResult(timing) => self.on_measured(now, slot, timing, net),
+            DownstreamBody::PexResponse(contacts) => {
+                mesh.on_pex_response(now, slot, &contacts, net)
+            }
+            DownstreamBody::Close(_) => mesh.release(now, slot, net),
         }
     }
 
-    fn on_up(&mut self, now: Instant, link: LinkId, up: &Up, net: &mut impl Net) {
-        let supply = &mut self.flow.upload.supply;
-        if !supply.on_message(now, link, up, &self.flow.receiver, net) {
+    fn on_up(&mut self, now: Instant, conn: ConnectionId, up: &Upstream, net: &mut impl Net) {
+        let sender = &mut self.flow.upload.sender;
+        if !sender.on_message(now, conn, up, &self.flow.receiver, net) {
             return;
         }
         match *up {
-            Up::Report(ref report) if supply.believes(link) => {
-                self.flow.upload.on_feedback(now, link, report.feedback)
+            Upstream::Report(ref report) if sender.believes(conn) => {
+                self.flow.upload.on_feedback(now, conn, report.feedback)
             }
-            Up::Notice(notice) => self.mesh.board.pin(now, link, notice, net),
-            Up::Refer(nat, count) if supply.grant_favour(link) => {
-                let Mesh { board, suppliers, .. } = &mut self.mesh;
+            Upstream::PexAnnounce(notice) => self.mesh.pex_cache.pin(now, conn, notice, net),
+            Upstream::PexRequest(nat, count) if sender.charge_request(conn) => {
+                let Mesh { pex_cache, parents, .. } = &mut self.mesh;
                 let contacts =
-                    board.refer(now, (link, nat, count), suppliers, &mut self.flow.rng, net);
-                supply.say(now, link, DownBody::Referrals(contacts), net);
+                    pex_cache.refer(now, (conn, nat, count), parents, &mut self.flow.rng, net);
+                sender.say(now, conn, DownstreamBody::PexResponse(contacts), net);
             }
-            Up::Introduce(viewer) if self.mesh.may_contact(viewer) && supply.grant_favour(link) => {
+            Upstream::PunchRequest(viewer)
+                if self.mesh.may_contact(viewer) && sender.charge_request(conn) =>
+            {
                 net.punch(viewer)
             }
             _ => {}

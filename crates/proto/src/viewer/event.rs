@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::wire::Denial;
-use crate::{Generation, GenerationId, Instant, Rate, Span};
+use crate::{Generation, GenerationId, Instant, Rate, TimeDelta};
 
 /// Something that happened to a viewer, at the time of the call that caused it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -13,7 +13,7 @@ pub enum Event {
         /// The verified bytes.
         generation: Generation,
         /// How far behind the origin it is, erring late.
-        delay: Span,
+        delay: TimeDelta,
         /// A driver that cannot write it by then must drop it and report the skip.
         deadline: Instant,
     },
@@ -43,8 +43,8 @@ pub enum Event {
     },
     /// The viewer's state changed.
     State(State),
-    /// A supplier was proved to have sent corrupt data, and will not be used again.
-    Shunned(SocketAddr),
+    /// A parent was proved to have sent corrupt data, and will not be used again.
+    Banned(SocketAddr),
 }
 
 /// Why a generation was not played.
@@ -68,7 +68,7 @@ pub enum State {
     /// Waiting for the swarm to have room.
     Queued {
         /// The expected wait, if the queue is moving.
-        estimate: Option<Span>,
+        estimate: Option<TimeDelta>,
     },
     /// Turned away for now. It goes on asking, slowly.
     Refused(Refusal),
@@ -91,7 +91,7 @@ pub enum Refusal {
 
 /// Stream payload bytes received, and the ways in which some were of no use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Intake {
+pub struct ReceiveCounters {
     /// All of them.
     pub received: u64,
     /// Those that were a combination of what was already held.
@@ -110,25 +110,25 @@ pub struct Intake {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ViewerStats {
     /// Payload received so far.
-    pub intake: Intake,
+    pub counters: ReceiveCounters,
     /// Payload bytes forwarded so far.
     pub forwarded: u64,
     /// Those of them that were recoded from a partly received generation.
     pub recoded: u64,
     /// Neighbours that it receives from.
-    pub suppliers: usize,
-    /// How many of its suppliers it knows to be the broadcaster's relays.
+    pub parents: usize,
+    /// How many of its parents it knows to be the broadcaster's relays.
     pub relays: usize,
     /// Neighbours that it sends to.
     pub children: usize,
     /// What it believes its uplink can carry.
     pub uplink: Rate,
-    /// Lanes leased from its suppliers.
+    /// Lanes leased from its parents.
     pub lanes_in: u8,
     /// Lanes leased to its children.
     pub lanes_out: u32,
     /// How old a generation usually is when it has been verified.
-    pub lag: Span,
+    pub lag: TimeDelta,
     /// It fears pollution, and takes only verified data.
-    pub wary: bool,
+    pub verify_first: bool,
 }

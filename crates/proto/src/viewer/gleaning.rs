@@ -1,55 +1,56 @@
-//! Completing a generation from suppliers that have only parts of it.
+//! Completing a generation from parents that have only parts of it.
 //!
 //! Early in a storm, or after a mass failure, hardly anyone can verify a generation. But each viewer
-//! has different packets of it, so a little from every supplier's part makes a whole. Nobody says
+//! has different packets of it, so a little from every parent's part makes a whole. Nobody says
 //! what parts they hold, so all are asked, and those that cannot help are left alone for a while.
 //! See `journal/18-gleaning.md`.
 
 use super::suppliers::Mask;
-use crate::{Instant, Span};
+use crate::{Instant, TimeDelta};
 
 /// After this many useless packets in a row, the neighbourhood is taken to have nothing new.
-const FRUITLESS: u8 = 6;
-/// Suppliers that could not help are asked again after this long, doubled each time up to a limit.
-const FALLOW: Span = Span::millis(400);
+const MAX_NON_INNOVATIVE: u8 = 6;
+/// Parents that could not help are asked again after this long, doubled each time up to a limit.
+const BACKOFF: TimeDelta = TimeDelta::millis(400);
 const MAX_DOUBLINGS: u8 = 3;
 
 #[derive(Default)]
-pub(super) struct Gleaning {
+pub(super) struct PartialRepair {
     /// Those that have declined, or sent what we had.
-    barren: Mask,
+    exhausted: Mask,
     /// When they will be asked again.
     pub retry_at: Instant,
     /// Useless packets, and retries, since the last useful packet.
-    useless: u8,
+    non_innovative: u8,
     retries: u8,
 }
 
-impl Gleaning {
+impl PartialRepair {
     pub fn new(now: Instant) -> Self {
-        Self { retry_at: now + FALLOW, ..Self::default() }
+        Self { retry_at: now + BACKOFF, ..Self::default() }
     }
 
-    pub fn on_packet(&mut self, slot: usize, useful: bool) {
-        if useful {
-            (self.useless, self.retries) = (0, 0);
+    pub fn on_packet(&mut self, slot: usize, innovative: bool) {
+        if innovative {
+            (self.non_innovative, self.retries) = (0, 0);
         } else {
-            self.useless = self.useless.saturating_add(1);
-            self.barren |= if self.useless < FRUITLESS { 1 << slot } else { Mask::MAX };
+            self.non_innovative = self.non_innovative.saturating_add(1);
+            self.exhausted |=
+                if self.non_innovative < MAX_NON_INNOVATIVE { 1 << slot } else { Mask::MAX };
         }
     }
 
-    pub fn on_declined(&mut self, slot: usize) {
-        self.barren |= 1 << slot;
+    pub fn on_reject(&mut self, slot: usize) {
+        self.exhausted |= 1 << slot;
     }
 
-    /// The suppliers that are worth asking.
+    /// The parents that are worth asking.
     pub fn promising(&mut self, now: Instant) -> Mask {
         if now >= self.retry_at {
             self.retries = (self.retries + 1).min(MAX_DOUBLINGS);
-            (self.barren, self.useless) = (0, 0);
-            self.retry_at = now + FALLOW * (1 << (self.retries - 1));
+            (self.exhausted, self.non_innovative) = (0, 0);
+            self.retry_at = now + BACKOFF * (1 << (self.retries - 1));
         }
-        !self.barren
+        !self.exhausted
     }
 }

@@ -3,24 +3,24 @@
 //! For a round or two, packets held up on the way look like a queue of our own. But they then arrive
 //! at about the old rate, which no slower uplink could manage. See `journal/11-uplink.md`.
 
-use crate::{Instant, Rate, Span};
+use crate::{Instant, Rate, TimeDelta};
 
 /// A cut is deep if one round leaves less than this share of the estimate.
 const DEEP: f64 = 0.75;
 /// Only a cut after this long without one is doubted. Doubting every one keeps real queues full.
-const CALM: Span = Span::secs(15);
+const CALM: TimeDelta = TimeDelta::secs(15);
 /// A hiccup has begun to clear by now.
-const LONGEST: Span = Span::millis(1_500);
+const LONGEST: TimeDelta = TimeDelta::millis(1_500);
 /// It clears at this share of the old estimate, at least.
 const PROOF: f64 = 0.7;
 
-pub(super) struct Hiccup {
+pub(super) struct SpuriousCongestionUndo {
     last_deep_cut: Instant,
     /// The estimate before a doubted cut, and when the doubt lapses.
     doubt: (Rate, Instant),
 }
 
-impl Hiccup {
+impl SpuriousCongestionUndo {
     pub fn new(now: Instant) -> Self {
         Self { last_deep_cut: now, doubt: (Rate::ZERO, now) }
     }
@@ -50,9 +50,9 @@ mod tests {
 
     /// What is restored, in kbit/s, after cuts from 1,000 to 600 at these times.
     fn restored(cuts_ms: &[i64], after_ms: i64, drained_kbps: u64) -> Rate {
-        let mut hiccup = Hiccup::new(at(0));
-        cuts_ms.iter().for_each(|&ms| hiccup.on_cut(at(ms), Rate::kbps(1_000), Rate::kbps(600)));
-        hiccup.restored(at(cuts_ms[cuts_ms.len() - 1] + after_ms), Rate::kbps(drained_kbps))
+        let mut undo = SpuriousCongestionUndo::new(at(0));
+        cuts_ms.iter().for_each(|&ms| undo.on_cut(at(ms), Rate::kbps(1_000), Rate::kbps(600)));
+        undo.restored(at(cuts_ms[cuts_ms.len() - 1] + after_ms), Rate::kbps(drained_kbps))
     }
 
     #[test]

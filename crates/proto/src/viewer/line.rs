@@ -1,76 +1,82 @@
-//! A viewer's line to one tracker: the secrets that they share, and when to advertise there.
+//! A viewer's line to one tracker: the secrets that they share, and when to announce there.
 
 use std::net::SocketAddr;
 
-use crate::ticket::Wallet;
-use crate::wire::Postcard;
-use crate::{Instant, Net, Span};
+use crate::ticket::Credentials;
+use crate::wire::TrackerMessage;
+use crate::{Instant, Net, TimeDelta};
 
-/// The least time between adverts, however much has changed.
-const ADVERT_PAUSE: Span = Span::millis(500);
+/// The least time between announcements, however much has changed.
+const ANNOUNCE_PAUSE: TimeDelta = TimeDelta::millis(500);
 
-pub(super) struct Line {
+pub(super) struct TrackerSession {
     pub address: SocketAddr,
     pub cookie: u64,
     /// Our secret with this tracker alone, so that one cannot speak for another.
     pub token: u64,
-    /// When to advertise there next, and when that was last done.
-    next_advert: Instant,
-    advertised: Instant,
-    interval: Span,
-    /// The room last advertised there.
+    /// When to announce there next, and when that was last done.
+    next_announce: Instant,
+    announced: Instant,
+    interval: TimeDelta,
+    /// The room last announced there.
     room: u16,
 }
 
-impl Line {
+impl TrackerSession {
     pub fn new(address: SocketAddr, token: u64, now: Instant) -> Self {
         Self {
             address,
             cookie: 0,
             token,
-            next_advert: now,
-            advertised: Instant::LONG_AGO,
-            interval: Span::secs(2),
+            next_announce: now,
+            announced: Instant::LONG_AGO,
+            interval: TimeDelta::secs(2),
             room: 0,
         }
     }
 
-    /// Returns whether the cookie is new. If so, the tracker has ignored us, and an advert is due.
+    /// Returns whether the cookie is new. If so, the tracker has ignored us, and an announcement is due.
     pub fn take_cookie(&mut self, now: Instant, cookie: u64) -> bool {
         let is_new = std::mem::replace(&mut self.cookie, cookie) != cookie;
         if is_new {
-            (self.next_advert, self.advertised) = (now, Instant::LONG_AGO);
+            (self.next_announce, self.announced) = (now, Instant::LONG_AGO);
         }
         is_new
     }
 
-    /// The tracker has answered an advert, and wants the next after `interval`.
-    pub fn on_noted(&mut self, interval: Span) {
-        (self.interval, self.next_advert) = (interval, self.advertised + interval);
+    /// The tracker has answered an announcement, and wants the next after `interval`.
+    pub fn on_announce_ack(&mut self, interval: TimeDelta) {
+        (self.interval, self.next_announce) = (interval, self.announced + interval);
     }
 
-    pub fn advertise_soon(&mut self) {
-        self.next_advert = self.next_advert.min(self.advertised + ADVERT_PAUSE);
+    pub fn announce_soon(&mut self) {
+        self.next_announce = self.next_announce.min(self.announced + ANNOUNCE_PAUSE);
     }
 
-    /// Whether its turn has come, or its idea of our `room` is far too low for our `strength`.
-    pub fn is_advert_due(&self, now: Instant, room: u16, strength: u16) -> bool {
-        let outdated = room.saturating_sub(self.room) > (strength / 3).max(3);
-        let pause = if self.room == 0 { ADVERT_PAUSE / 5 } else { ADVERT_PAUSE };
-        now >= self.next_advert || (outdated && now - self.advertised >= pause)
+    /// Whether its turn has come, or its idea of our `room` is far too low for our `upload_lanes`.
+    pub fn is_announce_due(&self, now: Instant, room: u16, upload_lanes: u16) -> bool {
+        let outdated = room.saturating_sub(self.room) > (upload_lanes / 3).max(3);
+        let pause = if self.room == 0 { ANNOUNCE_PAUSE / 5 } else { ANNOUNCE_PAUSE };
+        now >= self.next_announce || (outdated && now - self.announced >= pause)
     }
 
-    /// The answer puts the next advert off; without one, this is tried again soon.
-    pub fn on_advertised(&mut self, now: Instant, room: u16) {
-        (self.advertised, self.next_advert, self.room) =
-            (now, now + (self.interval / 4).max(ADVERT_PAUSE), room);
+    /// The answer puts the next announcement off; without one, this is tried again soon.
+    pub fn on_announced(&mut self, now: Instant, room: u16) {
+        (self.announced, self.next_announce, self.room) =
+            (now, now + (self.interval / 4).max(ANNOUNCE_PAUSE), room);
     }
 
-    pub fn post(&self, postcard: Postcard, wallet: Option<&Wallet>, net: &mut impl Net) {
-        let postcard = match wallet.and_then(|wallet| wallet.show_tracker(self.cookie)) {
-            Some(shown) => Postcard::Show(shown, Box::new(postcard)),
-            None => postcard,
-        };
-        net.post(self.address, &postcard.write());
+    pub fn send_unconnected(
+        &self,
+        payload: TrackerMessage,
+        credentials: Option<&Credentials>,
+        net: &mut impl Net,
+    ) {
+        let payload =
+            match credentials.and_then(|credentials| credentials.show_tracker(self.cookie)) {
+                Some(shown) => TrackerMessage::WithCredential(shown, Box::new(payload)),
+                None => payload,
+            };
+        net.send_unconnected(self.address, &payload.write());
     }
 }

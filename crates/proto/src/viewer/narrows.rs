@@ -1,58 +1,58 @@
-//! What a link between two browsers can carry. See `journal/42-narrow-links.md`.
+//! What a connection between two browsers can carry. See `journal/42-narrow-links.md`.
 //!
 //! A browser's SCTP halves its window at every loss, whatever the uplink has to spare, so such a
-//! link has a limit of its own. What is asked beyond it only queues, ahead of fresher packets.
+//! connection has a limit of its own. What is asked beyond it only queues, ahead of fresher packets.
 
 use swarmcast_codec::MAX_BLOCKS;
 
-use crate::bucket::Bucket;
+use crate::bucket::TokenBucket;
 use crate::generation::max_block_len;
-use crate::{Instant, Rate, Span};
+use crate::{Instant, Rate, TimeDelta};
 
-/// The share of a link that leases may take, and that they and pulls may together.
+/// The share of a connection that leases may take, and that they and pulls may together.
 const LEASED_SHARE: f32 = 0.8;
 const USED_SHARE: f32 = 0.95;
 /// Pulls may be saved up for this many windows.
 const PULL_WINDOWS: f32 = 2.0;
 /// So little loss cannot be told from none, nor so short a round trip from a busy page.
 const LEAST_LOSS: f32 = 0.000_5;
-const LEAST_ROUND_TRIP: Span = Span::millis(10);
-/// The packets that a link may have unacknowledged: when it is new, and at least.
+const MIN_RTT: TimeDelta = TimeDelta::millis(10);
+/// The packets that a connection may have unacknowledged: when it is new, and at least.
 pub(super) const FIRST_WINDOW: u8 = 10;
 const LEAST_WINDOW: f32 = 3.0;
 
-pub(super) struct Narrows {
+pub(super) struct SctpModel {
     /// The least that has been seen.
-    pub round_trip: Span,
+    pub rtt: TimeDelta,
     /// The most lanes to lease.
     pub lanes: u8,
     /// Packets that may be pulled now.
-    pulls: Bucket,
+    pulls: TokenBucket,
 }
 
-impl Narrows {
+impl SctpModel {
     pub fn new(now: Instant) -> Self {
-        let pulls = Bucket::new(FIRST_WINDOW.into(), now);
-        Self { round_trip: Span::millis(300), lanes: 3, pulls }
+        let pulls = TokenBucket::new(FIRST_WINDOW.into(), now);
+        Self { rtt: TimeDelta::millis(300), lanes: 3, pulls }
     }
 
     pub fn has_room(&self) -> bool {
         self.pulls.level() >= 1.0
     }
 
-    /// As much of a pull as the link has room for.
+    /// As much of a pull as the connection has room for.
     pub fn allow(&mut self, count: u8) -> u8 {
         let count = count.min(self.pulls.level() as u8);
         self.pulls.take(count.into());
         count
     }
 
-    /// Works the limits out again, for a link of which `leased` lanes are taken.
-    pub fn review(&mut self, now: Instant, round_trip: Span, loss: f32, leased: u8, bitrate: Rate) {
-        self.round_trip = self.round_trip.min(round_trip.max(LEAST_ROUND_TRIP));
+    /// Works the limits out again, for a connection of which `leased` lanes are taken.
+    pub fn review(&mut self, now: Instant, rtt: TimeDelta, loss: f32, leased: u8, bitrate: Rate) {
+        self.rtt = self.rtt.min(rtt.max(MIN_RTT));
         // Reno's mean window, which is what Chromium was measured to keep.
         let window = loss.max(LEAST_LOSS).sqrt().recip().max(LEAST_WINDOW);
-        let per_sec = window / self.round_trip.as_secs_f64() as f32;
+        let per_sec = window / self.rtt.as_secs_f64() as f32;
         let lane_per_sec =
             bitrate.as_bytes_per_sec() as f32 / (MAX_BLOCKS * max_block_len(true)) as f32;
         self.lanes = ((per_sec * LEASED_SHARE / lane_per_sec).round() as u8).max(1);
@@ -65,16 +65,16 @@ impl Narrows {
 mod tests {
     use super::*;
 
-    /// The kbit/s that would be asked of a link, by lease and by pull, of a 2 Mbit/s stream.
+    /// The kbit/s that would be asked of a connection, by lease and by pull, of a 2 Mbit/s stream.
     fn most_asked(round_trip_ms: i64, loss: f32) -> u64 {
-        let (mut narrows, mut pulled) = (Narrows::new(Instant::ZERO), 0);
+        let (mut sctp, mut pulled) = (SctpModel::new(Instant::ZERO), 0);
         for tenth in 1..=1_000 {
-            let (now, leased) = (Instant::ZERO + Span::millis(100 * tenth), narrows.lanes);
-            narrows.review(now, Span::millis(round_trip_ms), loss, leased, Rate::kbps(2_000));
-            pulled += u64::from(narrows.allow(u8::MAX));
+            let (now, leased) = (Instant::ZERO + TimeDelta::millis(100 * tenth), sctp.lanes);
+            sctp.review(now, TimeDelta::millis(round_trip_ms), loss, leased, Rate::kbps(2_000));
+            pulled += u64::from(sctp.allow(u8::MAX));
         }
-        let pulls = Rate::of(pulled * max_block_len(true) as u64, Span::secs(100));
-        u64::from(narrows.lanes) * 2_000 / 32 + pulls.as_kbps()
+        let pulls = Rate::of(pulled * max_block_len(true) as u64, TimeDelta::secs(100));
+        u64::from(sctp.lanes) * 2_000 / 32 + pulls.as_kbps()
     }
 
     #[test]

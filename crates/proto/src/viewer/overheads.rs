@@ -4,12 +4,12 @@ use crate::{Lanes, Rate};
 
 /// A lane on a channel costs this many times its price, for the headers...
 const HEADERS: f64 = 1.055;
-/// ...and this much more, for its part of the link's small talk.
+/// ...and this much more, for its part of the connection's small talk.
 const SMALL_TALK: Rate = Rate::bytes_per_sec(150);
 /// A browser spends this share of the stream's rate on acknowledging it...
 const ACKS: f64 = 0.07;
-/// ...and this much more than a native viewer on keeping up its links.
-const UPKEEP: Rate = Rate::kbps(44);
+/// ...and this much more than a native viewer on keeping up its connections.
+const CONTROL_RATE: Rate = Rate::kbps(44);
 /// However fast its uplink, a tab runs out of connections at about this many lanes. To offer more
 /// would only draw calls that it cannot take.
 const MOST_TAB_LANES: f64 = 200.0;
@@ -18,15 +18,15 @@ const HEAVY_LOSS: (f32, f32) = (0.07, 6.0);
 /// ...up to this share of it.
 const MOST_DISCOUNT: f32 = 0.6;
 
-/// What an uplink of `strength` lanes is worth to a swarm of tabs that sees this `loss`.
-pub(super) fn worth(strength: u16, loss: f32) -> u16 {
+/// What an uplink of `upload_lanes` lanes is worth to a swarm of tabs that sees this `loss`.
+pub(super) fn worth(upload_lanes: u16, loss: f32) -> u16 {
     let discount = ((loss - HEAVY_LOSS.0) * HEAVY_LOSS.1).clamp(0.0, MOST_DISCOUNT);
-    (f32::from(strength) * (1.0 - discount)) as u16
+    (f32::from(upload_lanes) * (1.0 - discount)) as u16
 }
 
-/// What is left of an `uplink` to be leased at the usual price, when its links are channels.
+/// What is left of an `uplink` to be leased at the usual price, when its connections are channels.
 pub(super) fn leasable(uplink: Rate, bitrate: Rate, in_tab: bool) -> Rate {
-    let uplink = if in_tab { uplink.less(bitrate.scaled(ACKS)).less(UPKEEP) } else { uplink };
+    let uplink = if in_tab { uplink.less(bitrate.scaled(ACKS)).less(CONTROL_RATE) } else { uplink };
     let price = Lanes::price(bitrate);
     let leasable = uplink.scaled((HEADERS + SMALL_TALK.ratio(price)).recip());
     if in_tab { leasable.min(price.scaled(MOST_TAB_LANES)) } else { leasable }

@@ -1,11 +1,11 @@
-//! A first measure of the uplink, by trains of packets sent back to back to a supplier.
+//! A first measure of the uplink, by trains of packets sent back to back to a parent.
 //!
 //! Ramping up on useful data would need new children at every doubling, which takes seconds; and
 //! in a join storm the wait is set by how soon newcomers upload.
 
 use super::narrows::FIRST_WINDOW;
-use crate::wire::{Probe, Timing, Up};
-use crate::{Fidelity, Instant, LinkId, Net, Rate, Span};
+use crate::wire::{Probe, ProbeResult, Upstream};
+use crate::{ConnectionId, Fidelity, Instant, Net, Rate, TimeDelta};
 
 const FILLER: usize = 1_100;
 /// A probe's size on the wire.
@@ -13,20 +13,20 @@ const PACKET: u64 = FILLER as u64 + 53;
 /// The first train must fit in the smallest queue.
 const SHORT_TRAIN: u8 = 5;
 /// Packets closer together than this are lost in jitter, and need a longer train...
-const RESOLVED_GAP: Span = Span::millis(7);
+const RESOLVED_GAP: TimeDelta = TimeDelta::millis(7);
 /// ...that lasts about this long, within these lengths.
-const LONG_TRAIN: (Span, u8, u8) = (Span::millis(100), 14, 36);
+const LONG_TRAIN: (TimeDelta, u8, u8) = (TimeDelta::millis(100), 14, 36);
 /// Even that cannot resolve a shorter gap.
-const LEAST_GAP: Span = Span::micros(200);
-const LEAST_TAB_GAP: Span = Span::micros(500);
-/// One supplier does the timing, so it must not be able to rule out uploading for good.
-const MOST_GAP: Span = Span::millis(60);
+const LEAST_GAP: TimeDelta = TimeDelta::micros(200);
+const LEAST_TAB_GAP: TimeDelta = TimeDelta::micros(500);
+/// One parent does the timing, so it must not be able to rule out uploading for good.
+const MOST_GAP: TimeDelta = TimeDelta::millis(60);
 /// An uplink found to be this fast gives more than its tab takes, even if it is really faster.
-const AMPLE_GAP: Span = Span::millis(3);
+const AMPLE_GAP: TimeDelta = TimeDelta::millis(3);
 const TAB_RETRIES: u8 = 2;
 /// Below about 100 kbit/s, packets are too far apart to be taken for a train, and none is timed.
 const MOST_UNTIMED: u8 = 3;
-const TIMEOUT: Span = Span::millis(700);
+const TIMEOUT: TimeDelta = TimeDelta::millis(700);
 
 pub(super) struct Prober {
     /// The length of the next train, until the uplink has been measured.
@@ -34,15 +34,15 @@ pub(super) struct Prober {
     train: u8,
     /// Trains sent since one was last timed.
     untimed: u8,
-    /// The link that a train is on, and when to give up on it.
-    pending: Option<(LinkId, Instant)>,
+    /// The connection that a train is on, and when to give up on it.
+    pending: Option<(ConnectionId, Instant)>,
     /// The last train was too uneven, or too slow, to be sure of.
     pub was_vague: bool,
     fidelity: Fidelity,
     /// A browser sends only its first window back to back, so a tab's trains are of that length.
     pub in_tab: bool,
     /// The gap that a tab goes by, and how many more trains it may send.
-    tab_gap: Option<Span>,
+    tab_gap: Option<TimeDelta>,
     retries: u8,
 }
 
@@ -89,27 +89,27 @@ impl Prober {
         })
     }
 
-    pub fn send(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+    pub fn send(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         self.train = self.train.wrapping_add(1);
         self.untimed = self.untimed.saturating_add(1);
-        self.pending = Some((link, now + TIMEOUT));
+        self.pending = Some((conn, now + TIMEOUT));
         let filler = FILLER.min(self.fidelity.block_limit);
         let length = if self.in_tab { FIRST_WINDOW } else { self.length.unwrap_or(0) };
         for left in (0..length).rev() {
             net.send(
-                link,
-                &Up::Probe(Probe { train: self.train, left, filler }).write(),
+                conn,
+                &Upstream::Probe(Probe { train: self.train, left, filler }).write(),
                 FILLER - filler,
             );
         }
     }
 
     /// The uplink's rate, if this answers our latest train.
-    pub fn on_measured(&mut self, link: LinkId, timing: Timing) -> Option<Rate> {
-        self.pending.take_if(|(asked, _)| *asked == link && timing.train == self.train)?;
+    pub fn on_measured(&mut self, conn: ConnectionId, timing: ProbeResult) -> Option<Rate> {
+        self.pending.take_if(|(asked, _)| *asked == conn && timing.train == self.train)?;
         self.untimed = 0;
         let (gap, error) =
-            (Span::micros(timing.gap_us.into()), Span::micros(timing.error_us.into()));
+            (TimeDelta::micros(timing.gap_us.into()), TimeDelta::micros(timing.error_us.into()));
         if self.in_tab {
             return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_GAP), error);
         }
@@ -132,12 +132,12 @@ impl Prober {
 
     /// A narrow uplink spaces a train evenly. A busy page or a closed window leaves one long pause,
     /// which can only make the uplink seem slower, so an uneven train is tried again.
-    fn on_tab_measured(&mut self, gap: Span, error: Span) -> Option<Rate> {
+    fn on_tab_measured(&mut self, gap: TimeDelta, error: TimeDelta) -> Option<Rate> {
         let is_first = self.tab_gap.is_none();
         let is_doubtful = error * 10 > gap && gap > AMPLE_GAP;
         // The quickest of several trains is kept, which under heavy jitter would flatter.
         let gap = gap + error / 2;
-        // Admission hangs on it, so the second train goes at once. Later ones wait for new links.
+        // Admission hangs on it, so the second train goes at once. Later ones wait for new connections.
         self.length = self.length.filter(|_| is_first && is_doubtful);
         self.retries = if is_doubtful { self.retries } else { 0 };
         self.tab_gap.is_none_or(|known| gap < known.scaled(0.7)).then(|| {
@@ -146,14 +146,14 @@ impl Prober {
         })
     }
 
-    /// Sends another train on a link that is new, and so has its whole window, if the last left doubt.
-    pub fn retry(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+    /// Sends another train on a connection that is new, and so has its whole window, if the last left doubt.
+    pub fn retry(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         if self.retries > 0
             && self.tab_gap.is_some()
             && self.pending.is_none_or(|(_, timeout)| now >= timeout)
         {
             self.retries -= 1;
-            self.send(now, link, net);
+            self.send(now, conn, net);
         }
     }
 }
@@ -167,11 +167,13 @@ mod tests {
     fn findings(trains: &[(u32, u32)]) -> Vec<u64> {
         let (mut prober, mut net) = (Prober::new(true, Fidelity::REAL), Notepad::default());
         prober.in_tab = true;
-        prober.send(at(0), LinkId(0), &mut net);
+        prober.send(at(0), ConnectionId(0), &mut net);
         let measure = |&(gap_us, error_us)| {
-            let rate =
-                prober.on_measured(LinkId(0), Timing { train: prober.train, gap_us, error_us });
-            prober.retry(at(0), LinkId(0), &mut net);
+            let rate = prober.on_measured(
+                ConnectionId(0),
+                ProbeResult { train: prober.train, gap_us, error_us },
+            );
+            prober.retry(at(0), ConnectionId(0), &mut net);
             rate.map(Rate::as_kbps)
         };
         trains.iter().filter_map(measure).collect()

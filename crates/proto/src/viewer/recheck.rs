@@ -3,20 +3,20 @@
 //! An estimate rises only in a long burst, and then by a little. One that is far too low would take
 //! minutes to mend, or for ever in a stream without large keyframes. See `journal/11-uplink.md`.
 
-use crate::{Instant, Rate, Span};
+use crate::{Instant, Rate, TimeDelta};
 
 /// How long a doubtful estimate may go without a queue to confirm it. It doubles after each probe.
-const PATIENCE: Span = Span::secs(10);
-const MOST_PATIENCE: Span = Span::secs(160);
+const PATIENCE: TimeDelta = TimeDelta::secs(10);
+const MOST_PATIENCE: TimeDelta = TimeDelta::secs(160);
 
-pub(super) struct Recheck {
+pub(super) struct ReprobeTimer {
     estimate: Rate,
     /// When the estimate last fell, was probed, or was not in doubt.
     settled: Instant,
-    patience: Span,
+    patience: TimeDelta,
 }
 
-impl Recheck {
+impl ReprobeTimer {
     pub fn new(now: Instant) -> Self {
         Self { estimate: Rate::ZERO, settled: now, patience: PATIENCE }
     }

@@ -1,38 +1,38 @@
-//! What a viewer shows: the [`Playout`], run by the origin's [`Clock`] over what the [`Receiver`] holds.
+//! What a viewer shows: the [`Playout`], run by the origin's [`ClockSync`] over what the [`Receiver`] holds.
 
 use std::collections::VecDeque;
 
-use super::clock::Clock;
+use super::clock::ClockSync;
 use super::event::Event;
 use super::playout::{Playout, Timeline};
 use super::receiver::Receiver;
-use super::suppliers::Suppliers;
-use crate::window::Window;
-use crate::wire::Up;
-use crate::{Instant, LinkId, Manifest, Net, Span};
+use super::suppliers::Parents;
+use crate::window::GenerationCache;
+use crate::wire::Upstream;
+use crate::{ConnectionId, Instant, Manifest, Net, TimeDelta};
 
-/// How many suppliers are asked for recent manifests before making do with what has come.
+/// How many parents are asked for recent manifests before making do with what has come.
 const TUNING_REQUESTS: u8 = 5;
 /// Manifests are asked for from this long before the viewer asked to watch.
-const LOOK_BACK: Span = Span::secs(3);
+const LOOK_BACK: TimeDelta = TimeDelta::secs(3);
 /// After an outage, it takes about this long to be heard from again.
-const RECONNECT_TIME: Span = Span::millis(1_450);
+const RECONNECT_TIME: TimeDelta = TimeDelta::millis(1_450);
 /// With this many lanes granted, pulls can make up the rest.
 const FED_LANES: u8 = 26;
 
-pub(super) struct Screen {
-    pub clock: Clock,
+pub(super) struct PlayoutController {
+    pub clock: ClockSync,
     playout: Playout,
-    max_delay: Span,
+    max_delay: TimeDelta,
     /// The generations from here on were followed from birth, so their ages show our true lag.
     live_from: u32,
     tuning_requests: u8,
 }
 
-impl Screen {
-    pub fn new(max_delay: Span, now: Instant) -> Self {
+impl PlayoutController {
+    pub fn new(max_delay: TimeDelta, now: Instant) -> Self {
         let playout = Playout::new(max_delay, now);
-        Self { clock: Clock::default(), playout, max_delay, live_from: 0, tuning_requests: 0 }
+        Self { clock: ClockSync::default(), playout, max_delay, live_from: 0, tuning_requests: 0 }
     }
 
     pub fn enter_tab(&mut self) {
@@ -56,7 +56,7 @@ impl Screen {
     }
 
     /// How old a generation usually is when it has been verified.
-    pub fn lag(&self) -> Span {
+    pub fn lag(&self) -> TimeDelta {
         self.playout.delay.usual_age()
     }
 
@@ -69,28 +69,28 @@ impl Screen {
         self.live_from
     }
 
-    fn timeline<'a>(&self, now: Instant, window: &'a Window) -> Option<Timeline<'a>> {
-        let began = self.clock.began(window.epoch(), now)?;
-        Some(Timeline { window, began, doubt: self.clock.round_trip() })
+    fn timeline<'a>(&self, now: Instant, cache: &'a GenerationCache) -> Option<Timeline<'a>> {
+        let began = self.clock.began(cache.epoch(), now)?;
+        Some(Timeline { cache, began, uncertainty: self.clock.rtt() })
     }
 
     /// The first generation that will not be due for a while.
-    pub fn urgent_before(&self, now: Instant, window: &Window) -> u32 {
-        self.timeline(now, window).map_or(0, |timeline| self.playout.urgent_before(now, timeline))
+    pub fn urgent_before(&self, now: Instant, cache: &GenerationCache) -> u32 {
+        self.timeline(now, cache).map_or(0, |timeline| self.playout.urgent_before(now, timeline))
     }
 
     /// The window is about to move on to a later epoch.
-    pub fn end_epoch(&mut self, now: Instant, window: &Window) {
-        self.playout.end_epoch(now, self.timeline(now, window));
+    pub fn end_epoch(&mut self, now: Instant, cache: &GenerationCache) {
+        self.playout.end_epoch(now, self.timeline(now, cache));
     }
 
-    /// The viewer has lost every supplier, and will have to find its place again.
-    pub fn tune_out(&mut self) {
+    /// The viewer has lost every parent, and will have to find its place again.
+    pub fn stop_following(&mut self) {
         self.tuning_requests = 0;
     }
 
     /// The viewer follows the stream from `seq` on, for the first time or after an outage.
-    pub fn tune_in(&mut self, now: Instant, seq: u32) {
+    pub fn start_following(&mut self, now: Instant, seq: u32) {
         self.live_from = seq;
         if self.playout.tuning_since().is_none() {
             self.playout.retune(now - RECONNECT_TIME);
@@ -99,14 +99,18 @@ impl Screen {
 
     /// Whether it needs more manifests to find a keyframe among.
     pub fn wants_manifests(&self, receiver: &Receiver) -> bool {
-        !receiver.is_tuned()
+        !receiver.is_following()
             || (self.playout.tuning_since().is_some() && self.tuning_requests < TUNING_REQUESTS)
     }
 
-    pub fn request_manifests(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+    pub fn request_manifests(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         let asked = self.playout.tuning_since().unwrap_or(now - RECONNECT_TIME);
         let back = (now - asked + LOOK_BACK).min(self.max_delay);
-        net.send(link, &Up::Tune((back.as_millis() / 100).min(255) as u8).write(), 0);
+        net.send(
+            conn,
+            &Upstream::ManifestRequest((back.as_millis() / 100).min(255) as u8).write(),
+            0,
+        );
         self.tuning_requests = self.tuning_requests.saturating_add(1);
     }
 
@@ -123,30 +127,30 @@ impl Screen {
         &mut self,
         now: Instant,
         receiver: &mut Receiver,
-        suppliers: &Suppliers,
+        parents: &Parents,
         events: &mut VecDeque<Event>,
     ) {
         if self.playout.tuning_since().is_some()
-            && receiver.is_tuned()
-            && let Some(timeline) = self.timeline(now, &receiver.window)
+            && receiver.is_following()
+            && let Some(timeline) = self.timeline(now, &receiver.cache)
         {
-            self.playout.delay.expect(now, suppliers.usual_lag());
+            self.playout.delay.expect(now, parents.usual_lag());
             let impatient = self.tuning_requests >= TUNING_REQUESTS;
             if let Some(start) =
-                self.playout.tune(now, timeline, impatient, |seq| suppliers.have_plenty(seq))
+                self.playout.tune(now, timeline, impatient, |seq| parents.have_plenty(seq))
             {
-                receiver.tune_to(now, start, suppliers);
+                receiver.follow_from(now, start, parents);
             }
         }
         if self.playout.in_tab && !self.playout.is_playing() {
-            self.playout.underfed = suppliers.granted() < FED_LANES;
+            self.playout.underfed = parents.granted() < FED_LANES;
         }
-        let timeline = self.timeline(now, &receiver.window);
+        let timeline = self.timeline(now, &receiver.cache);
         self.playout.advance(now, timeline, |seq| receiver.is_corrupt(seq), events);
         // Until play begins, even generations before the start are finished, for the children's sake.
         // A tab cannot spare the pulls.
         let lets_go = self.playout.is_playing() || self.playout.in_tab;
         let played = self.playout.head().filter(|_| lets_go).unwrap_or(0);
-        receiver.abandon_before(played.max(receiver.window.seqs().start), events);
+        receiver.abandon_before(played.max(receiver.cache.seqs().start), events);
     }
 }

@@ -1,16 +1,16 @@
 //! Finds out that a relay's uplink is slower than its owner said.
 //!
-//! A viewer's [`Uplink`](super::uplink::Uplink) estimate would do harm here. It takes three
+//! A viewer's [`BandwidthEstimator`](super::uplink::BandwidthEstimator) estimate would do harm here. It takes three
 //! children's word for a queue, and climbs back only as far as it is used; and bursts at several
 //! times the link's rate overflow the queue without leaving one. So all the children vote instead.
 
 use std::collections::BTreeSet;
 
 use crate::wire::Feedback;
-use crate::{Instant, LinkId, Rate, Span};
+use crate::{ConnectionId, Instant, Rate, TimeDelta};
 
 /// Each child has one vote in this time, however often it reports.
-const PERIOD: Span = Span::millis(500);
+const PERIOD: TimeDelta = TimeDelta::millis(500);
 /// Fewer children than this may share a bad path, or a bad intention.
 const QUORUM: usize = 16;
 /// Loss below this is the network's usual.
@@ -20,7 +20,7 @@ const BAD_LOSS: f64 = 0.15;
 /// Newcomers catching up can fill their own downlinks for a moment, so one bad period is not enough.
 const BAD_PERIODS: u8 = 2;
 /// A deep queue grows long before it spills, so a wait this long...
-const LONG_QUEUE: Span = Span::millis(80);
+const LONG_QUEUE: TimeDelta = TimeDelta::millis(80);
 /// ...counts as this much loss.
 const LONG_QUEUE_LOSS: f64 = 0.25;
 /// While loss is usual, the limit rises by this much in a period...
@@ -30,27 +30,31 @@ const IN_USE: f64 = 0.7;
 /// The limit stays above this share of what was promised, in case the loss is not of our making.
 const FLOOR: f64 = 0.05;
 
-pub(super) struct Spill {
+pub(super) struct RelayRateController {
     promised: Rate,
     limit: Rate,
     began: Instant,
     sent_before: u64,
-    voters: BTreeSet<LinkId>,
+    voters: BTreeSet<ConnectionId>,
     /// The sum of the shares that they lost.
     lost: f64,
     /// Bad periods in a row since the last cut.
     bad: u8,
 }
 
-impl Spill {
+impl RelayRateController {
     pub fn new(promised: Rate, now: Instant) -> Self {
         let voters = BTreeSet::new();
         Self { promised, limit: promised, began: now, sent_before: 0, voters, lost: 0.0, bad: 0 }
     }
 
-    pub fn on_feedback(&mut self, link: LinkId, Feedback { received, lost, excess, .. }: Feedback) {
-        if received > 0 && self.voters.insert(link) {
-            let queued = Span::millis(4) * i64::from(excess) > LONG_QUEUE;
+    pub fn on_feedback(
+        &mut self,
+        conn: ConnectionId,
+        Feedback { received, lost, queuing_delay, .. }: Feedback,
+    ) {
+        if received > 0 && self.voters.insert(conn) {
+            let queued = TimeDelta::millis(4) * i64::from(queuing_delay) > LONG_QUEUE;
             let lost = f64::from(lost) / (f64::from(received) + f64::from(lost));
             self.lost += if queued { lost.max(LONG_QUEUE_LOSS) } else { lost };
         }
@@ -87,13 +91,15 @@ mod tests {
     const PROMISED: Rate = Rate::kbps(1_000_000);
 
     /// The limit after a period for each of `votes`, a loss in 20 and a queue, at 200 Mbit/s.
-    fn limit_after(links: impl Iterator<Item = u16> + Clone, votes: &[(u8, u8)]) -> Rate {
-        let (mut spill, mut limit) = (Spill::new(PROMISED, Instant::ZERO), PROMISED);
-        for (&(lost, excess), periods) in votes.iter().zip(1..) {
-            let feedback = Feedback { received: 20 - lost, lost, excess, ..Feedback::default() };
-            links.clone().for_each(|link| spill.on_feedback(LinkId(link), feedback));
+    fn limit_after(conns: impl Iterator<Item = u16> + Clone, votes: &[(u8, u8)]) -> Rate {
+        let (mut relay_rate, mut limit) =
+            (RelayRateController::new(PROMISED, Instant::ZERO), PROMISED);
+        for (&(lost, queuing_delay), periods) in votes.iter().zip(1..) {
+            let feedback =
+                Feedback { received: 20 - lost, lost, queuing_delay, ..Feedback::default() };
+            conns.clone().for_each(|conn| relay_rate.on_feedback(ConnectionId(conn), feedback));
             let sent = Rate::kbps(200_000).bytes_in(PERIOD * periods);
-            limit = spill.limit(Instant::ZERO + PERIOD * periods, sent);
+            limit = relay_rate.limit(Instant::ZERO + PERIOD * periods, sent);
         }
         limit
     }

@@ -1,19 +1,19 @@
 //! What a viewer has learnt of one neighbour that it receives from.
 
-use super::meter::Meter;
-use super::narrows::Narrows;
+use super::meter::ReceiveStats;
+use super::narrows::SctpModel;
 use crate::webrtc::is_tab;
 use crate::wire::{Pull, Status};
-use crate::{Contact, Instant, Lanes, LinkId, Span};
+use crate::{ConnectionId, Instant, Lanes, PeerAddress, TimeDelta};
 
-pub(super) struct Supplier {
-    pub link: LinkId,
-    pub contact: Contact,
+pub(super) struct Parent {
+    pub conn: ConnectionId,
+    pub contact: PeerAddress,
     pub is_origin: bool,
     /// The origin has named it as one of the broadcaster's relays, or it has proved to be one.
     pub is_relay: bool,
     /// The dial has gone through.
-    pub linked: bool,
+    pub connected: bool,
     /// When it was dialled or, once linked, when that happened.
     pub since: Instant,
     /// When it will have been silent for too long to be counted on.
@@ -27,45 +27,45 @@ pub(super) struct Supplier {
     pub push_from: Option<u32>,
     /// The generation of its latest push.
     pub pushing: u32,
-    pub round_trip: Span,
+    pub rtt: TimeDelta,
     /// The share of what it should have sent lately that came, in time and of use.
     pub delivery: f32,
     /// Pulls in a row that it has ignored.
-    pub strikes: u8,
+    pub consecutive_timeouts: u8,
     /// It has declined a pull, and is not asked for another before this.
     pub busy_until: Instant,
     /// It has sent stream data. Until it has, its promises count for little.
     pub proven: bool,
     /// Its packets have been part of a verified generation, so they may be passed on unverified.
-    pub trusted: bool,
+    pub has_verified_data: bool,
     /// Packets pulled too recently for its status to allow for them, and until when that lasts.
     unsettled: (u8, Instant),
     /// Pulls for the next report.
     pub pulls: Vec<Pull>,
-    pub ticket: u8,
-    pub meter: Meter,
+    pub request_id: u8,
+    pub stats: ReceiveStats,
     /// One end is in a browser, so the dial waits for a data channel.
     pub by_channel: bool,
-    /// Both ends are, so the link has limits of its own.
-    pub narrows: Option<Box<Narrows>>,
+    /// Both ends are, so the connection has limits of its own.
+    pub sctp: Option<Box<SctpModel>>,
 }
 
-impl Supplier {
+impl Parent {
     /// One that has just been dialled, and may stay `quiet` for a while.
     pub fn new(
-        link: LinkId,
-        contact: Contact,
+        conn: ConnectionId,
+        contact: PeerAddress,
         is_origin: bool,
         in_tab: bool,
         now: Instant,
-        quiet: Span,
+        quiet: TimeDelta,
     ) -> Self {
         Self {
-            link,
+            conn,
             contact,
             is_origin,
             is_relay: false,
-            linked: false,
+            connected: false,
             since: now,
             quiet_at: now + quiet,
             reported: now,
@@ -73,18 +73,18 @@ impl Supplier {
             lanes: Lanes::NONE,
             push_from: None,
             pushing: 0,
-            round_trip: Span::ZERO,
+            rtt: TimeDelta::ZERO,
             delivery: 0.9,
-            strikes: 0,
+            consecutive_timeouts: 0,
             unsettled: (0, now),
             busy_until: now,
             proven: is_origin,
-            trusted: is_origin,
+            has_verified_data: is_origin,
             pulls: Vec::new(),
-            ticket: 0,
-            meter: Meter::default(),
+            request_id: 0,
+            stats: ReceiveStats::default(),
             by_channel: in_tab || is_tab(contact.address),
-            narrows: (in_tab && is_tab(contact.address)).then(|| Narrows::new(now).into()),
+            sctp: (in_tab && is_tab(contact.address)).then(|| SctpModel::new(now).into()),
         }
     }
 
@@ -95,14 +95,14 @@ impl Supplier {
     }
 
     /// The round trip without queues, where that is known.
-    pub fn least_round_trip(&self) -> Span {
-        self.narrows.as_ref().map_or(self.round_trip, |it| it.round_trip.min(self.round_trip))
+    pub fn min_rtt(&self) -> TimeDelta {
+        self.sctp.as_ref().map_or(self.rtt, |it| it.rtt.min(self.rtt))
     }
 
     /// How many more packets can be pulled from it. Asking for more would mark us as a hog.
     pub fn spare(&self, now: Instant) -> u8 {
         let offered =
-            self.status.filter(|_| now >= self.busy_until).map_or(0, |status| status.spare);
+            self.status.filter(|_| now >= self.busy_until).map_or(0, |status| status.pull_credit);
         offered.saturating_sub(self.in_flight(now))
     }
 
@@ -111,7 +111,7 @@ impl Supplier {
     }
 
     pub fn debit(&mut self, now: Instant, count: u8) {
-        self.unsettled = (self.in_flight(now).saturating_add(count), now + self.round_trip);
+        self.unsettled = (self.in_flight(now).saturating_add(count), now + self.rtt);
     }
 
     /// The lanes that it has agreed to.
@@ -123,7 +123,7 @@ impl Supplier {
     #[inline]
     pub fn quota(&self, seq: u32, carrying: Lanes) -> u8 {
         let pushes = self.push_from.is_some_and(|from| seq >= from)
-            && self.status.is_some_and(|it| it.wary == 0);
+            && self.status.is_some_and(|it| it.verify_first == 0);
         if pushes { (self.granted() & carrying).count() } else { 0 }
     }
 
@@ -136,8 +136,8 @@ impl Supplier {
 
     /// A pull that was given up on has been answered after all, so the next is given longer.
     pub fn on_late_answer(&mut self) {
-        if std::mem::take(&mut self.strikes) > 0 {
-            self.round_trip = self.round_trip.scaled(1.15).min(Span::millis(600));
+        if std::mem::take(&mut self.consecutive_timeouts) > 0 {
+            self.rtt = self.rtt.scaled(1.15).min(TimeDelta::millis(600));
             self.judge(1.0);
         }
     }

@@ -5,29 +5,29 @@
 //! link's rate. Loss counts only when it is far above the usual: children that arrive while
 //! the queue is full take that for the path's own delay, and then loss is the only sign left.
 
-use super::hiccup::Hiccup;
+use super::hiccup::SpuriousCongestionUndo;
 use crate::tuning::{OWN_QUEUE, PACE_GAIN, UNMEASURED_UPLINK};
-use crate::wire::{Feedback, Stamp};
-use crate::{Instant, LinkId, Rate, Span};
+use crate::wire::{Feedback, Timestamp};
+use crate::{ConnectionId, Instant, Rate, TimeDelta};
 
 /// The bytes sent are noted this often, this many times back.
-const MARK: Span = Span::millis(16);
+const MARK: TimeDelta = TimeDelta::millis(16);
 const MARKS: usize = 128;
 /// A queue is ours only if this many children see it; one alone may have a slow path.
-const WITNESSES: usize = 3;
+const QUORUM: usize = 3;
 /// A burst fills several of a browser's windows at once, and each is a queue of its own.
-const TAB_WITNESSES: usize = 5;
+const TAB_QUORUM: usize = 5;
 /// A round of reports lasts at least this long...
-const SHORTEST_ROUND: Span = Span::millis(70);
+const SHORTEST_ROUND: TimeDelta = TimeDelta::millis(70);
 /// ...and, if children are few, this long.
-const LONGEST_ROUND: Span = Span::millis(450);
+const LONGEST_ROUND: TimeDelta = TimeDelta::millis(450);
 /// The estimate never falls below this.
 const FLOOR: Rate = Rate::kbps(40);
 
 /// Loss is judged over this many packets...
 const LOSS_PACKETS: u32 = 150;
 /// ...or failing that this long.
-const LOSS_PERIOD: Span = Span::secs(3);
+const LOSS_PERIOD: TimeDelta = TimeDelta::secs(3);
 /// This much more than the usual loss is a queue overflowing.
 const OVERFLOW: f64 = 0.15;
 
@@ -58,24 +58,24 @@ impl Tally {
 #[derive(Clone, Copy)]
 struct Sample {
     sent: Instant,
-    queue: Span,
+    queue: TimeDelta,
 }
 
 #[derive(Default)]
 struct Round {
     tally: Tally,
-    witnesses: Vec<LinkId>,
+    witnesses: Vec<ConnectionId>,
     shortest: Option<Sample>,
 }
 
-pub(super) struct Uplink {
+pub(super) struct BandwidthEstimator {
     estimate: Rate,
     witnesses: usize,
     /// What the probe found.
     probed: Rate,
     /// The last round's sample, if it met a queue of ours.
     congested: Option<Sample>,
-    hiccup: Hiccup,
+    undo: SpuriousCongestionUndo,
     round: Round,
     losses: Tally,
     /// The share of packets that get through when no queue overflows.
@@ -92,14 +92,14 @@ fn mark_at(time: Instant) -> i64 {
     time.as_micros().div_euclid(MARK.as_micros())
 }
 
-impl Uplink {
+impl BandwidthEstimator {
     pub fn new(now: Instant) -> Self {
         Self {
             estimate: UNMEASURED_UPLINK,
-            witnesses: WITNESSES,
+            witnesses: QUORUM,
             probed: UNMEASURED_UPLINK,
             congested: None,
-            hiccup: Hiccup::new(now),
+            undo: SpuriousCongestionUndo::new(now),
             round: Round { tally: Tally { began: now, ..Tally::default() }, ..Round::default() },
             losses: Tally { began: now, ..Tally::default() },
             usually_delivered: 1.0,
@@ -110,7 +110,7 @@ impl Uplink {
     }
 
     pub fn enter_tab(&mut self) {
-        self.witnesses = TAB_WITNESSES;
+        self.witnesses = TAB_QUORUM;
     }
 
     pub fn estimate(&self) -> Rate {
@@ -173,17 +173,26 @@ impl Uplink {
 
     /// The best rate over stretches of these lengths, in ms, that end with `sample`.
     fn carried_before(&self, sample: Sample, stretches: [i64; 3]) -> Rate {
-        let start = |millis| Sample { sent: sample.sent - Span::millis(millis), queue: Span::ZERO };
+        let start = |millis| Sample {
+            sent: sample.sent - TimeDelta::millis(millis),
+            queue: TimeDelta::ZERO,
+        };
         stretches
             .into_iter()
             .map(|millis| self.carried(start(millis), sample))
             .fold(Rate::ZERO, Rate::max)
     }
 
-    pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback, children: usize) {
+    pub fn on_feedback(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        feedback: Feedback,
+        children: usize,
+    ) {
         let sample = Sample {
-            sent: now - Stamp::at(now).since(feedback.stamp),
-            queue: Span::millis(4) * i64::from(feedback.excess),
+            sent: now - Timestamp::at(now).since(feedback.stamp),
+            queue: TimeDelta::millis(4) * i64::from(feedback.queuing_delay),
         };
         if feedback.received == 0
             || sample.sent > now
@@ -197,8 +206,8 @@ impl Uplink {
         if round.shortest.is_none_or(|shortest| sample.queue < shortest.queue) {
             round.shortest = Some(sample);
         }
-        if round.witnesses.len() < self.witnesses && !round.witnesses.contains(&link) {
-            round.witnesses.push(link);
+        if round.witnesses.len() < self.witnesses && !round.witnesses.contains(&conn) {
+            round.witnesses.push(conn);
         }
         let enough = round.witnesses.len() >= self.witnesses.min(children);
         if now - round.tally.began >= if enough { SHORTEST_ROUND } else { LONGEST_ROUND } {
@@ -233,7 +242,7 @@ impl Uplink {
     fn conclude(&mut self, sample: Sample, delivered: f64) {
         if let Some(earlier) = self.congested.filter(|earlier| earlier.queue > sample.queue) {
             let drained = self.carried(earlier, sample).scaled(delivered.min(1.0));
-            self.estimate = self.estimate.max(self.hiccup.restored(sample.sent, drained));
+            self.estimate = self.estimate.max(self.undo.restored(sample.sent, drained));
         }
         // On a slow link even a lone packet takes a while.
         if sample.queue <= OWN_QUEUE + self.estimate.time_for(1280) {
@@ -244,7 +253,7 @@ impl Uplink {
             return;
         }
         let carried = match self.congested {
-            Some(earlier) if sample.sent - earlier.sent < Span::millis(60) => return,
+            Some(earlier) if sample.sent - earlier.sent < TimeDelta::millis(60) => return,
             Some(earlier) => self.carried(earlier, sample),
             None => self.carried_before(sample, [64, 144, 256]),
         };
@@ -255,7 +264,7 @@ impl Uplink {
         );
         let least = self.estimate.scaled(0.6);
         let estimate = carried.clamp(least, halfway.max(least)).max(FLOOR);
-        self.hiccup.on_cut(sample.sent, self.estimate, estimate);
+        self.undo.on_cut(sample.sent, self.estimate, estimate);
         self.estimate = estimate;
         self.congested = Some(sample);
     }

@@ -1,36 +1,36 @@
-//! A viewer's sending half: the [`Supply`], kept within an uplink that nobody has told it about.
+//! A viewer's sending half: the [`Sender`], kept within an uplink that nobody has told it about.
 
 use super::overheads;
 use super::probe::Prober;
-use super::recheck::Recheck;
-use super::spill::Spill;
+use super::recheck::ReprobeTimer;
+use super::spill::RelayRateController;
 use super::thrift;
-use super::uplink::Uplink;
-use crate::cadence::Cadence;
-use crate::supply::Supply;
+use super::uplink::BandwidthEstimator;
+use crate::cadence::MeshTimers;
+use crate::supply::Sender;
 use crate::tuning::LANES;
-use crate::wire::{Feedback, Timing};
-use crate::{Fidelity, Instant, LinkId, Net, Rate};
+use crate::wire::{Feedback, ProbeResult};
+use crate::{ConnectionId, Fidelity, Instant, Net, Rate};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
 /// A tab whose uplink is slower than the stream leaves this share of the stream's rate unused. Once
 /// its own requests and acknowledgements queue behind what it forwards, its supply stalls too.
 const WEAK_TAB_RESERVE: f64 = 0.14;
-/// One address range may have a child for every this many lanes: under half of the places.
-const LANES_A_RANGE: usize = 4;
+/// One IP prefix may have a child for every this many lanes: under half of the places.
+const LANES_PER_PREFIX_CHILD: usize = 4;
 /// Beyond one child for every two lanes, this many may stand by.
 const SPARE_CHILDREN: usize = 6;
 
 pub(super) struct Upload {
-    pub supply: Supply,
-    uplink: Uplink,
+    pub sender: Sender,
+    uplink: BandwidthEstimator,
     prober: Prober,
-    recheck: Recheck,
+    reprobe: ReprobeTimer,
     /// The probe under way is not the first, so the estimate holds meanwhile and can only rise.
-    is_rechecking: bool,
+    is_reprobing: bool,
     /// Only a relay has one.
-    spill: Option<Box<Spill>>,
+    relay_rate: Option<Box<RelayRateController>>,
     limit: Rate,
     bitrate: Rate,
     in_tab: bool,
@@ -44,12 +44,12 @@ fn planned(limit: Option<Rate>) -> Rate {
 impl Upload {
     pub fn new(limit: Option<Rate>, fidelity: Fidelity, seed: [u8; 32], now: Instant) -> Self {
         Self {
-            supply: Supply::new(LANES_A_RANGE, seed, now),
-            uplink: Uplink::new(now),
+            sender: Sender::new(LANES_PER_PREFIX_CHILD, seed, now),
+            uplink: BandwidthEstimator::new(now),
             prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
-            recheck: Recheck::new(now),
-            is_rechecking: false,
-            spill: None,
+            reprobe: ReprobeTimer::new(now),
+            is_reprobing: false,
+            relay_rate: None,
             limit: planned(limit),
             bitrate: crate::tuning::ASSUMED_BITRATE,
             in_tab: false,
@@ -74,25 +74,25 @@ impl Upload {
     }
 
     /// Whether the uplink is too slim for anything but watching, or may yet prove to be.
-    pub fn calls_for_thrift(&self) -> bool {
+    pub fn needs_low_bandwidth(&self) -> bool {
         self.among_tabs
             && thrift::is_light(self.bitrate)
             && (thrift::is_slim(self.uplink.probed()) || !self.prober.is_done())
     }
 
     /// The uplink in lanes, once it has been measured.
-    pub fn strength(&self) -> Option<u16> {
-        (self.prober.is_done() || self.is_rechecking).then(|| self.supply.capacity() as u16)
+    pub fn upload_lanes(&self) -> Option<u16> {
+        (self.prober.is_done() || self.is_reprobing).then(|| self.sender.capacity() as u16)
     }
 
-    /// The same for suppliers, who give an unmeasured viewer the benefit of the doubt.
-    pub fn presumed_strength(&self) -> u16 {
-        self.strength().unwrap_or(LANES.into())
+    /// The same for parents, who give an unmeasured viewer the benefit of the doubt.
+    pub fn presumed_upload_lanes(&self) -> u16 {
+        self.upload_lanes().unwrap_or(LANES.into())
     }
 
     pub fn has_place_for_a_child(&self) -> bool {
-        let lanes = self.supply.capacity() as usize;
-        lanes > 0 && self.supply.children() < lanes / 2 + SPARE_CHILDREN
+        let lanes = self.sender.capacity() as usize;
+        lanes > 0 && self.sender.children() < lanes / 2 + SPARE_CHILDREN
     }
 
     /// Call before anything is sent.
@@ -102,9 +102,9 @@ impl Upload {
     }
 
     /// Starts from the owner's word, since no probe can resolve a relay's uplink. From then on
-    /// only the [`Spill`] corrects it.
+    /// only the [`RelayRateController`] corrects it.
     pub fn assume(&mut self, now: Instant, uplink: Rate) {
-        self.spill = Some(Box::new(Spill::new(self.limit, now)));
+        self.relay_rate = Some(Box::new(RelayRateController::new(self.limit, now)));
         self.prober.skip();
         self.uplink.on_probed(uplink);
         self.apply();
@@ -114,87 +114,87 @@ impl Upload {
         self.prober.is_due(now)
     }
 
-    /// Sends a probe train to a supplier, unless the trains themselves seem to choke the uplink.
-    pub fn probe(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
+    /// Sends a probe train to a parent, unless the trains themselves seem to choke the uplink.
+    pub fn probe(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         if let Some(rate) = self.prober.give_up() {
-            if !std::mem::take(&mut self.is_rechecking) {
+            if !std::mem::take(&mut self.is_reprobing) {
                 self.uplink.on_probed(rate);
             }
             return self.apply();
         }
-        self.prober.send(now, link, net);
+        self.prober.send(now, conn, net);
     }
 
-    /// Sends one more on a new link, if the measure is in doubt.
-    pub fn confirm(&mut self, now: Instant, link: LinkId, net: &mut impl Net) {
-        self.prober.retry(now, link, net);
+    /// Sends one more on a new connection, if the measure is in doubt.
+    pub fn confirm(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.prober.retry(now, conn, net);
     }
 
-    /// A supplier has timed a train. Returns whether that completes the measurement.
+    /// A parent has timed a train. Returns whether that completes the measurement.
     pub fn on_measured(
         &mut self,
         now: Instant,
-        link: LinkId,
-        timing: Timing,
+        conn: ConnectionId,
+        timing: ProbeResult,
         bitrate: Rate,
         net: &mut impl Net,
     ) -> bool {
-        let Some(rate) = self.prober.on_measured(link, timing) else { return false };
-        if !self.is_rechecking || (self.prober.is_done() && rate > self.uplink.estimate()) {
+        let Some(rate) = self.prober.on_measured(conn, timing) else { return false };
+        if !self.is_reprobing || (self.prober.is_done() && rate > self.uplink.estimate()) {
             self.uplink.on_probed(rate);
         }
-        self.is_rechecking &= !self.prober.is_done();
+        self.is_reprobing &= !self.prober.is_done();
         self.bitrate = bitrate;
         self.apply();
         if !self.prober.is_done() {
-            self.probe(now, link, net);
+            self.probe(now, conn, net);
         }
         self.prober.is_done()
     }
 
-    pub fn on_feedback(&mut self, now: Instant, link: LinkId, feedback: Feedback) {
-        match &mut self.spill {
-            Some(spill) => spill.on_feedback(link, feedback),
-            None => self.uplink.on_feedback(now, link, feedback, self.supply.children()),
+    pub fn on_feedback(&mut self, now: Instant, conn: ConnectionId, feedback: Feedback) {
+        match &mut self.relay_rate {
+            Some(relay_rate) => relay_rate.on_feedback(conn, feedback),
+            None => self.uplink.on_feedback(now, conn, feedback, self.sender.children()),
         }
         self.apply();
     }
 
     /// Lanes are priced by `bitrate`. The `loss` on the way in stands for the usual on the way out.
-    pub fn upkeep(&mut self, now: Instant, bitrate: Rate, loss: f32, net: &mut impl Net) {
+    pub fn tick(&mut self, now: Instant, bitrate: Rate, loss: f32, net: &mut impl Net) {
         self.bitrate = bitrate;
         self.uplink.expect_loss(loss);
-        if let Some(spill) = &mut self.spill {
-            self.limit = spill.limit(now, net.sent());
+        if let Some(relay_rate) = &mut self.relay_rate {
+            self.limit = relay_rate.limit(now, net.sent());
         }
-        if self.supply.leased() == 0 {
+        if self.sender.leased() == 0 {
             self.uplink.idle();
         }
-        self.consider_recheck(now);
+        self.consider_reprobe(now);
         if self.limit == Rate::ZERO {
-            self.supply.dismiss_all(now, net);
+            self.sender.dismiss_all(now, net);
         }
         self.apply();
-        self.supply.upkeep(now, net);
+        self.sender.tick(now, net);
     }
 
-    fn consider_recheck(&mut self, now: Instant) {
+    fn consider_reprobe(&mut self, now: Instant) {
         let can_probe = self.prober.is_done()
-            && self.spill.is_none()
+            && self.relay_rate.is_none()
             && !self.in_tab
-            && !self.calls_for_thrift();
+            && !self.needs_low_bandwidth();
         let doubtful = self.prober.was_vague || self.uplink.has_collapsed();
         let estimate = self.uplink.estimate();
-        if self.recheck.is_due(now, estimate, can_probe && doubtful && estimate < self.limit) {
+        if self.reprobe.is_due(now, estimate, can_probe && doubtful && estimate < self.limit) {
             self.prober.restart(true);
-            self.is_rechecking = true;
+            self.is_reprobing = true;
         }
     }
 
     fn apply(&mut self) {
         let is_weak_tab = self.in_tab && self.uplink.estimate() < self.bitrate;
         let kept = if is_weak_tab { self.bitrate.scaled(WEAK_TAB_RESERVE) } else { Rate::ZERO };
-        let is_slim = self.calls_for_thrift() && self.prober.is_done();
+        let is_slim = self.needs_low_bandwidth() && self.prober.is_done();
         let capacity =
             if is_slim { Rate::ZERO } else { self.uplink.estimate().less(kept).min(self.limit) };
         let capacity = if self.among_tabs {
@@ -202,9 +202,9 @@ impl Upload {
         } else {
             capacity
         };
-        self.supply.set_among_tabs(self.among_tabs);
-        self.supply.set_uplink(
-            capacity.less(Cadence::of(self.bitrate).upkeep_rate()),
+        self.sender.set_among_tabs(self.among_tabs);
+        self.sender.set_uplink(
+            capacity.less(MeshTimers::of(self.bitrate).control_rate()),
             // An estimate rises only when a burst outruns it, so nothing is kept from the pace.
             self.uplink.pace().min(self.limit),
             self.bitrate,

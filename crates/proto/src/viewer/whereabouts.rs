@@ -4,14 +4,14 @@ use std::net::SocketAddr;
 
 use crate::wire::Nat;
 
-pub(super) struct Whereabouts {
+pub(super) struct NatDetector {
     local: SocketAddr,
     /// Our public address, as a tracker sees it.
     public: Option<SocketAddr>,
     nat: Nat,
 }
 
-impl Whereabouts {
+impl NatDetector {
     pub fn new(local: SocketAddr) -> Self {
         Self { local, public: None, nat: Nat::Open }
     }
@@ -20,16 +20,17 @@ impl Whereabouts {
         self.nat
     }
 
-    pub fn on_seen_by_tracker(&mut self, seen_as: SocketAddr) {
-        if self.public.replace(seen_as).is_none() {
+    pub fn on_seen_by_tracker(&mut self, reflexive_address: SocketAddr) {
+        if self.public.replace(reflexive_address).is_none() {
             self.set_local(self.local);
         }
     }
 
-    /// A supplier other than the origin saw us at `seen_as`.
-    pub fn on_seen(&mut self, seen_as: SocketAddr) {
+    /// A parent other than the origin saw us at `reflexive_address`.
+    pub fn on_seen(&mut self, reflexive_address: SocketAddr) {
         if self.nat != Nat::Open {
-            self.nat = if self.public == Some(seen_as) { Nat::Cone } else { Nat::Symmetric };
+            self.nat =
+                if self.public == Some(reflexive_address) { Nat::Cone } else { Nat::Symmetric };
         }
     }
 

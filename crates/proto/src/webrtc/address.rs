@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::range::Range;
+use crate::range::IpPrefix;
 
 /// Inside a block that the IETF has reserved, so no real host has such an address.
 pub(crate) const TAB_PREFIX: u16 = 0x157;
@@ -23,13 +23,14 @@ pub(crate) fn is_private_tab(address: SocketAddr) -> bool {
 
 /// The address of the tab that shows `secret` from `ip`. Every tracker works out the same.
 ///
-/// Its /48 stands for the real address's range, so that limits for each range hold for tabs too.
+/// Its /48 stands for the real address's prefix, so that limits for each prefix hold for tabs too.
 /// Tabs on a private network are not rationed, just as its hosts are not.
 pub fn tab_address(secret: &TabSecret, ip: IpAddr) -> SocketAddr {
     let mut octets = [0; 16];
     octets.copy_from_slice(&blake3::derive_key("swarmcast tab address 1", secret)[..16]);
     octets[..2].copy_from_slice(&TAB_PREFIX.to_be_bytes());
-    let range = Range::of((ip, 0).into()).map_or([0; 32], |range| blake3::hash(&range.0).into());
-    octets[2..6].copy_from_slice(&range[..4]);
+    let prefix =
+        IpPrefix::of((ip, 0).into()).map_or([0; 32], |prefix| blake3::hash(&prefix.0).into());
+    octets[2..6].copy_from_slice(&prefix[..4]);
     (octets, 1).into()
 }

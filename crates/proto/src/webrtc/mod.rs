@@ -1,7 +1,7 @@
 //! What browsers need beyond UDP, with no I/O. `docs/browser.md` has the design.
 //!
 //! A data channel carries the same datagrams that UDP would, so a [`Node`](crate::link::Node) runs
-//! in a tab unchanged. The [`Switchboard`] opens a channel whenever its node dials through one.
+//! in a tab unchanged. The [`Signalling`] opens a channel whenever its node dials through one.
 
 mod address;
 mod letters;
@@ -12,18 +12,18 @@ mod tests;
 
 pub(crate) use address::{TAB_PREFIX, is_private_tab};
 pub use address::{TabSecret, is_tab, tab_address};
-pub use letters::{LONGEST_HOLD, Reply, Request, is_letter};
+pub use letters::{MAX_POLL_WAIT, Reply, Request, may_go_by_http};
 pub use signal::{Candidate, Description, is_signal};
-pub use switchboard::{Step, Switchboard};
+pub use switchboard::{Signalling, Step};
 
 /// A tab plays this much sooner than it must, to leave time for the browser's own buffer.
-pub const PLAYER_BUFFER: crate::Span = crate::Span::secs(1);
+pub const PLAYER_BUFFER: crate::TimeDelta = crate::TimeDelta::secs(1);
 /// The most of its cap that a tracker spends on mail, and on telling tabs their public addresses.
-pub const MAIL_SHARE: f64 = 0.3;
-/// See [`MAIL_SHARE`].
+pub const HTTP_SHARE: f64 = 0.3;
+/// See [`HTTP_SHARE`].
 pub const STUN_SHARE: f64 = 0.25;
 /// The most that it spends on telling them again.
-pub const REMINDER_SHARE: f64 = 0.005;
+pub const STUN_KEEPALIVE_SHARE: f64 = 0.005;
 /// What a browser sends back for each datagram, on a lossy path.
 pub const ACK_BYTES: usize = 75;
 /// The most that DTLS and SCTP add to a datagram.

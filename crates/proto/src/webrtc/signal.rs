@@ -51,11 +51,11 @@ pub(super) struct Signal {
     pub leg: Leg,
     pub is_answer: bool,
     /// The [`Description::id`] of the offer.
-    pub call: u64,
+    pub session: u64,
     pub description: Description,
 }
 
-/// Whether a datagram is for the [`Switchboard`](super::Switchboard) rather than the node.
+/// Whether a datagram is for the [`Signalling`](super::Signalling) rather than the node.
 pub fn is_signal(datagram: &[u8]) -> bool {
     datagram.first() == Some(&SIGNAL)
 }
@@ -93,7 +93,7 @@ impl Signal {
             2 => Leg::From(from.address()?),
             _ => return None,
         };
-        let call = from.uint::<8>()?;
+        let session = from.uint::<8>()?;
         let description = Description {
             fingerprint: from.array()?,
             ufrag: read_text(from)?,
@@ -101,7 +101,12 @@ impl Signal {
             candidates: from
                 .list(|from| Some(Candidate { host: read_text(from)?, port: from.u16()? }))?,
         };
-        description.is_valid().then_some(Self { leg, is_answer: flags & 1 == 1, call, description })
+        description.is_valid().then_some(Self {
+            leg,
+            is_answer: flags & 1 == 1,
+            session,
+            description,
+        })
     }
 
     pub fn write(&self) -> Vec<u8> {
@@ -113,7 +118,7 @@ impl Signal {
             Leg::From(peer) => to.u8(4 | answer).address(peer),
         };
         let Description { ufrag, password, fingerprint, candidates } = &self.description;
-        write_text(write_text(to.uint::<8>(self.call).bytes(fingerprint), ufrag), password);
+        write_text(write_text(to.uint::<8>(self.session).bytes(fingerprint), ufrag), password);
         candidates.iter().for_each(|it| _ = write_text(to, &it.host).u16(it.port));
         message.to_vec()
     }

@@ -1,27 +1,27 @@
 //! Which data channels a node has, and the signalling that opens them.
 //!
 //! An offer goes back through whoever named the peer, a tracker or a neighbour, and the answer
-//! returns the same way. That go-between need not be honest, since the link inside the channel
-//! proves the supplier's key.
+//! returns the same way. That go-between need not be honest, since the connection inside the channel
+//! proves the parent's key.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use super::is_tab;
 use super::signal::{Description, Leg, Signal};
-use crate::link::{is_hello, postcard_in};
-use crate::{Instant, Span};
+use crate::link::{is_handshake_init, unconnected_payload};
+use crate::{Instant, TimeDelta};
 
 /// An unanswered offer is repeated this often by mail...
-const MAIL_REPEAT: Span = Span::millis(900);
-/// ...and this often over links, which lose more and cost less.
-const LINK_REPEAT: Span = Span::millis(300);
+const HTTP_REPEAT: TimeDelta = TimeDelta::millis(900);
+/// ...and this often over connections, which lose more and cost less.
+const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(300);
 /// How long a channel may take to open.
-const SETUP_TIME: Span = Span::secs(5);
-/// Links speak several times a second, so a channel that is silent this long carries none.
-const IDLE_TIME: Span = Span::secs(4);
+const SETUP_TIME: TimeDelta = TimeDelta::secs(5);
+/// Connections speak several times a second, so a channel that is silent this long carries none.
+const IDLE_TIME: TimeDelta = TimeDelta::secs(4);
 /// A new offer replaces a channel only after this much silence. Sooner, it is a stale one.
-const SUSPECT_TIME: Span = Span::secs(1);
+const SUSPECT_TIME: TimeDelta = TimeDelta::secs(1);
 
 /// What the driver is to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,27 +47,27 @@ enum Stage {
     Open,
 }
 
-struct Call {
+struct Session {
     via: SocketAddr,
     stage: Stage,
     /// The peer's offer's id, if the call is the peer's.
     answering: Option<u64>,
     ours: Option<Description>,
-    /// When the call began or, once it is open, when a link last used it.
+    /// When the call began or, once it is open, when a connection last used it.
     heard: Instant,
     next_offer: Instant,
-    repeat: Span,
+    repeat: TimeDelta,
     /// The node's latest hello, which goes as soon as the channel opens.
-    hello: Option<Vec<u8>>,
+    handshake_init: Option<Vec<u8>>,
 }
 
-impl Call {
+impl Session {
     fn signal(&self, peer: SocketAddr) -> Option<Step> {
         let description = self.ours.clone()?;
         let signal = Signal {
             leg: if self.via == peer { Leg::Direct } else { Leg::To(peer) },
             is_answer: self.answering.is_some(),
-            call: self.answering.unwrap_or_else(|| description.id()),
+            session: self.answering.unwrap_or_else(|| description.id()),
             description,
         };
         Some(Step::Send(self.via, signal.write()))
@@ -85,18 +85,18 @@ impl Call {
 }
 
 /// One node's calls. Drain [`Self::poll`] after using it.
-pub struct Switchboard {
-    calls: BTreeMap<SocketAddr, Call>,
-    max_calls: usize,
+pub struct Signalling {
+    sessions: BTreeMap<SocketAddr, Session>,
+    max_sessions: usize,
     /// Who last named a peer.
     introducer: Option<SocketAddr>,
     steps: VecDeque<Step>,
 }
 
-impl Switchboard {
-    /// With no calls. If `max_calls` is 0 it only passes signals on.
-    pub fn new(max_calls: usize) -> Self {
-        Self { calls: BTreeMap::new(), max_calls, introducer: None, steps: VecDeque::new() }
+impl Signalling {
+    /// With no calls. If `max_sessions` is 0 it only passes signals on.
+    pub fn new(max_sessions: usize) -> Self {
+        Self { sessions: BTreeMap::new(), max_sessions, introducer: None, steps: VecDeque::new() }
     }
 
     /// The next thing to do.
@@ -106,60 +106,60 @@ impl Switchboard {
 
     /// Whether there is an open channel to `peer`.
     pub fn is_open(&self, peer: SocketAddr) -> bool {
-        self.calls.get(&peer).is_some_and(|call| call.stage == Stage::Open)
+        self.sessions.get(&peer).is_some_and(|session| session.stage == Stage::Open)
     }
 
     /// Whether an answer is awaited through `via`.
     pub fn awaits(&self, via: SocketAddr) -> bool {
-        self.calls.values().any(|call| call.via == via && call.stage == Stage::Offering)
+        self.sessions.values().any(|session| session.via == via && session.stage == Stage::Offering)
     }
 
     /// The node has sent `datagram` to a peer that it has no open channel to, while handling one
     /// from `cause`. If it is dialling, a channel is opened.
-    pub fn dial(
+    pub fn connect(
         &mut self,
         now: Instant,
         peer: SocketAddr,
         datagram: &[u8],
         cause: Option<SocketAddr>,
     ) {
-        if !is_hello(datagram) {
+        if !is_handshake_init(datagram) {
             return;
         }
         self.introducer = cause.or(self.introducer);
-        if let Some(via) = self.introducer.filter(|_| !self.calls.contains_key(&peer)) {
+        if let Some(via) = self.introducer.filter(|_| !self.sessions.contains_key(&peer)) {
             self.begin(now, peer, via, None);
         }
-        if let Some(call) = self.calls.get_mut(&peer) {
-            call.hello = Some(datagram.to_vec());
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            session.handshake_init = Some(datagram.to_vec());
         }
     }
 
     fn begin(&mut self, now: Instant, peer: SocketAddr, via: SocketAddr, offer: Option<Signal>) {
-        if self.calls.len() < self.max_calls {
-            let call = Call {
+        if self.sessions.len() < self.max_sessions {
+            let session = Session {
                 via,
                 stage: if offer.is_some() { Stage::Connecting } else { Stage::Offering },
-                answering: offer.as_ref().map(|offer| offer.call),
+                answering: offer.as_ref().map(|offer| offer.session),
                 ours: None,
                 heard: now,
                 next_offer: Instant::NEVER,
-                repeat: if is_tab(via) || self.is_open(via) { LINK_REPEAT } else { MAIL_REPEAT },
-                hello: None,
+                repeat: if is_tab(via) || self.is_open(via) { CHANNEL_REPEAT } else { HTTP_REPEAT },
+                handshake_init: None,
             };
-            self.calls.insert(peer, call);
+            self.sessions.insert(peer, session);
             self.steps.push_back(Step::Connect(peer, offer.map(|offer| offer.description)));
         }
     }
 
     /// Our end of the connection to `peer` is ready.
     pub fn on_described(&mut self, now: Instant, peer: SocketAddr, ours: Description) {
-        let Some(call) = self.calls.get_mut(&peer) else { return };
+        let Some(session) = self.sessions.get_mut(&peer) else { return };
         if !ours.is_valid() {
             return self.hang_up(peer);
         }
-        (call.ours, call.next_offer) = (Some(ours), now + call.repeat);
-        let (via, signal) = (call.via, call.signal(peer));
+        (session.ours, session.next_offer) = (Some(ours), now + session.repeat);
+        let (via, signal) = (session.via, session.signal(peer));
         self.send_surely(via, signal);
     }
 
@@ -171,21 +171,25 @@ impl Switchboard {
 
     /// The channel to `peer` has opened.
     pub fn on_open(&mut self, now: Instant, peer: SocketAddr) {
-        let Some(call) = self.calls.get_mut(&peer) else { return };
-        (call.stage, call.heard) = (Stage::Open, now);
-        self.steps.extend(call.hello.take().map(|hello| Step::Send(peer, hello)));
+        let Some(session) = self.sessions.get_mut(&peer) else { return };
+        (session.stage, session.heard) = (Stage::Open, now);
+        self.steps.extend(
+            session.handshake_init.take().map(|handshake_init| Step::Send(peer, handshake_init)),
+        );
     }
 
     /// A datagram for the node has come over the channel from `peer`.
     pub fn on_datagram(&mut self, now: Instant, peer: SocketAddr, datagram: &[u8]) {
-        if let Some(call) = self.calls.get_mut(&peer).filter(|_| postcard_in(datagram).is_none()) {
-            call.heard = now;
+        if let Some(session) =
+            self.sessions.get_mut(&peer).filter(|_| unconnected_payload(datagram).is_none())
+        {
+            session.heard = now;
         }
     }
 
     /// Ends the call with `peer`, if there is one.
     pub fn hang_up(&mut self, peer: SocketAddr) {
-        if self.calls.remove(&peer).is_some() {
+        if self.sessions.remove(&peer).is_some() {
             self.steps.push_back(Step::HangUp(peer));
         }
     }
@@ -221,43 +225,45 @@ impl Switchboard {
     }
 
     fn on_answer(&mut self, peer: SocketAddr, answer: Signal) {
-        if let Some(call) = self.calls.get_mut(&peer)
-            && call.stage == Stage::Offering
-            && call.ours.as_ref().is_some_and(|ours| ours.id() == answer.call)
+        if let Some(session) = self.sessions.get_mut(&peer)
+            && session.stage == Stage::Offering
+            && session.ours.as_ref().is_some_and(|ours| ours.id() == answer.session)
         {
-            call.stage = Stage::Connecting;
+            session.stage = Stage::Connecting;
             self.steps.push_back(Step::Answered(peer, answer.description));
         }
     }
 
     fn on_offer(&mut self, now: Instant, peer: SocketAddr, via: SocketAddr, offer: Signal) {
-        let mut hello = None;
-        if let Some(call) = self.calls.get_mut(&peer) {
-            if call.answering == Some(offer.call) {
-                return self.steps.extend(call.signal(peer).filter(|_| call.stage != Stage::Open));
+        let mut handshake_init = None;
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            if session.answering == Some(offer.session) {
+                return self
+                    .steps
+                    .extend(session.signal(peer).filter(|_| session.stage != Stage::Open));
             }
-            if !call.yields_to(now, offer.call) {
+            if !session.yields_to(now, offer.session) {
                 return;
             }
-            hello = call.hello.take();
+            handshake_init = session.handshake_init.take();
             self.hang_up(peer);
         }
         self.begin(now, peer, via, Some(offer));
-        self.calls.entry(peer).and_modify(|call| call.hello = hello);
+        self.sessions.entry(peer).and_modify(|session| session.handshake_init = handshake_init);
     }
 
     /// Repeats offers, and ends calls that have failed or fallen idle. Call it every tenth of a
     /// second or so.
-    pub fn upkeep(&mut self, now: Instant) {
-        self.calls.retain(|&peer, call| {
-            let patience = if call.stage == Stage::Open { IDLE_TIME } else { SETUP_TIME };
-            if now - call.heard > patience {
+    pub fn tick(&mut self, now: Instant) {
+        self.sessions.retain(|&peer, session| {
+            let patience = if session.stage == Stage::Open { IDLE_TIME } else { SETUP_TIME };
+            if now - session.heard > patience {
                 self.steps.push_back(Step::HangUp(peer));
                 return false;
             }
-            if call.stage == Stage::Offering && now >= call.next_offer {
-                call.next_offer = now + call.repeat;
-                self.steps.extend(call.signal(peer));
+            if session.stage == Stage::Offering && now >= session.next_offer {
+                session.next_offer = now + session.repeat;
+                self.steps.extend(session.signal(peer));
             }
             true
         });

@@ -5,8 +5,8 @@ use proptest::prelude::*;
 
 use super::signal::{Leg, Signal};
 use super::*;
-use crate::range::Range;
-use crate::{Instant, Span};
+use crate::range::IpPrefix;
+use crate::{Instant, TimeDelta};
 
 const HELLO: &[u8] = &[6, 1, 2, 3];
 
@@ -21,7 +21,7 @@ fn description(password: String) -> Description {
 /// Tabs 1 and 2, which tab 0 can pass signals between.
 struct Trio {
     now: Instant,
-    boards: BTreeMap<SocketAddr, Switchboard>,
+    boards: BTreeMap<SocketAddr, Signalling>,
     /// Each end's connection: its own description and, once known, the peer's.
     ends: BTreeMap<SocketAddr, (Description, Option<Description>)>,
     made: usize,
@@ -31,27 +31,27 @@ struct Trio {
 
 impl Trio {
     fn new() -> Self {
-        let boards = (0..3).map(|number| (tab(number), Switchboard::new(8))).collect();
+        let boards = (0..3).map(|number| (tab(number), Signalling::new(8))).collect();
         Self { now: Instant::ZERO, boards, ends: BTreeMap::new(), made: 0, losses: 0 }
     }
 
-    fn board(&mut self, of: SocketAddr) -> &mut Switchboard {
+    fn pex_cache(&mut self, of: SocketAddr) -> &mut Signalling {
         self.boards.get_mut(&of).unwrap()
     }
 
-    fn dial(&mut self, from: u8, to: u8) {
+    fn connect(&mut self, from: u8, to: u8) {
         let now = self.now;
-        self.board(tab(from)).dial(now, tab(to), HELLO, Some(tab(0)));
+        self.pex_cache(tab(from)).connect(now, tab(to), HELLO, Some(tab(0)));
     }
 
-    fn run(&mut self, span: Span) {
+    fn run(&mut self, span: TimeDelta) {
         let end = self.now + span;
         while self.now < end {
-            self.now += Span::millis(10);
+            self.now += TimeDelta::millis(10);
             for at in (0..3).map(tab) {
                 let now = self.now;
-                self.board(at).upkeep(now);
-                self.board(at).poll().into_iter().for_each(|step| self.take(at, step));
+                self.pex_cache(at).tick(now);
+                self.pex_cache(at).poll().into_iter().for_each(|step| self.take(at, step));
             }
         }
     }
@@ -63,13 +63,13 @@ impl Trio {
                 self.made += 1;
                 let ours = description(format!("password{}", self.made));
                 self.ends.insert(at, (ours.clone(), offer));
-                self.board(at).on_described(now, peer, ours);
+                self.pex_cache(at).on_described(now, peer, ours);
             }
             Step::Answered(_, answer) => self.ends.get_mut(&at).unwrap().1 = Some(answer),
             Step::HangUp(_) => _ = self.ends.remove(&at),
             Step::Send(..) | Step::Relay(..) if self.losses > 0 => self.losses -= 1,
             Step::Send(to, it) | Step::Relay(to, it) => {
-                self.board(to).on_signal(now, at, &it, |_| true)
+                self.pex_cache(to).on_signal(now, at, &it, |_| true)
             }
         }
     }
@@ -84,8 +84,8 @@ impl Trio {
 fn a_call_goes_through_whoever_named_the_peer_even_if_signals_are_lost() {
     for losses in 0..4 {
         let mut trio = Trio { losses, ..Trio::new() };
-        trio.dial(1, 2);
-        trio.run(Span::secs(3));
+        trio.connect(1, 2);
+        trio.run(TimeDelta::secs(3));
         assert!(trio.is_connected() && trio.made == 2, "with {losses} lost");
     }
 }
@@ -93,13 +93,13 @@ fn a_call_goes_through_whoever_named_the_peer_even_if_signals_are_lost() {
 #[test]
 fn two_tabs_that_call_each_other_at_once_get_one_channel_and_both_hellos_go() {
     let mut trio = Trio::new();
-    trio.dial(1, 2);
-    trio.dial(2, 1);
-    trio.run(Span::secs(1));
+    trio.connect(1, 2);
+    trio.connect(2, 1);
+    trio.run(TimeDelta::secs(1));
     assert!(trio.is_connected());
     for (at, peer) in [(tab(1), tab(2)), (tab(2), tab(1))] {
-        trio.board(at).on_open(Instant::ZERO, peer);
-        assert_eq!(trio.board(at).poll(), Some(Step::Send(peer, HELLO.to_vec())));
+        trio.pex_cache(at).on_open(Instant::ZERO, peer);
+        assert_eq!(trio.pex_cache(at).poll(), Some(Step::Send(peer, HELLO.to_vec())));
     }
 }
 
@@ -107,32 +107,34 @@ fn two_tabs_that_call_each_other_at_once_get_one_channel_and_both_hellos_go() {
 fn a_channel_lasts_only_while_a_link_uses_it() {
     for (datagram, lasts) in [(&[9, 0], true), (&[4, 0], false)] {
         let mut trio = Trio::new();
-        trio.dial(1, 2);
-        trio.run(Span::secs(1));
-        trio.board(tab(1)).on_open(Instant::ZERO, tab(2));
+        trio.connect(1, 2);
+        trio.run(TimeDelta::secs(1));
+        trio.pex_cache(tab(1)).on_open(Instant::ZERO, tab(2));
         for _ in 0..10 {
             let now = trio.now;
-            trio.board(tab(1)).on_datagram(now, tab(2), datagram);
-            trio.run(Span::secs(1));
+            trio.pex_cache(tab(1)).on_datagram(now, tab(2), datagram);
+            trio.run(TimeDelta::secs(1));
         }
-        assert_eq!(trio.board(tab(1)).is_open(tab(2)), lasts);
+        assert_eq!(trio.pex_cache(tab(1)).is_open(tab(2)), lasts);
     }
 }
 
 #[test]
 fn tabs_share_a_range_exactly_when_their_real_addresses_do() {
-    let range = |secret, ip: [u8; 4]| Range::of(tab_address(&[secret; 16], ip.into()));
-    assert!(range(1, [203, 0, 113, 1]).is_some());
-    assert_eq!(range(1, [203, 0, 113, 1]), range(2, [203, 0, 113, 2]));
-    assert_ne!(range(1, [203, 0, 113, 1]), range(1, [203, 0, 114, 1]));
-    assert_eq!(range(1, [192, 168, 0, 1]), None);
+    let prefix = |secret, ip: [u8; 4]| IpPrefix::of(tab_address(&[secret; 16], ip.into()));
+    assert!(prefix(1, [203, 0, 113, 1]).is_some());
+    assert_eq!(prefix(1, [203, 0, 113, 1]), prefix(2, [203, 0, 113, 2]));
+    assert_ne!(prefix(1, [203, 0, 113, 1]), prefix(1, [203, 0, 114, 1]));
+    assert_eq!(prefix(1, [192, 168, 0, 1]), None);
 }
 
 #[test]
 fn a_signal_cannot_smuggle_a_line_into_sdp() {
     let parses = |password: &str| {
         let description = description(password.into());
-        Signal::parse(&Signal { leg: Leg::Direct, is_answer: false, call: 0, description }.write())
+        Signal::parse(
+            &Signal { leg: Leg::Direct, is_answer: false, session: 0, description }.write(),
+        )
     };
     assert!(parses("secret").is_some());
     assert_eq!(parses("secret\r\na=candidate:1"), None);
@@ -141,15 +143,15 @@ fn a_signal_cannot_smuggle_a_line_into_sdp() {
 #[test]
 fn a_signal_goes_twice_over_a_channel_and_once_by_mail() {
     let copies = |by_channel| {
-        let (mut board, now) = (Switchboard::new(8), Instant::ZERO);
-        board.dial(now, tab(0), HELLO, Some(tab(0)));
+        let (mut pex_cache, now) = (Signalling::new(8), Instant::ZERO);
+        pex_cache.connect(now, tab(0), HELLO, Some(tab(0)));
         if by_channel {
-            board.on_open(now, tab(0));
+            pex_cache.on_open(now, tab(0));
         }
-        board.dial(now, tab(2), HELLO, Some(tab(0)));
-        board.on_described(now, tab(2), description("password".into()));
+        pex_cache.connect(now, tab(2), HELLO, Some(tab(0)));
+        pex_cache.on_described(now, tab(2), description("password".into()));
         let is_offer = |step: &Step| matches!(step, Step::Send(_, it) if is_signal(it));
-        std::iter::from_fn(|| board.poll()).filter(is_offer).count()
+        std::iter::from_fn(|| pex_cache.poll()).filter(is_offer).count()
     };
     assert_eq!([true, false].map(copies), [2, 1]);
 }
@@ -161,16 +163,16 @@ proptest! {
             prop_assert_eq!(request.write(), bytes.clone());
         }
         bytes[0] = 15;
-        Switchboard::new(1).on_signal(Instant::ZERO, tab(1), &bytes, |_| true);
+        Signalling::new(1).on_signal(Instant::ZERO, tab(1), &bytes, |_| true);
     }
 }
 
-/// The first thing that a switchboard with room for `calls` does about an offer.
-fn reaction(calls: usize, from: SocketAddr, leg: Leg, is_welcome: bool) -> Option<Step> {
-    let offer = Signal { leg, is_answer: false, call: 1, description: description("a".into()) };
-    let mut board = Switchboard::new(calls);
-    board.on_signal(Instant::ZERO, from, &offer.write(), |_| is_welcome);
-    board.poll()
+/// The first thing that a switchboard with room for `sessions` does about an offer.
+fn reaction(sessions: usize, from: SocketAddr, leg: Leg, is_welcome: bool) -> Option<Step> {
+    let offer = Signal { leg, is_answer: false, session: 1, description: description("a".into()) };
+    let mut pex_cache = Signalling::new(sessions);
+    pex_cache.on_signal(Instant::ZERO, from, &offer.write(), |_| is_welcome);
+    pex_cache.poll()
 }
 
 #[test]

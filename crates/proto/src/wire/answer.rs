@@ -1,17 +1,17 @@
-//! A tracker's verdict on a viewer, and the suppliers that it names.
+//! A tracker's verdict on a viewer, and the parents that it names.
 
 use super::bytes::{Message, Reader, bit};
 use super::fields::{read_contact, write_contact};
-use crate::{Contact, LinkKey, Span};
+use crate::{PeerAddress, PeerKey, TimeDelta};
 
 /// A tracker's decision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// The advert is noted.
-    Noted,
-    /// Lease from these suppliers.
+pub enum AdmissionDecision {
+    /// The announcement is noted.
+    AnnounceAck,
+    /// Lease from these parents.
     Admitted,
-    /// Wait about this many seconds, or an unknown time if 0. A supplier named is only to probe.
+    /// Wait about this many seconds, or an unknown time if 0. A parent named is only to probe.
     Queued(u8),
     /// There is no room and none in sight.
     Full,
@@ -21,58 +21,58 @@ pub enum Verdict {
 
 /// A tracker's reply.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Answer {
+pub struct PeerResponse {
     /// The viewer's token.
     pub token: u64,
     /// The decision.
-    pub verdict: Verdict,
-    /// When to advertise, or to ask, again.
-    pub again_in: Span,
+    pub decision: AdmissionDecision,
+    /// When to announce, or to ask, again.
+    pub retry_after: TimeDelta,
     /// The origin's key, if the viewer should dial it.
-    pub origin: Option<LinkKey>,
-    /// At most [`Answer::MAX_SUPPLIERS`] viewers with room.
-    pub suppliers: Vec<Contact>,
+    pub origin: Option<PeerKey>,
+    /// At most [`PeerResponse::MAX_PARENTS`] viewers with room.
+    pub parents: Vec<PeerAddress>,
     /// The first this many of them, below 16, are the broadcaster's relays.
     pub relays: u8,
 }
 
-impl Answer {
-    /// The most suppliers in one answer.
-    pub const MAX_SUPPLIERS: usize = 16;
+impl PeerResponse {
+    /// The most parents in one answer.
+    pub const MAX_PARENTS: usize = 16;
 
     pub(super) fn read(from: &mut Reader) -> Option<Self> {
         let flags = from.u8()?;
         Some(Self {
-            verdict: match flags & 7 {
-                0 => Verdict::Noted,
-                1 => Verdict::Admitted,
-                2 => Verdict::Queued(from.u8()?),
-                3 => Verdict::Full,
-                4 => Verdict::Shed,
+            decision: match flags & 7 {
+                0 => AdmissionDecision::AnnounceAck,
+                1 => AdmissionDecision::Admitted,
+                2 => AdmissionDecision::Queued(from.u8()?),
+                3 => AdmissionDecision::Full,
+                4 => AdmissionDecision::Shed,
                 _ => return None,
             },
             token: from.uint::<8>()?,
-            again_in: Span::millis(i64::from(from.u16()?)),
-            origin: if bit(flags, 3) { Some(LinkKey(from.array()?)) } else { None },
+            retry_after: TimeDelta::millis(i64::from(from.u16()?)),
+            origin: if bit(flags, 3) { Some(PeerKey(from.array()?)) } else { None },
             relays: flags >> 4,
-            suppliers: from.list(read_contact).filter(|all| all.len() <= Self::MAX_SUPPLIERS)?,
+            parents: from.list(read_contact).filter(|all| all.len() <= Self::MAX_PARENTS)?,
         })
     }
 
     pub(super) fn write(&self, to: &mut Message) {
         let flags = u8::from(self.origin.is_some()) << 3 | self.relays << 4;
-        match self.verdict {
-            Verdict::Noted => to.u8(flags),
-            Verdict::Admitted => to.u8(flags | 1),
-            Verdict::Queued(seconds) => to.u8(flags | 2).u8(seconds),
-            Verdict::Full => to.u8(flags | 3),
-            Verdict::Shed => to.u8(flags | 4),
+        match self.decision {
+            AdmissionDecision::AnnounceAck => to.u8(flags),
+            AdmissionDecision::Admitted => to.u8(flags | 1),
+            AdmissionDecision::Queued(seconds) => to.u8(flags | 2).u8(seconds),
+            AdmissionDecision::Full => to.u8(flags | 3),
+            AdmissionDecision::Shed => to.u8(flags | 4),
         }
         .uint::<8>(self.token)
-        .u16(self.again_in.as_millis().clamp(0, u16::MAX.into()) as u16);
+        .u16(self.retry_after.as_millis().clamp(0, u16::MAX.into()) as u16);
         if let Some(key) = self.origin {
             to.bytes(&key.0);
         }
-        self.suppliers.iter().for_each(|contact| write_contact(contact, to));
+        self.parents.iter().for_each(|contact| write_contact(contact, to));
     }
 }

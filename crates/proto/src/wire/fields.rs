@@ -3,13 +3,13 @@
 use std::net::SocketAddr;
 
 use super::bytes::{Message, Reader};
-use crate::{Contact, Instant, LinkKey, Span};
+use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
 
 /// The low 16 bits of a generation's place in its epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ShortSeq(pub u16);
+pub struct TruncatedSeq(pub u16);
 
-impl ShortSeq {
+impl TruncatedSeq {
     /// Shortens `seq`.
     pub fn of(seq: u32) -> Self {
         Self(seq as u16)
@@ -21,11 +21,11 @@ impl ShortSeq {
     }
 }
 
-/// The generations that a supplier has verified and will serve.
+/// The generations that a parent has verified and will serve.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Have {
     /// The newest of them.
-    pub newest: ShortSeq,
+    pub newest: TruncatedSeq,
     /// Bit `i` stands for `newest - i`. Zero if it has none.
     pub recent: u32,
     /// It also has this many before the 32 recent ones, without a gap.
@@ -47,7 +47,7 @@ impl Have {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Wants {
     /// Nothing before this one.
-    pub from: ShortSeq,
+    pub from: TruncatedSeq,
     /// Nor `from + i`, if bit `i` is set.
     pub except: u32,
 }
@@ -66,17 +66,17 @@ impl Wants {
 
 /// A sender's clock in ticks of 256 µs. It wraps every 16.8 s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Stamp(pub u16);
+pub struct Timestamp(pub u16);
 
-impl Stamp {
+impl Timestamp {
     /// The stamp for `now`.
     pub fn at(now: Instant) -> Self {
         Self((now.as_micros() >> 8) as u16)
     }
 
     /// The time since `earlier`, if it is within 8 s either way.
-    pub fn since(self, earlier: Self) -> Span {
-        Span::micros(i64::from(self.0.wrapping_sub(earlier.0) as i16) << 8)
+    pub fn since(self, earlier: Self) -> TimeDelta {
+        TimeDelta::micros(i64::from(self.0.wrapping_sub(earlier.0) as i16) << 8)
     }
 }
 
@@ -96,7 +96,7 @@ impl Nat {
     /// Every kind, in wire order.
     pub const ALL: [Self; 3] = [Self::Open, Self::Cone, Self::Symmetric];
 
-    /// Whether hole punching can link the two.
+    /// Whether hole punching can connection the two.
     pub fn can_reach(self, other: Self) -> bool {
         self == Self::Open || other == Self::Open || (self, other) == (Self::Cone, Self::Cone)
     }
@@ -106,26 +106,26 @@ impl Nat {
     }
 }
 
-/// Why a link is being closed.
+/// Why a connection is being closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Farewell {
+pub enum CloseReason {
     /// It is no longer needed, or its place is.
-    Surplus,
+    NotNeeded,
     /// The other end was proved to have sent corrupt data.
-    Shunned,
+    Banned,
 }
 
-impl Farewell {
+impl CloseReason {
     pub(super) fn read(from: &mut Reader) -> Option<Self> {
-        [Self::Surplus, Self::Shunned].get(usize::from(from.u8()?)).copied()
+        [Self::NotNeeded, Self::Banned].get(usize::from(from.u8()?)).copied()
     }
 }
 
-pub(super) fn read_contact(from: &mut Reader) -> Option<Contact> {
+pub(super) fn read_contact(from: &mut Reader) -> Option<PeerAddress> {
     let address: SocketAddr = from.address()?;
-    Some(Contact { address, key: LinkKey(from.array()?) })
+    Some(PeerAddress { address, key: PeerKey(from.array()?) })
 }
 
-pub(super) fn write_contact(contact: &Contact, to: &mut Message) {
+pub(super) fn write_contact(contact: &PeerAddress, to: &mut Message) {
     to.address(contact.address).bytes(&contact.key.0);
 }

@@ -10,16 +10,19 @@ mod postcard;
 mod sample;
 mod up;
 
-pub use answer::{Answer, Verdict};
+pub use answer::{AdmissionDecision, PeerResponse};
 pub use bytes::Message;
 pub(crate) use bytes::{Reader, bit};
-pub use caller::Caller;
-pub use down::{Coded, Down, DownBody, Label, Status, Timing, carries_stream, generation_of};
-pub use fields::{Farewell, Have, Nat, ShortSeq, Stamp, Wants};
-pub use pass::{Challenge, Denial, Pass, Redemption, Shown};
-pub use postcard::{Advert, Postcard, SignedTime};
-pub use sample::Sample;
-pub use up::{Feedback, Notice, Probe, Pull, Report, Up};
+pub use caller::RequestHeader;
+pub use down::{
+    CodedPacket, Downstream, DownstreamBody, PacketHeader, ProbeResult, Status, carries_stream,
+    generation_of,
+};
+pub use fields::{CloseReason, Have, Nat, Timestamp, TruncatedSeq, Wants};
+pub use pass::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
+pub use postcard::{Announcement, SignedTime, TrackerMessage};
+pub use sample::QoeReport;
+pub use up::{Feedback, PexAnnounce, Probe, Pull, ReceiverReport, Upstream};
 
 #[cfg(test)]
 mod tests;

@@ -1,11 +1,11 @@
 //! Tickets and passes on the wire, as `docs/tickets.md` specifies them.
 
 use super::bytes::{Message, Reader, bit};
-use crate::{LinkKey, Signature, StreamKey, Ticket};
+use crate::{PeerKey, Signature, StreamKey, Ticket};
 
-/// A ticket, offered to the origin in exchange for a [`Pass`].
+/// A ticket, offered to the origin in exchange for a [`Credential`].
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Redemption {
+pub struct CredentialRequest {
     /// An Ed25519 public key that the viewer has just made.
     pub holder: [u8; 32],
     /// The ticket.
@@ -14,7 +14,7 @@ pub struct Redemption {
 
 /// The origin's word that the holder of a key has a good ticket. It is of no use to anyone else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Pass {
+pub struct Credential {
     /// That key.
     pub holder: [u8; 32],
     /// The origin's wall clock when it signed, in Unix seconds.
@@ -25,15 +25,15 @@ pub struct Pass {
     pub relay: bool,
     /// The stream needs tickets, so the holder must ask its own children for passes.
     pub paid: bool,
-    /// Over [`Pass::signed_bytes`].
+    /// Over [`Credential::signed_bytes`].
     pub signature: Signature,
 }
 
 /// A pass, with its holder's signature on a [`Challenge`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shown {
+pub struct CredentialProof {
     /// The pass.
-    pub pass: Pass,
+    pub pass: Credential,
     /// Over [`Challenge::signed_bytes`].
     pub proof: Signature,
 }
@@ -43,10 +43,10 @@ pub struct Shown {
 pub enum Challenge {
     /// The tracker that gave the holder's address this cookie.
     Tracker(u64),
-    /// The supplier with this key.
-    Supplier(LinkKey),
+    /// The parent with this key.
+    Parent(PeerKey),
     /// Anyone, by the relay that has this key. It holds only on a link to that key.
-    Relay(LinkKey),
+    Relay(PeerKey),
 }
 
 /// What is wrong with a viewer's ticket. Each message says what to do.
@@ -66,7 +66,7 @@ pub enum Denial {
     Shared,
 }
 
-impl Redemption {
+impl CredentialRequest {
     pub(super) fn read(from: &mut Reader) -> Option<Self> {
         Some(Self { holder: from.array()?, ticket: str::from_utf8(from.0).ok()?.parse().ok()? })
     }
@@ -76,7 +76,7 @@ impl Redemption {
     }
 }
 
-impl Pass {
+impl Credential {
     /// The bytes that the signature covers.
     pub fn signed_bytes(&self, stream: &StreamKey) -> Message {
         let mut to = Message::default();
@@ -108,9 +108,9 @@ impl Pass {
     }
 }
 
-impl Shown {
+impl CredentialProof {
     pub(super) fn read(from: &mut Reader) -> Option<Box<Self>> {
-        Some(Box::new(Self { pass: Pass::read(from)?, proof: from.array()? }))
+        Some(Box::new(Self { pass: Credential::read(from)?, proof: from.array()? }))
     }
 
     pub(super) fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
@@ -124,7 +124,7 @@ impl Challenge {
         let mut to = Message::default();
         match self {
             Self::Tracker(cookie) => to.bytes(b"swarmcast shown to tracker").uint::<8>(cookie),
-            Self::Supplier(key) => to.bytes(b"swarmcast shown to supplier").bytes(&key.0),
+            Self::Parent(key) => to.bytes(b"swarmcast shown to supplier").bytes(&key.0),
             Self::Relay(key) => to.bytes(b"swarmcast shown by relay").bytes(&key.0),
         };
         to

@@ -19,45 +19,45 @@ fn address() -> impl Strategy<Value = SocketAddr> {
     (ip, any::<u16>()).prop_map(SocketAddr::from)
 }
 
-fn contacts() -> impl Strategy<Value = Vec<Contact>> {
-    let contact = |(address, key)| Contact { address, key: LinkKey(key) };
-    vec((address(), any::<[u8; 32]>()).prop_map(contact), 0..=Answer::MAX_SUPPLIERS)
+fn contacts() -> impl Strategy<Value = Vec<PeerAddress>> {
+    let contact = |(address, key)| PeerAddress { address, key: PeerKey(key) };
+    vec((address(), any::<[u8; 32]>()).prop_map(contact), 0..=PeerResponse::MAX_PARENTS)
 }
 
 fn nat() -> impl Strategy<Value = Nat> {
     select(&Nat::ALL[..])
 }
 
-fn farewell() -> impl Strategy<Value = Farewell> {
-    select(&[Farewell::Surplus, Farewell::Shunned][..])
+fn farewell() -> impl Strategy<Value = CloseReason> {
+    select(&[CloseReason::NotNeeded, CloseReason::Banned][..])
 }
 
 fn epoch() -> impl Strategy<Value = Epoch> {
     (0..1u64 << 40, any::<u64>()).prop_map(|(count, nonce)| Epoch { count, nonce })
 }
 
-fn time() -> impl Strategy<Value = Span> {
-    (0..1i64 << 48).prop_map(Span::micros)
+fn time() -> impl Strategy<Value = TimeDelta> {
+    (0..1i64 << 48).prop_map(TimeDelta::micros)
 }
 
 prop_compose! {
     fn manifest()(
-        epoch in epoch(), time in time(), narrow in any::<bool>(), rate in 0..1u64 << 24,
+        epoch in epoch(), time in time(), small_mtu in any::<bool>(), rate in 0..1u64 << 24,
         (seq, len, keyframe, last, hash, signature) in any::<(u32, u16, bool, bool, [u8; 32], Signature)>(),
     ) -> Manifest {
         let (id, bitrate) = (GenerationId { epoch, seq }, Rate::bytes_per_sec(rate));
-        Manifest { id, time, len, bitrate, keyframe, last, narrow, broad: id.seq % 2 == 1, hash, signature }
+        Manifest { id, time, len, bitrate, keyframe, last, small_mtu, high_fanout: id.seq % 2 == 1, hash, signature }
     }
 }
 
 prop_compose! {
     fn status()(
-        nat in nat(), [epoch, counter, run, load, spare, lag] in any::<[u8; 6]>(),
-        granted in 0..64u8, limit in 0..64u8, wary in 0..=Status::MAX_WARY,
+        nat in nat(), [epoch, counter, run, load, pull_credit, lag] in any::<[u8; 6]>(),
+        granted in 0..64u8, limit in 0..64u8, verify_first in 0..=Status::MAX_ALERT,
         (stamp, newest, recent) in any::<(u16, u16, u32)>(),
     ) -> Status {
-        let (stamp, have) = (Stamp(stamp), Have { newest: ShortSeq(newest), recent, run });
-        Status { epoch, stamp, counter, have, granted, limit, load, spare, lag, wary, nat }
+        let (stamp, have) = (Timestamp(stamp), Have { newest: TruncatedSeq(newest), recent, run });
+        Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat }
     }
 }
 
@@ -65,51 +65,51 @@ prop_compose! {
     fn shown()(
         (holder, issued_s, expires_s, relay, paid) in any::<([u8; 32], u64, u64, bool, bool)>(),
         [signature, proof] in any::<[Signature; 2]>(),
-    ) -> Box<Shown> {
-        Box::new(Shown { pass: Pass { holder, issued_s, expires_s, relay, paid, signature }, proof })
+    ) -> Box<CredentialProof> {
+        Box::new(CredentialProof { pass: Credential { holder, issued_s, expires_s, relay, paid, signature }, proof })
     }
 }
 
 prop_compose! {
     fn pull()(
-        count in 0..64u8, (seq, manifest, backlog, ticket) in any::<(u16, bool, bool, u8)>(),
+        count in 0..64u8, (seq, manifest, backlog, request_id) in any::<(u16, bool, bool, u8)>(),
     ) -> Pull {
-        Pull { seq: ShortSeq(seq), count, manifest, backlog, ticket }
+        Pull { seq: TruncatedSeq(seq), count, manifest, backlog, request_id }
     }
 }
 
 prop_compose! {
     fn report()(
-        pulls in vec(pull(), 0..=Report::MAX_PULLS), pass in maybe(shown()),
-        [epoch, excess, received, lost] in any::<[u8; 4]>(), [from, strength, stamp] in any::<[u16; 3]>(),
-        (lanes, except, wary, newcomer, cornered) in any::<(u64, u32, bool, bool, bool)>(),
-    ) -> Report {
-        let (lanes, wants) = (Lanes::from_bits(lanes), Wants { from: ShortSeq(from), except });
-        let feedback = Feedback { stamp: Stamp(stamp), excess, received, lost };
-        Report { epoch, lanes, wants, wary, newcomer, cornered, strength, feedback, pass, pulls }
+        pulls in vec(pull(), 0..=ReceiverReport::MAX_PULLS), pass in maybe(shown()),
+        [epoch, queuing_delay, received, lost] in any::<[u8; 4]>(), [from, upload_lanes, stamp] in any::<[u16; 3]>(),
+        (lanes, except, verify_first, newcomer, symmetric_nat) in any::<(u64, u32, bool, bool, bool)>(),
+    ) -> ReceiverReport {
+        let (lanes, wants) = (Lanes::from_bits(lanes), Wants { from: TruncatedSeq(from), except });
+        let feedback = Feedback { stamp: Timestamp(stamp), queuing_delay, received, lost };
+        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, symmetric_nat, upload_lanes, feedback, pass, pulls }
     }
 }
 
 prop_compose! {
-    fn caller()(
-        nat in nat(), [admitted, fed_by_origin, starving] in any::<[bool; 3]>(),
-        (cookie, token, distance, strength, delay) in any::<(u64, u64, u8, Option<u16>, u8)>(),
+    fn header()(
+        nat in nat(), [admitted, fed_by_origin, lagging] in any::<[bool; 3]>(),
+        (cookie, token, distance, upload_lanes, delay) in any::<(u64, u64, u8, Option<u16>, u8)>(),
         [age_s, played, missed, waited_cs] in any::<[u16; 4]>(),
-    ) -> Caller {
-        let sample = Sample { played, missed, delay, waited_cs };
-        Caller { cookie, token, nat, distance, strength, age_s, admitted, fed_by_origin, starving, sample }
+    ) -> RequestHeader {
+        let sample = QoeReport { played, missed, delay, waited_cs };
+        RequestHeader { cookie, token, nat, distance, upload_lanes, age_s, admitted, fed_by_origin, lagging, sample }
     }
 }
 
 prop_compose! {
     fn answer()(
-        suppliers in contacts(), kind in 0..5usize,
+        parents in contacts(), kind in 0..5usize,
         (token, wait_s, again_ms, origin) in any::<(u64, u8, u16, Option<[u8; 32]>)>(),
-    ) -> Answer {
-        use Verdict::*;
-        let verdict = [Noted, Admitted, Queued(wait_s), Full, Shed][kind];
-        let (again_in, origin) = (Span::millis(again_ms.into()), origin.map(LinkKey));
-        Answer { token, verdict, again_in, origin, relays: (token % 16) as u8, suppliers }
+    ) -> PeerResponse {
+        use AdmissionDecision::*;
+        let decision = [AnnounceAck, Admitted, Queued(wait_s), Full, Shed][kind];
+        let (retry_after, origin) = (TimeDelta::millis(again_ms.into()), origin.map(PeerKey));
+        PeerResponse { token, decision, retry_after, origin, relays: (token % 16) as u8, parents }
     }
 }
 
@@ -122,77 +122,81 @@ prop_compose! {
     }
 }
 
-fn control() -> impl Strategy<Value = DownBody<'static>> {
+fn control() -> impl Strategy<Value = DownstreamBody<'static>> {
     prop_oneof![
-        Just(DownBody::Bare),
-        shown().prop_map(DownBody::Relay),
-        vec(manifest(), 0..=Down::MAX_MANIFESTS).prop_map(DownBody::Manifests),
-        any::<u8>().prop_map(DownBody::Declined),
-        any::<(u8, u32, u32)>().prop_map(|(train, gap_us, error_us)| DownBody::Measured(Timing {
-            train,
-            gap_us,
-            error_us
-        })),
-        any::<(u16, [u8; 256])>()
-            .prop_map(|(seq, digest)| DownBody::Digest(ShortSeq(seq), Box::new(Digest(digest)))),
-        contacts().prop_map(DownBody::Referrals),
-        farewell().prop_map(DownBody::Bye),
+        Just(DownstreamBody::Keepalive),
+        shown().prop_map(DownstreamBody::Relay),
+        vec(manifest(), 0..=Downstream::MAX_MANIFESTS).prop_map(DownstreamBody::Manifests),
+        any::<u8>().prop_map(DownstreamBody::Reject),
+        any::<(u8, u32, u32)>().prop_map(|(train, gap_us, error_us)| DownstreamBody::ProbeResult(
+            ProbeResult { train, gap_us, error_us }
+        )),
+        any::<(u16, [u8; 256])>().prop_map(|(seq, digest)| DownstreamBody::Digest(
+            TruncatedSeq(seq),
+            Box::new(Digest(digest))
+        )),
+        contacts().prop_map(DownstreamBody::PexResponse),
+        farewell().prop_map(DownstreamBody::Close),
     ]
 }
 
-fn up() -> impl Strategy<Value = Up> {
+fn up() -> impl Strategy<Value = Upstream> {
     prop_oneof![
-        report().prop_map(Up::Report),
+        report().prop_map(Upstream::Report),
         (any::<[u8; 2]>(), 0..=MAX_MESSAGE - 3)
-            .prop_map(|([train, left], filler)| Up::Probe(Probe { train, left, filler })),
-        any::<u8>().prop_map(Up::Tune),
-        any::<(u16, [u8; 16])>().prop_map(|(seq, seed)| Up::Audit(ShortSeq(seq), seed)),
-        (nat(), any::<u8>()).prop_map(|(nat, count)| Up::Refer(nat, count)),
+            .prop_map(|([train, left], filler)| Upstream::Probe(Probe { train, left, filler })),
+        any::<u8>().prop_map(Upstream::ManifestRequest),
+        any::<(u16, [u8; 16])>()
+            .prop_map(|(seq, seed)| Upstream::ChecksumRequest(TruncatedSeq(seq), seed)),
+        (nat(), any::<u8>()).prop_map(|(nat, count)| Upstream::PexRequest(nat, count)),
         (nat(), any::<([u8; 32], u8, u8)>()).prop_map(|(nat, (key, room, distance))| {
-            Up::Notice(Notice { key: LinkKey(key), nat, room, distance })
+            Upstream::PexAnnounce(PexAnnounce { key: PeerKey(key), nat, room, distance })
         }),
-        address().prop_map(Up::Introduce),
-        manifest().prop_map(|manifest| Up::Newer(Box::new(manifest))),
-        farewell().prop_map(Up::Bye),
+        address().prop_map(Upstream::PunchRequest),
+        manifest().prop_map(|manifest| Upstream::StaleEpoch(Box::new(manifest))),
+        farewell().prop_map(Upstream::Close),
     ]
 }
 
-fn call() -> impl Strategy<Value = Postcard> {
-    let advert =
-        any::<([u8; 32], u16)>().prop_map(|(key, room)| Advert { key: LinkKey(key), room });
+fn call() -> impl Strategy<Value = TrackerMessage> {
+    let announcement =
+        any::<([u8; 32], u16)>().prop_map(|(key, room)| Announcement { key: PeerKey(key), room });
     prop_oneof![
-        (caller(), any::<u8>()).prop_map(|(caller, count)| Postcard::Ask(caller, count)),
-        (caller(), advert).prop_map(|(caller, advert)| Postcard::Advertise(caller, advert)),
+        (header(), any::<u8>())
+            .prop_map(|(header, count)| TrackerMessage::PeerRequest(header, count)),
+        (header(), announcement)
+            .prop_map(|(header, announcement)| TrackerMessage::Announce(header, announcement)),
     ]
 }
 
-fn postcard() -> impl Strategy<Value = Postcard> {
+fn payload() -> impl Strategy<Value = TrackerMessage> {
     let denial = select(&[Denial::Missing, Denial::Invalid, Denial::Expired, Denial::Shared][..]);
     prop_oneof![
-        any::<(u64, u64)>().prop_map(|(nonce, cookie)| Postcard::AskTime { nonce, cookie }),
-        signed_time().prop_map(Postcard::Time),
+        any::<(u64, u64)>()
+            .prop_map(|(nonce, cookie)| TrackerMessage::TimeRequest { nonce, cookie }),
+        signed_time().prop_map(TrackerMessage::TimeResponse),
         call(),
-        (any::<[u64; 2]>(), address()).prop_map(|([token, cookie], seen_as)| Postcard::Cookie {
-            token,
-            cookie,
-            seen_as
+        (any::<[u64; 2]>(), address()).prop_map(|([token, cookie], reflexive_address)| {
+            TrackerMessage::Cookie { token, cookie, reflexive_address }
         }),
-        answer().prop_map(Postcard::Answer),
-        (any::<u64>(), vec(address(), 0..=Postcard::MAX_INTRODUCED))
-            .prop_map(|(token, viewers)| Postcard::Introduce { token, viewers }),
-        (any::<u64>(), shown()).prop_map(|(token, it)| Postcard::Pass(token, Box::new(it.pass))),
-        (any::<u64>(), denial).prop_map(|(token, why)| Postcard::Denied(token, why)),
-        (shown(), call()).prop_map(|(shown, call)| Postcard::Show(shown, Box::new(call))),
+        answer().prop_map(TrackerMessage::PeerResponse),
+        (any::<u64>(), vec(address(), 0..=TrackerMessage::MAX_PUNCH_TARGETS))
+            .prop_map(|(token, viewers)| TrackerMessage::PunchRequest { token, viewers }),
+        (any::<u64>(), shown())
+            .prop_map(|(token, it)| TrackerMessage::Credential(token, Box::new(it.pass))),
+        (any::<u64>(), denial).prop_map(|(token, why)| TrackerMessage::Denied(token, why)),
+        (shown(), call())
+            .prop_map(|(shown, call)| TrackerMessage::WithCredential(shown, Box::new(call))),
     ]
 }
 
 proptest! {
     #[test]
-    fn a_suppliers_control_messages_read_back_as_written(status in status(), body in control()) {
-        let down = Down { status, body };
+    fn a_parents_control_messages_read_back_as_written(status in status(), body in control()) {
+        let down = Downstream { status, body };
         let message = down.write();
         prop_assert!(!carries_stream(&message));
-        prop_assert_eq!(Down::parse(&message), Some(down));
+        prop_assert_eq!(Downstream::parse(&message), Some(down));
     }
 
     #[test]
@@ -200,29 +204,29 @@ proptest! {
         status in status(),
         len in prop_oneof![1..=MAX_GENERATION_LEN, Just(MAX_GENERATION_LEN)],
         bytes in vec(any::<u8>(), MAX_MESSAGE),
-        (seq, narrow, verified, ticket, left) in any::<(u16, bool, bool, u8, u8)>(),
+        (seq, small_mtu, verified, request_id, left) in any::<(u16, bool, bool, u8, u8)>(),
     ) {
-        let narrow = narrow && blocks_for(len as u16, true) <= MAX_BLOCKS;
-        let shape = Layout::of(len as u16, narrow, Fidelity::REAL).unwrap().shape;
-        let label = Label { seq: ShortSeq(seq), len: len as u16, narrow, verified, ticket, left };
+        let small_mtu = small_mtu && blocks_for(len as u16, true) <= MAX_BLOCKS;
+        let shape = Layout::of(len as u16, small_mtu, Fidelity::REAL).unwrap().shape;
+        let header = PacketHeader { seq: TruncatedSeq(seq), len: len as u16, small_mtu, verified, request_id, left };
         let (coefficients, rest) = bytes.split_at(shape.blocks());
-        let coded = Coded { label, coefficients, payload: &rest[..shape.block_len()] };
-        let down = Down { status, body: DownBody::Coded(coded) };
+        let coded = CodedPacket { header, coefficients, payload: &rest[..shape.block_len()] };
+        let down = Downstream { status, body: DownstreamBody::Coded(coded) };
         let message = down.write();
         prop_assert!(carries_stream(&message));
-        prop_assert_eq!(Down::parse(&message), Some(down));
+        prop_assert_eq!(Downstream::parse(&message), Some(down));
     }
 
     #[test]
-    fn a_childs_messages_read_back_as_written_and_never_as_a_suppliers(up in up()) {
+    fn a_childs_messages_read_back_as_written_and_never_as_a_parents(up in up()) {
         let message = up.write();
-        prop_assert_eq!(Down::parse(&message), None);
-        prop_assert_eq!(Up::parse(&message), Some(up));
+        prop_assert_eq!(Downstream::parse(&message), None);
+        prop_assert_eq!(Upstream::parse(&message), Some(up));
     }
 
     #[test]
-    fn postcards_read_back_as_written(postcard in postcard()) {
-        prop_assert_eq!(Postcard::parse(&postcard.write()), Some(postcard));
+    fn postcards_read_back_as_written(payload in payload()) {
+        prop_assert_eq!(TrackerMessage::parse(&payload.write()), Some(payload));
     }
 
     #[test]
@@ -231,7 +235,7 @@ proptest! {
         offset in any::<i16>(),
     ) {
         let seq = near.wrapping_add_signed(offset.into());
-        prop_assert_eq!(ShortSeq::of(seq).widen(near), Some(seq));
+        prop_assert_eq!(TruncatedSeq::of(seq).widen(near), Some(seq));
     }
 
     #[test]
@@ -239,22 +243,22 @@ proptest! {
         start in 0i64..1 << 40,
         micros in -8_000_000i64..8_000_000,
     ) {
-        let stamp = |micros| Stamp::at(Instant::from_micros(micros));
+        let stamp = |micros| Timestamp::at(Instant::from_micros(micros));
         prop_assert!((stamp(start + micros).since(stamp(start)).as_micros() - micros).abs() < 256);
     }
 }
 
 #[test]
 fn wants_leave_out_the_past_and_the_exceptions_across_the_wrap() {
-    let wants = Wants { from: ShortSeq::of(65_534), except: 0b110 | 1 << 31 };
+    let wants = Wants { from: TruncatedSeq::of(65_534), except: 0b110 | 1 << 31 };
     let unwanted: Vec<_> = (65_532..65_600).filter(|&seq| !wants.contains(seq)).collect();
     assert_eq!(unwanted, [65_532, 65_533, 65_535, 65_536, 65_565]);
 }
 
 #[test]
 fn a_request_for_the_time_without_its_padding_is_ignored() {
-    let request = Postcard::AskTime { nonce: 1, cookie: 0 }.write();
-    assert_eq!(Postcard::parse(&request[..request.len() - 1]), None);
+    let request = TrackerMessage::TimeRequest { nonce: 1, cookie: 0 }.write();
+    assert_eq!(TrackerMessage::parse(&request[..request.len() - 1]), None);
 }
 
 #[test]
@@ -295,6 +299,6 @@ fn a_manifest_is_laid_out_and_signed_as_specified() {
     let fields = [&hex::decode(fields).unwrap()[..], hash.as_bytes()].concat();
     let signed = [b"swarmcast manifest", &stream.0[..], &fields].concat();
     assert!(Fidelity::REAL.signatures.verify(&stream, &signed, &manifest.signature));
-    let message = Up::Newer(Box::new(manifest.clone())).write();
+    let message = Upstream::StaleEpoch(Box::new(manifest.clone())).write();
     assert_eq!(*message, [&[14], &fields[..], &manifest.signature].concat());
 }

@@ -1,4 +1,4 @@
-//! Being aimed at third parties, and being surrounded by one address range.
+//! Being aimed at third parties, and being surrounded by one IP prefix.
 
 use std::net::SocketAddr;
 
@@ -22,10 +22,10 @@ const FORBIDDEN: [&str; 12] = [
     "64.9.9.9:0",
 ];
 
-fn contacts(addresses: impl IntoIterator<Item = SocketAddr>) -> Vec<Contact> {
-    let contact = |address: SocketAddr| Contact {
+fn contacts(addresses: impl IntoIterator<Item = SocketAddr>) -> Vec<PeerAddress> {
+    let contact = |address: SocketAddr| PeerAddress {
         address,
-        key: LinkKey(blake3::hash(address.to_string().as_bytes()).into()),
+        key: PeerKey(blake3::hash(address.to_string().as_bytes()).into()),
     };
     addresses.into_iter().map(contact).collect()
 }
@@ -34,14 +34,14 @@ fn forbidden() -> [SocketAddr; 12] {
     FORBIDDEN.map(|text| text.parse().unwrap())
 }
 
-/// Has a separate tracker send these postcards after each of its answers.
+/// Has a separate tracker send these tracker messages after each of its answers.
 fn corrupt_tracker(
     swarm: &mut Swarm,
-    mut lie: impl FnMut(&Datagram, Answer) -> Vec<Datagram> + 'static,
+    mut lie: impl FnMut(&Datagram, PeerResponse) -> Vec<Datagram> + 'static,
 ) {
     let tracker = swarm.start_tracker(Rate::kbps(10_000));
-    swarm.meddler = Some(Box::new(move |datagram| match datagram.postcard() {
-        Some(Postcard::Answer(answer)) if datagram.from == tracker => {
+    swarm.meddler = Some(Box::new(move |datagram| match datagram.payload() {
+        Some(TrackerMessage::PeerResponse(answer)) if datagram.from == tracker => {
             [lie(&datagram, answer), vec![datagram]].concat()
         }
         _ => vec![datagram],
@@ -52,10 +52,14 @@ fn corrupt_tracker(
 fn a_tracker_cannot_send_viewers_into_private_networks() {
     let mut swarm = Swarm::playing(0);
     corrupt_tracker(&mut swarm, |real, answer| {
-        let introduce = |viewer| Postcard::Introduce { token: answer.token, viewers: vec![viewer] };
-        let lie = Postcard::Answer(Answer { suppliers: contacts(forbidden()), ..answer.clone() });
+        let introduce =
+            |viewer| TrackerMessage::PunchRequest { token: answer.token, viewers: vec![viewer] };
+        let lie = TrackerMessage::PeerResponse(PeerResponse {
+            parents: contacts(forbidden()),
+            ..answer.clone()
+        });
         let lies = forbidden().map(introduce).into_iter().chain([lie]);
-        lies.map(|it| Datagram::post(real.from, real.to, &it)).collect()
+        lies.map(|it| Datagram::send_unconnected(real.from, real.to, &it)).collect()
     });
     swarm.gather(4);
     assert_eq!(swarm.strays.first().map(|it| it.to), None);
@@ -66,19 +70,23 @@ fn nor_can_a_child() {
     let mut swarm = Swarm::playing(4);
     for (index, target) in forbidden().into_iter().chain([address(77, 1, 1)]).enumerate() {
         let (at, on) = (address(300 + index as u16, 1, 1), swarm.audience[index % 4]);
-        swarm.squat(at, on, 1, &Up::Introduce(target).write(), Span::millis(100));
+        swarm.squat(at, on, 1, &Upstream::PunchRequest(target).write(), TimeDelta::millis(100));
     }
-    swarm.run(Span::secs(2));
+    swarm.run(TimeDelta::secs(2));
     assert!(!swarm.strays.is_empty() && swarm.strays.iter().all(|it| it.to == address(77, 1, 1)));
 }
 
 #[test]
 fn a_list_of_introductions_aims_no_more_at_one_range_than_a_single_one_does() {
-    let [single, list] = [1, Postcard::MAX_INTRODUCED as u8].map(|count| {
+    let [single, list] = [1, TrackerMessage::MAX_PUNCH_TARGETS as u8].map(|count| {
         let mut swarm = Swarm::playing(0);
-        corrupt_tracker(&mut swarm, move |real, Answer { token, .. }| {
+        corrupt_tracker(&mut swarm, move |real, PeerResponse { token, .. }| {
             let viewers = (1..=count).map(|host| address(77, host, 1)).collect();
-            vec![Datagram::post(real.from, real.to, &Postcard::Introduce { token, viewers })]
+            vec![Datagram::send_unconnected(
+                real.from,
+                real.to,
+                &TrackerMessage::PunchRequest { token, viewers },
+            )]
         });
         swarm.gather(4);
         swarm.strays.len()
@@ -88,11 +96,11 @@ fn a_list_of_introductions_aims_no_more_at_one_range_than_a_single_one_does() {
 
 #[test]
 fn gossip_that_nobody_asked_for_aims_nothing_at_a_third_party() {
-    // With the tracker gone and few suppliers, viewers do ask for referrals.
+    // With the tracker gone and few parents, viewers do ask for referrals.
     let mut swarm = Swarm::playing(16);
     swarm.audience.drain(..8).for_each(|gone| _ = swarm.hosts.remove(&gone));
-    swarm.meddler = Some(Box::new(|it| match it.postcard() {
-        Some(Postcard::Answer(_)) => vec![],
+    swarm.meddler = Some(Box::new(|it| match it.payload() {
+        Some(TrackerMessage::PeerResponse(_)) => vec![],
         _ => vec![it],
     }));
     let mut target = 0;
@@ -101,13 +109,16 @@ fn gossip_that_nobody_asked_for_aims_nothing_at_a_third_party() {
             target += 1;
             address(1_000 + target % 50_000, 1, 80)
         };
-        let body = DownBody::Referrals(contacts([victims(), victims(), forbidden()[1]]));
+        let body = DownstreamBody::PexResponse(contacts([victims(), victims(), forbidden()[1]]));
         match down.body {
-            DownBody::Referrals(_) => vec![],
-            _ => vec![down.write().to_vec(), Down { status: down.status, body }.write().to_vec()],
+            DownstreamBody::PexResponse(_) => vec![],
+            _ => vec![
+                down.write().to_vec(),
+                Downstream { status: down.status, body }.write().to_vec(),
+            ],
         }
     });
-    swarm.run(Span::secs(20));
+    swarm.run(TimeDelta::secs(20));
     swarm.assert_all_play();
     assert!(swarm.strays.iter().all(|it| it.to != forbidden()[1]));
     // At most one lie for each request, every 0.6 s: two dials of five hellos.
@@ -119,15 +130,21 @@ fn gossip_that_nobody_asked_for_aims_nothing_at_a_third_party() {
 fn a_separate_tracker_can_neither_name_the_origins_key_nor_speak_as_the_origin() {
     let mut swarm = Swarm::playing(0);
     corrupt_tracker(&mut swarm, |real, answer| {
-        let lie = Answer { origin: Some(LinkKey([9; 32])), suppliers: vec![], ..answer };
+        let lie = PeerResponse { origin: Some(PeerKey([9; 32])), parents: vec![], ..answer };
         [real.from, ORIGIN]
-            .map(|from| Datagram::post(from, real.to, &Postcard::Answer(lie.clone())))
+            .map(|from| {
+                Datagram::send_unconnected(
+                    from,
+                    real.to,
+                    &TrackerMessage::PeerResponse(lie.clone()),
+                )
+            })
             .into()
     });
     // A dial for the false key would follow this punch, from the origin's host.
     let (punch, decoy) = ([&[5][..], &[9; 32], &[0; 12]].concat(), address(1, 1, 7001));
     let viewer = swarm.join();
-    swarm.run_with(Span::secs(6), |swarm| {
+    swarm.run_with(TimeDelta::secs(6), |swarm| {
         swarm.inject(Datagram { from: decoy, to: viewer, bytes: punch.clone() });
     });
     assert!(swarm.strays.is_empty());
@@ -138,14 +155,17 @@ fn a_separate_tracker_can_neither_name_the_origins_key_nor_speak_as_the_origin()
 fn a_tracker_cannot_shed_viewers_who_can_see_that_there_is_upload_to_spare() {
     let mut swarm = Swarm::playing(0);
     corrupt_tracker(&mut swarm, |real, answer| {
-        let lie = Postcard::Answer(Answer { verdict: Verdict::Shed, ..answer });
+        let lie = TrackerMessage::PeerResponse(PeerResponse {
+            decision: AdmissionDecision::Shed,
+            ..answer
+        });
         let routine = answer_is_routine(real);
-        routine.then(|| Datagram::post(real.from, real.to, &lie)).into_iter().collect()
+        routine.then(|| Datagram::send_unconnected(real.from, real.to, &lie)).into_iter().collect()
     });
     let liar = swarm.meddler.take();
     swarm.gather(8);
     swarm.meddler = liar;
-    swarm.run(Span::secs(10));
+    swarm.run(TimeDelta::secs(10));
     swarm.assert_undisturbed();
 }
 
@@ -153,47 +173,54 @@ fn a_tracker_cannot_shed_viewers_who_can_see_that_there_is_upload_to_spare() {
 fn a_separate_tracker_cannot_pass_viewers_off_as_relays() {
     let mut swarm = Swarm::playing(0);
     corrupt_tracker(&mut swarm, |real, answer| {
-        let lie = Postcard::Answer(Answer { relays: 15, ..answer });
-        vec![Datagram::post(real.from, real.to, &lie)]
+        let lie = TrackerMessage::PeerResponse(PeerResponse { relays: 15, ..answer });
+        vec![Datagram::send_unconnected(real.from, real.to, &lie)]
     });
     swarm.gather(8);
     assert!(swarm.audience.iter().all(|&viewer| swarm.stats(viewer).relays == 0));
 }
 
 fn answer_is_routine(datagram: &Datagram) -> bool {
-    matches!(datagram.postcard(), Some(Postcard::Answer(Answer { verdict: Verdict::Noted, .. })))
+    matches!(
+        datagram.payload(),
+        Some(TrackerMessage::PeerResponse(PeerResponse {
+            decision: AdmissionDecision::AnnounceAck,
+            ..
+        }))
+    )
 }
 
 #[test]
-fn one_range_gets_only_three_of_a_viewers_supplier_slots_whatever_addresses_it_gives() {
+fn one_range_gets_only_three_of_a_viewers_parent_slots_whatever_addresses_it_gives() {
     let mut swarm = Swarm::playing(0);
     (0..10).for_each(|host| _ = swarm.join_at(address(66, host, 5000), ORIGIN));
-    swarm.run(Span::secs(8));
+    swarm.run(TimeDelta::secs(8));
     let ring: Vec<_> = (swarm.audience.iter())
-        .map(|&address| Contact { address, key: swarm.hosts[&address].key() })
+        .map(|&address| PeerAddress { address, key: swarm.hosts[&address].key() })
         .collect();
     for disguised in [false, true] {
         // Disguised, each is named at an address in another range, and punches from its own.
-        let named = ring.iter().zip(500..).map(|(it, range)| Contact {
+        let named = ring.iter().zip(500..).map(|(it, range)| PeerAddress {
             address: if disguised { address(range, 1, 1) } else { it.address },
             ..*it
         });
         let (victim, named, ring) = (swarm.join(), named.collect::<Vec<_>>(), ring.clone());
-        swarm.meddler = Some(Box::new(move |real| match real.postcard() {
-            Some(Postcard::Answer(answer)) if real.to == victim => {
-                let lie = Answer { origin: None, suppliers: named.clone(), ..answer };
-                let punch = |it: &Contact| Datagram {
+        swarm.meddler = Some(Box::new(move |real| match real.payload() {
+            Some(TrackerMessage::PeerResponse(answer)) if real.to == victim => {
+                let lie = PeerResponse { origin: None, parents: named.clone(), ..answer };
+                let punch = |it: &PeerAddress| Datagram {
                     from: it.address,
                     to: victim,
                     bytes: [&[5][..], &it.key.0, &[0; 12]].concat(),
                 };
-                let lie = Datagram::post(ORIGIN, victim, &Postcard::Answer(lie));
+                let lie =
+                    Datagram::send_unconnected(ORIGIN, victim, &TrackerMessage::PeerResponse(lie));
                 ring.iter().map(punch).chain([lie]).collect()
             }
             _ => vec![real],
         }));
         let mut most = 0;
-        swarm.run_with(Span::secs(3), |swarm| most = most.max(swarm.stats(victim).suppliers));
+        swarm.run_with(TimeDelta::secs(3), |swarm| most = most.max(swarm.stats(victim).parents));
         assert!(most <= 3 && (disguised || most > 0), "{most}");
     }
 }
@@ -202,20 +229,21 @@ fn one_range_gets_only_three_of_a_viewers_supplier_slots_whatever_addresses_it_g
 fn one_range_cannot_fill_the_origins_seats_or_a_viewers_children() {
     let mut swarm = Swarm::playing(6);
     let epoch = swarm.newest().id().epoch.tag();
-    let boast = Report { epoch, lanes: Lanes::ALL, strength: 999, ..Report::default() };
+    let boast =
+        ReceiverReport { epoch, lanes: Lanes::ALL, upload_lanes: 999, ..ReceiverReport::default() };
     let targets = [(address(66, 1, 1), ORIGIN), (address(66, 2, 1), swarm.audience[0])];
     for (at, on) in targets {
-        swarm.squat(at, on, 100, &Up::Report(boast.clone()).write(), Span::millis(50));
+        swarm.squat(at, on, 100, &Upstream::Report(boast.clone()).write(), TimeDelta::millis(50));
     }
     swarm.gather(6);
-    swarm.run(Span::secs(10));
+    swarm.run(TimeDelta::secs(10));
     swarm.assert_undisturbed();
     assert!(swarm.origin().0.role.stats().children >= 6);
     // Squatters ask for every lane, and still the viewer that they sit on has room for others.
     let sat_on = swarm.stats(targets[1].1);
     assert!(sat_on.children >= swarm.squatter(targets[1].0).state.held.len() + 6, "{sat_on:?}");
     for ((at, _), most) in targets.into_iter().zip([4, 29]) {
-        // A link that is being refused counts here until the refusal arrives.
+        // A connection that is being refused counts here until the refusal arrives.
         let held = swarm.squatter(at).state.held.len();
         assert!((1..=most).contains(&held), "{held}");
     }
@@ -225,6 +253,6 @@ fn one_range_cannot_fill_the_origins_seats_or_a_viewers_children() {
 fn a_crowd_behind_one_carriers_address_all_get_to_watch() {
     let mut swarm = Swarm::playing(20);
     (0..30).for_each(|port| _ = swarm.join_at(address(66, 1, 5000 + port), ORIGIN));
-    swarm.run(Span::secs(15));
+    swarm.run(TimeDelta::secs(15));
     swarm.assert_all_play();
 }

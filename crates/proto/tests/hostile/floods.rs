@@ -1,4 +1,4 @@
-//! Forged sources, floods and lying adverts at trackers.
+//! Forged sources, floods and lying announcements at trackers.
 
 use std::net::SocketAddr;
 
@@ -12,17 +12,17 @@ use crate::rig::*;
 /// 50,000 a second.
 const FLOOD_PER_MS: usize = 50;
 
-fn ask(caller: Caller) -> Postcard {
-    Postcard::Ask(caller, u8::MAX)
+fn ask(header: RequestHeader) -> TrackerMessage {
+    TrackerMessage::PeerRequest(header, u8::MAX)
 }
 
-fn advertise(caller: Caller) -> Postcard {
-    let key = LinkKey(blake3::hash(&caller.token.to_be_bytes()).into());
-    Postcard::Advertise(caller, Advert { key, room: u16::MAX })
+fn advertise(header: RequestHeader) -> TrackerMessage {
+    let key = PeerKey(blake3::hash(&header.token.to_be_bytes()).into());
+    TrackerMessage::Announce(header, Announcement { key, room: u16::MAX })
 }
 
-fn ask_time(nonce: u64) -> Postcard {
-    Postcard::AskTime { nonce, cookie: 0 }
+fn ask_time(nonce: u64) -> TrackerMessage {
+    TrackerMessage::TimeRequest { nonce, cookie: 0 }
 }
 
 fn anywhere(rng: &mut impl Rng) -> SocketAddr {
@@ -34,19 +34,23 @@ fn proven(
     swarm: &mut Swarm,
     tracker: SocketAddr,
     addresses: impl Iterator<Item = SocketAddr>,
-) -> Vec<(SocketAddr, Caller)> {
+) -> Vec<(SocketAddr, RequestHeader)> {
     for (from, token) in addresses.zip(1..) {
-        swarm.inject(Datagram::post(from, tracker, &ask(Caller { token, ..Caller::default() })));
-        swarm.run(Span::millis(1));
+        swarm.inject(Datagram::send_unconnected(
+            from,
+            tracker,
+            &ask(RequestHeader { token, ..RequestHeader::default() }),
+        ));
+        swarm.run(TimeDelta::millis(1));
     }
-    swarm.run(Span::millis(100));
-    let caller = |reply: Datagram| match reply.postcard()? {
-        Postcard::Cookie { token, cookie, .. } => {
-            Some((reply.to, Caller { token, cookie, ..Caller::default() }))
+    swarm.run(TimeDelta::millis(100));
+    let header = |reply: Datagram| match reply.payload()? {
+        TrackerMessage::Cookie { token, cookie, .. } => {
+            Some((reply.to, RequestHeader { token, cookie, ..RequestHeader::default() }))
         }
         _ => None,
     };
-    swarm.strays.drain(..).filter_map(caller).collect()
+    swarm.strays.drain(..).filter_map(header).collect()
 }
 
 fn one_range(count: u16) -> impl Iterator<Item = SocketAddr> {
@@ -56,22 +60,22 @@ fn one_range(count: u16) -> impl Iterator<Item = SocketAddr> {
 /// Six viewers join, a second apart, while `attack` is called every millisecond. Each must play
 /// within `patience`, and nobody may skip.
 #[track_caller]
-fn assert_joins_go_on(swarm: &mut Swarm, patience: Span, mut attack: impl FnMut(&mut Swarm)) {
+fn assert_joins_go_on(swarm: &mut Swarm, patience: TimeDelta, mut attack: impl FnMut(&mut Swarm)) {
     let mut run = |swarm: &mut Swarm, span| {
         swarm.run_with(span, |swarm| {
             attack(swarm);
             swarm.strays.clear();
         });
     };
-    run(swarm, Span::secs(3));
+    run(swarm, TimeDelta::secs(3));
     let mut joins = Vec::new();
     for _ in 0..6 {
         joins.push((swarm.join(), swarm.now));
-        run(swarm, Span::secs(1));
+        run(swarm, TimeDelta::secs(1));
     }
     run(swarm, patience);
     let waits = joins.iter().map(|(viewer, at)| Some(swarm.hosts[viewer].played().next()?.0 - *at));
-    let waits: Vec<_> = waits.map(|wait| wait.map(Span::as_millis)).collect();
+    let waits: Vec<_> = waits.map(|wait| wait.map(TimeDelta::as_millis)).collect();
     println!("waits in ms: {waits:?}");
     assert!(waits.iter().all(|it| it.is_some_and(|ms| ms <= patience.as_millis())), "{waits:?}");
     swarm.assert_undisturbed();
@@ -88,24 +92,25 @@ fn with_tracker() -> (Swarm, SocketAddr) {
 fn no_node_sends_an_unproven_address_more_than_three_times_what_came_from_it() {
     let (mut swarm, tracker) = with_tracker();
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let caller = Caller { admitted: true, strength: Some(999), ..Caller::default() };
-    let postcards = [ask(caller), advertise(caller), ask_time(1)];
-    for (to, postcard) in [ORIGIN, tracker, swarm.audience[0]]
+    let header =
+        RequestHeader { admitted: true, upload_lanes: Some(999), ..RequestHeader::default() };
+    let payloads = [ask(header), advertise(header), ask_time(1)];
+    for (to, payload) in [ORIGIN, tracker, swarm.audience[0]]
         .into_iter()
-        .flat_map(|to| postcards.iter().map(move |it| (to, it)))
+        .flat_map(|to| payloads.iter().map(move |it| (to, it)))
     {
-        let whole = Datagram::post(ORIGIN, to, postcard).bytes;
+        let whole = Datagram::send_unconnected(ORIGIN, to, payload).bytes;
         for len in 1..=whole.len() {
             // Eight at once earn the longest signed time.
             let sources = [(); 8].map(|()| anywhere(&mut rng));
             sources
                 .iter()
                 .for_each(|&from| swarm.inject(Datagram { from, to, bytes: whole[..len].into() }));
-            swarm.run(Span::millis(50));
+            swarm.run(TimeDelta::millis(50));
             for from in sources {
                 let replies = swarm.strays.iter().filter(|it| it.to == from);
                 let bytes: usize = replies.map(|it| it.bytes.len()).sum();
-                assert!(bytes <= 3 * len, "{bytes} bytes for {len} of {postcard:?}");
+                assert!(bytes <= 3 * len, "{bytes} bytes for {len} of {payload:?}");
             }
         }
     }
@@ -115,7 +120,7 @@ fn no_node_sends_an_unproven_address_more_than_three_times_what_came_from_it() {
 #[test]
 fn joins_go_on_through_50_000_junk_datagrams_a_second() {
     let (mut swarm, mut rng) = (Swarm::playing(8), ChaCha8Rng::seed_from_u64(1));
-    assert_joins_go_on(&mut swarm, Span::secs(4), |swarm| {
+    assert_joins_go_on(&mut swarm, TimeDelta::secs(4), |swarm| {
         for _ in 0..FLOOD_PER_MS {
             let mut bytes = vec![0; rng.random_range(1..80)];
             rng.fill(&mut bytes[..]);
@@ -128,21 +133,21 @@ fn joins_go_on_through_50_000_junk_datagrams_a_second() {
 #[test]
 fn joins_go_on_through_50_000_unfinished_joins_a_second_from_forged_sources() {
     let ((mut swarm, tracker), mut rng) = (with_tracker(), ChaCha8Rng::seed_from_u64(1));
-    assert_joins_go_on(&mut swarm, Span::secs(4), |swarm| {
+    assert_joins_go_on(&mut swarm, TimeDelta::secs(4), |swarm| {
         for _ in 0..FLOOD_PER_MS {
-            let caller = Caller { token: rng.random(), ..Caller::default() };
-            swarm.inject(Datagram::post(anywhere(&mut rng), tracker, &ask(caller)));
+            let header = RequestHeader { token: rng.random(), ..RequestHeader::default() };
+            swarm.inject(Datagram::send_unconnected(anywhere(&mut rng), tracker, &ask(header)));
         }
     });
 }
 
 #[test]
 fn and_at_an_origin_whose_whole_cap_could_not_answer_them() {
-    for postcard in [ask(Caller::default()), ask_time(1)] {
+    for payload in [ask(RequestHeader::default()), ask_time(1)] {
         let (mut swarm, mut rng) = (Swarm::playing(8), ChaCha8Rng::seed_from_u64(1));
-        assert_joins_go_on(&mut swarm, Span::secs(10), |swarm| {
+        assert_joins_go_on(&mut swarm, TimeDelta::secs(10), |swarm| {
             for _ in 0..FLOOD_PER_MS {
-                swarm.inject(Datagram::post(anywhere(&mut rng), ORIGIN, &postcard));
+                swarm.inject(Datagram::send_unconnected(anywhere(&mut rng), ORIGIN, &payload));
             }
         });
     }
@@ -151,9 +156,13 @@ fn and_at_an_origin_whose_whole_cap_could_not_answer_them() {
 #[test]
 fn a_flood_that_repeats_itself_like_a_real_caller_slows_joins_but_leaves_viewers_alone() {
     let (mut swarm, mut rng) = (Swarm::playing(8), ChaCha8Rng::seed_from_u64(1));
-    assert_joins_go_on(&mut swarm, Span::secs(60), |swarm| {
+    assert_joins_go_on(&mut swarm, TimeDelta::secs(60), |swarm| {
         for _ in 0..FLOOD_PER_MS / 2 {
-            let forged = Datagram::post(anywhere(&mut rng), ORIGIN, &ask(Caller::default()));
+            let forged = Datagram::send_unconnected(
+                anywhere(&mut rng),
+                ORIGIN,
+                &ask(RequestHeader::default()),
+            );
             swarm.inject(forged.clone());
             swarm.inject(forged);
         }
@@ -165,23 +174,32 @@ fn joins_go_on_through_50_000_requests_a_second_from_a_range_that_returns_its_co
     let mut swarm = Swarm::playing(8);
     let callers = proven(&mut swarm, ORIGIN, one_range(500));
     let mut callers = callers.iter().cycle();
-    assert_joins_go_on(&mut swarm, Span::secs(5), |swarm| {
-        for &(from, caller) in callers.by_ref().take(FLOOD_PER_MS) {
-            swarm.inject(Datagram::post(from, ORIGIN, &ask(Caller { admitted: true, ..caller })));
+    assert_joins_go_on(&mut swarm, TimeDelta::secs(5), |swarm| {
+        for &(from, header) in callers.by_ref().take(FLOOD_PER_MS) {
+            swarm.inject(Datagram::send_unconnected(
+                from,
+                ORIGIN,
+                &ask(RequestHeader { admitted: true, ..header }),
+            ));
         }
     });
 }
 
 #[test]
 fn adverts_from_one_range_neither_swamp_the_pool_nor_close_the_gates_nor_shed_anyone() {
-    for strength in [0, u16::MAX] {
+    for upload_lanes in [0, u16::MAX] {
         let mut swarm = Swarm::playing(12);
         let callers = proven(&mut swarm, ORIGIN, one_range(1_000));
         let mut callers = callers.iter().cycle();
-        assert_joins_go_on(&mut swarm, Span::secs(5), |swarm| {
-            let &(from, caller) = callers.next().unwrap();
-            let lie = Caller { strength: Some(strength), starving: true, age_s: 9_999, ..caller };
-            swarm.inject(Datagram::post(from, ORIGIN, &advertise(lie)));
+        assert_joins_go_on(&mut swarm, TimeDelta::secs(5), |swarm| {
+            let &(from, header) = callers.next().unwrap();
+            let lie = RequestHeader {
+                upload_lanes: Some(upload_lanes),
+                lagging: true,
+                age_s: 9_999,
+                ..header
+            };
+            swarm.inject(Datagram::send_unconnected(from, ORIGIN, &advertise(lie)));
         });
     }
 }
@@ -190,24 +208,35 @@ fn adverts_from_one_range_neither_swamp_the_pool_nor_close_the_gates_nor_shed_an
 fn boasting_adverts_from_one_range_do_not_open_a_full_swarm() {
     let mut swarm = Swarm::default();
     let tracker = swarm.start_tracker(Rate::kbps(50_000));
-    swarm.run(Span::secs(1));
+    swarm.run(TimeDelta::secs(1));
     let honest = proven(&mut swarm, tracker, (0..300).map(|range| address(1_000 + range, 1, 1)));
     let liars = proven(&mut swarm, tracker, one_range(300));
-    let (newcomer, caller) = proven(&mut swarm, tracker, [address(77, 1, 1)].into_iter())[0];
+    let (newcomer, header) = proven(&mut swarm, tracker, [address(77, 1, 1)].into_iter())[0];
     // The honest bring only just what they take.
     let lanes = u16::from(Lanes::ALL.count());
-    for (callers, strength) in [(honest, lanes), (liars, u16::MAX)] {
-        for (from, caller) in callers {
-            let caller = Caller { strength: Some(strength), admitted: true, ..caller };
-            swarm.inject(Datagram::post(from, tracker, &advertise(caller)));
-            swarm.run(Span::millis(1));
+    for (callers, upload_lanes) in [(honest, lanes), (liars, u16::MAX)] {
+        for (from, header) in callers {
+            let header =
+                RequestHeader { upload_lanes: Some(upload_lanes), admitted: true, ..header };
+            swarm.inject(Datagram::send_unconnected(from, tracker, &advertise(header)));
+            swarm.run(TimeDelta::millis(1));
         }
     }
-    swarm.inject(Datagram::post(newcomer, tracker, &ask(Caller { strength: Some(1), ..caller })));
-    swarm.run(Span::millis(100));
-    let reply = swarm.strays.iter().find(|it| it.to == newcomer).and_then(Datagram::postcard);
+    swarm.inject(Datagram::send_unconnected(
+        newcomer,
+        tracker,
+        &ask(RequestHeader { upload_lanes: Some(1), ..header }),
+    ));
+    swarm.run(TimeDelta::millis(100));
+    let reply = swarm.strays.iter().find(|it| it.to == newcomer).and_then(Datagram::payload);
     assert!(
-        matches!(reply, Some(Postcard::Answer(Answer { verdict: Verdict::Queued(_), .. }))),
+        matches!(
+            reply,
+            Some(TrackerMessage::PeerResponse(PeerResponse {
+                decision: AdmissionDecision::Queued(_),
+                ..
+            }))
+        ),
         "{reply:?}"
     );
 }

@@ -14,7 +14,7 @@ fn held_after(minutes: u16) -> [i64; 3] {
         swarm.hosts.remove(&crashed);
         swarm.join_at(address(1_000 + newcomer, 1, 5000), ORIGIN);
         swarm.forget_the_past();
-        swarm.run(Span::secs(3));
+        swarm.run(TimeDelta::secs(3));
         assert!(swarm.is_playing(swarm.audience[0]));
     }
     // The checkers share the nodes' generations, and would keep them from being freed.

@@ -1,4 +1,4 @@
-//! Linked neighbours that lie, frame others or take too much. The rig fails any honest one shunned.
+//! Linked neighbours that lie, frame others or take too much. The rig fails any honest one banned.
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -9,20 +9,24 @@ use swarmcast_proto::*;
 use crate::rig::*;
 
 /// The message, with its payload spoilt if it has one.
-fn polluted(down: &Down, verified: bool) -> Vec<u8> {
-    let DownBody::Coded(coded) = down.body else { return down.write().to_vec() };
+fn polluted(down: &Downstream, verified: bool) -> Vec<u8> {
+    let DownstreamBody::Coded(coded) = down.body else { return down.write().to_vec() };
     let mut payload = coded.payload.to_vec();
     payload[0] ^= 0x55;
-    let coded = Coded { label: Label { verified, ..coded.label }, payload: &payload, ..coded };
-    Down { status: down.status, body: DownBody::Coded(coded) }.write().to_vec()
+    let coded = CodedPacket {
+        header: PacketHeader { verified, ..coded.header },
+        payload: &payload,
+        ..coded
+    };
+    Downstream { status: down.status, body: DownstreamBody::Coded(coded) }.write().to_vec()
 }
 
 #[test]
-fn a_supplier_that_vouches_for_bad_packets_is_shunned() {
+fn a_parent_that_vouches_for_bad_packets_is_shunned() {
     let mut swarm = Swarm::playing(10);
     let liar = swarm.corrupt(|down| vec![polluted(&down, true)]);
-    swarm.run(Span::secs(15));
-    assert!(swarm.honest_events().any(|event| *event == Event::Shunned(liar)));
+    swarm.run(TimeDelta::secs(15));
+    assert!(swarm.honest_events().any(|event| *event == Event::Banned(liar)));
     swarm.assert_all_play();
 }
 
@@ -31,31 +35,34 @@ fn polluters_with_false_digests_cannot_get_those_who_relay_or_vouch_shunned() {
     let mut swarm = Swarm::playing(10);
     for _ in 0..3 {
         swarm.corrupt(|mut down| {
-            if let DownBody::Digest(_, digest) = &mut down.body {
+            if let DownstreamBody::Digest(_, digest) = &mut down.body {
                 **digest = Digest(digest.0.map(|byte| byte ^ 1));
             }
             vec![polluted(&down, false)]
         });
     }
-    swarm.run(Span::secs(30));
-    assert!(swarm.audience.iter().any(|&viewer| swarm.stats(viewer).intake.polluted > 0));
+    swarm.run(TimeDelta::secs(30));
+    assert!(swarm.audience.iter().any(|&viewer| swarm.stats(viewer).counters.polluted > 0));
 }
 
 #[test]
-fn a_supplier_that_lies_about_lengths_and_places_gets_nobody_else_shunned() {
+fn a_parent_that_lies_about_lengths_and_places_gets_nobody_else_shunned() {
     let mut swarm = Swarm::playing(10);
     swarm.corrupt(|down| {
-        let DownBody::Coded(coded) = down.body else { return vec![down.write().to_vec()] };
-        let seq = ShortSeq(coded.label.seq.0.wrapping_add(3));
-        let early = Coded { label: Label { seq, verified: false, ..coded.label }, ..coded };
-        vec![Down { status: down.status, body: DownBody::Coded(early) }.write().to_vec()]
+        let DownstreamBody::Coded(coded) = down.body else { return vec![down.write().to_vec()] };
+        let seq = TruncatedSeq(coded.header.seq.0.wrapping_add(3));
+        let early =
+            CodedPacket { header: PacketHeader { seq, verified: false, ..coded.header }, ..coded };
+        vec![
+            Downstream { status: down.status, body: DownstreamBody::Coded(early) }.write().to_vec(),
+        ]
     });
-    swarm.run(Span::secs(20));
+    swarm.run(TimeDelta::secs(20));
     swarm.assert_all_play();
 }
 
 #[test]
-fn a_supplier_with_a_wild_clock_does_not_make_its_children_wait_for_everyone() {
+fn a_parent_with_a_wild_clock_does_not_make_its_children_wait_for_everyone() {
     let (mut swarm, mut frozen) = (Swarm::playing(12), Status::default());
     // Loss makes viewers pull, which they do once they have allowed for jitter.
     let mut rng = ChaCha8Rng::seed_from_u64(1);
@@ -66,28 +73,31 @@ fn a_supplier_with_a_wild_clock_does_not_make_its_children_wait_for_everyone() {
         frozen = if jumps { down.status } else { frozen };
         let counter = frozen.counter.wrapping_sub(u8::from(!jumps));
         let status = Status { stamp: frozen.stamp, counter, ..down.status };
-        let mut all = vec![Down { status, body: DownBody::Bare }.write().to_vec(); 60];
-        all.push(Down { status, ..down }.write().to_vec());
+        let mut all =
+            vec![Downstream { status, body: DownstreamBody::Keepalive }.write().to_vec(); 60];
+        all.push(Downstream { status, ..down }.write().to_vec());
         all
     });
-    swarm.run_with(Span::secs(20), |swarm| {
+    swarm.run_with(TimeDelta::secs(20), |swarm| {
         let lag = swarm.audience.iter().map(|&viewer| swarm.stats(viewer).lag).max().unwrap();
-        assert!(lag < Span::secs(1), "{lag:?}");
+        assert!(lag < TimeDelta::secs(1), "{lag:?}");
     });
     swarm.assert_undisturbed();
 }
 
 /// Has every probe seem as slow as can be.
 fn slander_uplink(message: &[u8]) -> Vec<Vec<u8>> {
-    let mut down = Down::parse(message).unwrap();
-    if let DownBody::Measured(swarmcast_proto::wire::Timing { gap_us, .. }) = &mut down.body {
+    let mut down = Downstream::parse(message).unwrap();
+    if let DownstreamBody::ProbeResult(swarmcast_proto::wire::ProbeResult { gap_us, .. }) =
+        &mut down.body
+    {
         *gap_us = u32::MAX;
     }
     vec![down.write().to_vec()]
 }
 
 #[test]
-fn a_supplier_cannot_talk_a_newcomer_out_of_ever_uploading() {
+fn a_parent_cannot_talk_a_newcomer_out_of_ever_uploading() {
     let mut swarm = Swarm::playing(0);
     swarm.origin().0.rewrite = Some(Box::new(slander_uplink));
     swarm.gather(1);
@@ -101,13 +111,23 @@ fn a_child_cannot_spend_the_origins_cap_on_refusals_or_manifests() {
     for wrong_epoch in [0, 1] {
         let (mut swarm, hog) = (Swarm::playing(8), address(66, 1, 1));
         let epoch = swarm.newest().id().epoch.tag() ^ wrong_epoch;
-        let pull =
-            Pull { seq: ShortSeq(30_000), count: 1, manifest: true, backlog: false, ticket: 1 };
-        let report = Report { epoch, strength: 999, pulls: vec![pull; 32], ..Report::default() };
-        swarm.squat(hog, ORIGIN, 3, &Up::Report(report).write(), Span::millis(1));
-        swarm.run(Span::secs(15));
+        let pull = Pull {
+            seq: TruncatedSeq(30_000),
+            count: 1,
+            manifest: true,
+            backlog: false,
+            request_id: 1,
+        };
+        let report = ReceiverReport {
+            epoch,
+            upload_lanes: 999,
+            pulls: vec![pull; 32],
+            ..ReceiverReport::default()
+        };
+        swarm.squat(hog, ORIGIN, 3, &Upstream::Report(report).write(), TimeDelta::millis(1));
+        swarm.run(TimeDelta::secs(15));
         swarm.assert_undisturbed();
-        let taken = Rate::of(swarm.squatter(hog).state.bytes_heard as u64, Span::secs(15));
+        let taken = Rate::of(swarm.squatter(hog).state.bytes_heard as u64, TimeDelta::secs(15));
         assert!(taken > Rate::ZERO && taken < CAP.scaled(0.1), "{taken:?}");
     }
 }
@@ -119,7 +139,7 @@ fn an_uplink_that_was_measured_far_too_low_is_measured_again() {
     swarm.gather(1);
     swarm.origin().0.rewrite = None;
     let slandered = swarm.stats(swarm.audience[0]).uplink;
-    swarm.run(Span::secs(15));
+    swarm.run(TimeDelta::secs(15));
     let uplink = swarm.stats(swarm.audience[0]).uplink;
     assert!(uplink > slandered.scaled(10.0), "{slandered:?} became {uplink:?}");
 }

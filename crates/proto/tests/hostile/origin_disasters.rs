@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use swarmcast_proto::wire::{Down, DownBody, generation_of};
+use swarmcast_proto::wire::{Downstream, DownstreamBody, generation_of};
 use swarmcast_proto::*;
 
 use crate::rig::*;
@@ -11,7 +11,7 @@ use crate::rig::*;
 const HOUR_S: u64 = 3_600;
 
 /// Kills the origin, which loses its unsynced writes, and starts it again after `down`.
-fn restart(swarm: &mut Swarm, down: Span, last_epoch: Option<Epoch>, wall_clock: u64) {
+fn restart(swarm: &mut Swarm, down: TimeDelta, last_epoch: Option<Epoch>, wall_clock: u64) {
     swarm.hosts.remove(&ORIGIN);
     swarm.run(down);
     swarm.start_origin(ORIGIN, last_epoch, wall_clock);
@@ -20,7 +20,7 @@ fn restart(swarm: &mut Swarm, down: Span, last_epoch: Option<Epoch>, wall_clock:
 /// Within 3 s of `keyframes` keyframe waits, every viewer has played something from a later epoch.
 #[track_caller]
 fn assert_resumes(swarm: &mut Swarm, old: Epoch, keyframes: i64, case: &str) {
-    swarm.run(Span::secs(3) + KEYFRAME_INTERVAL * keyframes);
+    swarm.run(TimeDelta::secs(3) + KEYFRAME_INTERVAL * keyframes);
     for viewer in &swarm.audience {
         let latest = swarm.hosts[viewer].played().next_back().unwrap().1;
         assert!(latest.epoch > old, "{viewer} has not resumed: {case}");
@@ -32,9 +32,9 @@ fn killed_at_any_step_from_input_to_sending_the_origin_is_followed_again_within_
     // Steps of 10 ms across a generation catch it being cut, written, synced, confirmed and sent.
     for step in 0..20 {
         let mut swarm = Swarm::playing(8);
-        swarm.run(Span::millis(10) * step);
+        swarm.run(TimeDelta::millis(10) * step);
         let (old, down) =
-            (swarm.newest().id().epoch, Span::millis([0, 700, 3_000][step as usize % 3]));
+            (swarm.newest().id().epoch, TimeDelta::millis([0, 700, 3_000][step as usize % 3]));
         restart(&mut swarm, down, Some(old), WALL_CLOCK + 10);
         assert_resumes(&mut swarm, old, 1, &format!("step {step}"));
     }
@@ -47,7 +47,7 @@ fn so_it_is_with_an_old_or_empty_disk_and_a_clock_set_back_an_hour() {
         for clock in [WALL_CLOCK + 10, WALL_CLOCK, WALL_CLOCK - HOUR_S] {
             let mut swarm = Swarm::playing(8);
             let old = swarm.newest().id().epoch;
-            restart(&mut swarm, Span::secs(1), disk, clock);
+            restart(&mut swarm, TimeDelta::secs(1), disk, clock);
             assert_resumes(&mut swarm, old, 1, &format!("{disk:?} at {clock}"));
         }
     }
@@ -57,9 +57,9 @@ fn so_it_is_with_an_old_or_empty_disk_and_a_clock_set_back_an_hour() {
 fn an_origin_that_forgot_everything_catches_up_even_if_its_input_comes_minutes_later() {
     let mut swarm = Swarm::playing(4);
     let old = swarm.newest().id().epoch;
-    restart(&mut swarm, Span::secs(1), None, WALL_CLOCK - HOUR_S);
+    restart(&mut swarm, TimeDelta::secs(1), None, WALL_CLOCK - HOUR_S);
     swarm.origin().1.camera_off = true;
-    swarm.run(Span::secs(120));
+    swarm.run(TimeDelta::secs(120));
     swarm.origin().1.camera_off = false;
     assert_resumes(&mut swarm, old, 2, "late input");
 }
@@ -69,11 +69,11 @@ fn a_backlog_keeps_its_age_across_a_start_and_across_a_step_to_a_later_epoch() {
     let mut swarm = Swarm::playing(4);
     let old = swarm.newest().id().epoch;
     for clock in [WALL_CLOCK + 10, WALL_CLOCK - HOUR_S] {
-        restart(&mut swarm, Span::secs(1), None, clock);
-        swarm.origin().1.backlog = MAX_DELAY + Span::secs(1);
-        swarm.run(Span::secs(15));
+        restart(&mut swarm, TimeDelta::secs(1), None, clock);
+        swarm.origin().1.backlog = MAX_DELAY + TimeDelta::secs(1);
+        swarm.run(TimeDelta::secs(15));
     }
-    swarm.origin().1.backlog = Span::ZERO;
+    swarm.origin().1.backlog = TimeDelta::ZERO;
     assert_resumes(&mut swarm, old, 2, "a backlog");
 }
 
@@ -83,9 +83,9 @@ fn a_run_that_told_the_time_but_recorded_nothing_does_not_outrank_the_next() {
     swarm.start_origin(ORIGIN, None, WALL_CLOCK);
     swarm.origin().1.camera_off = true;
     swarm.join();
-    swarm.run(Span::secs(2));
-    restart(&mut swarm, Span::secs(1), None, WALL_CLOCK - HOUR_S);
-    swarm.run(Span::secs(8));
+    swarm.run(TimeDelta::secs(2));
+    restart(&mut swarm, TimeDelta::secs(1), None, WALL_CLOCK - HOUR_S);
+    swarm.run(TimeDelta::secs(8));
     swarm.assert_all_play();
 }
 
@@ -95,12 +95,15 @@ fn a_replayed_manifest_from_before_the_clock_went_back_does_not_end_the_broadcas
     let mut swarm = Swarm::default();
     swarm.start_origin(ORIGIN, None, WALL_CLOCK - HOUR_S);
     swarm.gather(6);
-    swarm.run(Span::secs(90));
+    swarm.run(TimeDelta::secs(90));
     swarm.corrupt(move |down| {
-        let replay = Down { status: down.status, body: DownBody::Manifests(vec![earlier.clone()]) };
+        let replay = Downstream {
+            status: down.status,
+            body: DownstreamBody::Manifests(vec![earlier.clone()]),
+        };
         vec![down.write().to_vec(), replay.write().to_vec()]
     });
-    swarm.run(Span::secs(10));
+    swarm.run(TimeDelta::secs(10));
     swarm.assert_all_play();
 }
 
@@ -109,10 +112,10 @@ fn the_cap_holds_while_the_origin_restarts_five_times_a_second() {
     let mut swarm = Swarm::playing(12);
     for _ in 0..25 {
         let last = swarm.newest().id().epoch;
-        restart(&mut swarm, Span::ZERO, Some(last), WALL_CLOCK);
-        swarm.run(Span::millis(200));
+        restart(&mut swarm, TimeDelta::ZERO, Some(last), WALL_CLOCK);
+        swarm.run(TimeDelta::millis(200));
     }
-    swarm.run(Span::secs(6));
+    swarm.run(TimeDelta::secs(6));
     swarm.assert_all_play();
 }
 
@@ -125,9 +128,9 @@ fn two_origins_with_one_key_never_share_a_number_and_stop_outbidding_each_other(
     for viewer in 0..8 {
         swarm.join_at(address(200 + viewer, 1, 5000), [ORIGIN, twin][usize::from(viewer % 2)]);
     }
-    swarm.run(Span::secs(90));
+    swarm.run(TimeDelta::secs(90));
     let settled = swarm.newest().id().epoch;
-    swarm.run(Span::secs(20));
+    swarm.run(TimeDelta::secs(20));
     assert_eq!(swarm.newest().id().epoch, settled);
     assert!(swarm.audience.iter().filter(|&&it| swarm.is_playing(it)).count() >= 4);
 }
@@ -142,42 +145,42 @@ fn neither_data_nor_a_manifest_leaves_before_it_is_durable() {
         vec![message.to_vec()]
     }));
     let check = |swarm: &mut Swarm| assert!(newest_sent.get() <= swarm.newest().id().seq);
-    swarm.run_with(Span::secs(2), check);
+    swarm.run_with(TimeDelta::secs(2), check);
     swarm.origin().1.disk_stalled = true;
-    swarm.run_with(Span::secs(12), check);
+    swarm.run_with(TimeDelta::secs(12), check);
     assert_eq!(newest_sent.get(), swarm.newest().id().seq);
 
     swarm.origin().1.disk_stalled = false;
-    swarm.run_with(Span::secs(10), check);
+    swarm.run_with(TimeDelta::secs(10), check);
     swarm.assert_all_play();
 }
 
-/// Twenty viewers, and the links that the origin has when it wakes from a pause of this long.
-fn pause_origin(span: Span) -> (Swarm, usize) {
+/// Twenty viewers, and the connections that the origin has when it wakes from a pause of this long.
+fn pause_origin(span: TimeDelta) -> (Swarm, usize) {
     let mut swarm = Swarm::playing(20);
     swarm.host(ORIGIN).paused = true;
     swarm.run(span);
     swarm.host(ORIGIN).paused = false;
-    swarm.run(Span::millis(2));
+    swarm.run(TimeDelta::millis(2));
     let children = swarm.origin().0.role.stats().children;
     (swarm, children)
 }
 
 #[test]
 fn an_origin_that_stood_still_finds_its_children_waiting_and_loses_nothing() {
-    let (mut swarm, children) = pause_origin(Span::secs(3));
+    let (mut swarm, children) = pause_origin(TimeDelta::secs(3));
     assert!(children >= 8, "{children}");
-    swarm.run(Span::secs(12));
+    swarm.run(TimeDelta::secs(12));
     swarm.assert_undisturbed();
 }
 
 #[test]
 fn after_a_standstill_of_any_length_new_input_plays_within_four_seconds() {
     for seconds in [4, 5, 6, 10] {
-        let (mut swarm, _) = pause_origin(Span::secs(seconds));
-        swarm.run(Span::millis(100));
+        let (mut swarm, _) = pause_origin(TimeDelta::secs(seconds));
+        swarm.run(TimeDelta::millis(100));
         let backlog = swarm.newest().id();
-        swarm.run(Span::millis(3_900));
+        swarm.run(TimeDelta::millis(3_900));
         for viewer in &swarm.audience {
             let (_, latest) = swarm.hosts[viewer].played().next_back().unwrap();
             assert!(latest > backlog, "{viewer} after {seconds} s");
@@ -190,11 +193,11 @@ fn viewers_that_crashed_do_not_keep_their_ranges_places_at_the_origin() {
     let mut swarm = Swarm::playing(0);
     let homes: Vec<_> =
         (1..=6).map(|host| swarm.join_at(address(300, host, 5000), ORIGIN)).collect();
-    swarm.run(Span::secs(8));
+    swarm.run(TimeDelta::secs(8));
     swarm.hosts.retain(|at, _| !homes.contains(at));
-    swarm.run(Span::millis(500));
+    swarm.run(TimeDelta::millis(500));
     let back = swarm.join_at(address(300, 9, 5000), ORIGIN);
-    swarm.run(Span::secs(4));
+    swarm.run(TimeDelta::secs(4));
     assert!(swarm.is_playing(back));
 }
 

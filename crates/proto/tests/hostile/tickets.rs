@@ -23,42 +23,42 @@ fn paid_swarm() -> Swarm {
     for name in 0..8 {
         swarm.ticket = ticket(name, 3_600, false);
         swarm.join();
-        swarm.run(Span::millis(200));
+        swarm.run(TimeDelta::millis(200));
     }
     swarm.gather(0);
     swarm
 }
 
-fn greedy_report(swarm: &Swarm, pass: Option<Box<Shown>>) -> Message {
+fn greedy_report(swarm: &Swarm, pass: Option<Box<CredentialProof>>) -> Message {
     let id = swarm.newest().id();
-    let wants = Wants { from: ShortSeq::of(id.seq), except: 0 };
-    Up::Report(Report {
+    let wants = Wants { from: TruncatedSeq::of(id.seq), except: 0 };
+    Upstream::Report(ReceiverReport {
         epoch: id.epoch.tag(),
         lanes: Lanes::ALL,
         wants,
         pass,
-        ..Report::default()
+        ..ReceiverReport::default()
     })
     .write()
 }
 
-/// How many bytes `supplier` sends in three seconds to a stranger who keeps saying `message`.
-fn bytes_given(swarm: &mut Swarm, supplier: SocketAddr, message: &[u8]) -> usize {
-    swarm.squat(GATECRASHER, supplier, 1, message, Span::millis(100));
-    swarm.run(Span::secs(3));
+/// How many bytes `parent` sends in three seconds to a stranger who keeps saying `message`.
+fn bytes_given(swarm: &mut Swarm, parent: SocketAddr, message: &[u8]) -> usize {
+    swarm.squat(GATECRASHER, parent, 1, message, TimeDelta::millis(100));
+    swarm.run(TimeDelta::secs(3));
     swarm.squatter(GATECRASHER).state.bytes_heard
 }
 
 /// A pass, as someone on the path to a tracker would see it.
-fn overhear_a_pass(swarm: &mut Swarm) -> Box<Shown> {
+fn overhear_a_pass(swarm: &mut Swarm) -> Box<CredentialProof> {
     let (sender, overheard) = std::sync::mpsc::channel();
     swarm.meddler = Some(Box::new(move |datagram| {
-        if let Some(Postcard::Show(shown, _)) = datagram.postcard() {
+        if let Some(TrackerMessage::WithCredential(shown, _)) = datagram.payload() {
             let _ = sender.send(shown);
         }
         vec![datagram]
     }));
-    swarm.run(Span::secs(3));
+    swarm.run(TimeDelta::secs(3));
     overheard.try_recv().unwrap()
 }
 
@@ -70,14 +70,19 @@ fn neither_the_origin_nor_a_viewer_says_a_word_to_a_caller_without_a_pass_of_its
 
     let mut swarm = paid_swarm();
     let stolen = overhear_a_pass(&mut swarm);
-    for supplier in [ORIGIN, swarm.audience[7]] {
+    for parent in [ORIGIN, swarm.audience[7]] {
         for message in [
             greedy_report(&swarm, None),
             greedy_report(&swarm, Some(stolen.clone())),
-            Up::Refer(Nat::Open, 3).write(),
-            Up::Tune(80).write(),
+            Upstream::PexRequest(Nat::Open, 3).write(),
+            Upstream::ManifestRequest(80).write(),
         ] {
-            assert_eq!(bytes_given(&mut swarm, supplier, &message), 0, "{:?}", Up::parse(&message));
+            assert_eq!(
+                bytes_given(&mut swarm, parent, &message),
+                0,
+                "{:?}",
+                Upstream::parse(&message)
+            );
         }
     }
     swarm.assert_undisturbed();
@@ -88,20 +93,24 @@ fn no_tracker_names_anyone_to_a_caller_without_a_pass_of_its_own() {
     let mut swarm = paid_swarm();
     let stolen = overhear_a_pass(&mut swarm);
     for tracker in [ORIGIN, swarm.trackers[0]] {
-        let mut reply_to = |postcard| {
+        let mut reply_to = |payload| {
             swarm.strays.clear();
-            swarm.inject(Datagram::post(GATECRASHER, tracker, &postcard));
-            swarm.run(Span::millis(100));
-            swarm.strays.iter().map(|it| it.postcard().unwrap()).collect::<Vec<_>>()
+            swarm.inject(Datagram::send_unconnected(GATECRASHER, tracker, &payload));
+            swarm.run(TimeDelta::millis(100));
+            swarm.strays.iter().map(|it| it.payload().unwrap()).collect::<Vec<_>>()
         };
-        let [Postcard::Cookie { cookie, .. }] = reply_to(Postcard::Ask(Caller::default(), 8))[..]
+        let [TrackerMessage::Cookie { cookie, .. }] =
+            reply_to(TrackerMessage::PeerRequest(RequestHeader::default(), 8))[..]
         else {
             panic!("no cookie")
         };
-        let ask = Postcard::Ask(Caller { cookie, admitted: true, ..Caller::default() }, 8);
-        assert_eq!(reply_to(ask.clone()), [Postcard::Denied(0, Denial::Missing)]);
-        let with_stolen = Postcard::Show(stolen.clone(), Box::new(ask));
-        assert_eq!(reply_to(with_stolen), [Postcard::Denied(0, Denial::Invalid)]);
+        let ask = TrackerMessage::PeerRequest(
+            RequestHeader { cookie, admitted: true, ..RequestHeader::default() },
+            8,
+        );
+        assert_eq!(reply_to(ask.clone()), [TrackerMessage::Denied(0, Denial::Missing)]);
+        let with_stolen = TrackerMessage::WithCredential(stolen.clone(), Box::new(ask));
+        assert_eq!(reply_to(with_stolen), [TrackerMessage::Denied(0, Denial::Invalid)]);
     }
 }
 
@@ -110,10 +119,10 @@ fn a_viewer_is_told_when_its_ticket_runs_out_and_the_others_play_on() {
     let mut swarm = paid_swarm();
     swarm.ticket = ticket(8, 15, false);
     let brief = swarm.join();
-    swarm.run(Span::secs(6));
+    swarm.run(TimeDelta::secs(6));
     assert!(swarm.is_playing(brief));
     swarm.audience.pop();
-    swarm.run(Span::secs(8));
+    swarm.run(TimeDelta::secs(8));
     let expired = Event::State(State::Refused(Refusal::Ticket(Denial::Expired)));
     assert!(swarm.hosts[&brief].events.iter().any(|(_, event)| *event == expired));
     assert!(!swarm.is_playing(brief));
@@ -121,27 +130,27 @@ fn a_viewer_is_told_when_its_ticket_runs_out_and_the_others_play_on() {
 }
 
 #[test]
-fn a_viewer_that_ignores_the_end_of_its_ticket_is_cut_off_by_its_suppliers() {
+fn a_viewer_that_ignores_the_end_of_its_ticket_is_cut_off_by_its_parents() {
     let mut swarm = paid_swarm();
     swarm.ticket = ticket(8, 15, false);
     let cheat = swarm.join();
     swarm.audience.pop();
     // A viewer's calendar starts when its pass comes, so one that is held back makes it run late.
     let (sender, receiver) = std::sync::mpsc::channel();
-    swarm.meddler = Some(Box::new(move |datagram| match datagram.postcard() {
-        Some(Postcard::Pass(..)) => sender.send(datagram).map(|()| vec![]).unwrap(),
+    swarm.meddler = Some(Box::new(move |datagram| match datagram.payload() {
+        Some(TrackerMessage::Credential(..)) => sender.send(datagram).map(|()| vec![]).unwrap(),
         _ => vec![datagram],
     }));
-    swarm.run(Span::secs(4));
+    swarm.run(TimeDelta::secs(4));
     swarm.meddler = None;
     swarm.inject(receiver.try_recv().unwrap());
-    swarm.run(Span::secs(3));
+    swarm.run(TimeDelta::secs(3));
     assert!(swarm.stats(cheat).lanes_in > 0);
     // The ticket ran out at 15 s, and the cheat believes in it until after 18 s.
-    swarm.run(Instant::ZERO + Span::millis(16_500) - swarm.now);
-    let before = swarm.stats(cheat).intake.received;
-    swarm.run(Span::secs(1));
-    assert_eq!(swarm.stats(cheat).intake.received, before);
+    swarm.run(Instant::ZERO + TimeDelta::millis(16_500) - swarm.now);
+    let before = swarm.stats(cheat).counters.received;
+    swarm.run(TimeDelta::secs(1));
+    assert_eq!(swarm.stats(cheat).counters.received, before);
 }
 
 #[test]
@@ -149,9 +158,9 @@ fn those_who_have_paid_play_again_after_the_origin_restarts() {
     let mut swarm = paid_swarm();
     let epoch = swarm.newest().id().epoch;
     swarm.hosts.remove(&ORIGIN);
-    swarm.run(Span::secs(5));
+    swarm.run(TimeDelta::secs(5));
     swarm.start_origin(ORIGIN, Some(epoch), WALL_CLOCK + 12);
-    swarm.run(Span::secs(8));
+    swarm.run(TimeDelta::secs(8));
     swarm.assert_all_play();
 }
 
@@ -163,7 +172,7 @@ fn relays_in_one_address_range_all_get_a_seat_at_a_full_origin_and_viewers_ticke
     swarm.ticket = ticket(1, 3_600, true);
     let relays: Vec<_> =
         (1..=6).map(|host| swarm.join_at(address(800, host, 7353), ORIGIN)).collect();
-    swarm.run(Span::secs(6));
+    swarm.run(TimeDelta::secs(6));
     assert_eq!(swarm.origin().0.role.audience().relays, 6);
 
     let (sender, fed) = std::sync::mpsc::channel();
@@ -173,7 +182,7 @@ fn relays_in_one_address_range_all_get_a_seat_at_a_full_origin_and_viewers_ticke
         }
         vec![datagram]
     }));
-    swarm.run(Span::secs(1));
+    swarm.run(TimeDelta::secs(1));
     let fed: Vec<_> = fed.try_iter().collect();
     assert_eq!(relays.iter().filter(|relay| fed.contains(relay)).count(), 6);
     swarm.assert_undisturbed();
@@ -182,10 +191,10 @@ fn relays_in_one_address_range_all_get_a_seat_at_a_full_origin_and_viewers_ticke
 /// A relay and six viewers, who are never told by a tracker what it is.
 fn swarm_with_unannounced_relay() -> (Swarm, SocketAddr) {
     let mut swarm = Swarm::playing(0);
-    swarm.meddler = Some(Box::new(|datagram| match datagram.postcard() {
-        Some(Postcard::Answer(answer)) => {
-            let answer = Postcard::Answer(Answer { relays: 0, ..answer });
-            vec![Datagram::post(datagram.from, datagram.to, &answer)]
+    swarm.meddler = Some(Box::new(|datagram| match datagram.payload() {
+        Some(TrackerMessage::PeerResponse(answer)) => {
+            let answer = TrackerMessage::PeerResponse(PeerResponse { relays: 0, ..answer });
+            vec![Datagram::send_unconnected(datagram.from, datagram.to, &answer)]
         }
         _ => vec![datagram],
     }));
@@ -209,17 +218,17 @@ fn a_viewer_that_shows_a_relays_proof_as_its_own_is_shunned() {
     let (sender, overheard) = std::sync::mpsc::channel();
     swarm.audience.retain(|&it| it != relay);
     swarm.tamper_with(relay, move |down| {
-        if let DownBody::Relay(shown) = &down.body {
+        if let DownstreamBody::Relay(shown) = &down.body {
             let _ = sender.send(shown.clone());
         }
         vec![down.write().to_vec()]
     });
-    swarm.run(Span::secs(2));
+    swarm.run(TimeDelta::secs(2));
     let stolen = overheard.try_recv().unwrap();
     let liar = swarm.corrupt(move |down| {
-        vec![Down { body: DownBody::Relay(stolen.clone()), ..down }.write().to_vec()]
+        vec![Downstream { body: DownstreamBody::Relay(stolen.clone()), ..down }.write().to_vec()]
     });
-    swarm.run(Span::secs(2));
+    swarm.run(TimeDelta::secs(2));
     let mut events = swarm.hosts.values().flat_map(|host| &host.events);
-    assert!(events.any(|(_, event)| *event == Event::Shunned(liar)));
+    assert!(events.any(|(_, event)| *event == Event::Banned(liar)));
 }

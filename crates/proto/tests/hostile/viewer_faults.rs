@@ -12,7 +12,7 @@ const ABSENCES_MS: [i64; 8] = [500, 2_100, 2_300, 5_000, 6_900, 7_600, 8_100, 40
 /// The viewer plays again, and every generation that it missed was reported.
 #[track_caller]
 fn assert_carries_on(swarm: &mut Swarm, viewer: SocketAddr) {
-    swarm.run(Span::secs(6));
+    swarm.run(TimeDelta::secs(6));
     swarm.assert_all_play();
     let mut next = None;
     for (_, event) in &swarm.hosts[&viewer].events {
@@ -27,7 +27,7 @@ fn assert_carries_on(swarm: &mut Swarm, viewer: SocketAddr) {
 
 #[test]
 fn a_viewer_that_wakes_to_a_socket_full_of_old_packets_plays_nothing_late() {
-    for absence in ABSENCES_MS.map(Span::millis) {
+    for absence in ABSENCES_MS.map(TimeDelta::millis) {
         let mut swarm = Swarm::playing(6);
         let sleeper = swarm.audience[3];
         swarm.host(sleeper).paused = true;
@@ -39,7 +39,7 @@ fn a_viewer_that_wakes_to_a_socket_full_of_old_packets_plays_nothing_late() {
 
 #[test]
 fn a_viewer_that_was_cut_off_plays_nothing_late() {
-    for absence in ABSENCES_MS.map(Span::millis) {
+    for absence in ABSENCES_MS.map(TimeDelta::millis) {
         let mut swarm = Swarm::playing(6);
         let cut = swarm.audience[3];
         swarm.meddler =
@@ -60,7 +60,7 @@ fn a_viewer_whose_address_changes_misses_nothing_and_nor_do_its_children() {
     let host = swarm.hosts.remove(&old).unwrap();
     swarm.hosts.insert(new, host);
     swarm.audience[2] = new;
-    swarm.run(Span::secs(12));
+    swarm.run(TimeDelta::secs(12));
     swarm.assert_undisturbed();
     assert!(swarm.stats(new).children > 0);
 }
@@ -70,14 +70,14 @@ fn a_viewer_that_joins_while_the_origin_is_frozen_is_not_left_with_a_wrong_clock
     let mut swarm = Swarm::playing(4);
     swarm.host(ORIGIN).paused = true;
     swarm.join();
-    swarm.run(Span::secs(1));
+    swarm.run(TimeDelta::secs(1));
     // Its only requests for the time are those that lie in the origin's socket.
     swarm.meddler = Some(Box::new(|it| if it.to == ORIGIN { vec![] } else { vec![it] }));
     let newcomer = swarm.audience[4];
     swarm.host(newcomer).paused = true;
-    swarm.run(Span::secs(9));
+    swarm.run(TimeDelta::secs(9));
     (swarm.host(ORIGIN).paused, swarm.host(newcomer).paused, swarm.meddler) = (false, false, None);
-    swarm.run(Span::secs(12));
+    swarm.run(TimeDelta::secs(12));
     swarm.assert_all_play();
 }
 
@@ -86,33 +86,33 @@ fn a_viewer_that_joins_as_the_broadcast_ends_is_told_so() {
     let mut swarm = Swarm::playing(3);
     let now = swarm.now;
     swarm.origin().0.role.finish(now);
-    swarm.run(Span::millis(300));
+    swarm.run(TimeDelta::millis(300));
     let latecomer = swarm.join();
     swarm.run(MAX_DELAY);
     let last = swarm.hosts[&latecomer].events.last().map(|(_, event)| event);
     assert_eq!(last, Some(&Event::State(State::Ended)));
 }
 
-/// Half of a swarm dies, and the rest play on. Returns how many suppliers they end up with.
-fn suppliers_after_deaths(meddler: Option<Meddler>) -> usize {
+/// Half of a swarm dies, and the rest play on. Returns how many parents they end up with.
+fn parents_after_deaths(meddler: Option<Meddler>) -> usize {
     let mut swarm = Swarm::playing(40);
     swarm.meddler = meddler;
     for _ in 0..20 {
         let victim = swarm.audience.swap_remove(swarm.audience.len() / 2);
         swarm.hosts.remove(&victim);
-        swarm.run(Span::millis(500));
+        swarm.run(TimeDelta::millis(500));
     }
     swarm.run(MAX_DELAY);
     swarm.assert_undisturbed();
-    swarm.audience.iter().map(|&viewer| swarm.stats(viewer).suppliers).sum()
+    swarm.audience.iter().map(|&viewer| swarm.stats(viewer).parents).sum()
 }
 
 #[test]
-fn with_no_tracker_in_reach_viewers_replace_dead_suppliers_through_their_neighbours() {
-    let drop_postcards = |it: Datagram| Vec::from_iter(it.postcard().is_none().then_some(it));
+fn with_no_tracker_in_reach_viewers_replace_dead_parents_through_their_neighbours() {
+    let drop_postcards = |it: Datagram| Vec::from_iter(it.payload().is_none().then_some(it));
     let (helped, alone) =
-        (suppliers_after_deaths(None), suppliers_after_deaths(Some(Box::new(drop_postcards))));
-    // The comparison alone would pass if nobody replaced suppliers, with or without a tracker.
+        (parents_after_deaths(None), parents_after_deaths(Some(Box::new(drop_postcards))));
+    // The comparison alone would pass if nobody replaced parents, with or without a tracker.
     assert!(alone >= 20 * 8, "{alone} suppliers among the 20 who are left");
     assert!(alone * 10 >= helped * 9, "{alone} suppliers, against {helped} with a tracker");
 }

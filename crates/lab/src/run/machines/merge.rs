@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde_json::json;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::{Heading, RecordFile};
 use crate::observation::{OriginObservation, Stamped, ViewerObservation};
@@ -17,7 +17,7 @@ use crate::scenario::{MachineFault, MachineFaults, Mishap, Scenario};
 use crate::world::World;
 
 /// A machine is behind through no fault of its own for this long after a freeze or a reboot.
-const WAKING: Span = Span::secs(2);
+const WAKING: TimeDelta = TimeDelta::secs(2);
 /// With a clock that may be further out than this, emulated delays are no longer the scenario's.
 const TOLERATED_CLOCK_ERROR_US: i64 = 10_000;
 /// The real network may lose this share of packets on top of the scenario's loss.
@@ -173,8 +173,10 @@ fn account_for_stops(
 fn excuse(record: &mut Record, fault: &MachineFault) {
     let (start, end) = (fault.during.start, fault.during.end);
     if fault.mishap != Mishap::Cut {
-        let waking = start - Span::secs(1)..end + WAKING;
-        record.lags.retain(|&second, _| !waking.contains(&(Instant::ZERO + Span::secs(second))));
+        let waking = start - TimeDelta::secs(1)..end + WAKING;
+        record
+            .lags
+            .retain(|&second, _| !waking.contains(&(Instant::ZERO + TimeDelta::secs(second))));
     }
     let seen = match fault.mishap {
         Mishap::Crash => return,

@@ -95,15 +95,16 @@ pub fn pack(lives: &Lives) -> Columns {
 
 /// The rare observations, less those samples that say little or nothing new.
 fn worth_keeping(all: &[Seen]) -> Vec<(i64, ViewerObservation)> {
-    let last_total = all.iter().rposition(|seen| matches!(seen.seen, ViewerObservation::Intake(_)));
+    let last_total =
+        all.iter().rposition(|seen| matches!(seen.seen, ViewerObservation::ReceiveCounters(_)));
     let (mut uplink, mut next_total) = (None, i64::MIN);
     let kept = all.iter().enumerate().filter(|(index, seen)| match seen.seen {
         ViewerObservation::Uplink { .. } => uplink.replace(seen.seen) != Some(seen.seen),
-        ViewerObservation::Intake(_) if tick_of(seen) >= next_total => {
+        ViewerObservation::ReceiveCounters(_) if tick_of(seen) >= next_total => {
             next_total = tick_of(seen) + TICKS_BETWEEN_TOTALS;
             true
         }
-        ViewerObservation::Intake(_) => Some(*index) == last_total,
+        ViewerObservation::ReceiveCounters(_) => Some(*index) == last_total,
         other => key_of(&other).is_none(),
     });
     kept.map(|(_, seen)| (tick_of(seen), seen.seen)).collect()

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use swarmcast_node::Udp;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::rendezvous::meet;
 use super::trunk::Trunk;
@@ -14,7 +14,7 @@ use crate::run::lab_clock::LabClock;
 use crate::run::record::{Record, Sitting};
 
 /// A loss of power takes no more of the record than this.
-const SYNC_EVERY: Span = Span::secs(1);
+const SYNC_EVERY: TimeDelta = TimeDelta::secs(1);
 
 /// What a machine's processes are told about the others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct Part {
     /// What this machine's clock reads as the run begins.
     pub zero: Instant,
     pub neighbourhood: Neighbourhood,
-    clock_error: Option<Span>,
+    clock_error: Option<TimeDelta>,
     trunk: Trunk,
     file: RecordFile,
     next_sync: Instant,
@@ -87,7 +87,7 @@ impl Part {
         self.trunk.check().map_err(RunError::Trunk)?;
         self.next_sync = now + SYNC_EVERY;
         let (parcels_sent, parcels_received) = self.trunk.counts();
-        let clock_error_us = self.clock_error.map(Span::as_micros);
+        let clock_error_us = self.clock_error.map(TimeDelta::as_micros);
         part.sittings.insert(
             (self.neighbourhood.heading.machine, sitting.began_us),
             Sitting { clock_error_us, parcels_sent, parcels_received, ..sitting },

@@ -6,15 +6,15 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use swarmcast_node::{Socket, Udp, clock};
 use swarmcast_proto::link::Transmit;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::{Heading, Roster, Share};
 
 /// The asking stops this long before the run, to leave time for starting the servers.
-const LAST_CALL: Span = Span::secs(1);
+const LAST_CALL: TimeDelta = TimeDelta::secs(1);
 /// A machine that comes late still asks for this long.
-const LEAST_ASKING: Span = Span::millis(300);
-const ASK_EVERY: Span = Span::millis(100);
+const LEAST_ASKING: TimeDelta = TimeDelta::millis(300);
+const ASK_EVERY: TimeDelta = TimeDelta::millis(100);
 /// Others are asked in turn, this many at a time. That opens every path before it is needed, and
 /// finds a running machine when the first is down or has itself come back.
 const OTHERS_ASKED: u32 = 8;
@@ -48,7 +48,7 @@ pub struct Meeting {
     /// What this machine's clock reads as the run begins.
     pub zero: Instant,
     /// The most that this can be wrong by; `None` if nobody answered and the wall clock was used.
-    pub error: Option<Span>,
+    pub error: Option<TimeDelta>,
 }
 
 /// Returns shortly before the run begins.
@@ -59,9 +59,9 @@ pub fn meet(
     is_interrupted: impl Fn() -> bool,
 ) -> io::Result<Meeting> {
     let (came, tag, roster) = (clock::now(), heading.tag(), &share.hosts);
-    let zero = came + Span::from_secs_f64(share.start as f64 - clock::wall().as_secs_f64());
+    let zero = came + TimeDelta::from_secs_f64(share.start as f64 - clock::wall().as_secs_f64());
     let leads = share.host == 0 && (came < zero || roster.count() == 1);
-    let mut meeting = Meeting { zero, error: leads.then_some(Span::ZERO) };
+    let mut meeting = Meeting { zero, error: leads.then_some(TimeDelta::ZERO) };
     let mut others = (0..roster.count()).cycle().skip(share.host as usize + 1);
     let mut next_ask = came;
     while clock::now() < (meeting.zero - LAST_CALL).max(came + LEAST_ASKING) && !is_interrupted() {
@@ -79,7 +79,7 @@ pub fn meet(
             Some((Greeting::Tell { asked_us, run_time_us }, _)) => {
                 meeting.hear(
                     Instant::from_micros(asked_us),
-                    Span::micros(run_time_us),
+                    TimeDelta::micros(run_time_us),
                     clock::now(),
                 );
             }
@@ -94,7 +94,7 @@ pub fn meet(
 }
 
 impl Meeting {
-    fn hear(&mut self, asked: Instant, run_time: Span, now: Instant) {
+    fn hear(&mut self, asked: Instant, run_time: TimeDelta, now: Instant) {
         let error = (now - asked) / 2;
         if self.error.is_none_or(|best| error < best) {
             *self = Self { zero: now - error - run_time, error: Some(error) };
@@ -108,12 +108,12 @@ mod tests {
 
     #[test]
     fn the_quickest_answer_sets_the_clock_whatever_the_wall_clock_said() {
-        let ms = |millis| Instant::ZERO + Span::millis(millis);
+        let ms = |millis| Instant::ZERO + TimeDelta::millis(millis);
         let mut meeting = Meeting { zero: ms(9_000), error: None };
         // The run truly begins at 5,000, and the slow answers were held up on their way back.
-        meeting.hear(ms(100), Span::millis(-4_899), ms(180));
-        meeting.hear(ms(200), Span::millis(-4_799), ms(202));
-        meeting.hear(ms(300), Span::millis(-4_699), ms(340));
-        assert_eq!((meeting.zero, meeting.error), (ms(5_000), Some(Span::millis(1))));
+        meeting.hear(ms(100), TimeDelta::millis(-4_899), ms(180));
+        meeting.hear(ms(200), TimeDelta::millis(-4_799), ms(202));
+        meeting.hear(ms(300), TimeDelta::millis(-4_699), ms(340));
+        assert_eq!((meeting.zero, meeting.error), (ms(5_000), Some(TimeDelta::millis(1))));
     }
 }

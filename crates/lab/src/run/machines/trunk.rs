@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use swarmcast_node::{Socket, Udp};
 use swarmcast_proto::link::Transmit;
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::rendezvous::Greeting;
 use super::{Heading, Roster, Share};
@@ -22,9 +22,9 @@ use crate::run::parcel::{self, real_address};
 /// What fits an MTU of 1,500.
 const LONGEST_DATAGRAM: usize = 1_472;
 /// Sockets are read at least this often, so that a parcel need not come much before its time.
-pub const READ_GAP: Span = Span::millis(8);
+pub const READ_GAP: TimeDelta = TimeDelta::millis(8);
 /// A parcel leaves at least this long before it is due: that gap, and as much for the real network.
-const HEAD_START: Span = Span::millis(16);
+const HEAD_START: TimeDelta = TimeDelta::millis(16);
 /// Waking for each packet would cost more than carrying it.
 const NAP: Duration = Duration::from_millis(1);
 /// Bounds one reading of a socket.

@@ -19,7 +19,7 @@ use std::time::Duration;
 use origin::OriginProgram;
 use program::{Notes, Program, Setting};
 use swarmcast_node::{clock, fresh_seed};
-use swarmcast_proto::{Instant, Span, Tracker};
+use swarmcast_proto::{Instant, TimeDelta, Tracker};
 use viewer::ViewerProgram;
 
 use super::load::Usage;
@@ -32,10 +32,10 @@ use crate::world::{HostId, HostKind, World};
 pub const COMMAND: &str = "stage";
 
 /// Running totals are handed in this often, which bounds what a kill can take with it.
-const SAMPLE_EVERY: Span = Span::millis(500);
+const SAMPLE_EVERY: TimeDelta = TimeDelta::millis(500);
 /// How long the notes of viewers that share a process may wait. No fault kills such a process, and
 /// each write wakes the conductor.
-const SHARED_NOTES_WAIT: Span = Span::millis(50);
+const SHARED_NOTES_WAIT: TimeDelta = TimeDelta::millis(50);
 
 type Fallible<T = ()> = Result<T, Box<dyn Error>>;
 

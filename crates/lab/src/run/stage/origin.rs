@@ -9,7 +9,7 @@ use std::thread::{self, Thread};
 
 use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
 use swarmcast_node::{Progress, Recorder, clock, fresh_seed};
-use swarmcast_proto::{Instant, Origin, Span};
+use swarmcast_proto::{Instant, Origin, TimeDelta};
 
 use super::Fallible;
 use super::program::{Driven, Notes, Program, Setting, next_due};
@@ -28,7 +28,7 @@ pub struct OriginProgram<'w> {
     recorder: Recorder,
     source: Source,
     next_frame: u32,
-    worst_frame_lag: Span,
+    worst_frame_lag: TimeDelta,
     /// What it has been seen to do since that was last handed in.
     seen: Vec<Stamped<OriginObservation>>,
     /// Where that goes on one of many machines, whose conductor would sync it too late.
@@ -74,7 +74,7 @@ impl<'w> OriginProgram<'w> {
             recorder,
             source,
             next_frame,
-            worst_frame_lag: Span::ZERO,
+            worst_frame_lag: TimeDelta::ZERO,
             restarted,
             fed: BTreeMap::new(),
         })

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use swarmcast_node::{Socket, Udp};
 use swarmcast_proto::link::Transmit;
-use swarmcast_proto::{Instant, Span, UDP_OVERHEAD};
+use swarmcast_proto::{Instant, TimeDelta, UDP_OVERHEAD};
 
 use crate::prefetch;
 use crate::run::lab_clock::LabClock;
@@ -24,7 +24,7 @@ use crate::run::parcel::{self, Route};
 use crate::world::{Flight, HostId, HostKind, Line, World};
 
 /// The longest that the real socket goes unread, however slow the emulated network.
-const LONGEST_GAP: Span = Span::millis(20);
+const LONGEST_GAP: TimeDelta = TimeDelta::millis(20);
 /// Bounds one reading of the real socket, so that a flood cannot starve the node's timers.
 const MOST_BATCHES: usize = 1024;
 
@@ -58,7 +58,7 @@ pub struct EmulatedSocket<'w> {
     world: &'w World,
     udp: Udp,
     route: Route,
-    read_gap: Span,
+    read_gap: TimeDelta,
     counts_waits: bool,
     next_read: Instant,
     /// Packets that others may yet overtake.
@@ -240,7 +240,7 @@ mod tests {
         drop(viewer);
 
         let mut arrivals = Vec::new();
-        while origin.next_read < sent + Span::secs(1) || arrivals.len() < 10 {
+        while origin.next_read < sent + TimeDelta::secs(1) || arrivals.len() < 10 {
             assert!(clock.now() < world.scenario.end(), "only {} came", arrivals.len());
             origin.wait(Duration::from_secs(1)).unwrap();
             let note = |from: SocketAddr, datagram: &mut [u8]| {
@@ -251,7 +251,7 @@ mod tests {
         }
         assert_eq!(arrivals.len(), 10, "the uplink's buffer holds ten");
         for (took, place) in arrivals.into_iter().zip(1..) {
-            assert!(took >= Span::millis(50 + 10 * place), "packet {place} took {took:?}");
+            assert!(took >= TimeDelta::millis(50 + 10 * place), "packet {place} took {took:?}");
         }
     }
 }

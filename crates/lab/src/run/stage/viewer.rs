@@ -90,7 +90,9 @@ impl<'w> Program<'w> for ViewerProgram<'w> {
         let now = self.setting.clock.now();
         let bytes_per_sec = self.socket().line.uplink(now).as_bytes_per_sec();
         notes.add(&self.note(ViewerObservation::Uplink { bytes_per_sec }));
-        notes.add(&self.note(ViewerObservation::Intake(self.driver.role().stats().intake)));
+        notes.add(
+            &self.note(ViewerObservation::ReceiveCounters(self.driver.role().stats().counters)),
+        );
         notes.add(&Note::Reading(self.socket().take_reading()));
     }
 

@@ -3,24 +3,24 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::link::{Cipher, Node, NodeConfig, Outbox};
-use swarmcast_proto::{Instant, Role, Span};
+use swarmcast_proto::{Instant, Role, TimeDelta};
 
 use crate::sim::program::{Outlet, Program};
 use crate::world::Dice;
 
 /// The real driver sleeps in whole milliseconds, so a timer is up to this late.
 const TICK_US: i64 = 1000;
-const LONGEST_UPTIME: Span = Span::secs(30 * 24 * 3600);
+const LONGEST_UPTIME: TimeDelta = TimeDelta::secs(30 * 24 * 3600);
 
 /// A host's monotonic clock: the lab's, from a different zero.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
-    ahead: Span,
+    ahead: TimeDelta,
 }
 
 impl Clock {
     /// The core has no wall clock to get wrong, so `error` can only move this one's zero further.
-    pub fn new(error: Span, dice: &mut Dice) -> Self {
+    pub fn new(error: TimeDelta, dice: &mut Dice) -> Self {
         Self { ahead: error + LONGEST_UPTIME.scaled(dice.unit()) }
     }
 
@@ -62,7 +62,7 @@ impl<R: Role, C: Cipher> Clocked<R, C> {
         if due <= own_now {
             self.node.handle_timer(own_now, out);
             drain(self.node.role_mut());
-            due = self.node.next_timer().max(own_now + Span::micros(1));
+            due = self.node.next_timer().max(own_now + TimeDelta::micros(1));
         }
         let tick = (due.as_micros() + TICK_US - 1).div_euclid(TICK_US);
         Instant::from_micros(tick * TICK_US) - self.clock.ahead

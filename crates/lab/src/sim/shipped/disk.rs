@@ -1,15 +1,17 @@
 //! The origin's disk: slow to sync, and forgetful of what it has not synced.
 
-use swarmcast_proto::{Epoch, GenerationId, Instant, Span};
+use swarmcast_proto::{Epoch, GenerationId, Instant, TimeDelta};
 
 use crate::scenario::{Between, Disk};
 use crate::world::Dice;
 
 /// A modest disk, which now and then stalls for longer than a generation lasts.
-const USUAL_SYNC: Between<Span> = Between { low: Span::millis(2), high: Span::millis(12) };
-const STALLED_SYNC: Between<Span> = Between { low: Span::millis(50), high: Span::millis(250) };
+const USUAL_SYNC: Between<TimeDelta> =
+    Between { low: TimeDelta::millis(2), high: TimeDelta::millis(12) };
+const STALLED_SYNC: Between<TimeDelta> =
+    Between { low: TimeDelta::millis(50), high: TimeDelta::millis(250) };
 const STALL_CHANCE: f64 = 0.005;
-const OLD_DISK_AGE: Span = Span::secs(30);
+const OLD_DISK_AGE: TimeDelta = TimeDelta::secs(30);
 
 /// A log of generations. Only their numbers are kept, since a restart reads back nothing else.
 #[derive(Debug)]
@@ -77,7 +79,7 @@ mod tests {
 
     #[test]
     fn a_crash_loses_what_was_not_synced_and_a_worse_disk_loses_more() {
-        let at_s = |secs| Instant::ZERO + Span::secs(secs);
+        let at_s = |secs| Instant::ZERO + TimeDelta::secs(secs);
         for (disk, expected) in [(Disk::Kept, Some(2)), (Disk::Old, Some(1)), (Disk::Empty, None)] {
             let mut log = Log::new(Dice::new(1, Purpose::Disk, 0));
             for (secs, count) in [(10, 1), (40, 2)] {

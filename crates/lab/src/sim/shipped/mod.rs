@@ -13,7 +13,7 @@ use court::Court;
 use origin::{OriginProgram, Site};
 use parking_lot::Mutex;
 use swarmcast_proto::link::Cipher;
-use swarmcast_proto::{Audience, Fidelity, Instant, Origin, Role, Tracker};
+use swarmcast_proto::{Fidelity, Instant, Origin, Role, SwarmStats, Tracker};
 use viewer::ViewerProgram;
 
 use super::program::{Cast, Launch, Program};
@@ -93,7 +93,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
 
 impl<C> Cast for Shipped<'_, C>
 where
-    C: Cipher<Dial: Send, Session: Send> + Send + 'static,
+    C: Cipher<Attempt: Send, Session: Send> + Send + 'static,
 {
     fn launch(&self, launch: Launch<'_>) -> Box<dyn Program + '_> {
         match self.world.host(launch.host).kind {
@@ -109,7 +109,7 @@ where
         }
     }
 
-    fn dashboard(&self) -> Vec<(Instant, Audience)> {
+    fn dashboard(&self) -> Vec<(Instant, SwarmStats)> {
         self.site.lock().dashboard.clone()
     }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use parking_lot::Mutex;
 use swarmcast_proto::link::Cipher;
-use swarmcast_proto::{Audience, Instant, Origin, Rate};
+use swarmcast_proto::{Instant, Origin, Rate, SwarmStats};
 
 use super::clocked::Clocked;
 use super::disk::Log;
@@ -24,7 +24,7 @@ pub struct Site {
     pub last_fed: Vec<Option<Instant>>,
     pub has_crashed: bool,
     /// What the origin made of its swarm, second by second.
-    pub dashboard: Vec<(Instant, Audience)>,
+    pub dashboard: Vec<(Instant, SwarmStats)>,
 }
 
 impl Site {

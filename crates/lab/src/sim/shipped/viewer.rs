@@ -25,8 +25,8 @@ impl<C: Cipher> ViewerProgram<'_, C> {
     }
 
     fn read_intake(&mut self, now: Instant, outlet: &mut Outlet<'_>) {
-        let intake = self.viewer.node.role().stats().intake;
-        self.observe(now, ViewerObservation::Intake(intake), outlet);
+        let counters = self.viewer.node.role().stats().counters;
+        self.observe(now, ViewerObservation::ReceiveCounters(counters), outlet);
     }
 }
 
@@ -51,7 +51,7 @@ where
             while let Some(event) = viewer.poll_event() {
                 if let Some(seen) = ViewerObservation::of(&event) {
                     self.life.observe(now, seen, outlet.ledger, outlet.tally);
-                } else if let Event::Shunned(address) = event {
+                } else if let Event::Banned(address) = event {
                     self.court.on_shunned(address);
                 }
             }

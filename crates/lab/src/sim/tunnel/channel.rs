@@ -1,6 +1,6 @@
 //! One simulated data channel: a handshake of as many round trips as a real one, and then a window.
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::window::Window;
 
@@ -11,7 +11,7 @@ pub const FLIGHT: u8 = 22;
 /// The caller's channel opens on this flight, counting from 0, and the other end's just before.
 /// Browsers overlap the three handshakes. A native node takes them in turn.
 const LAST_FLIGHT: (u8, u8) = (5, 9);
-const REPEAT: Span = Span::millis(350);
+const REPEAT: TimeDelta = TimeDelta::millis(350);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {

@@ -1,6 +1,6 @@
 //! WebRTC between a simulated node and its line, for `transport = "webrtc"`.
 //!
-//! The signalling is the shipped [`Switchboard`]. What lies beneath it is a model, with the sizes
+//! The signalling is the shipped [`Signalling`]. What lies beneath it is a model, with the sizes
 //! that were measured on Chromium; `docs/results-browser.md` says what it leaves out.
 
 mod channel;
@@ -10,17 +10,17 @@ mod window;
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
-use swarmcast_proto::link::{Gate, Transmit};
+use swarmcast_proto::link::{EgressLimiter, Transmit};
 use swarmcast_proto::webrtc::{
-    CHANNEL_OVERHEAD, Candidate, Description, MAIL_SHARE, STUN_SHARE, Step, Switchboard, is_letter,
-    is_signal, is_tab,
+    CHANNEL_OVERHEAD, Candidate, Description, HTTP_SHARE, STUN_SHARE, Signalling, Step, is_signal,
+    is_tab, may_go_by_http,
 };
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use self::channel::{ASK_ADDRESS, Channel, FLIGHT, Stage, TELL_ADDRESS};
 use crate::world::{HostId, HostKind, World};
 
-const UPKEEP: Span = Span::millis(100);
+const UPKEEP: TimeDelta = TimeDelta::millis(100);
 const MAX_CALLS: (usize, usize) = (96, 30_000);
 /// What acknowledging a datagram costs a browser, and a native node, which lets it ride with data.
 const ACK_BYTES: (usize, usize) = (swarmcast_proto::webrtc::ACK_BYTES, 20);
@@ -32,7 +32,7 @@ const FLIGHT_BYTES: usize = 600;
 const MAIL_BYTES: (usize, usize) = (500, 220);
 /// Setting up and closing a connection, and ending the request that waited for offers.
 const CONNECTION_BYTES: usize = 450;
-const CONNECTION_LIFE: Span = Span::millis(1_800);
+const CONNECTION_LIFE: TimeDelta = TimeDelta::millis(1_800);
 
 /// The way out to a host's line.
 pub trait Wire {
@@ -44,9 +44,9 @@ pub struct Tunnel {
     id: HostId,
     in_tab: bool,
     /// A tracker's allowances for mail and for STUN.
-    front: Option<(Gate, Gate)>,
+    front: Option<(EgressLimiter, EgressLimiter)>,
     origin: SocketAddr,
-    switchboard: Switchboard,
+    signalling: Signalling,
     channels: BTreeMap<SocketAddr, Channel>,
     /// When each tab was last sent mail.
     mailed: BTreeMap<SocketAddr, Instant>,
@@ -54,10 +54,10 @@ pub struct Tunnel {
     owed_bytes: usize,
     /// Headers and acknowledgements that the node has yet to be told of.
     declared: usize,
-    /// Repeated STUN questions that have yet to be, one at each upkeep.
+    /// Repeated STUN questions that have yet to be, one at each tick.
     reminders: usize,
     calls_made: u64,
-    next_upkeep: Instant,
+    next_tick: Instant,
     /// No channel needs attention before this.
     due: Instant,
 }
@@ -74,17 +74,20 @@ impl Tunnel {
             id,
             in_tab,
             front: cap.map(|cap| {
-                (Gate::new(cap.scaled(MAIL_SHARE), now), Gate::new(cap.scaled(STUN_SHARE), now))
+                (
+                    EgressLimiter::new(cap.scaled(HTTP_SHARE), now),
+                    EgressLimiter::new(cap.scaled(STUN_SHARE), now),
+                )
             }),
             origin: world.server_address(HostId::ORIGIN),
-            switchboard: Switchboard::new(if in_tab { MAX_CALLS.0 } else { MAX_CALLS.1 }),
+            signalling: Signalling::new(if in_tab { MAX_CALLS.0 } else { MAX_CALLS.1 }),
             channels: BTreeMap::new(),
             mailed: BTreeMap::new(),
             owed_bytes: 0,
             declared: 0,
             reminders: 0,
             calls_made: now.as_micros() as u64,
-            next_upkeep: now,
+            next_tick: now,
             due: Instant::NEVER,
         }
     }
@@ -98,7 +101,7 @@ impl Tunnel {
         wire: &mut impl Wire,
     ) -> Option<SocketAddr> {
         let from = if from_tab { stand_in::of(real) } else { real.into() };
-        let is_open = self.switchboard.is_open(from);
+        let is_open = self.signalling.is_open(from);
         let ack = usize::from(is_open) * if self.in_tab { ACK_BYTES.0 } else { ACK_BYTES.1 };
         self.owed_bytes += ack;
         self.declared += ack;
@@ -106,9 +109,9 @@ impl Tunnel {
             [ASK_ADDRESS] => self.tell_address(now, real, wire),
             [TELL_ADDRESS] => self.on_address(now),
             [FLIGHT, flight] => self.on_flight(now, from, flight, wire),
-            _ if is_signal(datagram) => self.switchboard.on_signal(now, from, datagram, |_| true),
-            _ if is_open || is_letter(datagram) || !(from_tab || self.in_tab) => {
-                self.switchboard.on_datagram(now, from, datagram);
+            _ if is_signal(datagram) => self.signalling.on_signal(now, from, datagram, |_| true),
+            _ if is_open || may_go_by_http(datagram) || !(from_tab || self.in_tab) => {
+                self.signalling.on_datagram(now, from, datagram);
                 return Some(from);
             }
             _ => {}
@@ -140,8 +143,8 @@ impl Tunnel {
             }
             pump(now, to, channel, &mut self.owed_bytes, wire);
             self.due = self.due.min(channel.next_timer());
-        } else if !is_letter(datagram) {
-            self.switchboard.dial(now, to, datagram, cause);
+        } else if !may_go_by_http(datagram) {
+            self.signalling.connect(now, to, datagram, cause);
         } else if self.in_tab && !is_tab(to) && real.port() == self.origin.port() {
             wire.send(real, datagram, MAIL_BYTES.0);
         } else if let Some((mail, _)) = &mut self.front {
@@ -161,13 +164,13 @@ impl Tunnel {
 
     /// Does what is due, and says when to call it next. Call it after the other two as well.
     pub fn settle(&mut self, now: Instant, wire: &mut impl Wire) -> Instant {
-        if now >= self.next_upkeep {
-            self.next_upkeep = now + UPKEEP;
-            self.switchboard.upkeep(now);
+        if now >= self.next_tick {
+            self.next_tick = now + UPKEEP;
+            self.signalling.tick(now);
             self.owed_bytes += self.reminders.min(1) * REMINDERS.1;
             self.reminders = self.reminders.saturating_sub(1);
         }
-        while let Some(step) = self.switchboard.poll() {
+        while let Some(step) = self.signalling.poll() {
             self.take_step(now, step, wire);
         }
         if now >= self.due {
@@ -238,7 +241,7 @@ impl Tunnel {
                 .map(|&len| Candidate { host: "0".repeat(len), port: 1 })
                 .collect(),
         };
-        self.switchboard.on_described(now, peer, ours);
+        self.signalling.on_described(now, peer, ours);
     }
 
     fn on_flight(&mut self, now: Instant, from: SocketAddr, flight: u8, wire: &mut impl Wire) {
@@ -247,8 +250,8 @@ impl Tunnel {
             wire.send(stand_in::real(from), &[FLIGHT, reply], FLIGHT_BYTES);
         }
         self.due = self.due.min(channel.next_timer());
-        if channel.stage == Stage::Open && !self.switchboard.is_open(from) {
-            self.switchboard.on_open(now, from);
+        if channel.stage == Stage::Open && !self.signalling.is_open(from) {
+            self.signalling.on_open(now, from);
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use swarmcast_proto::{Instant, Span};
+use swarmcast_proto::{Instant, TimeDelta};
 
 const MTU: usize = 1_191;
 const INITIAL_WINDOW: usize = 10 * MTU;
@@ -13,12 +13,12 @@ const LEAST_THRESHOLD: usize = 4 * MTU;
 /// A loss shows once this many later packets have been acknowledged.
 const REORDERING: u8 = 3;
 /// With no acknowledgement for this long beyond a round trip, all is taken for lost.
-const LEAST_TIMEOUT: Span = Span::millis(400);
-const TIMEOUT_MARGIN: Span = Span::millis(220);
+const LEAST_TIMEOUT: TimeDelta = TimeDelta::millis(400);
+const TIMEOUT_MARGIN: TimeDelta = TimeDelta::millis(220);
 /// Acknowledgements are delayed and lost as well, which is fitted as a round trip this much longer.
 const ACK_SLOWNESS: f64 = 1.3;
 /// The page drops new datagrams while the oldest has waited this long.
-const LONGEST_WAIT: Span = Span::millis(250);
+const LONGEST_WAIT: TimeDelta = TimeDelta::millis(250);
 
 struct Unacked {
     len: usize,
@@ -38,7 +38,7 @@ pub struct Window<T> {
     recovering_until: Instant,
     /// When the timeout was last restarted.
     progress: Instant,
-    round_trip: Span,
+    round_trip: TimeDelta,
 }
 
 impl<T> Window<T> {
@@ -51,7 +51,7 @@ impl<T> Window<T> {
             threshold: usize::MAX,
             recovering_until: Instant::LONG_AGO,
             progress: Instant::LONG_AGO,
-            round_trip: Span::ZERO,
+            round_trip: TimeDelta::ZERO,
         }
     }
 
@@ -140,12 +140,12 @@ mod tests {
         let (mut window, mut dice, mut arrived) =
             (Window::new(), Dice::new(1, Purpose::Path, 0), 0);
         for millis in 0..SECONDS * 1_000 {
-            let now = Instant::ZERO + Span::millis(millis);
+            let now = Instant::ZERO + TimeDelta::millis(millis);
             for _ in (0..burst).filter(|_| millis % 150 == 0) {
                 window.push(now, 1_136, ());
             }
             window.pump(now, |()| {
-                let acked = (!dice.chance(0.05)).then(|| now + Span::millis(round_trip_ms));
+                let acked = (!dice.chance(0.05)).then(|| now + TimeDelta::millis(round_trip_ms));
                 acked.inspect(|_| arrived += 1_136)
             });
         }

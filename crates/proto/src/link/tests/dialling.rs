@@ -1,40 +1,40 @@
-//! Making links.
+//! Making connections.
 
 use super::world::*;
 use crate::link::NodeConfig;
-use crate::{Contact, Instant, LinkId, LinkKey, Net, Span, StreamKey};
+use crate::{ConnectionId, Instant, Net, PeerAddress, PeerKey, StreamKey, TimeDelta};
 
 #[test]
 fn a_dial_takes_one_round_trip_and_tells_the_viewer_its_address() {
     for address in ["198.51.100.7:1234", "[2001:db8::7]:1234"] {
         let mut world = World::new();
         world.hosts[VIEWER].address = address.parse().unwrap();
-        let link = world.dial();
+        let conn = world.connect();
         world.run(ONE_WAY * 2);
-        assert_eq!(world.heard(VIEWER), [Heard::Dialled(link, address.parse().unwrap())]);
+        assert_eq!(world.heard(VIEWER), [Heard::Dialled(conn, address.parse().unwrap())]);
         assert_eq!(world.hosts[VIEWER].node.next_timer(), Instant::NEVER);
     }
 }
 
 #[test]
-fn the_supplier_hears_nothing_until_the_first_message() {
+fn the_parent_hears_nothing_until_the_first_message() {
     let mut world = World::new();
-    let link = world.dial();
-    world.run(Span::secs(3));
-    assert_eq!(world.heard(SUPPLIER), []);
-    world.confirm(link);
+    let conn = world.connect();
+    world.run(TimeDelta::secs(3));
+    assert_eq!(world.heard(PARENT), []);
+    world.confirm(conn);
 }
 
 #[test]
 fn an_unanswered_dial_tries_five_times_and_fails_after_two_seconds() {
     let mut world = World::new();
-    world.hosts[SUPPLIER].node.role_mut().ignores_dials = true;
-    let link = world.dial();
-    world.run(Span::millis(1_999));
+    world.hosts[PARENT].node.role_mut().ignores_dials = true;
+    let conn = world.connect();
+    world.run(TimeDelta::millis(1_999));
     assert_eq!(world.heard(VIEWER), []);
-    world.run(Span::millis(1));
-    assert_eq!(world.heard(VIEWER), [Heard::Closed(link)]);
-    world.run(Span::secs(10));
+    world.run(TimeDelta::millis(1));
+    assert_eq!(world.heard(VIEWER), [Heard::Closed(conn)]);
+    world.run(TimeDelta::secs(10));
     let times: Vec<_> = world.log.iter().map(|sent| sent.at.as_micros() / 1_000).collect();
     assert_eq!(times, [0, 250, 500, 900, 1_400]);
 }
@@ -43,9 +43,9 @@ fn an_unanswered_dial_tries_five_times_and_fails_after_two_seconds() {
 fn a_dial_that_wakes_late_does_not_send_the_hellos_it_missed() {
     let mut world = World::new();
     world.loss = 1.0;
-    world.dial();
-    world.now += Span::secs(1);
-    world.run(Span::ZERO);
+    world.connect();
+    world.now += TimeDelta::secs(1);
+    world.run(TimeDelta::ZERO);
     assert_eq!(world.log.len(), 2);
 }
 
@@ -55,14 +55,14 @@ fn dials_get_through_five_percent_loss() {
     world.loss = 0.05;
     let mut waits_ms = Vec::new();
     for _ in 0..1_000 {
-        let (start, link) = (world.now, world.dial());
+        let (start, conn) = (world.now, world.connect());
         let heard = std::iter::repeat_with(|| {
-            world.run(Span::millis(10));
+            world.run(TimeDelta::millis(10));
             world.heard(VIEWER).pop()
         });
-        assert_eq!(heard.flatten().next(), Some(Heard::Dialled(link, world.address(VIEWER))));
+        assert_eq!(heard.flatten().next(), Some(Heard::Dialled(conn, world.address(VIEWER))));
         waits_ms.push((world.now - start).as_millis());
-        world.act(VIEWER, |net| net.close(link));
+        world.act(VIEWER, |net| net.close(conn));
     }
     waits_ms.sort_unstable();
     assert_eq!(waits_ms[850], 40);
@@ -71,84 +71,84 @@ fn dials_get_through_five_percent_loss() {
 
 #[test]
 fn a_dial_for_another_key_or_stream_gets_no_reply() {
-    let other_stream = World::with_supplier(NodeConfig { stream: StreamKey([9; 32]), ..config(2) });
-    let its_key = other_stream.contact(SUPPLIER).key;
+    let other_stream = World::with_parent(NodeConfig { stream: StreamKey([9; 32]), ..config(2) });
+    let its_key = other_stream.contact(PARENT).key;
     let cases = [
         (other_stream, its_key),
-        (World::new(), LinkKey([5; 32])),
-        (World::new(), LinkKey([0; 32])),
+        (World::new(), PeerKey([5; 32])),
+        (World::new(), PeerKey([0; 32])),
     ];
     for (mut world, key) in cases {
-        let contact = Contact { key, ..world.contact(SUPPLIER) };
-        let link = world.act(VIEWER, |net| net.dial(contact));
-        world.run(Span::secs(2));
-        assert_eq!(world.heard(VIEWER), Vec::from_iter(link.map(Heard::Closed)));
-        assert_eq!(world.hosts[SUPPLIER].node.sent(), 0);
+        let contact = PeerAddress { key, ..world.contact(PARENT) };
+        let conn = world.act(VIEWER, |net| net.connect(contact));
+        world.run(TimeDelta::secs(2));
+        assert_eq!(world.heard(VIEWER), Vec::from_iter(conn.map(Heard::Closed)));
+        assert_eq!(world.hosts[PARENT].node.sent(), 0);
     }
 }
 
 #[test]
 fn a_repeated_hello_gets_the_same_answer() {
     let mut world = World::new();
-    let link = world.dial();
+    let conn = world.connect();
     world.run(ONE_WAY);
     let lost = world.intercept();
-    world.run(Span::millis(250));
+    world.run(TimeDelta::millis(250));
     assert_eq!(world.in_flight[0].bytes, lost);
-    world.confirm(link);
+    world.confirm(conn);
 }
 
 #[test]
 fn a_forged_answer_does_not_spoil_the_dial() {
     let mut world = World::new();
-    let link = world.dial();
+    let conn = world.connect();
     world.run(ONE_WAY);
     let answer = world.in_flight[0].bytes.clone();
-    for place in 0..answer.len() {
+    for index in 0..answer.len() {
         let mut forged = answer.clone();
-        forged[place] ^= 1;
-        world.inject(VIEWER, world.address(SUPPLIER), &forged);
+        forged[index] ^= 1;
+        world.inject(VIEWER, world.address(PARENT), &forged);
     }
     assert_eq!(world.heard(VIEWER), []);
-    world.confirm(link);
+    world.confirm(conn);
 }
 
 #[test]
 fn a_cancelled_dial_falls_silent_and_its_answer_is_not_taken_for_the_next() {
     let mut world = World::new();
-    let link = world.dial();
-    world.act(VIEWER, |net| net.close(link));
+    let conn = world.connect();
+    world.act(VIEWER, |net| net.close(conn));
     assert_eq!(world.hosts[VIEWER].node.next_timer(), Instant::NEVER);
-    let absent = Contact { address: elsewhere(1), ..world.contact(SUPPLIER) };
-    assert_eq!(world.act(VIEWER, |net| net.dial(absent)), Some(link));
-    world.run(Span::secs(3));
-    assert_eq!(world.heard(VIEWER), [Heard::Closed(link)]);
-    assert_eq!(world.sent_to(world.address(SUPPLIER)).count(), 1);
+    let absent = PeerAddress { address: elsewhere(1), ..world.contact(PARENT) };
+    assert_eq!(world.act(VIEWER, |net| net.connect(absent)), Some(conn));
+    world.run(TimeDelta::secs(3));
+    assert_eq!(world.heard(VIEWER), [Heard::Closed(conn)]);
+    assert_eq!(world.sent_to(world.address(PARENT)).count(), 1);
 }
 
 #[test]
 fn a_full_node_neither_dials_nor_answers_until_a_link_closes() {
-    let mut world = World::with_supplier(NodeConfig { max_links: 8, ..config(2) });
+    let mut world = World::with_parent(NodeConfig { max_connections: 8, ..config(2) });
     for _ in 0..8 {
-        world.connect();
-        world.run(Span::secs(1));
+        world.establish();
+        world.run(TimeDelta::secs(1));
     }
     let viewer = world.contact(VIEWER);
-    assert_eq!(world.act(SUPPLIER, |net| net.dial(viewer)), None);
-    let extra = world.dial();
-    world.run(Span::secs(2));
+    assert_eq!(world.act(PARENT, |net| net.connect(viewer)), None);
+    let extra = world.connect();
+    world.run(TimeDelta::secs(2));
     assert_eq!(world.heard(VIEWER), [Heard::Closed(extra)]);
-    world.act(SUPPLIER, |net| net.close(LinkId(3)));
+    world.act(PARENT, |net| net.close(ConnectionId(3)));
     world.run(ONE_WAY);
     world.heard(VIEWER);
-    assert_eq!(world.connect().1, LinkId(3));
+    assert_eq!(world.establish().1, ConnectionId(3));
 }
 
 #[test]
 fn the_seed_alone_decides_every_byte() {
     let log = |seed| {
-        let mut world = World::with_supplier(config(seed));
-        world.connect();
+        let mut world = World::with_parent(config(seed));
+        world.establish();
         world.log
     };
     assert_eq!(log(2), log(2));

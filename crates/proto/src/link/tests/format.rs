@@ -1,22 +1,22 @@
-//! A dialler written from `docs/protocol-links.md`, which keeps that page and the code in step.
+//! An initiator written from `docs/protocol-links.md`, which keeps that page and the code in step.
 
 use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit};
 
 use super::world::*;
-use crate::LinkId;
+use crate::ConnectionId;
 use crate::link::noise::SeededResolver;
 
 #[test]
 fn a_dialler_that_follows_the_document_is_understood() {
     let (mut world, from) = (World::new(), elsewhere(1));
     let (prologue, key) =
-        ([&b"swarmcast link 1"[..], &[1; 32]].concat(), world.contact(SUPPLIER).key);
+        ([&b"swarmcast link 1"[..], &[1; 32]].concat(), world.contact(PARENT).key);
     let pattern = "Noise_NK_25519_ChaChaPoly_BLAKE2s".parse().unwrap();
     let builder = snow::Builder::with_resolver(pattern, Box::new(SeededResolver([7; 32])));
     let builder = builder.prologue(&prologue).unwrap().remote_public_key(&key.0).unwrap();
     let (mut noise, mut boxed, mut text) = (builder.build_initiator().unwrap(), [0; 50], [0; 20]);
     noise.write_message(&[1, 2], &mut boxed).unwrap();
-    world.inject(SUPPLIER, from, &[&[6][..], b"my token", &[0; 8], &boxed].concat());
+    world.inject(PARENT, from, &[&[6][..], b"my token", &[0; 8], &boxed].concat());
 
     let answer = world.intercept();
     assert_eq!(answer[..9], *b"\x08my token");
@@ -30,8 +30,11 @@ fn a_dialler_that_follows_the_document_is_understood() {
         let tag = cipher.encrypt_inout_detached(&nonce.into(), &header, body.as_mut_slice().into());
         [&header[..], &body, &tag.unwrap()].concat()
     };
-    world.inject(SUPPLIER, from, &seal(up, [9, 0, 0, 3, 4, 5], *b"hi"));
-    assert_eq!(world.heard(SUPPLIER), [Heard::Answered(LinkId(0)), message(LinkId(0), b"hi")]);
-    world.send(SUPPLIER, LinkId(0), b"ho");
+    world.inject(PARENT, from, &seal(up, [9, 0, 0, 3, 4, 5], *b"hi"));
+    assert_eq!(
+        world.heard(PARENT),
+        [Heard::Answered(ConnectionId(0)), message(ConnectionId(0), b"hi")]
+    );
+    world.send(PARENT, ConnectionId(0), b"ho");
     assert_eq!(world.intercept(), seal(down, [9, 1, 2, 0, 0, 0], *b"ho"));
 }

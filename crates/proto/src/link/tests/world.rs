@@ -7,20 +7,20 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::link::endpoint::Endpoint;
-use crate::link::{Node, NodeConfig, Noise, Outbox, VIEWER_LINKS};
-use crate::{Contact, Instant, LinkId, Net, Role, Span, StreamKey};
+use crate::link::{Node, NodeConfig, Noise, Outbox, VIEWER_CONNECTIONS};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Role, StreamKey, TimeDelta};
 
-pub const ONE_WAY: Span = Span::millis(20);
+pub const ONE_WAY: TimeDelta = TimeDelta::millis(20);
 pub const VIEWER: usize = 0;
-pub const SUPPLIER: usize = 1;
+pub const PARENT: usize = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Heard {
-    Answered(LinkId),
-    Dialled(LinkId, SocketAddr),
-    Closed(LinkId),
-    Message(LinkId, Vec<u8>),
-    Postcard(SocketAddr, Vec<u8>),
+    Answered(ConnectionId),
+    Dialled(ConnectionId, SocketAddr),
+    Closed(ConnectionId),
+    Message(ConnectionId, Vec<u8>),
+    Unconnected(SocketAddr, Vec<u8>),
 }
 
 #[derive(Default)]
@@ -31,33 +31,39 @@ pub struct Listener {
 }
 
 impl Role for Listener {
-    fn would_answer(&self, _: SocketAddr) -> bool {
+    fn should_accept(&self, _: SocketAddr) -> bool {
         !self.ignores_dials
     }
 
-    fn on_answered(&mut self, _: Instant, link: LinkId, net: &mut impl Net) {
-        self.heard.push(Heard::Answered(link));
+    fn on_accepted(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.heard.push(Heard::Answered(conn));
         if self.hangs_up {
-            net.close(link);
+            net.close(conn);
         }
     }
 
-    fn on_dialled(&mut self, _: Instant, link: LinkId, seen_as: SocketAddr, _: &mut impl Net) {
-        self.heard.push(Heard::Dialled(link, seen_as));
+    fn on_connected(
+        &mut self,
+        _: Instant,
+        conn: ConnectionId,
+        reflexive_address: SocketAddr,
+        _: &mut impl Net,
+    ) {
+        self.heard.push(Heard::Dialled(conn, reflexive_address));
     }
 
-    fn on_closed(&mut self, _: Instant, link: LinkId, net: &mut impl Net) {
-        self.heard.push(Heard::Closed(link));
+    fn on_closed(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.heard.push(Heard::Closed(conn));
         // A role may tidy up after both kinds of ending in one way.
-        net.close(link);
+        net.close(conn);
     }
 
-    fn on_message(&mut self, _: Instant, link: LinkId, message: &[u8], _: &mut impl Net) {
-        self.heard.push(Heard::Message(link, message.to_vec()));
+    fn on_message(&mut self, _: Instant, conn: ConnectionId, message: &[u8], _: &mut impl Net) {
+        self.heard.push(Heard::Message(conn, message.to_vec()));
     }
 
-    fn on_postcard(&mut self, _: Instant, from: SocketAddr, postcard: &[u8], _: &mut impl Net) {
-        self.heard.push(Heard::Postcard(from, postcard.to_vec()));
+    fn on_unconnected(&mut self, _: Instant, from: SocketAddr, payload: &[u8], _: &mut impl Net) {
+        self.heard.push(Heard::Unconnected(from, payload.to_vec()));
     }
 
     fn on_timer(&mut self, _: Instant, _: &mut impl Net) {}
@@ -85,11 +91,11 @@ pub struct Host {
 
 impl Host {
     fn seen_by(&self, peer: SocketAddr) -> Option<SocketAddr> {
-        let place = self.contacted.iter().position(|&known| known == peer);
+        let index = self.contacted.iter().position(|&known| known == peer);
         match self.nat {
             Nat::Open => Some(self.address),
-            Nat::Restricted => place.and(Some(self.address)),
-            Nat::Symmetric => Some((self.address.ip(), 40_000 + place? as u16).into()),
+            Nat::Restricted => index.and(Some(self.address)),
+            Nat::Symmetric => Some((self.address.ip(), 40_000 + index? as u16).into()),
         }
     }
 }
@@ -113,7 +119,12 @@ pub struct World {
 }
 
 pub fn config(seed: u8) -> NodeConfig {
-    NodeConfig { stream: StreamKey([1; 32]), seed: [seed; 32], cap: None, max_links: VIEWER_LINKS }
+    NodeConfig {
+        stream: StreamKey([1; 32]),
+        seed: [seed; 32],
+        cap: None,
+        max_connections: VIEWER_CONNECTIONS,
+    }
 }
 
 /// An address at which no node lives.
@@ -121,17 +132,17 @@ pub fn elsewhere(index: u32) -> SocketAddr {
     ((0x0a00_0000 + index).to_be_bytes(), 9).into()
 }
 
-pub fn message(link: LinkId, bytes: &[u8]) -> Heard {
-    Heard::Message(link, bytes.to_vec())
+pub fn message(conn: ConnectionId, bytes: &[u8]) -> Heard {
+    Heard::Message(conn, bytes.to_vec())
 }
 
 impl World {
     pub fn new() -> Self {
-        Self::with_supplier(config(2))
+        Self::with_parent(config(2))
     }
 
-    pub fn with_supplier(supplier: NodeConfig) -> Self {
-        let hosts = [config(1), supplier].into_iter().zip(1..).map(|(config, number)| Host {
+    pub fn with_parent(parent: NodeConfig) -> Self {
+        let hosts = [config(1), parent].into_iter().zip(1..).map(|(config, number)| Host {
             node: Node::new(Listener::default(), config, Instant::ZERO),
             address: ([192, 0, 2, number], 7000).into(),
             nat: Nat::Open,
@@ -155,8 +166,8 @@ impl World {
         self.hosts[host].address
     }
 
-    pub fn contact(&self, host: usize) -> Contact {
-        Contact { address: self.address(host), key: self.hosts[host].node.key() }
+    pub fn contact(&self, host: usize) -> PeerAddress {
+        PeerAddress { address: self.address(host), key: self.hosts[host].node.key() }
     }
 
     /// What the host's role has heard since the last call.
@@ -191,28 +202,28 @@ impl World {
         result
     }
 
-    pub fn dial(&mut self) -> LinkId {
-        let supplier = self.contact(SUPPLIER);
-        self.act(VIEWER, |net| net.dial(supplier)).unwrap()
+    pub fn connect(&mut self) -> ConnectionId {
+        let parent = self.contact(PARENT);
+        self.act(VIEWER, |net| net.connect(parent)).unwrap()
     }
 
-    pub fn send(&mut self, host: usize, link: LinkId, message: &[u8]) {
-        self.act(host, |net| net.send(link, message, 0));
+    pub fn send(&mut self, host: usize, conn: ConnectionId, message: &[u8]) {
+        self.act(host, |net| net.send(conn, message, 0));
     }
 
-    /// A new link's ids at the viewer and at the supplier.
-    pub fn connect(&mut self) -> (LinkId, LinkId) {
-        let up = self.dial();
+    /// A new connection's ids at the viewer and at the parent.
+    pub fn establish(&mut self) -> (ConnectionId, ConnectionId) {
+        let up = self.connect();
         (up, self.confirm(up))
     }
 
-    /// Lets a dial finish, sends its first message, and returns the link's id at the supplier.
-    pub fn confirm(&mut self, up: LinkId) -> LinkId {
+    /// Lets a dial finish, sends its first message, and returns the connection's id at the parent.
+    pub fn confirm(&mut self, up: ConnectionId) -> ConnectionId {
         self.run(ONE_WAY * 4);
-        assert!(matches!(self.heard(VIEWER)[..], [Heard::Dialled(link, _)] if link == up));
+        assert!(matches!(self.heard(VIEWER)[..], [Heard::Dialled(conn, _)] if conn == up));
         self.send(VIEWER, up, b"first");
         self.run(ONE_WAY);
-        match &self.heard(SUPPLIER)[..] {
+        match &self.heard(PARENT)[..] {
             [Heard::Answered(down), first] if *first == message(*down, b"first") => *down,
             other => panic!("the supplier heard {other:?}"),
         }
@@ -236,7 +247,7 @@ impl World {
         self.sent_to(to).map(|datagram| datagram.bytes.len()).sum()
     }
 
-    pub fn run(&mut self, span: Span) {
+    pub fn run(&mut self, span: TimeDelta) {
         let end = self.now + span;
         loop {
             let timers = self.hosts.iter().map(|host| host.node.next_timer());

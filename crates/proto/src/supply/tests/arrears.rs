@@ -1,8 +1,8 @@
 //! Rescuing a child that has fallen behind, and where that is not done.
 
 use super::shop::*;
-use crate::Span;
-use crate::tuning::{REPAIR, RESCUE, UPKEEP};
+use crate::TimeDelta;
+use crate::tuning::{LATE_REPAIR, REPAIR, TICK};
 use crate::wire::Nat;
 
 /// On an uplink that pushes all but fill, the shares of it that go to `pullers` children that keep
@@ -16,16 +16,16 @@ fn shares_when_full(pullers: u16, behind: u32) -> (f32, f32) {
         }
         shop.publish(seq);
         for _ in 0..3 {
-            shop.run(Span::millis(50));
+            shop.run(TimeDelta::millis(50));
             for child in 0..pullers {
-                if seq > behind && shop.status(child).spare > 0 {
+                if seq > behind && shop.status(child).pull_credit > 0 {
                     shop.pull(child, seq - behind, REPAIR);
                 }
             }
         }
     }
     let packets = shop.packets().split_off(warming_up);
-    let pulled = packets.iter().filter(|(_, label)| label.ticket != 0).count();
+    let pulled = packets.iter().filter(|(_, header)| header.request_id != 0).count();
     (pulled as f32 / 2_000.0, (packets.len() - pulled) as f32 / 2_000.0)
 }
 
@@ -46,19 +46,19 @@ fn is_rescued(capacity: u16, prepare: impl FnOnce(&mut Shop)) -> bool {
     let mut shop = Shop::new(capacity, &[0, 0]);
     prepare(&mut shop);
     (1..=20).for_each(|seq| shop.publish(seq));
-    shop.run(SECOND + UPKEEP);
-    shop.pull(1, 20, RESCUE);
-    shop.pull(0, 1, RESCUE);
+    shop.run(SECOND + TICK);
+    shop.pull(1, 20, LATE_REPAIR);
+    shop.pull(0, 1, LATE_REPAIR);
     shop.run(SECOND);
-    assert_eq!([shop.count(0), shop.count(1)], [usize::from(RESCUE); 2]);
+    assert_eq!([shop.count(0), shop.count(1)], [usize::from(LATE_REPAIR); 2]);
     shop.recipients()[0] == 0
 }
 
 #[test]
-fn nobody_is_rescued_by_a_wary_supplier_and_a_wary_child_by_none() {
+fn nobody_is_rescued_by_a_wary_parent_and_a_wary_child_by_none() {
     assert!(is_rescued(100, |_| {}));
-    assert!(!is_rescued(100, |shop| shop.report(0, |report| report.wary = true)));
-    let grow_wary = |shop: &mut Shop| shop.supply.outflow.describe(Nat::Open, Span::ZERO, 1);
+    assert!(!is_rescued(100, |shop| shop.report(0, |report| report.verify_first = true)));
+    let grow_wary = |shop: &mut Shop| shop.sender.scheduler.describe(Nat::Open, TimeDelta::ZERO, 1);
     assert!(!is_rescued(100, grow_wary));
 }
 
@@ -69,7 +69,7 @@ fn a_newcomer_is_not_rescued_at_the_cost_of_those_who_are_watching() {
 
 #[test]
 fn only_an_ample_origin_rescues() {
-    let of_origin = |shop: &mut Shop| shop.supply.children.ledger.of_origin = true;
+    let of_origin = |shop: &mut Shop| shop.sender.children.allocator.of_origin = true;
     assert_eq!([100, 1_000].map(|lanes| is_rescued(lanes, of_origin)), [false, true]);
 }
 

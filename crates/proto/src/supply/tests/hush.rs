@@ -1,16 +1,16 @@
 //! Telling a mass failure of children from a lost report.
 
 use super::shop::*;
-use crate::Span;
+use crate::TimeDelta;
 
 /// The lanes still leased half a second after the first `silent` of these children last spoke.
 fn leased_after(leases: &[u8], silent: usize) -> u32 {
     let mut shop = Shop::new(200, leases);
     shop.reports[..silent].fill(None);
-    shop.run(Span::millis(500));
-    shop.supply.notice_hush(shop.now);
-    shop.supply.upkeep(shop.now, &mut shop.net);
-    shop.supply.leased()
+    shop.run(TimeDelta::millis(500));
+    shop.sender.detect_correlated_failure(shop.now);
+    shop.sender.tick(shop.now, &mut shop.net);
+    shop.sender.leased()
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A supplier, as its children see it.
+//! A parent, as its children see it.
 
 mod arrears;
 mod hush;

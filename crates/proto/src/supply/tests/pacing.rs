@@ -2,8 +2,8 @@
 
 use super::shop::*;
 use crate::fixtures::*;
-use crate::wire::{Down, DownBody, Probe, ShortSeq, Timing, Up};
-use crate::{Lanes, LinkId, Net, Rate, Span};
+use crate::wire::{Downstream, DownstreamBody, Probe, ProbeResult, TruncatedSeq, Upstream};
+use crate::{ConnectionId, Lanes, Net, Rate, TimeDelta};
 
 #[test]
 fn a_burst_leaves_at_the_pace_of_the_uplink() {
@@ -20,13 +20,16 @@ fn a_probe_train_is_timed_truly_although_its_middle_and_tail_are_lost() {
     let mut shop = Shop::new(100, &[0]);
     for left in (0..12).rev() {
         if ![7, 6, 1, 0].contains(&left) {
-            shop.hear(0, &Up::Probe(Probe { train: 3, left, filler: 0 }));
+            shop.hear(0, &Upstream::Probe(Probe { train: 3, left, filler: 0 }));
         }
-        shop.run(Span::millis(5));
+        shop.run(TimeDelta::millis(5));
     }
     shop.run(SECOND);
-    let timed = |it: Down| {
-        matches!(it.body, DownBody::Measured(Timing { train: 3, gap_us: 4_990..5_010, .. }))
+    let timed = |it: Downstream| {
+        matches!(
+            it.body,
+            DownstreamBody::ProbeResult(ProbeResult { train: 3, gap_us: 4_990..5_010, .. })
+        )
     };
     assert!(shop.heard().map(|(_, down)| down).any(timed));
 }
@@ -36,12 +39,12 @@ fn a_viewer_whose_upload_was_off_for_long_has_no_debt_to_work_off_when_it_is_tur
     let mut shop = Shop::new(0, &[]);
     shop.publish(1);
     // An hour of its own reports.
-    shop.net.send(LinkId(0), &[], 10_000_000);
+    shop.net.send(ConnectionId(0), &[], 10_000_000);
     shop.net.messages.clear();
     shop.run(SECOND);
     shop.set_capacity(100);
     shop.join(2, false);
     shop.publish(2);
     shop.run(SECOND / 2);
-    assert_eq!(shop.packets().iter().filter(|(_, it)| it.seq == ShortSeq(2)).count(), 2);
+    assert_eq!(shop.packets().iter().filter(|(_, it)| it.seq == TruncatedSeq(2)).count(), 2);
 }

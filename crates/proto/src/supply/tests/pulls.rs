@@ -3,9 +3,9 @@
 use swarmcast_codec::MAX_BLOCKS;
 
 use super::shop::*;
-use crate::Span;
+use crate::TimeDelta;
 use crate::tuning::{PULL_LIFE, REPAIR};
-use crate::wire::DownBody;
+use crate::wire::DownstreamBody;
 
 #[test]
 fn large_pulls_are_served_whole_one_child_after_another() {
@@ -14,7 +14,7 @@ fn large_pulls_are_served_whole_one_child_after_another() {
     shop.pull(1, 0, 20);
     shop.run(SECOND);
     assert_eq!(shop.recipients(), [[0; 20], [1; 20]].concat());
-    assert!(shop.packets().iter().all(|(_, label)| label.verified && label.ticket == 7));
+    assert!(shop.packets().iter().all(|(_, header)| header.verified && header.request_id == 7));
 }
 
 #[test]
@@ -33,7 +33,7 @@ fn a_pull_of_what_is_not_verified_is_declined() {
     shop.receive(20);
     shop.pull(0, 1, 2);
     shop.run(SECOND);
-    assert!(shop.heard().any(|(_, down)| down.body == DownBody::Declined(7)));
+    assert!(shop.heard().any(|(_, down)| down.body == DownstreamBody::Reject(7)));
     assert_eq!(shop.count(0), 0);
 }
 
@@ -56,7 +56,7 @@ fn a_hog_gets_less_than_a_stream_and_takes_nothing_from_the_leases_or_repairs_of
             if tick == 7 && seq > 10 {
                 shop.pull(2, seq, 1);
             }
-            shop.run(Span::millis(10));
+            shop.run(TimeDelta::millis(10));
         }
     }
     assert!(shop.count(0) < 100 * MAX_BLOCKS, "{}", shop.count(0));
@@ -68,10 +68,10 @@ fn a_child_that_keeps_asking_past_its_allowance_loses_its_lease_and_is_not_even_
     let mut shop = Shop::new(100, &[20]);
     for _ in 0..300 {
         (0..8).for_each(|_| shop.pull(0, 0, REPAIR));
-        shop.run(Span::millis(10));
+        shop.run(TimeDelta::millis(10));
     }
-    assert!(shop.supply.leased() <= 1);
+    assert!(shop.sender.leased() <= 1);
     shop.net.messages.clear();
     shop.pull(0, 0, REPAIR);
-    assert!(shop.heard().all(|(_, down)| down.body == DownBody::Bare));
+    assert!(shop.heard().all(|(_, down)| down.body == DownstreamBody::Keepalive));
 }

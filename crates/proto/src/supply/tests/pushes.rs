@@ -3,16 +3,16 @@
 use swarmcast_codec::encode;
 
 use super::shop::*;
-use crate::cadence::Cadence;
+use crate::cadence::MeshTimers;
 use crate::fixtures::*;
-use crate::wire::{DownBody, ShortSeq, Wants};
+use crate::wire::{DownstreamBody, TruncatedSeq, Wants};
 
 #[test]
 fn a_wave_gives_each_child_its_lanes_worth_one_packet_a_round_and_says_how_many_are_left() {
     let mut shop = Shop::new(100, &[3, 0, 1, 2]);
     shop.publish(1);
     shop.run(SECOND);
-    let sent: Vec<_> = shop.packets().iter().map(|(to, label)| (*to, label.left)).collect();
+    let sent: Vec<_> = shop.packets().iter().map(|(to, header)| (*to, header.left)).collect();
     assert_eq!(sent, [(0, 2), (2, 0), (3, 1), (0, 1), (3, 0), (0, 0)]);
 }
 
@@ -25,10 +25,10 @@ fn a_partly_received_generation_is_recoded_but_no_child_gets_more_than_is_held()
     let truth = full_generation(1);
     let (layout, blocks) = truth.blocks().unwrap();
     for (_, down) in shop.heard() {
-        let DownBody::Coded(coded) = down.body else { continue };
+        let DownstreamBody::Coded(coded) = down.body else { continue };
         let mut payload = vec![0; layout.block_len()];
         encode(layout.shape, blocks, coded.coefficients, &mut payload);
-        assert!(!coded.label.verified && coded.payload == payload);
+        assert!(!coded.header.verified && coded.payload == payload);
         assert_eq!(coded.coefficients.iter().filter(|&&it| it != 0).count(), 2);
     }
     shop.publish(1);
@@ -39,11 +39,11 @@ fn a_partly_received_generation_is_recoded_but_no_child_gets_more_than_is_held()
 #[test]
 fn nothing_is_pushed_to_a_child_that_is_wary_silent_sated_or_in_another_epoch() {
     let mut shop = Shop::new(100, &[1; 5]);
-    shop.report(0, |report| report.wary = true);
+    shop.report(0, |report| report.verify_first = true);
     shop.reports[1] = None;
-    shop.report(2, |report| report.wants = Wants { from: ShortSeq(2), except: 0 });
+    shop.report(2, |report| report.wants = Wants { from: TruncatedSeq(2), except: 0 });
     shop.report(3, |report| report.epoch = NEXT_EPOCH.tag());
-    shop.run(Cadence::of(BITRATE).quiet());
+    shop.run(MeshTimers::of(BITRATE).quiet());
     shop.publish(1);
     shop.run(SECOND);
     assert_eq!(shop.recipients(), [4]);
@@ -54,9 +54,10 @@ fn a_generation_is_offered_for_pulls_only_once_no_more_of_it_will_be_pushed() {
     let mut shop = Shop::new(100, &[3, 3]);
     shop.publish(1);
     shop.run(SECOND);
-    let mut pushes = shop.heard().filter(|(_, it)| matches!(it.body, DownBody::Coded(_)));
+    let mut pushes = shop.heard().filter(|(_, it)| matches!(it.body, DownstreamBody::Coded(_)));
     assert!(pushes.all(|(_, it)| {
-        !it.status.have.contains(1) || matches!(it.body, DownBody::Coded(it) if it.label.left == 0)
+        !it.status.have.contains(1)
+            || matches!(it.body, DownstreamBody::Coded(it) if it.header.left == 0)
     }));
     assert!(shop.status(0).have.contains(1));
 }

@@ -1,41 +1,43 @@
-//! One supplier on virtual time, with children that say what a test tells them to.
+//! One parent on virtual time, with children that say what a test tells them to.
 
 use swarmcast_codec::{Decoder, MAX_BLOCKS};
 
 use crate::fixtures::*;
-use crate::supply::{Mix, Stock, Supply};
-use crate::tuning::UPKEEP;
-use crate::window::Window;
-use crate::wire::{Down, DownBody, Label, Pull, Report, ShortSeq, Status, Up};
-use crate::{Instant, Lanes, LinkId, Span};
+use crate::supply::{GenerationSource, PartialGeneration, Sender};
+use crate::tuning::TICK;
+use crate::window::GenerationCache;
+use crate::wire::{
+    Downstream, DownstreamBody, PacketHeader, Pull, ReceiverReport, Status, TruncatedSeq, Upstream,
+};
+use crate::{ConnectionId, Instant, Lanes, TimeDelta};
 
-pub const SECOND: Span = Span::secs(1);
+pub const SECOND: TimeDelta = TimeDelta::secs(1);
 
 /// Generation 0 is verified. Generation 1 is there as far as a test has had it arrive.
 struct Store {
-    window: Window,
+    cache: GenerationCache,
     arriving: Option<Decoder>,
 }
 
-impl Stock for Store {
-    fn window(&self) -> &Window {
-        &self.window
+impl GenerationSource for Store {
+    fn cache(&self) -> &GenerationCache {
+        &self.cache
     }
 
-    fn partial(&self, seq: u32) -> Option<Mix<'_>> {
+    fn partial(&self, seq: u32) -> Option<PartialGeneration<'_>> {
         let decoder = self.arriving.as_ref().filter(|_| seq == 1)?;
-        let layout = self.window.generation(0)?.blocks()?.0;
-        Some(Mix { layout, decoder, rows: ((1u64 << decoder.rank()) - 1) as u32 })
+        let layout = self.cache.generation(0)?.blocks()?.0;
+        Some(PartialGeneration { layout, decoder, rows: ((1u64 << decoder.rank()) - 1) as u32 })
     }
 }
 
 pub struct Shop {
     pub now: Instant,
-    pub supply: Supply,
+    pub sender: Sender,
     store: Store,
     pub net: Notepad,
-    /// What each child says at every upkeep, until it falls silent.
-    pub reports: Vec<Option<Report>>,
+    /// What each child says at every tick, until it falls silent.
+    pub reports: Vec<Option<ReceiverReport>>,
     /// What they pull is said to be from before they tuned in.
     pub pulls_backlog: bool,
 }
@@ -43,55 +45,55 @@ pub struct Shop {
 impl Shop {
     /// An uplink of `capacity` lanes, and children that ask for so many each, in turn.
     pub fn new(capacity: u16, leases: &[u8]) -> Self {
-        let (mut supply, mut net) = (Supply::new(1, [1; 32], at(0)), Notepad::default());
-        let (mut window, first) = (Window::new(MAX_DELAY), full_generation(0));
-        supply.begin_epoch(at(0), first.manifest(), &mut net);
-        verify(&mut window, first);
-        let store = Store { window, arriving: None };
+        let (mut sender, mut net) = (Sender::new(1, [1; 32], at(0)), Notepad::default());
+        let (mut cache, first) = (GenerationCache::new(MAX_DELAY), full_generation(0));
+        sender.begin_epoch(at(0), first.manifest(), &mut net);
+        verify(&mut cache, first);
+        let store = Store { cache, arriving: None };
         let mut shop =
-            Self { now: at(0), supply, store, net, reports: Vec::new(), pulls_backlog: false };
+            Self { now: at(0), sender, store, net, reports: Vec::new(), pulls_backlog: false };
         shop.set_capacity(capacity);
         leases.iter().for_each(|&lanes| shop.join(lanes, false));
-        shop.run(UPKEEP * 2);
+        shop.run(TICK * 2);
         shop
     }
 
     pub fn set_capacity(&mut self, lanes: u16) {
         let rate = Lanes::price(BITRATE).scaled(lanes.into());
-        self.supply.set_uplink(rate, rate, BITRATE);
+        self.sender.set_uplink(rate, rate, BITRATE);
     }
 
     pub fn join(&mut self, lanes: u8, newcomer: bool) {
         let (child, lanes) = (self.reports.len() as u16, Lanes::ALL.lowest(lanes));
-        self.supply.add(self.now, LinkId(child), &self.net);
-        self.reports.push(Some(Report {
+        self.sender.add(self.now, ConnectionId(child), &self.net);
+        self.reports.push(Some(ReceiverReport {
             epoch: EPOCH.tag(),
             lanes,
             newcomer,
-            ..Report::default()
+            ..ReceiverReport::default()
         }));
         self.report(child, |_| {});
     }
 
-    pub fn hear(&mut self, child: u16, up: &Up) {
-        self.supply.on_message(self.now, LinkId(child), up, &self.store.window, &mut self.net);
+    pub fn hear(&mut self, child: u16, up: &Upstream) {
+        self.sender.on_message(self.now, ConnectionId(child), up, &self.store.cache, &mut self.net);
     }
 
-    pub fn report(&mut self, child: u16, change: impl FnOnce(&mut Report)) {
+    pub fn report(&mut self, child: u16, change: impl FnOnce(&mut ReceiverReport)) {
         let Some(report) = &mut self.reports[usize::from(child)] else { return };
         change(report);
-        let up = Up::Report(report.clone());
+        let up = Upstream::Report(report.clone());
         report.pulls.clear();
         self.hear(child, &up);
     }
 
     pub fn pull(&mut self, child: u16, seq: u32, count: u8) {
         let pull = Pull {
-            seq: ShortSeq::of(seq),
+            seq: TruncatedSeq::of(seq),
             count,
             manifest: false,
             backlog: self.pulls_backlog,
-            ticket: 7,
+            request_id: 7,
         };
         self.report(child, |report| report.pulls.push(pull));
     }
@@ -101,40 +103,43 @@ impl Shop {
         let generation = full_generation(1);
         let (layout, blocks) = generation.blocks().unwrap();
         if self.store.arriving.is_none() {
-            self.supply.start_wave(self.now, 1, MAX_BLOCKS, &self.store.window);
+            self.sender.start_push(self.now, 1, MAX_BLOCKS, &self.store.cache);
         }
         let decoder = self.store.arriving.get_or_insert_with(|| Decoder::new(layout.shape));
         for (index, block) in blocks.chunks(layout.block_len()).enumerate().take(rank) {
             decoder
                 .absorb(&std::array::from_fn::<_, MAX_BLOCKS, _>(|at| (at == index).into()), block);
         }
-        self.supply.outflow.on_progress(self.now, 1, &self.store);
+        self.sender.scheduler.on_progress(self.now, 1, &self.store);
     }
 
     /// Generation `seq` is verified, all at once unless it was arriving.
     pub fn publish(&mut self, seq: u32) {
         if self.store.arriving.take().is_none() {
-            self.supply.start_wave(self.now, seq, MAX_BLOCKS, &self.store.window);
+            self.sender.start_push(self.now, seq, MAX_BLOCKS, &self.store.cache);
         }
-        verify(&mut self.store.window, full_generation(seq));
-        self.supply.on_verified(self.now, seq, &self.store, &mut self.net);
+        verify(&mut self.store.cache, full_generation(seq));
+        self.sender.on_verified(self.now, seq, &self.store, &mut self.net);
     }
 
-    pub fn run(&mut self, span: Span) {
+    pub fn run(&mut self, span: TimeDelta) {
         for _ in 0..span.as_millis() {
-            self.now += Span::millis(1);
-            if self.now.as_micros() % UPKEEP.as_micros() == 0 {
+            self.now += TimeDelta::millis(1);
+            if self.now.as_micros() % TICK.as_micros() == 0 {
                 (0..self.reports.len()).for_each(|child| self.report(child as u16, |_| {}));
-                self.supply.upkeep(self.now, &mut self.net);
+                self.sender.tick(self.now, &mut self.net);
             }
-            if self.supply.next_timer() <= self.now {
-                self.supply.pump(self.now, &self.store, &mut self.net);
+            if self.sender.next_timer() <= self.now {
+                self.sender.pump(self.now, &self.store, &mut self.net);
             }
         }
     }
 
-    pub fn heard(&self) -> impl DoubleEndedIterator<Item = (u16, Down<'_>)> {
-        self.net.messages.iter().map(|(link, message)| (link.0, Down::parse(message).unwrap()))
+    pub fn heard(&self) -> impl DoubleEndedIterator<Item = (u16, Downstream<'_>)> {
+        self.net
+            .messages
+            .iter()
+            .map(|(conn, message)| (conn.0, Downstream::parse(message).unwrap()))
     }
 
     pub fn status(&self, child: u16) -> Status {
@@ -142,12 +147,12 @@ impl Shop {
     }
 
     /// The coded packets sent so far, and to whom.
-    pub fn packets(&self) -> Vec<(u16, Label)> {
-        let label = |(to, down): (u16, Down)| match down.body {
-            DownBody::Coded(coded) => Some((to, coded.label)),
+    pub fn packets(&self) -> Vec<(u16, PacketHeader)> {
+        let header = |(to, down): (u16, Downstream)| match down.body {
+            DownstreamBody::Coded(coded) => Some((to, coded.header)),
             _ => None,
         };
-        self.heard().filter_map(label).collect()
+        self.heard().filter_map(header).collect()
     }
 
     pub fn recipients(&self) -> Vec<u16> {

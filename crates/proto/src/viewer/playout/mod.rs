@@ -4,35 +4,35 @@ mod start;
 
 use std::collections::VecDeque;
 
-use super::delay::Delay;
+use super::delay::JitterBuffer;
 use super::event::{Event, SkipReason, State};
 use crate::tuning::{HANDOVER, WRITE_SLACK};
-use crate::window::Window;
-use crate::{Generation, GenerationId, Instant, Manifest, Span};
+use crate::window::GenerationCache;
+use crate::{Generation, GenerationId, Instant, Manifest, TimeDelta};
 
 /// A missing generation is skipped this long before its deadline, to let the next one meet its own.
-const SKIP_LEAD: Span = Span::millis(60);
+const SKIP_LEAD: TimeDelta = TimeDelta::millis(60);
 /// A generation dated this long after the last one played follows an outage, or a standstill.
-const LEAP: Span = Span::millis(1_500);
+const DISCONTINUITY: TimeDelta = TimeDelta::millis(1_500);
 /// A tab hands generations over this much early, which is what its player starts with in hand.
-const TAB_LEAD: Span = Span::millis(500);
+const TAB_LEAD: TimeDelta = TimeDelta::millis(500);
 
 /// The window, and when its epoch began.
 #[derive(Clone, Copy)]
 pub(super) struct Timeline<'a> {
-    pub window: &'a Window,
+    pub cache: &'a GenerationCache,
     pub began: Instant,
     /// How much later that may really have been.
-    pub doubt: Span,
+    pub uncertainty: TimeDelta,
 }
 
 impl Timeline<'_> {
-    fn born(&self, manifest: &Manifest) -> Instant {
+    fn ingested(&self, manifest: &Manifest) -> Instant {
         self.began + manifest.time
     }
 
     fn id(&self, seq: u32) -> GenerationId {
-        GenerationId { epoch: self.window.epoch(), seq }
+        GenerationId { epoch: self.cache.epoch(), seq }
     }
 }
 
@@ -59,32 +59,32 @@ pub(super) struct Playout {
     /// The first generation neither played nor reported skipped, once any has been played.
     expected: Option<GenerationId>,
     /// The date of the last one played, or never.
-    last_born: Instant,
+    last_ingested: Instant,
     /// The last epoch's verified generations that are still to be played, with their times.
-    leftovers: VecDeque<(Generation, Instant)>,
-    pub delay: Delay,
-    /// Its links are too narrow to catch up over, and its player has a buffer to fill.
+    previous_epoch: VecDeque<(Generation, Instant)>,
+    pub delay: JitterBuffer,
+    /// Its connections are too narrow to catch up over, and its player has a buffer to fill.
     pub in_tab: bool,
     /// Its player keeps time itself, and is given each generation as soon as it can be.
     pub unpaced: bool,
-    /// Too few of its lanes have suppliers for it to keep up.
+    /// Too few of its lanes have parents for it to keep up.
     pub underfed: bool,
     /// Something has been skipped since the last keyframe.
     broken: bool,
     /// The most that a generation's age may be when it is handed over.
-    limit: Span,
+    limit: TimeDelta,
     wake: Instant,
 }
 
 impl Playout {
-    pub fn new(max_delay: Span, now: Instant) -> Self {
+    pub fn new(max_delay: TimeDelta, now: Instant) -> Self {
         let limit = max_delay - max_delay.scaled(WRITE_SLACK).max(HANDOVER) - HANDOVER;
         Self {
             phase: Phase::Tuning { asked: now },
             expected: None,
-            last_born: Instant::NEVER,
-            leftovers: VecDeque::new(),
-            delay: Delay::new(limit - SKIP_LEAD * 2, now),
+            last_ingested: Instant::NEVER,
+            previous_epoch: VecDeque::new(),
+            delay: JitterBuffer::new(limit - SKIP_LEAD * 2, now),
             in_tab: false,
             unpaced: false,
             underfed: false,
@@ -126,10 +126,10 @@ impl Playout {
     pub fn urgent_before(&self, now: Instant, timeline: Timeline) -> u32 {
         let Some(head) = self.head() else { return 0 };
         let due = |manifest: &Manifest| {
-            timeline.born(manifest) + self.delay.current() < now + Span::millis(300)
+            timeline.ingested(manifest) + self.delay.current() < now + TimeDelta::millis(300)
         };
-        (head..timeline.window.seqs().end)
-            .find(|&seq| !timeline.window.manifest(seq).is_none_or(due))
+        (head..timeline.cache.seqs().end)
+            .find(|&seq| !timeline.cache.manifest(seq).is_none_or(due))
             .unwrap_or(head)
     }
 
@@ -143,10 +143,12 @@ impl Playout {
     /// The origin has restarted. What is ready of its last epoch is still played.
     pub fn end_epoch(&mut self, now: Instant, timeline: Option<Timeline>) {
         if let (Phase::Playing { head }, Some(timeline)) = (self.phase, timeline) {
-            let ready = (head..timeline.window.seqs().end)
-                .filter_map(|seq| timeline.window.generation(seq));
-            self.leftovers.extend(
-                ready.map(|generation| (generation.clone(), timeline.born(generation.manifest()))),
+            let ready =
+                (head..timeline.cache.seqs().end).filter_map(|seq| timeline.cache.generation(seq));
+            self.previous_epoch.extend(
+                ready.map(|generation| {
+                    (generation.clone(), timeline.ingested(generation.manifest()))
+                }),
             );
         }
         self.retune(self.tuning_since().unwrap_or(now - self.limit));
@@ -161,11 +163,11 @@ impl Playout {
         events: &mut VecDeque<Event>,
     ) {
         self.wake = Instant::NEVER;
-        while let Some((generation, born)) = self.leftovers.front().cloned() {
-            if !self.offer(now, generation, born, SkipReason::OriginRestart, events) {
+        while let Some((generation, ingested)) = self.previous_epoch.front().cloned() {
+            if !self.offer(now, generation, ingested, SkipReason::OriginRestart, events) {
                 return;
             }
-            self.leftovers.pop_front();
+            self.previous_epoch.pop_front();
         }
         let Some(timeline) = timeline else { return };
         if let Phase::Starting { asked, head } = self.phase {
@@ -178,11 +180,11 @@ impl Playout {
                 _ => SkipReason::Outage,
             };
             let mut next = head + 1;
-            if let Some(generation) = timeline.window.generation(head) {
+            if let Some(generation) = timeline.cache.generation(head) {
                 if !self.offer(
                     now,
                     generation.clone(),
-                    timeline.born(generation.manifest()),
+                    timeline.ingested(generation.manifest()),
                     gap,
                     events,
                 ) {
@@ -190,14 +192,14 @@ impl Playout {
                 }
             } else {
                 // Without its manifest, it is no younger than the next that has one.
-                let seqs = timeline.window.seqs();
+                let seqs = timeline.cache.seqs();
                 let Some(known) =
-                    (head.max(seqs.start)..seqs.end).find_map(|seq| timeline.window.manifest(seq))
+                    (head.max(seqs.start)..seqs.end).find_map(|seq| timeline.cache.manifest(seq))
                 else {
                     return;
                 };
-                let expiry = timeline.born(known) + self.limit - SKIP_LEAD;
-                if now < expiry && head >= seqs.start && !self.is_useless(head, timeline.window) {
+                let expiry = timeline.ingested(known) + self.limit - SKIP_LEAD;
+                if now < expiry && head >= seqs.start && !self.is_useless(head, timeline.cache) {
                     self.wake = expiry;
                     return;
                 }
@@ -216,9 +218,9 @@ impl Playout {
 
     /// Whether a tab would gain nothing by waiting for `head`. After a skip its picture stands
     /// still, and ages, until the next keyframe.
-    fn is_useless(&self, head: u32, window: &Window) -> bool {
-        let is_restart = |seq| window.generation(seq).is_some_and(|it| it.manifest().keyframe);
-        self.in_tab && self.broken && (head..window.seqs().end).any(is_restart)
+    fn is_useless(&self, head: u32, cache: &GenerationCache) -> bool {
+        let is_restart = |seq| cache.generation(seq).is_some_and(|it| it.manifest().keyframe);
+        self.in_tab && self.broken && (head..cache.seqs().end).any(is_restart)
     }
 
     /// Plays a generation if it is due, or skips it if it is too late. `false` if it must wait.
@@ -226,14 +228,15 @@ impl Playout {
         &mut self,
         now: Instant,
         generation: Generation,
-        born: Instant,
+        ingested: Instant,
         gap: SkipReason,
         events: &mut VecDeque<Event>,
     ) -> bool {
-        if born - self.last_born > LEAP {
-            self.delay.on_leap(now - born);
+        if ingested - self.last_ingested > DISCONTINUITY {
+            self.delay.on_discontinuity(now - ingested);
         }
-        let due = born + self.delay.current() - if self.in_tab { TAB_LEAD } else { Span::ZERO };
+        let due =
+            ingested + self.delay.current() - if self.in_tab { TAB_LEAD } else { TimeDelta::ZERO };
         if now < due && !self.unpaced {
             self.wake = due;
             return false;
@@ -244,16 +247,16 @@ impl Playout {
         if generation.manifest().last {
             self.phase = Phase::Ended;
             events.push_back(Event::State(State::Ended));
-        } else if now > born + self.limit {
+        } else if now > ingested + self.limit {
             self.skip_to(next, SkipReason::Late, events);
         } else {
-            self.delay.on_play(now, now - born);
-            (self.expected, self.last_born) = (Some(next), born);
+            self.delay.on_play(now, now - ingested);
+            (self.expected, self.last_ingested) = (Some(next), ingested);
             self.broken &= !generation.manifest().keyframe;
             events.push_back(Event::Play {
                 generation,
-                delay: now - born,
-                deadline: born + self.limit + HANDOVER,
+                delay: now - ingested,
+                deadline: ingested + self.limit + HANDOVER,
             });
         }
         true

@@ -3,14 +3,14 @@
 use super::{Phase, Playout, SKIP_LEAD, Timeline};
 use crate::tuning::{HEAD_START, SCARCITY};
 use crate::viewer::thrift;
-use crate::{Instant, Manifest, Span};
+use crate::{Instant, Manifest, TimeDelta};
 
 /// How many generations must be ready before play starts, unless that takes over a second.
 const PREROLL: u32 = 3;
-/// A tab that is short of suppliers would only stall on so few.
+/// A tab that is short of parents would only stall on so few.
 const LONG_PREROLL: u32 = 8;
 /// The origin dates its input up to this much early.
-const DATING_SLACK: Span = Span::millis(60);
+const DATING_SLACK: TimeDelta = TimeDelta::millis(60);
 /// Play does not start from a keyframe older than this share of the limit: there would be no slack.
 const FETCHABLE: f64 = 0.65;
 /// Play starts only once nothing older than this share of the limit is missing.
@@ -18,18 +18,18 @@ const SAFE_AGE: f64 = 0.4;
 /// A past that the viewer asked for is waited for until this share of the limit.
 const GIVE_UP_AGE: f64 = 0.95;
 /// About how long it takes to fetch the first generations.
-const FETCH_TIME: Span = Span::millis(900);
-/// A tab short of suppliers that has not started this long after the next keyframe starts from that.
-const UNDERFED_TAB_PATIENCE: Span = Span::millis(500);
+const FETCH_TIME: TimeDelta = TimeDelta::millis(900);
+/// A tab short of parents that has not started this long after the next keyframe starts from that.
+const UNDERFED_TAB_PATIENCE: TimeDelta = TimeDelta::millis(500);
 /// Other tabs wait this long.
-const TAB_PATIENCE: Span = Span::secs(2);
+const TAB_PATIENCE: TimeDelta = TimeDelta::secs(2);
 /// An older keyframe than this takes a tab longer to catch up from than the next takes to come.
-const TAB_PAST: Span = Span::millis(1_500);
+const TAB_PAST: TimeDelta = TimeDelta::millis(1_500);
 
 impl Timeline<'_> {
-    /// Whether what seems to have been `born` then may really have come after the viewer `asked`.
-    fn may_follow(&self, born: Instant, asked: Instant) -> bool {
-        born + self.doubt + DATING_SLACK >= asked
+    /// Whether what seems to have been `ingested` then may really have come after the viewer `asked`.
+    fn may_follow(&self, ingested: Instant, asked: Instant) -> bool {
+        ingested + self.uncertainty + DATING_SLACK >= asked
     }
 }
 
@@ -44,26 +44,26 @@ impl Playout {
         plenty: impl Fn(u32) -> bool,
     ) -> Option<u32> {
         let asked = self.tuning_since()?;
-        let window = timeline.window;
-        let age = |manifest: &Manifest| now - timeline.born(manifest);
+        let cache = timeline.cache;
+        let age = |manifest: &Manifest| now - timeline.ingested(manifest);
         let fetchable = |manifest: &&Manifest| age(manifest) < self.limit.scaled(FETCHABLE);
-        let resume = self.expected.filter(|id| id.epoch == window.epoch()).map(|id| id.seq);
+        let resume = self.expected.filter(|id| id.epoch == cache.epoch()).map(|id| id.seq);
         if let Some(head) =
-            resume.filter(|&seq| window.manifest(seq).is_some_and(|it| fetchable(&it)))
+            resume.filter(|&seq| cache.manifest(seq).is_some_and(|it| fetchable(&it)))
         {
             self.phase = Phase::Playing { head };
             return Some(head);
         }
 
         let (mut wanted, mut earlier, mut complete) = (None, None, true);
-        for seq in (resume.unwrap_or(0)..window.seqs().end).rev() {
-            let Some(manifest) = window.manifest(seq) else {
+        for seq in (resume.unwrap_or(0)..cache.seqs().end).rev() {
+            let Some(manifest) = cache.manifest(seq) else {
                 complete = false;
-                if impatient && seq >= window.seqs().start { continue } else { break }
+                if impatient && seq >= cache.seqs().start { continue } else { break }
             };
             if !fetchable(&manifest) {
                 break;
-            } else if manifest.keyframe && timeline.may_follow(timeline.born(manifest), asked) {
+            } else if manifest.keyframe && timeline.may_follow(timeline.ingested(manifest), asked) {
                 wanted = Some(manifest);
             } else if manifest.keyframe {
                 earlier = Some(manifest);
@@ -81,7 +81,7 @@ impl Playout {
                 false => age(it) <= delay + HEAD_START - SCARCITY,
             }))
             .or(wanted)
-            .or(window.newest().filter(|it| it.last))?;
+            .or(cache.newest().filter(|it| it.last))?;
         self.phase = Phase::Starting { asked, head: start.id.seq };
         self.delay.restart(now);
         Some(start.id.seq)
@@ -89,10 +89,11 @@ impl Playout {
 
     /// Starts to play from `head` if enough of it is ready, or moves on to a later keyframe.
     pub(super) fn start(&mut self, now: Instant, asked: Instant, head: u32, timeline: Timeline) {
-        let window = timeline.window;
+        let cache = timeline.cache;
         let age =
-            window.manifest(head).map_or(self.limit, |manifest| now - timeline.born(manifest));
-        let hurry = age > (self.delay.current() + Span::secs(1)).min(self.limit - Span::secs(1));
+            cache.manifest(head).map_or(self.limit, |manifest| now - timeline.ingested(manifest));
+        let hurry =
+            age > (self.delay.current() + TimeDelta::secs(1)).min(self.limit - TimeDelta::secs(1));
         let needed = head..head
             + match self.in_tab {
                 true if self.underfed => LONG_PREROLL,
@@ -100,21 +101,21 @@ impl Playout {
                 _ => PREROLL,
             };
         let ready = |seqs: std::ops::Range<u32>| {
-            seqs.into_iter().all(|seq| window.generation(seq).is_some())
+            seqs.into_iter().all(|seq| cache.generation(seq).is_some())
         };
         if age >= self.limit - SKIP_LEAD {
             self.phase = Phase::Tuning { asked };
         } else if ready(needed) && self.can_keep_up(now, head, timeline) {
             self.phase = Phase::Playing { head };
-        } else if let Some(later) = window.manifests().find(|it| it.keyframe && it.id.seq > head) {
+        } else if let Some(later) = cache.manifests().find(|it| it.keyframe && it.id.seq > head) {
             // The stream has overtaken the fetching of its past. That past is worth a wait only if
             // the viewer asked for it.
             let asked_for =
                 timeline.may_follow(now - age, asked) && age < self.limit.scaled(GIVE_UP_AGE);
             let patience = if self.underfed { UNDERFED_TAB_PATIENCE } else { TAB_PATIENCE };
-            // A tab's links are wide enough to catch up on what it has missed of a light stream.
-            let persists = asked_for && self.has_played() && thrift::is_light(window.bitrate());
-            if self.in_tab && !persists && now - timeline.born(later) > patience {
+            // A tab's connections are wide enough to catch up on what it has missed of a light stream.
+            let persists = asked_for && self.has_played() && thrift::is_light(cache.bitrate());
+            if self.in_tab && !persists && now - timeline.ingested(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for
                 && ready(later.id.seq..later.id.seq + PREROLL)
@@ -128,11 +129,11 @@ impl Playout {
     /// Whether the first generation missing after `head` has time in hand. A past that is fetched
     /// more slowly than it plays never gets there, and starting on it would only end in skips.
     fn can_keep_up(&self, now: Instant, head: u32, timeline: Timeline) -> bool {
-        let window = timeline.window;
-        let missing = (head..window.seqs().end).find(|&seq| window.generation(seq).is_none());
-        let safe = self.limit.scaled(SAFE_AGE).max(self.delay.usual_age() + Span::secs(1));
+        let cache = timeline.cache;
+        let missing = (head..cache.seqs().end).find(|&seq| cache.generation(seq).is_none());
+        let safe = self.limit.scaled(SAFE_AGE).max(self.delay.usual_age() + TimeDelta::secs(1));
         missing
-            .and_then(|seq| window.manifest(seq))
-            .is_none_or(|it| now - timeline.born(it) <= safe)
+            .and_then(|seq| cache.manifest(seq))
+            .is_none_or(|it| now - timeline.ingested(it) <= safe)
     }
 }

@@ -4,25 +4,25 @@ mod verification;
 
 use rand::Rng;
 
-use super::assembly::Assembly;
-use super::chases::{Chases, MAX_CHASES};
-use super::errand::{Means, Outlook};
-use super::event::{Event, Intake};
-use super::supplier::Supplier;
-use super::suppliers::{Mask, Suppliers};
-use super::wariness::Wariness;
-use crate::bucket::Bucket;
+use super::assembly::GenerationDecoder;
+use super::chases::{MAX_PENDING, ReceiveWindow};
+use super::errand::{PlayoutPosition, RepairContext};
+use super::event::{Event, ReceiveCounters};
+use super::supplier::Parent;
+use super::suppliers::{Mask, Parents};
+use super::wariness::PollutionAlert;
+use crate::bucket::TokenBucket;
 use crate::generation::{Layout, MAX_BLOCK_LEN};
-use crate::supply::{Mix, Stock};
+use crate::supply::{GenerationSource, PartialGeneration};
 use crate::tuning::{CATCH_UP, EMPTY_STALLS, NEXT_UP};
-use crate::window::Window;
-use crate::wire::{Coded, Have, Report};
-use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, Span};
+use crate::window::GenerationCache;
+use crate::wire::{CodedPacket, Have, ReceiverReport};
+use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, TimeDelta};
 
 /// The most packets pulled in one burst.
 const INTAKE_BURST: f32 = 40.0;
-/// How long a supplier that has declined a pull is left alone.
-const BACK_OFF: Span = Span::millis(50);
+/// How long a parent that has declined a pull is left alone.
+const BACK_OFF: TimeDelta = TimeDelta::millis(50);
 
 /// What came of a packet, a manifest or a digest.
 #[derive(Default)]
@@ -31,50 +31,50 @@ pub(super) struct Outcome {
     /// This was the generation's first packet, or the first of a second push, and it has this many blocks.
     pub began: Option<usize>,
     pub verified: Option<Generation>,
-    /// Suppliers proved to be polluters.
+    /// Parents proved to be polluters.
     pub convicted: Mask,
 }
 
 pub(super) struct Receiver {
-    pub window: Window,
-    chases: Chases,
+    pub cache: GenerationCache,
+    window: ReceiveWindow,
     /// The last finished assembly, whose memory the next one reuses.
-    spare: Option<Assembly>,
+    spare: Option<GenerationDecoder>,
     /// When a chase next needs a review, at the earliest.
     next_review: Instant,
-    bulk_intake: Bucket,
-    pub wariness: Wariness,
-    pub intake: Intake,
+    bulk_intake: TokenBucket,
+    pub pollution: PollutionAlert,
+    pub counters: ReceiveCounters,
     fidelity: Fidelity,
 }
 
-impl Stock for Receiver {
-    fn window(&self) -> &Window {
-        &self.window
+impl GenerationSource for Receiver {
+    fn cache(&self) -> &GenerationCache {
+        &self.cache
     }
 
     #[inline]
-    fn partial(&self, seq: u32) -> Option<Mix<'_>> {
-        Some(self.chases.get(seq)?.assembly.as_ref()?.mix())
+    fn partial(&self, seq: u32) -> Option<PartialGeneration<'_>> {
+        Some(self.window.get(seq)?.decoder.as_ref()?.mix())
     }
 }
 
 impl Receiver {
-    pub fn new(keep: Span, fidelity: Fidelity, now: Instant) -> Self {
+    pub fn new(keep: TimeDelta, fidelity: Fidelity, now: Instant) -> Self {
         Self {
-            window: Window::new(keep),
-            chases: Chases::default(),
+            cache: GenerationCache::new(keep),
+            window: ReceiveWindow::default(),
             spare: None,
             next_review: Instant::NEVER,
-            bulk_intake: Bucket::new(INTAKE_BURST, now),
-            wariness: Wariness::new(now),
-            intake: Intake::default(),
+            bulk_intake: TokenBucket::new(INTAKE_BURST, now),
+            pollution: PollutionAlert::new(now),
+            counters: ReceiveCounters::default(),
             fidelity,
         }
     }
 
-    pub fn is_tuned(&self) -> bool {
-        self.chases.opened.is_some()
+    pub fn is_following(&self) -> bool {
+        self.window.opened.is_some()
     }
 
     pub fn next_review(&self) -> Instant {
@@ -83,44 +83,48 @@ impl Receiver {
 
     /// Whether a generation has failed its hash and not been mended.
     pub fn is_corrupt(&self, seq: u32) -> bool {
-        self.chases
+        self.window
             .get(seq)
-            .and_then(|chase| chase.assembly.as_ref())
-            .is_some_and(Assembly::has_failed)
+            .and_then(|pending| pending.decoder.as_ref())
+            .is_some_and(GenerationDecoder::has_failed)
     }
 
-    /// Fills in what a report to `supplier` says about the stream.
-    pub fn complete(&self, now: Instant, supplier: &mut Supplier, report: Report) -> Report {
-        let wary = self.wariness.is_wary(now);
-        if !self.is_tuned() {
-            // Claiming no epoch has the supplier send its newest manifest, and push nothing.
-            return Report { wary, ..report };
+    /// Fills in what a report to `parent` says about the stream.
+    pub fn complete(
+        &self,
+        now: Instant,
+        parent: &mut Parent,
+        report: ReceiverReport,
+    ) -> ReceiverReport {
+        let verify_first = self.pollution.verifies_first(now);
+        if !self.is_following() {
+            // Claiming no epoch has the parent send its newest manifest, and push nothing.
+            return ReceiverReport { verify_first, ..report };
         }
         // An origin that has just returned sends its first manifest well ahead of the packets.
-        let next = self.window.seqs().end.saturating_sub(supplier.is_origin.into());
-        let push_from = *supplier.push_from.get_or_insert(next);
-        let announces = wary || supplier.status.is_some_and(|status| status.wary > 0);
-        let wants = self.chases.wants(if announces { 0 } else { push_from });
-        Report { epoch: self.window.epoch().tag(), wants, wary, ..report }
+        let next = self.cache.seqs().end.saturating_sub(parent.is_origin.into());
+        let push_from = *parent.push_from.get_or_insert(next);
+        let announces = verify_first || parent.status.is_some_and(|status| status.verify_first > 0);
+        let wants = self.window.wants(if announces { 0 } else { push_from });
+        ReceiverReport { epoch: self.cache.epoch().tag(), wants, verify_first, ..report }
     }
 
     /// Starts to chase whichever of `seqs` are missing.
-    fn open(&mut self, now: Instant, seqs: std::ops::Range<u32>, suppliers: &Suppliers) {
-        for seq in seqs.start.max(seqs.end.saturating_sub(MAX_CHASES as u32))..seqs.end {
-            let missing = self.window.generation(seq).is_none();
-            let Some(index) = missing.then(|| self.chases.add(seq, now)).flatten() else {
+    fn open(&mut self, now: Instant, seqs: std::ops::Range<u32>, parents: &Parents) {
+        for seq in seqs.start.max(seqs.end.saturating_sub(MAX_PENDING as u32))..seqs.end {
+            let missing = self.cache.generation(seq).is_none();
+            let Some(index) = missing.then(|| self.window.add(seq, now)).flatten() else {
                 continue;
             };
-            let chase = &mut self.chases[index];
-            let epoch = self.window.epoch().tag();
-            chase.holders = suppliers.select(|it| {
+            let pending = &mut self.window[index];
+            let epoch = self.cache.epoch().tag();
+            pending.holders = parents.select(|it| {
                 it.status.is_some_and(|it| it.epoch == epoch && it.have.contains(seq))
             });
-            chase.next_review = now
-                + suppliers.cadence.stall
-                    * if chase.holders == 0 { EMPTY_STALLS.into() } else { 0 };
-            self.next_review = self.next_review.min(chase.next_review);
-            if let Some(manifest) = self.window.manifest(seq) {
+            pending.next_review = now
+                + parents.timers.stall * if pending.holders == 0 { EMPTY_STALLS.into() } else { 0 };
+            self.next_review = self.next_review.min(pending.next_review);
+            if let Some(manifest) = self.cache.manifest(seq) {
                 self.set_layout(index, manifest.layout(self.fidelity));
             }
         }
@@ -128,74 +132,76 @@ impl Receiver {
 
     /// Chases everything up to and including `seq`.
     #[inline]
-    fn open_through(&mut self, now: Instant, seq: u32, suppliers: &Suppliers) {
-        if let Some(opened) = self.chases.opened.filter(|&opened| opened <= seq) {
-            self.chases.opened = Some(seq + 1);
-            self.open(now, opened..seq + 1, suppliers);
+    fn open_through(&mut self, now: Instant, seq: u32, parents: &Parents) {
+        if let Some(opened) = self.window.opened.filter(|&opened| opened <= seq) {
+            self.window.opened = Some(seq + 1);
+            self.open(now, opened..seq + 1, parents);
         }
     }
 
     /// Chases everything from `seq` on, older or newer than what is chased now.
-    pub fn tune_to(&mut self, now: Instant, seq: u32, suppliers: &Suppliers) {
-        let opened = *self.chases.opened.get_or_insert(seq);
-        self.open(now, seq..opened, suppliers);
-        self.open_through(now, self.window.seqs().end.saturating_sub(1), suppliers);
+    pub fn follow_from(&mut self, now: Instant, seq: u32, parents: &Parents) {
+        let opened = *self.window.opened.get_or_insert(seq);
+        self.open(now, seq..opened, parents);
+        self.open_through(now, self.cache.seqs().end.saturating_sub(1), parents);
         // If the end was signed before we tuned in, no packet will ever come to conclude it.
-        let end = self.window.newest().filter(|newest| newest.last);
+        let end = self.cache.newest().filter(|newest| newest.last);
         if let Some(end) = end.and_then(|end| Generation::check(end, Vec::new(), self.fidelity)) {
-            self.chases.find(end.id().seq).map(|index| self.chases.remove(index));
-            self.window.add_generation(end);
+            self.window.find(end.id().seq).map(|index| self.window.remove(index));
+            self.cache.add_generation(end);
         }
     }
 
     /// Gives up the generations before `seq`.
     pub fn abandon_before(&mut self, seq: u32, events: &mut impl Extend<Event>) {
-        for chase in self.chases.drain_before(seq) {
-            let held = chase.assembly.map_or(0, |assembly| assembly.held()) as u32;
-            let id = GenerationId { epoch: self.window.epoch(), seq: chase.seq };
+        for pending in self.window.drain_before(seq) {
+            let held = pending.decoder.map_or(0, |decoder| decoder.held()) as u32;
+            let id = GenerationId { epoch: self.cache.epoch(), seq: pending.seq };
             events.extend((held > 0).then_some(Event::Abandoned { id, held }));
         }
     }
 
-    /// Gives up everything, until [`Self::tune_to`].
-    pub fn tune_out(&mut self, events: &mut impl Extend<Event>) {
+    /// Gives up everything, until [`Self::follow_from`].
+    pub fn stop_following(&mut self, events: &mut impl Extend<Event>) {
         self.abandon_before(u32::MAX, events);
-        self.chases.opened = None;
+        self.window.opened = None;
     }
 
     pub fn forget(&mut self, now: Instant, slot: usize) {
-        for chase in self.chases.iter_mut() {
-            chase.forget(now, slot);
-            self.next_review = self.next_review.min(chase.next_review);
+        for pending in self.window.iter_mut() {
+            pending.forget(now, slot);
+            self.next_review = self.next_review.min(pending.next_review);
         }
     }
 
     /// Fixes a generation's layout. Packets that gave another were lies.
     fn set_layout(&mut self, index: usize, layout: Option<Layout>) {
-        let chase = &mut self.chases[index];
-        if chase.assembly.as_ref().is_none_or(|assembly| Some(assembly.layout()) != layout) {
-            self.intake.polluted += chase.assembly.as_ref().map_or(0, Assembly::held);
-            chase.pushes.carrying =
-                Lanes::carrying(chase.seq, layout.map_or(0, |layout| layout.shape.blocks()));
-            chase.assembly = layout.map(|layout| Assembly::new(layout, self.spare.take()));
+        let pending = &mut self.window[index];
+        if pending.decoder.as_ref().is_none_or(|decoder| Some(decoder.layout()) != layout) {
+            self.counters.polluted += pending.decoder.as_ref().map_or(0, GenerationDecoder::held);
+            pending.pushes.carrying =
+                Lanes::carrying(pending.seq, layout.map_or(0, |layout| layout.shape.blocks()));
+            pending.decoder =
+                layout.map(|layout| GenerationDecoder::new(layout, self.spare.take()));
         }
     }
 
-    /// A supplier has verified more.
-    pub fn on_have(&mut self, now: Instant, slot: usize, have: &Have, suppliers: &Suppliers) {
-        if let Some(newest) = self.window.widen(have.newest).filter(|_| have.recent != 0) {
-            self.open_through(now, newest, suppliers);
+    /// A parent has verified more.
+    pub fn on_have(&mut self, now: Instant, slot: usize, have: &Have, parents: &Parents) {
+        if let Some(newest) = self.cache.widen(have.newest).filter(|_| have.recent != 0) {
+            self.open_through(now, newest, parents);
         }
-        let Some(supplier) = suppliers.get(slot) else { return };
+        let Some(parent) = parents.get(slot) else { return };
         // Its last pushes may have been overtaken by this news.
-        let review = if self.wariness.is_wary(now) { now } else { now + suppliers.jitter.grace() };
-        for chase in self.chases.among(|seq| have.contains(seq)) {
-            if chase.holders >> slot & 1 == 0 {
-                if supplier.trusted && chase.holders == 0 {
-                    chase.progress = now;
+        let review =
+            if self.pollution.verifies_first(now) { now } else { now + parents.jitter.grace() };
+        for pending in self.window.among(|seq| have.contains(seq)) {
+            if pending.holders >> slot & 1 == 0 {
+                if parent.has_verified_data && pending.holders == 0 {
+                    pending.progress = now;
                 }
-                chase.holders |= 1 << slot;
-                chase.next_review = chase.next_review.min(review);
+                pending.holders |= 1 << slot;
+                pending.next_review = pending.next_review.min(review);
                 self.next_review = self.next_review.min(review);
             }
         }
@@ -206,27 +212,27 @@ impl Receiver {
         &mut self,
         now: Instant,
         seq: u32,
-        suppliers: &mut Suppliers,
+        parents: &mut Parents,
         rng: &mut impl Rng,
     ) -> Option<Outcome> {
-        self.open_through(now, seq, suppliers);
-        let index = self.chases.find(seq)?;
-        self.set_layout(index, self.window.manifest(seq)?.layout(self.fidelity));
-        if self.chases[index].holders != 0 {
-            (self.chases[index].next_review, self.next_review) = (now, now);
+        self.open_through(now, seq, parents);
+        let index = self.window.find(seq)?;
+        self.set_layout(index, self.cache.manifest(seq)?.layout(self.fidelity));
+        if self.window[index].holders != 0 {
+            (self.window[index].next_review, self.next_review) = (now, now);
         }
-        Some(self.conclude(now, index, suppliers, rng))
+        Some(self.conclude(now, index, parents, rng))
     }
 
-    /// A supplier's pushes have gone past `seqs`, so what it owes of them can be pulled at `review`.
+    /// A parent's pushes have gone past `seqs`, so what it owes of them can be pulled at `review`.
     #[inline]
     fn on_moved_on(&mut self, review: Instant, seqs: std::ops::Range<u32>) {
         if seqs.is_empty() {
             return;
         }
-        let passed = self.chases.among(|seq| seqs.contains(&seq));
-        for chase in passed.filter(|chase| chase.holders != 0 || chase.is_nearly_whole()) {
-            chase.next_review = chase.next_review.min(review);
+        let passed = self.window.among(|seq| seqs.contains(&seq));
+        for pending in passed.filter(|pending| pending.holders != 0 || pending.is_nearly_whole()) {
+            pending.next_review = pending.next_review.min(review);
             self.next_review = self.next_review.min(review);
         }
     }
@@ -237,73 +243,66 @@ impl Receiver {
         &mut self,
         now: Instant,
         slot: usize,
-        coded: &Coded,
+        coded: &CodedPacket,
         same_epoch: bool,
-        suppliers: &mut Suppliers,
+        parents: &mut Parents,
         rng: &mut impl Rng,
     ) -> Option<Outcome> {
-        let layout = Layout::of(coded.label.len, coded.label.narrow, self.fidelity)
+        let layout = Layout::of(coded.header.len, coded.header.small_mtu, self.fidelity)
             .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
-        self.intake.received += size;
-        suppliers.get_mut(slot)?.on_data(now);
-        let seq = self.window.widen(coded.label.seq).filter(|_| same_epoch);
+        self.counters.received += size;
+        parents.get_mut(slot)?.on_data(now);
+        let seq = self.cache.widen(coded.header.seq).filter(|_| same_epoch);
         if let Some(seq) = seq {
-            self.open_through(now, seq, suppliers);
-            if coded.label.ticket == 0 {
-                let before = std::mem::replace(&mut suppliers.get_mut(slot)?.pushing, seq);
-                self.on_moved_on(now + suppliers.jitter.grace(), before..seq);
+            self.open_through(now, seq, parents);
+            if coded.header.request_id == 0 {
+                let before = std::mem::replace(&mut parents.get_mut(slot)?.pushing, seq);
+                self.on_moved_on(now + parents.jitter.grace(), before..seq);
             }
         }
-        let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.chases.find(seq)?))) else {
-            let complete = seq.is_some_and(|seq| self.window.generation(seq).is_some());
-            *(if complete { &mut self.intake.overshoot } else { &mut self.intake.late }) += size;
+        let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.window.find(seq)?))) else {
+            let complete = seq.is_some_and(|seq| self.cache.generation(seq).is_some());
+            *(if complete { &mut self.counters.overshoot } else { &mut self.counters.late }) +=
+                size;
             return None;
         };
-        if self.chases[index].assembly.is_none() && self.window.manifest(seq).is_none() {
+        if self.window[index].decoder.is_none() && self.cache.manifest(seq).is_none() {
             self.set_layout(index, Some(layout));
         }
 
-        let chase = &mut self.chases[index];
-        let acceptable = |assembly: &&mut Assembly| {
-            assembly.layout() == layout
-                && (coded.label.verified || !(assembly.has_failed() || self.wariness.is_wary(now)))
+        let pending = &mut self.window[index];
+        let acceptable = |decoder: &&mut GenerationDecoder| {
+            decoder.layout() == layout
+                && (coded.header.verified
+                    || !(decoder.has_failed() || self.pollution.verifies_first(now)))
         };
-        let Some(assembly) = chase.assembly.as_mut().filter(acceptable) else {
-            self.intake.polluted += size;
+        let Some(decoder) = pending.decoder.as_mut().filter(acceptable) else {
+            self.counters.polluted += size;
             return None;
         };
-        let (first, full) =
-            (assembly.held() == 0 && !assembly.has_failed(), assembly.missing() == 0);
-        let useful = !full
-            && assembly.absorb(
+        let (first, full) = (decoder.held() == 0 && !decoder.has_failed(), decoder.missing() == 0);
+        let innovative = !full
+            && decoder.absorb(
                 coded,
                 slot,
-                !self.wariness.is_bitten() || suppliers.get(slot)?.trusted,
+                !self.pollution.has_seen_corruption() || parents.get(slot)?.has_verified_data,
             );
-        let revived = useful && chase.on_growth(now, &coded.label, suppliers.cadence.stall);
-        chase.on_packet(now, slot, &coded.label, useful, suppliers);
-        self.next_review = self.next_review.min(chase.next_review);
-        if !useful {
-            *(if full { &mut self.intake.overshoot } else { &mut self.intake.dependent }) += size;
+        let revived = innovative && pending.on_growth(now, &coded.header, parents.timers.stall);
+        pending.on_packet(now, slot, &coded.header, innovative, parents);
+        self.next_review = self.next_review.min(pending.next_review);
+        if !innovative {
+            *(if full { &mut self.counters.overshoot } else { &mut self.counters.dependent }) +=
+                size;
             return None;
         }
-        let outcome = self.conclude(now, index, suppliers, rng);
+        let outcome = self.conclude(now, index, parents, rng);
         Some(Outcome { began: (first || revived).then_some(layout.shape.blocks()), ..outcome })
     }
 
-    pub fn on_declined(
-        &mut self,
-        now: Instant,
-        slot: usize,
-        ticket: u8,
-        suppliers: &mut Suppliers,
-    ) {
-        suppliers
-            .get_mut(slot)
-            .into_iter()
-            .for_each(|supplier| supplier.busy_until = now + BACK_OFF);
-        self.chases.iter_mut().for_each(|chase| chase.on_declined(now, slot, ticket));
+    pub fn on_reject(&mut self, now: Instant, slot: usize, request_id: u8, parents: &mut Parents) {
+        parents.get_mut(slot).into_iter().for_each(|parent| parent.busy_until = now + BACK_OFF);
+        self.window.iter_mut().for_each(|pending| pending.on_reject(now, slot, request_id));
         self.next_review = now;
     }
 
@@ -311,29 +310,36 @@ impl Receiver {
     pub fn review(
         &mut self,
         now: Instant,
-        outlook: Outlook,
-        suppliers: &mut Suppliers,
+        position: PlayoutPosition,
+        parents: &mut Parents,
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
         let packets_per_sec =
-            self.window.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
+            self.cache.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
-        let wary = self.wariness.is_wary(now);
-        let Outlook { urgent_before, live_from, in_order, .. } = outlook;
-        let head = outlook.head.unwrap_or(u32::MAX);
+        let verify_first = self.pollution.verifies_first(now);
+        let PlayoutPosition { urgent_before, live_from, in_order, .. } = position;
+        let head = position.head.unwrap_or(u32::MAX);
         let next_up =
-            head..self.chases.seqs_from(head).take(NEXT_UP).last().map_or(0, |seq| seq + 1);
-        let mut means =
-            Means { now, next_up, suppliers, intake: &mut self.bulk_intake, wary, outlook, rng };
+            head..self.window.seqs_from(head).take(NEXT_UP).last().map_or(0, |seq| seq + 1);
+        let mut context = RepairContext {
+            now,
+            next_up,
+            parents,
+            counters: &mut self.bulk_intake,
+            verify_first,
+            position,
+            rng,
+        };
         self.next_review = Instant::NEVER;
         let (backlog, urgent) = if in_order { (0, u32::MAX) } else { (live_from, urgent_before) };
-        for chase in self.chases.by_urgency(backlog, urgent) {
+        for pending in self.window.by_urgency(backlog, urgent) {
             // What little room there is would otherwise go to whichever's turn came first.
-            if chase.next_review <= now || (in_order && chase.is_wanting) {
-                chase.review(now, self.window.manifest(chase.seq).is_some(), &mut means, net);
+            if pending.next_review <= now || (in_order && pending.is_wanting) {
+                pending.review(now, self.cache.manifest(pending.seq).is_some(), &mut context, net);
             }
-            self.next_review = self.next_review.min(chase.next_review);
+            self.next_review = self.next_review.min(pending.next_review);
         }
     }
 }

@@ -3,8 +3,8 @@ use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::{Digest, MAX_BLOCKS, encode};
 
 use crate::fixtures::{full_generation, rng};
-use crate::viewer::assembly::{Assembly, Finding};
-use crate::wire::{Coded, Label, ShortSeq};
+use crate::viewer::assembly::{Finding, GenerationDecoder};
+use crate::wire::{CodedPacket, PacketHeader, TruncatedSeq};
 use crate::{Fidelity, Generation};
 
 const HONEST: usize = 1;
@@ -22,14 +22,14 @@ enum Packet {
 
 struct Bench {
     truth: Generation,
-    assembly: Assembly,
+    decoder: GenerationDecoder,
     rng: ChaCha8Rng,
 }
 
 impl Bench {
     fn new() -> Self {
         let truth = full_generation(1);
-        Self { assembly: Assembly::new(truth.blocks().unwrap().0, None), truth, rng: rng() }
+        Self { decoder: GenerationDecoder::new(truth.blocks().unwrap().0, None), truth, rng: rng() }
     }
 
     /// A full assembly that has failed its hash: `count` packets from the suspect, the rest honest.
@@ -40,62 +40,62 @@ impl Bench {
         bench
     }
 
-    fn receive(&mut self, sender: usize, packet: Packet, trusted: bool) {
+    fn receive(&mut self, sender: usize, packet: Packet, has_verified_data: bool) {
         let (layout, blocks) = self.truth.blocks().unwrap();
         let (coefficients, mut payload): ([u8; MAX_BLOCKS], _) =
             (self.rng.random(), vec![0; layout.block_len()]);
         encode(layout.shape, blocks, &coefficients, &mut payload);
         payload[self.rng.random_range(0..1_000)] ^= u8::from(packet != Packet::Good);
         let verified = packet != Packet::Tainted;
-        let label = Label {
-            seq: ShortSeq(1),
+        let header = PacketHeader {
+            seq: TruncatedSeq(1),
             len: layout.len,
-            narrow: false,
+            small_mtu: false,
             verified,
-            ticket: 0,
+            request_id: 0,
             left: 0,
         };
-        let coded = Coded { label, coefficients: &coefficients, payload: &payload };
-        self.assembly.absorb(&coded, sender, trusted);
+        let coded = CodedPacket { header, coefficients: &coefficients, payload: &payload };
+        self.decoder.absorb(&coded, sender, has_verified_data);
     }
 
     fn complete(&mut self) -> Option<Generation> {
-        while self.assembly.missing() > 0 {
+        while self.decoder.missing() > 0 {
             self.receive(HONEST, Packet::Good, true);
         }
-        self.assembly.verify(self.truth.manifest(), Fidelity::REAL)
+        self.decoder.verify(self.truth.manifest(), Fidelity::REAL)
     }
 
-    fn audit(&mut self) -> Finding {
+    fn checksum_request(&mut self) -> Finding {
         let (layout, blocks) = self.truth.blocks().unwrap();
-        self.assembly.cleanse(&SEED, &Digest::of(layout.shape, blocks, &SEED))
+        self.decoder.cleanse(&SEED, &Digest::of(layout.shape, blocks, &SEED))
     }
 
     /// Whom the mended generation convicts.
-    fn verdict(&mut self) -> u32 {
+    fn decision(&mut self) -> u32 {
         assert_eq!(self.complete().as_ref(), Some(&self.truth));
-        self.assembly.convict(&self.truth)
+        self.decoder.convict(&self.truth)
     }
 }
 
 #[test]
 fn a_digest_costs_only_the_bad_packets_and_the_truth_convicts_whoever_vouched_for_them() {
     let mut bench = Bench::polluted(Packet::Lie, 3);
-    let finding = bench.audit();
+    let finding = bench.checksum_request();
     assert_eq!((finding.accused, finding.spreading), (1 << SUSPECT, false));
-    assert_eq!(bench.assembly.missing(), 3);
-    assert_eq!(bench.verdict(), 1 << SUSPECT);
+    assert_eq!(bench.decoder.missing(), 3);
+    assert_eq!(bench.decision(), 1 << SUSPECT);
 }
 
 #[test]
 fn a_forwarder_that_did_not_vouch_for_its_bad_packets_is_never_blamed() {
     for count in [3, MAX_BLOCKS] {
         let mut bench = Bench::polluted(Packet::Tainted, count);
-        assert_eq!(bench.assembly.sole_culprit(), None);
-        let finding = bench.audit();
+        assert_eq!(bench.decoder.sole_culprit(), None);
+        let finding = bench.checksum_request();
         assert_eq!((finding.accused, finding.spreading), (0, true));
-        bench.assembly.wipe();
-        assert_eq!(bench.verdict(), 0);
+        bench.decoder.wipe();
+        assert_eq!(bench.decision(), 0);
     }
 }
 
@@ -103,18 +103,18 @@ fn a_forwarder_that_did_not_vouch_for_its_bad_packets_is_never_blamed() {
 fn a_lying_digest_convicts_nobody() {
     let mut bench = Bench::polluted(Packet::Tainted, 1);
     let lie = Digest(std::array::from_fn(|_| bench.rng.random()));
-    assert_eq!(bench.assembly.cleanse(&SEED, &lie).accused, 1 << HONEST);
+    assert_eq!(bench.decoder.cleanse(&SEED, &lie).accused, 1 << HONEST);
     while bench.complete().is_none() {
-        assert_eq!(bench.assembly.sole_culprit(), None);
-        bench.audit();
+        assert_eq!(bench.decoder.sole_culprit(), None);
+        bench.checksum_request();
     }
-    assert_eq!(bench.assembly.convict(&bench.truth), 0);
+    assert_eq!(bench.decoder.convict(&bench.truth), 0);
 }
 
 #[test]
-fn a_supplier_that_vouched_for_the_whole_of_a_bad_generation_needs_no_digest_to_convict() {
-    assert_eq!(Bench::polluted(Packet::Lie, MAX_BLOCKS).assembly.sole_culprit(), Some(SUSPECT));
-    assert_eq!(Bench::polluted(Packet::Lie, MAX_BLOCKS - 1).assembly.sole_culprit(), None);
+fn a_parent_that_vouched_for_the_whole_of_a_bad_generation_needs_no_digest_to_convict() {
+    assert_eq!(Bench::polluted(Packet::Lie, MAX_BLOCKS).decoder.sole_culprit(), Some(SUSPECT));
+    assert_eq!(Bench::polluted(Packet::Lie, MAX_BLOCKS - 1).decoder.sole_culprit(), None);
 }
 
 #[test]
@@ -122,13 +122,13 @@ fn whoever_takes_a_polluters_slot_does_not_take_its_blame() {
     for leaves_before_audit in [true, false] {
         let mut bench = Bench::polluted(Packet::Lie, 3);
         if leaves_before_audit {
-            bench.assembly.forget(SUSPECT);
-            bench.audit();
+            bench.decoder.forget(SUSPECT);
+            bench.checksum_request();
         } else {
-            bench.audit();
-            bench.assembly.forget(SUSPECT);
+            bench.checksum_request();
+            bench.decoder.forget(SUSPECT);
         }
-        assert_eq!(bench.verdict(), 0);
+        assert_eq!(bench.decision(), 0);
     }
 }
 
@@ -138,7 +138,7 @@ fn only_trusted_packets_are_passed_on_and_none_after_a_bad_hash() {
     bench.receive(HONEST, Packet::Good, true);
     bench.receive(SUSPECT, Packet::Lie, false);
     bench.receive(HONEST, Packet::Good, true);
-    assert_eq!(bench.assembly.mix().rows, 0b101);
+    assert_eq!(bench.decoder.mix().rows, 0b101);
     assert_eq!(bench.complete(), None);
-    assert_eq!(bench.assembly.mix().rows, 0);
+    assert_eq!(bench.decoder.mix().rows, 0);
 }

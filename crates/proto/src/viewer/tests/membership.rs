@@ -1,6 +1,6 @@
 use crate::fixtures::{Notepad, address, at, key};
-use crate::tuning::UPKEEP;
-use crate::wire::{Answer, Postcard, Verdict};
+use crate::tuning::TICK;
+use crate::wire::{AdmissionDecision, PeerResponse, TrackerMessage};
 use crate::*;
 
 const ORIGIN: u16 = 1;
@@ -11,7 +11,7 @@ fn viewer() -> Viewer {
         origin: address(ORIGIN),
         trackers: vec![],
         local: address(2),
-        max_delay: Span::secs(8),
+        max_delay: TimeDelta::secs(8),
         max_upload: None,
         ticket: None,
         seed: [1; 32],
@@ -24,21 +24,27 @@ fn viewer() -> Viewer {
 fn next_ask(viewer: &mut Viewer, now: &mut Instant) -> u64 {
     loop {
         let mut net = Notepad::default();
-        *now += UPKEEP;
+        *now += TICK;
         viewer.on_timer(*now, &mut net);
-        if let Some(Postcard::Ask(caller, _)) =
-            net.postcards.iter().find(|it| matches!(it, Postcard::Ask(..)))
+        if let Some(TrackerMessage::PeerRequest(header, _)) =
+            net.payloads.iter().find(|it| matches!(it, TrackerMessage::PeerRequest(..)))
         {
-            return caller.token;
+            return header.token;
         }
     }
 }
 
-fn tell(viewer: &mut Viewer, now: Instant, token: u64, verdict: Verdict) -> Option<Event> {
-    let again_in = Span::secs(2);
-    let answer = Answer { token, verdict, again_in, origin: None, suppliers: vec![], relays: 0 };
-    let postcard = Postcard::Answer(answer).write();
-    viewer.on_postcard(now, address(ORIGIN), &postcard, &mut Notepad::default());
+fn tell(
+    viewer: &mut Viewer,
+    now: Instant,
+    token: u64,
+    decision: AdmissionDecision,
+) -> Option<Event> {
+    let retry_after = TimeDelta::secs(2);
+    let answer =
+        PeerResponse { token, decision, retry_after, origin: None, parents: vec![], relays: 0 };
+    let payload = TrackerMessage::PeerResponse(answer).write();
+    viewer.on_unconnected(now, address(ORIGIN), &payload, &mut Notepad::default());
     viewer.poll_event()
 }
 
@@ -46,16 +52,16 @@ fn tell(viewer: &mut Viewer, now: Instant, token: u64, verdict: Verdict) -> Opti
 fn a_verdict_that_was_overtaken_by_an_order_to_leave_changes_nothing() {
     let (mut viewer, mut now) = (viewer(), at(0));
     let old = next_ask(&mut viewer, &mut now);
-    tell(&mut viewer, now, old, Verdict::Admitted);
-    let shed = tell(&mut viewer, now, old, Verdict::Shed);
+    tell(&mut viewer, now, old, AdmissionDecision::Admitted);
+    let shed = tell(&mut viewer, now, old, AdmissionDecision::Shed);
     assert_eq!(shed, Some(Event::State(State::Refused(Refusal::Shed))));
-    assert_eq!(tell(&mut viewer, now, old, Verdict::Admitted), None);
+    assert_eq!(tell(&mut viewer, now, old, AdmissionDecision::Admitted), None);
 
     let new = next_ask(&mut viewer, &mut now);
-    assert_eq!(tell(&mut viewer, now, old, Verdict::Admitted), None);
+    assert_eq!(tell(&mut viewer, now, old, AdmissionDecision::Admitted), None);
     assert_eq!(
-        tell(&mut viewer, now, new, Verdict::Admitted),
+        tell(&mut viewer, now, new, AdmissionDecision::Admitted),
         Some(Event::State(State::Connecting))
     );
-    assert_eq!(tell(&mut viewer, now, old, Verdict::Shed), None);
+    assert_eq!(tell(&mut viewer, now, old, AdmissionDecision::Shed), None);
 }

@@ -3,18 +3,19 @@ use std::ops::Range;
 
 use crate::fixtures::*;
 use crate::viewer::playout::{Playout, Timeline};
-use crate::window::Window;
+use crate::window::GenerationCache;
 use crate::{
-    Epoch, Event, Fidelity, Generation, GenerationId, Instant, Manifest, SkipReason, Span, State,
+    Epoch, Event, Fidelity, Generation, GenerationId, Instant, Manifest, SkipReason, State,
+    TimeDelta,
 };
 
 /// How long after its birth a generation is verified, unless a test says otherwise.
-const LAG: Span = Span::millis(500);
+const LAG: TimeDelta = TimeDelta::millis(500);
 
 /// A viewer's playout, with generations coming in as a test decides.
 struct Cinema {
     playout: Playout,
-    window: Window,
+    cache: GenerationCache,
     now: Instant,
     epoch: Epoch,
     began: Instant,
@@ -30,7 +31,7 @@ impl Cinema {
     fn asked_at(millis: i64) -> Self {
         Self {
             playout: Playout::new(MAX_DELAY, at(millis)),
-            window: Window::new(MAX_DELAY),
+            cache: GenerationCache::new(MAX_DELAY),
             now: at(millis),
             epoch: EPOCH,
             began: at(0),
@@ -41,24 +42,25 @@ impl Cinema {
         }
     }
 
-    fn born(&self, seq: u32) -> Instant {
+    fn ingested(&self, seq: u32) -> Instant {
         self.began + PERIOD * i64::from(seq)
     }
 
     /// Manifests come at birth. Each generation comes at the age that `lag` gives, or never.
-    fn run(&mut self, span: Span, lag: impl Fn(u32) -> Option<Span>) {
+    fn run(&mut self, span: TimeDelta, lag: impl Fn(u32) -> Option<TimeDelta>) {
         let (until, epoch, last) = (self.now + span, self.epoch, self.last);
         let make = |seq| generation(epoch, seq, if Some(seq) == last { 0 } else { 10 });
         while self.now < until {
-            self.now += Span::millis(10);
-            while self.born(self.signed) <= self.now && last.is_none_or(|it| self.signed <= it) {
-                self.window.add_manifest(make(self.signed).manifest().clone());
+            self.now += TimeDelta::millis(10);
+            while self.ingested(self.signed) <= self.now && last.is_none_or(|it| self.signed <= it)
+            {
+                self.cache.add_manifest(make(self.signed).manifest().clone());
                 self.signed += 1;
             }
-            for seq in self.window.seqs() {
-                let has_come = lag(seq).is_some_and(|lag| self.born(seq) + lag <= self.now);
-                if has_come && self.window.generation(seq).is_none() {
-                    self.window.add_generation(make(seq));
+            for seq in self.cache.seqs() {
+                let has_come = lag(seq).is_some_and(|lag| self.ingested(seq) + lag <= self.now);
+                if has_come && self.cache.generation(seq).is_none() {
+                    self.cache.add_generation(make(seq));
                 }
             }
             self.show();
@@ -66,12 +68,12 @@ impl Cinema {
     }
 
     fn run_well(&mut self, secs: i64) {
-        self.run(Span::secs(secs), |_| Some(LAG));
+        self.run(TimeDelta::secs(secs), |_| Some(LAG));
     }
 
     fn show(&mut self) {
         let (timeline, mut events) = (
-            Timeline { window: &self.window, began: self.began, doubt: Span::millis(340) },
+            Timeline { cache: &self.cache, began: self.began, uncertainty: TimeDelta::millis(340) },
             VecDeque::new(),
         );
         self.playout.tune(self.now, timeline, false, |_| true);
@@ -126,7 +128,7 @@ fn whenever_a_viewer_asks_it_starts_at_a_keyframe_no_later_than_the_next() {
         cinema.run_well(8);
         let first = cinema.first_played();
         assert!(first.is_multiple_of(KEYFRAME_EVERY), "{first}");
-        assert!(cinema.born(first) < at(asked_ms) + PERIOD * i64::from(KEYFRAME_EVERY));
+        assert!(cinema.ingested(first) < at(asked_ms) + PERIOD * i64::from(KEYFRAME_EVERY));
         assert_eq!(cinema.skips(), []);
     }
 }
@@ -137,18 +139,18 @@ fn a_write_that_is_begun_by_its_deadline_may_be_held_up_for_half_a_second() {
     cinema.run_well(8);
     let slack = cinema.events.iter().filter_map(|(_, event)| match event {
         Event::Play { generation, deadline, .. } => {
-            Some(cinema.born(generation.id().seq) + MAX_DELAY - *deadline)
+            Some(cinema.ingested(generation.id().seq) + MAX_DELAY - *deadline)
         }
         _ => None,
     });
-    assert!(slack.min() >= Some(Span::millis(500)));
+    assert!(slack.min() >= Some(TimeDelta::millis(500)));
 }
 
 #[test]
 fn a_recent_keyframe_is_used_rather_than_waiting_for_the_next() {
     let mut cinema = Cinema::asked_at(21_000);
     cinema.run_well(8);
-    assert!(cinema.born(cinema.first_played()) < at(21_000));
+    assert!(cinema.ingested(cinema.first_played()) < at(21_000));
 }
 
 #[test]
@@ -161,14 +163,14 @@ fn a_viewer_that_was_kept_waiting_starts_at_the_first_keyframe_after_it_asked() 
 #[test]
 fn a_start_that_cannot_be_fetched_is_given_up_for_a_later_keyframe() {
     let mut cinema = Cinema::asked_at(21_000);
-    cinema.run(Span::secs(5), |seq| (seq > 210).then_some(LAG));
+    cinema.run(TimeDelta::secs(5), |seq| (seq > 210).then_some(LAG));
     assert_eq!((cinema.first_played(), cinema.skips()), (220, vec![]));
 }
 
 #[test]
 fn generations_that_arrive_in_any_order_are_played_in_order_and_evenly() {
     let mut cinema = Cinema::asked_at(0);
-    cinema.run(Span::secs(20), |seq| Some(Span::millis(i64::from(seq * 7 % 10) * 100)));
+    cinema.run(TimeDelta::secs(20), |seq| Some(TimeDelta::millis(i64::from(seq * 7 % 10) * 100)));
     assert_eq!(cinema.skips(), []);
     let times: Vec<_> = cinema.plays().map(|(at, _)| at).collect();
     assert!(times.windows(2).all(|it| (PERIOD / 2..PERIOD * 2).contains(&(it[1] - it[0]))));
@@ -177,14 +179,16 @@ fn generations_that_arrive_in_any_order_are_played_in_order_and_evenly() {
 #[test]
 fn a_slow_generation_is_waited_for_while_it_can_still_be_played() {
     let mut cinema = Cinema::asked_at(0);
-    cinema.run(Span::secs(20), |seq| Some(if seq == 50 { MAX_DELAY - Span::secs(1) } else { LAG }));
+    cinema.run(TimeDelta::secs(20), |seq| {
+        Some(if seq == 50 { MAX_DELAY - TimeDelta::secs(1) } else { LAG })
+    });
     assert_eq!(cinema.skips(), []);
 }
 
 #[test]
 fn one_that_never_comes_or_never_verifies_is_reported_and_costs_no_other() {
     let mut cinema = Cinema { corrupt: Some(70), ..Cinema::asked_at(0) };
-    cinema.run(Span::secs(20), |seq| (seq != 50 && seq != 70).then_some(LAG));
+    cinema.run(TimeDelta::secs(20), |seq| (seq != 50 && seq != 70).then_some(LAG));
     assert_eq!(cinema.skips(), [(50..51, SkipReason::Late), (70..71, SkipReason::Corrupt)]);
 }
 
@@ -205,14 +209,14 @@ fn the_delay_that_an_origins_backlog_called_for_is_not_sat_out_again_after_it() 
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(4);
     let (stopped, seq) = (cinema.now - cinema.began, cinema.signed);
-    (20..seq).for_each(|seq| verify(&mut cinema.window, generation(EPOCH, seq, 10)));
+    (20..seq).for_each(|seq| verify(&mut cinema.cache, generation(EPOCH, seq, 10)));
     for _ in 0..60 {
         cinema.now += PERIOD;
         cinema.show();
     }
-    for (seq, time) in [(seq, stopped), (seq + 1, stopped + Span::secs(3))] {
+    for (seq, time) in [(seq, stopped), (seq + 1, stopped + TimeDelta::secs(3))] {
         let manifest = Manifest { time, ..generation(EPOCH, seq, 10).manifest().clone() };
-        verify(&mut cinema.window, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
+        verify(&mut cinema.cache, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
     }
     cinema.show();
     assert_eq!(
@@ -224,17 +228,17 @@ fn the_delay_that_an_origins_backlog_called_for_is_not_sat_out_again_after_it() 
 #[test]
 fn nor_is_a_long_delay_after_a_standstill_that_left_nothing_in_the_window() {
     let mut cinema = Cinema::asked_at(0);
-    cinema.run(Span::secs(20), |seq| Some(if seq < 40 { LAG } else { Span::secs(6) }));
+    cinema.run(TimeDelta::secs(20), |seq| Some(if seq < 40 { LAG } else { TimeDelta::secs(6) }));
     let seq = cinema.signed;
-    (cinema.window.seqs().start..seq)
-        .for_each(|seq| verify(&mut cinema.window, generation(EPOCH, seq, 10)));
-    for _ in 0..Span::secs(10).as_millis() / PERIOD.as_millis() {
+    (cinema.cache.seqs().start..seq)
+        .for_each(|seq| verify(&mut cinema.cache, generation(EPOCH, seq, 10)));
+    for _ in 0..TimeDelta::secs(10).as_millis() / PERIOD.as_millis() {
         cinema.now += PERIOD;
         cinema.show();
     }
     let time = cinema.now - cinema.began - LAG;
     let manifest = Manifest { time, ..generation(EPOCH, seq, 10).manifest().clone() };
-    verify(&mut cinema.window, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
+    verify(&mut cinema.cache, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
     cinema.show();
     assert_eq!(cinema.plays().last(), Some((cinema.now, GenerationId { epoch: EPOCH, seq })));
 }
@@ -243,7 +247,7 @@ fn nor_is_a_long_delay_after_a_standstill_that_left_nothing_in_the_window() {
 fn after_a_short_outage_play_resumes_where_it_stopped() {
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(30);
-    cinema.now += Span::secs(2);
+    cinema.now += TimeDelta::secs(2);
     cinema.playout.retune(cinema.now);
     cinema.run_well(5);
     assert_eq!(cinema.skips(), []);
@@ -253,7 +257,7 @@ fn after_a_short_outage_play_resumes_where_it_stopped() {
 fn after_a_long_outage_it_resumes_at_a_keyframe_and_reports_the_gap_once() {
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(10);
-    cinema.now += Span::secs(30);
+    cinema.now += TimeDelta::secs(30);
     cinema.playout.retune(cinema.now);
     cinema.run_well(8);
     let [(gap, SkipReason::Outage)] = &cinema.skips()[..] else { panic!("{:?}", cinema.skips()) };
@@ -265,9 +269,9 @@ fn when_the_origin_restarts_what_is_ready_is_played_and_then_the_new_epoch_from_
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(10);
     let unready =
-        cinema.window.seqs().find(|&seq| cinema.window.generation(seq).is_none() && seq > 50);
+        cinema.cache.seqs().find(|&seq| cinema.cache.generation(seq).is_none() && seq > 50);
     let timeline =
-        Timeline { window: &cinema.window, began: cinema.began, doubt: Span::millis(340) };
+        Timeline { cache: &cinema.cache, began: cinema.began, uncertainty: TimeDelta::millis(340) };
     cinema.playout.end_epoch(cinema.now, Some(timeline));
     (cinema.epoch, cinema.began, cinema.signed) = (NEXT_EPOCH, cinema.now, 0);
     cinema.run_well(8);
@@ -291,7 +295,7 @@ fn a_past_that_comes_more_slowly_than_it_plays_is_not_started_on() {
     let mut cinema = Cinema::asked_at(0);
     cinema.now = at(20_000);
     let live = (20_000 / PERIOD.as_millis()) as u32;
-    cinema.run(Span::secs(12), |seq| (seq >= live || seq % KEYFRAME_EVERY < 3).then_some(LAG));
+    cinema.run(TimeDelta::secs(12), |seq| (seq >= live || seq % KEYFRAME_EVERY < 3).then_some(LAG));
     assert!(cinema.first_played() + KEYFRAME_EVERY >= live, "{}", cinema.first_played());
 }
 
@@ -299,10 +303,10 @@ fn a_past_that_comes_more_slowly_than_it_plays_is_not_started_on() {
 fn an_unpaced_player_is_given_all_that_is_ready_as_soon_as_a_gap_is_filled() {
     let mut cinema = Cinema::asked_at(20_000);
     cinema.playout.unpaced = true;
-    cinema.run(Span::secs(8), |seq| Some(if seq == 230 { Span::secs(3) } else { LAG }));
+    cinema.run(TimeDelta::secs(8), |seq| Some(if seq == 230 { TimeDelta::secs(3) } else { LAG }));
     let played_at = |seq| cinema.plays().find(|(_, id)| id.seq == seq).unwrap().0;
     assert_eq!(played_at(250), played_at(230));
-    assert_eq!(played_at(270), cinema.born(270) + LAG);
+    assert_eq!(played_at(270), cinema.ingested(270) + LAG);
 }
 
 #[test]
@@ -311,11 +315,11 @@ fn after_a_skip_a_tab_waits_for_nothing_before_a_keyframe_that_it_has() {
     (cinema.playout.in_tab, cinema.playout.unpaced) = (true, true);
     let lag = |seq| match seq {
         222 | 238 => None,
-        250 => Some(Span::secs(6)),
+        250 => Some(TimeDelta::secs(6)),
         _ => Some(LAG),
     };
-    cinema.run(Span::secs(16), lag);
+    cinema.run(TimeDelta::secs(16), lag);
     let keyframe = cinema.plays().find(|(_, id)| id.seq == 240).unwrap().0;
-    assert!(keyframe < cinema.born(222) + MAX_DELAY);
+    assert!(keyframe < cinema.ingested(222) + MAX_DELAY);
     assert_eq!(cinema.skips(), [(222..223, SkipReason::Late), (238..239, SkipReason::Late)]);
 }

@@ -8,25 +8,25 @@ use swarmcast_codec::{MAX_BLOCKS, encode};
 
 use crate::fixtures::*;
 use crate::tuning::{HEDGE, HEDGE_LOAD, NEARLY_WHOLE, PUSH_PATIENCE, STALL};
-use crate::viewer::errand::{Outlook, SERVICE};
+use crate::viewer::errand::{PlayoutPosition, SERVICE};
 use crate::viewer::receiver::Receiver;
-use crate::viewer::suppliers::Suppliers;
-use crate::wire::{Coded, Have, Label, ShortSeq, Status};
+use crate::viewer::suppliers::Parents;
+use crate::wire::{CodedPacket, Have, PacketHeader, Status, TruncatedSeq};
 use crate::*;
 
 /// The generation that is to be repaired.
 const SEQ: u32 = 1;
 const PUSHER: usize = 0;
 const HOLDERS: [usize; 2] = [1, 2];
-const ROUND_TRIP: Span = Span::millis(40);
+const ROUND_TRIP: TimeDelta = TimeDelta::millis(40);
 /// Long enough for a packet that was overtaken to arrive.
-const MOMENT: Span = Span::millis(30);
+const MOMENT: TimeDelta = TimeDelta::millis(30);
 
-/// A viewer's receiving half, with three suppliers that answer no pull.
+/// A viewer's receiving half, with three parents that answer no pull.
 struct Bench {
     now: Instant,
     receiver: Receiver,
-    suppliers: Suppliers,
+    parents: Parents,
     rng: ChaCha8Rng,
 }
 
@@ -34,35 +34,36 @@ impl Bench {
     /// The pusher has brought all but `missing` packets, and has said that `owed` more will follow.
     fn lacking(missing: u8, owed: u8) -> Self {
         let (now, mut net) = (at(0) + ROUND_TRIP, Notepad::default());
-        let mut suppliers = Suppliers::new();
+        let mut parents = Parents::new();
         for slot in 0..=HOLDERS.len() {
-            let contact = Contact { address: address(slot as u16), key: LinkKey([slot as u8; 32]) };
-            suppliers.dial(at(0), contact, false, &mut net);
-            suppliers.on_dialled(now, slot);
-            suppliers.on_status(now, slot, &status(0));
-            suppliers.get_mut(slot).unwrap().on_data(now);
+            let contact =
+                PeerAddress { address: address(slot as u16), key: PeerKey([slot as u8; 32]) };
+            parents.connect(at(0), contact, false, &mut net);
+            parents.on_connected(now, slot);
+            parents.on_status(now, slot, &status(0));
+            parents.get_mut(slot).unwrap().on_data(now);
         }
         let mut receiver = Receiver::new(MAX_DELAY, Fidelity::REAL, now);
-        receiver.window.add_manifest(full_generation(SEQ).manifest().clone());
-        receiver.tune_to(now, SEQ, &suppliers);
-        let mut bench = Self { now, receiver, suppliers, rng: rng() };
+        receiver.cache.add_manifest(full_generation(SEQ).manifest().clone());
+        receiver.follow_from(now, SEQ, &parents);
+        let mut bench = Self { now, receiver, parents, rng: rng() };
         (0..MAX_BLOCKS as u8 - missing).rev().for_each(|left| bench.push(SEQ, left + owed));
         bench
     }
 
-    /// The two other suppliers are trusted, have verified it, and have this `load`.
+    /// The two other parents are trusted, have verified it, and have this `load`.
     fn with_holders(mut self, load: u8) -> Self {
-        let have = Have { newest: ShortSeq::of(SEQ), recent: 1, run: 0 };
+        let have = Have { newest: TruncatedSeq::of(SEQ), recent: 1, run: 0 };
         for slot in HOLDERS {
             self.trust(slot);
-            self.suppliers.on_status(self.now, slot, &Status { have, ..status(load) });
-            self.receiver.on_have(self.now, slot, &have, &self.suppliers);
+            self.parents.on_status(self.now, slot, &Status { have, ..status(load) });
+            self.receiver.on_have(self.now, slot, &have, &self.parents);
         }
         self
     }
 
     fn trust(&mut self, slot: usize) {
-        self.suppliers.get_mut(slot).unwrap().trusted = true;
+        self.parents.get_mut(slot).unwrap().has_verified_data = true;
     }
 
     fn push(&mut self, seq: u32, left: u8) {
@@ -71,42 +72,43 @@ impl Bench {
         let coefficients: [u8; MAX_BLOCKS] = self.rng.random();
         let mut payload = vec![0; layout.block_len()];
         encode(layout.shape, blocks, &coefficients, &mut payload);
-        let (seq, len) = (ShortSeq::of(seq), layout.len);
-        let label = Label { seq, len, narrow: false, verified: false, ticket: 0, left };
-        let coded = Coded { label, coefficients: &coefficients, payload: &payload };
-        self.receiver.on_coded(self.now, PUSHER, &coded, true, &mut self.suppliers, &mut self.rng);
+        let (seq, len) = (TruncatedSeq::of(seq), layout.len);
+        let header =
+            PacketHeader { seq, len, small_mtu: false, verified: false, request_id: 0, left };
+        let coded = CodedPacket { header, coefficients: &coefficients, payload: &payload };
+        self.receiver.on_coded(self.now, PUSHER, &coded, true, &mut self.parents, &mut self.rng);
     }
 
     /// Runs on for `span`. Returns who was asked for the generation, and for how many packets.
-    fn pulls_within(&mut self, span: Span) -> Vec<(usize, u8)> {
-        let Self { now, receiver, suppliers, rng } = self;
-        let outlook = Outlook {
+    fn pulls_within(&mut self, span: TimeDelta) -> Vec<(usize, u8)> {
+        let Self { now, receiver, parents, rng } = self;
+        let position = PlayoutPosition {
             head: Some(SEQ),
             urgent_before: 0,
             live_from: 0,
             in_order: false,
-            strength: 0,
+            upload_lanes: 0,
         };
         for _ in 0..span.as_millis() {
-            *now += Span::millis(1);
+            *now += TimeDelta::millis(1);
             if receiver.next_review() <= *now {
-                receiver.review(*now, outlook, suppliers, rng, &mut Notepad::default());
+                receiver.review(*now, position, parents, rng, &mut Notepad::default());
             }
         }
-        let pulls = suppliers
+        let pulls = parents
             .iter_mut()
             .flat_map(|(slot, it)| it.pulls.drain(..).map(move |pull| (slot, pull)));
-        let ours = pulls.filter(|(_, pull)| pull.seq == ShortSeq::of(SEQ));
+        let ours = pulls.filter(|(_, pull)| pull.seq == TruncatedSeq::of(SEQ));
         ours.map(|(slot, pull)| (slot, pull.count)).collect()
     }
 }
 
 fn status(load: u8) -> Status {
-    Status { epoch: EPOCH.tag(), spare: MAX_BLOCKS as u8, load, ..Status::default() }
+    Status { epoch: EPOCH.tag(), pull_credit: MAX_BLOCKS as u8, load, ..Status::default() }
 }
 
 #[test]
-fn what_a_supplier_still_owes_is_waited_for_before_it_is_pulled() {
+fn what_a_parent_still_owes_is_waited_for_before_it_is_pulled() {
     let mut bench = Bench::lacking(2, 2).with_holders(0);
     assert_eq!(bench.pulls_within(PUSH_PATIENCE - MOMENT), []);
     assert!(matches!(bench.pulls_within(MOMENT * 2)[..], [(_, 2)]));
@@ -139,7 +141,7 @@ fn an_untrusted_part_is_left_alone_until_the_generation_has_stalled() {
 fn a_wary_viewer_repairs_from_no_part_however_trusted() {
     let mut bench = Bench::lacking(2, 0);
     bench.trust(PUSHER);
-    bench.receiver.wariness.follow(bench.now, repeat_n(Status::MAX_WARY, 3));
+    bench.receiver.pollution.follow(bench.now, repeat_n(Status::MAX_ALERT, 3));
     assert_eq!(bench.pulls_within(STALL * 2), []);
 }
 
@@ -150,14 +152,14 @@ fn repair_and_retry(load: u8) -> [Vec<(usize, u8)>; 2] {
 }
 
 #[test]
-fn a_small_repair_is_asked_of_one_supplier_and_once_unanswered_of_two() {
+fn a_small_repair_is_asked_of_one_parent_and_once_unanswered_of_two() {
     let [first, retry] = repair_and_retry(HEDGE_LOAD - 1);
     assert!(matches!(first[..], [(_, HEDGE)]), "{first:?}");
     assert_eq!(retry, HOLDERS.map(|slot| (slot, HEDGE)));
 }
 
 #[test]
-fn an_unanswered_repair_is_not_also_asked_of_a_second_supplier_that_is_heavily_loaded() {
+fn an_unanswered_repair_is_not_also_asked_of_a_second_parent_that_is_heavily_loaded() {
     let [first, retry] = repair_and_retry(HEDGE_LOAD);
     assert!(matches!(retry[..], [(_, HEDGE)]) && retry != first, "{first:?}, then {retry:?}");
 }

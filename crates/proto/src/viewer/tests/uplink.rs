@@ -8,28 +8,28 @@ use swarmcast_codec::MAX_BLOCKS;
 
 use crate::fixtures::*;
 use crate::generation::MAX_GENERATION_LEN;
-use crate::supply::Supply;
-use crate::tuning::{KEEPALIVE, UPKEEP};
-use crate::viewer::suppliers::Suppliers;
+use crate::supply::Sender;
+use crate::tuning::{KEEPALIVE, TICK};
+use crate::viewer::suppliers::Parents;
 use crate::viewer::upload::Upload;
-use crate::window::Window;
-use crate::wire::{Down, DownBody, Report, Up};
+use crate::window::GenerationCache;
+use crate::wire::{Downstream, DownstreamBody, ReceiverReport, Upstream};
 use crate::*;
 
 const CHILDREN: u16 = 12;
-/// The link to the supplier that times the probes.
-const PARENT: LinkId = LinkId(CHILDREN);
-const ONE_WAY: Span = Span::millis(25);
+/// The link to the parent that times the probes.
+const PARENT: ConnectionId = ConnectionId(CHILDREN);
+const ONE_WAY: TimeDelta = TimeDelta::millis(25);
 const JITTER_US: i64 = 5_000;
-const BUFFER: Span = Span::millis(200);
+const BUFFER: TimeDelta = TimeDelta::millis(200);
 /// What a hiccup adds to each packet's journey.
-const HOLD_UP: Span = Span::millis(300);
+const HOLD_UP: TimeDelta = TimeDelta::millis(300);
 
 /// A drop-tail queue in front of a wire.
 #[derive(Clone, Copy)]
 struct Bottleneck {
     rate: Rate,
-    buffer: Span,
+    buffer: TimeDelta,
     free: Instant,
 }
 
@@ -40,7 +40,7 @@ impl Bottleneck {
 
     /// When a message has passed, unless it is dropped.
     fn pass(&mut self, now: Instant, message: &[u8]) -> Option<Instant> {
-        let bytes = message.len() + LINK_OVERHEAD + UDP_OVERHEAD;
+        let bytes = message.len() + CONNECTION_OVERHEAD + UDP_OVERHEAD;
         (self.free - now <= self.buffer).then(|| {
             self.free = self.free.max(now) + self.rate.time_for(bytes as u64);
             self.free
@@ -52,7 +52,7 @@ impl Bottleneck {
 struct Home {
     now: Instant,
     upload: Upload,
-    window: Window,
+    cache: GenerationCache,
     net: Notepad,
     uplink: Bottleneck,
     /// The first child's.
@@ -60,10 +60,10 @@ struct Home {
     loss: f64,
     /// Packets that set out before this are held up on the path, beyond our own queue.
     hiccup_ends: Instant,
-    parent: Supply,
-    children: Vec<Suppliers>,
+    parent: Sender,
+    children: Vec<Parents>,
     /// By arrival and a number to break ties: the link, whether it is inbound, and the message.
-    flying: BTreeMap<(Instant, u64), (LinkId, bool, Vec<u8>)>,
+    flying: BTreeMap<(Instant, u64), (ConnectionId, bool, Vec<u8>)>,
     rng: ChaCha8Rng,
 }
 
@@ -73,13 +73,13 @@ impl Home {
         let mut home = Self {
             now: at(0),
             upload: Upload::new(None, Fidelity::REAL, [1; 32], at(0)),
-            window: Window::new(MAX_DELAY),
+            cache: GenerationCache::new(MAX_DELAY),
             net: Notepad::default(),
             uplink: Bottleneck::of(kbps),
             downlink: Bottleneck::of(1_000_000),
             loss,
             hiccup_ends: Instant::LONG_AGO,
-            parent: Supply::new(1, [2; 32], at(0)),
+            parent: Sender::new(1, [2; 32], at(0)),
             children: Vec::new(),
             flying: BTreeMap::new(),
             rng: rng(),
@@ -92,14 +92,14 @@ impl Home {
     /// It has also been busy for ten seconds.
     fn busy(kbps: u64, loss: f64) -> Self {
         let mut home = Self::probed(kbps, loss);
-        for link in (0..CHILDREN).map(LinkId) {
-            let mut child = Suppliers::new();
-            let contact = Contact { address: address(0), key: LinkKey([0; 32]) };
-            child.dial(home.now, contact, false, &mut Notepad::default());
-            child.on_dialled(home.now, 0);
+        for conn in (0..CHILDREN).map(ConnectionId) {
+            let mut child = Parents::new();
+            let contact = PeerAddress { address: address(0), key: PeerKey([0; 32]) };
+            child.connect(home.now, contact, false, &mut Notepad::default());
+            child.on_connected(home.now, 0);
             child.get_mut(0).unwrap().lanes = Lanes::ALL;
             home.children.push(child);
-            home.upload.supply.add(home.now, link, &home.net);
+            home.upload.sender.add(home.now, conn, &home.net);
         }
         home.run(10);
         home
@@ -107,12 +107,12 @@ impl Home {
 
     fn run(&mut self, secs: i64) {
         for _ in 0..secs * 1_000 {
-            self.now += Span::millis(1);
+            self.now += TimeDelta::millis(1);
             self.upload.note(self.now, &self.net);
             while let Some(entry) = self.flying.first_entry().filter(|it| it.key().0 <= self.now) {
                 match entry.remove_entry() {
-                    (_, (link, true, message)) => self.hear(link, &message),
-                    ((arrived, _), (link, false, message)) => self.deliver(arrived, link, &message),
+                    (_, (conn, true, message)) => self.hear(conn, &message),
+                    ((arrived, _), (conn, false, message)) => self.deliver(arrived, conn, &message),
                 }
             }
             self.send();
@@ -120,78 +120,81 @@ impl Home {
         }
     }
 
-    fn hear(&mut self, link: LinkId, message: &[u8]) {
+    fn hear(&mut self, conn: ConnectionId, message: &[u8]) {
         let Self { now, upload, net, .. } = self;
-        if let Some(up @ Up::Report(Report { feedback, .. })) = Up::parse(message) {
-            upload.supply.on_message(*now, link, &up, &self.window, net);
-            upload.on_feedback(*now, link, feedback);
-        } else if let DownBody::Measured(timing) = Down::parse(message).unwrap().body {
-            upload.on_measured(*now, link, timing, BITRATE, net);
+        if let Some(up @ Upstream::Report(ReceiverReport { feedback, .. })) =
+            Upstream::parse(message)
+        {
+            upload.sender.on_message(*now, conn, &up, &self.cache, net);
+            upload.on_feedback(*now, conn, feedback);
+        } else if let DownstreamBody::ProbeResult(timing) = Downstream::parse(message).unwrap().body
+        {
+            upload.on_measured(*now, conn, timing, BITRATE, net);
         }
     }
 
-    fn deliver(&mut self, now: Instant, link: LinkId, message: &[u8]) {
-        if let Some(down) = Down::parse(message) {
-            self.children[usize::from(link.0)].on_status(now, 0, &down.status);
+    fn deliver(&mut self, now: Instant, conn: ConnectionId, message: &[u8]) {
+        if let Some(down) = Downstream::parse(message) {
+            self.children[usize::from(conn.0)].on_status(now, 0, &down.status);
         } else {
-            let probe = Up::parse(message).unwrap();
-            self.parent.on_message(now, link, &probe, &self.window, &mut Notepad::default());
+            let probe = Upstream::parse(message).unwrap();
+            self.parent.on_message(now, conn, &probe, &self.cache, &mut Notepad::default());
         }
     }
 
     fn send(&mut self) {
-        let Self { now, upload, net, window, .. } = self;
-        let (now, seq) = (*now, window.seqs().end);
+        let Self { now, upload, net, cache, .. } = self;
+        let (now, seq) = (*now, cache.seqs().end);
         // A keyframe brings three generations at once, as it does in real video.
         let turn = if seq % 13 < 3 { seq - seq % 13 } else { seq };
         if now >= at(0) + BITRATE.time_for(MAX_GENERATION_LEN as u64) * i64::from(turn) {
             let generation = full_generation(seq);
             if seq == 0 {
-                upload.supply.begin_epoch(now, generation.manifest(), net);
+                upload.sender.begin_epoch(now, generation.manifest(), net);
             }
-            verify(window, generation);
-            upload.supply.start_wave(now, seq, MAX_BLOCKS, window);
-            upload.supply.on_verified(now, seq, window, net);
+            verify(cache, generation);
+            upload.sender.start_push(now, seq, MAX_BLOCKS, cache);
+            upload.sender.on_verified(now, seq, cache, net);
         }
-        if now.as_micros() % UPKEEP.as_micros() == 0 {
+        if now.as_micros() % TICK.as_micros() == 0 {
             if upload.wants_to_probe(now) {
                 upload.probe(now, PARENT, net);
             }
-            upload.upkeep(now, BITRATE, self.loss as f32, net);
+            upload.tick(now, BITRATE, self.loss as f32, net);
         }
-        upload.supply.pump(now, window, net);
-        for (link, message) in std::mem::take(&mut net.messages) {
+        upload.sender.pump(now, cache, net);
+        for (conn, message) in std::mem::take(&mut net.messages) {
             let mut passed = self.uplink.pass(now, &message);
-            if link == LinkId(0) {
+            if conn == ConnectionId(0) {
                 passed = passed.and_then(|passed| self.downlink.pass(passed, &message));
             }
-            passed.into_iter().for_each(|passed| self.fly(passed, link, false, &message));
+            passed.into_iter().for_each(|passed| self.fly(passed, conn, false, &message));
         }
     }
 
     fn answer(&mut self) {
         let mut net = Notepad::default();
-        self.parent.pump(self.now, &self.window, &mut net);
-        for (link, child) in (0..).zip(&mut self.children) {
-            let pause = KEEPALIVE + Span::millis(3) * i64::from(link);
+        self.parent.pump(self.now, &self.cache, &mut net);
+        for (conn, child) in (0..).zip(&mut self.children) {
+            let pause = KEEPALIVE + TimeDelta::millis(3) * i64::from(conn);
             child.due |= child.select(|it| self.now - it.reported >= pause);
             let mut own = Notepad::default();
             child.report(
                 self.now,
-                |_| Report { epoch: EPOCH.tag(), ..Report::default() },
+                |_| ReceiverReport { epoch: EPOCH.tag(), ..ReceiverReport::default() },
                 &mut own,
             );
-            net.messages.extend(own.messages.into_iter().map(|(_, it)| (LinkId(link), it)));
+            net.messages.extend(own.messages.into_iter().map(|(_, it)| (ConnectionId(conn), it)));
         }
-        net.messages.into_iter().for_each(|(link, it)| self.fly(self.now, link, true, &it));
+        net.messages.into_iter().for_each(|(conn, it)| self.fly(self.now, conn, true, &it));
     }
 
-    fn fly(&mut self, left: Instant, link: LinkId, inbound: bool, message: &[u8]) {
+    fn fly(&mut self, left: Instant, conn: ConnectionId, inbound: bool, message: &[u8]) {
         if !self.rng.random_bool(self.loss) {
             // Those that follow a hiccup do not overtake it.
             let left = left.max(left.min(self.hiccup_ends) + HOLD_UP);
-            let arrival = left + ONE_WAY + Span::micros(self.rng.random_range(0..JITTER_US));
-            self.flying.insert((arrival, self.rng.random()), (link, inbound, message.to_vec()));
+            let arrival = left + ONE_WAY + TimeDelta::micros(self.rng.random_range(0..JITTER_US));
+            self.flying.insert((arrival, self.rng.random()), (conn, inbound, message.to_vec()));
         }
     }
 
@@ -214,7 +217,7 @@ impl Home {
 fn any_home_uplink_is_found_within_two_seconds_through_loss_and_jitter() {
     for kbps in [500, 1_000, 2_000, 5_000, 10_000, 20_000] {
         let mut home = Home::probed(kbps, 0.05);
-        assert!(home.upload.strength().is_some());
+        assert!(home.upload.upload_lanes().is_some());
         home.assert_knows_its_uplink(1);
     }
 }
@@ -241,7 +244,7 @@ fn a_hiccup_on_the_path_after_a_long_calm_leaves_the_estimate_near_what_it_was()
         let mut home = Home::busy(kbps, 0.05);
         home.run(10);
         let before = home.upload.estimate();
-        home.hiccup_ends = home.now + Span::millis(500);
+        home.hiccup_ends = home.now + TimeDelta::millis(500);
         home.run(2);
         let kept = home.upload.estimate().ratio(before);
         assert!((0.9..1.1).contains(&kept), "{kept} of what it was, at {kbps} kbit/s");
@@ -264,7 +267,7 @@ fn a_real_drop_after_a_long_calm_is_not_taken_for_a_hiccup() {
 #[test]
 fn a_buffer_too_deep_to_overflow_is_kept_short_all_the_same() {
     let mut home = Home::busy(10_000, 0.05);
-    (home.uplink.rate, home.uplink.buffer) = (Rate::kbps(6_000), Span::secs(60));
+    (home.uplink.rate, home.uplink.buffer) = (Rate::kbps(6_000), TimeDelta::secs(60));
     home.run(5);
     home.assert_knows_its_uplink(10);
     assert!(home.uplink.free - home.now < BUFFER);
@@ -291,7 +294,9 @@ fn a_tab_finds_room_again_after_its_uplink_has_been_slower_than_the_stream() {
 fn an_uplink_too_slim_to_be_timed_is_not_probed_for_ever() {
     let mut home = Home::probed(60, 0.0);
     home.run(3);
-    assert!(home.upload.strength().is_some() && !home.upload.wants_to_probe(home.now + BUFFER * 9));
+    assert!(
+        home.upload.upload_lanes().is_some() && !home.upload.wants_to_probe(home.now + BUFFER * 9)
+    );
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 
 use swarmcast_proto::link::{Node, Outbox};
-use swarmcast_proto::{Event, GenerationId, Instant, LinkKey, Origin, Tracker, Viewer};
+use swarmcast_proto::{Event, GenerationId, Instant, Origin, PeerKey, Tracker, Viewer};
 
 use super::rogue::{Squatter, Tapped};
 use super::studio::Studio;
@@ -40,7 +40,7 @@ impl Host {
         Self { program, paused: false, socket: Vec::new(), events: Vec::new() }
     }
 
-    pub fn key(&self) -> LinkKey {
+    pub fn key(&self) -> PeerKey {
         on_node!(&self.program, node => node.key())
     }
 

@@ -8,8 +8,8 @@ mod studio;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::{Node, NodeConfig, ORIGIN_LINKS, Outbox, VIEWER_LINKS};
-use swarmcast_proto::wire::{Down, Postcard};
+use swarmcast_proto::link::{Node, NodeConfig, ORIGIN_CONNECTIONS, Outbox, VIEWER_CONNECTIONS};
+use swarmcast_proto::wire::{Downstream, TrackerMessage};
 use swarmcast_proto::*;
 
 pub use self::host::{Host, Program};
@@ -17,13 +17,13 @@ use self::promises::Promises;
 use self::rogue::{Squatter, Tapped};
 pub use self::studio::{KEYFRAME_INTERVAL, Studio};
 
-pub const MAX_DELAY: Span = Span::secs(8);
+pub const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 pub const CAP: Rate = Rate::kbps(6_000);
 pub const ORIGIN: SocketAddr = address(1, 1, 7000);
 pub const WALL_CLOCK: u64 = 1_800_000_000;
-const LATENCY: Span = Span::millis(15);
-/// The link layer's first byte of a postcard.
-const POSTCARD: u8 = 4;
+const LATENCY: TimeDelta = TimeDelta::millis(15);
+/// The connection layer's first byte of a tracker message.
+const UNCONNECTED: u8 = 4;
 
 /// A public address, in the /24 numbered `range`.
 pub const fn address(range: u16, host: u8, port: u16) -> SocketAddr {
@@ -43,12 +43,12 @@ pub struct Datagram {
 }
 
 impl Datagram {
-    pub fn post(from: SocketAddr, to: SocketAddr, postcard: &Postcard) -> Self {
-        Self { from, to, bytes: [&[POSTCARD], &postcard.write()[..]].concat() }
+    pub fn send_unconnected(from: SocketAddr, to: SocketAddr, payload: &TrackerMessage) -> Self {
+        Self { from, to, bytes: [&[UNCONNECTED], &payload.write()[..]].concat() }
     }
 
-    pub fn postcard(&self) -> Option<Postcard> {
-        Postcard::parse(self.bytes.strip_prefix(&[POSTCARD])?)
+    pub fn payload(&self) -> Option<TrackerMessage> {
+        TrackerMessage::parse(self.bytes.strip_prefix(&[UNCONNECTED])?)
     }
 }
 
@@ -86,9 +86,9 @@ impl Swarm {
     pub fn gather(&mut self, viewers: usize) {
         for _ in 0..viewers {
             self.join();
-            self.run(Span::millis(200));
+            self.run(TimeDelta::millis(200));
         }
-        self.run(Span::secs(5));
+        self.run(TimeDelta::secs(5));
         self.assert_all_play();
     }
 
@@ -98,8 +98,8 @@ impl Swarm {
     }
 
     fn node<R: Role>(&mut self, role: R, cap: Option<Rate>) -> Box<Node<R>> {
-        let max_links = if cap.is_some() { ORIGIN_LINKS } else { VIEWER_LINKS };
-        let config = NodeConfig { stream: key().stream(), seed: self.seed(), cap, max_links };
+        let max_connections = if cap.is_some() { ORIGIN_CONNECTIONS } else { VIEWER_CONNECTIONS };
+        let config = NodeConfig { stream: key().stream(), seed: self.seed(), cap, max_connections };
         Box::new(Node::new(role, config, self.now))
     }
 
@@ -161,7 +161,7 @@ impl Swarm {
     }
 
     /// Makes a liar of the viewer with the most children: `lie` rewrites all that it tells them.
-    pub fn corrupt(&mut self, lie: impl FnMut(Down) -> Vec<Vec<u8>> + 'static) -> SocketAddr {
+    pub fn corrupt(&mut self, lie: impl FnMut(Downstream) -> Vec<Vec<u8>> + 'static) -> SocketAddr {
         let liar = *self.audience.iter().max_by_key(|&&it| self.stats(it).children).unwrap();
         assert!(self.stats(liar).children > 0);
         self.audience.retain(|&it| it != liar);
@@ -174,11 +174,11 @@ impl Swarm {
     pub fn tamper_with(
         &mut self,
         viewer: SocketAddr,
-        mut lie: impl FnMut(Down) -> Vec<Vec<u8>> + 'static,
+        mut lie: impl FnMut(Downstream) -> Vec<Vec<u8>> + 'static,
     ) {
         let Program::Viewer(node) = &mut self.host(viewer).program else { unreachable!() };
         node.role_mut().rewrite = Some(Box::new(move |message| {
-            Down::parse(message).map_or_else(|| vec![message.to_vec()], &mut lie)
+            Downstream::parse(message).map_or_else(|| vec![message.to_vec()], &mut lie)
         }));
     }
 
@@ -187,13 +187,13 @@ impl Swarm {
         &mut self,
         at: SocketAddr,
         on: SocketAddr,
-        links: usize,
+        conns: usize,
         says: &[u8],
-        every: Span,
+        every: TimeDelta,
     ) {
-        let supplier = Contact { address: on, key: self.hosts[&on].key() };
+        let parent = PeerAddress { address: on, key: self.hosts[&on].key() };
         let (message, state) = (says.to_vec(), Default::default());
-        let role = Squatter { supplier, links, message, period: every, state };
+        let role = Squatter { parent, conns, message, period: every, state };
         let program = Program::Squatter(self.node(role, None));
         self.hosts.insert(at, Host::new(program));
     }
@@ -227,12 +227,12 @@ impl Swarm {
         self.flying.push_back((self.now + LATENCY, datagram));
     }
 
-    pub fn run(&mut self, span: Span) {
+    pub fn run(&mut self, span: TimeDelta) {
         self.run_with(span, |_| {});
     }
 
     /// Calls `each` every millisecond.
-    pub fn run_with(&mut self, span: Span, mut each: impl FnMut(&mut Self)) {
+    pub fn run_with(&mut self, span: TimeDelta, mut each: impl FnMut(&mut Self)) {
         for _ in 0..span.as_millis() {
             each(self);
             self.step();
@@ -240,7 +240,7 @@ impl Swarm {
     }
 
     fn step(&mut self) {
-        self.now += Span::millis(1);
+        self.now += TimeDelta::millis(1);
         let (now, mut out, mut sent) = (self.now, Outbox::default(), Vec::new());
         let arrived = self.flying.partition_point(|(due, _)| *due <= now);
         for (_, datagram) in self.flying.drain(..arrived) {
@@ -289,7 +289,7 @@ impl Swarm {
         self.hosts[&viewer]
             .played()
             .next_back()
-            .is_some_and(|(at, _)| self.now - at < Span::secs(1))
+            .is_some_and(|(at, _)| self.now - at < TimeDelta::secs(1))
     }
 
     #[track_caller]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use swarmcast_proto::{Event, Generation, GenerationId, Instant, Rate, Span};
+use swarmcast_proto::{Event, Generation, GenerationId, Instant, Rate, TimeDelta};
 
 use super::MAX_DELAY;
 use super::studio::filmed_at;
@@ -16,7 +16,7 @@ pub struct Promises {
     played: BTreeMap<SocketAddr, GenerationId>,
     /// What each origin's address has sent in the last second, and the sum.
     egress: BTreeMap<SocketAddr, (VecDeque<(Instant, u64)>, u64)>,
-    /// The only addresses that may be shunned.
+    /// The only addresses that may be banned.
     pub liars: Vec<SocketAddr>,
 }
 
@@ -41,14 +41,14 @@ impl Promises {
                 assert!(now - filmed_at(generation) <= MAX_DELAY, "{id} was played late");
             }
             Event::Verified { id, .. } => assert!(self.durable.contains_key(id)),
-            Event::Shunned(address) => assert!(self.liars.contains(address), "{address} is honest"),
+            Event::Banned(address) => assert!(self.liars.contains(address), "{address} is honest"),
             _ => {}
         }
     }
 
     pub fn on_origin_sent(&mut self, now: Instant, origin: SocketAddr, bytes: u64, cap: Rate) {
         let (recent, sum) = self.egress.entry(origin).or_default();
-        while recent.front().is_some_and(|&(time, _)| now - time >= Span::secs(1)) {
+        while recent.front().is_some_and(|&(time, _)| now - time >= TimeDelta::secs(1)) {
             *sum -= recent.pop_front().map_or(0, |(_, bytes)| bytes);
         }
         recent.push_back((now, bytes));

@@ -2,16 +2,16 @@
 
 use std::collections::VecDeque;
 
-use swarmcast_proto::{Generation, Instant, Origin, Span};
+use swarmcast_proto::{Generation, Instant, Origin, TimeDelta};
 
 use super::promises::Promises;
 
-const FRAME: Span = Span::millis(20);
-pub const KEYFRAME_INTERVAL: Span = Span::secs(1);
+const FRAME: TimeDelta = TimeDelta::millis(20);
+pub const KEYFRAME_INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// 13 packets a frame is about 1 Mbit/s.
 const FRAME_LEN: usize = 13 * 188;
 /// From a write to its being durable, and as long again until the origin hears of it.
-const SYNC_TIME: Span = Span::millis(15);
+const SYNC_TIME: TimeDelta = TimeDelta::millis(15);
 
 /// When a generation's first byte was made, by the bytes themselves.
 pub fn filmed_at(generation: &Generation) -> Instant {
@@ -22,7 +22,7 @@ pub fn filmed_at(generation: &Generation) -> Instant {
 pub struct Studio {
     pub camera_off: bool,
     /// How long input takes to get from the camera to the origin, which is told its true date.
-    pub backlog: Span,
+    pub backlog: TimeDelta,
     pub disk_stalled: bool,
     /// When the origin last looked for input.
     looked: Option<Instant>,
@@ -33,7 +33,7 @@ pub struct Studio {
 impl Studio {
     pub fn step(&mut self, now: Instant, origin: &mut Origin, promises: &mut Promises) {
         // What was filmed while the origin was paused is all dated from before the pause.
-        let since = self.looked.replace(now).map_or(now, |looked| looked + Span::millis(1));
+        let since = self.looked.replace(now).map_or(now, |looked| looked + TimeDelta::millis(1));
         let filmed = (since - self.backlog).as_micros()..=(now - self.backlog).as_micros();
         let came = since - self.backlog;
         for micros in
