@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use anyhow::{Result, bail, ensure};
 use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
-use swarmcast_proto::link::{NodeConfig, RELAY_CONNECTIONS};
+use swarmcast_proto::connection::{NodeConfig, RELAY_CONNECTIONS};
 use swarmcast_proto::{
     Event, Instant, Rate, Refusal, State, StreamUrl, Ticket, Viewer, ViewerConfig, ViewerStats,
 };

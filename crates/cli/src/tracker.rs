@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
-use swarmcast_proto::link::NodeConfig;
+use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::{Fidelity, Instant, Rate, StreamUrl, Tracker, TrackerConfig, TrackerStats};
 
 use crate::quantity::{megabits, parse_rate};

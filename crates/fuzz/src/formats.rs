@@ -1,7 +1,7 @@
 //! The parsers that read what strangers write.
 
 use swarmcast_node::ts::{PACKET_BYTES, Packet, Reader};
-use swarmcast_proto::link::{Node, NodeConfig, Outbox};
+use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
 use swarmcast_proto::webrtc::Request;
 use swarmcast_proto::wire::{Downstream, TrackerMessage, Upstream};
 use swarmcast_proto::{Fidelity, Instant, MAX_MESSAGE, StreamUrl, TimeDelta};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use swarmcast_node::{Socket, WebRtc};
 use swarmcast_proto::IpPrefix;
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 
 const STRANGER: ([u8; 4], u16) = ([64, 0, 0, 1], 1);
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::{
+use swarmcast_proto::connection::{
     NodeConfig, ORIGIN_CONNECTIONS, RELAY_CONNECTIONS, VIEWER_CONNECTIONS,
 };
 use swarmcast_proto::webrtc::PLAYER_BUFFER;

@@ -4,7 +4,9 @@
 //! session, or a signed message that was changed. They keep nothing secret, and stop no attacker
 //! who knows how they work.
 
-use swarmcast_proto::link::{Cipher, InitPayload, ResponsePayload, SealedInit, SealedResponse};
+use swarmcast_proto::connection::{
+    Cipher, InitPayload, ResponsePayload, SealedInit, SealedResponse,
+};
 use swarmcast_proto::{PeerKey, Signature, Signatures, SigningKey, StreamKey};
 
 /// Stands in for Ed25519, with a 64-bit checksum of the key and the message.

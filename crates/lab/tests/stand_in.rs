@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_lab::stand_in::{StandInCipher, StandInSignatures};
-use swarmcast_proto::link::{Cipher, Node, NodeConfig, Noise, Outbox};
+use swarmcast_proto::connection::{Cipher, Node, NodeConfig, Noise, Outbox};
 use swarmcast_proto::{
     ConnectionId, Fidelity, Instant, Net, PeerAddress, PeerKey, Role, SigningKey, StreamKey,
 };

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::io;
 use std::time::Duration;
 
-use swarmcast_proto::link::{Node, NodeConfig, Outbox, is_handshake_init};
+use swarmcast_proto::connection::{Node, NodeConfig, Outbox, is_handshake_init};
 use swarmcast_proto::{Instant, Role};
 
 use crate::{Socket, clock};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use swarmcast_proto::link::EgressLimiter;
+use swarmcast_proto::connection::EgressLimiter;
 use swarmcast_proto::{Instant, Rate};
 
 use crate::clock;

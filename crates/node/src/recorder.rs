@@ -113,7 +113,7 @@ mod tests {
     use std::path::Path;
 
     use swarmcast_proto::Instant;
-    use swarmcast_proto::link::{Node, NodeConfig, Outbox};
+    use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
 
     use super::*;
     use crate::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, replay};

@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 
 /// Carries datagrams. [`Udp`](crate::Udp) is the real thing; the lab wraps it in emulated links.
 pub trait Socket {

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::thread;
 use std::time::Duration;
 
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::{Socket, clock};

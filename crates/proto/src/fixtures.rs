@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::generation::MAX_GENERATION_LEN;
-use crate::window::GenerationCache;
+use crate::stream::cache::GenerationCache;
+use crate::stream::generation::MAX_GENERATION_LEN;
 use crate::*;
 
 pub const EPOCH: Epoch = Epoch { count: 1_000, nonce: 11 };

@@ -1,6 +1,6 @@
 //! The viewer in a browser tab.
 //!
-//! A [`Tab`] is the same [`Node`](swarmcast_proto::link::Node) that runs on a UDP port, with the
+//! A [`Tab`] is the same [`Node`](swarmcast_proto::connection::Node) that runs on a UDP port, with the
 //! choice of which channel or request carries each datagram. The page, in `web/`, is its [`Host`]:
 //! it owns the browser's objects and knows nothing of the protocol.
 

@@ -1,6 +1,6 @@
 //! When to make an HTTP request to a tracker that no channel reaches.
 
-use swarmcast_proto::link::unconnected_payload;
+use swarmcast_proto::connection::unconnected_payload;
 use swarmcast_proto::webrtc::{MAX_POLL_WAIT, Request, TabSecret};
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{Instant, TimeDelta};

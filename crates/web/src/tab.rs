@@ -2,7 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use swarmcast_proto::link::{Node, NodeConfig, Outbox};
+use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
 use swarmcast_proto::webrtc::{
     ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Signalling, Step, TabSecret, is_signal,
     may_go_by_http,

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, bail};
 use swarmcast_node::log::{DataFolder, Log};
 use swarmcast_node::{Driver, Recorder, Udp, WebRtc, clock, fresh_seed, key_file};
-use swarmcast_proto::link::{NodeConfig, ORIGIN_CONNECTIONS};
+use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
 use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKey, StreamUrl};
 
 use crate::quantity::{parse_rate, parse_retention};

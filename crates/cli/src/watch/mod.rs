@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use anyhow::{Result, bail};
 use swarmcast_node::player::Cue;
 use swarmcast_node::{Driver, Forward, PortMap, Throttled, WebRtc, clock, fresh_seed};
-use swarmcast_proto::link::{NodeConfig, VIEWER_CONNECTIONS};
+use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
 use swarmcast_proto::{Instant, Rate, Refusal, State, StreamUrl, TimeDelta, Viewer, ViewerConfig};
 
 use self::players::Players;

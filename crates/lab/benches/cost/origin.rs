@@ -12,7 +12,7 @@ use std::{fs, thread};
 
 use swarmcast_lab::source::{PACKET_LEN, Source};
 use swarmcast_node::{Driver, Udp, clock, fresh_seed};
-use swarmcast_proto::link::NodeConfig;
+use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::wire::{
     Downstream, Pull, ReceiverReport, RequestHeader, Status, TrackerMessage, Upstream, Wants,
 };

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use crossbeam_utils::CachePadded;
 use parking_lot::{Mutex, RwLock};
 use swarmcast_proto::Instant;
-use swarmcast_proto::link::Outbox;
+use swarmcast_proto::connection::Outbox;
 
 use super::lockstep;
 use super::post::{Inboxes, Outgoing, Sharding};

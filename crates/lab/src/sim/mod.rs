@@ -30,7 +30,7 @@ use program::Cast;
 use progress::Progress;
 use shipped::Shipped;
 use swarmcast_proto::Fidelity;
-use swarmcast_proto::link::Noise;
+use swarmcast_proto::connection::Noise;
 
 use crate::report::{Report, Run};
 use crate::scenario::Scenario;

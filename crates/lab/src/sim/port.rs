@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, SocketAddrV4};
 
 use swarmcast_proto::Instant;
-use swarmcast_proto::link::{EgressLimiter, Outbox, Transmit};
+use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
 
 use super::post::Outgoing;
 use super::program::Carried;

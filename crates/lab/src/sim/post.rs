@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 
 use super::bag::{Bag, Label};
 use super::windows::Windows;

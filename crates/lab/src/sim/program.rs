@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::Outbox;
+use swarmcast_proto::connection::Outbox;
 use swarmcast_proto::{Instant, Rate, SwarmStats, ViewerStats};
 
 use crate::tally::{Ledger, Tally};

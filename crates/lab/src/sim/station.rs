@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::Outbox;
+use swarmcast_proto::connection::Outbox;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::bag::Label;

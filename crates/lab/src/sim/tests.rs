@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use parking_lot::Mutex;
-use swarmcast_proto::link::NodeConfig;
+use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::{ConnectionId, Instant, Net, Role, TimeDelta};
 
 use super::engine::{self, Settings};

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use quinn_udp::UdpSocketState;
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 
 /// Keeps a run of full datagrams within what one send may carry.
 const LONGEST_RUN: usize = 48;

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 use swarmcast_proto::Rate;
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 
 use self::batch::{Batch, FULL_BYTES, Port};
 use self::bell::Bell;

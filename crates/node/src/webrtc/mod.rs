@@ -18,7 +18,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::webrtc::{Signalling, Step, is_signal, is_tab, may_go_by_http};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 

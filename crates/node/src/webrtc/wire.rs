@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use swarmcast_proto::Instant;
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 
 use crate::{Egress, Socket};
 

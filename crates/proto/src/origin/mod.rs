@@ -1,12 +1,12 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
 mod config;
-mod cutter;
-mod press;
-mod reach;
-mod release;
-mod second_push;
-mod timekeeper;
+mod coverage;
+mod publish_queue;
+mod reseed;
+mod segmenter;
+mod signer;
+mod time_server;
 
 use std::net::SocketAddr;
 
@@ -14,17 +14,17 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::config::OriginConfig;
-use self::press::Signer;
-use self::reach::SeedCoverage;
-use self::release::{PublishQueue, Released};
-use self::timekeeper::TimeServer;
-use crate::cadence::MeshTimers;
-use crate::generation::blocks_for;
-use crate::supply::Sender;
-use crate::ticket::{CredentialIssuer, CredentialVerifier, PeerAuthorizer};
+use self::coverage::SeedCoverage;
+use self::publish_queue::{PublishQueue, Released};
+use self::signer::Signer;
+use self::time_server::TimeServer;
+use crate::auth::{CredentialIssuer, CredentialVerifier, PeerAuthorizer};
+use crate::mesh_timers::MeshTimers;
+use crate::sender::Sender;
+use crate::stream::cache::GenerationCache;
+use crate::stream::generation::blocks_for;
 use crate::tracker::OriginOffer;
 use crate::tuning::{HIGH_FANOUT_STREAMS, STRONG, TICK};
-use crate::window::GenerationCache;
 use crate::wire::{TrackerMessage, Upstream};
 use crate::{
     ConnectionId, Generation, GenerationId, Instant, Lanes, Net, Role, SwarmStats, TimeDelta,
@@ -319,6 +319,6 @@ impl Role for Origin {
 }
 
 #[cfg(test)]
-mod cutter_tests;
+mod publish_queue_tests;
 #[cfg(test)]
-mod release_tests;
+mod segmenter_tests;

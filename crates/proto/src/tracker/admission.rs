@@ -1,7 +1,7 @@
 //! Who may join, judged by the whole swarm's load: the lanes that its viewers need, over the lanes
 //! that their uplinks and the origin's can carry.
 
-use super::census::SwarmTotals;
+use super::totals::SwarmTotals;
 use crate::TimeDelta;
 use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, TICK};
 use crate::wire::{AdmissionDecision, Nat, RequestHeader};

@@ -1,5 +1,5 @@
 use super::admission::Admission;
-use super::census::SwarmTotals;
+use super::totals::SwarmTotals;
 use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, TICK};
 use crate::wire::{AdmissionDecision, Nat, RequestHeader};
 

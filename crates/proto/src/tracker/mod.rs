@@ -4,21 +4,21 @@
 //! through are served at the [`RequestHandler`].
 
 mod admission;
-mod census;
+mod browser_join_limit;
+mod buckets;
 mod cookies;
-mod crush;
-mod desk;
+mod handler;
 mod index;
-mod parties;
-mod pool;
-mod quota;
-mod ration;
+mod load_shedder;
+mod origin_slots;
+mod overload;
+mod peer_table;
+mod prefix_limit;
+mod punch_batches;
+mod qoe;
 mod relays;
-mod seats;
-mod shelves;
-mod survey;
 mod tabs;
-mod turnstile;
+mod totals;
 
 use std::net::SocketAddr;
 
@@ -26,11 +26,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::cookies::Cookies;
-use self::desk::{Request, RequestHandler};
-use self::ration::{LoadShedder, Priority};
-pub(crate) use self::seats::OriginOffer;
-pub use self::survey::SwarmStats;
-use crate::ticket::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
+use self::handler::{Request, RequestHandler};
+use self::load_shedder::{LoadShedder, Priority};
+pub(crate) use self::origin_slots::OriginOffer;
+pub use self::qoe::SwarmStats;
+use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{CredentialProof, Message, PeerResponse, TrackerMessage};
@@ -289,8 +289,8 @@ impl Role for Tracker {
 #[cfg(test)]
 mod admission_tests;
 #[cfg(test)]
-mod pool_tests;
+mod overload_tests;
 #[cfg(test)]
-mod rush_tests;
+mod peer_table_tests;
 #[cfg(test)]
 mod tab_tests;

@@ -3,8 +3,8 @@
 
 use std::net::SocketAddr;
 
-use super::census::SwarmTotals;
-use super::pool::PeerTable;
+use super::peer_table::PeerTable;
+use super::totals::SwarmTotals;
 use crate::wire::{Announcement, RequestHeader};
 use crate::{Instant, TimeDelta};
 

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use super::census::SwarmTotals;
+use super::totals::SwarmTotals;
 use crate::TimeDelta;
 use crate::tuning::PARENTS;
 use crate::webrtc::{MAX_POLL_WAIT, is_tab};

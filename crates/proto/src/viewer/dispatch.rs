@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::Viewer;
-use super::mesh::Mesh;
+use super::discovery::Mesh;
 use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream};
 use crate::{ConnectionId, Instant, Net, Role};
 

@@ -10,14 +10,14 @@ use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::Digest;
 
 use super::config::ViewerConfig;
-use super::errand::PlayoutPosition;
+use super::discovery::Mesh;
 use super::event::{Event, State};
-use super::mesh::Mesh;
-use super::receiver::{Outcome, Receiver};
-use super::screen::PlayoutController;
-use super::suppliers::slots;
+use super::parents::slots;
+use super::playout::controller::PlayoutController;
+use super::receive::requests::PlayoutPosition;
+use super::receive::{Outcome, Receiver};
 use super::upload::Upload;
-use crate::ticket::proves_relay;
+use crate::auth::proves_relay;
 use crate::wire::{
     CloseReason, CodedPacket, CredentialProof, ReceiverReport, SignedTime, Status, TrackerMessage,
     TruncatedSeq, Upstream,

@@ -3,43 +3,17 @@
 //! The [`Mesh`] finds parents and keeps them, and the stream passes from them through the [`Flow`]
 //! to the player and to children. This file leads a join, and `dispatch.rs` hands each what is meant for it.
 
-mod assembly;
-mod audit;
-mod board;
-mod chase;
-mod chases;
-mod clock;
 mod config;
-mod delay;
-mod diary;
+mod discovery;
 mod dispatch;
-mod errand;
 mod event;
 mod flow;
-mod gleaning;
-mod hiccup;
-mod inquiries;
-mod leases;
-mod line;
-mod membership;
-mod mesh;
-mod meter;
-mod narrows;
+mod low_bandwidth;
 mod overheads;
+mod parents;
 mod playout;
-mod probe;
-mod pushes;
-mod receiver;
-mod recheck;
-mod screen;
-mod spill;
-mod supplier;
-mod suppliers;
-mod thrift;
-mod uplink;
+mod receive;
 mod upload;
-mod wariness;
-mod whereabouts;
 
 use std::net::SocketAddr;
 
@@ -47,11 +21,11 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::config::ViewerConfig;
+use self::discovery::Mesh;
+use self::discovery::tracker_client::TrackerClient;
 pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, ViewerStats};
 use self::flow::Flow;
-use self::membership::TrackerClient;
-use self::mesh::Mesh;
-use crate::ticket::Credentials;
+use crate::auth::Credentials;
 use crate::tuning::TICK;
 use crate::wire::{
     AdmissionDecision, Credential, Denial, DownstreamBody, Nat, PeerResponse, ProbeResult,

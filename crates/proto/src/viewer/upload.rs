@@ -1,13 +1,13 @@
 //! A viewer's sending half: the [`Sender`], kept within an uplink that nobody has told it about.
 
+use super::low_bandwidth;
 use super::overheads;
-use super::probe::Prober;
-use super::recheck::ReprobeTimer;
-use super::spill::RelayRateController;
-use super::thrift;
-use super::uplink::BandwidthEstimator;
-use crate::cadence::MeshTimers;
-use crate::supply::Sender;
+use crate::congestion::estimator::BandwidthEstimator;
+use crate::congestion::probe::Prober;
+use crate::congestion::relay::RelayRateController;
+use crate::congestion::reprobe::ReprobeTimer;
+use crate::mesh_timers::MeshTimers;
+use crate::sender::Sender;
 use crate::tuning::LANES;
 use crate::wire::{Feedback, ProbeResult};
 use crate::{ConnectionId, Fidelity, Instant, Net, Rate};
@@ -76,8 +76,8 @@ impl Upload {
     /// Whether the uplink is too slim for anything but watching, or may yet prove to be.
     pub fn needs_low_bandwidth(&self) -> bool {
         self.among_tabs
-            && thrift::is_light(self.bitrate)
-            && (thrift::is_slim(self.uplink.probed()) || !self.prober.is_done())
+            && low_bandwidth::is_light(self.bitrate)
+            && (low_bandwidth::is_slim(self.uplink.probed()) || !self.prober.is_done())
     }
 
     /// The uplink in lanes, once it has been measured.

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::range::IpPrefix;
+use crate::prefix::IpPrefix;
 
 /// Inside a block that the IETF has reserved, so no real host has such an address.
 pub(crate) const TAB_PREFIX: u16 = 0x157;

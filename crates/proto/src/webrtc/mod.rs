@@ -1,20 +1,20 @@
 //! What browsers need beyond UDP, with no I/O. `docs/browser.md` has the design.
 //!
-//! A data channel carries the same datagrams that UDP would, so a [`Node`](crate::link::Node) runs
+//! A data channel carries the same datagrams that UDP would, so a [`Node`](crate::connection::Node) runs
 //! in a tab unchanged. The [`Signalling`] opens a channel whenever its node dials through one.
 
 mod address;
-mod letters;
+mod long_poll;
 mod signal;
-mod switchboard;
+mod signalling;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use address::{TAB_PREFIX, is_private_tab};
 pub use address::{TabSecret, is_tab, tab_address};
-pub use letters::{MAX_POLL_WAIT, Reply, Request, may_go_by_http};
+pub use long_poll::{MAX_POLL_WAIT, Reply, Request, may_go_by_http};
 pub use signal::{Candidate, Description, is_signal};
-pub use switchboard::{Signalling, Step};
+pub use signalling::{Signalling, Step};
 
 /// A tab plays this much sooner than it must, to leave time for the browser's own buffer.
 pub const PLAYER_BUFFER: crate::TimeDelta = crate::TimeDelta::secs(1);

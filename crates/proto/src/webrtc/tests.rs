@@ -5,7 +5,7 @@ use proptest::prelude::*;
 
 use super::signal::{Leg, Signal};
 use super::*;
-use crate::range::IpPrefix;
+use crate::prefix::IpPrefix;
 use crate::{Instant, TimeDelta};
 
 const HELLO: &[u8] = &[6, 1, 2, 3];

@@ -8,7 +8,7 @@ use swarmcast_codec::{Digest, MAX_BLOCKS};
 
 use super::*;
 use crate::fixtures::{EPOCH, generation, key};
-use crate::generation::{Layout, MAX_GENERATION_LEN, blocks_for};
+use crate::stream::generation::{Layout, MAX_GENERATION_LEN, blocks_for};
 use crate::*;
 
 fn address() -> impl Strategy<Value = SocketAddr> {

@@ -5,7 +5,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 use swarmcast_node::{Socket, Udp, clock};
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::{Heading, Roster, Share};

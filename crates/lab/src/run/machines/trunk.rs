@@ -11,7 +11,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use swarmcast_node::{Socket, Udp};
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::rendezvous::Greeting;

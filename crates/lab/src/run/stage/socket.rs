@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use swarmcast_node::{Socket, Udp};
-use swarmcast_proto::link::Transmit;
+use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::{Instant, TimeDelta, UDP_OVERHEAD};
 
 use crate::prefetch;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::{Cipher, Node, NodeConfig, Outbox};
+use swarmcast_proto::connection::{Cipher, Node, NodeConfig, Outbox};
 use swarmcast_proto::{Instant, Role, TimeDelta};
 
 use crate::sim::program::{Outlet, Program};

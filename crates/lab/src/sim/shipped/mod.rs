@@ -12,7 +12,7 @@ pub use clocked::{Clock, Clocked};
 use court::Court;
 use origin::{OriginProgram, Site};
 use parking_lot::Mutex;
-use swarmcast_proto::link::Cipher;
+use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::{Fidelity, Instant, Origin, Role, SwarmStats, Tracker};
 use viewer::ViewerProgram;
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use parking_lot::Mutex;
-use swarmcast_proto::link::Cipher;
+use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::{Instant, Origin, Rate, SwarmStats};
 
 use super::clocked::Clocked;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::Cipher;
+use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::{Event, Instant, Rate, ViewerStats};
 
 use super::clocked::Clocked;

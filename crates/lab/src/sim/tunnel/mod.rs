@@ -10,7 +10,7 @@ mod window;
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
-use swarmcast_proto::link::{EgressLimiter, Transmit};
+use swarmcast_proto::connection::{EgressLimiter, Transmit};
 use swarmcast_proto::webrtc::{
     CHANNEL_OVERHEAD, Candidate, Description, HTTP_SHARE, STUN_SHARE, Signalling, Step, is_signal,
     is_tab, may_go_by_http,

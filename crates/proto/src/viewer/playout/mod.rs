@@ -1,13 +1,16 @@
 //! Playing verified generations in order, from a keyframe, at a steady delay and never too late.
 
+pub(super) mod clock_sync;
+pub(super) mod controller;
+pub(super) mod jitter_buffer;
 mod start;
 
 use std::collections::VecDeque;
 
-use super::delay::JitterBuffer;
+use self::jitter_buffer::JitterBuffer;
 use super::event::{Event, SkipReason, State};
+use crate::stream::cache::GenerationCache;
 use crate::tuning::{HANDOVER, WRITE_SLACK};
-use crate::window::GenerationCache;
 use crate::{Generation, GenerationId, Instant, Manifest, TimeDelta};
 
 /// A missing generation is skipped this long before its deadline, to let the next one meet its own.

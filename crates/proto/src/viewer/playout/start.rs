@@ -2,7 +2,7 @@
 
 use super::{Phase, Playout, SKIP_LEAD, Timeline};
 use crate::tuning::{HEAD_START, SCARCITY};
-use crate::viewer::thrift;
+use crate::viewer::low_bandwidth;
 use crate::{Instant, Manifest, TimeDelta};
 
 /// How many generations must be ready before play starts, unless that takes over a second.
@@ -114,7 +114,8 @@ impl Playout {
                 timeline.may_follow(now - age, asked) && age < self.limit.scaled(GIVE_UP_AGE);
             let patience = if self.underfed { UNDERFED_TAB_PATIENCE } else { TAB_PATIENCE };
             // A tab's connections are wide enough to catch up on what it has missed of a light stream.
-            let persists = asked_for && self.has_played() && thrift::is_light(cache.bitrate());
+            let persists =
+                asked_for && self.has_played() && low_bandwidth::is_light(cache.bitrate());
             if self.in_tab && !persists && now - timeline.ingested(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for

@@ -1,8 +1,8 @@
 use crate::fixtures::{Notepad, address, at};
 use crate::tuning::{LANES, PARENTS, THIN_LEASE};
-use crate::viewer::leases::{assign, dispensable, need};
-use crate::viewer::supplier::Parent;
-use crate::viewer::suppliers::Parents;
+use crate::viewer::parents::Parents;
+use crate::viewer::parents::leases::{assign, dispensable, need};
+use crate::viewer::parents::parent::Parent;
 use crate::wire::Status;
 use crate::{Instant, Lanes, PeerAddress, PeerKey};
 

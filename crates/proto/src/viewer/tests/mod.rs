@@ -1,10 +1,10 @@
-mod assembly;
-mod board;
-mod clock;
-mod delay;
+mod clock_sync;
+mod decoder;
+mod jitter_buffer;
 mod leases;
-mod membership;
+mod pex;
 mod playout;
+mod pollution_alert;
 mod repairs;
+mod tracker_client;
 mod uplink;
-mod wariness;

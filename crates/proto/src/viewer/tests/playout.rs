@@ -2,8 +2,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::fixtures::*;
+use crate::stream::cache::GenerationCache;
 use crate::viewer::playout::{Playout, Timeline};
-use crate::window::GenerationCache;
 use crate::{
     Epoch, Event, Fidelity, Generation, GenerationId, Instant, Manifest, SkipReason, State,
     TimeDelta,

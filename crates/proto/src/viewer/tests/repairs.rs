@@ -8,9 +8,9 @@ use swarmcast_codec::{MAX_BLOCKS, encode};
 
 use crate::fixtures::*;
 use crate::tuning::{HEDGE, HEDGE_LOAD, NEARLY_WHOLE, PUSH_PATIENCE, STALL};
-use crate::viewer::errand::{PlayoutPosition, SERVICE};
-use crate::viewer::receiver::Receiver;
-use crate::viewer::suppliers::Parents;
+use crate::viewer::parents::Parents;
+use crate::viewer::receive::Receiver;
+use crate::viewer::receive::requests::{PlayoutPosition, SERVICE};
 use crate::wire::{CodedPacket, Have, PacketHeader, Status, TruncatedSeq};
 use crate::*;
 

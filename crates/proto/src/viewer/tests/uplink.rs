@@ -7,12 +7,12 @@ use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::MAX_BLOCKS;
 
 use crate::fixtures::*;
-use crate::generation::MAX_GENERATION_LEN;
-use crate::supply::Sender;
+use crate::sender::Sender;
+use crate::stream::cache::GenerationCache;
+use crate::stream::generation::MAX_GENERATION_LEN;
 use crate::tuning::{KEEPALIVE, TICK};
-use crate::viewer::suppliers::Parents;
+use crate::viewer::parents::Parents;
 use crate::viewer::upload::Upload;
-use crate::window::GenerationCache;
 use crate::wire::{Downstream, DownstreamBody, ReceiverReport, Upstream};
 use crate::*;
 

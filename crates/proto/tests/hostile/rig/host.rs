@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::{Node, Outbox};
+use swarmcast_proto::connection::{Node, Outbox};
 use swarmcast_proto::{Event, GenerationId, Instant, Origin, PeerKey, Tracker, Viewer};
 
 use super::rogue::{Squatter, Tapped};

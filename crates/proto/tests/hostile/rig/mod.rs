@@ -8,7 +8,9 @@ mod studio;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use swarmcast_proto::link::{Node, NodeConfig, ORIGIN_CONNECTIONS, Outbox, VIEWER_CONNECTIONS};
+use swarmcast_proto::connection::{
+    Node, NodeConfig, ORIGIN_CONNECTIONS, Outbox, VIEWER_CONNECTIONS,
+};
 use swarmcast_proto::wire::{Downstream, TrackerMessage};
 use swarmcast_proto::*;
 

@@ -1,0 +1,83 @@
+//! Who may watch a paid stream, and which nodes are the broadcaster's relays. See `docs/tickets.md`.
+//!
+//! A viewer's [`credentials`] takes its [`Ticket`] to the origin's [`issuer`], and gets a pass that only
+//! it can use. It shows the pass at each tracker's [`gate`] and each parent's [`authorizer`].
+
+mod credentials;
+mod issuer;
+mod jwt;
+mod peer_authorizer;
+#[cfg(test)]
+mod tests;
+mod tracker_authorizer;
+
+pub(crate) use self::credentials::Credentials;
+pub(crate) use self::issuer::CredentialIssuer;
+pub use self::jwt::{Claims, MalformedTicket, Ticket};
+pub(crate) use self::peer_authorizer::PeerAuthorizer;
+pub(crate) use self::tracker_authorizer::TrackerAuthorizer;
+use crate::wire::{Challenge, Credential, CredentialProof, Denial};
+use crate::{Fidelity, Instant, PeerKey, StreamKey};
+
+/// The Ed25519 public key of someone who sells tickets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IssuerKey(pub [u8; 32]);
+
+/// What an origin asks of viewers. By default, nothing.
+#[derive(Clone, Debug, Default)]
+pub struct TicketPolicy {
+    /// Nobody gets data or addresses without a ticket.
+    pub required: bool,
+    /// Whose viewers' tickets are good, besides those signed with the origin's own key.
+    pub issuers: Vec<IssuerKey>,
+}
+
+/// Whether `shown` proves that the node with this connection `key` is a relay. A viewer of a free stream
+/// has no calendar, so one whose ticket has run out can still pass for a relay.
+pub(crate) fn proves_relay(
+    shown: &CredentialProof,
+    key: PeerKey,
+    stream: StreamKey,
+    fidelity: Fidelity,
+) -> bool {
+    let verifier = CredentialVerifier { stream, fidelity, calendar: (0, Instant::ZERO) };
+    shown.pass.relay && verifier.inspect(Instant::ZERO, shown, Challenge::Relay(key)).is_ok()
+}
+
+/// Judges passes, by a calendar that was set once and runs on with the monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct CredentialVerifier {
+    pub stream: StreamKey,
+    pub fidelity: Fidelity,
+    /// These Unix seconds were the time at that instant.
+    pub calendar: (u64, Instant),
+}
+
+impl CredentialVerifier {
+    fn unix_s(&self, now: Instant) -> u64 {
+        let (unix_s, then) = self.calendar;
+        unix_s.saturating_add_signed((now - then).as_millis() / 1_000)
+    }
+
+    fn is_genuine(&self, pass: &Credential) -> bool {
+        let signed = pass.signed_bytes(&self.stream);
+        self.fidelity.signatures.verify(&self.stream, &signed, &pass.signature)
+    }
+
+    /// Whether a pass is the origin's, still good, and shown to us by its holder.
+    fn inspect(
+        &self,
+        now: Instant,
+        shown: &CredentialProof,
+        challenge: Challenge,
+    ) -> Result<(), Denial> {
+        let CredentialProof { pass, proof } = shown;
+        if pass.expires_s <= self.unix_s(now) {
+            return Err(Denial::Expired);
+        }
+        let holder = StreamKey(pass.holder);
+        let good = self.is_genuine(pass)
+            && self.fidelity.signatures.verify(&holder, &challenge.signed_bytes(), proof);
+        good.then_some(()).ok_or(Denial::Invalid)
+    }
+}

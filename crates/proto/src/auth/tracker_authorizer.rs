@@ -1,0 +1,101 @@
+//! A tracker checks a caller's pass once, and then remembers it by the caller's address.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+use super::{CredentialIssuer, CredentialVerifier};
+use crate::token_bucket::TokenBucket;
+use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
+use crate::{Instant, TimeDelta};
+
+/// Tickets and passes checked in a second, at most: above the joins of the biggest storm that we
+/// rehearse, and less than one core can do.
+const CHECKS_PER_SEC: f32 = 6_000.0;
+/// Bounds the table. Beyond it, a pass is checked each time that it is shown.
+const MAX_AUTHORIZED: usize = 1 << 20;
+/// Longer than any viewer goes without calling.
+const MEMORY: TimeDelta = TimeDelta::secs(90);
+
+struct Authorized {
+    holder: [u8; 32],
+    expires_s: u64,
+    relay: bool,
+    seen: Instant,
+}
+
+pub(crate) struct TrackerAuthorizer {
+    verifier: CredentialVerifier,
+    paid: bool,
+    /// Only the origin's tracker has one.
+    pub issuer: Option<CredentialIssuer>,
+    authorized: HashMap<SocketAddr, Authorized>,
+    checks: TokenBucket,
+    next_sweep: Instant,
+}
+
+impl TrackerAuthorizer {
+    pub fn new(verifier: CredentialVerifier, paid: bool, now: Instant) -> Self {
+        let (authorized, checks) = (HashMap::new(), TokenBucket::new(CHECKS_PER_SEC, now));
+        Self { verifier, paid, issuer: None, authorized, checks, next_sweep: now + MEMORY }
+    }
+
+    /// Whether a caller, who has proved its address with `cookie`, may be answered and is a relay.
+    /// `None` if we are too busy to tell; it will ask again.
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        cookie: u64,
+        shown: Option<&CredentialProof>,
+    ) -> Option<Result<bool, Denial>> {
+        let unproven = |why| if self.paid { Err(why) } else { Ok(false) };
+        let Some(shown) = shown else { return Some(unproven(Denial::Missing)) };
+        if let Some(peer) = self.authorized.get_mut(&from)
+            && peer.holder == shown.pass.holder
+            && peer.expires_s > self.verifier.unix_s(now)
+        {
+            peer.seen = now;
+            return Some(Ok(peer.relay));
+        }
+        afford_check(&mut self.checks, now)?;
+        if let Err(why) = self.verifier.inspect(now, shown, Challenge::Tracker(cookie)) {
+            return Some(unproven(why));
+        }
+        self.remember(now, from, &shown.pass);
+        Some(Ok(shown.pass.relay))
+    }
+
+    /// A pass for a ticket. `None` if we are too busy, or are not the origin.
+    pub fn exchange(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        credential_request: &CredentialRequest,
+    ) -> Option<Result<Credential, Denial>> {
+        let issuer = self.issuer.as_mut()?;
+        afford_check(&mut self.checks, now)?;
+        let outcome = issuer.exchange(now, from.ip(), credential_request, &self.verifier);
+        Some(outcome.inspect(|pass| self.remember(now, from, pass)))
+    }
+
+    fn remember(&mut self, now: Instant, from: SocketAddr, pass: &Credential) {
+        if self.authorized.len() < MAX_AUTHORIZED {
+            let Credential { holder, expires_s, relay, .. } = *pass;
+            self.authorized.insert(from, Authorized { holder, expires_s, relay, seen: now });
+        }
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        if now >= self.next_sweep {
+            self.next_sweep = now + MEMORY;
+            self.authorized.retain(|_, peer| now - peer.seen < MEMORY);
+            if let Some(issuer) = &mut self.issuer {
+                issuer.forget_expired(self.verifier.unix_s(now));
+            }
+        }
+    }
+}
+
+fn afford_check(checks: &mut TokenBucket, now: Instant) -> Option<()> {
+    (checks.fill(now, CHECKS_PER_SEC, CHECKS_PER_SEC / 20.0) >= 1.0).then(|| checks.take(1.0))
+}

@@ -1,0 +1,187 @@
+//! A first measure of the uplink, by trains of packets sent back to back to a parent.
+//!
+//! Ramping up on useful data would need new children at every doubling, which takes seconds; and
+//! in a join storm the wait is set by how soon newcomers upload.
+
+use super::sctp_model::FIRST_WINDOW;
+use crate::wire::{Probe, ProbeResult, Upstream};
+use crate::{ConnectionId, Fidelity, Instant, Net, Rate, TimeDelta};
+
+const FILLER: usize = 1_100;
+/// A probe's size on the wire.
+const PACKET: u64 = FILLER as u64 + 53;
+/// The first train must fit in the smallest queue.
+const SHORT_TRAIN: u8 = 5;
+/// Packets closer together than this are lost in jitter, and need a longer train...
+const RESOLVED_GAP: TimeDelta = TimeDelta::millis(7);
+/// ...that lasts about this long, within these lengths.
+const LONG_TRAIN: (TimeDelta, u8, u8) = (TimeDelta::millis(100), 14, 36);
+/// Even that cannot resolve a shorter gap.
+const LEAST_GAP: TimeDelta = TimeDelta::micros(200);
+const LEAST_TAB_GAP: TimeDelta = TimeDelta::micros(500);
+/// One parent does the timing, so it must not be able to rule out uploading for good.
+const MOST_GAP: TimeDelta = TimeDelta::millis(60);
+/// An uplink found to be this fast gives more than its tab takes, even if it is really faster.
+const AMPLE_GAP: TimeDelta = TimeDelta::millis(3);
+const TAB_RETRIES: u8 = 2;
+/// Below about 100 kbit/s, packets are too far apart to be taken for a train, and none is timed.
+const MOST_UNTIMED: u8 = 3;
+const TIMEOUT: TimeDelta = TimeDelta::millis(700);
+
+pub(crate) struct Prober {
+    /// The length of the next train, until the uplink has been measured.
+    length: Option<u8>,
+    train: u8,
+    /// Trains sent since one was last timed.
+    untimed: u8,
+    /// The connection that a train is on, and when to give up on it.
+    pending: Option<(ConnectionId, Instant)>,
+    /// The last train was too uneven, or too slow, to be sure of.
+    pub was_vague: bool,
+    fidelity: Fidelity,
+    /// A browser sends only its first window back to back, so a tab's trains are of that length.
+    pub in_tab: bool,
+    /// The gap that a tab goes by, and how many more trains it may send.
+    tab_gap: Option<TimeDelta>,
+    retries: u8,
+}
+
+impl Prober {
+    pub fn new(uploads: bool, fidelity: Fidelity) -> Self {
+        Self {
+            length: uploads.then_some(SHORT_TRAIN),
+            train: 0,
+            untimed: 0,
+            pending: None,
+            was_vague: false,
+            fidelity,
+            in_tab: false,
+            tab_gap: None,
+            retries: TAB_RETRIES,
+        }
+    }
+
+    /// The uplink is known by other means.
+    pub fn skip(&mut self) {
+        (self.length, self.pending) = (None, None);
+    }
+
+    pub fn restart(&mut self, uploads: bool) {
+        (self.length, self.tab_gap) = (uploads.then_some(SHORT_TRAIN), None);
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.length.is_none()
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        !self.is_done() && self.pending.is_none_or(|(_, timeout)| now >= timeout)
+    }
+
+    /// Stops if train after train has gone untimed, and returns the rate to go by: a tab's earlier
+    /// finding, or else the least that a probe can find.
+    pub fn give_up(&mut self) -> Option<Rate> {
+        (self.untimed >= MOST_UNTIMED).then(|| {
+            self.skip();
+            // The trains may only have been lost.
+            (self.untimed, self.retries, self.was_vague) = (0, 0, true);
+            Rate::of(PACKET, *self.tab_gap.get_or_insert(MOST_GAP))
+        })
+    }
+
+    pub fn send(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.train = self.train.wrapping_add(1);
+        self.untimed = self.untimed.saturating_add(1);
+        self.pending = Some((conn, now + TIMEOUT));
+        let filler = FILLER.min(self.fidelity.block_limit);
+        let length = if self.in_tab { FIRST_WINDOW } else { self.length.unwrap_or(0) };
+        for left in (0..length).rev() {
+            net.send(
+                conn,
+                &Upstream::Probe(Probe { train: self.train, left, filler }).write(),
+                FILLER - filler,
+            );
+        }
+    }
+
+    /// The uplink's rate, if this answers our latest train.
+    pub fn on_measured(&mut self, conn: ConnectionId, timing: ProbeResult) -> Option<Rate> {
+        self.pending.take_if(|(asked, _)| *asked == conn && timing.train == self.train)?;
+        self.untimed = 0;
+        let (gap, error) =
+            (TimeDelta::micros(timing.gap_us.into()), TimeDelta::micros(timing.error_us.into()));
+        if self.in_tab {
+            return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_GAP), error);
+        }
+        let vague = error * 5 > gap;
+        self.was_vague = vague || gap >= MOST_GAP;
+        let (lasting, least, most) = LONG_TRAIN;
+        let fitting = lasting.as_micros() / (gap - error).max(LEAST_GAP).as_micros();
+        let fitting = |most: u8| fitting.clamp(least.into(), most.into()) as u8;
+        self.length = match self.length {
+            Some(SHORT_TRAIN) if vague || gap < RESOLVED_GAP => Some(fitting(most)),
+            // Under heavy jitter, one last try.
+            Some(sent) if vague && sent <= most && fitting(2 * most) > most => {
+                Some(fitting(2 * most))
+            }
+            _ => None,
+        };
+        let least_gap = if self.is_done() { LEAST_GAP } else { RESOLVED_GAP / 2 };
+        Some(Rate::of(PACKET, (gap + error / 2).clamp(least_gap, MOST_GAP)))
+    }
+
+    /// A narrow uplink spaces a train evenly. A busy page or a closed window leaves one long pause,
+    /// which can only make the uplink seem slower, so an uneven train is tried again.
+    fn on_tab_measured(&mut self, gap: TimeDelta, error: TimeDelta) -> Option<Rate> {
+        let is_first = self.tab_gap.is_none();
+        let is_doubtful = error * 10 > gap && gap > AMPLE_GAP;
+        // The quickest of several trains is kept, which under heavy jitter would flatter.
+        let gap = gap + error / 2;
+        // Admission hangs on it, so the second train goes at once. Later ones wait for new connections.
+        self.length = self.length.filter(|_| is_first && is_doubtful);
+        self.retries = if is_doubtful { self.retries } else { 0 };
+        self.tab_gap.is_none_or(|known| gap < known.scaled(0.7)).then(|| {
+            self.tab_gap = Some(gap);
+            Rate::of(PACKET, gap)
+        })
+    }
+
+    /// Sends another train on a connection that is new, and so has its whole window, if the last left doubt.
+    pub fn retry(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        if self.retries > 0
+            && self.tab_gap.is_some()
+            && self.pending.is_none_or(|(_, timeout)| now >= timeout)
+        {
+            self.retries -= 1;
+            self.send(now, conn, net);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{Notepad, at};
+
+    /// What a tab makes of its uplink, in kbit/s, if its trains have these gaps and errors in µs.
+    fn findings(trains: &[(u32, u32)]) -> Vec<u64> {
+        let (mut prober, mut net) = (Prober::new(true, Fidelity::REAL), Notepad::default());
+        prober.in_tab = true;
+        prober.send(at(0), ConnectionId(0), &mut net);
+        let measure = |&(gap_us, error_us)| {
+            let rate = prober.on_measured(
+                ConnectionId(0),
+                ProbeResult { train: prober.train, gap_us, error_us },
+            );
+            prober.retry(at(0), ConnectionId(0), &mut net);
+            rate.map(Rate::as_kbps)
+        };
+        trains.iter().filter_map(measure).collect()
+    }
+
+    #[test]
+    fn a_tab_measures_again_only_after_an_uneven_train() {
+        assert_eq!(findings(&[(9_224, 2_500), (1_153, 50)]), [880, 7_830]);
+        assert_eq!(findings(&[(9_224, 100), (1_153, 50)]), [994]);
+    }
+}

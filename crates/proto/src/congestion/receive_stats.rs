@@ -1,0 +1,89 @@
+//! The delay and loss of what one parent sends us, for its rate control.
+
+use crate::wire::{Feedback, Status, Timestamp};
+use crate::{Instant, TimeDelta};
+
+/// The quickest delay seen is let rise by one tick this often, to follow clock drift.
+const DRIFT_PERIOD: TimeDelta = TimeDelta::secs(1);
+/// All connections share one measure of jitter, so one parent's wild stamps must not inflate it far.
+const MAX_STEP: TimeDelta = TimeDelta::millis(50);
+
+/// How much packets' delays vary by chance. It is much the same on all of a viewer's connections.
+#[derive(Clone, Copy)]
+pub(crate) struct Jitter {
+    /// The mean difference between the delays of two packets sent close together.
+    step: TimeDelta,
+}
+
+impl Jitter {
+    pub fn new() -> Self {
+        Self { step: TimeDelta::millis(4) }
+    }
+
+    /// How long after a packet one sent before it may still arrive.
+    pub fn grace(self) -> TimeDelta {
+        self.step * 3 + TimeDelta::millis(3)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReceiveStats {
+    /// Arrival less sending stamp for the quickest packet, and when that last drifted.
+    base: Option<(Timestamp, Instant)>,
+    latest: Timestamp,
+    queuing_delay: TimeDelta,
+    counter: u8,
+    received: u8,
+    expected: u8,
+    surplus: u8,
+}
+
+impl ReceiveStats {
+    /// Notes a message. Returns whether it is the latest sent so far.
+    #[inline]
+    pub fn note(&mut self, now: Instant, status: &Status, jitter: &mut Jitter) -> bool {
+        let delay = Timestamp(Timestamp::at(now).0.wrapping_sub(status.stamp.0));
+        let first = self.base.is_none();
+        let (base, drifted) = self.base.get_or_insert((delay, now));
+        if now - *drifted > DRIFT_PERIOD {
+            (*base, *drifted) = (Timestamp(base.0.wrapping_add(1)), now);
+        }
+        let queuing_delay = delay.since(*base);
+        if queuing_delay < TimeDelta::ZERO {
+            *base = delay;
+        }
+        let gap = status.stamp.since(self.latest);
+        if !first && gap.as_millis().abs() < 40 {
+            let step = TimeDelta::micros((queuing_delay - self.queuing_delay).as_micros().abs())
+                .min(jitter.step * 4 + TimeDelta::millis(2))
+                .min(MAX_STEP);
+            jitter.step += (step - jitter.step) / 64;
+        }
+
+        self.received = self.received.saturating_add(1);
+        let ahead = status.counter.wrapping_sub(self.counter);
+        let latest = first || gap > TimeDelta::ZERO || (gap == TimeDelta::ZERO && ahead < 128);
+        if latest {
+            self.expected = self.expected.saturating_add(ahead);
+            (self.counter, self.latest, self.queuing_delay) =
+                (status.counter, status.stamp, queuing_delay.max(TimeDelta::ZERO));
+        }
+        latest
+    }
+
+    /// The queue that the latest message met.
+    pub fn queue(&self, jitter: Jitter) -> TimeDelta {
+        (self.queuing_delay - jitter.step).max(TimeDelta::ZERO)
+    }
+
+    /// What has been seen since the last call.
+    pub fn take_feedback(&mut self, jitter: Jitter) -> Feedback {
+        let (received, expected) =
+            (std::mem::take(&mut self.received), std::mem::take(&mut self.expected));
+        let lost = expected.saturating_sub(received).saturating_sub(self.surplus);
+        // More than were expected means that some were overtaken, and were called lost last time.
+        self.surplus = self.surplus.saturating_add(received).saturating_sub(expected).min(8);
+        let queuing_delay = (self.queue(jitter).as_millis() / 4).min(255) as u8;
+        Feedback { stamp: self.latest, queuing_delay, received, lost }
+    }
+}

@@ -1,0 +1,79 @@
+//! The one way out of a node, where every IP byte is counted and the cap is kept.
+
+use std::net::SocketAddr;
+
+use super::outbox::{Outbox, ip_len};
+use super::token_bucket::ExactTokenBucket;
+use crate::{Instant, Rate};
+
+/// A second's refill plus the burst, as a share of the cap. The rest is slack for the time between
+/// this gate and the wire.
+const PEAK_PERCENT: u64 = 98;
+const BURST_PERCENT: u64 = 2;
+/// Two full IPv6 packets.
+const LEAST_BURST_BYTES: u64 = 2_600;
+
+/// Lets no sliding second hold more bytes than a cap allows.
+pub struct EgressLimiter(ExactTokenBucket);
+
+impl EgressLimiter {
+    /// It starts empty, because a run that has just died may have spent its burst.
+    pub fn new(cap: Rate, now: Instant) -> Self {
+        let share = |percent| cap.as_bytes_per_sec().saturating_mul(percent) / 100;
+        let peak = share(PEAK_PERCENT);
+        let burst = share(BURST_PERCENT).max(LEAST_BURST_BYTES).min(peak / 2);
+        Self(ExactTokenBucket::empty(peak - burst, burst, now))
+    }
+
+    /// Whether `bytes` may be sent now. If so, they are counted.
+    #[inline]
+    pub fn take(&mut self, now: Instant, bytes: usize) -> bool {
+        self.0.take(now, bytes)
+    }
+}
+
+pub(super) struct EgressCounter {
+    sent: u64,
+    limiter: Option<Box<EgressLimiter>>,
+}
+
+impl EgressCounter {
+    pub fn new(cap: Option<Rate>, now: Instant) -> Self {
+        Self { sent: 0, limiter: cap.map(|cap| Box::new(EgressLimiter::new(cap, now))) }
+    }
+
+    /// Counts bytes that the driver has sent by itself.
+    pub fn charge(&mut self, bytes: u64) {
+        self.sent += bytes;
+    }
+
+    #[inline]
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+}
+
+/// What it takes to send, for the length of one call into the node.
+pub(super) struct Egress<'a> {
+    pub now: Instant,
+    pub counter: &'a mut EgressCounter,
+    pub out: &'a mut Outbox,
+}
+
+impl Egress<'_> {
+    /// Queues the datagram made of `parts` and returns it, unless it would break the cap.
+    #[inline]
+    pub fn send<const N: usize>(
+        &mut self,
+        to: SocketAddr,
+        parts: [&[u8]; N],
+        omitted: usize,
+    ) -> Option<&mut [u8]> {
+        let cost = ip_len(to, parts.iter().map(|part| part.len()).sum::<usize>() + omitted);
+        if self.counter.limiter.as_mut().is_some_and(|limiter| !limiter.take(self.now, cost)) {
+            return None;
+        }
+        self.counter.sent += cost as u64;
+        Some(self.out.push(to, parts, omitted))
+    }
+}

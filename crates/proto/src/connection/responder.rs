@@ -1,0 +1,141 @@
+//! The parent's side of the handshake: what strangers may cost in time, memory and bytes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use super::cipher::{Cipher, SealedResponse};
+use super::egress::Egress;
+use super::outbox::ip_len;
+use super::packet::{self, Handshake, Init, RESPONSE_LEN, RETRY_LEN, Token};
+use super::secrets::{Purpose, Secrets};
+use super::table::{Connection, Slot, Table};
+use super::token_bucket::ExactTokenBucket;
+use crate::{ConnectionId, Instant, Rate, TimeDelta, UDP_OVERHEAD};
+
+/// Time for a whole dial, and then for a few tries at the first message.
+const HALF_OPEN_LIFE: TimeDelta = TimeDelta::secs(5);
+/// The most handshakes a second, and the most kept half open. See `journal/02-links.md`.
+const MAX_HANDSHAKES: usize = 2_048;
+/// The share of a cap for new answers, and the same again for retries and repeated answers.
+const CAP_SHARE: f64 = 0.04;
+/// However small the cap, a few viewers a second can dial.
+const LEAST_BUDGET: Rate = Rate::kbps(8);
+/// Without a cap, retries and repeated answers must still leave room on a weak uplink.
+const UNCAPPED_BUDGET: Rate = Rate::kbps(200);
+
+/// The address is part of it: an answer must prove just the one address that it was sent to.
+type AttemptId = (SocketAddr, Token);
+
+struct Recent {
+    attempt: AttemptId,
+    expires: Instant,
+    /// The connection, while it is half open.
+    unproven: Option<ConnectionId>,
+}
+
+pub(super) struct Responder {
+    given: BTreeMap<AttemptId, SealedResponse>,
+    /// The keys of `given`, oldest first.
+    recent: VecDeque<Recent>,
+    limit: usize,
+    /// Its lower half is kept for callers with a cookie.
+    handshakes: ExactTokenBucket,
+    cheap_bytes: ExactTokenBucket,
+}
+
+impl Responder {
+    pub fn new(max_connections: usize, cap: Option<Rate>) -> Self {
+        let limit = max_connections.div_ceil(4).clamp(1, MAX_HANDSHAKES);
+        let budget = cap.map(|cap| cap.scaled(CAP_SHARE).max(LEAST_BUDGET).as_bytes_per_sec());
+        let affordable =
+            budget.map_or(u64::MAX, |bytes| bytes / (UDP_OVERHEAD + RESPONSE_LEN) as u64);
+        Self {
+            given: BTreeMap::new(),
+            recent: VecDeque::new(),
+            limit,
+            handshakes: ExactTokenBucket::full(affordable.min(limit as u64)),
+            cheap_bytes: ExactTokenBucket::full(
+                budget.unwrap_or(UNCAPPED_BUDGET.as_bytes_per_sec()),
+            ),
+        }
+    }
+
+    /// Deals with a hello without costly cryptography, or says that it deserves [`Self::answer`].
+    pub fn admit(
+        &mut self,
+        from: SocketAddr,
+        init: Init,
+        secrets: &Secrets,
+        egress: &mut Egress,
+    ) -> bool {
+        let (now, purpose) = (egress.now, Purpose::Init(init.token));
+        if let Some(answer) = self.given.get(&(from, init.token)) {
+            if self.cheap_bytes.take(now, ip_len(from, RESPONSE_LEN)) {
+                Handshake::Response(init.token, answer).send(from, egress);
+            }
+            return false;
+        }
+        if self.handshakes.is_over_half_full(now) || secrets.proves(now, from, purpose, init.cookie)
+        {
+            return self.handshakes.take(now, 1);
+        }
+        if self.cheap_bytes.take(now, ip_len(from, RETRY_LEN)) {
+            Handshake::Retry(init.token, secrets.cookie(now, from, purpose)).send(from, egress);
+        }
+        false
+    }
+
+    /// Shakes hands, and leaves a half-open connection in `table`.
+    pub fn answer<C: Cipher>(
+        &mut self,
+        from: SocketAddr,
+        init: Init,
+        cipher: &C,
+        entropy: [u8; 32],
+        table: &mut Table<C>,
+        egress: &mut Egress,
+    ) {
+        let Some(id) = table.hold(from) else { return };
+        let text = packet::write_response_payload(id, from);
+        let Some((session, remote, answer)) = cipher.answer(entropy, init.boxed, text) else {
+            return table.release(id);
+        };
+        let remote = ConnectionId(u16::from_be_bytes(remote));
+        table.set(id, Slot::Keyed(Connection::new(session, from, remote, false)));
+        if self.recent.len() == self.limit {
+            self.forget_oldest(table);
+        }
+        let (attempt, expires) = ((from, init.token), egress.now + HALF_OPEN_LIFE);
+        self.given.insert(attempt, answer);
+        self.recent.push_back(Recent { attempt, expires, unproven: Some(id) });
+        Handshake::Response(init.token, &answer).send(from, egress);
+    }
+
+    /// The connection is no longer half open, so its id is not ours to release.
+    pub fn settle(&mut self, id: ConnectionId) {
+        if let Some(recent) = self.recent.iter_mut().rfind(|recent| recent.unproven == Some(id)) {
+            recent.unproven = None;
+        }
+    }
+
+    pub fn expire<C: Cipher>(&mut self, now: Instant, table: &mut Table<C>) {
+        while self.recent.front().is_some_and(|oldest| oldest.expires <= now) {
+            self.forget_oldest(table);
+        }
+        if self.recent.is_empty() {
+            (self.given, self.recent) = Default::default();
+        }
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.recent.front().map_or(Instant::NEVER, |oldest| oldest.expires)
+    }
+
+    fn forget_oldest<C: Cipher>(&mut self, table: &mut Table<C>) {
+        let Some(oldest) = self.recent.pop_front() else { return };
+        self.given.remove(&oldest.attempt);
+        if let Some(id) = oldest.unproven {
+            table.release(id);
+        }
+    }
+}

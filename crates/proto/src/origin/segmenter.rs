@@ -1,0 +1,110 @@
+//! Cutting the input into generations.
+
+use std::collections::VecDeque;
+
+use swarmcast_codec::MAX_BLOCKS;
+
+use crate::stream::generation::{MAX_BLOCK_LEN, max_block_len};
+use crate::tuning::{FEW_BLOCKS, GENERATION_TIME, LONGEST_GENERATION_TIME};
+use crate::{Instant, Rate, TimeDelta};
+
+const TS_PACKET_LEN: usize = 188;
+/// The stream's rate is averaged over this long, which spans several keyframes.
+const RATE_WINDOW: TimeDelta = TimeDelta::secs(8);
+
+/// A generation's bytes, before it has a number.
+pub(super) struct Segment {
+    /// The earliest that its first byte can have come.
+    pub began: Instant,
+    pub keyframe: bool,
+    pub small_mtu: bool,
+    pub bytes: Vec<u8>,
+}
+
+/// Cuts at every keyframe, at the size limit, and by age.
+#[derive(Default)]
+pub(super) struct Segmenter {
+    open: Option<Segment>,
+    /// When we got the open one's first byte. Counting from its date would cut a backlog into crumbs.
+    opened: Instant,
+    closed: VecDeque<Segment>,
+    /// Each recent cut's date and length. By when it was opened, a backlog would seem a torrent.
+    recent: VecDeque<(Instant, usize)>,
+    /// A keyframe has come, so there is somewhere to start playing.
+    started: bool,
+    /// See [`Manifest::small_mtu`](crate::Manifest::small_mtu).
+    pub small_mtu: bool,
+}
+
+impl Segmenter {
+    /// Takes packets that `came` no earlier than that.
+    pub fn push(&mut self, now: Instant, came: Instant, mut packets: &[u8], mut keyframe: bool) {
+        if keyframe || now >= self.deadline() {
+            self.close();
+        }
+        self.started |= keyframe;
+
+        while self.started && !packets.is_empty() {
+            let keyframe = std::mem::take(&mut keyframe);
+            if self.open.is_none() {
+                self.opened = now;
+            }
+            let open = self.open.get_or_insert_with(|| Segment {
+                began: came,
+                keyframe,
+                small_mtu: self.small_mtu,
+                bytes: Vec::new(),
+            });
+            let most = MAX_BLOCKS * max_block_len(open.small_mtu) / TS_PACKET_LEN * TS_PACKET_LEN;
+            let (taken, rest) = packets.split_at(packets.len().min(most - open.bytes.len()));
+            open.bytes.extend_from_slice(taken);
+            packets = rest;
+            if open.bytes.len() == most {
+                self.close();
+            }
+        }
+    }
+
+    /// When the open generation must be closed.
+    pub fn deadline(&self) -> Instant {
+        self.open.as_ref().map_or(Instant::NEVER, |open| {
+            let enough = open.bytes.len() >= FEW_BLOCKS * MAX_BLOCK_LEN;
+            self.opened + if enough { GENERATION_TIME } else { LONGEST_GENERATION_TIME }
+        })
+    }
+
+    pub fn close(&mut self) {
+        let Some(cut) = self.open.take() else { return };
+        self.recent.push_back((cut.began, cut.bytes.len()));
+        while self.recent.front().is_some_and(|&(began, _)| cut.began - began >= RATE_WINDOW) {
+            self.recent.pop_front();
+        }
+        self.closed.push_back(cut);
+    }
+
+    /// Input has been lost, so what follows is of no use before the next keyframe.
+    pub fn await_keyframe(&mut self) {
+        self.close();
+        self.started = false;
+    }
+
+    /// Drops what is not yet signed, and waits for a keyframe again.
+    pub fn restart(&mut self) {
+        *self = Self { small_mtu: self.small_mtu, ..Self::default() };
+    }
+
+    pub fn pop(&mut self) -> Option<Segment> {
+        self.closed.pop_front()
+    }
+
+    /// The input's recent rate. The first keyframe alone would make it seem far too high.
+    pub fn bitrate(&self, now: Instant) -> Rate {
+        let date = |cut: Option<&(Instant, usize)>| cut.map_or(now, |&(began, _)| began);
+        let (first, latest) = (date(self.recent.front()), date(self.recent.back()));
+        // Nobody can say how long a backlog took to make until all of it has been read.
+        let is_backlog = first < latest && now - latest > LONGEST_GENERATION_TIME * 2;
+        let counted = self.recent.iter().filter(|&&(began, _)| !is_backlog || began < latest);
+        let span = (if is_backlog { latest } else { now }) - first;
+        Rate::of(counted.map(|&(_, len)| len as u64).sum(), span.max(TimeDelta::millis(700)))
+    }
+}

@@ -1,0 +1,247 @@
+//! The viewers that a node supplies, and the lanes that it has leased to them.
+
+use super::allocator::{EXTRA_OVERLOAD, GIVE_WAY_LOAD, LaneAllocator};
+use crate::prefix::{IpPrefix, LEAST_SHARE};
+use crate::token_bucket::TokenBucket;
+use crate::tuning::{
+    MAX_LANES, OVERLOAD, PULL_BURST, PULL_LANES, PULL_ONLY_SHARE, PULL_SHARE, STRONG, VIEWER_LOAD,
+};
+use crate::wire::{ReceiverReport, Wants};
+use crate::{ConnectionId, Instant, Lanes};
+
+/// An IP prefix's fair share is a child for every this many lanes of the uplink.
+const LANES_A_FAIR_CHILD: usize = 64;
+/// A relay's share of an uplink is that of this many strong viewers.
+const RELAY_WEIGHT: u32 = 6;
+
+/// How a child stands, given how many of its IP prefix came before it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PriorityClass {
+    Fair,
+    /// It is one of the broadcaster's relays, on which thousands may depend.
+    Relay,
+    /// It gets only what others leave: enough for a crowd behind a carrier's NAT, and no use for
+    /// squeezing anyone out.
+    Extra,
+    /// It is about to be dismissed.
+    Excess,
+}
+
+pub(super) struct Child {
+    pub conn: ConnectionId,
+    /// Where it dialled from. Moving does not free a place there.
+    pub prefix: Option<IpPrefix>,
+    pub class: PriorityClass,
+    /// The lanes granted.
+    pub lanes: Lanes,
+    pub epoch: u8,
+    pub wants: Wants,
+    pub verify_first: bool,
+    pub newcomer: bool,
+    /// It can reach few other parents.
+    pub symmetric_nat: bool,
+    pub upload_lanes: u16,
+    /// When it will have been silent for too long to be pushed to.
+    pub quiet_at: Instant,
+    /// When it was last sent anything.
+    pub spoke: Instant,
+    /// Until then it is taken to be in arrears, for having pulled something overdue.
+    pub overdue_until: Instant,
+    /// Messages sent to it.
+    pub counter: u8,
+    /// Replies to its reports since the last tick.
+    pub replies: u8,
+    /// Packets that it may still pull, and other favours priced in packets.
+    pub pull_tokens: TokenBucket,
+}
+
+impl Child {
+    /// What its share of the uplink is in proportion to.
+    pub fn weight(&self, of_origin: bool) -> u32 {
+        (if of_origin { u32::from(self.upload_lanes) + 8 } else { u32::from(STRONG) })
+            * if self.class == PriorityClass::Relay { RELAY_WEIGHT } else { 1 }
+    }
+
+    /// It goes on asking when it has been told that it can have no more.
+    pub fn is_over_quota(&self) -> bool {
+        self.pull_tokens.level() < -PULL_BURST
+    }
+
+    /// Whether it wants to hear of a generation unasked.
+    #[inline]
+    pub fn awaits(&self, now: Instant, epoch: u8, seq: u32) -> bool {
+        self.epoch == epoch && self.wants.contains(seq) && now < self.quiet_at
+    }
+}
+
+/// Children by connection. A child keeps its place, so that a push can go round them a few at a time.
+pub(super) struct Children {
+    pub slots: Vec<Option<Child>>,
+    pub allocator: LaneAllocator,
+    /// One IP prefix may have a child for every this many lanes of the uplink.
+    lanes_per_prefix_child: usize,
+}
+
+impl Children {
+    pub fn new(lanes_per_prefix_child: usize) -> Self {
+        Self { slots: Vec::new(), allocator: LaneAllocator::default(), lanes_per_prefix_child }
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, conn: ConnectionId) -> Option<&mut Child> {
+        self.slots.get_mut(usize::from(conn.0))?.as_mut()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Child> {
+        self.slots.iter().flatten()
+    }
+
+    /// The connections of the children that pass `test`.
+    pub fn select(&self, test: impl Fn(&Child) -> bool) -> Vec<ConnectionId> {
+        self.iter().filter(|child| test(child)).map(|child| child.conn).collect()
+    }
+
+    pub fn add(&mut self, now: Instant, conn: ConnectionId, prefix: Option<IpPrefix>) {
+        let index = usize::from(conn.0);
+        if index >= self.slots.len() {
+            self.slots.resize_with(index + 1, || None);
+        }
+        // The origin keeps silent connections for longer, but not their places in a prefix.
+        let grace = self.allocator.timers.grace(false);
+        let counts = |it: &Child| it.class != PriorityClass::Excess && now <= it.quiet_at + grace;
+        let same_prefix = |it: &&Child| prefix.is_some() && it.prefix == prefix && counts(it);
+        let share = |lanes| LEAST_SHARE.max(self.allocator.capacity as usize / lanes);
+        let class = match self.iter().filter(same_prefix).count() {
+            same_prefix if same_prefix < share(LANES_A_FAIR_CHILD) => PriorityClass::Fair,
+            same_prefix if same_prefix < share(self.lanes_per_prefix_child) => PriorityClass::Extra,
+            _ => PriorityClass::Excess,
+        };
+        self.allocator.children += 1;
+        self.slots[index] = Some(Child {
+            conn,
+            prefix,
+            class,
+            lanes: Lanes::NONE,
+            epoch: 0,
+            wants: Wants::default(),
+            verify_first: false,
+            newcomer: true,
+            symmetric_nat: false,
+            upload_lanes: STRONG,
+            quiet_at: now + self.allocator.timers.quiet(),
+            spoke: now,
+            overdue_until: now,
+            counter: 0,
+            replies: 0,
+            pull_tokens: TokenBucket::new(PULL_BURST, now),
+        });
+    }
+
+    /// A child has shown a relay's pass. The broadcaster's relays may well share a prefix.
+    pub fn promote(&mut self, conn: ConnectionId) {
+        if let Some(child) = self.get_mut(conn) {
+            (child.class, child.prefix) = (PriorityClass::Relay, None);
+        }
+    }
+
+    pub fn remove(&mut self, conn: ConnectionId) {
+        if let Some(mut child) = self.slots.get_mut(usize::from(conn.0)).and_then(Option::take) {
+            self.allocator.lease(&mut child, Lanes::NONE);
+            self.allocator.children -= 1;
+        }
+    }
+
+    /// Takes in a child's report. Returns whether it asked for other lanes than it had.
+    pub fn update(&mut self, conn: ConnectionId, report: &ReceiverReport) -> bool {
+        let Some(Some(child)) = self.slots.get_mut(usize::from(conn.0)) else { return false };
+        child.epoch = report.epoch;
+        child.wants = report.wants;
+        child.verify_first = report.verify_first;
+        child.newcomer = report.newcomer;
+        child.symmetric_nat = report.symmetric_nat;
+        child.upload_lanes =
+            if child.is_over_quota() { 0 } else { report.upload_lanes.min(STRONG) };
+        let changed = child.lanes != report.lanes;
+        if changed {
+            let limit = self.allocator.limit(child);
+            self.allocator.lease(child, report.lanes.lowest(limit));
+        }
+        changed
+    }
+
+    /// Tops up what each child may pull, more so where nothing is pushed, as when we are `verify_first`.
+    /// Returns how many lanes are pushed on.
+    pub fn refill(&mut self, now: Instant, stream_pps: f32, verify_first: bool) -> f32 {
+        let (of_origin, mut pushed) = (self.allocator.of_origin, 0.0);
+        for child in self.slots.iter_mut().flatten() {
+            let lanes = f32::from(child.lanes.count());
+            let pulls_only = verify_first || (child.verify_first && !of_origin);
+            let share = if pulls_only || of_origin { PULL_ONLY_SHARE } else { PULL_SHARE };
+            child.pull_tokens.fill(
+                now,
+                stream_pps * (PULL_LANES + lanes * share) / 32.0,
+                PULL_BURST,
+            );
+            child.replies = 0;
+            pushed += if pulls_only { 0.0 } else { lanes };
+        }
+        pushed
+    }
+
+    /// Takes from newcomers what current viewers have claimed. Returns those that lost some.
+    fn settle_claims(&mut self) -> Vec<ConnectionId> {
+        let (allocator, mut trimmed) = (&mut self.allocator, Vec::new());
+        let (among_tabs, ceiling) =
+            (allocator.among_tabs, (allocator.capacity * GIVE_WAY_LOAD) as u32);
+        allocator.claimable = 0;
+        for child in self.slots.iter_mut().flatten().filter(|it| among_tabs && it.newcomer) {
+            let held = u32::from(child.lanes.count());
+            let kept = held.saturating_sub(allocator.leased.saturating_sub(ceiling));
+            if kept < held {
+                allocator.lease(child, child.lanes.lowest(kept as u8));
+                trimmed.push(child.conn);
+            }
+            allocator.claimable += kept;
+        }
+        trimmed
+    }
+
+    /// Takes lanes back from the silent, and then the largest leases first, until the uplink can carry the rest.
+    /// Returns the children that lost some.
+    pub fn trim(&mut self, now: Instant) -> Vec<ConnectionId> {
+        self.allocator.any_symmetric_nat =
+            !self.allocator.of_origin && self.iter().any(|child| child.symmetric_nat);
+        let heard = self.iter().filter(|child| now < child.quiet_at);
+        self.allocator.weight = heard.map(|child| child.weight(self.allocator.of_origin)).sum();
+        let mut trimmed = self.settle_claims();
+        let allocator = &mut self.allocator;
+        for child in self.slots.iter_mut().flatten().filter(|it| it.lanes != Lanes::NONE) {
+            let extra = child.class == PriorityClass::Extra && allocator.load() > EXTRA_OVERLOAD;
+            if extra || now >= child.quiet_at {
+                allocator.lease(child, Lanes::NONE);
+                trimmed.push(child.conn);
+            }
+        }
+        let allowed = if allocator.load() > OVERLOAD {
+            (allocator.capacity * VIEWER_LOAD) as u32
+        } else {
+            u32::MAX
+        };
+        for ceiling in (0..=MAX_LANES).rev() {
+            for child in self.slots.iter_mut().flatten() {
+                let fair = allocator.fair_share(child);
+                let kept = if allocator.leased > allowed { fair.min(ceiling) } else { fair };
+                if child.lanes.count() > kept {
+                    allocator.lease(child, child.lanes.lowest(kept));
+                    trimmed.push(child.conn);
+                }
+            }
+            if allocator.leased <= allowed {
+                break;
+            }
+        }
+        trimmed.sort_unstable();
+        trimmed.dedup();
+        trimmed
+    }
+}

@@ -1,0 +1,342 @@
+//! The sending half of a node, the same for the origin and for viewers.
+//!
+//! Children lease lanes, on which each generation is pushed as it comes in, and pull what they
+//! still lack once it is verified. Repairs and rescues go first, then pushes, then large pulls.
+
+mod allocator;
+mod children;
+mod correlated_failure;
+mod pulls;
+mod push;
+mod recode;
+mod requests;
+mod scheduler;
+
+use swarmcast_codec::Digest;
+
+use self::allocator::LaneAllocator;
+use self::children::{Child, Children, PriorityClass};
+pub(crate) use self::recode::{GenerationSource, PartialGeneration};
+use self::scheduler::SendScheduler;
+use crate::auth::PeerAuthorizer;
+use crate::congestion::probe_receiver::Trains;
+use crate::mesh_timers::MeshTimers;
+use crate::prefix::IpPrefix;
+use crate::stream::cache::GenerationCache;
+use crate::stream::generation::MAX_BLOCK_LEN;
+use crate::tuning::{HIGH_FANOUT_HOLD, ORIGIN_RESERVE, VIEWER_LOAD};
+use crate::webrtc::is_tab;
+use crate::wire::{
+    CloseReason, CredentialProof, Downstream, DownstreamBody, ReceiverReport, Status, Upstream,
+};
+use crate::{ConnectionId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
+
+pub(crate) struct Sender {
+    children: Children,
+    pub scheduler: SendScheduler,
+    trains: Trains,
+    /// Packets a second of one stream.
+    stream_pps: f32,
+    /// Checks passes: at the origin, and at every viewer of a paid stream.
+    pub authorizer: Option<Box<PeerAuthorizer>>,
+}
+
+impl Sender {
+    pub fn new(lanes_per_prefix_child: usize, seed: [u8; 32], now: Instant) -> Self {
+        Self {
+            children: Children::new(lanes_per_prefix_child),
+            scheduler: SendScheduler::new(seed, now),
+            trains: Trains::default(),
+            stream_pps: 0.0,
+            authorizer: None,
+        }
+    }
+
+    /// Makes it the origin's.
+    pub fn of_origin(mut self) -> Self {
+        self.children.allocator.of_origin = true;
+        self
+    }
+
+    pub fn children(&self) -> usize {
+        self.children.allocator.children as usize
+    }
+
+    /// Those of them that have not fallen silent.
+    pub fn heard_children(&self, now: Instant) -> usize {
+        self.children.iter().filter(|child| now < child.quiet_at).count()
+    }
+
+    /// The uplink, in lanes.
+    pub fn capacity(&self) -> f32 {
+        self.children.allocator.capacity / self.leasable()
+    }
+
+    /// The share of the uplink that leases are reckoned against.
+    fn leasable(&self) -> f32 {
+        if self.children.allocator.of_origin { 1.0 - ORIGIN_RESERVE } else { 1.0 }
+    }
+
+    /// The most lanes that it will lease.
+    pub fn lanes(&self) -> u32 {
+        (self.children.allocator.capacity * VIEWER_LOAD) as u32
+    }
+
+    pub fn leased(&self) -> u32 {
+        self.children.allocator.leased
+    }
+
+    /// Whether generation `seq` would go out on at least half of the leased lanes.
+    pub fn is_wanted(&self, now: Instant, seq: u32) -> bool {
+        let epoch = self.scheduler.status().epoch;
+        let waiting = self.children.iter().filter(|child| child.awaits(now, epoch, seq));
+        2 * waiting.map(|child| u32::from(child.lanes.count())).sum::<u32>() >= self.leased()
+    }
+
+    /// Lanes that a newcomer could lease.
+    pub fn room(&self) -> u32 {
+        self.children.allocator.room(self.children.allocator.newcomer_load())
+    }
+
+    /// Among tabs, more of the uplink is kept from newcomers.
+    pub fn set_among_tabs(&mut self, among_tabs: bool) {
+        self.children.allocator.among_tabs = among_tabs;
+    }
+
+    /// The child with the poorest uplink, and that uplink in lanes. It is never a relay, nor quiet.
+    pub fn weakest(&self, now: Instant) -> Option<(ConnectionId, u16)> {
+        self.children
+            .iter()
+            .filter(|child| child.class != PriorityClass::Relay && now < child.quiet_at)
+            .map(|child| (child.conn, child.upload_lanes))
+            .min_by_key(|&(_, upload_lanes)| upload_lanes)
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.scheduler.next_timer().min(self.trains.next_end())
+    }
+
+    /// Sets what may be leased, and how fast it is sent.
+    pub fn set_uplink(&mut self, capacity: Rate, pace: Rate, bitrate: Rate) {
+        self.children.allocator.capacity =
+            capacity.ratio(Lanes::price(bitrate)) as f32 * self.leasable();
+        self.children.allocator.timers = MeshTimers::of(bitrate);
+        self.stream_pps = bitrate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
+        self.scheduler.set_pace(pace);
+    }
+
+    pub fn add(&mut self, now: Instant, conn: ConnectionId, net: &impl Net) {
+        if !self.authorizer.as_mut().is_some_and(|authorizer| authorizer.holds(now, conn)) {
+            self.children.add(now, conn, IpPrefix::of(net.address(conn)));
+        }
+    }
+
+    /// Makes a child of a connection whose pass is good, and closes one whose pass is not.
+    #[cold]
+    fn on_credential(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        shown: &CredentialProof,
+        net: &mut impl Net,
+    ) {
+        if self
+            .authorizer
+            .as_mut()
+            .is_some_and(|authorizer| !authorizer.check(now, conn, shown, net))
+        {
+            return self.dismiss(now, conn, net);
+        }
+        if self.children.get_mut(conn).is_none() {
+            self.children.add(now, conn, IpPrefix::of(net.address(conn)));
+        }
+        if self.authorizer.as_ref().is_some_and(|authorizer| authorizer.is_relay(conn)) {
+            self.children.promote(conn);
+        }
+    }
+
+    /// Forgets a child whose connection has closed.
+    pub fn remove(&mut self, conn: ConnectionId) {
+        self.children.remove(conn);
+        self.authorizer.iter_mut().for_each(|authorizer| authorizer.forget(conn));
+        self.trains.forget(conn);
+    }
+
+    pub fn dismiss(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.say(now, conn, DownstreamBody::Close(CloseReason::NotNeeded), net);
+        self.remove(conn);
+        net.close(conn);
+    }
+
+    pub fn dismiss_all(&mut self, now: Instant, net: &mut impl Net) {
+        self.children.select(|_| true).into_iter().for_each(|conn| self.dismiss(now, conn, net));
+    }
+
+    /// Drops what belonged to the last epoch, and tells every child of the new one.
+    pub fn begin_epoch(&mut self, now: Instant, first: &Manifest, net: &mut impl Net) {
+        self.scheduler.begin_epoch(now, first.id.epoch);
+        self.pass_on(now, first, Lanes::ALL, net);
+    }
+
+    /// Sends a new manifest to the children that lease any of `lanes`.
+    pub fn pass_on(&mut self, now: Instant, manifest: &Manifest, lanes: Lanes, net: &mut impl Net) {
+        for conn in
+            self.children.select(|child| child.lanes & lanes != Lanes::NONE && now < child.quiet_at)
+        {
+            self.say(now, conn, DownstreamBody::Manifests(vec![manifest.clone()]), net);
+        }
+    }
+
+    /// Starts to push a generation, of which something has just arrived.
+    pub fn start_push(&mut self, now: Instant, seq: u32, blocks: usize, cache: &GenerationCache) {
+        let high_fanout = cache.newest().is_some_and(|newest| newest.high_fanout);
+        let hold = self.children.allocator.timers.hold.scaled(if high_fanout {
+            HIGH_FANOUT_HOLD
+        } else {
+            1.0
+        });
+        self.scheduler.start_push(now + hold, seq, blocks);
+    }
+
+    /// A generation has been verified. Children that get no pushes to learn it from are told.
+    pub fn on_verified(
+        &mut self,
+        now: Instant,
+        seq: u32,
+        source: &impl GenerationSource,
+        net: &mut impl Net,
+    ) {
+        self.scheduler.on_progress(now, seq, source);
+        self.scheduler.refresh_have(source.cache());
+        if self.children.allocator.of_origin {
+            return;
+        }
+        let Status { verify_first, epoch, .. } = self.scheduler.status();
+        for conn in self.children.select(|child| {
+            (verify_first > 0 || child.verify_first) && child.awaits(now, epoch, seq)
+        }) {
+            self.say(now, conn, DownstreamBody::Keepalive, net);
+        }
+    }
+
+    /// Handles the messages that any parent treats alike. `false` if `conn` is not a child's.
+    pub fn on_message(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        up: &Upstream,
+        source: &impl GenerationSource,
+        net: &mut impl Net,
+    ) -> bool {
+        let cache = source.cache();
+        if let Upstream::Report(ReceiverReport { pass: Some(shown), .. }) = up {
+            self.on_credential(now, conn, shown, net);
+        }
+        let LaneAllocator { timers, among_tabs, of_origin, .. } = self.children.allocator;
+        // Every connection of a tab is a channel, and a tab is always among tabs.
+        let by_channel = !of_origin && (among_tabs || is_tab(net.address(conn)));
+        let quiet_at = now + if by_channel { timers.of_channel_reports() } else { timers }.quiet();
+        let Some(child) = self.children.get_mut(conn) else { return false };
+        if child.class == PriorityClass::Excess {
+            self.dismiss(now, conn, net);
+            return false;
+        }
+        child.quiet_at = quiet_at;
+        match up {
+            Upstream::Report(report) => self.on_report(now, conn, report, source, net),
+            Upstream::Probe(probe) => self.trains.add(now, conn, *probe),
+            Upstream::ManifestRequest(tenths) => self.on_manifest_request(
+                now,
+                conn,
+                TimeDelta::millis(100) * i64::from(*tenths),
+                cache,
+                net,
+            ),
+            Upstream::ChecksumRequest(seq, seed) => {
+                let blocks = cache.widen(*seq).and_then(|seq| cache.generation(seq)?.blocks());
+                if let Some((layout, blocks)) = blocks
+                    && self.charge_request(conn)
+                {
+                    let digest = Box::new(Digest::of(layout.shape, blocks, seed));
+                    self.say(now, conn, DownstreamBody::Digest(*seq, digest), net);
+                }
+            }
+            Upstream::Close(_) => {
+                self.remove(conn);
+                net.close(conn);
+            }
+            Upstream::PexRequest(..)
+            | Upstream::PexAnnounce(_)
+            | Upstream::PunchRequest(_)
+            | Upstream::StaleEpoch(_) => {}
+        }
+        true
+    }
+
+    /// Whether a child's word on delay and loss is worth taking.
+    pub fn believes(&mut self, conn: ConnectionId) -> bool {
+        self.children.get_mut(conn).is_some_and(|child| !child.is_over_quota())
+    }
+
+    /// Drops dead children, takes back what the uplink cannot carry, and keeps connections alive.
+    pub fn tick(&mut self, now: Instant, net: &mut impl Net) {
+        let timers = self.children.allocator.timers;
+        let pushed =
+            self.children.refill(now, self.stream_pps, self.scheduler.status().verify_first > 0);
+        self.scheduler.tick(now, self.capacity(), pushed, self.stream_pps);
+
+        let grace = timers.grace(self.children.allocator.of_origin);
+        let silent = |child: &Child| now > child.quiet_at + grace;
+        for conn in
+            self.children.select(|child| child.class == PriorityClass::Excess || silent(child))
+        {
+            self.remove(conn);
+            net.close(conn);
+        }
+        for conn in
+            self.authorizer.as_ref().map(|authorizer| authorizer.unwelcome(now)).unwrap_or_default()
+        {
+            self.dismiss(now, conn, net);
+        }
+        for conn in self.children.trim(now) {
+            self.say(now, conn, DownstreamBody::Keepalive, net);
+        }
+        for conn in self.children.select(|child| now - child.spoke >= timers.keepalive) {
+            self.say(now, conn, DownstreamBody::Keepalive, net);
+        }
+    }
+
+    /// Sends what is due and the pacer allows.
+    #[inline]
+    pub fn pump(&mut self, now: Instant, source: &impl GenerationSource, net: &mut impl Net) {
+        while let Some((conn, timing)) = self.trains.pop_ended(now) {
+            if let Some(timing) = timing {
+                self.say(now, conn, DownstreamBody::ProbeResult(timing), net);
+            }
+        }
+        self.scheduler.pump(now, &mut self.children, source, net);
+    }
+
+    /// Sends a control message to every child.
+    pub fn tell_all(&mut self, now: Instant, body: &DownstreamBody, net: &mut impl Net) {
+        for conn in self.children.select(|child| now < child.quiet_at) {
+            self.say(now, conn, body.clone(), net);
+        }
+    }
+
+    /// Sends a control message to a child, unpaced.
+    pub fn say(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        body: DownstreamBody,
+        net: &mut impl Net,
+    ) {
+        if let Some(status) = self.scheduler.status_for(now, conn, &mut self.children) {
+            net.send(conn, &Downstream { status, body }.write(), 0);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

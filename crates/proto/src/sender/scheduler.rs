@@ -1,0 +1,186 @@
+//! The stream data that leaves a node, packet by packet: repairs first, then pushes, then large pulls.
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::children::{Child, Children};
+use super::pulls::{Claim, Pulls};
+use super::push::{Due, PushQueue};
+use super::recode::{self, GenerationSource};
+use crate::congestion::pacer::Pacer;
+use crate::stream::cache::GenerationCache;
+use crate::wire::{Message, Nat, Status, Timestamp};
+use crate::{ConnectionId, Epoch, Instant, Net, Rate, TimeDelta};
+
+pub(crate) struct SendScheduler {
+    pushes: PushQueue,
+    pulls: Pulls,
+    pacer: Pacer,
+    /// When the pacer lets the next packet go, if one is waiting.
+    wake: Instant,
+    /// What every child is told alike.
+    status: Status,
+    /// Generations from this one on are left out of it.
+    withheld: u32,
+    /// Payload bytes sent so far, and those of them that came from unfinished generations.
+    pub forwarded: u64,
+    pub recoded: u64,
+    rng: ChaCha8Rng,
+}
+
+impl SendScheduler {
+    pub(super) fn new(seed: [u8; 32], now: Instant) -> Self {
+        Self {
+            pushes: PushQueue::default(),
+            pulls: Pulls::new(now),
+            pacer: Pacer::new(now),
+            wake: Instant::NEVER,
+            status: Status::default(),
+            withheld: u32::MAX,
+            forwarded: 0,
+            recoded: 0,
+            rng: ChaCha8Rng::from_seed(seed),
+        }
+    }
+
+    pub(super) fn status(&self) -> Status {
+        self.status
+    }
+
+    pub(super) fn next_timer(&self) -> Instant {
+        self.wake.min(self.pushes.next_release)
+    }
+
+    pub(super) fn set_pace(&mut self, pace: Rate) {
+        self.pacer.set_rate(pace);
+    }
+
+    /// Sets what children are told of a viewer. While `verify_first` it pushes nothing.
+    pub fn describe(&mut self, nat: Nat, lag: TimeDelta, verify_first: u8) {
+        self.status.nat = nat;
+        self.status.lag = (lag.as_millis() / 32).clamp(0, 255) as u8;
+        self.status.verify_first = verify_first;
+    }
+
+    pub(super) fn begin_epoch(&mut self, now: Instant, epoch: Epoch) {
+        (self.pushes, self.pulls) = (PushQueue::default(), Pulls::new(now));
+        (self.status.epoch, self.status.have) = (epoch.tag(), Default::default());
+    }
+
+    pub(super) fn start_push(&mut self, held_until: Instant, seq: u32, blocks: usize) {
+        if self.status.verify_first == 0 {
+            self.pushes.start(held_until, seq, blocks);
+        }
+    }
+
+    /// A generation's rank has changed.
+    #[inline]
+    pub fn on_progress(&mut self, now: Instant, seq: u32, source: &impl GenerationSource) {
+        if self.pushes.release(now, seq, source) && self.wake == Instant::NEVER {
+            self.wake = now;
+        }
+    }
+
+    /// A child takes "I have it" to mean that no more pushes of it will come.
+    pub(super) fn refresh_have(&mut self, cache: &GenerationCache) {
+        self.status.have = cache.have(|seq| seq >= self.withheld || self.pushes.carries(seq));
+        self.pushes.ended = false;
+    }
+
+    /// Generations from `seq` on will be pushed again, so children are not to pull them.
+    pub fn withhold(&mut self, seq: Option<u32>, cache: &GenerationCache) {
+        let seq = seq.unwrap_or(u32::MAX);
+        if std::mem::replace(&mut self.withheld, seq) != seq {
+            self.refresh_have(cache);
+        }
+    }
+
+    /// Takes on a pull, if it can go soon and the child's allowance covers it.
+    pub(super) fn accept(&mut self, now: Instant, child: &mut Child, claim: Claim) -> bool {
+        let accepted = self.pulls.accept(now, child, claim);
+        if accepted {
+            self.wake = self.wake.min(now);
+        }
+        accepted
+    }
+
+    /// Of an uplink of `capacity` lanes, pulls get what the `pushed` ones leave.
+    pub(super) fn tick(&mut self, now: Instant, capacity: f32, pushed: f32, stream_pps: f32) {
+        self.pulls.set_room(now, capacity, (capacity - pushed).max(0.0), stream_pps);
+        self.pushes.expire(now);
+    }
+
+    /// Sends what is due and the pacer allows.
+    #[inline]
+    pub(super) fn pump(
+        &mut self,
+        now: Instant,
+        children: &mut Children,
+        source: &impl GenerationSource,
+        net: &mut impl Net,
+    ) {
+        if self.pushes.next_release <= now {
+            self.pushes.release_held(now);
+            self.wake = self.wake.min(now);
+        }
+        while self.wake <= now {
+            if self.pulls.is_empty() && !self.pushes.has_work() {
+                self.wake = Instant::NEVER;
+            } else if let Err(wake) = self.pacer.permit(now, net.sent()) {
+                self.wake = wake;
+            } else {
+                let due = (self.pulls.next_repair(now))
+                    .or_else(|| self.pushes.next(now, self.status.epoch, children))
+                    .or_else(|| self.pulls.next_bulk(now));
+                if self.pushes.ended {
+                    self.refresh_have(source.cache());
+                }
+                if let Some(due) = due
+                    && let Some(status) = self.status_for(now, due.conn, children)
+                {
+                    self.send(&due, &status, source, net);
+                }
+            }
+        }
+    }
+
+    fn send(
+        &mut self,
+        due: &Due,
+        status: &Status,
+        source: &impl GenerationSource,
+        net: &mut impl Net,
+    ) {
+        let mut message = Message::default();
+        if let Some((layout, verified)) =
+            recode::code(due, status, source, &mut self.rng, &mut message)
+        {
+            net.send(due.conn, &message, layout.omitted.into());
+            self.forwarded += layout.block_len() as u64;
+            self.recoded += if verified { 0 } else { layout.block_len() as u64 };
+        }
+    }
+
+    /// The head of the next message to a child.
+    #[inline]
+    pub(super) fn status_for(
+        &self,
+        now: Instant,
+        conn: ConnectionId,
+        children: &mut Children,
+    ) -> Option<Status> {
+        let allocator = children.allocator;
+        let child = children.get_mut(conn)?;
+        child.spoke = now;
+        child.counter = child.counter.wrapping_add(1);
+        Some(Status {
+            stamp: Timestamp::at(now),
+            counter: child.counter,
+            granted: child.lanes.count(),
+            limit: allocator.limit(child),
+            load: (allocator.load() * 100.0) as u8,
+            pull_credit: self.pulls.pull_credit(now, child),
+            ..self.status
+        })
+    }
+}

@@ -1,0 +1,294 @@
+//! Answering callers that have proved their address and, if need be, their right to watch.
+
+use std::net::SocketAddr;
+
+use rand_chacha::ChaCha8Rng;
+
+use super::admission::Admission;
+use super::browser_join_limit::BrowserJoinLimiter;
+use super::load_shedder::Priority;
+use super::origin_slots::OriginSlots;
+use super::overload::Overload;
+use super::peer_table::{Entry, PeerTable};
+use super::qoe::{QoeAggregator, SwarmStats};
+use super::relays::Relays;
+use super::{TrackerStats, tabs};
+use crate::tuning::{LANES, OVERLOAD_RETRY_AFTER, PARENTS};
+use crate::webrtc::is_tab;
+use crate::wire::{AdmissionDecision, Announcement, PeerResponse, RequestHeader};
+use crate::{Instant, Rate, TimeDelta};
+
+/// Replies to announcements take this share of the budget, and so do replies to queued viewers.
+const ROUTINE_SHARE: f64 = 0.08;
+/// About the size of such a reply.
+const ROUTINE_REPLY_LEN: u64 = 45;
+/// However large the budget, announcements are asked for no faster than this, a second.
+const MAX_ROUTINE_RATE: f64 = 40_000.0;
+
+/// Who is calling, and when.
+pub(super) struct Request {
+    pub now: Instant,
+    pub from: SocketAddr,
+    pub header: RequestHeader,
+    pub priority: Priority,
+}
+
+impl Request {
+    fn is_relay(&self) -> bool {
+        self.priority == Priority::Relay
+    }
+
+    /// A range that asks more than its share is answered, but changes nothing for anyone else.
+    fn counts(&self) -> bool {
+        self.priority >= Priority::Proven
+    }
+
+    fn answer(&self, decision: AdmissionDecision, retry_after: TimeDelta) -> PeerResponse {
+        let token = self.header.token;
+        PeerResponse { token, decision, retry_after, origin: None, parents: vec![], relays: 0 }
+    }
+}
+
+pub(super) struct RequestHandler {
+    budget: Rate,
+    pub table: PeerTable,
+    relays: Relays,
+    qoe: QoeAggregator,
+    admission: Admission,
+    overload: Overload,
+    pub slots: OriginSlots,
+    pub browser_joins: BrowserJoinLimiter,
+    answered: u64,
+    /// Until then, tabs are taken to be looking for parents.
+    search_ends: Instant,
+    rng: ChaCha8Rng,
+}
+
+impl RequestHandler {
+    pub fn new(budget: Rate, rng: ChaCha8Rng) -> Self {
+        Self {
+            budget,
+            table: PeerTable::of_viewers(),
+            relays: Relays::new(),
+            qoe: QoeAggregator::new(),
+            admission: Admission::default(),
+            overload: Overload::default(),
+            slots: OriginSlots::default(),
+            browser_joins: BrowserJoinLimiter::default(),
+            answered: 0,
+            search_ends: Instant::LONG_AGO,
+            rng,
+        }
+    }
+
+    pub fn stats(&self) -> TrackerStats {
+        TrackerStats { announcements: self.table.totals().viewers, answered: self.answered }
+    }
+
+    pub fn audience(&self, lane: Rate) -> SwarmStats {
+        let (totals, price) = (self.table.totals(), |lanes: u64| lane.scaled(lanes as f64));
+        SwarmStats {
+            watching: totals.viewers,
+            supply: price(totals.capacity + u64::from(self.own_capacity())),
+            demand: price(totals.viewers as u64 * u64::from(LANES)),
+            demand_each: price(LANES.into()),
+            relays: self.relays.count(),
+            relay_supply: price(self.relays.capacity().into()),
+            ..self.qoe.audience()
+        }
+    }
+
+    pub fn is_audience_small(&self) -> bool {
+        let totals = self.table.totals();
+        totals.viewers + totals.expected < tabs::SMALL_AUDIENCE
+    }
+
+    /// The lanes that the broadcaster's own machines can carry.
+    fn own_capacity(&self) -> u32 {
+        self.slots.capacity().saturating_add(self.relays.capacity())
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.table.sweep(now);
+        self.relays.table.sweep(now);
+        self.qoe.tick();
+        self.overload.tick(self.budget);
+        self.admission.tick(self.table.totals(), self.own_capacity());
+    }
+
+    /// How often `callers` may each call, so that answering them all stays cheap.
+    fn routine_interval(&self, callers: f64, least: TimeDelta) -> TimeDelta {
+        let per_sec = self.budget.scaled(ROUTINE_SHARE).as_bytes_per_sec() / ROUTINE_REPLY_LEN;
+        TimeDelta::from_secs_f64(callers / (per_sec as f64).clamp(1.0, MAX_ROUTINE_RATE))
+            .clamp(least, TimeDelta::secs(60))
+    }
+
+    /// What a round of everyone's announcements costs, in announcements over UDP.
+    fn announce_cost(&self) -> f64 {
+        let totals = self.table.totals();
+        (totals.viewers + totals.tabs * (tabs::ANNOUNCE_COST - 1)) as f64
+    }
+
+    fn announce_interval(&self) -> TimeDelta {
+        self.routine_interval(self.announce_cost(), TimeDelta::secs(2))
+    }
+
+    fn http_interval(&self, now: Instant) -> TimeDelta {
+        let least = tabs::least_announce_interval(self.table.totals().tabs, now < self.search_ends);
+        self.routine_interval(self.announce_cost(), least)
+    }
+
+    fn note(&mut self, request: &Request) {
+        if request.priority == Priority::Proven {
+            self.qoe.note(&request.header, self.announce_interval());
+        }
+    }
+
+    /// A relay is always welcome at the origin.
+    fn invite_relay(&self, request: &Request, answer: &mut PeerResponse) {
+        if request.is_relay() && !request.header.fed_by_origin {
+            answer.origin = self.slots.origin_key();
+        }
+    }
+
+    pub fn on_announce(&mut self, request: &Request, announcement: Announcement) -> PeerResponse {
+        let Request { now, from, ref header, priority } = *request;
+        self.note(request);
+        if request.is_relay() {
+            let retry_after = self.relays.on_announce(now, from, header, announcement);
+            let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
+            self.invite_relay(request, &mut answer);
+            return answer;
+        }
+        let by_http = is_tab(from) && !(header.fed_by_origin && self.slots.origin_key().is_some());
+        let retry_after = if by_http { self.http_interval(now) } else { self.announce_interval() };
+        if self.admission.sheds(header, self.table.totals()) {
+            self.table.remove(from);
+            return request.answer(AdmissionDecision::Shed, retry_after);
+        }
+        self.table.announce(now, from, header, announcement, retry_after);
+        if by_http {
+            self.table.withdraw_at(from, now + tabs::OFFER_WINDOW);
+        }
+        let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
+        if priority == Priority::Proven && self.table.contains(from) {
+            answer.origin = self.slots.invite(header, self.table.totals().viewers);
+        }
+        answer
+    }
+
+    /// Answers a request for `count` parents, when `spent` is the share of the budget in use.
+    /// Those that it names are returned too, since some must be told to expect the caller.
+    pub fn on_peer_request(
+        &mut self,
+        request: &Request,
+        count: usize,
+        spent: f64,
+    ) -> (PeerResponse, Vec<Entry>) {
+        self.note(request);
+        self.answered += 1;
+        let is_known =
+            request.is_relay() || self.table.has_place_for(request.from, &request.header);
+        let needs_turn = is_tab(request.from) && !is_known && !request.header.admitted;
+        if needs_turn && !self.browser_joins.is_open() {
+            return (self.turn_away(request, AdmissionDecision::Queued(0), true).0, Vec::new());
+        }
+        let decision = if is_known {
+            AdmissionDecision::Admitted
+        } else {
+            self.admission.judge(&request.header, self.table.totals())
+        };
+        if needs_turn && decision == AdmissionDecision::Admitted {
+            self.browser_joins.pass();
+        }
+        if is_tab(request.from) && (!request.header.admitted || request.header.lagging) {
+            self.search_ends = request.now + tabs::SEARCH_TIME;
+        }
+        let saving = tabs::needs_low_bandwidth(request.from, self.table.totals(), spent);
+        let (mut answer, count) = match decision {
+            AdmissionDecision::Admitted => self.let_in(request, count, saving, spent),
+            _ => self.turn_away(request, decision, saving),
+        };
+        let parents = self.name_parents(request, count, &mut answer);
+        if request.counts() {
+            self.overload.note(request.from, &parents);
+        }
+        // With no viewer to probe, a strong newcomer could never show that it is one.
+        if count > 0 && parents.is_empty() && request.header.upload_lanes.is_none() {
+            answer.origin = answer.origin.or(self.slots.origin_key());
+        }
+        self.invite_relay(request, &mut answer);
+        (answer, parents)
+    }
+
+    /// Returns the answer so far, and how many of the `count` parents asked for are to be named.
+    fn let_in(
+        &mut self,
+        request: &Request,
+        count: usize,
+        saving: bool,
+        spent: f64,
+    ) -> (PeerResponse, usize) {
+        if !request.is_relay() {
+            self.table.reserve(request.now, request.from, &request.header);
+        }
+        let (retry_after, most) = match self.overload.most_parents(spent) {
+            _ if saving => (tabs::ADMITTED_REST, tabs::few_parents(spent)),
+            _ if self.is_audience_small() => (TimeDelta::ZERO, PeerResponse::MAX_PARENTS),
+            Some(few) => (OVERLOAD_RETRY_AFTER, few),
+            None => (tabs::TOKEN_REST, PeerResponse::MAX_PARENTS),
+        };
+        let mut answer = request.answer(AdmissionDecision::Admitted, retry_after);
+        // In a crowd slots go by announcements, which come from all alike, and not to who asks most.
+        let viewers = self.table.totals().viewers;
+        if request.counts() && self.table.contains(request.from) && !self.slots.are_scarce(viewers)
+        {
+            answer.origin = self.slots.invite(&request.header, viewers);
+        }
+        (answer, count.min(most))
+    }
+
+    /// Returns the answer so far, and how many parents are to be named for the caller to probe.
+    fn turn_away(
+        &mut self,
+        request: &Request,
+        decision: AdmissionDecision,
+        saving: bool,
+    ) -> (PeerResponse, usize) {
+        let (cost, patience, to_probe) = match saving {
+            true => (tabs::REFUSAL_COST, tabs::QUEUED_REST, 1),
+            false => {
+                (1.0, TimeDelta::millis(100) * i64::from(request.header.age_s.clamp(3, 50)), 2)
+            }
+        };
+        // Channels are slow to open, so where it is cheap a tab opens them all while it is measured.
+        let is_cheap = !saving && is_tab(request.from) && self.is_audience_small();
+        let to_probe = if is_cheap { PARENTS } else { to_probe };
+        let retry_after = self.routine_interval(self.admission.queued() * cost, patience);
+        if request.counts() {
+            self.admission.turn_away(retry_after);
+        }
+        (
+            request.answer(decision, retry_after),
+            if request.header.upload_lanes.is_none() { to_probe } else { 0 },
+        )
+    }
+
+    fn name_parents(
+        &mut self,
+        request: &Request,
+        count: usize,
+        answer: &mut PeerResponse,
+    ) -> Vec<Entry> {
+        let Request { now, from, ref header, .. } = *request;
+        let (lease, rng) =
+            (request.counts() && answer.decision == AdmissionDecision::Admitted, &mut self.rng);
+        let quota =
+            if request.is_relay() { count } else { self.relays.quota(count, self.table.totals()) };
+        let mut parents = self.relays.table.draw(now, from, header, quota, lease, rng);
+        answer.relays = parents.len().min(15) as u8;
+        parents.extend(self.table.draw(now, from, header, count - parents.len(), lease, rng));
+        answer.parents = parents.iter().map(|parent| parent.contact).collect();
+        parents
+    }
+}

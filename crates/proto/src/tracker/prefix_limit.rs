@@ -1,0 +1,46 @@
+//! How much of a tracker's pool one IP prefix may be.
+//!
+//! Viewers beyond it, such as a crowd behind a carrier's NAT, still watch. They are only left out
+//! of the census, and not handed out.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+use crate::prefix::{IpPrefix, LEAST_SHARE};
+use crate::tuning::LANES;
+
+/// A prefix may have one place in this many, which is too few to sway admission or shedding.
+const SHARE: usize = 50;
+/// A claim to this many lanes weighs as much as one more viewer.
+const LANES_A_PLACE: u16 = LANES as u16;
+
+#[derive(Default)]
+pub(super) struct PrefixLimit {
+    places: HashMap<IpPrefix, u32>,
+}
+
+fn places_for(capacity: u16) -> u32 {
+    (capacity / LANES_A_PLACE).max(1).into()
+}
+
+impl PrefixLimit {
+    /// Whether a viewer with this uplink may join a pool of `table` viewers. If so, it is counted.
+    pub fn take(&mut self, address: SocketAddr, capacity: u16, table: usize) -> bool {
+        let Some(prefix) = IpPrefix::of(address) else { return true };
+        let held = self.places.entry(prefix).or_default();
+        let fits =
+            *held == 0 || (*held + places_for(capacity)) as usize <= LEAST_SHARE + table / SHARE;
+        *held += if fits { places_for(capacity) } else { 0 };
+        fits
+    }
+
+    /// Undoes [`Self::take`].
+    pub fn give_back(&mut self, address: SocketAddr, capacity: u16) {
+        let Some(prefix) = IpPrefix::of(address) else { return };
+        let held = self.places.get_mut(&prefix).expect("it was taken");
+        *held -= places_for(capacity);
+        if *held == 0 {
+            self.places.remove(&prefix);
+        }
+    }
+}

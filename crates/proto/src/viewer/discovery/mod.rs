@@ -1,0 +1,281 @@
+//! A viewer's place in the mesh: finding parents, keeping them, and letting them go.
+
+pub(super) mod nat;
+pub(super) mod pex_cache;
+pub(super) mod pex_client;
+pub(super) mod qoe;
+mod search;
+pub(super) mod tracker_client;
+pub(super) mod tracker_session;
+
+use std::net::SocketAddr;
+
+use rand::Rng;
+
+use self::pex_cache::PexCache;
+use self::pex_client::PexClient;
+use self::tracker_client::TrackerClient;
+use super::low_bandwidth;
+use super::parents::leases;
+use super::parents::parent::Parent;
+use super::parents::{Parents, slots};
+use crate::auth::Credentials;
+use crate::mesh_timers::MeshTimers;
+use crate::prefix::{IpPrefix, may_contact};
+use crate::stream::cache::GenerationCache;
+use crate::tuning::TICK;
+use crate::wire::{CloseReason, Nat, PeerResponse, ReceiverReport, Upstream};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Rate, TimeDelta};
+
+/// How long a parent that was let go is left alone.
+const COOLING_OFF: TimeDelta = TimeDelta::secs(4);
+/// A parent with less than this percentage of its uplink leased is not short of it.
+const IDLE_LOAD: u8 = 70;
+/// With no timely generation for this long, the stream is stale.
+const STALE: TimeDelta = TimeDelta::secs(2);
+
+pub(super) struct Mesh {
+    pub parents: Parents,
+    pub trackers: TrackerClient,
+    origin: SocketAddr,
+    /// When any parent was last heard, if one has been since we last withdrew.
+    heard: Option<Instant>,
+    /// When a generation was last verified in good time.
+    news: Instant,
+    pub pex_cache: PexCache,
+    pex: PexClient,
+    /// When we last dialled someone, or needed nobody.
+    helped: Instant,
+}
+
+impl Mesh {
+    pub fn new(trackers: TrackerClient, origin: SocketAddr, now: Instant) -> Self {
+        Self {
+            parents: Parents::new(),
+            trackers,
+            origin,
+            heard: None,
+            news: Instant::NEVER,
+            pex_cache: PexCache::default(),
+            pex: PexClient::new(now),
+            helped: now,
+        }
+    }
+
+    /// A stream exists, so from now on its absence means something.
+    pub fn on_manifest(&mut self, now: Instant) {
+        self.news = self.news.min(now);
+    }
+
+    /// A generation has been verified in good time. Manifests alone are not news: they can cross a
+    /// bridge that is far too thin for the stream.
+    pub fn on_news(&mut self, now: Instant) {
+        self.news = now;
+    }
+
+    /// Viewers that were cut off together fill each other's lanes with nothing, and lack no parent.
+    fn is_stale(&self, now: Instant) -> bool {
+        now - self.news > STALE
+    }
+
+    /// If the stream has stopped for us, asks for manifests from parents that are too far ahead of
+    /// our `cache` for anything else that they say to be believed.
+    pub fn seek_news(&self, now: Instant, cache: &GenerationCache, net: &mut impl Net) {
+        if !self.is_stale(now) {
+            return;
+        }
+        for (_, parent) in self.parents.iter() {
+            if parent
+                .status
+                .is_some_and(|it| it.have.recent != 0 && cache.widen(it.have.newest).is_none())
+            {
+                net.send(parent.conn, &Upstream::ManifestRequest(0).write(), 0);
+            }
+        }
+    }
+
+    pub fn origin(&self) -> SocketAddr {
+        self.origin
+    }
+
+    pub fn set_origin(&mut self, origin: SocketAddr) {
+        self.origin = origin;
+        self.trackers.set_origin(origin);
+    }
+
+    #[inline]
+    pub fn on_heard(&mut self, now: Instant) {
+        self.heard = Some(now);
+    }
+
+    /// Whether we have been frozen or cut off for so long that every neighbour has given up on us.
+    #[inline]
+    pub fn is_lost(&self, now: Instant) -> bool {
+        self.heard.is_some_and(|heard| now - heard > self.parents.timers.dead())
+    }
+
+    /// Whether a stranger may have us send to `address`.
+    pub fn may_contact(&self, address: SocketAddr) -> bool {
+        may_contact(address, self.origin)
+    }
+
+    /// Punches towards `viewers`, but once into each prefix, so that a list multiplies no flood.
+    pub fn expect(&self, viewers: &[SocketAddr], net: &mut impl Net) {
+        for (place, &viewer) in viewers.iter().enumerate() {
+            if self.may_contact(viewer) && !IpPrefix::is_shared(viewer, &viewers[..place]) {
+                net.punch(viewer);
+            }
+        }
+    }
+
+    /// Dials at `most` this many of `contacts`.
+    fn connect(&mut self, now: Instant, contacts: &[PeerAddress], most: usize, net: &mut impl Net) {
+        let enough = self.parents.iter().count() + most;
+        for &contact in contacts {
+            let count = self.parents.iter().count();
+            if count < enough && self.may_contact(contact.address) {
+                self.parents.connect(now, contact, false, net);
+                if self.parents.iter().count() > count {
+                    self.helped = now;
+                }
+            }
+        }
+    }
+
+    /// Dials whom a tracker names. A queued viewer needs only someone to probe.
+    pub fn follow(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        answer: &PeerResponse,
+        net: &mut impl Net,
+    ) {
+        if let Some(key) = answer.origin.filter(|_| from == self.origin) {
+            // An origin that invites us has forgotten the connection on which it has long been silent.
+            let grace = self.parents.timers.grace(false);
+            self.release_all(
+                now,
+                |it| it.is_origin && it.connected && now - it.quiet_at > grace,
+                net,
+            );
+            self.parents.connect(now, PeerAddress { address: self.origin, key }, true, net);
+        }
+        if self.trackers.is_admitted() || self.parents.iter().count() < 2 {
+            self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, net);
+        }
+        let relays = if from == self.origin { answer.relays } else { 0 };
+        for relay in answer.parents.iter().take(relays.into()) {
+            self.parents.iter_mut().for_each(|(_, it)| it.is_relay |= it.contact == *relay);
+        }
+    }
+
+    pub fn on_connected(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        reflexive_address: SocketAddr,
+        net: &mut impl Net,
+    ) {
+        // A punch can draw a dial to any address, which would get round the limit for each prefix.
+        if self.parents.get(slot).is_some_and(|it| {
+            IpPrefix::of(net.address(it.conn)) != IpPrefix::of(it.contact.address)
+        }) {
+            return self.release(now, slot, net);
+        }
+        self.parents.on_connected(now, slot);
+        if self.parents.get(slot).is_some_and(|parent| !parent.is_origin) {
+            self.trackers.nat_detector.on_seen(reflexive_address);
+        }
+        self.assign_lanes(now);
+    }
+
+    pub fn assign_lanes(&mut self, now: Instant) {
+        if self.trackers.is_admitted() {
+            leases::assign(&mut self.parents, now);
+        }
+    }
+
+    pub fn release(&mut self, now: Instant, slot: usize, net: &mut impl Net) {
+        // Silence may be our own fault, and the origin may be all that there is.
+        let blameless = self.parents.get(slot).is_some_and(|it| it.is_origin || !it.is_live(now));
+        let until = if blameless { now } else { now + COOLING_OFF };
+        self.parents.dismiss(slot, CloseReason::NotNeeded, until, net);
+    }
+
+    fn release_all(&mut self, now: Instant, test: impl Fn(&Parent) -> bool, net: &mut impl Net) {
+        slots(self.parents.select(test)).for_each(|slot| self.release(now, slot, net));
+    }
+
+    pub fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
+        self.release_all(now, |_| true, net);
+        self.heard = None;
+    }
+
+    /// Whether most of our parents say that they have upload to spare.
+    pub fn sees_plenty(&self, now: Instant) -> bool {
+        let idle = |it: &Parent| it.is_live(now) && it.status.is_some_and(|it| it.load < IDLE_LOAD);
+        2 * self.parents.select(idle).count_ones()
+            > self.parents.select(|it| it.connected).count_ones()
+    }
+
+    /// A parent that has been heard lately, at random.
+    pub fn any_parent(&self, now: Instant, rng: &mut impl Rng) -> Option<ConnectionId> {
+        let connected = self
+            .parents
+            .select(|it| it.connected && now + self.parents.timers.keepalive < it.quiet_at);
+        let slot =
+            slots(connected).nth(rng.random_range(0..connected.count_ones().max(1)) as usize)?;
+        Some(self.parents.get(slot)?.conn)
+    }
+
+    pub fn tick(&mut self, now: Instant, bitrate: Rate, net: &mut impl Net) {
+        let (usual, is_low_bandwidth) = (MeshTimers::of(bitrate), self.parents.is_low_bandwidth);
+        let timers = if is_low_bandwidth { low_bandwidth::timers(usual) } else { usual };
+        self.parents.timers = timers;
+        self.parents.update_sctp_models(now, bitrate);
+        self.release_all(
+            now,
+            |it| it.connected && now - it.quiet_at > timers.grace(it.is_origin),
+            net,
+        );
+        if let Some(slot) =
+            leases::dispensable(&self.parents, now).filter(|_| self.trackers.is_admitted())
+        {
+            self.release(now, slot, net);
+        }
+        self.assign_lanes(now);
+        self.parents.due |= self.parents.select(|it| {
+            // A lease that has not been confirmed in a round trip was probably lost on the way.
+            let confirmed = it.status.is_some_and(|status| status.granted == it.lanes.count());
+            let patience = if confirmed && it.by_channel && !it.is_origin {
+                timers.of_channel_reports().keepalive
+            } else if confirmed || (is_low_bandwidth && it.status.is_some()) {
+                timers.keepalive
+            } else {
+                (it.rtt + TICK / 2).min(timers.keepalive)
+            };
+            it.connected && now - it.reported >= patience
+        });
+    }
+
+    /// Sends the reports that are due. `begin` gives the part that is about the stream.
+    pub fn report(
+        &mut self,
+        now: Instant,
+        begin: impl Fn(&mut Parent) -> ReceiverReport,
+        net: &mut impl Net,
+    ) {
+        let (credentials, nat) = (self.trackers.credentials.as_deref(), self.trackers.nat());
+        let begin = |it: &mut Parent| {
+            let show = |credentials: &Credentials| {
+                credentials.show_parent(it.contact.key, it.is_origin, it.status.is_some())
+            };
+            ReceiverReport {
+                pass: credentials.and_then(show),
+                symmetric_nat: nat == Nat::Symmetric,
+                ..begin(it)
+            }
+        };
+        self.parents.report(now, begin, net);
+    }
+}

@@ -1,0 +1,111 @@
+//! The parents that a viewer can name to its children. See `journal/43-neighbours-as-trackers.md`.
+//!
+//! A tracker can reach a tab only just after it announces, and pays dearly for every call that it
+//! puts through. A neighbour can reach it at any time, knows its room as it is now, and is near it.
+
+use rand::Rng;
+
+use crate::tuning::NEWCOMER_LOAD;
+use crate::viewer::parents::Parents;
+use crate::webrtc::is_tab;
+use crate::wire::{Nat, PexAnnounce, Upstream};
+use crate::{ConnectionId, Instant, Net, PeerAddress, TimeDelta};
+
+/// The most contacts in one referral.
+pub(crate) const MAX_PEX_ENTRIES: u8 = 8;
+const MOST_NOTICES: usize = 48;
+/// After this a notice is likelier to mislead than to help.
+const NOTICE_LIFE: TimeDelta = TimeDelta::secs(3);
+/// A notice counts for no more lanes than this, so that a boaster cannot crowd out the rest.
+const MOST_ROOM: f32 = 60.0;
+/// Each time that a notice is handed out, it is taken to lose this many lanes.
+const DEBIT: f32 = 1.5;
+/// A parent tells only its load, and all its children name it, so it counts as an uplink this small.
+const USUAL_UPLINK: f32 = 20.0;
+/// Neighbours nearer than this are all alike.
+const NEAR: TimeDelta = TimeDelta::millis(70);
+
+/// A neighbour that could supply someone.
+#[derive(Clone, Copy)]
+struct PexEntry {
+    conn: ConnectionId,
+    contact: PeerAddress,
+    nat: Nat,
+    room: f32,
+    rtt: TimeDelta,
+    is_child: bool,
+}
+
+impl PexEntry {
+    /// What a connection between browsers can carry falls with its round trip.
+    fn score(&self) -> f32 {
+        let nearness = (NEAR.as_secs_f64() / self.rtt.max(NEAR).as_secs_f64()) as f32;
+        self.room * nearness.powi(5)
+    }
+}
+
+/// The notices that children have sent, oldest first, each with when it lapses.
+#[derive(Default)]
+pub(crate) struct PexCache(Vec<(Instant, PexEntry)>);
+
+impl PexCache {
+    pub fn pin(&mut self, now: Instant, conn: ConnectionId, notice: PexAnnounce, net: &impl Net) {
+        self.0.retain(|&(lapses, it)| now < lapses && it.conn != conn);
+        if self.0.len() == MOST_NOTICES {
+            self.0.remove(0);
+        }
+        let entry = PexEntry {
+            conn,
+            contact: PeerAddress { address: net.address(conn), key: notice.key },
+            nat: notice.nat,
+            room: f32::from(notice.room).min(MOST_ROOM),
+            rtt: TimeDelta::millis(4) * i64::from(notice.distance),
+            is_child: true,
+        };
+        self.0.push((now + NOTICE_LIFE, entry));
+    }
+
+    /// Up to `count` of our parents and children that have room for a `child` behind `nat`, drawn
+    /// by their appeal. Those that must punch are told to expect it.
+    pub fn refer(
+        &mut self,
+        now: Instant,
+        (child, nat, count): (ConnectionId, Nat, u8),
+        parents: &Parents,
+        rng: &mut impl Rng,
+        net: &mut impl Net,
+    ) -> Vec<PeerAddress> {
+        let address = net.address(child);
+        let ours = parents.iter().filter_map(|(_, it)| {
+            let status = it.status.filter(|status| status.limit > status.granted)?;
+            (it.is_live(now) && it.has_verified_data && !it.is_origin).then(|| PexEntry {
+                conn: it.conn,
+                contact: it.contact,
+                nat: status.nat,
+                room: (NEWCOMER_LOAD - f32::from(status.load) / 100.0).max(0.01) * USUAL_UPLINK,
+                rtt: it.min_rtt(),
+                is_child: false,
+            })
+        });
+        // Only a parent can be told to punch. Setting up a data channel does that by itself.
+        let by_channel = |it: &PexEntry| [address, it.contact.address].into_iter().any(is_tab);
+        let pinned = self.0.iter().filter(|(lapses, it)| {
+            now < *lapses && it.room > 0.0 && (it.nat == Nat::Open || by_channel(it))
+        });
+        let mut candidates: Vec<(f32, PexEntry)> = (ours.chain(pinned.map(|&(_, it)| it)))
+            .filter(|it| it.contact.address != address && nat.can_reach(it.nat))
+            .map(|it| (-(1.0 - rng.random::<f32>()).ln() / it.score(), it))
+            .collect();
+        candidates.sort_by(|a, b| a.0.total_cmp(&b.0));
+        candidates.truncate(count.min(MAX_PEX_ENTRIES).into());
+        for (_, drawn) in &candidates {
+            if drawn.is_child {
+                let same = self.0.iter_mut().filter(|(_, it)| it.conn == drawn.conn);
+                same.for_each(|(_, it)| it.room -= DEBIT);
+            } else if drawn.nat != Nat::Open && !by_channel(drawn) {
+                net.send(drawn.conn, &Upstream::PunchRequest(address).write(), 0);
+            }
+        }
+        candidates.into_iter().map(|(_, it)| it.contact).collect()
+    }
+}

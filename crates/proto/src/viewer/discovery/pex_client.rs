@@ -1,0 +1,146 @@
+//! Asking parents to name others, and leaving notices of our own room with them.
+
+use rand::Rng;
+
+use super::pex_cache::MAX_PEX_ENTRIES;
+use crate::viewer::parents::Parents;
+use crate::viewer::parents::leases::Need;
+use crate::viewer::parents::parent::Parent;
+use crate::wire::{Nat, PexAnnounce, Upstream};
+use crate::{ConnectionId, Instant, Net, TimeDelta};
+
+/// How many parents are followed from one referral, when trackers are merely no help.
+const FEW: u8 = 3;
+/// The least time between such requests when lanes have no parent...
+const URGENT_PAUSE: TimeDelta = TimeDelta::millis(600);
+/// ...and otherwise.
+const PAUSE: TimeDelta = TimeDelta::secs(3);
+/// Among tabs, no one parent names more than this, lest it surround us with its friends...
+const MANY: usize = 6;
+/// ...or is asked again this soon.
+const PARENT_PAUSE: TimeDelta = TimeDelta::secs(2);
+/// Some of those named will be ours already, so this many more are asked for.
+const EXTRA: u8 = 2;
+/// A request is counted on for this long.
+const REPLY_TIME: TimeDelta = TimeDelta::millis(300);
+/// Notices go at this interval when there is much room...
+const ROOMY_NOTICE_PAUSE: TimeDelta = TimeDelta::millis(100);
+/// ...and at this when there is little.
+const NOTICE_PAUSE: TimeDelta = TimeDelta::secs(1);
+/// Each notice offers this part of our room, since several parents hold one at a time.
+const NOTICE_SHARE: u32 = 4;
+/// Less room than this is not worth a connection.
+const LEAST_ROOM: u32 = 3;
+
+struct PendingRequest {
+    conn: ConnectionId,
+    sent: Instant,
+    /// How many of those that it names may still be dialled.
+    wanted: u8,
+}
+
+pub(crate) struct PexClient {
+    recent: Vec<PendingRequest>,
+    next_fallback: Instant,
+    next_notice: Instant,
+}
+
+/// One of the parents that pass `test`, likelier the nearer.
+fn near_parent<'s>(
+    parents: &'s Parents,
+    test: impl Fn(&Parent) -> bool,
+    rng: &mut impl Rng,
+) -> Option<&'s Parent> {
+    let fit = parents.iter().map(|(_, it)| it).filter(|it| !it.is_origin && test(it));
+    let candidates = fit.map(|it| (it.min_rtt().scaled(rng.random_range(1.0..2.0)), it));
+    candidates.min_by_key(|&(candidate, _)| candidate).map(|(_, it)| it)
+}
+
+impl PexClient {
+    pub fn new(now: Instant) -> Self {
+        Self { recent: Vec::new(), next_fallback: now, next_notice: now }
+    }
+
+    fn send(&mut self, now: Instant, conn: ConnectionId, nat: Nat, wanted: u8, net: &mut impl Net) {
+        self.recent.retain(|it| it.conn != conn && now - it.sent < PARENT_PAUSE);
+        self.recent.push(PendingRequest { conn, sent: now, wanted });
+        net.send(
+            conn,
+            &Upstream::PexRequest(nat, (wanted + EXTRA).min(MAX_PEX_ENTRIES)).write(),
+            0,
+        );
+    }
+
+    pub fn may_fall_back(&self, now: Instant) -> bool {
+        now >= self.next_fallback
+    }
+
+    /// Asks `conn` for a few parents, because trackers are no help.
+    pub fn fall_back(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        nat: Nat,
+        need: Need,
+        net: &mut impl Net,
+    ) {
+        self.next_fallback = now + if need.urgent { URGENT_PAUSE } else { PAUSE };
+        self.send(now, conn, nat, FEW, net);
+    }
+
+    /// Asks a parent for what we `need`, less what others have just been asked for.
+    pub fn ask(
+        &mut self,
+        now: Instant,
+        parents: &Parents,
+        (nat, need): (Nat, Need),
+        rng: &mut impl Rng,
+        net: &mut impl Net,
+    ) {
+        let awaited = self.recent.iter().filter(|it| now - it.sent < REPLY_TIME);
+        let wanted = need.parents.saturating_sub(awaited.map(|it| usize::from(it.wanted)).sum());
+        let rested = |it: &Parent| {
+            let asked =
+                |last: &PendingRequest| last.conn == it.conn && now - last.sent < PARENT_PAUSE;
+            it.connected && now < it.quiet_at && !self.recent.iter().any(asked)
+        };
+        if wanted > 0
+            && let Some(parent) = near_parent(parents, rested, rng)
+        {
+            self.send(now, parent.conn, nat, wanted.min(MANY) as u8, net);
+        }
+    }
+
+    /// How many of a list from `conn` may be dialled. There is one list for each request, or a
+    /// parent could aim our dials at whom it liked.
+    pub fn on_answer(&mut self, conn: ConnectionId) -> usize {
+        let request = self.recent.iter_mut().find(|it| it.conn == conn);
+        request.map_or(0, |it| std::mem::take(&mut it.wanted).into())
+    }
+
+    /// Tells a parent of our `room`, if it is time to.
+    pub fn give_notice(
+        &mut self,
+        now: Instant,
+        parents: &Parents,
+        (nat, room): (Nat, u32),
+        rng: &mut impl Rng,
+        net: &mut impl Net,
+    ) {
+        if room >= LEAST_ROOM
+            && now >= self.next_notice
+            && let Some(parent) = near_parent(parents, |it| it.is_live(now), rng)
+        {
+            let pause =
+                (NOTICE_PAUSE * 10 / i64::from(room)).clamp(ROOMY_NOTICE_PAUSE, NOTICE_PAUSE);
+            self.next_notice = now + pause;
+            let notice = PexAnnounce {
+                key: net.key(),
+                nat,
+                room: room.div_ceil(NOTICE_SHARE).min(255) as u8,
+                distance: (parent.min_rtt().as_millis() / 4).min(255) as u8,
+            };
+            net.send(parent.conn, &Upstream::PexAnnounce(notice).write(), 0);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Whom to ask for parents, trackers or neighbours, and whom to tell of our room.
+
+use rand::Rng;
+
+use super::{Mesh, STALE};
+use crate::viewer::parents::leases;
+use crate::wire::RequestHeader;
+use crate::{Instant, Net, PeerAddress, TimeDelta};
+
+/// While we lean on neighbours, trackers are asked only when no new parent has been named for this long.
+const NEIGHBOURS_TURN: TimeDelta = TimeDelta::millis(2_500);
+/// Until it has this many parents, a viewer also asks a tracker that is not busy.
+const MANY_PARENTS: u32 = 8;
+/// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
+const ENOUGH_TO_GIVE: u8 = 6;
+/// A viewer whose stream has gone stale looks for this many parents, even if it lacks none.
+const FRESH_PARENTS: usize = 3;
+
+impl Mesh {
+    /// Asks trackers for what we lack, or neighbours if trackers are no help, and offers our `room`.
+    pub fn discover(
+        &mut self,
+        now: Instant,
+        header: RequestHeader,
+        room: u32,
+        rng: &mut impl Rng,
+        net: &mut impl Net,
+    ) {
+        let mut need = leases::need(&self.parents, now);
+        if self.is_stale(now) {
+            need.parents = need.parents.max(FRESH_PARENTS);
+        }
+        // An origin that has fallen silent may be back already, with a new key.
+        let origin = self.parents.select(|it| it.is_origin);
+        let silent = self.parents.select(|it| it.is_origin && now >= it.quiet_at);
+        if origin != 0 && origin == silent {
+            self.trackers.call_origin_soon();
+        }
+        let header = RequestHeader {
+            fed_by_origin: origin != silent,
+            lagging: header.lagging || (need.urgent && self.trackers.has_settled(now)),
+            ..self.trackers.introduce(now, header)
+        };
+        self.request_peers(now, rng, net);
+        // Parents that are as cut off as we are can name nobody better.
+        if !self.can_spare_trackers(now) || (self.is_stale(now) && now - self.helped > STALE) {
+            self.trackers.ask(now, need, header, net);
+        }
+        if !self.trackers.is_admitted() {
+            return;
+        }
+        if self.heard.is_some() && header.upload_lanes.is_some() {
+            // A tab's parents come slowly, so the first one must do.
+            let enough = if self.parents.in_tab { ENOUGH_TO_GIVE / 2 } else { ENOUGH_TO_GIVE };
+            let room = if self.parents.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
+            self.trackers.announce(now, header, room as u16, net);
+            if self.leans_on_neighbours(now) {
+                let offer = (self.trackers.nat(), room);
+                self.pex.give_notice(now, &self.parents, offer, rng, net);
+            }
+        }
+        if self.trackers.is_stuck()
+            && need.parents > 0
+            && self.pex.may_fall_back(now)
+            && let Some(conn) = self.any_parent(now, rng)
+        {
+            self.pex.fall_back(now, conn, self.trackers.nat(), need, net);
+        }
+    }
+
+    /// Whether trackers are too dear to be asked first.
+    fn leans_on_neighbours(&self, now: Instant) -> bool {
+        self.parents.are_among_tabs() || self.trackers.is_tracker_overloaded(now)
+    }
+
+    /// Asks parents for the others that we need, if we lean on them.
+    pub fn request_peers(&mut self, now: Instant, rng: &mut impl Rng, net: &mut impl Net) {
+        if self.trackers.is_admitted() && self.leans_on_neighbours(now) {
+            let need = leases::need(&self.parents, now);
+            if need.parents == 0 && !self.is_stale(now) {
+                self.helped = now;
+            }
+            self.pex.ask(now, &self.parents, (self.trackers.nat(), need), rng, net);
+        }
+    }
+
+    /// Whether neighbours are finding us parents, or soon will, so that trackers can be spared.
+    fn can_spare_trackers(&self, now: Instant) -> bool {
+        let innovative = self.parents.select(|it| it.is_live(now) || leases::is_hopeful(it, now));
+        self.trackers.is_admitted()
+            && self.leans_on_neighbours(now)
+            && innovative.count_ones()
+                >= if self.trackers.is_tracker_busy() { 2 } else { MANY_PARENTS }
+            && now - self.helped < NEIGHBOURS_TURN
+    }
+
+    pub fn on_pex_response(
+        &mut self,
+        now: Instant,
+        slot: usize,
+        contacts: &[PeerAddress],
+        net: &mut impl Net,
+    ) {
+        let wanted = self.parents.get(slot).map_or(0, |it| self.pex.on_answer(it.conn));
+        self.connect(now, contacts, wanted, net);
+    }
+}

@@ -1,0 +1,315 @@
+//! A viewer's dealings with trackers: asking to be let in, asking for parents, and advertising.
+
+use std::net::SocketAddr;
+
+use rand::Rng;
+
+use super::nat::NatDetector;
+use super::qoe::QoeStats;
+use super::tracker_session::TrackerSession;
+use crate::auth::Credentials;
+use crate::tuning::{OVERLOAD_RETRY_AFTER, OVERLOAD_TIME};
+use crate::viewer::event::{Refusal, State};
+use crate::viewer::parents::leases::Need;
+use crate::wire::{
+    AdmissionDecision, Announcement, Nat, PeerResponse, QoeReport, RequestHeader, TrackerMessage,
+};
+use crate::{Instant, Net, TimeDelta};
+
+/// Besides the origin's, a viewer uses this many trackers, drawn from those in the link.
+const SEPARATE_TRACKERS: usize = 2;
+/// The least time between requests for parents when lanes have none...
+const URGENT_ASK_PAUSE: TimeDelta = TimeDelta::millis(350);
+/// ...and otherwise.
+const ASK_PAUSE: TimeDelta = TimeDelta::millis(1_500);
+/// By now an admitted viewer has found parents, if there are any.
+const SETTLING: TimeDelta = TimeDelta::secs(3);
+/// How long to wait for a tracker whose round trip is not known...
+const FIRST_REPLY_TIME: TimeDelta = TimeDelta::millis(300);
+/// ...and beyond the round trip for one whose is.
+const REPLY_SLACK: TimeDelta = TimeDelta::millis(80);
+/// How long a viewer whose ticket was turned down waits to try again.
+const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
+
+pub(crate) struct TrackerClient {
+    /// The separate trackers, then the origin's.
+    sessions: Vec<TrackerSession>,
+    /// The line that is asked next.
+    current: usize,
+    pub nat_detector: NatDetector,
+    admitted: bool,
+    shed: bool,
+    /// When we were admitted or, if we have not been, when we first asked.
+    since: Instant,
+    next_ask: Instant,
+    asked: Instant,
+    /// Requests in a row that went unanswered, and that were needed again straight after.
+    unanswered: u8,
+    repeats: u8,
+    /// The last tracker to name parents asked for a rest.
+    tracker_busy: bool,
+    /// Until then it is taken to be in a crush.
+    overload_ends: Instant,
+    pub credentials: Option<Box<Credentials>>,
+    pub qoe: QoeStats,
+}
+
+impl TrackerClient {
+    pub fn new(
+        origin: SocketAddr,
+        trackers: &[SocketAddr],
+        local: SocketAddr,
+        now: Instant,
+        rng: &mut impl Rng,
+    ) -> Self {
+        let first = rng.random_range(0..trackers.len().max(1) as u32) as usize;
+        let chosen =
+            trackers.iter().cycle().skip(first).take(trackers.len().min(SEPARATE_TRACKERS));
+        let session = |&address| TrackerSession::new(address, rng.random(), now);
+        Self {
+            sessions: chosen.chain([&origin]).map(session).collect(),
+            current: 0,
+            nat_detector: NatDetector::new(local),
+            admitted: false,
+            shed: false,
+            since: now,
+            next_ask: now,
+            asked: Instant::LONG_AGO,
+            unanswered: 0,
+            repeats: 0,
+            tracker_busy: false,
+            overload_ends: now,
+            credentials: None,
+            qoe: QoeStats::new(now),
+        }
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.admitted
+    }
+
+    /// Whether we have been in for long enough to have found parents, if there are any.
+    pub fn has_settled(&self, now: Instant) -> bool {
+        self.admitted && now - self.since > SETTLING
+    }
+
+    pub fn nat(&self) -> Nat {
+        self.nat_detector.nat()
+    }
+
+    /// The tracker that a tracker message with `token` comes from, whatever its source says.
+    pub fn sender(&self, token: u64) -> Option<SocketAddr> {
+        self.sessions.iter().find(|session| session.token == token).map(|session| session.address)
+    }
+
+    pub fn is_tracker_busy(&self) -> bool {
+        self.tracker_busy
+    }
+
+    pub fn is_tracker_overloaded(&self, now: Instant) -> bool {
+        now < self.overload_ends
+    }
+
+    /// Whether trackers have stopped answering, or are not finding what we need.
+    pub fn is_stuck(&self) -> bool {
+        self.unanswered >= 2 || self.repeats >= 3
+    }
+
+    /// Fills in what only this type knows of the [`RequestHeader`].
+    pub fn introduce(&self, now: Instant, header: RequestHeader) -> RequestHeader {
+        let age_s = ((now - self.since).as_millis() / 1_000).min(u16::MAX.into()) as u16;
+        RequestHeader { nat: self.nat(), admitted: self.admitted, age_s, ..header }
+    }
+
+    /// Our uplink has been measured, which may move us up the queue.
+    pub fn on_measured(&mut self, now: Instant) {
+        if !self.admitted {
+            self.ask_soon(now);
+        }
+    }
+
+    /// Something has changed that a tracker would want to know before our turn comes.
+    pub fn ask_soon(&mut self, now: Instant) {
+        self.next_ask = self.next_ask.min(now);
+    }
+
+    /// Brings the next announcement to the origin forward, since its answer may hold an invitation.
+    pub fn call_origin_soon(&mut self) {
+        if let Some(session) = self.sessions.last_mut() {
+            session.announce_soon();
+        }
+    }
+
+    pub fn on_cookie(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        cookie: u64,
+        reflexive_address: SocketAddr,
+    ) {
+        let Some(index) = self.sessions.iter().position(|session| session.address == from) else {
+            return;
+        };
+        if !self.sessions[index].take_cookie(now, cookie) {
+            return;
+        }
+        if self.unanswered > 0 {
+            (self.current, self.next_ask, self.unanswered) = (index, now, 0);
+        }
+        self.nat_detector.on_seen_by_tracker(reflexive_address);
+    }
+
+    /// We have a pass, and can now ask to be let in.
+    pub fn on_credential(&mut self, now: Instant) {
+        (self.next_ask, self.unanswered, self.repeats) = (now, 0, 0);
+    }
+
+    /// Returns whether a denial stands. A separate tracker's clock may be wrong, so only the
+    /// origin's does.
+    pub fn on_denied(&mut self, now: Instant, from: SocketAddr) -> bool {
+        let stands = self.is_origin(from);
+        if stands {
+            (self.admitted, self.unanswered, self.next_ask) = (false, 0, now + DENIED_PAUSE);
+            self.qoe.end_wait(now);
+        }
+        stands
+    }
+
+    /// Zero until the origin has given us one.
+    pub fn origin_cookie(&self) -> u64 {
+        self.sessions.last().map_or(0, |origin| origin.cookie)
+    }
+
+    fn is_origin(&self, address: SocketAddr) -> bool {
+        self.sessions.last().is_some_and(|origin| origin.address == address)
+    }
+
+    pub fn set_origin(&mut self, origin: SocketAddr) {
+        self.sessions.last_mut().expect("the origin's line is always there").address = origin;
+    }
+
+    /// Takes in a tracker's verdict. Returns the state that it puts us in, if it says.
+    pub fn on_answer(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        answer: &PeerResponse,
+    ) -> Option<State> {
+        let retry_after = answer.retry_after.clamp(TimeDelta::millis(200), TimeDelta::secs(60));
+        if self.admitted {
+            self.qoe.end_wait(now);
+        } else if self.is_origin(from) {
+            self.qoe.wait_was_told(self.asked);
+        }
+        if let AdmissionDecision::AnnounceAck | AdmissionDecision::Shed = answer.decision {
+            self.sessions
+                .iter_mut()
+                .find(|session| session.address == from)?
+                .on_announce_ack(retry_after);
+        } else {
+            (self.unanswered, self.tracker_busy) = (0, answer.retry_after > TimeDelta::ZERO);
+            let is_overloaded = answer.decision == AdmissionDecision::Admitted
+                && retry_after >= OVERLOAD_RETRY_AFTER;
+            self.overload_ends = if is_overloaded { now + OVERLOAD_TIME } else { now };
+            self.next_ask =
+                now + retry_after.max(URGENT_ASK_PAUSE * (1 + i64::from(self.repeats) / 4));
+        }
+        let turned_away =
+            matches!(answer.decision, AdmissionDecision::Queued(_) | AdmissionDecision::Full);
+        let no_help = answer.parents.len() < 2 || self.is_stuck();
+        if turned_away || (answer.decision != AdmissionDecision::AnnounceAck && no_help) {
+            self.current = (self.sessions.iter().position(|session| session.address == from)? + 1)
+                % self.sessions.len();
+        }
+        match answer.decision {
+            AdmissionDecision::Admitted if !self.admitted => {
+                (self.admitted, self.shed, self.since, self.repeats) = (true, false, now, 0);
+                Some(State::Connecting)
+            }
+            AdmissionDecision::Shed if self.admitted => {
+                (self.admitted, self.shed, self.since, self.next_ask) =
+                    (false, true, now, now + retry_after);
+                // Answers still on their way, and places still held, belong to the old tokens.
+                self.sessions
+                    .iter_mut()
+                    .for_each(|session| session.token = session.token.wrapping_add(1));
+                Some(State::Refused(Refusal::Shed))
+            }
+            AdmissionDecision::Queued(_) | AdmissionDecision::Full if !self.admitted => {
+                self.next_ask = now + retry_after;
+                Some(match answer.decision {
+                    _ if self.shed => State::Refused(Refusal::Shed),
+                    AdmissionDecision::Queued(wait_s) => State::Queued {
+                        estimate: (wait_s > 0).then(|| TimeDelta::secs(wait_s.into())),
+                    },
+                    _ => State::Refused(Refusal::Full),
+                })
+            }
+            _ => None,
+        }
+    }
+
+    /// Asks to be let in, or for the parents that we `need`, if it is time to.
+    pub fn ask(&mut self, now: Instant, need: Need, header: RequestHeader, net: &mut impl Net) {
+        let pressing = !self.admitted || need.urgent;
+        if !pressing && need.parents < 2 {
+            (self.unanswered, self.repeats) = (0, 0);
+            return;
+        }
+        if now < self.next_ask
+            || (!pressing && now - self.asked < ASK_PAUSE * (1 + i64::from(self.repeats)))
+        {
+            return;
+        }
+        if self.unanswered > 0 {
+            self.current = (self.current + 1) % self.sessions.len();
+        } else {
+            self.repeats = (self.repeats + 1).min(10);
+        }
+        self.unanswered = self.unanswered.saturating_add(1);
+        let rtt = TimeDelta::millis(4) * i64::from(header.distance);
+        let timeout = if rtt == TimeDelta::ZERO { FIRST_REPLY_TIME } else { rtt + REPLY_SLACK };
+        (self.asked, self.next_ask) =
+            (now, now + timeout.max(TimeDelta::millis(100) * i64::from(self.unanswered.min(5))));
+        let credential_request =
+            self.credentials.as_ref().and_then(|credentials| credentials.credential_request());
+        if credential_request.is_some() {
+            self.current = self.sessions.len() - 1;
+        }
+        let session = &self.sessions[self.current];
+        let queues_at_origin = !self.admitted && self.is_origin(session.address);
+        let sample = if queues_at_origin { self.qoe.waiting(now) } else { QoeReport::default() };
+        let header =
+            RequestHeader { cookie: session.cookie, token: session.token, sample, ..header };
+        // Some will be gone, full or out of reach.
+        let count = (need.parents + need.parents / 6 + usize::from(need.urgent)) as u8;
+        let payload = match credential_request {
+            Some(credential_request) => {
+                TrackerMessage::CredentialRequest(header, Box::new(credential_request))
+            }
+            None => TrackerMessage::PeerRequest(header, count),
+        };
+        session.send_unconnected(payload, self.credentials.as_deref(), net);
+    }
+
+    /// Announces to each tracker whose turn has come, or whose idea of our room is far out.
+    pub fn announce(&mut self, now: Instant, header: RequestHeader, room: u16, net: &mut impl Net) {
+        let origin = self.sessions.len() - 1;
+        for (index, session) in self.sessions.iter_mut().enumerate() {
+            if session.is_announce_due(now, room, header.upload_lanes.unwrap_or(0)) {
+                session.on_announced(now, room);
+                let sample =
+                    if index == origin { self.qoe.take_playback() } else { QoeReport::default() };
+                let header = RequestHeader {
+                    cookie: session.cookie,
+                    token: session.token,
+                    sample,
+                    ..header
+                };
+                let payload =
+                    TrackerMessage::Announce(header, Announcement { key: net.key(), room });
+                session.send_unconnected(payload, self.credentials.as_deref(), net);
+            }
+        }
+    }
+}

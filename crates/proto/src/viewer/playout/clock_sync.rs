@@ -1,0 +1,96 @@
+//! The origin's clock, as a viewer follows it.
+//!
+//! The origin signs its time together with a nonce of ours, so it read its clock after we sent the
+//! nonce. Counting from the moment of sending can therefore only make generations seem older than
+//! they are.
+
+use std::collections::VecDeque;
+
+use rand::Rng;
+
+use crate::wire::SignedTime;
+use crate::{Epoch, Fidelity, Instant, StreamKey, TimeDelta};
+
+/// How often the time is asked for again, against drift.
+const REFRESH: TimeDelta = TimeDelta::secs(600);
+/// Two clocks are taken to drift apart by no more than one part in this many.
+const DRIFT: i64 = 5_000;
+/// An answer that took longer than this may err by as much, so a better one is soon asked for.
+const SLOW: TimeDelta = TimeDelta::secs(1);
+/// The least time from an answer to the next request.
+const REST: TimeDelta = TimeDelta::millis(300);
+/// How many unanswered requests are remembered.
+const MAX_NONCES: usize = 8;
+
+#[derive(Clone, Copy)]
+struct Reading {
+    epoch: Epoch,
+    /// When the epoch began, at the earliest.
+    began: Instant,
+    taken: Instant,
+    /// It is good enough until then.
+    stale: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct ClockSync {
+    reading: Option<Reading>,
+    nonces: VecDeque<(u64, Instant)>,
+    next_request: Option<Instant>,
+    rtt: TimeDelta,
+}
+
+impl ClockSync {
+    /// When `epoch` began, at the earliest, if that is known.
+    pub fn began(&self, epoch: Epoch, now: Instant) -> Option<Instant> {
+        let reading = self.reading.filter(|reading| reading.epoch == epoch)?;
+        Some(reading.began - (now - reading.taken) / DRIFT)
+    }
+
+    /// The round trip to the origin, or zero until it is known.
+    pub fn rtt(&self) -> TimeDelta {
+        self.rtt
+    }
+
+    /// A nonce to send to the origin, if the time of `epoch` is unknown or stale.
+    pub fn poll(&mut self, now: Instant, epoch: Epoch, rng: &mut impl Rng) -> Option<u64> {
+        let fits = |reading: &Reading| reading.epoch == epoch || epoch == Epoch::default();
+        let good = self.reading.filter(fits).is_some_and(|reading| now < reading.stale);
+        if good || self.next_request.is_some_and(|next| now < next) {
+            return None;
+        }
+        // After a restart the whole swarm asks at once, so retries are spread out and slow down.
+        let pause = TimeDelta::millis(250 + 100 * self.nonces.len() as i64);
+        self.next_request = Some(now + pause.scaled(rng.random_range(1.0..1.5)));
+        if self.nonces.len() == MAX_NONCES {
+            self.nonces.pop_front();
+        }
+        let nonce = rng.random();
+        self.nonces.push_back((nonce, now));
+        Some(nonce)
+    }
+
+    pub fn on_time(
+        &mut self,
+        now: Instant,
+        signed: &SignedTime,
+        stream: &StreamKey,
+        fidelity: Fidelity,
+    ) {
+        let Some(&(_, sent)) = self.nonces.iter().find(|(nonce, _)| signed.nonces.contains(nonce))
+        else {
+            return;
+        };
+        // Any epoch will do: the nonce shows that it is the origin's now, even if it is a lower one.
+        if fidelity.signatures.verify(stream, &signed.signed_bytes(stream), &signed.signature) {
+            // Both readings err early, so the later is the truer.
+            let began = (sent - signed.time)
+                .max(self.began(signed.epoch, sent).unwrap_or(Instant::LONG_AGO));
+            let stale = now + if now - sent > SLOW { SLOW } else { REFRESH };
+            self.reading = Some(Reading { epoch: signed.epoch, began, taken: sent, stale });
+            self.rtt = (now - sent).min(SLOW);
+            self.nonces.clear();
+            self.next_request = Some(now + REST);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! What a viewer shows: the [`Playout`], run by the origin's [`ClockSync`] over what the [`Receiver`] holds.
+
+use std::collections::VecDeque;
+
+use super::clock_sync::ClockSync;
+use super::{Playout, Timeline};
+use crate::stream::cache::GenerationCache;
+use crate::viewer::event::Event;
+use crate::viewer::parents::Parents;
+use crate::viewer::receive::Receiver;
+use crate::wire::Upstream;
+use crate::{ConnectionId, Instant, Manifest, Net, TimeDelta};
+
+/// How many parents are asked for recent manifests before making do with what has come.
+const TUNING_REQUESTS: u8 = 5;
+/// Manifests are asked for from this long before the viewer asked to watch.
+const LOOK_BACK: TimeDelta = TimeDelta::secs(3);
+/// After an outage, it takes about this long to be heard from again.
+const RECONNECT_TIME: TimeDelta = TimeDelta::millis(1_450);
+/// With this many lanes granted, pulls can make up the rest.
+const FED_LANES: u8 = 26;
+
+pub(crate) struct PlayoutController {
+    pub clock: ClockSync,
+    playout: Playout,
+    max_delay: TimeDelta,
+    /// The generations from here on were followed from birth, so their ages show our true lag.
+    live_from: u32,
+    tuning_requests: u8,
+}
+
+impl PlayoutController {
+    pub fn new(max_delay: TimeDelta, now: Instant) -> Self {
+        let playout = Playout::new(max_delay, now);
+        Self { clock: ClockSync::default(), playout, max_delay, live_from: 0, tuning_requests: 0 }
+    }
+
+    pub fn enter_tab(&mut self) {
+        self.playout.in_tab = true;
+    }
+
+    pub fn has_played(&self) -> bool {
+        self.playout.has_played()
+    }
+
+    pub fn stop_pacing(&mut self) {
+        self.playout.unpaced = true;
+    }
+
+    pub fn head(&self) -> Option<u32> {
+        self.playout.head()
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.playout.next_timer()
+    }
+
+    /// How old a generation usually is when it has been verified.
+    pub fn lag(&self) -> TimeDelta {
+        self.playout.delay.usual_age()
+    }
+
+    pub fn is_falling_behind(&self) -> bool {
+        self.lag() > self.max_delay / 2
+    }
+
+    /// The first generation that came after we tuned in, and is not just being caught up on.
+    pub fn live_from(&self) -> u32 {
+        self.live_from
+    }
+
+    fn timeline<'a>(&self, now: Instant, cache: &'a GenerationCache) -> Option<Timeline<'a>> {
+        let began = self.clock.began(cache.epoch(), now)?;
+        Some(Timeline { cache, began, uncertainty: self.clock.rtt() })
+    }
+
+    /// The first generation that will not be due for a while.
+    pub fn urgent_before(&self, now: Instant, cache: &GenerationCache) -> u32 {
+        self.timeline(now, cache).map_or(0, |timeline| self.playout.urgent_before(now, timeline))
+    }
+
+    /// The window is about to move on to a later epoch.
+    pub fn end_epoch(&mut self, now: Instant, cache: &GenerationCache) {
+        self.playout.end_epoch(now, self.timeline(now, cache));
+    }
+
+    /// The viewer has lost every parent, and will have to find its place again.
+    pub fn stop_following(&mut self) {
+        self.tuning_requests = 0;
+    }
+
+    /// The viewer follows the stream from `seq` on, for the first time or after an outage.
+    pub fn start_following(&mut self, now: Instant, seq: u32) {
+        self.live_from = seq;
+        if self.playout.tuning_since().is_none() {
+            self.playout.retune(now - RECONNECT_TIME);
+        }
+    }
+
+    /// Whether it needs more manifests to find a keyframe among.
+    pub fn wants_manifests(&self, receiver: &Receiver) -> bool {
+        !receiver.is_following()
+            || (self.playout.tuning_since().is_some() && self.tuning_requests < TUNING_REQUESTS)
+    }
+
+    pub fn request_manifests(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        let asked = self.playout.tuning_since().unwrap_or(now - RECONNECT_TIME);
+        let back = (now - asked + LOOK_BACK).min(self.max_delay);
+        net.send(
+            conn,
+            &Upstream::ManifestRequest((back.as_millis() / 100).min(255) as u8).write(),
+            0,
+        );
+        self.tuning_requests = self.tuning_requests.saturating_add(1);
+    }
+
+    pub fn on_verified(&mut self, now: Instant, manifest: &Manifest) {
+        if let Some(began) =
+            self.clock.began(manifest.id.epoch, now).filter(|_| manifest.id.seq >= self.live_from)
+        {
+            self.playout.delay.on_verified(now, now - (began + manifest.time));
+        }
+    }
+
+    /// Chooses where to start if that is still open, plays what is due, and lets go of the past.
+    pub fn update(
+        &mut self,
+        now: Instant,
+        receiver: &mut Receiver,
+        parents: &Parents,
+        events: &mut VecDeque<Event>,
+    ) {
+        if self.playout.tuning_since().is_some()
+            && receiver.is_following()
+            && let Some(timeline) = self.timeline(now, &receiver.cache)
+        {
+            self.playout.delay.expect(now, parents.usual_lag());
+            let impatient = self.tuning_requests >= TUNING_REQUESTS;
+            if let Some(start) =
+                self.playout.tune(now, timeline, impatient, |seq| parents.have_plenty(seq))
+            {
+                receiver.follow_from(now, start, parents);
+            }
+        }
+        if self.playout.in_tab && !self.playout.is_playing() {
+            self.playout.underfed = parents.granted() < FED_LANES;
+        }
+        let timeline = self.timeline(now, &receiver.cache);
+        self.playout.advance(now, timeline, |seq| receiver.is_corrupt(seq), events);
+        // Until play begins, even generations before the start are finished, for the children's sake.
+        // A tab cannot spare the pulls.
+        let lets_go = self.playout.is_playing() || self.playout.in_tab;
+        let played = self.playout.head().filter(|_| lets_go).unwrap_or(0);
+        receiver.abandon_before(played.max(receiver.cache.seqs().start), events);
+    }
+}

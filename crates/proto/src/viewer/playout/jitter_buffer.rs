@@ -1,0 +1,81 @@
+//! How far behind the origin to play: steadily, and just behind the slowest recent generation.
+
+use crate::tuning::{DELAY_DECAY, HEADROOM, PLAYOUT_MARGIN, SPREAD_MARGIN};
+use crate::{Instant, TimeDelta};
+
+/// The slowest generation is remembered for one to two of these.
+const MEMORY: TimeDelta = TimeDelta::secs(5);
+/// The delay grows by at most this share of the time that passes, unless play stalls.
+const GROWTH: f64 = 0.25;
+
+pub(crate) struct JitterBuffer {
+    current: TimeDelta,
+    ceiling: TimeDelta,
+    adjusted: Instant,
+    /// The usual age of a generation when it is verified, once one has been.
+    usual: Option<TimeDelta>,
+    /// The greatest age in the last period and in this one, and when this one began.
+    slowest: [TimeDelta; 2],
+    period_began: Instant,
+}
+
+impl JitterBuffer {
+    pub fn new(ceiling: TimeDelta, now: Instant) -> Self {
+        let slowest = [TimeDelta::secs(2), TimeDelta::ZERO];
+        Self { current: ceiling, ceiling, adjusted: now, usual: None, slowest, period_began: now }
+    }
+
+    pub fn current(&self) -> TimeDelta {
+        self.current
+    }
+
+    pub fn target(&self) -> TimeDelta {
+        let slowest = self.slowest[0].max(self.slowest[1]);
+        let spread = (slowest - self.usual_age() - HEADROOM).max(TimeDelta::ZERO);
+        (slowest + PLAYOUT_MARGIN + spread.scaled(SPREAD_MARGIN)).min(self.ceiling)
+    }
+
+    pub fn usual_age(&self) -> TimeDelta {
+        self.usual.unwrap_or(self.slowest[0] - HEADROOM)
+    }
+
+    /// Forgets our own figures, and goes by how old generations usually are for our parents.
+    pub fn expect(&mut self, now: Instant, parents_age: TimeDelta) {
+        (self.usual, self.slowest, self.period_began) =
+            (None, [parents_age + HEADROOM, TimeDelta::ZERO], now);
+    }
+
+    /// Nothing is playing, so the delay can jump to its target.
+    pub fn restart(&mut self, now: Instant) {
+        (self.current, self.adjusted) = (self.target(), now);
+    }
+
+    /// The stream's dates have leapt ahead. Those before the leap may have been far too early, so
+    /// the delay that they called for need not be sat out again.
+    pub fn on_discontinuity(&mut self, age: TimeDelta) {
+        self.current = self.current.min(age);
+    }
+
+    /// A generation that we followed from its birth has been verified at this age.
+    pub fn on_verified(&mut self, now: Instant, age: TimeDelta) {
+        if now - self.period_began > MEMORY {
+            (self.slowest, self.period_began) = ([self.slowest[1], TimeDelta::ZERO], now);
+        }
+        self.slowest[1] = self.slowest[1].max(age);
+        let usual = self.usual_age();
+        self.usual = Some(usual + (age - usual) / 16);
+    }
+
+    /// A generation has been played at this age, which is more than the delay after a stall.
+    pub fn on_play(&mut self, now: Instant, age: TimeDelta) {
+        if age > self.current + TimeDelta::millis(20) {
+            self.current = age.min(self.ceiling);
+        }
+        let elapsed =
+            (now - std::mem::replace(&mut self.adjusted, now)).min(TimeDelta::millis(300));
+        let decay = DELAY_DECAY * (self.current - self.target()).as_secs_f64().clamp(1.0, 2.5);
+        self.current = self
+            .target()
+            .clamp(self.current - elapsed.scaled(decay), self.current + elapsed.scaled(GROWTH));
+    }
+}

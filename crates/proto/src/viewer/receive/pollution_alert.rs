@@ -1,0 +1,97 @@
+//! Falling back to verified data only, while pollution is about.
+//!
+//! A mesh that is half wary serves both halves badly, so the alarm spreads from parent to child.
+//! It loses a step at every hop, and so dies out unless fresh proof keeps it up.
+
+use crate::Instant;
+use crate::token_bucket::TokenBucket;
+use crate::tuning::{ALERT_STEP, LONE_ALARM, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST};
+use crate::wire::Status;
+
+pub(crate) struct PollutionAlert {
+    until: Instant,
+    /// Until then our own alarm is fresh, and parents' alarms confirm it.
+    recent_corruption_until: Instant,
+    /// How many more generations' worth of packets we can afford to lose to pollution.
+    tolerance: TokenBucket,
+    seen_corruption: bool,
+    /// Most of our parents are tabs.
+    exempt: bool,
+}
+
+impl PollutionAlert {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            until: Instant::LONG_AGO,
+            recent_corruption_until: Instant::LONG_AGO,
+            tolerance: TokenBucket::new(TOLERATED_POLLUTION_BURST, now),
+            seen_corruption: false,
+            exempt: false,
+        }
+    }
+
+    #[inline]
+    pub fn verifies_first(&self, now: Instant) -> bool {
+        now < self.until
+    }
+
+    /// The alarm, as children are told it.
+    pub fn level(&self, now: Instant) -> u8 {
+        let steps = (self.until - now).as_micros() / ALERT_STEP.as_micros() + 1;
+        if self.verifies_first(now) { steps.clamp(1, Status::MAX_ALERT.into()) as u8 } else { 0 }
+    }
+
+    /// Whether any generation has failed its hash. Until one has, even new parents' packets are
+    /// passed on, which is what lets a newcomer upload at once.
+    #[inline]
+    pub fn has_seen_corruption(&self) -> bool {
+        self.seen_corruption
+    }
+
+    /// Whole generations cross browsers' connections so slowly that being wary would cost more than any
+    /// pollution, so a viewer that depends on tabs only mends.
+    pub fn set_exempt(&mut self, now: Instant, exempt: bool) {
+        self.exempt = exempt;
+        if exempt {
+            self.until = self.until.min(now);
+        }
+    }
+
+    fn raise(&mut self, now: Instant, level: u8) {
+        let level = if self.exempt { 0 } else { level };
+        self.until = self.until.max(now + ALERT_STEP * i64::from(level));
+    }
+
+    pub fn on_bad_hash(&mut self) {
+        self.seen_corruption = true;
+    }
+
+    /// A generation came polluted from parents that only passed it on, and mending it cost this
+    /// share of its packets. While that is little, mending is far quicker than being wary.
+    pub fn on_spreading(&mut self, now: Instant, lost: f32) {
+        self.tolerance.fill(now, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST);
+        self.tolerance.take(lost);
+        if self.tolerance.level() < 0.0 {
+            self.raise(now, LONE_ALARM);
+            self.recent_corruption_until = now + ALERT_STEP * 2;
+        }
+    }
+
+    /// Takes up the parents' alarm: from any two of them to stay wary, from a third to become so.
+    /// The loudest is left out, unless it is the only one, or a lone liar could keep it up for ever.
+    pub fn follow(&mut self, now: Instant, levels: impl Iterator<Item = u8> + Clone) {
+        let alarmed = levels.clone().filter(|&level| level > 0).count();
+        let is_widespread = 3 * alarmed > levels.clone().count();
+        if is_widespread && now < self.recent_corruption_until {
+            self.recent_corruption_until = now;
+            self.raise(now, Status::MAX_ALERT);
+        }
+        if self.verifies_first(now) || is_widespread {
+            let is_alone = levels.clone().count() == 1;
+            let (loudest, next) = levels.fold((0, 0), |(loudest, next), level| {
+                (level.max(loudest), level.min(loudest).max(next))
+            });
+            self.raise(now, if is_alone { loudest } else { next }.saturating_sub(2));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+use crate::fixtures::*;
+use crate::viewer::playout::clock_sync::ClockSync;
+use crate::wire::SignedTime;
+use crate::{Epoch, Fidelity, Instant, SigningKey};
+
+/// The clock's request, if it makes one.
+fn ask(clock: &mut ClockSync, now: Instant, epoch: Epoch) -> Option<u64> {
+    let mut rng = rng();
+    rng.set_stream(now.as_micros() as u64);
+    clock.poll(now, epoch, &mut rng)
+}
+
+/// The word of an origin whose epoch began at zero.
+fn sign(key: &SigningKey, read: Instant, nonce: u64) -> SignedTime {
+    let (time, nonces) = (read - at(0), vec![1, nonce]);
+    let mut signed = SignedTime { epoch: EPOCH, time, nonces, signature: [0; 64] };
+    signed.signature = Fidelity::REAL.signatures.sign(key, &signed.signed_bytes(&key.stream()));
+    signed
+}
+
+fn deliver(clock: &mut ClockSync, now: Instant, signed: &SignedTime) {
+    clock.on_time(now, signed, &key().stream(), Fidelity::REAL);
+}
+
+/// One exchange that takes these times there and back.
+fn exchange(clock: &mut ClockSync, sent_ms: i64, there_ms: i64, back_ms: i64) {
+    let nonce = ask(clock, at(sent_ms), EPOCH).unwrap();
+    deliver(clock, at(sent_ms + there_ms + back_ms), &sign(&key(), at(sent_ms + there_ms), nonce));
+}
+
+#[test]
+fn generations_seem_older_than_they_are_by_the_way_there_however_slow_the_way_back() {
+    for back_ms in [0, 50, 5_000] {
+        let mut clock = ClockSync::default();
+        exchange(&mut clock, 10_000, 40, back_ms);
+        let began = clock.began(EPOCH, at(10_040 + back_ms)).unwrap();
+        assert!((at(-45)..=at(-40)).contains(&began), "{began:?}");
+    }
+}
+
+#[test]
+fn it_allows_for_a_clock_that_runs_slow_by_100_parts_in_a_million() {
+    let mut clock = ClockSync::default();
+    exchange(&mut clock, 0, 0, 0);
+    assert!(clock.began(EPOCH, at(1_000_000)).unwrap() <= at(-100));
+}
+
+#[test]
+fn only_the_origins_answer_to_our_own_nonce_is_believed() {
+    let mut clock = ClockSync::default();
+    let nonce = ask(&mut clock, at(0), EPOCH).unwrap();
+    deliver(&mut clock, at(1), &sign(&key(), at(0), nonce ^ 1));
+    deliver(&mut clock, at(1), &sign(&SigningKey::from_bytes(&[8; 32]), at(0), nonce));
+    assert_eq!(clock.began(EPOCH, at(1)), None);
+    deliver(&mut clock, at(1), &sign(&key(), at(0), nonce));
+    assert!(clock.began(EPOCH, at(1)).is_some());
+}
+
+#[test]
+fn a_late_answer_is_counted_from_its_own_request_and_not_from_the_latest() {
+    let mut clock = ClockSync::default();
+    let first = ask(&mut clock, at(0), EPOCH).unwrap();
+    ask(&mut clock, at(3_000), EPOCH).unwrap();
+    deliver(&mut clock, at(3_010), &sign(&key(), at(10), first));
+    assert!(clock.began(EPOCH, at(3_010)).unwrap() <= at(0));
+}
+
+#[test]
+fn a_slow_answer_is_soon_improved_on_and_a_quick_one_is_kept() {
+    let mut clock = ClockSync::default();
+    exchange(&mut clock, 0, 3_000, 10);
+    exchange(&mut clock, 6_000, 10, 10);
+    assert_eq!(ask(&mut clock, at(60_000), EPOCH), None);
+    exchange(&mut clock, 3_600_000, 3_000, 10);
+    assert!(clock.began(EPOCH, at(3_603_010)).unwrap() > at(-1_000));
+}
+
+#[test]
+fn the_time_of_one_epoch_says_nothing_of_the_next() {
+    let mut clock = ClockSync::default();
+    exchange(&mut clock, 0, 10, 10);
+    assert_eq!(clock.began(NEXT_EPOCH, at(2_000)), None);
+    assert!(ask(&mut clock, at(2_000), NEXT_EPOCH).is_some());
+}
+
+#[test]
+fn a_silent_origin_is_asked_again_but_not_hammered() {
+    let mut clock = ClockSync::default();
+    let requests = (0..600).filter_map(|tick| ask(&mut clock, at(tick * 100), EPOCH)).count();
+    assert!((20..=90).contains(&requests), "{requests} in a minute");
+}

@@ -1,0 +1,271 @@
+//! Which data channels a node has, and the signalling that opens them.
+//!
+//! An offer goes back through whoever named the peer, a tracker or a neighbour, and the answer
+//! returns the same way. That go-between need not be honest, since the connection inside the channel
+//! proves the parent's key.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+
+use super::is_tab;
+use super::signal::{Description, Leg, Signal};
+use crate::connection::{is_handshake_init, unconnected_payload};
+use crate::{Instant, TimeDelta};
+
+/// An unanswered offer is repeated this often by mail...
+const HTTP_REPEAT: TimeDelta = TimeDelta::millis(900);
+/// ...and this often over connections, which lose more and cost less.
+const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(300);
+/// How long a channel may take to open.
+const SETUP_TIME: TimeDelta = TimeDelta::secs(5);
+/// Connections speak several times a second, so a channel that is silent this long carries none.
+const IDLE_TIME: TimeDelta = TimeDelta::secs(4);
+/// A new offer replaces a channel only after this much silence. Sooner, it is a stale one.
+const SUSPECT_TIME: TimeDelta = TimeDelta::secs(1);
+
+/// What the driver is to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Make a connection, as an answer if there is an offer, and say when it is
+    /// [described](Switchboard::on_described).
+    Connect(SocketAddr, Option<Description>),
+    /// The peer has answered our offer.
+    Answered(SocketAddr, Description),
+    /// Close the connection.
+    HangUp(SocketAddr),
+    /// Send a datagram to a peer or a go-between.
+    Send(SocketAddr, Vec<u8>),
+    /// Pass on a stranger's datagram, but only to someone that we are already in touch with.
+    Relay(SocketAddr, Vec<u8>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Offering,
+    /// The answer has come, or we gave it.
+    Connecting,
+    Open,
+}
+
+struct Session {
+    via: SocketAddr,
+    stage: Stage,
+    /// The peer's offer's id, if the call is the peer's.
+    answering: Option<u64>,
+    ours: Option<Description>,
+    /// When the call began or, once it is open, when a connection last used it.
+    heard: Instant,
+    next_offer: Instant,
+    repeat: TimeDelta,
+    /// The node's latest hello, which goes as soon as the channel opens.
+    handshake_init: Option<Vec<u8>>,
+}
+
+impl Session {
+    fn signal(&self, peer: SocketAddr) -> Option<Step> {
+        let description = self.ours.clone()?;
+        let signal = Signal {
+            leg: if self.via == peer { Leg::Direct } else { Leg::To(peer) },
+            is_answer: self.answering.is_some(),
+            session: self.answering.unwrap_or_else(|| description.id()),
+            description,
+        };
+        Some(Step::Send(self.via, signal.write()))
+    }
+
+    /// Whether a different offer from the same peer should take this call's place.
+    fn yields_to(&self, now: Instant, offer: u64) -> bool {
+        match self.stage {
+            // Both have called at once, and each reaches the same verdict.
+            Stage::Offering => self.ours.as_ref().is_none_or(|ours| ours.id() < offer),
+            Stage::Connecting => false,
+            Stage::Open => now - self.heard > SUSPECT_TIME,
+        }
+    }
+}
+
+/// One node's calls. Drain [`Self::poll`] after using it.
+pub struct Signalling {
+    sessions: BTreeMap<SocketAddr, Session>,
+    max_sessions: usize,
+    /// Who last named a peer.
+    introducer: Option<SocketAddr>,
+    steps: VecDeque<Step>,
+}
+
+impl Signalling {
+    /// With no calls. If `max_sessions` is 0 it only passes signals on.
+    pub fn new(max_sessions: usize) -> Self {
+        Self { sessions: BTreeMap::new(), max_sessions, introducer: None, steps: VecDeque::new() }
+    }
+
+    /// The next thing to do.
+    pub fn poll(&mut self) -> Option<Step> {
+        self.steps.pop_front()
+    }
+
+    /// Whether there is an open channel to `peer`.
+    pub fn is_open(&self, peer: SocketAddr) -> bool {
+        self.sessions.get(&peer).is_some_and(|session| session.stage == Stage::Open)
+    }
+
+    /// Whether an answer is awaited through `via`.
+    pub fn awaits(&self, via: SocketAddr) -> bool {
+        self.sessions.values().any(|session| session.via == via && session.stage == Stage::Offering)
+    }
+
+    /// The node has sent `datagram` to a peer that it has no open channel to, while handling one
+    /// from `cause`. If it is dialling, a channel is opened.
+    pub fn connect(
+        &mut self,
+        now: Instant,
+        peer: SocketAddr,
+        datagram: &[u8],
+        cause: Option<SocketAddr>,
+    ) {
+        if !is_handshake_init(datagram) {
+            return;
+        }
+        self.introducer = cause.or(self.introducer);
+        if let Some(via) = self.introducer.filter(|_| !self.sessions.contains_key(&peer)) {
+            self.begin(now, peer, via, None);
+        }
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            session.handshake_init = Some(datagram.to_vec());
+        }
+    }
+
+    fn begin(&mut self, now: Instant, peer: SocketAddr, via: SocketAddr, offer: Option<Signal>) {
+        if self.sessions.len() < self.max_sessions {
+            let session = Session {
+                via,
+                stage: if offer.is_some() { Stage::Connecting } else { Stage::Offering },
+                answering: offer.as_ref().map(|offer| offer.session),
+                ours: None,
+                heard: now,
+                next_offer: Instant::NEVER,
+                repeat: if is_tab(via) || self.is_open(via) { CHANNEL_REPEAT } else { HTTP_REPEAT },
+                handshake_init: None,
+            };
+            self.sessions.insert(peer, session);
+            self.steps.push_back(Step::Connect(peer, offer.map(|offer| offer.description)));
+        }
+    }
+
+    /// Our end of the connection to `peer` is ready.
+    pub fn on_described(&mut self, now: Instant, peer: SocketAddr, ours: Description) {
+        let Some(session) = self.sessions.get_mut(&peer) else { return };
+        if !ours.is_valid() {
+            return self.hang_up(peer);
+        }
+        (session.ours, session.next_offer) = (Some(ours), now + session.repeat);
+        let (via, signal) = (session.via, session.signal(peer));
+        self.send_surely(via, signal);
+    }
+
+    /// Mail mends its own losses. A channel does not, and a copy costs far less than a repeat's wait.
+    fn send_surely(&mut self, to: SocketAddr, step: Option<Step>) {
+        self.steps.extend(step.clone().filter(|_| self.is_open(to)));
+        self.steps.extend(step);
+    }
+
+    /// The channel to `peer` has opened.
+    pub fn on_open(&mut self, now: Instant, peer: SocketAddr) {
+        let Some(session) = self.sessions.get_mut(&peer) else { return };
+        (session.stage, session.heard) = (Stage::Open, now);
+        self.steps.extend(
+            session.handshake_init.take().map(|handshake_init| Step::Send(peer, handshake_init)),
+        );
+    }
+
+    /// A datagram for the node has come over the channel from `peer`.
+    pub fn on_datagram(&mut self, now: Instant, peer: SocketAddr, datagram: &[u8]) {
+        if let Some(session) =
+            self.sessions.get_mut(&peer).filter(|_| unconnected_payload(datagram).is_none())
+        {
+            session.heard = now;
+        }
+    }
+
+    /// Ends the call with `peer`, if there is one.
+    pub fn hang_up(&mut self, peer: SocketAddr) {
+        if self.sessions.remove(&peer).is_some() {
+            self.steps.push_back(Step::HangUp(peer));
+        }
+    }
+
+    /// A [signal](super::is_signal) has come from `from`. Calls are taken only from peers that
+    /// are `welcome`.
+    pub fn on_signal(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+        welcome: impl Fn(SocketAddr) -> bool,
+    ) {
+        let Some(signal) = Signal::parse(datagram) else { return };
+        let peer = match signal.leg {
+            Leg::To(to) if is_tab(from) || is_tab(to) => {
+                let passed_on = Signal { leg: Leg::From(from), ..signal };
+                let step = Step::Relay(to, passed_on.write());
+                return match self.is_open(from) {
+                    true => self.steps.push_back(step),
+                    false => self.send_surely(to, Some(step)),
+                };
+            }
+            Leg::To(_) => return,
+            Leg::Direct => from,
+            Leg::From(peer) => peer,
+        };
+        if signal.is_answer {
+            self.on_answer(peer, signal);
+        } else if welcome(peer) {
+            self.on_offer(now, peer, from, signal);
+        }
+    }
+
+    fn on_answer(&mut self, peer: SocketAddr, answer: Signal) {
+        if let Some(session) = self.sessions.get_mut(&peer)
+            && session.stage == Stage::Offering
+            && session.ours.as_ref().is_some_and(|ours| ours.id() == answer.session)
+        {
+            session.stage = Stage::Connecting;
+            self.steps.push_back(Step::Answered(peer, answer.description));
+        }
+    }
+
+    fn on_offer(&mut self, now: Instant, peer: SocketAddr, via: SocketAddr, offer: Signal) {
+        let mut handshake_init = None;
+        if let Some(session) = self.sessions.get_mut(&peer) {
+            if session.answering == Some(offer.session) {
+                return self
+                    .steps
+                    .extend(session.signal(peer).filter(|_| session.stage != Stage::Open));
+            }
+            if !session.yields_to(now, offer.session) {
+                return;
+            }
+            handshake_init = session.handshake_init.take();
+            self.hang_up(peer);
+        }
+        self.begin(now, peer, via, Some(offer));
+        self.sessions.entry(peer).and_modify(|session| session.handshake_init = handshake_init);
+    }
+
+    /// Repeats offers, and ends calls that have failed or fallen idle. Call it every tenth of a
+    /// second or so.
+    pub fn tick(&mut self, now: Instant) {
+        self.sessions.retain(|&peer, session| {
+            let patience = if session.stage == Stage::Open { IDLE_TIME } else { SETUP_TIME };
+            if now - session.heard > patience {
+                self.steps.push_back(Step::HangUp(peer));
+                return false;
+            }
+            if session.stage == Stage::Offering && now >= session.next_offer {
+                session.next_offer = now + session.repeat;
+                self.steps.extend(session.signal(peer));
+            }
+            true
+        });
+    }
+}
