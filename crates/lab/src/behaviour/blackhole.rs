@@ -95,7 +95,7 @@ impl Tactic for Blackhole {
         Fate::Replaced(down.write())
     }
 
-    fn edit_postcard(&self, payload: &mut TrackerMessage) {
+    fn edit_postcard(&mut self, payload: &mut TrackerMessage) {
         if let TrackerMessage::Announce(header, announcement) = payload {
             (header.upload_lanes, header.lagging) = (Some(CLAIMED_LANES), false);
             announcement.room = CLAIMED_LANES;

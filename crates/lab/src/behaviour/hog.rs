@@ -82,7 +82,7 @@ impl Tactic for Hog {
         Fate::Replaced(self.parents.entry(conn).or_default().demand(report))
     }
 
-    fn edit_postcard(&self, payload: &mut TrackerMessage) {
+    fn edit_postcard(&mut self, payload: &mut TrackerMessage) {
         if let TrackerMessage::PeerRequest(_, count) = payload {
             *count = PeerResponse::MAX_PARENTS as u8;
         }

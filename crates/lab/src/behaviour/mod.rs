@@ -1,12 +1,16 @@
 //! What the members of an audience do, honest or not.
 //!
-//! Every attacker is the shipped [`Viewer`] with a tactic between it and the network, which reads
-//! and rewrites its messages. So attackers keep up with the protocol, and the protocol holds no
+//! An attacker that watches is the shipped [`Viewer`] with a tactic between it and the network, which
+//! reads and rewrites its messages. So attackers keep up with the protocol, and the protocol holds no
 //! code for attacking. The simulator and the real-socket runner both run an [`Actor`].
 
 mod blackhole;
+mod false_feedback;
+mod garbler;
 mod hog;
 mod polluter;
+mod squatter;
+mod sybil;
 mod tactic;
 #[cfg(test)]
 mod tests;
@@ -14,11 +18,16 @@ mod tests;
 use std::net::SocketAddr;
 
 use blackhole::Blackhole;
+use false_feedback::FalseFeedback;
+use garbler::Garbler;
 use hog::Hog;
 use polluter::{DeniablePolluter, Polluter, SlyPolluter};
+use squatter::Squatter;
+use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{
     ConnectionId, Event, Instant, Net, Rate, Role, Viewer, ViewerConfig, ViewerStats,
 };
+use sybil::Sybil;
 use tactic::{Tactic, Tampered};
 
 use crate::scenario::Behaviour;
@@ -42,8 +51,15 @@ impl Actor {
             Behaviour::PolluteSly => Some(Box::new(SlyPolluter::new(dice(), now))),
             Behaviour::PolluteDeniably => Some(Box::new(DeniablePolluter::new(dice(), now))),
             Behaviour::Hog => Some(Box::new(Hog::new(now))),
+            Behaviour::LieFeedback => Some(Box::new(FalseFeedback::new(now))),
+            Behaviour::LieCapacity => {
+                let trackers = config.trackers.iter().copied().chain([config.origin]).collect();
+                Some(Box::new(Sybil::new(trackers, dice(), now)))
+            }
+            Behaviour::Squat => Some(Box::new(Squatter::new(config.origin, dice(), now))),
+            Behaviour::LieRandom => Some(Box::new(Garbler::new(dice()))),
         };
-        if matches!(behaviour, Behaviour::Freeload | Behaviour::Hog) {
+        if matches!(behaviour, Behaviour::Freeload | Behaviour::Hog | Behaviour::LieFeedback) {
             config.max_upload = Some(Rate::ZERO);
         }
         Self { tactic, viewer: Viewer::new(config, now) }
@@ -65,6 +81,12 @@ impl Actor {
         self.viewer.stats()
     }
 
+    /// Which of its host's sockets it has just sent from. All but one kind of attacker have only one.
+    #[inline]
+    pub fn socket(&self) -> u8 {
+        self.tactic.as_ref().map_or(0, |tactic| tactic.socket())
+    }
+
     /// It has been found out, and asks to be replaced by a new actor with a new key and port.
     #[inline]
     pub fn wants_new_identity(&self) -> bool {
@@ -78,6 +100,7 @@ macro_rules! call {
     ($actor:ident.$method:ident($now:ident $(, $argument:expr)*; $net:ident)) => {
         match $actor.tactic.as_deref_mut() {
             None => $actor.viewer.$method($now, $($argument,)* $net),
+            Some(tactic) if !tactic.runs_a_viewer() => {}
             Some(tactic) => {
                 let net = &mut Tampered { tactic, now: $now, net: $net };
                 $actor.viewer.$method($now, $($argument,)* net)
@@ -103,6 +126,9 @@ impl Role for Actor {
         reflexive_address: SocketAddr,
         net: &mut impl Net,
     ) {
+        if let Some(tactic) = &mut self.tactic {
+            tactic.on_connected(conn);
+        }
         call!(self.on_connected(now, conn, reflexive_address; net));
     }
 
@@ -119,8 +145,7 @@ impl Role for Actor {
             return self.viewer.on_message(now, conn, message, net);
         };
         let rewritten = tactic.incoming(conn, message);
-        let message = rewritten.as_deref().unwrap_or(message);
-        self.viewer.on_message(now, conn, message, &mut Tampered { tactic, now, net });
+        call!(self.on_message(now, conn, rewritten.as_deref().unwrap_or(message); net));
     }
 
     fn on_unconnected(
@@ -130,6 +155,9 @@ impl Role for Actor {
         payload: &[u8],
         net: &mut impl Net,
     ) {
+        if let Some(tactic) = self.tactic.as_mut().filter(|tactic| !tactic.runs_a_viewer()) {
+            TrackerMessage::parse(payload).into_iter().for_each(|it| tactic.on_unconnected(it));
+        }
         call!(self.on_unconnected(now, from, payload; net));
     }
 
@@ -143,7 +171,10 @@ impl Role for Actor {
 
     #[inline]
     fn next_timer(&self) -> Instant {
-        let own = self.viewer.next_timer();
-        self.tactic.as_ref().map_or(own, |tactic| own.min(tactic.next_timer()))
+        match &self.tactic {
+            None => self.viewer.next_timer(),
+            Some(tactic) if !tactic.runs_a_viewer() => tactic.next_timer(),
+            Some(tactic) => self.viewer.next_timer().min(tactic.next_timer()),
+        }
     }
 }

@@ -7,6 +7,16 @@ use swarmcast_proto::{ConnectionId, Instant, Net, PeerAddress, PeerKey};
 
 /// One way to attack. Whatever it does not override goes on as the viewer intends.
 pub trait Tactic: Send + Sync {
+    /// If not, the viewer is never called, and the tactic does all the talking.
+    fn runs_a_viewer(&self) -> bool {
+        true
+    }
+
+    /// Which of its host's sockets it has just sent from.
+    fn socket(&self) -> u8 {
+        0
+    }
+
     /// Whether it takes on children that the viewer would have no room for.
     fn answers_everyone(&self) -> bool {
         false
@@ -18,10 +28,18 @@ pub trait Tactic: Send + Sync {
     }
 
     /// What becomes of a message from the viewer.
-    fn outgoing(&mut self, now: Instant, conn: ConnectionId, message: &[u8]) -> Fate;
+    fn outgoing(&mut self, _now: Instant, _link: ConnectionId, _message: &[u8]) -> Fate {
+        Fate::Sent
+    }
 
     /// Edits a tracker message from the viewer.
-    fn edit_postcard(&self, _postcard: &mut TrackerMessage) {}
+    fn edit_postcard(&mut self, _postcard: &mut TrackerMessage) {}
+
+    /// A tracker message has arrived for an attacker that runs no viewer.
+    fn on_unconnected(&mut self, _postcard: TrackerMessage) {}
+
+    /// A dial went through.
+    fn on_connected(&mut self, _link: ConnectionId) {}
 
     /// The link has closed, and its id may be given to another.
     fn forget(&mut self, _link: ConnectionId) {}

@@ -111,3 +111,17 @@ fn a_hog_asks_for_every_lane_and_pulls_whatever_its_parent_has() {
     );
     assert!(report.pulls.iter().map(|pull| u32::from(pull.count)).sum::<u32>() > 100);
 }
+
+#[test]
+fn a_garbler_replaces_about_one_number_in_four() {
+    let mut garbler = Garbler::new(dice());
+    let report =
+        Upstream::Report(ReceiverReport { upload_lanes: 77, ..ReceiverReport::default() }).write();
+    let mut upload_lanes = || match Upstream::parse(&sent(&mut garbler, 0, &report).unwrap()) {
+        Some(Upstream::Report(report)) => report.upload_lanes,
+        other => panic!("{other:?}"),
+    };
+    let strengths: Vec<_> = (0..4_000).map(|_| upload_lanes()).collect();
+    assert!((900..1_100).contains(&strengths.iter().filter(|it| **it != 77).count()));
+    assert!(strengths.contains(&0) && strengths.contains(&u16::MAX));
+}

@@ -163,6 +163,14 @@ pub enum Behaviour {
     PolluteDeniably,
     /// Asks for everything and uploads nothing.
     Hog,
+    /// Reports to its parents whatever will most lower what they give to others.
+    LieFeedback,
+    /// Takes no video, and tells trackers under 256 identities that it starves or has upload to spare.
+    LieCapacity,
+    /// Claims a strong uplink, seeks only the origin, and forwards nothing.
+    Squat,
+    /// Replaces each number that it sends, one time in four.
+    LieRandom,
     /// Is one of the broadcaster's relays, and was told to send no more than this.
     Relay(Rate),
 }

@@ -125,6 +125,10 @@ fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
         ("pollute_sly", Behaviour::PolluteSly),
         ("pollute_deniably", Behaviour::PolluteDeniably),
         ("hog", Behaviour::Hog),
+        ("lie_feedback", Behaviour::LieFeedback),
+        ("lie_capacity", Behaviour::LieCapacity),
+        ("squat", Behaviour::Squat),
+        ("lie_random", Behaviour::LieRandom),
     ];
     let table = field.table()?.only(
         "name count join_s upload_kbps download_kbps buffer_ms access_ms cross_traffic extra_loss \

@@ -51,6 +51,11 @@ pub trait Program: Send {
         None
     }
 
+    /// Which of its sockets it has just sent from.
+    fn socket(&self) -> u8 {
+        0
+    }
+
     /// Whether it asks to be stopped and started again, as a shunned attacker does.
     fn wants_new_identity(&self) -> bool {
         false

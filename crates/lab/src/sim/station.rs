@@ -238,6 +238,7 @@ impl<'w> Station<'w> {
         cause: Option<SocketAddr>,
         around: &mut Surroundings<'_, 'w>,
     ) {
+        self.line.use_socket(self.program.as_ref().map_or(0, |program| program.socket()));
         if self.webrtc.is_some() {
             return self.wrap(now, cause, around);
         }

@@ -22,6 +22,9 @@ pub struct Line {
     public: Ipv4Addr,
     local: SocketAddrV4,
     nat: Option<Box<Mappings>>,
+    /// The socket that is sending, and the highest that has. See [`Self::use_socket`].
+    socket: u8,
+    last_socket: u8,
     is_cut: bool,
     extra_loss: f64,
     loss: Loss,
@@ -73,6 +76,8 @@ impl Line {
             public,
             local: SocketAddrV4::new(public, SERVER_PORT),
             nat: None,
+            socket: 0,
+            last_socket: 0,
             is_cut: false,
             extra_loss: host.extra_loss,
             loss: Loss::new(network.loss, network.loss_burst),
@@ -107,6 +112,13 @@ impl Line {
     /// The socket's address, as its own host sees it.
     pub fn local(&self) -> SocketAddr {
         self.local.into()
+    }
+
+    /// Sends from another of the program's sockets from now on. Seen from outside, its port differs
+    /// from the first one's in the low bits, and what comes back to it is let in too.
+    #[inline]
+    pub fn use_socket(&mut self, socket: u8) {
+        (self.socket, self.last_socket) = (socket, self.last_socket.max(socket));
     }
 
     /// Cuts the line, both ways, or mends it.
@@ -145,6 +157,7 @@ impl Line {
             return Sent::default();
         }
         let port = self.nat.as_mut().map_or(self.local.port(), |nat| nat.outbound(now, to));
+        let port = port ^ u16::from(self.socket);
         self.follow_cross_traffic(now);
         let Some(passage) = self.up.offer(now, ip_len) else { return Sent::default() };
         self.uploaded += ip_len as u64;
@@ -166,7 +179,9 @@ impl Line {
     pub fn lets_in(&mut self, now: Instant, from: SocketAddrV4, port: u16) -> bool {
         let own_port = self.local.port();
         !self.is_cut
-            && self.nat.as_mut().map_or(port == own_port, |nat| nat.inbound(now, from, port))
+            && (0..=self.last_socket).map(|socket| port ^ u16::from(socket)).any(|port| {
+                self.nat.as_mut().map_or(port == own_port, |nat| nat.inbound(now, from, port))
+            })
     }
 
     #[inline]

@@ -73,6 +73,9 @@ impl<'w> Program<'w> for ViewerProgram<'w> {
                 }
             }
         })?;
+        // What it sends at the next poll leaves from this socket, which keeps each identity to one.
+        let socket = self.driver.role().socket();
+        self.driver.socket_mut().line.use_socket(socket);
         if self.driver.role().wants_new_identity() {
             self.say_goodbye();
             self.driver.socket_mut().line.reopen(self.setting.world);

@@ -24,7 +24,10 @@ impl<'w> Court<'w> {
             let behaviour = self.world.scenario.groups[group].behaviour;
             matches!(
                 behaviour,
-                Behaviour::Pollute | Behaviour::PolluteSly | Behaviour::PolluteDeniably
+                Behaviour::Pollute
+                    | Behaviour::PolluteSly
+                    | Behaviour::PolluteDeniably
+                    | Behaviour::LieRandom
             )
         };
         let count = match self.world.host_at(address).map(|host| self.world.host(host).kind) {

@@ -82,6 +82,10 @@ where
         Some(self.viewer.node.role().stats())
     }
 
+    fn socket(&self) -> u8 {
+        self.viewer.node.role().socket()
+    }
+
     fn wants_new_identity(&self) -> bool {
         self.viewer.node.role().wants_new_identity()
     }
