@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, anyhow};
 use swarmcast_node::{Udp, any_port_like, fresh_seed, local_ip_towards};
-use swarmcast_proto::{Fidelity, Rate, StreamUrl, ViewerConfig};
+use swarmcast_proto::{Fidelity, Params, Rate, StreamUrl, ViewerConfig};
 
 use crate::status::Status;
 use crate::{MAX_DELAY, address};
@@ -38,6 +38,7 @@ pub fn prepare(
         max_upload,
         ticket: link.ticket.clone(),
         seed: fresh_seed()?,
+        params: &Params::DEFAULT,
         fidelity: Fidelity::REAL,
     };
     Ok((config, socket))

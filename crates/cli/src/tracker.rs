@@ -6,7 +6,9 @@ use anyhow::Result;
 use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
-use swarmcast_proto::{Fidelity, Instant, Rate, StreamUrl, Tracker, TrackerConfig, TrackerStats};
+use swarmcast_proto::{
+    Fidelity, Instant, Params, Rate, StreamUrl, Tracker, TrackerConfig, TrackerStats,
+};
 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
@@ -51,6 +53,7 @@ pub fn run(args: &Args) -> Result<()> {
         paid: args.link.paid,
         wall_clock: clock::calendar_s(),
         seed: fresh_seed()?,
+        params: &Params::DEFAULT,
         fidelity: Fidelity::REAL,
     };
     let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_connections: 0 };

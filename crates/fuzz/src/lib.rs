@@ -13,7 +13,7 @@ pub use formats::{ts, watch_link, wire};
 pub use log::log;
 pub use neighbour::neighbour;
 use swarmcast_proto::{
-    Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, TicketPolicy, TimeDelta,
+    Fidelity, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TicketPolicy, TimeDelta,
 };
 pub use ticket::ticket;
 
@@ -33,6 +33,7 @@ fn origin(run: u8, wall_clock: u64, fidelity: Fidelity, now: Instant) -> Origin 
         last_epoch: None,
         wall_clock,
         seed: [run; 32],
+        params: &Params::DEFAULT,
         fidelity,
     };
     Origin::new(config, now)

@@ -7,8 +7,8 @@ use swarmcast_proto::connection::{
 };
 use swarmcast_proto::webrtc::PLAYER_BUFFER;
 use swarmcast_proto::{
-    Claims, Epoch, Fidelity, OriginConfig, Rate, SigningKey, StreamKey, Ticket, TicketPolicy,
-    TrackerConfig, ViewerConfig,
+    Claims, Epoch, Fidelity, OriginConfig, Params, Rate, SigningKey, StreamKey, Ticket,
+    TicketPolicy, TrackerConfig, ViewerConfig,
 };
 
 use crate::world::{HostId, HostKind, World};
@@ -21,12 +21,18 @@ pub struct Configs<'w> {
     world: &'w World,
     fidelity: Fidelity,
     key: SigningKey,
+    params: &'static Params,
 }
 
 impl<'w> Configs<'w> {
     /// For nodes that work with this fidelity.
     pub fn new(world: &'w World, fidelity: Fidelity) -> Self {
-        Self { world, fidelity, key: world.origin_key() }
+        Self { world, fidelity, key: world.origin_key(), params: &Params::DEFAULT }
+    }
+
+    /// The same with other tunables than those that ship.
+    pub fn with_params(self, params: &'static Params) -> Self {
+        Self { params, ..self }
     }
 
     /// The stream that they all serve.
@@ -63,6 +69,7 @@ impl<'w> Configs<'w> {
             wall_clock,
             tickets: TicketPolicy { required: scenario.origin.tickets, issuers: Vec::new() },
             seed,
+            params: self.params,
             fidelity: self.fidelity,
         }
     }
@@ -77,6 +84,7 @@ impl<'w> Configs<'w> {
             paid,
             wall_clock: 0,
             seed,
+            params: self.params,
             fidelity,
         }
     }
@@ -104,6 +112,7 @@ impl<'w> Configs<'w> {
             max_upload: world.relay_cap(host),
             ticket: self.ticket(host),
             seed,
+            params: self.params,
             fidelity: self.fidelity,
         }
     }

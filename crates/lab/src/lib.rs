@@ -6,6 +6,7 @@ pub mod configs;
 pub mod histogram;
 pub mod job;
 pub mod observation;
+pub mod overrides;
 mod prefetch;
 pub mod report;
 pub mod run;

@@ -7,6 +7,7 @@ use clap::Parser;
 use swarmcast_lab::job::{self, HostFaults, Job};
 use swarmcast_lab::run::machines::{self, Share};
 use swarmcast_lab::{run, sim, soak};
+use swarmcast_proto::Params;
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page tables.
 #[global_allocator]
@@ -55,6 +56,8 @@ enum Command {
         /// The seed
         seed: u64,
     },
+    /// Print the protocol's tunables and their defaults
+    Params,
     #[command(name = run::stage::COMMAND, hide = true)]
     Stage,
     /// Look for mistakes in a scenario, without running it
@@ -90,6 +93,10 @@ fn main() -> ExitCode {
         }
         Command::Mix { seed } => {
             print!("{}", soak::scenario(seed));
+            ExitCode::SUCCESS
+        }
+        Command::Params => {
+            print!("{}", toml::to_string(&Params::DEFAULT).expect("tunables are plain values"));
             ExitCode::SUCCESS
         }
         Command::Stage => match run::stage::perform() {

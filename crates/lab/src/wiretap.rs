@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use swarmcast_proto::diagnostics::Diagnostic;
 use swarmcast_proto::{ConnectionId, Instant, Net, PeerAddress, PeerKey, Role, wire};
 
 use crate::observation::OriginObservation;
@@ -82,6 +83,10 @@ impl<N: Net> Net for Tapped<'_, N> {
 
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
         self.0.send_unconnected(to, payload);
+    }
+
+    fn log(&mut self, event: Diagnostic) {
+        self.0.log(event);
     }
 }
 

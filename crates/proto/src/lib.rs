@@ -7,10 +7,12 @@
 mod auth;
 mod congestion;
 pub mod connection;
+pub mod diagnostics;
 #[cfg(test)]
 mod fixtures;
 mod mesh_timers;
 mod origin;
+pub mod params;
 mod prefix;
 mod role;
 mod sender;
@@ -25,6 +27,7 @@ pub mod wire;
 
 pub use auth::{Claims, IssuerKey, MalformedTicket, Ticket, TicketPolicy};
 pub use origin::{Origin, OriginConfig, OriginStats};
+pub use params::Params;
 pub use prefix::IpPrefix;
 pub use role::{
     CONNECTION_OVERHEAD, ConnectionId, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role, UDP_OVERHEAD,

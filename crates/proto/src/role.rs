@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::Instant;
+use crate::diagnostics::Diagnostic;
 
 /// The bytes that IPv4 and UDP add to a datagram.
 pub const UDP_OVERHEAD: usize = 28;
@@ -59,6 +60,9 @@ pub trait Net {
 
     /// Sends a tracker message, which costs one byte more than UDP does.
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]);
+
+    /// Records why something was done, for the driver to print or count.
+    fn log(&mut self, _event: Diagnostic) {}
 }
 
 /// One of the protocol's state machines. Roles time out their own silent connections.

@@ -148,23 +148,11 @@ pub const REQUEST_DEFERRAL: TimeDelta = TimeDelta::millis(500);
 
 // Playout (journal/12-join-storm.md)
 
-/// How far the delay stays above the slowest recent generation.
-pub const PLAYOUT_MARGIN: TimeDelta = TimeDelta::millis(150);
-/// Where generations' ages vary widely, this share of the excess is added.
-pub const SPREAD_MARGIN: f64 = 0.3;
-/// The slowest generation is expected this much later than the usual one.
-pub const HEADROOM: TimeDelta = TimeDelta::millis(350);
-/// A keyframe from before the viewer asked is used if it is at most this much older than the delay...
-pub const HEAD_START: TimeDelta = TimeDelta::millis(1_500);
-/// ...less this much when parents are scarce, since fetching the past then slows everyone's join.
-pub const SCARCITY: TimeDelta = TimeDelta::millis(2_000);
 /// No write to a player begins in this last share of the greatest delay: half a second of eight.
 /// A busy machine can hold a write up once it has been decided on. See `journal/23-late-plays.md`.
 pub const WRITE_SLACK: f64 = 1.0 / 16.0;
 /// The least time that a driver is given to begin that write.
 pub const HANDOVER: TimeDelta = TimeDelta::millis(125);
-/// The delay shrinks by this share of the time that passes, and by more when it is seconds too long.
-pub const DELAY_DECAY: f64 = 0.04;
 
 // A crush at the tracker (journal/33-introductions.md)
 

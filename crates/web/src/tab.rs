@@ -7,7 +7,9 @@ use swarmcast_proto::webrtc::{
     ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Signalling, Step, TabSecret, is_signal,
     may_go_by_http,
 };
-use swarmcast_proto::{Fidelity, Instant, Rate, StreamUrl, TimeDelta, Viewer, ViewerConfig};
+use swarmcast_proto::{
+    Fidelity, Instant, Params, Rate, StreamUrl, TimeDelta, Viewer, ViewerConfig,
+};
 use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
@@ -115,6 +117,7 @@ impl Tab {
             max_upload: upload_limit(max_upload_kbps),
             ticket: link.ticket,
             seed: blake3::derive_key("swarmcast tab seed", entropy),
+            params: &Params::DEFAULT,
             fidelity: Fidelity::REAL,
         };
         let secret = blake3::derive_key("swarmcast tab secret", entropy);

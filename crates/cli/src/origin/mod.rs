@@ -11,7 +11,9 @@ use anyhow::{Result, anyhow, bail};
 use swarmcast_node::log::{DataFolder, Log};
 use swarmcast_node::{Driver, Recorder, Udp, WebRtc, clock, fresh_seed, key_file};
 use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
-use swarmcast_proto::{Fidelity, Origin, OriginConfig, Rate, SigningKey, StreamKey, StreamUrl};
+use swarmcast_proto::{
+    Fidelity, Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl,
+};
 
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
@@ -90,6 +92,7 @@ pub fn run(args: &Args) -> Result<()> {
         wall_clock: clock::calendar_s(),
         tickets,
         seed: fresh_seed()?,
+        params: &Params::DEFAULT,
         fidelity: Fidelity::REAL,
     };
     let node = NodeConfig {

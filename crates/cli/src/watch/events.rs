@@ -158,7 +158,7 @@ fn name(cause: Cause) -> &'static str {
 #[cfg(test)]
 mod tests {
     use swarmcast_proto::{
-        Epoch, Fidelity, Instant, Origin, OriginConfig, Rate, SigningKey, TimeDelta,
+        Epoch, Fidelity, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TimeDelta,
     };
 
     use super::*;
@@ -181,6 +181,7 @@ mod tests {
             wall_clock: 0,
             tickets: Default::default(),
             seed: [0; 32],
+            params: &Params::DEFAULT,
             fidelity: Fidelity::REAL,
         };
         let mut origin = Origin::new(config, Instant::ZERO);

@@ -56,6 +56,7 @@ fn viewer(node: usize, start: u8, now: Instant) -> Viewer {
         ticket: None,
         max_upload: Some(Rate::kbps(4_000)),
         seed: std::array::from_fn(|at| [node as u8, start][at % 2]),
+        params: &Params::DEFAULT,
         fidelity: FIDELITY,
     };
     Viewer::new(config, now)

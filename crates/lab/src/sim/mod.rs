@@ -32,6 +32,7 @@ use shipped::Shipped;
 use swarmcast_proto::Fidelity;
 use swarmcast_proto::connection::Noise;
 
+use crate::overrides::Override;
 use crate::report::{Report, Run};
 use crate::scenario::Scenario;
 use crate::stand_in::{StandInCipher, StandInSignatures};
@@ -43,7 +44,7 @@ const STAND_IN: Fidelity = Fidelity { signatures: &StandInSignatures, block_limi
 /// With fewer hosts than this, a thread spends longer waiting for the others than working.
 const LEAST_HOSTS_PER_THREAD: usize = 50;
 
-/// How to simulate. Only `full_payloads` can change the figures.
+/// How to simulate. Only `full_payloads` and `overrides` can change the figures.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Options {
     /// Threads to use [default: every core that the scenario is big enough to keep busy]
@@ -58,6 +59,12 @@ pub struct Options {
     /// Trace only every N-th viewer
     #[arg(long, value_name = "N", requires = "trace")]
     pub trace_every: Option<NonZeroUsize>,
+    /// Print every decision of the node on this host: 0 is the origin, and --trace numbers the viewers
+    #[arg(long, value_name = "HOST")]
+    pub story: Option<usize>,
+    /// Override a tunable on every node, with times in seconds and rates in kbit/s (see `params`)
+    #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
+    pub overrides: Vec<Override>,
     /// Show no progress
     #[arg(long)]
     pub quiet: bool,
@@ -70,14 +77,14 @@ pub fn run(scenario: &Scenario, options: &Options) -> io::Result<Report> {
     let mut run = Run { mode: "sim".into(), seed: scenario.seed, ..Run::default() };
     let outcome = if options.full_payloads {
         run.payloads = "full".into();
-        let cast = Shipped::<Noise>::new(&world, Fidelity::REAL);
+        let cast = Shipped::<Noise>::new(&world, Fidelity::REAL, options);
         simulate(&world, &cast, Fidelity::REAL, options, &mut run)?
     } else {
         run.payloads = format!(
             "{} bytes of each block, charged at full size; checksums for signatures and encryption",
             STAND_IN.block_limit
         );
-        let cast = Shipped::<StandInCipher>::new(&world, STAND_IN);
+        let cast = Shipped::<StandInCipher>::new(&world, STAND_IN, options);
         simulate(&world, &cast, STAND_IN, options, &mut run)?
     };
     run.wall_s = started.elapsed().as_secs_f64();
@@ -120,6 +127,7 @@ fn simulate(
     let outcome = engine::run(world, cast, ledger, settings, publish);
     run.dashboard = cast.dashboard();
     run.details.insert("shunned".into(), cast.shunned());
+    run.details.insert("drops".into(), cast.drops());
     run.details.insert("threads".into(), settings.threads.into());
     run.details.insert("packets".into(), outcome.packets.into());
     Ok(outcome)

@@ -94,6 +94,11 @@ pub trait Cast: Sync {
         serde_json::Value::Null
     }
 
+    /// How often nodes dropped a packet, a peer or a viewer, by reason.
+    fn drops(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+
     /// When the origin last sent this host stream data.
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant>;
 }

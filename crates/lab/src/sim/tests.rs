@@ -8,6 +8,7 @@ use swarmcast_proto::{ConnectionId, Instant, Net, Role, TimeDelta};
 
 use super::engine::{self, Settings};
 use super::program::{Cast, Launch, Program};
+use super::shipped::event_log::EventLog;
 use super::shipped::{Clock, Clocked};
 use crate::stand_in::StandInCipher;
 use crate::tally::Ledger;
@@ -71,7 +72,13 @@ impl Cast for Chatters<'_> {
         let role = Chatter { id, origin, started, next: started, last_sender: "-".into(), heard };
         let stream = world.origin_key().stream();
         let config = NodeConfig { stream, seed: dice.bytes(), cap: None, max_connections: 0 };
-        Box::new(Clocked::<_, StandInCipher>::new(role, config, clock, now))
+        Box::new(Clocked::<_, StandInCipher>::new(
+            role,
+            config,
+            clock,
+            EventLog::new(false, Default::default()),
+            now,
+        ))
     }
 
     fn update(&self, _: &mut Ledger) {}

@@ -10,6 +10,7 @@ use super::packet::{self, Handshake, Kind, Sealed};
 use super::responder::Responder;
 use super::secrets::{Purpose, Secrets};
 use super::table::{Order, Slot, Table};
+use crate::diagnostics::{Diagnostic, PacketDrop};
 use crate::{ConnectionId, Instant, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role};
 
 /// Two, so that one loss does not leave the viewer without our address.
@@ -63,12 +64,20 @@ impl<C: Cipher> Endpoint<'_, C> {
     #[inline]
     pub fn on_sealed(&mut self, from: SocketAddr, mut packet: Sealed, role: &mut impl Role) {
         let (now, id) = (self.egress.now, packet.conn);
-        let Some(conn) = self.connections.table.keyed(id) else { return };
-        let Some(order) = conn.open(&mut packet) else { return };
+        let Some(conn) = self.connections.table.keyed(id) else {
+            return self.discard(from, PacketDrop::UnknownConnection);
+        };
+        let Some(order) = conn.open(&mut packet) else {
+            return self.discard(from, PacketDrop::Unauthentic);
+        };
         let usual = packet.kind == Kind::Message && conn.proven && conn.is_at(from);
         if usual || self.on_unusual(from, &packet, order, role) {
             role.on_message(now, id, packet.body, self);
         }
+    }
+
+    pub fn discard(&mut self, from: SocketAddr, reason: PacketDrop) {
+        self.log(Diagnostic::PacketDropped { from, reason });
     }
 
     /// Handles a control packet, a connection's first message or one from a new address. Says whether
@@ -125,8 +134,11 @@ impl<C: Cipher> Endpoint<'_, C> {
                 initiator.on_punch(PeerAddress { address: from, key }, secrets, egress)
             }
             Handshake::Retry(token, cookie) => initiator.on_retry(token, cookie, egress),
+            Handshake::Init(_) if !role.should_accept(from) => {
+                self.discard(from, PacketDrop::HandshakeRefused)
+            }
             Handshake::Init(init) => {
-                if role.should_accept(from) && responder.admit(from, init, secrets, egress) {
+                if responder.admit(from, init, secrets, egress) {
                     responder.answer(from, init, cipher, secrets.draw(), table, egress);
                     *due = responder.next_timer().min(*due);
                 }
@@ -217,5 +229,9 @@ impl<C: Cipher> Net for Endpoint<'_, C> {
 
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
         packet::send_unconnected(to, payload, &mut self.egress);
+    }
+
+    fn log(&mut self, event: Diagnostic) {
+        self.egress.out.log(event);
     }
 }

@@ -7,6 +7,7 @@ use super::endpoint::{Connections, Endpoint};
 use super::packet::Packet;
 use super::table::Slot;
 use super::{Cipher, Noise, Outbox};
+use crate::diagnostics::PacketDrop;
 use crate::{Instant, PeerKey, Rate, Role, StreamKey};
 
 /// How to set up a [`Node`]. It holds a secret, so it cannot be printed.
@@ -57,7 +58,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
             Some(Packet::Sealed(packet)) => net.on_sealed(from, packet, role),
             Some(Packet::Unconnected(payload)) => role.on_unconnected(now, from, payload, &mut net),
             Some(Packet::Handshake(packet)) => net.on_handshake(from, packet, role),
-            None => {}
+            None => net.discard(from, PacketDrop::Malformed),
         }
     }
 

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use crate::UDP_OVERHEAD;
+use crate::diagnostics::Diagnostic;
 
 /// How much longer IPv6's header is than IPv4's.
 const IPV6_EXTRA: usize = 20;
@@ -13,6 +14,7 @@ const IPV6_EXTRA: usize = 20;
 pub struct Outbox {
     bytes: Vec<u8>,
     entries: Vec<Entry>,
+    diagnostics: Vec<Diagnostic>,
 }
 
 #[derive(Debug)]
@@ -54,11 +56,23 @@ pub(super) fn ip_len(to: SocketAddr, payload_len: usize) -> usize {
 }
 
 impl Outbox {
-    /// Forgets the datagrams and keeps the memory.
+    /// Forgets the datagrams and diagnostics, and keeps the memory.
     #[inline]
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.entries.clear();
+        self.diagnostics.clear();
+    }
+
+    /// Takes what the node has logged, oldest first.
+    #[inline]
+    pub fn drain_diagnostics(&mut self) -> impl Iterator<Item = Diagnostic> {
+        self.diagnostics.drain(..)
+    }
+
+    #[cold]
+    pub(super) fn log(&mut self, event: Diagnostic) {
+        self.diagnostics.push(event);
     }
 
     /// Whether there is nothing to send.

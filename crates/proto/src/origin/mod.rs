@@ -79,8 +79,15 @@ impl Origin {
         let mut sender = Sender::new(LANES_PER_PREFIX_CHILD, rng.random(), now).of_origin();
         let verifier = CredentialVerifier { stream, fidelity, calendar: (wall_clock, now) };
         sender.authorizer = Some(Box::new(PeerAuthorizer::new(verifier, paid)));
-        let tracker =
-            TrackerConfig { stream, budget, paid, wall_clock, seed: rng.random(), fidelity };
+        let tracker = TrackerConfig {
+            stream,
+            budget,
+            paid,
+            wall_clock,
+            seed: rng.random(),
+            params: config.params,
+            fidelity,
+        };
         let issuer = CredentialIssuer::new(config.key.clone(), config.tickets.clone());
         Self {
             signer: Signer::new(&config, rng, now),

@@ -65,10 +65,10 @@ pub(super) struct RequestHandler {
 }
 
 impl RequestHandler {
-    pub fn new(budget: Rate, rng: ChaCha8Rng) -> Self {
+    pub fn new(budget: Rate, hash_key: [u8; 16], rng: ChaCha8Rng) -> Self {
         Self {
             budget,
-            table: PeerTable::of_viewers(),
+            table: PeerTable::of_viewers(hash_key),
             relays: Relays::new(),
             qoe: QoeAggregator::new(),
             admission: Admission::default(),

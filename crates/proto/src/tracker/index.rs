@@ -3,10 +3,11 @@
 //! It keeps hashes, and leaves the addresses to the pool. That is a quarter of the memory, which
 //! for a million viewers decides whether it stays in the processor's cache.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
 use hashbrown::HashTable;
+use siphasher::sip::SipHasher13;
 
 /// A secret hash of an address. Two addresses may share one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,13 +22,20 @@ impl AddressHash {
 
 #[derive(Default)]
 pub(super) struct Index {
-    hasher: RandomState,
+    hasher: SipHasher13,
     places: HashTable<(AddressHash, u32)>,
 }
 
 impl Index {
+    /// `key` is a secret, so that nobody can choose addresses that collide.
+    pub fn new(key: [u8; 16]) -> Self {
+        Self { hasher: SipHasher13::new_with_key(&key), places: HashTable::new() }
+    }
+
     pub fn address_hash(&self, address: SocketAddr) -> AddressHash {
-        AddressHash(self.hasher.hash_one(address) as u32)
+        let mut hasher = self.hasher;
+        address.hash(&mut hasher);
+        AddressHash(hasher.finish() as u32)
     }
 
     /// The places of all the addresses that have this print.

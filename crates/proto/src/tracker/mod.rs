@@ -34,7 +34,7 @@ use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{CredentialProof, Message, PeerResponse, TrackerMessage};
-use crate::{ConnectionId, Fidelity, Instant, Net, Rate, Role, StreamKey, UDP_OVERHEAD};
+use crate::{ConnectionId, Fidelity, Instant, Net, Params, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -49,6 +49,8 @@ pub struct TrackerConfig {
     pub wall_clock: u64,
     /// Fresh randomness.
     pub seed: [u8; 32],
+    /// [`Params::DEFAULT`], outside the lab.
+    pub params: &'static Params,
     /// [`Fidelity::REAL`], outside simulators.
     pub fidelity: Fidelity,
 }
@@ -76,6 +78,7 @@ impl Tracker {
     pub fn new(config: TrackerConfig, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let secret: [u8; 32] = rng.random();
+        let index_key = blake3::derive_key("swarmcast peer index", &secret);
         let TrackerConfig { stream, fidelity, .. } = config;
         let verifier = CredentialVerifier { stream, fidelity, calendar: (config.wall_clock, now) };
         Self {
@@ -86,7 +89,11 @@ impl Tracker {
             ),
             cookies: Cookies { key: blake3::keyed_hash(&secret, &config.stream.0).into() },
             authorizer: TrackerAuthorizer::new(verifier, config.paid, now),
-            handler: RequestHandler::new(config.budget, rng),
+            handler: RequestHandler::new(
+                config.budget,
+                *index_key.first_chunk().expect("a key has 32 bytes"),
+                rng,
+            ),
             next_tick: now,
         }
     }

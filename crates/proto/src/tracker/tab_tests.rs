@@ -8,8 +8,15 @@ use crate::wire::{AdmissionDecision, Announcement, RequestHeader};
 fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
     let (stream, fidelity) = (StreamKey([1; 32]), Fidelity::REAL);
     let budget = Rate::kbps(100_000);
-    let config =
-        TrackerConfig { stream, budget, paid: false, wall_clock: 0, seed: [2; 32], fidelity };
+    let config = TrackerConfig {
+        stream,
+        budget,
+        paid: false,
+        wall_clock: 0,
+        seed: [2; 32],
+        params: &Params::DEFAULT,
+        fidelity,
+    };
     let (mut tracker, mut net) = (Tracker::new(config, at(0)), Notepad::default());
     for host in 0..viewers {
         let header = RequestHeader {

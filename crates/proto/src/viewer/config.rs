@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Fidelity, Rate, StreamKey, Ticket, TimeDelta};
+use crate::{Fidelity, Params, Rate, StreamKey, Ticket, TimeDelta};
 
 /// All that a viewer knows at the start. Its upload rate, its NAT and the time are not among it.
 /// Its seed is a secret, so it cannot be printed.
@@ -24,6 +24,8 @@ pub struct ViewerConfig {
     pub ticket: Option<Ticket>,
     /// Fresh randomness.
     pub seed: [u8; 32],
+    /// [`Params::DEFAULT`], outside the lab.
+    pub params: &'static Params,
     /// [`Fidelity::REAL`], outside simulators.
     pub fidelity: Fidelity,
 }

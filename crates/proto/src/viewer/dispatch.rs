@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use super::Viewer;
 use super::discovery::Mesh;
+use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream};
 use crate::{ConnectionId, Instant, Net, Role};
 
@@ -40,7 +41,11 @@ impl Role for Viewer {
     fn on_closed(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         self.wake(now, net);
         match self.mesh.parents.slot_of(conn) {
-            Some(slot) => _ = self.mesh.parents.remove(slot, now),
+            Some(slot) => {
+                let connected = self.mesh.parents.remove(slot, now).is_some_and(|it| it.connected);
+                let reason = if connected { ParentDrop::Closed } else { ParentDrop::Unreachable };
+                net.log(Diagnostic::ParentDropped { peer: net.address(conn), reason });
+            }
             None => self.flow.upload.sender.remove(conn),
         }
         self.flush(now, net);
@@ -146,7 +151,7 @@ impl Viewer {
             DownstreamBody::PexResponse(contacts) => {
                 mesh.on_pex_response(now, slot, &contacts, net)
             }
-            DownstreamBody::Close(_) => mesh.release(now, slot, net),
+            DownstreamBody::Close(_) => mesh.release(now, slot, ParentDrop::Closed, net),
         }
     }
 

@@ -18,9 +18,10 @@ use super::receive::requests::PlayoutPosition;
 use super::receive::{Outcome, Receiver};
 use super::upload::Upload;
 use crate::auth::proves_relay;
+use crate::diagnostics::ParentDrop;
 use crate::wire::{
-    CloseReason, CodedPacket, CredentialProof, ReceiverReport, SignedTime, Status, TrackerMessage,
-    TruncatedSeq, Upstream,
+    CodedPacket, CredentialProof, ReceiverReport, SignedTime, Status, TrackerMessage, TruncatedSeq,
+    Upstream,
 };
 use crate::{Fidelity, GenerationId, Instant, Lanes, Manifest, Net, StreamKey, TimeDelta};
 
@@ -50,7 +51,7 @@ impl Flow {
         let ViewerConfig { stream, fidelity, max_delay, max_upload, .. } = *config;
         Self {
             receiver: Receiver::new(max_delay, fidelity, now),
-            playout: PlayoutController::new(max_delay, now),
+            playout: PlayoutController::new(&config.params.playout, max_delay, now),
             upload: Upload::new(max_upload, fidelity, rng.random(), now),
             events: VecDeque::new(),
             rng,
@@ -110,7 +111,7 @@ impl Flow {
 
     fn ban(&mut self, slot: usize, mesh: &mut Mesh, net: &mut impl Net) {
         self.events.extend(mesh.parents.get(slot).map(|it| Event::Banned(net.address(it.conn))));
-        mesh.parents.dismiss(slot, CloseReason::Banned, Instant::NEVER, net);
+        mesh.parents.dismiss(slot, ParentDrop::Banned, Instant::NEVER, net);
     }
 
     /// A parent says that it is a relay. It is not given a second chance to waste our time.

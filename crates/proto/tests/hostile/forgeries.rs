@@ -34,6 +34,7 @@ fn manifests_of(key: SigningKey, wall_clock: u64) -> [Manifest; 2] {
         last_epoch: None,
         wall_clock,
         seed: [1; 32],
+        params: &Params::DEFAULT,
         fidelity,
     };
     let mut origin = Origin::new(config, Instant::ZERO);

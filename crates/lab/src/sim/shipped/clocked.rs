@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use swarmcast_proto::connection::{Cipher, Node, NodeConfig, Outbox};
 use swarmcast_proto::{Instant, Role, TimeDelta};
 
+use super::event_log::EventLog;
 use crate::sim::program::{Outlet, Program};
 use crate::world::Dice;
 
@@ -35,11 +36,12 @@ impl Clock {
 pub struct Clocked<R: Role, C: Cipher> {
     pub clock: Clock,
     pub node: Node<R, C>,
+    log: EventLog,
 }
 
 impl<R: Role, C: Cipher> Clocked<R, C> {
-    pub fn new(role: R, config: NodeConfig, clock: Clock, now: Instant) -> Self {
-        Self { clock, node: Node::new(role, config, clock.read(now)) }
+    pub fn new(role: R, config: NodeConfig, clock: Clock, log: EventLog, now: Instant) -> Self {
+        Self { clock, node: Node::new(role, config, clock.read(now)), log }
     }
 
     #[inline]
@@ -64,6 +66,7 @@ impl<R: Role, C: Cipher> Clocked<R, C> {
             drain(self.node.role_mut());
             due = self.node.next_timer().max(own_now + TimeDelta::micros(1));
         }
+        out.drain_diagnostics().for_each(|event| self.log.record(now, &event));
         let tick = (due.as_micros() + TICK_US - 1).div_euclid(TICK_US);
         Instant::from_micros(tick * TICK_US) - self.clock.ahead
     }

@@ -3,16 +3,20 @@
 mod clocked;
 mod court;
 mod disk;
+pub(super) mod event_log;
 mod origin;
 mod viewer;
 
 use std::marker::PhantomData;
+use std::sync::Arc;
 
 pub use clocked::{Clock, Clocked};
 use court::Court;
+use event_log::EventLog;
 use origin::{OriginProgram, Site};
 use parking_lot::Mutex;
 use swarmcast_proto::connection::Cipher;
+use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::{Fidelity, Instant, Origin, Role, SwarmStats, Tracker};
 use viewer::ViewerProgram;
 
@@ -20,6 +24,8 @@ use super::program::{Cast, Launch, Program};
 use crate::behaviour::Actor;
 use crate::configs::Configs;
 use crate::observation::OriginObservation;
+use crate::overrides::params_with;
+use crate::sim::Options;
 use crate::source::Source;
 use crate::tally::{Ledger, Life};
 use crate::wiretap::Wiretap;
@@ -34,13 +40,23 @@ pub struct Shipped<'w, C> {
     configs: Configs<'w>,
     site: Mutex<Site>,
     court: Court<'w>,
+    drops: Arc<Mutex<DropCounters>>,
+    /// The host whose diagnostics are printed.
+    story: Option<usize>,
     cipher: PhantomData<fn() -> C>,
 }
 
 impl<'w, C: Cipher> Shipped<'w, C> {
-    pub fn new(world: &'w World, fidelity: Fidelity) -> Self {
-        let (configs, site) = (Configs::new(world, fidelity), Mutex::new(Site::new(world)));
-        Self { world, configs, site, court: Court::new(world), cipher: PhantomData }
+    pub fn new(world: &'w World, fidelity: Fidelity, options: &Options) -> Self {
+        Self {
+            world,
+            configs: Configs::new(world, fidelity).with_params(params_with(&options.overrides)),
+            site: Mutex::new(Site::new(world)),
+            court: Court::new(world),
+            drops: Arc::default(),
+            story: options.story,
+            cipher: PhantomData,
+        }
     }
 
     /// Puts a role on a node with a clock of its own. `role` gets a seed and that clock's reading.
@@ -52,7 +68,14 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         let host = self.world.host(launch.host);
         let clock = Clock::new(host.clock_error, launch.dice);
         let role = role(launch.dice.bytes(), clock.read(launch.now));
-        Clocked::new(role, self.configs.node(launch.host, launch.dice.bytes()), clock, launch.now)
+        let log = EventLog::new(self.story == Some(launch.host.index()), self.drops.clone());
+        Clocked::new(
+            role,
+            self.configs.node(launch.host, launch.dice.bytes()),
+            clock,
+            log,
+            launch.now,
+        )
     }
 
     fn origin(&self, mut launch: Launch<'_>) -> OriginProgram<'_, C> {
@@ -115,6 +138,14 @@ where
 
     fn shunned(&self) -> serde_json::Value {
         self.court.record()
+    }
+
+    fn drops(&self) -> serde_json::Value {
+        self.drops
+            .lock()
+            .iter()
+            .map(|(what, why, count)| (format!("{what}.{why}"), count))
+            .collect()
     }
 
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant> {

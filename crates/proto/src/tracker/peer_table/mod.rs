@@ -73,8 +73,8 @@ pub(super) struct PeerTable {
 }
 
 impl PeerTable {
-    pub fn of_viewers() -> Self {
-        Self { quota: Some(PrefixLimit::default()), ..Self::default() }
+    pub fn of_viewers(hash_key: [u8; 16]) -> Self {
+        Self { index: Index::new(hash_key), quota: Some(PrefixLimit::default()), ..Self::default() }
     }
 
     pub fn of_relays() -> Self {

@@ -20,11 +20,12 @@ use super::parents::leases;
 use super::parents::parent::Parent;
 use super::parents::{Parents, slots};
 use crate::auth::Credentials;
+use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::prefix::{IpPrefix, may_contact};
 use crate::stream::cache::GenerationCache;
 use crate::tuning::TICK;
-use crate::wire::{CloseReason, Nat, PeerResponse, ReceiverReport, Upstream};
+use crate::wire::{Nat, PeerResponse, ReceiverReport, Upstream};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
@@ -156,6 +157,7 @@ impl Mesh {
             self.release_all(
                 now,
                 |it| it.is_origin && it.connected && now - it.quiet_at > grace,
+                ParentDrop::TimedOut,
                 net,
             );
             self.parents.connect(now, PeerAddress { address: self.origin, key }, true, net);
@@ -180,9 +182,12 @@ impl Mesh {
         if self.parents.get(slot).is_some_and(|it| {
             IpPrefix::of(net.address(it.conn)) != IpPrefix::of(it.contact.address)
         }) {
-            return self.release(now, slot, net);
+            return self.release(now, slot, ParentDrop::WrongPrefix, net);
         }
         self.parents.on_connected(now, slot);
+        if let Some(parent) = self.parents.get(slot) {
+            net.log(Diagnostic::ParentConnected { peer: parent.contact.address });
+        }
         if self.parents.get(slot).is_some_and(|parent| !parent.is_origin) {
             self.trackers.nat_detector.on_seen(reflexive_address);
         }
@@ -195,19 +200,25 @@ impl Mesh {
         }
     }
 
-    pub fn release(&mut self, now: Instant, slot: usize, net: &mut impl Net) {
+    pub fn release(&mut self, now: Instant, slot: usize, reason: ParentDrop, net: &mut impl Net) {
         // Silence may be our own fault, and the origin may be all that there is.
         let blameless = self.parents.get(slot).is_some_and(|it| it.is_origin || !it.is_live(now));
         let until = if blameless { now } else { now + COOLING_OFF };
-        self.parents.dismiss(slot, CloseReason::NotNeeded, until, net);
+        self.parents.dismiss(slot, reason, until, net);
     }
 
-    fn release_all(&mut self, now: Instant, test: impl Fn(&Parent) -> bool, net: &mut impl Net) {
-        slots(self.parents.select(test)).for_each(|slot| self.release(now, slot, net));
+    fn release_all(
+        &mut self,
+        now: Instant,
+        test: impl Fn(&Parent) -> bool,
+        reason: ParentDrop,
+        net: &mut impl Net,
+    ) {
+        slots(self.parents.select(test)).for_each(|slot| self.release(now, slot, reason, net));
     }
 
     pub fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
-        self.release_all(now, |_| true, net);
+        self.release_all(now, |_| true, ParentDrop::Leaving, net);
         self.heard = None;
     }
 
@@ -236,12 +247,13 @@ impl Mesh {
         self.release_all(
             now,
             |it| it.connected && now - it.quiet_at > timers.grace(it.is_origin),
+            ParentDrop::TimedOut,
             net,
         );
         if let Some(slot) =
             leases::dispensable(&self.parents, now).filter(|_| self.trackers.is_admitted())
         {
-            self.release(now, slot, net);
+            self.release(now, slot, ParentDrop::Replaced, net);
         }
         self.assign_lanes(now);
         self.parents.due |= self.parents.select(|it| {

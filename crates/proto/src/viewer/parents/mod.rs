@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use self::parent::Parent;
 use super::low_bandwidth;
 use crate::congestion::receive_stats::Jitter;
+use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::token_bucket::TokenBucket;
@@ -263,6 +264,7 @@ impl Parents {
             return;
         }
         let Some(conn) = net.connect(contact) else { return };
+        net.log(Diagnostic::ParentConnecting { peer: contact.address, is_origin });
         self.calls.take(1.0);
         if slot == self.slots.len() {
             self.slots.push(None);
@@ -323,10 +325,11 @@ impl Parents {
     }
 
     /// Says goodbye to a parent and [removes](Self::remove) it.
-    pub fn dismiss(&mut self, slot: usize, why: CloseReason, until: Instant, net: &mut impl Net) {
+    pub fn dismiss(&mut self, slot: usize, reason: ParentDrop, until: Instant, net: &mut impl Net) {
         if let Some(parent) = self.remove(slot, until) {
-            if parent.connected && why == CloseReason::Banned {
-                net.send(parent.conn, &Upstream::Close(why).write(), 0);
+            net.log(Diagnostic::ParentDropped { peer: parent.contact.address, reason });
+            if parent.connected && reason == ParentDrop::Banned {
+                net.send(parent.conn, &Upstream::Close(CloseReason::Banned).write(), 0);
             }
             net.close(parent.conn);
         }

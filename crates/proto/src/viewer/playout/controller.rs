@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::clock_sync::ClockSync;
 use super::{Playout, Timeline};
+use crate::params::PlayoutParams;
 use crate::stream::cache::GenerationCache;
 use crate::viewer::event::Event;
 use crate::viewer::parents::Parents;
@@ -30,8 +31,8 @@ pub(crate) struct PlayoutController {
 }
 
 impl PlayoutController {
-    pub fn new(max_delay: TimeDelta, now: Instant) -> Self {
-        let playout = Playout::new(max_delay, now);
+    pub fn new(params: &'static PlayoutParams, max_delay: TimeDelta, now: Instant) -> Self {
+        let playout = Playout::new(params, max_delay, now);
         Self { clock: ClockSync::default(), playout, max_delay, live_from: 0, tuning_requests: 0 }
     }
 

@@ -1,6 +1,6 @@
 //! How far behind the origin to play: steadily, and just behind the slowest recent generation.
 
-use crate::tuning::{DELAY_DECAY, HEADROOM, PLAYOUT_MARGIN, SPREAD_MARGIN};
+use crate::params::PlayoutParams;
 use crate::{Instant, TimeDelta};
 
 /// The slowest generation is remembered for one to two of these.
@@ -9,6 +9,7 @@ const MEMORY: TimeDelta = TimeDelta::secs(5);
 const GROWTH: f64 = 0.25;
 
 pub(crate) struct JitterBuffer {
+    params: &'static PlayoutParams,
     current: TimeDelta,
     ceiling: TimeDelta,
     adjusted: Instant,
@@ -20,9 +21,17 @@ pub(crate) struct JitterBuffer {
 }
 
 impl JitterBuffer {
-    pub fn new(ceiling: TimeDelta, now: Instant) -> Self {
+    pub fn new(params: &'static PlayoutParams, ceiling: TimeDelta, now: Instant) -> Self {
         let slowest = [TimeDelta::secs(2), TimeDelta::ZERO];
-        Self { current: ceiling, ceiling, adjusted: now, usual: None, slowest, period_began: now }
+        Self {
+            params,
+            current: ceiling,
+            ceiling,
+            adjusted: now,
+            usual: None,
+            slowest,
+            period_began: now,
+        }
     }
 
     pub fn current(&self) -> TimeDelta {
@@ -31,18 +40,18 @@ impl JitterBuffer {
 
     pub fn target(&self) -> TimeDelta {
         let slowest = self.slowest[0].max(self.slowest[1]);
-        let spread = (slowest - self.usual_age() - HEADROOM).max(TimeDelta::ZERO);
-        (slowest + PLAYOUT_MARGIN + spread.scaled(SPREAD_MARGIN)).min(self.ceiling)
+        let spread = (slowest - self.usual_age() - self.params.headroom).max(TimeDelta::ZERO);
+        (slowest + self.params.margin + spread.scaled(self.params.spread_margin)).min(self.ceiling)
     }
 
     pub fn usual_age(&self) -> TimeDelta {
-        self.usual.unwrap_or(self.slowest[0] - HEADROOM)
+        self.usual.unwrap_or(self.slowest[0] - self.params.headroom)
     }
 
     /// Forgets our own figures, and goes by how old generations usually are for our parents.
     pub fn expect(&mut self, now: Instant, parents_age: TimeDelta) {
         (self.usual, self.slowest, self.period_began) =
-            (None, [parents_age + HEADROOM, TimeDelta::ZERO], now);
+            (None, [parents_age + self.params.headroom, TimeDelta::ZERO], now);
     }
 
     /// Nothing is playing, so the delay can jump to its target.
@@ -73,7 +82,8 @@ impl JitterBuffer {
         }
         let elapsed =
             (now - std::mem::replace(&mut self.adjusted, now)).min(TimeDelta::millis(300));
-        let decay = DELAY_DECAY * (self.current - self.target()).as_secs_f64().clamp(1.0, 2.5);
+        let decay =
+            self.params.delay_decay * (self.current - self.target()).as_secs_f64().clamp(1.0, 2.5);
         self.current = self
             .target()
             .clamp(self.current - elapsed.scaled(decay), self.current + elapsed.scaled(GROWTH));

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 
 use self::jitter_buffer::JitterBuffer;
 use super::event::{Event, SkipReason, State};
+use crate::params::PlayoutParams;
 use crate::stream::cache::GenerationCache;
 use crate::tuning::{HANDOVER, WRITE_SLACK};
 use crate::{Generation, GenerationId, Instant, Manifest, TimeDelta};
@@ -58,6 +59,7 @@ enum Phase {
 }
 
 pub(super) struct Playout {
+    params: &'static PlayoutParams,
     phase: Phase,
     /// The first generation neither played nor reported skipped, once any has been played.
     expected: Option<GenerationId>,
@@ -80,14 +82,15 @@ pub(super) struct Playout {
 }
 
 impl Playout {
-    pub fn new(max_delay: TimeDelta, now: Instant) -> Self {
+    pub fn new(params: &'static PlayoutParams, max_delay: TimeDelta, now: Instant) -> Self {
         let limit = max_delay - max_delay.scaled(WRITE_SLACK).max(HANDOVER) - HANDOVER;
         Self {
+            params,
             phase: Phase::Tuning { asked: now },
             expected: None,
             last_ingested: Instant::NEVER,
             previous_epoch: VecDeque::new(),
-            delay: JitterBuffer::new(limit - SKIP_LEAD * 2, now),
+            delay: JitterBuffer::new(params, limit - SKIP_LEAD * 2, now),
             in_tab: false,
             unpaced: false,
             underfed: false,

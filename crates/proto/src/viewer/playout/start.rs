@@ -1,7 +1,6 @@
 //! Choosing the keyframe to start at, and the moment when enough has come to start.
 
 use super::{Phase, Playout, SKIP_LEAD, Timeline};
-use crate::tuning::{HEAD_START, SCARCITY};
 use crate::viewer::low_bandwidth;
 use crate::{Instant, Manifest, TimeDelta};
 
@@ -77,8 +76,8 @@ impl Playout {
         let start = (wanted.filter(|it| age(it) + FETCH_TIME >= delay))
             .or(earlier.filter(|it| match plenty(it.id.seq) {
                 true if self.in_tab => age(it) <= TAB_PAST,
-                true => age(it) <= delay + HEAD_START,
-                false => age(it) <= delay + HEAD_START - SCARCITY,
+                true => age(it) <= delay + self.params.head_start,
+                false => age(it) <= delay + self.params.head_start - self.params.scarcity,
             }))
             .or(wanted)
             .or(cache.newest().filter(|it| it.last))?;

@@ -1,8 +1,9 @@
 use crate::TimeDelta;
 use crate::fixtures::at;
-use crate::tuning::{DELAY_DECAY, PLAYOUT_MARGIN};
+use crate::params::PlayoutParams;
 use crate::viewer::playout::jitter_buffer::JitterBuffer;
 
+const PARAMS: &PlayoutParams = &PlayoutParams::DEFAULT;
 const CEILING: TimeDelta = TimeDelta::secs(7);
 
 /// Plays ten generations a second, each verified at `age`. Returns the delay after each.
@@ -21,16 +22,19 @@ fn follow(
 
 #[test]
 fn it_sinks_gradually_until_it_is_just_behind_the_slowest_generation() {
-    let delays = follow(&mut JitterBuffer::new(CEILING, at(0)), 0..1_000, TimeDelta::secs(1));
+    let delays =
+        follow(&mut JitterBuffer::new(PARAMS, CEILING, at(0)), 0..1_000, TimeDelta::secs(1));
     assert!(
-        delays.windows(2).all(|it| it[0] - it[1] <= TimeDelta::millis(300).scaled(DELAY_DECAY))
+        delays
+            .windows(2)
+            .all(|it| it[0] - it[1] <= TimeDelta::millis(300).scaled(PARAMS.delay_decay))
     );
-    assert_eq!(delays.last(), Some(&(TimeDelta::secs(1) + PLAYOUT_MARGIN)));
+    assert_eq!(delays.last(), Some(&(TimeDelta::secs(1) + PARAMS.margin)));
 }
 
 #[test]
 fn after_a_stall_it_stays_behind_so_that_the_next_slow_generation_causes_none() {
-    let mut delay = JitterBuffer::new(CEILING, at(0));
+    let mut delay = JitterBuffer::new(PARAMS, CEILING, at(0));
     follow(&mut delay, 0..1_000, TimeDelta::secs(1));
     delay.on_verified(at(1_000_000), TimeDelta::secs(4));
     delay.on_play(at(1_000_000), TimeDelta::secs(4));
@@ -41,6 +45,6 @@ fn after_a_stall_it_stays_behind_so_that_the_next_slow_generation_causes_none() 
 #[test]
 fn it_never_passes_its_ceiling() {
     let delays =
-        follow(&mut JitterBuffer::new(CEILING, at(0)), 0..20, CEILING + TimeDelta::secs(1));
+        follow(&mut JitterBuffer::new(PARAMS, CEILING, at(0)), 0..20, CEILING + TimeDelta::secs(1));
     assert!(delays.iter().all(|&delay| delay == CEILING));
 }

@@ -2,6 +2,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::fixtures::*;
+use crate::params::PlayoutParams;
 use crate::stream::cache::GenerationCache;
 use crate::viewer::playout::{Playout, Timeline};
 use crate::{
@@ -30,7 +31,7 @@ impl Cinema {
     /// A viewer that asks to watch this long into the stream.
     fn asked_at(millis: i64) -> Self {
         Self {
-            playout: Playout::new(MAX_DELAY, at(millis)),
+            playout: Playout::new(&PlayoutParams::DEFAULT, MAX_DELAY, at(millis)),
             cache: GenerationCache::new(MAX_DELAY),
             now: at(millis),
             epoch: EPOCH,

@@ -15,6 +15,7 @@ fn viewer() -> Viewer {
         max_upload: None,
         ticket: None,
         seed: [1; 32],
+        params: &Params::DEFAULT,
         fidelity: Fidelity::REAL,
     };
     Viewer::new(config, at(0))

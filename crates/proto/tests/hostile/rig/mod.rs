@@ -115,6 +115,7 @@ impl Swarm {
             last_epoch,
             wall_clock,
             seed,
+            params: &Params::DEFAULT,
             fidelity,
         };
         let role = Tapped { role: Origin::new(config, self.now), rewrite: None };
@@ -129,6 +130,7 @@ impl Swarm {
             paid: self.paid,
             wall_clock: WALL_CLOCK,
             seed: self.seed(),
+            params: &Params::DEFAULT,
             fidelity: Fidelity::REAL,
         };
         let program = Program::Tracker(self.node(Tracker::new(config, self.now), None));
@@ -153,6 +155,7 @@ impl Swarm {
             ticket: self.ticket.clone(),
             max_upload: Some(Rate::kbps(4_000)),
             seed: self.seed(),
+            params: &Params::DEFAULT,
             fidelity: Fidelity::REAL,
         };
         let role = Tapped { role: Viewer::new(config, self.now), rewrite: None };

@@ -1,0 +1,136 @@
+//! Why the core did what it did, as typed events in the manner of qlog.
+//!
+//! The core [logs](crate::Net::log) an event into the [`Outbox`](crate::connection::Outbox), and the
+//! driver prints it, counts it or ignores it. Nothing is logged for a packet that is accepted.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use strum::IntoStaticStr;
+
+/// A decision of the core.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum Diagnostic {
+    /// A datagram, or the message in it, was discarded.
+    PacketDropped { from: SocketAddr, reason: PacketDrop },
+    /// A handshake with a would-be parent has begun.
+    ParentConnecting { peer: SocketAddr, is_origin: bool },
+    /// That handshake has completed.
+    ParentConnected { peer: SocketAddr },
+    /// A parent, or a handshake with one, was given up.
+    ParentDropped { peer: SocketAddr, reason: ParentDrop },
+    /// A viewer has become our child.
+    ChildAdded { peer: SocketAddr },
+    /// A child was given up.
+    ChildDropped { peer: SocketAddr, reason: ChildDrop },
+    /// A tracker turned a viewer away, or left its request unanswered.
+    ViewerRefused { viewer: SocketAddr, reason: ViewerRefusal },
+}
+
+/// Why a packet was discarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+pub enum PacketDrop {
+    /// It could not be parsed.
+    Malformed,
+    /// It names a connection that has closed, or never existed.
+    UnknownConnection,
+    /// It failed authentication, or is a replay.
+    Unauthentic,
+    /// It begins a handshake, and we have no room for another child.
+    HandshakeRefused,
+}
+
+/// Why a parent was given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+pub enum ParentDrop {
+    /// The handshake got no response.
+    Unreachable,
+    /// It closed the connection.
+    Closed,
+    /// It fell silent.
+    TimedOut,
+    /// It delivered too little, or was not needed.
+    Replaced,
+    /// It was proved to have lied.
+    Banned,
+    /// It responded from another IP prefix than the one that we were given.
+    WrongPrefix,
+    /// We left the mesh.
+    Leaving,
+}
+
+/// Why a child was given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+pub enum ChildDrop {
+    /// It closed the connection.
+    Closed,
+    /// It fell silent.
+    TimedOut,
+    /// Its IP prefix already has its share of our children.
+    PrefixLimit,
+    /// It showed no valid credential, or its credential expired.
+    Unauthorized,
+    /// The origin has more children than slots.
+    NoSlot,
+    /// We left the mesh, or stopped uploading.
+    Leaving,
+}
+
+/// Why a tracker did not let a viewer watch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+pub enum ViewerRefusal {
+    /// The tracker's own budget is spent.
+    TrackerOverloaded,
+    /// The swarm has no upload to spare.
+    NoCapacity,
+    /// Upload ran short after the viewer had been admitted.
+    Shed,
+    /// It has no valid ticket.
+    Unauthorized,
+}
+
+impl Diagnostic {
+    /// What was dropped and why, such as `("parent", "timed_out")`, if anything was.
+    pub fn drop_reason(&self) -> Option<(&'static str, &'static str)> {
+        match self {
+            Self::PacketDropped { reason, .. } => Some(("packet", reason.into())),
+            Self::ParentDropped { reason, .. } => Some(("parent", reason.into())),
+            Self::ChildDropped { reason, .. } => Some(("child", reason.into())),
+            Self::ViewerRefused { reason, .. } => Some(("viewer", reason.into())),
+            _ => None,
+        }
+    }
+}
+
+/// A counter for each reason to drop a packet, a peer or a viewer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DropCounters(BTreeMap<(&'static str, &'static str), u64>);
+
+impl DropCounters {
+    /// Counts `event`, if it is a drop.
+    pub fn count(&mut self, event: &Diagnostic) {
+        if let Some(key) = event.drop_reason() {
+            *self.0.entry(key).or_default() += 1;
+        }
+    }
+
+    /// Adds the counts of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&key, count)| *self.0.entry(key).or_default() += count);
+    }
+
+    /// What was dropped, why, and how often, for each reason that has occurred.
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
+        self.0.iter().map(|(&(what, why), &count)| (what, why, count))
+    }
+}

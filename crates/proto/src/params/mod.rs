@@ -1,0 +1,66 @@
+//! The protocol's tunables. Each stands beside its default and its reason, in the section of the
+//! subsystem that reads it. Bounds and wire sizes are not tunables, and stay with their code.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Rate, TimeDelta};
+
+/// Defines a struct of tunables and its `DEFAULT`, from fields of the form `name: Type = default`.
+macro_rules! params {
+    (
+        $(#[$doc:meta])* pub struct $name:ident {
+            $($(#[$field_doc:meta])* $field:ident: $type:ty = $default:expr,)*
+        }
+    ) => {
+        $(#[$doc])*
+        #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+        #[non_exhaustive]
+        pub struct $name {
+            $($(#[$field_doc])* pub $field: $type,)*
+        }
+
+        impl $name {
+            /// The values that ship.
+            pub const DEFAULT: Self = Self { $($field: $default,)* };
+        }
+    };
+}
+
+mod playout;
+
+pub use self::playout::PlayoutParams;
+
+params! {
+    /// Every tunable. Products run with [`Self::DEFAULT`]; the lab overrides values to compare them.
+    ///
+    /// When serialised, times are in seconds and rates in kbit/s.
+    pub struct Params {
+        /// When to start playing, and how far behind the origin.
+        playout: PlayoutParams = PlayoutParams::DEFAULT,
+    }
+}
+
+impl Serialize for TimeDelta {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.as_micros() as f64 / 1e6).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for TimeDelta {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        f64::deserialize(deserializer).map(|secs| Self::micros((secs * 1e6).round() as i64))
+    }
+}
+
+impl Serialize for Rate {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.as_bytes_per_sec() as f64 / 125.0).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Rate {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        f64::deserialize(deserializer)
+            .map(|kbps| Self::bytes_per_sec((kbps * 125.0).round() as u64))
+    }
+}
