@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use super::Viewer;
 use super::discovery::Mesh;
+use super::parents::ParentId;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream};
 use crate::{ConnectionId, Instant, Net, Role};
@@ -32,7 +33,7 @@ impl Role for Viewer {
         self.mesh.request_peers(now, &mut self.flow.rng, net);
         if self.mesh.parents.get(slot).is_some() {
             self.flow.upload.confirm(now, conn, net);
-            if self.mesh.parents.select(|it| it.connected).count_ones() <= 2 {
+            if self.mesh.parents.select(|it| it.is_connected()).len() <= 2 {
                 self.on_parent_ready(now, conn, net);
             }
         }
@@ -42,7 +43,8 @@ impl Role for Viewer {
         self.wake(now, net);
         match self.mesh.parents.slot_of(conn) {
             Some(slot) => {
-                let connected = self.mesh.parents.remove(slot, now).is_some_and(|it| it.connected);
+                let connected =
+                    self.mesh.parents.remove(slot, now).is_some_and(|it| it.is_connected());
                 let reason = if connected { ParentDrop::Closed } else { ParentDrop::Unreachable };
                 net.log(Diagnostic::ParentDropped { peer: net.address(conn), reason });
             }
@@ -131,7 +133,7 @@ impl Viewer {
     }
 
     #[inline]
-    fn on_down(&mut self, now: Instant, slot: usize, down: Downstream, net: &mut impl Net) {
+    fn on_down(&mut self, now: Instant, slot: ParentId, down: Downstream, net: &mut impl Net) {
         let same_epoch = self.flow.on_status(now, slot, &down.status, &mut self.mesh);
         let (flow, mesh) = (&mut self.flow, &mut self.mesh);
         match down.body {

@@ -12,7 +12,7 @@ use swarmcast_codec::Digest;
 use super::config::ViewerConfig;
 use super::discovery::Mesh;
 use super::event::{Event, State};
-use super::parents::slots;
+use super::parents::ParentId;
 use super::playout::controller::PlayoutController;
 use super::receive::requests::PlayoutPosition;
 use super::receive::{Outcome, Receiver};
@@ -109,8 +109,8 @@ impl Flow {
         self.show(now, mesh);
     }
 
-    fn ban(&mut self, slot: usize, mesh: &mut Mesh, net: &mut impl Net) {
-        self.events.extend(mesh.parents.get(slot).map(|it| Event::Banned(net.address(it.conn))));
+    fn ban(&mut self, slot: ParentId, mesh: &mut Mesh, net: &mut impl Net) {
+        self.events.extend(mesh.parents.get(slot).map(|it| Event::Banned(net.address(it.conn()))));
         mesh.parents.dismiss(slot, ParentDrop::Banned, Instant::NEVER, net);
     }
 
@@ -118,14 +118,15 @@ impl Flow {
     #[cold]
     pub fn on_relay_proof(
         &mut self,
-        slot: usize,
+        slot: ParentId,
         shown: &CredentialProof,
         mesh: &mut Mesh,
         net: &mut impl Net,
     ) {
-        let Some(parent) = mesh.parents.get_mut(slot).filter(|it| !it.is_relay) else { return };
-        parent.is_relay = proves_relay(shown, parent.contact.key, self.stream, self.fidelity);
-        if !parent.is_relay {
+        let Some(parent) = mesh.parents.get_mut(slot).filter(|it| !it.is_relay()) else { return };
+        if proves_relay(shown, parent.contact().key, self.stream, self.fidelity) {
+            parent.mark_as_relay();
+        } else {
             self.ban(slot, mesh, net);
         }
     }
@@ -135,7 +136,7 @@ impl Flow {
     pub fn on_status(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         status: &Status,
         mesh: &mut Mesh,
     ) -> bool {
@@ -156,7 +157,7 @@ impl Flow {
     pub fn on_coded(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         coded: &CodedPacket,
         same_epoch: bool,
         mesh: &mut Mesh,
@@ -171,7 +172,7 @@ impl Flow {
     pub fn on_digest(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         seq: TruncatedSeq,
         digest: &Digest,
         mesh: &mut Mesh,
@@ -185,7 +186,7 @@ impl Flow {
     pub fn on_manifests(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         manifests: Vec<Manifest>,
         mesh: &mut Mesh,
         net: &mut impl Net,
@@ -195,7 +196,7 @@ impl Flow {
             if manifest.id.epoch < cache.epoch()
                 && let Some((parent, newest)) = mesh.parents.get(slot).zip(cache.newest())
             {
-                net.send(parent.conn, &Upstream::StaleEpoch(Box::new(newest.clone())).write(), 0);
+                net.send(parent.conn(), &Upstream::StaleEpoch(Box::new(newest.clone())).write(), 0);
             } else if !cache.lacks(&manifest) {
                 continue;
             } else if manifest.is_signed_by(&self.stream, self.fidelity) {
@@ -267,14 +268,14 @@ impl Flow {
         } else {
             sender.scheduler.on_progress(now, seq, &self.receiver);
         }
-        slots(outcome.convicted).for_each(|slot| self.ban(slot, mesh, net));
+        outcome.convicted.iter().for_each(|slot| self.ban(slot, mesh, net));
     }
 
     pub fn tick(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
         let pollution = &mut self.receiver.pollution;
         pollution.set_exempt(now, mesh.parents.are_mostly_tabs());
         pollution
-            .follow(now, mesh.parents.iter().filter_map(|(_, it)| Some(it.status?.verify_first)));
+            .follow(now, mesh.parents.iter().filter_map(|(_, it)| Some(it.status()?.verify_first)));
         self.upload.sender.scheduler.describe(
             mesh.trackers.nat(),
             self.playout.lag(),
@@ -299,7 +300,7 @@ impl Flow {
     /// Pulls, reports and forwards whatever has become due.
     #[inline]
     pub fn flush(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
-        slots(mesh.parents.take_departed()).for_each(|slot| self.receiver.forget(now, slot));
+        mesh.parents.take_departed().iter().for_each(|slot| self.receiver.forget(now, slot));
         if now >= self.receiver.next_review() {
             let position = PlayoutPosition {
                 head: self.playout.head(),
@@ -310,7 +311,7 @@ impl Flow {
             };
             self.receiver.review(now, position, &mut mesh.parents, &mut self.rng, net);
         }
-        if mesh.parents.due != 0 {
+        if !mesh.parents.due().is_empty() {
             let report = ReceiverReport {
                 newcomer: self.is_newcomer(mesh),
                 upload_lanes: self.upload.presumed_upload_lanes(),

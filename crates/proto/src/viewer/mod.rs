@@ -25,6 +25,7 @@ use self::discovery::Mesh;
 use self::discovery::tracker_client::TrackerClient;
 pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, ViewerStats};
 use self::flow::Flow;
+use self::parents::ParentId;
 use crate::auth::Credentials;
 use crate::tuning::TICK;
 use crate::wire::{
@@ -86,8 +87,8 @@ impl Viewer {
             counters: self.flow.receiver.counters,
             forwarded: sender.scheduler.forwarded,
             recoded: sender.scheduler.recoded,
-            parents: self.mesh.parents.select(|it| it.connected).count_ones() as usize,
-            relays: self.mesh.parents.select(|it| it.is_relay).count_ones() as usize,
+            parents: self.mesh.parents.select(|it| it.is_connected()).len(),
+            relays: self.mesh.parents.select(|it| it.is_relay()).len(),
             children: sender.children(),
             uplink: self.flow.upload.estimate(),
             lanes_in: self.mesh.parents.granted(),
@@ -165,8 +166,14 @@ impl Viewer {
         }
     }
 
-    fn on_measured(&mut self, now: Instant, slot: usize, timing: ProbeResult, net: &mut impl Net) {
-        let Some(conn) = self.mesh.parents.get(slot).map(|it| it.conn) else { return };
+    fn on_measured(
+        &mut self,
+        now: Instant,
+        slot: ParentId,
+        timing: ProbeResult,
+        net: &mut impl Net,
+    ) {
+        let Some(conn) = self.mesh.parents.get(slot).map(|it| it.conn()) else { return };
         if self.flow.upload.on_measured(now, conn, timing, self.flow.receiver.cache.bitrate(), net)
         {
             self.mesh.trackers.on_measured(now);

@@ -18,13 +18,12 @@ use self::tracker_client::TrackerClient;
 use super::low_bandwidth;
 use super::parents::leases;
 use super::parents::parent::Parent;
-use super::parents::{Parents, slots};
+use super::parents::{ParentId, Parents};
 use crate::auth::Credentials;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::prefix::{IpPrefix, may_contact};
 use crate::stream::cache::GenerationCache;
-use crate::tuning::TICK;
 use crate::wire::{Nat, PeerResponse, ReceiverReport, Upstream};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Rate, TimeDelta};
 
@@ -87,10 +86,10 @@ impl Mesh {
         }
         for (_, parent) in self.parents.iter() {
             if parent
-                .status
+                .status()
                 .is_some_and(|it| it.have.recent != 0 && cache.widen(it.have.newest).is_none())
             {
-                net.send(parent.conn, &Upstream::ManifestRequest(0).write(), 0);
+                net.send(parent.conn(), &Upstream::ManifestRequest(0).write(), 0);
             }
         }
     }
@@ -156,7 +155,7 @@ impl Mesh {
             let grace = self.parents.timers.grace(false);
             self.release_all(
                 now,
-                |it| it.is_origin && it.connected && now - it.quiet_at > grace,
+                |it| it.is_origin() && it.is_connected() && now - it.quiet_at() > grace,
                 ParentDrop::TimedOut,
                 net,
             );
@@ -167,28 +166,29 @@ impl Mesh {
         }
         let relays = if from == self.origin { answer.relays } else { 0 };
         for relay in answer.parents.iter().take(relays.into()) {
-            self.parents.iter_mut().for_each(|(_, it)| it.is_relay |= it.contact == *relay);
+            let named = self.parents.iter_mut().filter(|(_, it)| it.contact() == *relay);
+            named.for_each(|(_, it)| it.mark_as_relay());
         }
     }
 
     pub fn on_connected(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         reflexive_address: SocketAddr,
         net: &mut impl Net,
     ) {
         // A punch can draw a dial to any address, which would get round the limit for each prefix.
         if self.parents.get(slot).is_some_and(|it| {
-            IpPrefix::of(net.address(it.conn)) != IpPrefix::of(it.contact.address)
+            IpPrefix::of(net.address(it.conn())) != IpPrefix::of(it.contact().address)
         }) {
             return self.release(now, slot, ParentDrop::WrongPrefix, net);
         }
         self.parents.on_connected(now, slot);
         if let Some(parent) = self.parents.get(slot) {
-            net.log(Diagnostic::ParentConnected { peer: parent.contact.address });
+            net.log(Diagnostic::ParentConnected { peer: parent.contact().address });
         }
-        if self.parents.get(slot).is_some_and(|parent| !parent.is_origin) {
+        if self.parents.get(slot).is_some_and(|parent| !parent.is_origin()) {
             self.trackers.nat_detector.on_seen(reflexive_address);
         }
         self.assign_lanes(now);
@@ -200,9 +200,15 @@ impl Mesh {
         }
     }
 
-    pub fn release(&mut self, now: Instant, slot: usize, reason: ParentDrop, net: &mut impl Net) {
+    pub fn release(
+        &mut self,
+        now: Instant,
+        slot: ParentId,
+        reason: ParentDrop,
+        net: &mut impl Net,
+    ) {
         // Silence may be our own fault, and the origin may be all that there is.
-        let blameless = self.parents.get(slot).is_some_and(|it| it.is_origin || !it.is_live(now));
+        let blameless = self.parents.get(slot).is_some_and(|it| it.is_origin() || !it.is_live(now));
         let until = if blameless { now } else { now + COOLING_OFF };
         self.parents.dismiss(slot, reason, until, net);
     }
@@ -214,7 +220,7 @@ impl Mesh {
         reason: ParentDrop,
         net: &mut impl Net,
     ) {
-        slots(self.parents.select(test)).for_each(|slot| self.release(now, slot, reason, net));
+        self.parents.select(test).iter().for_each(|slot| self.release(now, slot, reason, net));
     }
 
     pub fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
@@ -224,19 +230,19 @@ impl Mesh {
 
     /// Whether most of our parents say that they have upload to spare.
     pub fn sees_plenty(&self, now: Instant) -> bool {
-        let idle = |it: &Parent| it.is_live(now) && it.status.is_some_and(|it| it.load < IDLE_LOAD);
-        2 * self.parents.select(idle).count_ones()
-            > self.parents.select(|it| it.connected).count_ones()
+        let idle =
+            |it: &Parent| it.is_live(now) && it.status().is_some_and(|it| it.load < IDLE_LOAD);
+        2 * self.parents.select(idle).len() > self.parents.select(|it| it.is_connected()).len()
     }
 
     /// A parent that has been heard lately, at random.
     pub fn any_parent(&self, now: Instant, rng: &mut impl Rng) -> Option<ConnectionId> {
         let connected = self
             .parents
-            .select(|it| it.connected && now + self.parents.timers.keepalive < it.quiet_at);
+            .select(|it| it.is_connected() && now + self.parents.timers.keepalive < it.quiet_at());
         let slot =
-            slots(connected).nth(rng.random_range(0..connected.count_ones().max(1)) as usize)?;
-        Some(self.parents.get(slot)?.conn)
+            connected.iter().nth(rng.random_range(0..connected.len().max(1) as u32) as usize)?;
+        Some(self.parents.get(slot)?.conn())
     }
 
     pub fn tick(&mut self, now: Instant, bitrate: Rate, net: &mut impl Net) {
@@ -246,7 +252,7 @@ impl Mesh {
         self.parents.update_sctp_models(now, bitrate);
         self.release_all(
             now,
-            |it| it.connected && now - it.quiet_at > timers.grace(it.is_origin),
+            |it| it.is_connected() && now - it.quiet_at() > timers.grace(it.is_origin()),
             ParentDrop::TimedOut,
             net,
         );
@@ -256,18 +262,7 @@ impl Mesh {
             self.release(now, slot, ParentDrop::Replaced, net);
         }
         self.assign_lanes(now);
-        self.parents.due |= self.parents.select(|it| {
-            // A lease that has not been confirmed in a round trip was probably lost on the way.
-            let confirmed = it.status.is_some_and(|status| status.granted == it.lanes.count());
-            let patience = if confirmed && it.by_channel && !it.is_origin {
-                timers.of_channel_reports().keepalive
-            } else if confirmed || (is_low_bandwidth && it.status.is_some()) {
-                timers.keepalive
-            } else {
-                (it.rtt + TICK / 2).min(timers.keepalive)
-            };
-            it.connected && now - it.reported >= patience
-        });
+        self.parents.schedule_reports(now);
     }
 
     /// Sends the reports that are due. `begin` gives the part that is about the stream.
@@ -280,7 +275,7 @@ impl Mesh {
         let (credentials, nat) = (self.trackers.credentials.as_deref(), self.trackers.nat());
         let begin = |it: &mut Parent| {
             let show = |credentials: &Credentials| {
-                credentials.show_parent(it.contact.key, it.is_origin, it.status.is_some())
+                credentials.show_parent(it.contact().key, it.is_origin(), it.status().is_some())
             };
             ReceiverReport {
                 pass: credentials.and_then(show),

@@ -77,10 +77,10 @@ impl PexCache {
     ) -> Vec<PeerAddress> {
         let address = net.address(child);
         let ours = parents.iter().filter_map(|(_, it)| {
-            let status = it.status.filter(|status| status.limit > status.granted)?;
-            (it.is_live(now) && it.has_verified_data && !it.is_origin).then(|| PexEntry {
-                conn: it.conn,
-                contact: it.contact,
+            let status = it.status().filter(|status| status.limit > status.granted)?;
+            (it.is_live(now) && it.has_verified_data() && !it.is_origin()).then(|| PexEntry {
+                conn: it.conn(),
+                contact: it.contact(),
                 nat: status.nat,
                 room: (NEWCOMER_LOAD - f32::from(status.load) / 100.0).max(0.01) * USUAL_UPLINK,
                 rtt: it.min_rtt(),

@@ -51,7 +51,7 @@ fn near_parent<'s>(
     test: impl Fn(&Parent) -> bool,
     rng: &mut impl Rng,
 ) -> Option<&'s Parent> {
-    let fit = parents.iter().map(|(_, it)| it).filter(|it| !it.is_origin && test(it));
+    let fit = parents.iter().map(|(_, it)| it).filter(|it| !it.is_origin() && test(it));
     let candidates = fit.map(|it| (it.min_rtt().scaled(rng.random_range(1.0..2.0)), it));
     candidates.min_by_key(|&(candidate, _)| candidate).map(|(_, it)| it)
 }
@@ -101,13 +101,13 @@ impl PexClient {
         let wanted = need.parents.saturating_sub(awaited.map(|it| usize::from(it.wanted)).sum());
         let rested = |it: &Parent| {
             let asked =
-                |last: &PendingRequest| last.conn == it.conn && now - last.sent < PARENT_PAUSE;
-            it.connected && now < it.quiet_at && !self.recent.iter().any(asked)
+                |last: &PendingRequest| last.conn == it.conn() && now - last.sent < PARENT_PAUSE;
+            it.is_connected() && now < it.quiet_at() && !self.recent.iter().any(asked)
         };
         if wanted > 0
             && let Some(parent) = near_parent(parents, rested, rng)
         {
-            self.send(now, parent.conn, nat, wanted.min(MANY) as u8, net);
+            self.send(now, parent.conn(), nat, wanted.min(MANY) as u8, net);
         }
     }
 
@@ -140,7 +140,7 @@ impl PexClient {
                 room: room.div_ceil(NOTICE_SHARE).min(255) as u8,
                 distance: (parent.min_rtt().as_millis() / 4).min(255) as u8,
             };
-            net.send(parent.conn, &Upstream::PexAnnounce(notice).write(), 0);
+            net.send(parent.conn(), &Upstream::PexAnnounce(notice).write(), 0);
         }
     }
 }

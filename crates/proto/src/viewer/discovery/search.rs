@@ -3,14 +3,14 @@
 use rand::Rng;
 
 use super::{Mesh, STALE};
-use crate::viewer::parents::leases;
+use crate::viewer::parents::{ParentId, leases};
 use crate::wire::RequestHeader;
 use crate::{Instant, Net, PeerAddress, TimeDelta};
 
 /// While we lean on neighbours, trackers are asked only when no new parent has been named for this long.
 const NEIGHBOURS_TURN: TimeDelta = TimeDelta::millis(2_500);
 /// Until it has this many parents, a viewer also asks a tracker that is not busy.
-const MANY_PARENTS: u32 = 8;
+const MANY_PARENTS: usize = 8;
 /// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
 const ENOUGH_TO_GIVE: u8 = 6;
 /// A viewer whose stream has gone stale looks for this many parents, even if it lacks none.
@@ -31,9 +31,9 @@ impl Mesh {
             need.parents = need.parents.max(FRESH_PARENTS);
         }
         // An origin that has fallen silent may be back already, with a new key.
-        let origin = self.parents.select(|it| it.is_origin);
-        let silent = self.parents.select(|it| it.is_origin && now >= it.quiet_at);
-        if origin != 0 && origin == silent {
+        let origin = self.parents.select(|it| it.is_origin());
+        let silent = self.parents.select(|it| it.is_origin() && now >= it.quiet_at());
+        if !origin.is_empty() && origin == silent {
             self.trackers.call_origin_soon();
         }
         let header = RequestHeader {
@@ -89,19 +89,18 @@ impl Mesh {
         let innovative = self.parents.select(|it| it.is_live(now) || leases::is_hopeful(it, now));
         self.trackers.is_admitted()
             && self.leans_on_neighbours(now)
-            && innovative.count_ones()
-                >= if self.trackers.is_tracker_busy() { 2 } else { MANY_PARENTS }
+            && innovative.len() >= if self.trackers.is_tracker_busy() { 2 } else { MANY_PARENTS }
             && now - self.helped < NEIGHBOURS_TURN
     }
 
     pub fn on_pex_response(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         contacts: &[PeerAddress],
         net: &mut impl Net,
     ) {
-        let wanted = self.parents.get(slot).map_or(0, |it| self.pex.on_answer(it.conn));
+        let wanted = self.parents.get(slot).map_or(0, |it| self.pex.on_answer(it.conn()));
         self.connect(now, contacts, wanted, net);
     }
 }

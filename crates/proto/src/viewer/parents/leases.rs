@@ -1,7 +1,7 @@
 //! Which parent carries each of a viewer's lanes, and which parents are worth keeping.
 
 use super::parent::Parent;
-use super::{MAX_PARENTS, Parents};
+use super::{MAX_PARENTS, ParentId, ParentSet, Parents, PerParent};
 use crate::tuning::POOR_DELIVERY;
 use crate::viewer::low_bandwidth;
 use crate::{Instant, Lanes, TimeDelta};
@@ -24,20 +24,20 @@ const TAB_RESERVE: f32 = 1.35;
 const MOST_TAB_PARENTS: usize = 20;
 
 fn trial(parent: &Parent) -> TimeDelta {
-    if parent.by_channel { CHANNEL_TRIAL } else { TRIAL }
+    if parent.by_channel() { CHANNEL_TRIAL } else { TRIAL }
 }
 
 /// Whether a parent has yet to speak, but probably will.
 pub(crate) fn is_hopeful(parent: &Parent, now: Instant) -> bool {
-    let wait = if parent.by_channel && !parent.connected { CHANNEL_HOPE } else { TRIAL / 2 };
-    parent.status.is_none() && now - parent.since < wait
+    let wait = if parent.by_channel() && !parent.is_connected() { CHANNEL_HOPE } else { TRIAL / 2 };
+    parent.status().is_none() && now - parent.since() < wait
 }
 
 /// The lanes that a tab could count on from a parent.
 fn breadth(parent: &Parent, now: Instant, thin: u8) -> f32 {
     match is_hopeful(parent, now) {
         true => opening_bid(thin).into(),
-        false if parent.is_origin => limit(parent, now, false, thin).into(),
+        false if parent.is_origin() => limit(parent, now, false, thin).into(),
         false => limit(parent, now, false, thin).min(2 * thin).into(),
     }
 }
@@ -55,75 +55,75 @@ fn opening_bid(thin: u8) -> u8 {
 
 /// How bad it is for a parent's `nth` lane to be with it. One unit is one more lane there.
 fn cost(parent: &Parent, nth: u8, thin: u8) -> f32 {
-    let Some(status) = parent.status else { return f32::from(nth) + 2.0 };
-    if parent.is_origin {
+    let Some(status) = parent.status() else { return f32::from(nth) + 2.0 };
+    if parent.is_origin() {
         return -1.0;
     }
-    if parent.is_relay {
+    if parent.is_relay() {
         // It can give thick leases, and is to be about as busy as viewers are. See journal 61.
         return f32::from(nth) / 8.0
             + 0.05 * f32::from(status.load)
-            + 6.0 * (1.0 - parent.delivery);
+            + 6.0 * (1.0 - parent.delivery());
     }
     let thick = if nth > thin { 2.0 } else { 0.0 };
-    f32::from(nth) + thick + 0.03 * f32::from(status.load) + 6.0 * (1.0 - parent.delivery)
+    f32::from(nth) + thick + 0.03 * f32::from(status.load) + 6.0 * (1.0 - parent.delivery())
 }
 
 fn limit(parent: &Parent, now: Instant, connecting: bool, thin: u8) -> u8 {
-    let offered = match parent.status {
-        None if parent.connected && now - parent.since < TRIAL / 2 => opening_bid(thin),
+    let offered = match parent.status() {
+        None if parent.is_connected() && now - parent.since() < TRIAL / 2 => opening_bid(thin),
         Some(status)
-            if parent.is_live(now) && (connecting || !parent.proven) && !parent.is_origin =>
+            if parent.is_live(now)
+                && (connecting || !parent.has_sent_data())
+                && !parent.is_origin() =>
         {
-            status.limit.min(thin.max(parent.lanes.count()))
+            status.limit.min(thin.max(parent.lanes().count()))
         }
         Some(status) if parent.is_live(now) => status.limit,
         _ => 0,
     };
-    parent.sctp.as_ref().map_or(offered, |sctp| offered.min(sctp.lanes))
+    parent.sctp_lanes().map_or(offered, |most| offered.min(most))
 }
 
 /// Gives back what parents will not grant, finds homes for free lanes, and moves a few to better ones.
 pub(crate) fn assign(parents: &mut Parents, now: Instant) {
-    let connecting = parents.iter().any(|(_, it)| !it.connected && now - it.since < TRIAL / 3);
+    let connecting =
+        parents.iter().any(|(_, it)| !it.is_connected() && now - it.since() < TRIAL / 3);
     let (demand, thin) = (parents.demand(), parents.timers.thin);
-    let mut limits = [0; MAX_PARENTS];
-    let (mut free, mut changed) = (demand, 0);
+    let mut limits = PerParent::default();
+    let (mut free, mut changed) = (demand, ParentSet::EMPTY);
     for (slot, parent) in parents.iter_mut() {
         limits[slot] = limit(parent, now, connecting, thin);
-        let kept = (parent.lanes & demand).lowest(limits[slot]);
-        if kept != parent.lanes {
-            parent.lanes = kept;
-            changed |= 1 << slot;
+        let kept = (parent.lanes() & demand).lowest(limits[slot]);
+        if kept != parent.lanes() {
+            parent.set_lanes(kept);
+            changed.insert(slot);
         }
-        free = free - parent.lanes;
+        free = free - parent.lanes();
     }
 
     // What the origin offers is taken all at once: the whole swarm may be waiting for it.
-    let of_origin = parents.iter().filter(|(_, it)| it.is_origin);
-    let seeds = of_origin.map(|(slot, it)| limits[slot] - it.lanes.count()).max();
+    let of_origin = parents.iter().filter(|(_, it)| it.is_origin());
+    let seeds = of_origin.map(|(slot, it)| limits[slot] - it.lanes().count()).max();
     for _ in 0..free.count() + thin.max(seeds.unwrap_or(0)) {
-        let open = parents.iter().filter(|(slot, it)| it.lanes.count() < limits[*slot]);
-        let offers = open.map(|(slot, it)| (slot, cost(it, it.lanes.count() + 1, thin)));
+        let open = parents.iter().filter(|(slot, it)| it.lanes().count() < limits[*slot]);
+        let offers = open.map(|(slot, it)| (slot, cost(it, it.lanes().count() + 1, thin)));
         let Some((best, best_cost)) = offers.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
         if free == Lanes::NONE {
-            let held = parents.iter_mut().filter(|(_, it)| it.lanes != Lanes::NONE);
-            let costs = held.map(|(slot, it)| (slot, cost(it, it.lanes.count(), thin), it));
+            let held = parents.iter_mut().filter(|(_, it)| it.lanes() != Lanes::NONE);
+            let costs = held.map(|(slot, it)| (slot, cost(it, it.lanes().count(), thin), it));
             let worst = costs.max_by(|a, b| a.1.total_cmp(&b.1));
             let Some((slot, _, worst)) = worst.filter(|it| it.1 > best_cost + HYSTERESIS) else {
                 break;
             };
-            free = worst.lanes - worst.lanes.lowest(worst.lanes.count() - 1);
-            worst.lanes = worst.lanes - free;
-            changed |= 1 << slot;
+            free = worst.lanes() - worst.lanes().lowest(worst.lanes().count() - 1);
+            worst.set_lanes(worst.lanes() - free);
+            changed.insert(slot);
         }
         if let Some(parent) = parents.get_mut(best) {
-            if parent.lanes == Lanes::NONE {
-                parent.push_from = None;
-            }
-            parent.lanes = parent.lanes | free.lowest(1);
+            parent.set_lanes(parent.lanes() | free.lowest(1));
             free = free - free.lowest(1);
-            changed |= 1 << best;
+            changed.insert(best);
         }
     }
     parents.due |= changed;
@@ -141,7 +141,7 @@ pub(crate) struct Need {
 /// How many parents to keep: fewer if the origin gives much.
 fn target(parents: &Parents) -> usize {
     let direct: u8 =
-        parents.iter().filter(|(_, it)| it.is_origin).map(|(_, it)| it.lanes.count()).sum();
+        parents.iter().filter(|(_, it)| it.is_origin()).map(|(_, it)| it.lanes().count()).sum();
     let demand = parents.demand().count();
     (parents.timers.parents * usize::from(demand.saturating_sub(direct)))
         .div_ceil(demand.into())
@@ -153,10 +153,10 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     let (demand, thin) = (parents.demand().count(), parents.timers.thin);
     for (_, parent) in parents.iter() {
         let hopeful = is_hopeful(parent, now);
-        let lanes = if hopeful { opening_bid(thin) } else { parent.lanes.count() };
+        let lanes = if hopeful { opening_bid(thin) } else { parent.lanes().count() };
         counted += usize::from(hopeful || parent.is_live(now));
         leased += lanes;
-        thinly += if parent.is_origin || parent.is_relay { lanes } else { lanes.min(thin) };
+        thinly += if parent.is_origin() || parent.is_relay() { lanes } else { lanes.min(thin) };
     }
     let short = usize::from(demand.saturating_sub(thinly)).div_ceil(opening_bid(thin).into());
     let wanted = target(parents).saturating_sub(counted).max(short);
@@ -173,27 +173,28 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
 
 /// A parent that is better let go: one that cheats or lags far behind the rest, or is idle and
 /// either has nothing to give or is not needed.
-pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<usize> {
+pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     let tried = parents
         .iter()
-        .filter(|(_, it)| it.connected && !it.is_origin && now - it.since > trial(it));
+        .filter(|(_, it)| it.is_connected() && !it.is_origin() && now - it.since() > trial(it));
     let count = parents.iter().count();
-    let mean = parents.iter().map(|(_, it)| it.delivery).sum::<f32>() / count as f32;
+    let mean = parents.iter().map(|(_, it)| it.delivery()).sum::<f32>() / count as f32;
     let is_spare = |it: &Parent| {
         !parents.in_tab || surplus(parents, now) > breadth(it, now, parents.timers.thin)
     };
     let most_timeouts =
-        |it: &Parent| if it.sctp.is_some() { MAX_CHANNEL_TIMEOUTS } else { MAX_TIMEOUTS };
+        |it: &Parent| if it.sctp_lanes().is_some() { MAX_CHANNEL_TIMEOUTS } else { MAX_TIMEOUTS };
     let bad = |it: &Parent| {
-        it.consecutive_timeouts >= most_timeouts(it) || it.delivery < POOR_DELIVERY.min(mean - 0.2)
+        it.consecutive_timeouts() >= most_timeouts(it)
+            || it.delivery() < POOR_DELIVERY.min(mean - 0.2)
     };
     let idle = |it: &Parent| {
-        it.lanes == Lanes::NONE
+        it.lanes() == Lanes::NONE
             && ((count > target(parents) && is_spare(it))
-                || it.status.is_some_and(|status| status.limit == 0))
+                || it.status().is_some_and(|status| status.limit == 0))
     };
     let worst = tried
         .filter(|(_, it)| bad(it) || idle(it))
-        .min_by(|a, b| a.1.delivery.total_cmp(&b.1.delivery));
+        .min_by(|a, b| a.1.delivery().total_cmp(&b.1.delivery()));
     worst.map(|(slot, _)| slot)
 }

@@ -2,24 +2,24 @@
 
 pub(super) mod leases;
 pub(super) mod parent;
+mod set;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use self::parent::Parent;
+pub(super) use self::set::{MAX_PARENTS, ParentId, ParentSet, PerParent};
 use super::low_bandwidth;
 use crate::congestion::receive_stats::Jitter;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR};
+use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR, TICK};
 use crate::webrtc::is_tab;
-use crate::wire::{CloseReason, ReceiverReport, Status, Upstream};
+use crate::wire::{CloseReason, Pull, ReceiverReport, Status, Upstream};
 use crate::{ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Rate, TimeDelta};
 
-/// The most parents, dials included. Sets of them fit in a [`Mask`].
-pub(super) const MAX_PARENTS: usize = 24;
 /// How many former parents are remembered, so as not to dial them again.
 const MAX_DENYLIST: usize = 64;
 
@@ -30,26 +30,14 @@ const CALL_BURST: f32 = 30.0;
 /// Loss is averaged over about this many packets.
 const LOSS_MEMORY: f32 = 3_000.0;
 
-/// A set of parents, one bit for each slot.
-pub(super) type Mask = u32;
-
-/// The slots in a set.
-pub(super) fn slots(mut mask: Mask) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let slot = (mask != 0).then(|| mask.trailing_zeros() as usize);
-        mask &= mask.wrapping_sub(1);
-        slot
-    })
-}
-
 pub(super) struct Parents {
     /// Which connection is in each slot, kept apart because it is searched for every packet.
     conns: [Option<ConnectionId>; MAX_PARENTS],
     slots: Vec<Option<Parent>>,
     /// Those that are to be sent a report now.
-    pub due: Mask,
+    due: ParentSet,
     /// Slots that have been emptied, and must not be reused before the receiver has heard.
-    departed: Mask,
+    departed: ParentSet,
     pub jitter: Jitter,
     pub timers: MeshTimers,
     pub in_tab: bool,
@@ -70,7 +58,7 @@ impl Parents {
         Self {
             conns: [None; MAX_PARENTS],
             slots: Vec::new(),
-            due: 0,
+            due: ParentSet::EMPTY,
             timers: MeshTimers::default(),
             in_tab: false,
             is_low_bandwidth: false,
@@ -78,44 +66,49 @@ impl Parents {
             sent: 100.0,
             lost: 5.0,
             demand: crate::tuning::LANES,
-            departed: 0,
+            departed: ParentSet::EMPTY,
             jitter: Jitter::new(),
             denylist: VecDeque::new(),
         }
     }
 
     #[inline]
-    pub fn slot_of(&self, conn: ConnectionId) -> Option<usize> {
-        self.conns.iter().position(|&it| it == Some(conn))
+    pub fn slot_of(&self, conn: ConnectionId) -> Option<ParentId> {
+        self.conns.iter().position(|&it| it == Some(conn)).map(ParentId::new)
     }
 
     #[inline]
-    pub fn get(&self, slot: usize) -> Option<&Parent> {
-        self.slots.get(slot)?.as_ref()
+    pub fn get(&self, slot: ParentId) -> Option<&Parent> {
+        self.slots.get(slot.index())?.as_ref()
     }
 
     #[inline]
-    pub fn get_mut(&mut self, slot: usize) -> Option<&mut Parent> {
-        self.slots.get_mut(slot)?.as_mut()
+    pub fn get_mut(&mut self, slot: ParentId) -> Option<&mut Parent> {
+        self.slots.get_mut(slot.index())?.as_mut()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (usize, &Parent)> + Clone {
-        self.slots.iter().enumerate().filter_map(|(slot, it)| Some((slot, it.as_ref()?)))
+    pub fn iter(&self) -> impl Iterator<Item = (ParentId, &Parent)> + Clone {
+        self.slots
+            .iter()
+            .enumerate()
+            .filter_map(|(slot, it)| Some((ParentId::new(slot), it.as_ref()?)))
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = (usize, &mut Parent)> {
-        self.slots.iter_mut().enumerate().filter_map(|(slot, it)| Some((slot, it.as_mut()?)))
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (ParentId, &mut Parent)> {
+        self.slots
+            .iter_mut()
+            .enumerate()
+            .filter_map(|(slot, it)| Some((ParentId::new(slot), it.as_mut()?)))
     }
 
     /// Whether we are a tab, or many of our parents are.
     pub fn are_among_tabs(&self) -> bool {
-        self.in_tab
-            || 3 * self.select(|it| it.by_channel).count_ones() as usize > self.iter().count()
+        self.in_tab || 3 * self.select(|it| it.by_channel()).len() > self.iter().count()
     }
 
     /// Whether most of our parents are tabs.
     pub fn are_mostly_tabs(&self) -> bool {
-        2 * self.iter().filter(|(_, it)| is_tab(it.contact.address)).count() > self.iter().count()
+        2 * self.iter().filter(|(_, it)| is_tab(it.contact().address)).count() > self.iter().count()
     }
 
     /// How many lanes they have agreed to, in all.
@@ -125,7 +118,7 @@ impl Parents {
 
     /// How old generations usually are when the middling parent has verified them.
     pub fn usual_lag(&self) -> TimeDelta {
-        let mut lags: Vec<u8> = self.iter().filter_map(|(_, it)| Some(it.status?.lag)).collect();
+        let mut lags: Vec<u8> = self.iter().filter_map(|(_, it)| Some(it.status()?.lag)).collect();
         lags.sort_unstable();
         lags.get(lags.len() / 2)
             .map_or(TimeDelta::ZERO, |&lag| TimeDelta::millis(32) * i64::from(lag))
@@ -139,22 +132,70 @@ impl Parents {
             return self.iter().count() * 2 >= self.timers.parents;
         }
         let enough = self.iter().count() * 6 >= self.timers.parents * 5;
-        let known = self.select(|it| it.status.is_some()).count_ones();
+        let known = self.select(|it| it.status().is_some()).len();
         let able = self.select(|it| {
-            it.status.is_some_and(|it| it.have.contains(seq) && it.pull_credit > REPAIR)
+            it.status().is_some_and(|it| it.have.contains(seq) && it.pull_credit > REPAIR)
         });
-        (enough || self.iter().any(|(_, it)| it.is_origin)) && 3 * able.count_ones() >= 2 * known
+        (enough || self.iter().any(|(_, it)| it.is_origin())) && 3 * able.len() >= 2 * known
     }
 
     /// Asks them all to push from generation `seq` on.
     pub fn push_from(&mut self, seq: u32) {
-        self.iter_mut().for_each(|(_, it)| (it.push_from, it.pushing) = (Some(seq), 0));
-        self.due = self.select(|it| it.connected);
+        self.iter_mut().for_each(|(_, it)| it.restart_pushes(seq));
+        self.due = self.select(|it| it.is_connected());
     }
 
     #[inline]
-    pub fn take_departed(&mut self) -> Mask {
+    pub fn take_departed(&mut self) -> ParentSet {
         std::mem::take(&mut self.departed)
+    }
+
+    /// Asks a parent for as many of `count` packets of generation `seq` as it can spare.
+    pub fn pull(
+        &mut self,
+        now: Instant,
+        slot: ParentId,
+        seq: u32,
+        count: u8,
+        backlog: bool,
+    ) -> Option<Pull> {
+        let pull = self.get_mut(slot)?.pull(now, seq, count, backlog);
+        self.due.insert(slot);
+        Some(pull)
+    }
+
+    /// Asks a parent for the manifest of generation `seq`.
+    pub fn pull_manifest(&mut self, slot: ParentId, seq: u32) {
+        self.get_mut(slot).into_iter().for_each(|parent| parent.pull_manifest(seq));
+        self.due.insert(slot);
+    }
+
+    /// Those that are to be sent a report now.
+    #[inline]
+    pub fn due(&self) -> ParentSet {
+        self.due
+    }
+
+    /// Has a report sent to each of `parents` now.
+    pub fn report_to(&mut self, parents: ParentSet) {
+        self.due |= parents;
+    }
+
+    /// Has a report sent to each parent that has gone long enough without one.
+    pub fn schedule_reports(&mut self, now: Instant) {
+        let timers = self.timers;
+        self.due |= self.select(|it| {
+            // A lease that has not been confirmed in a round trip was probably lost on the way.
+            let confirmed = it.status().is_some_and(|status| status.granted == it.lanes().count());
+            let interval = if confirmed && it.by_channel() && !it.is_origin() {
+                timers.of_channel_reports().keepalive
+            } else if confirmed || (self.is_low_bandwidth && it.status().is_some()) {
+                timers.keepalive
+            } else {
+                (it.rtt() + TICK / 2).min(timers.keepalive)
+            };
+            it.is_connected() && now - it.reported() >= interval
+        });
     }
 
     /// Sends the reports that are due. `begin` gives the part that is not about the connection itself.
@@ -164,21 +205,15 @@ impl Parents {
         begin: impl Fn(&mut Parent) -> ReceiverReport,
         net: &mut impl Net,
     ) {
-        for slot in slots(std::mem::take(&mut self.due)) {
+        for slot in std::mem::take(&mut self.due).iter() {
             let jitter = self.jitter;
-            let Some(parent) = self.get_mut(slot).filter(|it| it.connected) else { continue };
-            let report = ReceiverReport {
-                lanes: parent.lanes,
-                feedback: parent.stats.take_feedback(jitter),
-                pulls: parent
-                    .pulls
-                    .drain(..parent.pulls.len().min(ReceiverReport::MAX_PULLS))
-                    .collect(),
-                ..begin(parent)
-            };
-            parent.reported = now;
-            let (conn, feedback, more) = (parent.conn, report.feedback, !parent.pulls.is_empty());
-            self.due |= Mask::from(more) << slot;
+            let Some(parent) = self.get_mut(slot).filter(|it| it.is_connected()) else { continue };
+            let mut report = begin(parent);
+            parent.fill_report(now, jitter, &mut report);
+            let (conn, feedback) = (parent.conn(), report.feedback);
+            if parent.has_queued_pulls() {
+                self.due.insert(slot);
+            }
             net.send(conn, &Upstream::Report(report).write(), 0);
             self.note_loss(feedback.received.into(), feedback.lost.min(feedback.received).into());
         }
@@ -197,17 +232,7 @@ impl Parents {
     pub fn update_sctp_models(&mut self, now: Instant, bitrate: Rate) {
         let (loss, in_tab) = (self.loss(), self.in_tab);
         for (_, it) in self.iter_mut().take_while(|_| in_tab) {
-            if let Some(sctp) = it.sctp.as_mut().filter(|_| it.status.is_some()) {
-                // A wary parent pushes nothing, which leaves the whole connection to pulls.
-                let verifies_first = it.status.is_some_and(|status| status.verify_first > 0);
-                sctp.review(
-                    now,
-                    it.rtt,
-                    loss,
-                    if verifies_first { 0 } else { it.lanes.count() },
-                    bitrate,
-                );
-            }
+            it.update_sctp_model(now, loss, bitrate);
         }
     }
 
@@ -222,21 +247,21 @@ impl Parents {
     }
 
     /// Those that pass `test`.
-    pub fn select(&self, test: impl Fn(&Parent) -> bool) -> Mask {
-        self.iter().fold(0, |mask, (slot, parent)| mask | Mask::from(test(parent)) << slot)
+    pub fn select(&self, test: impl Fn(&Parent) -> bool) -> ParentSet {
+        self.iter().filter(|(_, parent)| test(parent)).map(|(slot, _)| slot).collect()
     }
 
     /// How many are in the prefix of `address`. Whoever owns one must not be able to surround a viewer.
     fn count_in_prefix(&self, address: SocketAddr) -> usize {
         let prefix = IpPrefix::of(address);
         self.iter()
-            .filter(|(_, it)| prefix.is_some() && IpPrefix::of(it.contact.address) == prefix)
+            .filter(|(_, it)| prefix.is_some() && IpPrefix::of(it.contact().address) == prefix)
             .count()
     }
 
     fn is_at_connect_limit(&self) -> bool {
         self.is_low_bandwidth
-            && self.select(|it| !it.connected).count_ones() >= low_bandwidth::MAX_CONNECTING
+            && self.select(|it| !it.is_connected()).len() >= low_bandwidth::MAX_CONNECTING as usize
     }
 
     /// Dials a parent, unless it is one already or is best avoided.
@@ -248,15 +273,15 @@ impl Parents {
         net: &mut impl Net,
     ) {
         if contact.key == net.key()
-            || self.iter().any(|(_, it)| it.contact.key == contact.key)
+            || self.iter().any(|(_, it)| it.contact().key == contact.key)
             || self.denylist.iter().any(|&(key, until)| key == contact.key && now < until)
             || (!is_origin && self.count_in_prefix(contact.address) >= LEAST_SHARE)
             || (!is_origin && self.is_at_connect_limit())
         {
             return;
         }
-        let Some(slot) = (0..MAX_PARENTS)
-            .find(|&slot| self.conns[slot].is_none() && self.departed >> slot & 1 == 0)
+        let Some(slot) =
+            (ParentSet::ALL - self.departed).iter().find(|slot| self.conns[slot.index()].is_none())
         else {
             return;
         };
@@ -266,20 +291,19 @@ impl Parents {
         let Some(conn) = net.connect(contact) else { return };
         net.log(Diagnostic::ParentConnecting { peer: contact.address, is_origin });
         self.calls.take(1.0);
-        if slot == self.slots.len() {
+        if slot.index() == self.slots.len() {
             self.slots.push(None);
         }
-        self.conns[slot] = Some(conn);
-        self.slots[slot] =
+        self.conns[slot.index()] = Some(conn);
+        self.slots[slot.index()] =
             Some(Parent::new(conn, contact, is_origin, self.in_tab, now, self.timers.quiet()));
     }
 
-    pub fn on_connected(&mut self, now: Instant, slot: usize) {
-        let quiet_at = now + self.timers.quiet();
+    pub fn on_connected(&mut self, now: Instant, slot: ParentId) {
+        let quiet = self.timers.quiet();
         if let Some(parent) = self.get_mut(slot) {
-            parent.rtt = (now - parent.since).min(TimeDelta::millis(400));
-            (parent.connected, parent.since, parent.quiet_at) = (true, now, quiet_at);
-            self.due |= 1 << slot;
+            parent.on_connected(now, quiet);
+            self.due.insert(slot);
         }
     }
 
@@ -288,50 +312,49 @@ impl Parents {
     pub fn on_status(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         status: &Status,
     ) -> Option<Option<Status>> {
-        let parent = self.slots.get_mut(slot)?.as_mut()?;
-        parent.quiet_at = now + self.timers.quiet();
-        if !parent.stats.note(now, status, &mut self.jitter) {
-            return None;
-        }
-        if parent.status.is_none() && parent.by_channel {
-            // The dial took many round trips, but this answers our first report.
-            parent.rtt = parent.rtt.min(now - parent.since);
-        }
+        let parent = self.slots.get_mut(slot.index())?.as_mut()?;
+        let previous = parent.on_status(now, status, self.timers.quiet(), &mut self.jitter)?;
         // A queue at the parent is news that should not wait for the next routine report.
-        if parent.stats.queue(self.jitter) > OWN_QUEUE * 2
-            && parent.sctp.is_none()
-            && now - parent.reported > TimeDelta::millis(120)
+        if parent.queuing_delay(self.jitter) > OWN_QUEUE * 2
+            && parent.sctp_lanes().is_none()
+            && now - parent.reported() > TimeDelta::millis(120)
         {
-            self.due |= 1 << slot;
+            self.due.insert(slot);
         }
-        Some(parent.status.replace(*status))
+        Some(previous)
     }
 
     /// Forgets a parent, and does not dial it again before `until`.
-    pub fn remove(&mut self, slot: usize, until: Instant) -> Option<Parent> {
-        let parent = self.slots.get_mut(slot)?.take()?;
-        self.conns[slot] = None;
-        self.due &= !(1 << slot);
-        self.departed |= 1 << slot;
+    pub fn remove(&mut self, slot: ParentId, until: Instant) -> Option<Parent> {
+        let parent = self.slots.get_mut(slot.index())?.take()?;
+        self.conns[slot.index()] = None;
+        self.due.remove(slot);
+        self.departed.insert(slot);
         if self.denylist.len() == MAX_DENYLIST {
             let soonest = (0..MAX_DENYLIST).min_by_key(|&index| self.denylist[index].1);
             self.denylist.remove(soonest.unwrap_or(0));
         }
-        self.denylist.push_back((parent.contact.key, until));
+        self.denylist.push_back((parent.contact().key, until));
         Some(parent)
     }
 
     /// Says goodbye to a parent and [removes](Self::remove) it.
-    pub fn dismiss(&mut self, slot: usize, reason: ParentDrop, until: Instant, net: &mut impl Net) {
+    pub fn dismiss(
+        &mut self,
+        slot: ParentId,
+        reason: ParentDrop,
+        until: Instant,
+        net: &mut impl Net,
+    ) {
         if let Some(parent) = self.remove(slot, until) {
-            net.log(Diagnostic::ParentDropped { peer: parent.contact.address, reason });
-            if parent.connected && reason == ParentDrop::Banned {
-                net.send(parent.conn, &Upstream::Close(CloseReason::Banned).write(), 0);
+            net.log(Diagnostic::ParentDropped { peer: parent.contact().address, reason });
+            if parent.is_connected() && reason == ParentDrop::Banned {
+                net.send(parent.conn(), &Upstream::Close(CloseReason::Banned).write(), 0);
             }
-            net.close(parent.conn);
+            net.close(parent.conn());
         }
     }
 }

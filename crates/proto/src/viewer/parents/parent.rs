@@ -1,53 +1,53 @@
 //! What a viewer has learnt of one neighbour that it receives from.
 
-use crate::congestion::receive_stats::ReceiveStats;
+use crate::congestion::receive_stats::{Jitter, ReceiveStats};
 use crate::congestion::sctp_model::SctpModel;
 use crate::webrtc::is_tab;
-use crate::wire::{Pull, Status};
-use crate::{ConnectionId, Instant, Lanes, PeerAddress, TimeDelta};
+use crate::wire::{Pull, ReceiverReport, Status, TruncatedSeq};
+use crate::{ConnectionId, Instant, Lanes, PeerAddress, Rate, TimeDelta};
 
 pub(crate) struct Parent {
-    pub conn: ConnectionId,
-    pub contact: PeerAddress,
-    pub is_origin: bool,
+    conn: ConnectionId,
+    contact: PeerAddress,
+    is_origin: bool,
     /// The origin has named it as one of the broadcaster's relays, or it has proved to be one.
-    pub is_relay: bool,
+    is_relay: bool,
     /// The dial has gone through.
-    pub connected: bool,
+    is_connected: bool,
     /// When it was dialled or, once linked, when that happened.
-    pub since: Instant,
+    since: Instant,
     /// When it will have been silent for too long to be counted on.
-    pub quiet_at: Instant,
-    pub reported: Instant,
+    quiet_at: Instant,
+    reported: Instant,
     /// The latest that it has said of itself.
-    pub status: Option<Status>,
+    status: Option<Status>,
     /// The lanes asked of it.
-    pub lanes: Lanes,
+    lanes: Lanes,
     /// The first generation that it was asked to push.
-    pub push_from: Option<u32>,
+    push_from: Option<u32>,
     /// The generation of its latest push.
-    pub pushing: u32,
-    pub rtt: TimeDelta,
+    pushing: u32,
+    rtt: TimeDelta,
     /// The share of what it should have sent lately that came, in time and of use.
-    pub delivery: f32,
+    delivery: f32,
     /// Pulls in a row that it has ignored.
-    pub consecutive_timeouts: u8,
+    consecutive_timeouts: u8,
     /// It has declined a pull, and is not asked for another before this.
-    pub busy_until: Instant,
+    busy_until: Instant,
     /// It has sent stream data. Until it has, its promises count for little.
-    pub proven: bool,
+    has_sent_data: bool,
     /// Its packets have been part of a verified generation, so they may be passed on unverified.
-    pub has_verified_data: bool,
+    has_verified_data: bool,
     /// Packets pulled too recently for its status to allow for them, and until when that lasts.
     unsettled: (u8, Instant),
     /// Pulls for the next report.
-    pub pulls: Vec<Pull>,
-    pub request_id: u8,
-    pub stats: ReceiveStats,
+    pulls: Vec<Pull>,
+    request_id: u8,
+    stats: ReceiveStats,
     /// One end is in a browser, so the dial waits for a data channel.
-    pub by_channel: bool,
+    by_channel: bool,
     /// Both ends are, so the connection has limits of its own.
-    pub sctp: Option<Box<SctpModel>>,
+    sctp: Option<Box<SctpModel>>,
 }
 
 impl Parent {
@@ -65,7 +65,7 @@ impl Parent {
             contact,
             is_origin,
             is_relay: false,
-            connected: false,
+            is_connected: false,
             since: now,
             quiet_at: now + quiet,
             reported: now,
@@ -78,7 +78,7 @@ impl Parent {
             consecutive_timeouts: 0,
             unsettled: (0, now),
             busy_until: now,
-            proven: is_origin,
+            has_sent_data: is_origin,
             has_verified_data: is_origin,
             pulls: Vec::new(),
             request_id: 0,
@@ -86,6 +86,74 @@ impl Parent {
             by_channel: in_tab || is_tab(contact.address),
             sctp: (in_tab && is_tab(contact.address)).then(|| SctpModel::new(now).into()),
         }
+    }
+
+    pub fn conn(&self) -> ConnectionId {
+        self.conn
+    }
+
+    pub fn contact(&self) -> PeerAddress {
+        self.contact
+    }
+
+    pub fn is_origin(&self) -> bool {
+        self.is_origin
+    }
+
+    pub fn is_relay(&self) -> bool {
+        self.is_relay
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.is_connected
+    }
+
+    pub(super) fn since(&self) -> Instant {
+        self.since
+    }
+
+    pub fn quiet_at(&self) -> Instant {
+        self.quiet_at
+    }
+
+    pub fn reported(&self) -> Instant {
+        self.reported
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.status
+    }
+
+    pub fn lanes(&self) -> Lanes {
+        self.lanes
+    }
+
+    pub fn pushing(&self) -> u32 {
+        self.pushing
+    }
+
+    pub fn rtt(&self) -> TimeDelta {
+        self.rtt
+    }
+
+    pub fn delivery(&self) -> f32 {
+        self.delivery
+    }
+
+    pub fn consecutive_timeouts(&self) -> u8 {
+        self.consecutive_timeouts
+    }
+
+    pub fn has_sent_data(&self) -> bool {
+        self.has_sent_data
+    }
+
+    pub fn has_verified_data(&self) -> bool {
+        self.has_verified_data
+    }
+
+    pub fn by_channel(&self) -> bool {
+        self.by_channel
     }
 
     /// Whether it can be counted on.
@@ -110,8 +178,137 @@ impl Parent {
         if now < self.unsettled.1 { self.unsettled.0 } else { 0 }
     }
 
-    pub fn debit(&mut self, now: Instant, count: u8) {
+    /// Whether its connection has room for a pull.
+    pub fn has_room(&self) -> bool {
+        self.sctp.as_ref().is_none_or(|sctp| sctp.has_room())
+    }
+
+    /// Queues a pull for as many of `count` packets as it can spare.
+    pub(super) fn pull(&mut self, now: Instant, seq: u32, count: u8, backlog: bool) -> Pull {
+        let count = count.min(self.spare(now));
+        let count = self.sctp.as_mut().map_or(count, |sctp| sctp.allow(count));
         self.unsettled = (self.in_flight(now).saturating_add(count), now + self.rtt);
+        self.request_id = self.request_id % u8::MAX + 1;
+        let (seq, request_id) = (TruncatedSeq::of(seq), self.request_id);
+        let pull = Pull { seq, count, manifest: false, backlog, request_id };
+        self.pulls.push(pull);
+        pull
+    }
+
+    pub(super) fn pull_manifest(&mut self, seq: u32) {
+        let seq = TruncatedSeq::of(seq);
+        self.pulls.push(Pull { seq, count: 0, manifest: true, backlog: false, request_id: 1 });
+    }
+
+    /// It is not asked for another pull before `time`.
+    pub fn back_off_until(&mut self, time: Instant) {
+        self.busy_until = time;
+    }
+
+    /// The first packet of a pull has come, `taken` after it was asked for.
+    pub fn on_answer(&mut self, taken: TimeDelta, innovative: bool) {
+        self.rtt += (taken - self.rtt) / if taken < self.rtt { 2 } else { 16 };
+        self.consecutive_timeouts = 0;
+        self.judge(if innovative { 1.0 } else { 0.0 });
+    }
+
+    pub fn on_timeout(&mut self) {
+        self.consecutive_timeouts = self.consecutive_timeouts.saturating_add(1);
+        self.judge(0.0);
+    }
+
+    /// It has pushed a packet of `seq`. Returns the generation of its previous push.
+    #[inline]
+    pub fn on_push(&mut self, seq: u32) -> u32 {
+        std::mem::replace(&mut self.pushing, seq)
+    }
+
+    /// Its packets were part of a generation that passed its hash.
+    pub fn on_verified_data(&mut self) {
+        self.has_verified_data = true;
+    }
+
+    pub fn mark_as_relay(&mut self) {
+        self.is_relay = true;
+    }
+
+    pub(super) fn on_connected(&mut self, now: Instant, quiet: TimeDelta) {
+        self.rtt = (now - self.since).min(TimeDelta::millis(400));
+        (self.is_connected, self.since, self.quiet_at) = (true, now, now + quiet);
+    }
+
+    /// Returns the status that this one replaces, unless this one is out of date.
+    #[inline]
+    pub(super) fn on_status(
+        &mut self,
+        now: Instant,
+        status: &Status,
+        quiet: TimeDelta,
+        jitter: &mut Jitter,
+    ) -> Option<Option<Status>> {
+        self.quiet_at = now + quiet;
+        if !self.stats.note(now, status, jitter) {
+            return None;
+        }
+        if self.status.is_none() && self.by_channel {
+            // Connecting took many round trips, but this answers our first report.
+            self.rtt = self.rtt.min(now - self.since);
+        }
+        Some(self.status.replace(*status))
+    }
+
+    /// The queue that its latest message met.
+    #[inline]
+    pub(super) fn queuing_delay(&self, jitter: Jitter) -> TimeDelta {
+        self.stats.queue(jitter)
+    }
+
+    /// Adds the lease, the feedback and the queued pulls to `report`, which is about to be sent.
+    pub(super) fn fill_report(
+        &mut self,
+        now: Instant,
+        jitter: Jitter,
+        report: &mut ReceiverReport,
+    ) {
+        report.lanes = self.lanes;
+        report.feedback = self.stats.take_feedback(jitter);
+        report.pulls =
+            self.pulls.drain(..self.pulls.len().min(ReceiverReport::MAX_PULLS)).collect();
+        self.reported = now;
+    }
+
+    pub(super) fn has_queued_pulls(&self) -> bool {
+        !self.pulls.is_empty()
+    }
+
+    pub(super) fn update_sctp_model(&mut self, now: Instant, loss: f32, bitrate: Rate) {
+        if let Some((sctp, status)) = self.sctp.as_mut().zip(self.status) {
+            // A parent that verifies first pushes nothing, which leaves the whole connection to pulls.
+            let pushed = if status.verify_first > 0 { 0 } else { self.lanes.count() };
+            sctp.review(now, self.rtt, loss, pushed, bitrate);
+        }
+    }
+
+    /// The most lanes that its connection can carry, if both ends are browsers.
+    pub(super) fn sctp_lanes(&self) -> Option<u8> {
+        self.sctp.as_ref().map(|sctp| sctp.lanes)
+    }
+
+    /// Changes the lanes asked of it. A lease that starts from nothing starts at the next generation.
+    pub fn set_lanes(&mut self, lanes: Lanes) {
+        if self.lanes == Lanes::NONE {
+            self.push_from = None;
+        }
+        self.lanes = lanes;
+    }
+
+    pub(super) fn restart_pushes(&mut self, seq: u32) {
+        (self.push_from, self.pushing) = (Some(seq), 0);
+    }
+
+    /// The first generation that it is to push, which is `next` unless one has been chosen.
+    pub fn push_from_or(&mut self, next: u32) -> u32 {
+        *self.push_from.get_or_insert(next)
     }
 
     /// The lanes that it has agreed to.
@@ -129,8 +326,8 @@ impl Parent {
 
     #[inline]
     pub fn on_data(&mut self, now: Instant) {
-        if !self.proven {
-            (self.proven, self.busy_until) = (true, now);
+        if !self.has_sent_data {
+            (self.has_sent_data, self.busy_until) = (true, now);
         }
     }
 
@@ -144,6 +341,7 @@ impl Parent {
 
     /// Moves [`Self::delivery`] towards the outcome of one push or pull.
     pub fn judge(&mut self, delivered: f32) {
-        self.delivery += if self.proven { 0.1 } else { 0.2 } * (delivered.min(1.0) - self.delivery);
+        self.delivery +=
+            if self.has_sent_data { 0.1 } else { 0.2 } * (delivered.min(1.0) - self.delivery);
     }
 }

@@ -3,47 +3,47 @@
 use rand::Rng;
 
 use super::requests::{RepairContext, SERVICE};
-use crate::viewer::parents::Mask;
+use crate::viewer::parents::{ParentId, ParentSet};
 use crate::wire::{TruncatedSeq, Upstream};
 use crate::{Instant, Net};
 
 pub(crate) struct ChecksumRequest {
     /// Drawn after the packets came, so that no polluter could have made them fit it.
     pub seed: [u8; 16],
-    asked: Mask,
+    asked: ParentSet,
     due: Instant,
 }
 
 impl ChecksumRequest {
     pub fn new(seed: [u8; 16], now: Instant) -> Self {
-        Self { seed, asked: 0, due: now }
+        Self { seed, asked: ParentSet::EMPTY, due: now }
     }
 
-    pub fn has_asked(&self, slot: usize) -> bool {
-        self.asked >> slot & 1 == 1
+    pub fn has_asked(&self, slot: ParentId) -> bool {
+        self.asked.contains(slot)
     }
 
     /// Asks another of the `holders` if the last has had its time. Returns when that is next so.
     pub fn pursue(
         &mut self,
         seq: u32,
-        holders: Mask,
-        tried: Mask,
+        holders: ParentSet,
+        tried: ParentSet,
         context: &mut RepairContext<impl Rng>,
         net: &mut impl Net,
     ) -> Instant {
-        let fresh = if holders & !self.asked == 0 { holders } else { holders & !self.asked };
+        let fresh = (holders - self.asked).or(holders);
         if context.now >= self.due
             && let Some(slot) = context.best(0, fresh, tried)
             && let Some(parent) = context.parents.get(slot)
         {
             net.send(
-                parent.conn,
+                parent.conn(),
                 &Upstream::ChecksumRequest(TruncatedSeq::of(seq), self.seed).write(),
                 0,
             );
-            self.asked |= 1 << slot;
-            self.due = context.now + parent.rtt + SERVICE;
+            self.asked.insert(slot);
+            self.due = context.now + parent.rtt() + SERVICE;
         }
         self.due
     }

@@ -4,18 +4,16 @@ use swarmcast_codec::{Decoder, Digest, MAX_BLOCKS, encode};
 
 use crate::sender::PartialGeneration;
 use crate::stream::generation::Layout;
-use crate::viewer::parents::{Mask, slots};
+use crate::viewer::parents::{ParentId, ParentSet};
 use crate::wire::CodedPacket;
 use crate::{Fidelity, Generation, Manifest};
 
-/// Stands for the sender of a row that no one parent answers for.
-const NOBODY: u8 = u8::MAX;
 /// After this many failures nothing held is worth keeping.
 const MAX_FAILURES: u8 = 4;
 
 /// A packet that a digest called bad, kept until the true generation can prove it.
 struct Evidence {
-    sender: u8,
+    sender: ParentId,
     coefficients: Vec<u8>,
     payload: Vec<u8>,
 }
@@ -23,8 +21,8 @@ struct Evidence {
 pub(crate) struct GenerationDecoder {
     layout: Layout,
     decoder: Decoder,
-    /// The parent's slot for each row.
-    senders: [u8; MAX_BLOCKS],
+    /// Who sent each row, if one present parent answers for it.
+    senders: [Option<ParentId>; MAX_BLOCKS],
     /// Rows whose senders said that they had verified the generation.
     claimed_verified: u32,
     /// Rows that may be passed on.
@@ -37,9 +35,14 @@ pub(crate) struct GenerationDecoder {
 /// What a digest showed.
 pub(crate) struct Finding {
     /// The parents that vouched for a bad packet, if the digest is honest.
-    pub accused: Mask,
+    pub accused: ParentSet,
     /// Bad data came by way of a trusted parent's recoding, so it is spreading through the mesh.
     pub spreading: bool,
+}
+
+/// The rows whose bits are set.
+fn each_row(rows: u32) -> impl Iterator<Item = usize> {
+    (0..MAX_BLOCKS).filter(move |row| rows >> row & 1 == 1)
 }
 
 impl GenerationDecoder {
@@ -55,7 +58,7 @@ impl GenerationDecoder {
         Self {
             layout,
             decoder,
-            senders: [NOBODY; MAX_BLOCKS],
+            senders: [None; MAX_BLOCKS],
             claimed_verified: 0,
             mixable: 0,
             failures: 0,
@@ -94,11 +97,16 @@ impl GenerationDecoder {
 
     /// Returns whether the packet raised the rank.
     #[inline]
-    pub fn absorb(&mut self, coded: &CodedPacket, sender: usize, has_verified_data: bool) -> bool {
+    pub fn absorb(
+        &mut self,
+        coded: &CodedPacket,
+        sender: ParentId,
+        has_verified_data: bool,
+    ) -> bool {
         let row = self.decoder.rank();
         let raised = self.decoder.absorb(coded.coefficients, coded.payload);
         if raised {
-            self.senders[row] = sender as u8;
+            self.senders[row] = Some(sender);
             self.claimed_verified |= u32::from(coded.header.verified) << row;
             self.mixable |= u32::from(has_verified_data) << row;
         }
@@ -106,28 +114,22 @@ impl GenerationDecoder {
     }
 
     /// The parents of these rows.
-    fn senders_of(&self, rows: u32) -> Mask {
-        slots(rows)
-            .map(|row| self.senders[row])
-            .filter(|&sender| sender != NOBODY)
-            .fold(0, |mask, it| mask | 1 << it)
+    fn senders_of(&self, rows: u32) -> ParentSet {
+        each_row(rows).filter_map(|row| self.senders[row]).collect()
     }
 
     fn rows(&self) -> u32 {
         ((1u64 << self.decoder.rank()) - 1) as u32
     }
 
-    pub fn senders(&self) -> Mask {
+    pub fn senders(&self) -> ParentSet {
         self.senders_of(self.rows())
     }
 
     /// A parent has gone, and another may take its slot.
-    pub fn forget(&mut self, slot: usize) {
-        self.senders
-            .iter_mut()
-            .filter(|sender| usize::from(**sender) == slot)
-            .for_each(|it| *it = NOBODY);
-        self.evidence.retain(|item| usize::from(item.sender) != slot);
+    pub fn forget(&mut self, slot: ParentId) {
+        self.senders.iter_mut().filter(|sender| **sender == Some(slot)).for_each(|it| *it = None);
+        self.evidence.retain(|item| item.sender != slot);
     }
 
     /// Decodes a full assembly and checks it.
@@ -146,10 +148,10 @@ impl GenerationDecoder {
     }
 
     /// The parent that vouched for every row of a failed assembly, which proves it a polluter.
-    pub fn sole_culprit(&self) -> Option<usize> {
+    pub fn sole_culprit(&self) -> Option<ParentId> {
         let sender = self.senders[0];
-        let alone = slots(self.rows()).all(|row| self.senders[row] == sender);
-        (alone && sender != NOBODY && self.claimed_verified == self.rows()).then_some(sender.into())
+        let alone = each_row(self.rows()).all(|row| self.senders[row] == sender);
+        sender.filter(|_| alone && self.claimed_verified == self.rows())
     }
 
     /// Whether digests have failed to mend it so often that it is best to start again.
@@ -170,9 +172,9 @@ impl GenerationDecoder {
             accused: self.senders_of(bad & self.claimed_verified),
             spreading: bad & !self.claimed_verified & self.mixable != 0,
         };
-        for row in slots(bad & self.claimed_verified).filter(|&row| self.senders[row] != NOBODY) {
+        for row in each_row(bad & self.claimed_verified) {
+            let Some(sender) = self.senders[row] else { continue };
             let (coefficients, payload) = self.decoder.row(row);
-            let sender = self.senders[row];
             if self.evidence.len() < MAX_BLOCKS
                 && self.evidence.iter().all(|item| item.sender != sender)
             {
@@ -187,8 +189,8 @@ impl GenerationDecoder {
         let (senders, claimed_verified, good) =
             (self.senders, self.claimed_verified, self.rows() & !bad);
         self.decoder.cleanse(seed, digest);
-        (self.senders, self.claimed_verified, self.mixable) = ([NOBODY; MAX_BLOCKS], 0, 0);
-        for (new, old) in slots(good).enumerate() {
+        (self.senders, self.claimed_verified, self.mixable) = ([None; MAX_BLOCKS], 0, 0);
+        for (new, old) in each_row(good).enumerate() {
             self.senders[new] = senders[old];
             self.claimed_verified |= (claimed_verified >> old & 1) << new;
         }
@@ -196,13 +198,13 @@ impl GenerationDecoder {
     }
 
     /// The parents that vouched for a packet which the true generation contradicts.
-    pub fn convict(&self, truth: &Generation) -> Mask {
-        let Some((layout, blocks)) = truth.blocks() else { return 0 };
+    pub fn convict(&self, truth: &Generation) -> ParentSet {
+        let Some((layout, blocks)) = truth.blocks() else { return ParentSet::EMPTY };
         let lied = |item: &&Evidence| {
             let mut payload = vec![0; layout.shape.block_len()];
             encode(layout.shape, blocks, &item.coefficients, &mut payload);
             payload != item.payload
         };
-        self.evidence.iter().filter(lied).fold(0, |mask, item| mask | 1 << item.sender)
+        self.evidence.iter().filter(lied).map(|item| item.sender).collect()
     }
 }

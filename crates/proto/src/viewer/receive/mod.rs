@@ -18,7 +18,7 @@ use self::requests::{PlayoutPosition, RepairContext};
 use self::window::{MAX_PENDING, ReceiveWindow};
 use super::event::{Event, ReceiveCounters};
 use super::parents::parent::Parent;
-use super::parents::{Mask, Parents};
+use super::parents::{ParentId, ParentSet, Parents};
 use crate::sender::{GenerationSource, PartialGeneration};
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::{Layout, MAX_BLOCK_LEN};
@@ -40,7 +40,7 @@ pub(super) struct Outcome {
     pub began: Option<usize>,
     pub verified: Option<Generation>,
     /// Parents proved to be polluters.
-    pub convicted: Mask,
+    pub convicted: ParentSet,
 }
 
 pub(super) struct Receiver {
@@ -110,9 +110,10 @@ impl Receiver {
             return ReceiverReport { verify_first, ..report };
         }
         // An origin that has just returned sends its first manifest well ahead of the packets.
-        let next = self.cache.seqs().end.saturating_sub(parent.is_origin.into());
-        let push_from = *parent.push_from.get_or_insert(next);
-        let announces = verify_first || parent.status.is_some_and(|status| status.verify_first > 0);
+        let next = self.cache.seqs().end.saturating_sub(parent.is_origin().into());
+        let push_from = parent.push_from_or(next);
+        let announces =
+            verify_first || parent.status().is_some_and(|status| status.verify_first > 0);
         let wants = self.window.wants(if announces { 0 } else { push_from });
         ReceiverReport { epoch: self.cache.epoch().tag(), wants, verify_first, ..report }
     }
@@ -127,10 +128,11 @@ impl Receiver {
             let pending = &mut self.window[index];
             let epoch = self.cache.epoch().tag();
             pending.holders = parents.select(|it| {
-                it.status.is_some_and(|it| it.epoch == epoch && it.have.contains(seq))
+                it.status().is_some_and(|it| it.epoch == epoch && it.have.contains(seq))
             });
             pending.next_review = now
-                + parents.timers.stall * if pending.holders == 0 { EMPTY_STALLS.into() } else { 0 };
+                + parents.timers.stall
+                    * if pending.holders.is_empty() { EMPTY_STALLS.into() } else { 0 };
             self.next_review = self.next_review.min(pending.next_review);
             if let Some(manifest) = self.cache.manifest(seq) {
                 self.set_layout(index, manifest.layout(self.fidelity));
@@ -175,7 +177,7 @@ impl Receiver {
         self.window.opened = None;
     }
 
-    pub fn forget(&mut self, now: Instant, slot: usize) {
+    pub fn forget(&mut self, now: Instant, slot: ParentId) {
         for pending in self.window.iter_mut() {
             pending.forget(now, slot);
             self.next_review = self.next_review.min(pending.next_review);
@@ -195,7 +197,7 @@ impl Receiver {
     }
 
     /// A parent has verified more.
-    pub fn on_have(&mut self, now: Instant, slot: usize, have: &Have, parents: &Parents) {
+    pub fn on_have(&mut self, now: Instant, slot: ParentId, have: &Have, parents: &Parents) {
         if let Some(newest) = self.cache.widen(have.newest).filter(|_| have.recent != 0) {
             self.open_through(now, newest, parents);
         }
@@ -204,11 +206,11 @@ impl Receiver {
         let review =
             if self.pollution.verifies_first(now) { now } else { now + parents.jitter.grace() };
         for pending in self.window.among(|seq| have.contains(seq)) {
-            if pending.holders >> slot & 1 == 0 {
-                if parent.has_verified_data && pending.holders == 0 {
+            if !pending.holders.contains(slot) {
+                if parent.has_verified_data() && pending.holders.is_empty() {
                     pending.progress = now;
                 }
-                pending.holders |= 1 << slot;
+                pending.holders.insert(slot);
                 pending.next_review = pending.next_review.min(review);
                 self.next_review = self.next_review.min(review);
             }
@@ -226,7 +228,7 @@ impl Receiver {
         self.open_through(now, seq, parents);
         let index = self.window.find(seq)?;
         self.set_layout(index, self.cache.manifest(seq)?.layout(self.fidelity));
-        if self.window[index].holders != 0 {
+        if !self.window[index].holders.is_empty() {
             (self.window[index].next_review, self.next_review) = (now, now);
         }
         Some(self.conclude(now, index, parents, rng))
@@ -239,7 +241,9 @@ impl Receiver {
             return;
         }
         let passed = self.window.among(|seq| seqs.contains(&seq));
-        for pending in passed.filter(|pending| pending.holders != 0 || pending.is_nearly_whole()) {
+        for pending in
+            passed.filter(|pending| !pending.holders.is_empty() || pending.is_nearly_whole())
+        {
             pending.next_review = pending.next_review.min(review);
             self.next_review = self.next_review.min(review);
         }
@@ -250,7 +254,7 @@ impl Receiver {
     pub fn on_coded(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         coded: &CodedPacket,
         same_epoch: bool,
         parents: &mut Parents,
@@ -265,7 +269,7 @@ impl Receiver {
         if let Some(seq) = seq {
             self.open_through(now, seq, parents);
             if coded.header.request_id == 0 {
-                let before = std::mem::replace(&mut parents.get_mut(slot)?.pushing, seq);
+                let before = parents.get_mut(slot)?.on_push(seq);
                 self.on_moved_on(now + parents.jitter.grace(), before..seq);
             }
         }
@@ -294,7 +298,7 @@ impl Receiver {
             && decoder.absorb(
                 coded,
                 slot,
-                !self.pollution.has_seen_corruption() || parents.get(slot)?.has_verified_data,
+                !self.pollution.has_seen_corruption() || parents.get(slot)?.has_verified_data(),
             );
         let revived = innovative && pending.on_growth(now, &coded.header, parents.timers.stall);
         pending.on_packet(now, slot, &coded.header, innovative, parents);
@@ -308,8 +312,14 @@ impl Receiver {
         Some(Outcome { began: (first || revived).then_some(layout.shape.blocks()), ..outcome })
     }
 
-    pub fn on_reject(&mut self, now: Instant, slot: usize, request_id: u8, parents: &mut Parents) {
-        parents.get_mut(slot).into_iter().for_each(|parent| parent.busy_until = now + BACK_OFF);
+    pub fn on_reject(
+        &mut self,
+        now: Instant,
+        slot: ParentId,
+        request_id: u8,
+        parents: &mut Parents,
+    ) {
+        parents.get_mut(slot).into_iter().for_each(|parent| parent.back_off_until(now + BACK_OFF));
         self.window.iter_mut().for_each(|pending| pending.on_reject(now, slot, request_id));
         self.next_review = now;
     }

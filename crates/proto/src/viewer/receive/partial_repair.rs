@@ -5,7 +5,7 @@
 //! what parts they hold, so all are asked, and those that cannot help are left alone for a while.
 //! See `journal/18-gleaning.md`.
 
-use crate::viewer::parents::Mask;
+use crate::viewer::parents::{ParentId, ParentSet};
 use crate::{Instant, TimeDelta};
 
 /// After this many useless packets in a row, the neighbourhood is taken to have nothing new.
@@ -17,7 +17,7 @@ const MAX_DOUBLINGS: u8 = 3;
 #[derive(Default)]
 pub(crate) struct PartialRepair {
     /// Those that have declined, or sent what we had.
-    exhausted: Mask,
+    exhausted: ParentSet,
     /// When they will be asked again.
     pub retry_at: Instant,
     /// Useless packets, and retries, since the last useful packet.
@@ -30,27 +30,27 @@ impl PartialRepair {
         Self { retry_at: now + BACKOFF, ..Self::default() }
     }
 
-    pub fn on_packet(&mut self, slot: usize, innovative: bool) {
+    pub fn on_packet(&mut self, slot: ParentId, innovative: bool) {
         if innovative {
             (self.non_innovative, self.retries) = (0, 0);
         } else {
             self.non_innovative = self.non_innovative.saturating_add(1);
             self.exhausted |=
-                if self.non_innovative < MAX_NON_INNOVATIVE { 1 << slot } else { Mask::MAX };
+                if self.non_innovative < MAX_NON_INNOVATIVE { slot.into() } else { ParentSet::ALL };
         }
     }
 
-    pub fn on_reject(&mut self, slot: usize) {
-        self.exhausted |= 1 << slot;
+    pub fn on_reject(&mut self, slot: ParentId) {
+        self.exhausted.insert(slot);
     }
 
     /// The parents that are worth asking.
-    pub fn promising(&mut self, now: Instant) -> Mask {
+    pub fn promising(&mut self, now: Instant) -> ParentSet {
         if now >= self.retry_at {
             self.retries = (self.retries + 1).min(MAX_DOUBLINGS);
-            (self.exhausted, self.non_innovative) = (0, 0);
+            (self.exhausted, self.non_innovative) = (ParentSet::EMPTY, 0);
             self.retry_at = now + BACKOFF * (1 << (self.retries - 1));
         }
-        !self.exhausted
+        ParentSet::ALL - self.exhausted
     }
 }

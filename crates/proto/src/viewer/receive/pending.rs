@@ -11,8 +11,8 @@ use super::partial_repair::PartialRepair;
 use super::pushes::Pushes;
 use super::requests::{InFlightRequest, RepairContext, SERVICE};
 use crate::tuning::{EMPTY_STALLS, HEDGE, NEARLY_WHOLE, PUSH_PATIENCE, REPAIR};
-use crate::viewer::parents::{Mask, Parents, slots};
-use crate::wire::{PacketHeader, Pull, TruncatedSeq};
+use crate::viewer::parents::{ParentId, ParentSet, Parents};
+use crate::wire::PacketHeader;
 use crate::{Instant, Net, TimeDelta};
 
 /// How soon to try again when nobody could be asked.
@@ -27,10 +27,10 @@ pub(crate) struct PendingGeneration {
     pub decoder: Option<GenerationDecoder>,
     pub pushes: Pushes,
     /// Parents that say they have verified it.
-    pub holders: Mask,
+    pub holders: ParentSet,
     /// Holders that have failed us over it, and those that seem to have polluted it.
-    pub tried: Mask,
-    pub accused: Mask,
+    pub tried: ParentSet,
+    pub accused: ParentSet,
     /// We no longer count on pushes, and have asked that they stop.
     pub push_timed_out: bool,
     pub checksum_request: Option<ChecksumRequest>,
@@ -54,9 +54,9 @@ impl PendingGeneration {
             seq,
             decoder: None,
             pushes: Pushes::new(seq),
-            holders: 0,
-            tried: 0,
-            accused: 0,
+            holders: ParentSet::EMPTY,
+            tried: ParentSet::EMPTY,
+            accused: ParentSet::EMPTY,
             push_timed_out: false,
             checksum_request: None,
             progress: now,
@@ -84,7 +84,7 @@ impl PendingGeneration {
     pub fn on_packet(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         header: &PacketHeader,
         innovative: bool,
         parents: &mut Parents,
@@ -96,7 +96,7 @@ impl PendingGeneration {
             partial_repair.on_packet(slot, innovative);
         }
         let awaits_pushes =
-            self.holders == 0 && self.partial_repair.is_none() && !self.is_nearly_whole();
+            self.holders.is_empty() && self.partial_repair.is_none() && !self.is_nearly_whole();
         self.next_review = now + if awaits_pushes { parents.timers.stall } else { grace };
         if header.request_id == 0 {
             self.progress = now;
@@ -105,17 +105,14 @@ impl PendingGeneration {
             if !std::mem::replace(&mut pull.answered, true)
                 && let Some(parent) = parents.get_mut(slot)
             {
-                let taken = now - pull.sent;
-                parent.rtt += (taken - parent.rtt) / if taken < parent.rtt { 2 } else { 16 };
-                parent.consecutive_timeouts = 0;
-                parent.judge(if innovative { 1.0 } else { 0.0 });
+                parent.on_answer(now - pull.sent, innovative);
             }
             pull.coming = pull.coming.min(header.left);
             if pull.coming <= REPAIR {
                 pull.due = pull.due.min(now + grace + SERVICE);
             }
             self.request_failed |= !innovative;
-        } else if let Some(parent) = parents.get_mut(slot).filter(|it| it.by_channel) {
+        } else if let Some(parent) = parents.get_mut(slot).filter(|it| it.by_channel()) {
             parent.on_late_answer();
         }
     }
@@ -129,28 +126,26 @@ impl PendingGeneration {
             .is_some_and(|it| it.missing() <= NEARLY_WHOLE.min(it.layout().shape.blocks() / 3))
     }
 
-    fn pending(&mut self, slot: usize, request_id: u8) -> Option<&mut InFlightRequest> {
-        self.pulls
-            .iter_mut()
-            .find(|pull| (usize::from(pull.slot), pull.request_id) == (slot, request_id))
+    fn pending(&mut self, slot: ParentId, request_id: u8) -> Option<&mut InFlightRequest> {
+        self.pulls.iter_mut().find(|pull| (pull.slot, pull.request_id) == (slot, request_id))
     }
 
-    pub fn on_reject(&mut self, now: Instant, slot: usize, request_id: u8) {
+    pub fn on_reject(&mut self, now: Instant, slot: ParentId, request_id: u8) {
         if let Some(pull) = self.pending(slot, request_id) {
             (pull.coming, pull.answered) = (0, true);
             self.partial_repair.iter_mut().for_each(|it| it.on_reject(slot));
-            self.tried |= 1 << slot;
+            self.tried.insert(slot);
             self.next_review = now;
         }
     }
 
     /// A parent has gone, and another may take its slot.
-    pub fn forget(&mut self, now: Instant, slot: usize) {
+    pub fn forget(&mut self, now: Instant, slot: ParentId) {
         for mask in [&mut self.holders, &mut self.tried, &mut self.accused] {
-            *mask &= !(1 << slot);
+            mask.remove(slot);
         }
         self.pushes.forget(slot);
-        self.pulls.retain(|pull| usize::from(pull.slot) != slot);
+        self.pulls.retain(|pull| pull.slot != slot);
         self.decoder.iter_mut().for_each(|decoder| decoder.forget(slot));
         self.next_review = self.next_review.min(now + RETRY);
     }
@@ -170,19 +165,16 @@ impl PendingGeneration {
         net: &mut impl Net,
     ) {
         (self.next_review, self.is_wanting) = (Instant::NEVER, false);
-        let holders = slots(self.holders)
-            .filter(|&slot| context.parents.get(slot).is_some_and(|it| it.is_live(now)));
-        let mut holders = holders.fold(0, |mask, slot| mask | 1 << slot);
-        if holders & !self.accused != 0 {
-            holders &= !self.accused;
-        } else if holders == 0 && self.holders != 0 {
+        let holders = self.holders & context.parents.select(|it| it.is_live(now));
+        let holders = (holders - self.accused).or(holders);
+        if holders.is_empty() && !self.holders.is_empty() {
             self.next_review = now + PUSH_PATIENCE;
         }
         let parts = self.parts(now, context);
-        if holders | parts == 0 {
+        if (holders | parts).is_empty() {
             return self.repair_from_partial(now, context);
         }
-        if !has_manifest && holders != 0 {
+        if !has_manifest && !holders.is_empty() {
             self.request_manifest(now, holders, context);
         }
         if let Some(checksum_request) = &mut self.checksum_request {
@@ -194,29 +186,33 @@ impl PendingGeneration {
         if deficit > 0 && !context.verify_first {
             deficit = deficit.saturating_sub(self.pushes_coming(now, holders, context.parents));
         }
-        let sources =
-            holders | if deficit < REPAIR.into() && !self.request_failed { parts } else { 0 };
-        if deficit > 0 && sources != 0 {
+        let sources = holders
+            | if deficit < REPAIR.into() && !self.request_failed {
+                parts
+            } else {
+                ParentSet::EMPTY
+            };
+        if deficit > 0 && !sources.is_empty() {
             self.pull(now, deficit as u8, sources, context);
         }
-        if deficit > 0 || holders == 0 {
+        if deficit > 0 || holders.is_empty() {
             self.repair_from_partial(now, context);
         }
     }
 
     /// The parents whose part of it will do for a repair. Any part most likely holds something that
     /// we lack, so we need not wait for a holder, and can ask the nearest.
-    fn parts(&self, now: Instant, context: &RepairContext<impl Rng>) -> Mask {
+    fn parts(&self, now: Instant, context: &RepairContext<impl Rng>) -> ParentSet {
         if context.verify_first
             || self.request_failed
             || self.partial_repair.is_some()
             || !self.is_nearly_whole()
         {
-            return 0;
+            return ParentSet::EMPTY;
         }
         let has_verified_data =
-            context.parents.select(|it| it.is_live(now) && it.has_verified_data);
-        self.pushes.senders() & has_verified_data & !self.tried
+            context.parents.select(|it| it.is_live(now) && it.has_verified_data());
+        (self.pushes.senders() & has_verified_data) - self.tried
     }
 
     /// Asks parents that are not holders for what has stopped coming any other way.
@@ -227,7 +223,7 @@ impl PendingGeneration {
             return;
         };
         let missing = decoder.missing();
-        let nearly = 2 * missing <= decoder.layout().shape.blocks() && self.holders == 0;
+        let nearly = 2 * missing <= decoder.layout().shape.blocks() && self.holders.is_empty();
         let stalled =
             self.grew + context.parents.timers.stall * if nearly { 1 } else { EMPTY_STALLS.into() };
         if self.partial_repair.is_none() && now < stalled {
@@ -239,17 +235,16 @@ impl PendingGeneration {
             return self.wake_by(now + RETRY * 3);
         }
         let mut wanted = missing.saturating_sub(self.pulls_coming(now, context.parents)) as u8;
-        let asked = self.pulls.iter().fold(self.holders, |mask, it| mask | 1 << it.slot);
+        let asked = self.pulls.iter().fold(self.holders, |mask, it| mask | it.slot.into());
         let partial_repair = self.partial_repair.get_or_insert_with(|| PartialRepair::new(now));
-        let mut others = partial_repair.promising(now)
-            & !asked
-            & context.parents.select(|it| it.is_live(now) && it.proven);
+        let mut others = (partial_repair.promising(now) - asked)
+            & context.parents.select(|it| it.is_live(now) && it.has_sent_data());
         self.next_review = self.next_review.min(partial_repair.retry_at);
         while wanted > 0
             && let Some(slot) = context.best(1, others, self.tried)
             && let Some(request) = context.place(slot, self.seq, wanted.min(REPAIR))
         {
-            others &= !(1 << slot);
+            others.remove(slot);
             wanted -= request.coming;
             self.wake_by(request.due);
             self.pulls.push(request);
@@ -263,10 +258,9 @@ impl PendingGeneration {
     fn pulls_coming(&mut self, now: Instant, parents: &mut Parents) -> usize {
         for pull in self.pulls.extract_if(.., |pull| pull.coming == 0 || pull.due <= now) {
             self.request_failed |= pull.coming > 0;
-            if let Some(parent) = parents.get_mut(pull.slot.into()).filter(|_| !pull.answered) {
-                parent.consecutive_timeouts = parent.consecutive_timeouts.saturating_add(1);
-                parent.judge(0.0);
-                self.tried |= 1 << pull.slot;
+            if let Some(parent) = parents.get_mut(pull.slot).filter(|_| !pull.answered) {
+                parent.on_timeout();
+                self.tried.insert(pull.slot);
             }
         }
         self.next_review =
@@ -275,29 +269,31 @@ impl PendingGeneration {
     }
 
     /// A holder has pushed all that it will. The others are waited for while packets keep coming.
-    fn pushes_coming(&mut self, now: Instant, holders: Mask, parents: &mut Parents) -> usize {
+    fn pushes_coming(&mut self, now: Instant, holders: ParentSet, parents: &mut Parents) -> usize {
         if self.push_timed_out {
             return 0;
         }
-        let (mut coming, mut owing) = (0, 0);
+        let (mut coming, mut owing) = (0, ParentSet::EMPTY);
         for (slot, parent) in
-            parents.iter().filter(|(slot, it)| self.holders >> slot & 1 == 0 && it.is_live(now))
+            parents.iter().filter(|(slot, it)| !self.holders.contains(*slot) && it.is_live(now))
         {
             let left = self.pushes.coming(slot, parent);
             coming += usize::from(left);
-            owing |= Mask::from(left > 0) << slot;
+            if left > 0 {
+                owing.insert(slot);
+            }
         }
-        if coming == 0 || holders == 0 {
+        if coming == 0 || holders.is_empty() {
             return coming;
         }
         // A lone holder is likely the origin, or a liar: either way the rest have yet to get going.
-        let patience = if holders.count_ones() > 1 { PUSH_PATIENCE } else { PUSH_PATIENCE * 2 };
+        let patience = if holders.len() > 1 { PUSH_PATIENCE } else { PUSH_PATIENCE * 2 };
         let believed =
-            slots(holders).any(|slot| parents.get(slot).is_some_and(|it| it.has_verified_data));
+            holders.iter().any(|slot| parents.get(slot).is_some_and(|it| it.has_verified_data()));
         let deadline = self.progress + if believed { patience } else { patience * 3 };
         if now >= deadline {
             self.push_timed_out = true;
-            parents.due |= owing;
+            parents.report_to(owing);
             return 0;
         }
         self.wake_by(deadline);
@@ -308,7 +304,7 @@ impl PendingGeneration {
         &mut self,
         now: Instant,
         deficit: u8,
-        mut holders: Mask,
+        mut holders: ParentSet,
         context: &mut RepairContext<impl Rng>,
     ) {
         let mut count = context.size(self.seq, deficit);
@@ -323,7 +319,7 @@ impl PendingGeneration {
                 self.is_wanting = true;
                 return self.wake_by(now + RETRY);
             };
-            holders &= !(1 << request.slot);
+            holders.remove(request.slot);
             count -= request.coming;
             self.wake_by(request.due);
             self.pulls.push(request);
@@ -336,24 +332,17 @@ impl PendingGeneration {
     fn request_manifest(
         &mut self,
         now: Instant,
-        holders: Mask,
+        holders: ParentSet,
         context: &mut RepairContext<impl Rng>,
     ) {
         if now >= self.next_manifest_request
             && let Some(slot) = context.best(0, holders, self.tried)
-            && let Some(parent) = context.parents.get_mut(slot)
+            && let Some(parent) = context.parents.get(slot)
         {
-            parent.pulls.push(Pull {
-                seq: TruncatedSeq::of(self.seq),
-                count: 0,
-                manifest: true,
-                backlog: false,
-                request_id: 1,
-            });
-            self.next_manifest_request = now + parent.rtt + SERVICE;
+            self.next_manifest_request = now + parent.rtt() + SERVICE;
             // Toggled, so that holders take turns however often it must be asked for.
-            self.tried ^= 1 << slot;
-            context.parents.due |= 1 << slot;
+            self.tried = (self.tried | slot.into()) - (self.tried & slot.into());
+            context.parents.pull_manifest(slot, self.seq);
         }
         self.wake_by(self.next_manifest_request.max(now + RETRY));
     }

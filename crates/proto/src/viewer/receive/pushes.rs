@@ -2,7 +2,7 @@
 
 use crate::Lanes;
 use crate::viewer::parents::parent::Parent;
-use crate::viewer::parents::{MAX_PARENTS, Mask, Parents};
+use crate::viewer::parents::{ParentId, ParentSet, Parents, PerParent};
 use crate::wire::PacketHeader;
 
 #[derive(Clone, Copy, Default)]
@@ -16,7 +16,7 @@ pub(crate) struct Pushes {
     seq: u32,
     /// The lanes that carry a packet of it, once its length is known.
     pub carrying: Lanes,
-    pushed: [Pushed; MAX_PARENTS],
+    pushed: PerParent<Pushed>,
 }
 
 impl Pushes {
@@ -25,27 +25,27 @@ impl Pushes {
     }
 
     #[inline]
-    pub fn note(&mut self, slot: usize, header: &PacketHeader, innovative: bool) {
+    pub fn note(&mut self, slot: ParentId, header: &PacketHeader, innovative: bool) {
         let pushed = &mut self.pushed[slot];
         pushed.innovative = pushed.innovative.saturating_add(innovative.into());
         pushed.left = Some(pushed.left.map_or(header.left, |left| left.min(header.left)));
     }
 
-    pub fn forget(&mut self, slot: usize) {
+    pub fn forget(&mut self, slot: ParentId) {
         self.pushed[slot] = Pushed::default();
     }
 
     /// The parents that have pushed something of use, and so hold a part.
-    pub fn senders(&self) -> Mask {
-        self.pushed.iter().rev().fold(0, |mask, it| mask << 1 | Mask::from(it.innovative > 0))
+    pub fn senders(&self) -> ParentSet {
+        self.pushed.select(|it| it.innovative > 0)
     }
 
     /// What is still to come from a parent. It pushes the oldest generation first, so once it has
     /// gone on to a later one, the rest of this one was lost or is stuck.
     #[inline]
-    pub fn coming(&self, slot: usize, parent: &Parent) -> u8 {
+    pub fn coming(&self, slot: ParentId, parent: &Parent) -> u8 {
         match self.pushed[slot].left {
-            _ if parent.pushing > self.seq => 0,
+            _ if parent.pushing() > self.seq => 0,
             Some(left) => left,
             None => parent.quota(self.seq, self.carrying),
         }

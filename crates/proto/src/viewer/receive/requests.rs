@@ -5,8 +5,9 @@ use rand::Rng;
 use crate::token_bucket::TokenBucket;
 use crate::tuning::{HEDGE_LOAD, PULL_LIFE, REPAIR, REQUEST_DEFERRAL, UPLOAD_STEPS};
 use crate::viewer::parents::parent::Parent;
-use crate::viewer::parents::{Mask, Parents, slots};
-use crate::wire::{Pull, TruncatedSeq};
+use crate::viewer::parents::{ParentId, ParentSet, Parents};
+
+use crate::wire::Pull;
 use crate::{Instant, TimeDelta};
 
 /// Beyond the round trip, how long a repair, a manifest or a digest may take.
@@ -14,7 +15,7 @@ pub(crate) const SERVICE: TimeDelta = TimeDelta::millis(60);
 
 /// A pull that has been placed.
 pub(crate) struct InFlightRequest {
-    pub slot: u8,
+    pub slot: ParentId,
     pub request_id: u8,
     /// Packets that may still come.
     pub coming: u8,
@@ -62,34 +63,34 @@ impl<R: Rng> RepairContext<'_, R> {
 
     /// How long to leave a generation that only these `holders` have to stronger viewers. The
     /// first copies should go to those who can pass them on fastest.
-    pub fn deferral(&self, holders: Mask) -> TimeDelta {
-        let steps =
-            UPLOAD_STEPS.iter().filter(|&&step| self.position.upload_lanes < step).count() as u32;
-        if self.verify_first && holders.count_ones() <= steps {
-            REQUEST_DEFERRAL * i64::from(steps)
+    pub fn deferral(&self, holders: ParentSet) -> TimeDelta {
+        let steps = UPLOAD_STEPS.iter().filter(|&&step| self.position.upload_lanes < step).count();
+        if self.verify_first && holders.len() <= steps {
+            REQUEST_DEFERRAL * steps as i64
         } else {
             TimeDelta::ZERO
         }
     }
 
     /// The holder that is likely to send `count` packets soonest. Those `tried` come last.
-    pub fn best(&mut self, count: u8, holders: Mask, tried: Mask) -> Option<usize> {
-        let mut expected_ms = |slot: usize, parent: &Parent| {
-            let has_room = parent.sctp.as_ref().is_none_or(|sctp| sctp.has_room());
+    pub fn best(&mut self, count: u8, holders: ParentSet, tried: ParentSet) -> Option<ParentId> {
+        let mut expected_ms = |slot: ParentId, parent: &Parent| {
+            let has_room = parent.has_room();
             let spare = parent.spare(self.now);
-            let status = parent.status.filter(|_| count == 0 || (spare > 0 && has_room))?;
+            let status = parent.status().filter(|_| count == 0 || (spare > 0 && has_room))?;
             let shortfall = f32::from(count.saturating_sub(spare)) / f32::from(count.max(1));
             Some(
-                parent.rtt.as_millis() as f32
-                    + 300.0 * (1.0 - parent.delivery)
-                    + f32::from(parent.consecutive_timeouts)
-                        * if parent.proven { 100.0 } else { 1_000.0 }
-                    + 150.0 * (shortfall + (tried >> slot & 1) as f32)
+                parent.rtt().as_millis() as f32
+                    + 300.0 * (1.0 - parent.delivery())
+                    + f32::from(parent.consecutive_timeouts())
+                        * if parent.has_sent_data() { 100.0 } else { 1_000.0 }
+                    + 150.0 * (shortfall + f32::from(tried.contains(slot)))
                     + 0.6 * f32::from(status.load)
                     + 30.0 * self.rng.random::<f32>(),
             )
         };
-        let scored = slots(holders)
+        let scored = holders
+            .iter()
             .filter_map(|slot| Some((slot, expected_ms(slot, self.parents.get(slot)?)?)));
         scored.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(slot, _)| slot)
     }
@@ -100,42 +101,33 @@ impl<R: Rng> RepairContext<'_, R> {
         &mut self,
         seq: u32,
         count: u8,
-        holders: Mask,
-        tried: Mask,
+        holders: ParentSet,
+        tried: ParentSet,
     ) -> Option<InFlightRequest> {
         if self.verify_first || self.position.in_order || seq < self.position.live_from {
             return None;
         }
-        let idle = self.parents.select(|it| it.status.is_some_and(|it| it.load < HEDGE_LOAD));
+        let idle = self.parents.select(|it| it.status().is_some_and(|it| it.load < HEDGE_LOAD));
         let slot = self.best(count, holders & idle, tried)?;
         self.place(slot, seq, count)
     }
 
     /// Asks a parent for as many of `count` packets as it can spare.
-    pub fn place(&mut self, slot: usize, seq: u32, count: u8) -> Option<InFlightRequest> {
+    pub fn place(&mut self, slot: ParentId, seq: u32, count: u8) -> Option<InFlightRequest> {
         let grace = self.parents.jitter.grace();
+        let backlog = seq < self.position.live_from;
+        let Pull { count, request_id, .. } =
+            self.parents.pull(self.now, slot, seq, count, backlog)?;
         let parent = self.parents.get_mut(slot)?;
-        let count = count.min(parent.spare(self.now));
-        let count = parent.sctp.as_mut().map_or(count, |sctp| sctp.allow(count));
-        parent.debit(self.now, count);
-        parent.request_id = parent.request_id % u8::MAX + 1;
-        let (request_id, backlog) = (parent.request_id, seq < self.position.live_from);
-        parent.pulls.push(Pull {
-            seq: TruncatedSeq::of(seq),
-            count,
-            manifest: false,
-            backlog,
-            request_id,
-        });
-        let service = if count <= REPAIR { SERVICE + parent.rtt / 4 } else { PULL_LIFE };
-        let due = self.now + parent.rtt + grace + service;
-        if !parent.proven {
-            parent.busy_until = due;
+        let service = if count <= REPAIR { SERVICE + parent.rtt() / 4 } else { PULL_LIFE };
+        let due = self.now + parent.rtt() + grace + service;
+        if !parent.has_sent_data() {
+            parent.back_off_until(due);
         }
-        self.parents.due |= 1 << slot;
+
         self.counters.take(count.into());
         Some(InFlightRequest {
-            slot: slot as u8,
+            slot,
             request_id,
             coming: count,
             answered: false,

@@ -4,7 +4,7 @@ use rand::Rng;
 use swarmcast_codec::Digest;
 
 use super::{Outcome, Receiver};
-use crate::viewer::parents::{Mask, Parents, slots};
+use crate::viewer::parents::{ParentId, ParentSet, Parents};
 use crate::wire::TruncatedSeq;
 use crate::{Generation, Instant};
 
@@ -34,13 +34,13 @@ impl Receiver {
         };
 
         let pending = self.window.remove(index);
-        let mut convicted = 0;
+        let mut convicted = ParentSet::EMPTY;
         if let Some(decoder) = &pending.decoder {
             convicted = decoder.convict(&generation);
             self.counters.padding += decoder.held() - u64::from(generation.manifest().len);
             if !decoder.has_failed() {
-                slots(decoder.senders()).for_each(|slot| {
-                    parents.get_mut(slot).into_iter().for_each(|it| it.has_verified_data = true)
+                decoder.senders().iter().for_each(|slot| {
+                    parents.get_mut(slot).into_iter().for_each(|it| it.on_verified_data())
                 });
             }
             if !self.pollution.verifies_first(now) {
@@ -53,9 +53,9 @@ impl Receiver {
     }
 
     /// Returns the parent that this alone convicts, if any.
-    fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> Mask {
+    fn on_bad_hash(&mut self, now: Instant, index: usize, rng: &mut impl Rng) -> ParentSet {
         let pending = &mut self.window[index];
-        let Some(decoder) = &mut pending.decoder else { return 0 };
+        let Some(decoder) = &mut pending.decoder else { return ParentSet::EMPTY };
         self.pollution.on_bad_hash();
         let culprit = decoder.sole_culprit();
         pending.push_timed_out = true;
@@ -67,13 +67,13 @@ impl Receiver {
             pending.request_checksum(now, rng.random());
         }
         (pending.next_review, self.next_review) = (now, now);
-        culprit.map_or(0, |slot| 1 << slot)
+        culprit.into_iter().collect()
     }
 
     pub fn on_digest(
         &mut self,
         now: Instant,
-        slot: usize,
+        slot: ParentId,
         seq: TruncatedSeq,
         digest: &Digest,
         rng: &mut impl Rng,
@@ -94,7 +94,7 @@ impl Receiver {
         }
         if decoder.missing() == 0 {
             // It found nothing wrong with packets that failed their hash, so it is no true digest.
-            pending.accused |= 1 << slot;
+            pending.accused.insert(slot);
             decoder.count_failure();
             return Some(Outcome {
                 seq,

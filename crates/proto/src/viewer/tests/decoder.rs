@@ -3,12 +3,13 @@ use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::{Digest, MAX_BLOCKS, encode};
 
 use crate::fixtures::{full_generation, rng};
+use crate::viewer::parents::{ParentId, ParentSet};
 use crate::viewer::receive::decoder::{Finding, GenerationDecoder};
 use crate::wire::{CodedPacket, PacketHeader, TruncatedSeq};
 use crate::{Fidelity, Generation};
 
-const HONEST: usize = 1;
-const SUSPECT: usize = 2;
+const HONEST: ParentId = ParentId::new(1);
+const SUSPECT: ParentId = ParentId::new(2);
 const SEED: [u8; 16] = [9; 16];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,7 +41,7 @@ impl Bench {
         bench
     }
 
-    fn receive(&mut self, sender: usize, packet: Packet, has_verified_data: bool) {
+    fn receive(&mut self, sender: ParentId, packet: Packet, has_verified_data: bool) {
         let (layout, blocks) = self.truth.blocks().unwrap();
         let (coefficients, mut payload): ([u8; MAX_BLOCKS], _) =
             (self.rng.random(), vec![0; layout.block_len()]);
@@ -72,7 +73,7 @@ impl Bench {
     }
 
     /// Whom the mended generation convicts.
-    fn decision(&mut self) -> u32 {
+    fn verdict(&mut self) -> ParentSet {
         assert_eq!(self.complete().as_ref(), Some(&self.truth));
         self.decoder.convict(&self.truth)
     }
@@ -82,9 +83,9 @@ impl Bench {
 fn a_digest_costs_only_the_bad_packets_and_the_truth_convicts_whoever_vouched_for_them() {
     let mut bench = Bench::polluted(Packet::Lie, 3);
     let finding = bench.checksum_request();
-    assert_eq!((finding.accused, finding.spreading), (1 << SUSPECT, false));
+    assert_eq!((finding.accused, finding.spreading), (SUSPECT.into(), false));
     assert_eq!(bench.decoder.missing(), 3);
-    assert_eq!(bench.decision(), 1 << SUSPECT);
+    assert_eq!(bench.verdict(), SUSPECT.into());
 }
 
 #[test]
@@ -93,9 +94,9 @@ fn a_forwarder_that_did_not_vouch_for_its_bad_packets_is_never_blamed() {
         let mut bench = Bench::polluted(Packet::Tainted, count);
         assert_eq!(bench.decoder.sole_culprit(), None);
         let finding = bench.checksum_request();
-        assert_eq!((finding.accused, finding.spreading), (0, true));
+        assert_eq!((finding.accused, finding.spreading), (ParentSet::EMPTY, true));
         bench.decoder.wipe();
-        assert_eq!(bench.decision(), 0);
+        assert_eq!(bench.verdict(), ParentSet::EMPTY);
     }
 }
 
@@ -103,12 +104,12 @@ fn a_forwarder_that_did_not_vouch_for_its_bad_packets_is_never_blamed() {
 fn a_lying_digest_convicts_nobody() {
     let mut bench = Bench::polluted(Packet::Tainted, 1);
     let lie = Digest(std::array::from_fn(|_| bench.rng.random()));
-    assert_eq!(bench.decoder.cleanse(&SEED, &lie).accused, 1 << HONEST);
+    assert_eq!(bench.decoder.cleanse(&SEED, &lie).accused, HONEST.into());
     while bench.complete().is_none() {
         assert_eq!(bench.decoder.sole_culprit(), None);
         bench.checksum_request();
     }
-    assert_eq!(bench.decoder.convict(&bench.truth), 0);
+    assert_eq!(bench.decoder.convict(&bench.truth), ParentSet::EMPTY);
 }
 
 #[test]
@@ -128,7 +129,7 @@ fn whoever_takes_a_polluters_slot_does_not_take_its_blame() {
             bench.checksum_request();
             bench.decoder.forget(SUSPECT);
         }
-        assert_eq!(bench.decision(), 0);
+        assert_eq!(bench.verdict(), ParentSet::EMPTY);
     }
 }
 

@@ -1,40 +1,50 @@
 use crate::fixtures::{Notepad, address, at};
 use crate::tuning::{LANES, PARENTS, THIN_LEASE};
-use crate::viewer::parents::Parents;
 use crate::viewer::parents::leases::{assign, dispensable, need};
 use crate::viewer::parents::parent::Parent;
-use crate::wire::Status;
+use crate::viewer::parents::{ParentId, Parents};
+use crate::wire::{ReceiverReport, Status};
 use crate::{Instant, Lanes, PeerAddress, PeerKey};
 
 /// Long after everyone was dialled.
 const NOW: Instant = Instant::from_micros(10_000_000);
 
+const FIRST: ParentId = ParentId::new(0);
+
 /// Parents that would each lease up to so many lanes, with the lanes shared out among them.
 fn leased(limits: &[u8]) -> Parents {
-    let (mut parents, mut net) = (Parents::new(), Notepad::default());
-    for (slot, &limit) in limits.iter().enumerate() {
-        let contact = PeerAddress { address: address(slot as u16), key: PeerKey([slot as u8; 32]) };
-        parents.connect(at(0), contact, false, &mut net);
-        parents.on_connected(at(50), slot);
-        parents.on_status(NOW, slot, &Status { limit, ..Status::default() });
-        parents.get_mut(slot).unwrap().on_data(NOW);
-    }
+    let mut parents = connected(limits);
+    parents.iter_mut().for_each(|(_, it)| it.on_data(NOW));
     settle(&mut parents);
+    parents.report(NOW, |_| ReceiverReport::default(), &mut Notepad::default());
+    parents
+}
+
+/// The same, before they have been asked for lanes or sent any data.
+fn connected(limits: &[u8]) -> Parents {
+    let (mut parents, mut net) = (Parents::new(), Notepad::default());
+    for (index, &limit) in limits.iter().enumerate() {
+        let contact =
+            PeerAddress { address: address(index as u16), key: PeerKey([index as u8; 32]) };
+        parents.connect(at(0), contact, false, &mut net);
+        parents.on_connected(at(50), ParentId::new(index));
+        parents.on_status(NOW, ParentId::new(index), &Status { limit, ..Status::default() });
+    }
     parents
 }
 
 /// Returns how many lanes each parent ends up with, having checked that none is leased twice.
 fn settle(parents: &mut Parents) -> Vec<u8> {
     (0..20).for_each(|_| assign(parents, NOW));
-    let counts: Vec<_> = parents.iter().map(|(_, it)| it.lanes.count()).collect();
-    let all = parents.iter().fold(Lanes::NONE, |all, (_, it)| all | it.lanes);
+    let counts: Vec<_> = parents.iter().map(|(_, it)| it.lanes().count()).collect();
+    let all = parents.iter().fold(Lanes::NONE, |all, (_, it)| all | it.lanes());
     assert_eq!(all.count(), counts.iter().sum::<u8>());
     counts
 }
 
 fn with_first(change: impl FnOnce(&mut Parent)) -> Parents {
     let mut parents = leased(&[LANES; PARENTS]);
-    change(parents.get_mut(0).unwrap());
+    change(parents.get_mut(FIRST).unwrap());
     parents
 }
 
@@ -54,10 +64,7 @@ fn one_strong_parent_makes_up_for_weak_ones() {
 
 #[test]
 fn a_parent_gets_only_a_thin_lease_until_it_has_delivered() {
-    let mut parents = leased(&[LANES]);
-    let parent = parents.get_mut(0).unwrap();
-    (parent.proven, parent.lanes) = (false, Lanes::NONE);
-    assert_eq!(settle(&mut parents), [THIN_LEASE]);
+    assert_eq!(settle(&mut connected(&[LANES])), [THIN_LEASE]);
 }
 
 #[test]
@@ -68,18 +75,22 @@ fn lanes_that_nobody_will_carry_make_the_search_for_parents_urgent() {
 
 #[test]
 fn a_silent_parents_lanes_move_at_once_and_those_who_take_them_are_told() {
-    let mut parents = with_first(|it| it.quiet_at = NOW);
-    parents.due = 0;
-    assign(&mut parents, NOW);
-    assert_eq!(parents.get(0).unwrap().lanes, Lanes::NONE);
-    assert!(!need(&parents, NOW).urgent && parents.due > 1);
+    let mut parents = leased(&[LANES; PARENTS]);
+    let later = NOW + parents.timers.quiet();
+    for other in (1..PARENTS).map(ParentId::new) {
+        parents.on_status(later, other, &Status { limit: LANES, ..Status::default() });
+    }
+    parents.report(later, |_| ReceiverReport::default(), &mut Notepad::default());
+    assign(&mut parents, later);
+    assert_eq!(parents.get(FIRST).unwrap().lanes(), Lanes::NONE);
+    assert!(!need(&parents, later).urgent && parents.due().len() > 1);
 }
 
 #[test]
 fn a_parent_that_does_not_deliver_loses_its_lanes_and_is_let_go() {
     let mut parents = with_first(|it| (0..50).for_each(|_| it.judge(0.0)));
     assert_eq!(settle(&mut parents)[0], 0);
-    assert_eq!(dispensable(&parents, NOW), Some(0));
+    assert_eq!(dispensable(&parents, NOW), Some(FIRST));
 }
 
 #[test]
@@ -92,7 +103,7 @@ fn when_all_deliver_poorly_the_fault_is_ours_and_nobody_is_let_go() {
 #[test]
 fn small_differences_between_parents_move_no_lanes() {
     let mut parents = with_first(|it| it.judge(0.5));
-    parents.due = 0;
+
     settle(&mut parents);
-    assert_eq!(parents.due, 0);
+    assert!(parents.due().is_empty());
 }

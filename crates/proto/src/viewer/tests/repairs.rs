@@ -8,16 +8,18 @@ use swarmcast_codec::{MAX_BLOCKS, encode};
 
 use crate::fixtures::*;
 use crate::tuning::{HEDGE, HEDGE_LOAD, NEARLY_WHOLE, PUSH_PATIENCE, STALL};
-use crate::viewer::parents::Parents;
+use crate::viewer::parents::{ParentId, Parents};
 use crate::viewer::receive::Receiver;
 use crate::viewer::receive::requests::{PlayoutPosition, SERVICE};
-use crate::wire::{CodedPacket, Have, PacketHeader, Status, TruncatedSeq};
+use crate::wire::{
+    CodedPacket, Have, PacketHeader, ReceiverReport, Status, TruncatedSeq, Upstream,
+};
 use crate::*;
 
 /// The generation that is to be repaired.
 const SEQ: u32 = 1;
-const PUSHER: usize = 0;
-const HOLDERS: [usize; 2] = [1, 2];
+const PUSHER: ParentId = ParentId::new(0);
+const HOLDERS: [ParentId; 2] = [ParentId::new(1), ParentId::new(2)];
 const ROUND_TRIP: TimeDelta = TimeDelta::millis(40);
 /// Long enough for a packet that was overtaken to arrive.
 const MOMENT: TimeDelta = TimeDelta::millis(30);
@@ -35,9 +37,10 @@ impl Bench {
     fn lacking(missing: u8, owed: u8) -> Self {
         let (now, mut net) = (at(0) + ROUND_TRIP, Notepad::default());
         let mut parents = Parents::new();
-        for slot in 0..=HOLDERS.len() {
+        for index in 0..=HOLDERS.len() {
+            let slot = ParentId::new(index);
             let contact =
-                PeerAddress { address: address(slot as u16), key: PeerKey([slot as u8; 32]) };
+                PeerAddress { address: address(index as u16), key: PeerKey([index as u8; 32]) };
             parents.connect(at(0), contact, false, &mut net);
             parents.on_connected(now, slot);
             parents.on_status(now, slot, &status(0));
@@ -62,8 +65,8 @@ impl Bench {
         self
     }
 
-    fn trust(&mut self, slot: usize) {
-        self.parents.get_mut(slot).unwrap().has_verified_data = true;
+    fn trust(&mut self, slot: ParentId) {
+        self.parents.get_mut(slot).unwrap().on_verified_data();
     }
 
     fn push(&mut self, seq: u32, left: u8) {
@@ -80,7 +83,7 @@ impl Bench {
     }
 
     /// Runs on for `span`. Returns who was asked for the generation, and for how many packets.
-    fn pulls_within(&mut self, span: TimeDelta) -> Vec<(usize, u8)> {
+    fn pulls_within(&mut self, span: TimeDelta) -> Vec<(ParentId, u8)> {
         let Self { now, receiver, parents, rng } = self;
         let position = PlayoutPosition {
             head: Some(SEQ),
@@ -95,9 +98,12 @@ impl Bench {
                 receiver.review(*now, position, parents, rng, &mut Notepad::default());
             }
         }
-        let pulls = parents
-            .iter_mut()
-            .flat_map(|(slot, it)| it.pulls.drain(..).map(move |pull| (slot, pull)));
+        let mut net = Notepad::default();
+        parents.report(*now, |_| ReceiverReport::default(), &mut net);
+        let pulls = net.messages.iter().flat_map(|(conn, message)| {
+            let Some(Upstream::Report(report)) = Upstream::parse(message) else { panic!() };
+            report.pulls.into_iter().map(|pull| (ParentId::new(conn.0.into()), pull))
+        });
         let ours = pulls.filter(|(_, pull)| pull.seq == TruncatedSeq::of(SEQ));
         ours.map(|(slot, pull)| (slot, pull.count)).collect()
     }
@@ -146,7 +152,7 @@ fn a_wary_viewer_repairs_from_no_part_however_trusted() {
 }
 
 /// The pulls for a small repair from holders with this `load`: at first, and once those have lapsed.
-fn repair_and_retry(load: u8) -> [Vec<(usize, u8)>; 2] {
+fn repair_and_retry(load: u8) -> [Vec<(ParentId, u8)>; 2] {
     let mut bench = Bench::lacking(HEDGE, 0).with_holders(load);
     [MOMENT, ROUND_TRIP + SERVICE + MOMENT].map(|span| bench.pulls_within(span))
 }

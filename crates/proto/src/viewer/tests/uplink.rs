@@ -11,11 +11,13 @@ use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::MAX_GENERATION_LEN;
 use crate::tuning::{KEEPALIVE, TICK};
-use crate::viewer::parents::Parents;
+use crate::viewer::parents::{ParentId, Parents};
 use crate::viewer::upload::Upload;
 use crate::wire::{Downstream, DownstreamBody, ReceiverReport, Upstream};
 use crate::*;
 
+/// The viewer under test, as each of its children knows it.
+const HOME: ParentId = ParentId::new(0);
 const CHILDREN: u16 = 12;
 /// The link to the parent that times the probes.
 const PARENT: ConnectionId = ConnectionId(CHILDREN);
@@ -96,8 +98,8 @@ impl Home {
             let mut child = Parents::new();
             let contact = PeerAddress { address: address(0), key: PeerKey([0; 32]) };
             child.connect(home.now, contact, false, &mut Notepad::default());
-            child.on_connected(home.now, 0);
-            child.get_mut(0).unwrap().lanes = Lanes::ALL;
+            child.on_connected(home.now, HOME);
+            child.get_mut(HOME).unwrap().set_lanes(Lanes::ALL);
             home.children.push(child);
             home.upload.sender.add(home.now, conn, &home.net);
         }
@@ -135,7 +137,7 @@ impl Home {
 
     fn deliver(&mut self, now: Instant, conn: ConnectionId, message: &[u8]) {
         if let Some(down) = Downstream::parse(message) {
-            self.children[usize::from(conn.0)].on_status(now, 0, &down.status);
+            self.children[usize::from(conn.0)].on_status(now, HOME, &down.status);
         } else {
             let probe = Upstream::parse(message).unwrap();
             self.parent.on_message(now, conn, &probe, &self.cache, &mut Notepad::default());
@@ -177,7 +179,7 @@ impl Home {
         self.parent.pump(self.now, &self.cache, &mut net);
         for (conn, child) in (0..).zip(&mut self.children) {
             let pause = KEEPALIVE + TimeDelta::millis(3) * i64::from(conn);
-            child.due |= child.select(|it| self.now - it.reported >= pause);
+            child.report_to(child.select(|it| self.now - it.reported() >= pause));
             let mut own = Notepad::default();
             child.report(
                 self.now,
