@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use crate::report::{Report, Run, Table, charts, page};
+use crate::run::RunError;
 use crate::run::machines::MergeError;
 use crate::scenario::{Expectation, MachineFaults, Scenario};
 use crate::tally::{Ledger, Tally};
@@ -84,6 +85,9 @@ impl Job {
         let report = match run(&scenario) {
             Ok(report) => report,
             Err(error) if error.is::<MergeError>() => return complain(&*error, Outcome::BadInput),
+            Err(error) if matches!(error.downcast_ref(), Some(RunError::OnlySimulated(_))) => {
+                return complain(&*error, Outcome::BadInput);
+            }
             Err(error) => return complain(&*error, Outcome::Failed),
         };
         let table = Table { report: &report, expectations: &expectations };
@@ -153,7 +157,7 @@ pub fn check(path: &Path) -> Outcome {
 
 fn read(path: &Path) -> Result<(Scenario, Vec<Expectation>), Box<dyn Error>> {
     let text = fs::read_to_string(path).map_err(about(path))?;
-    let scenario = text.parse().map_err(about(path))?;
+    let scenario = Scenario::parse(&text, path.parent().unwrap_or(path)).map_err(about(path))?;
     let expectations = Expectation::all_in(&text).map_err(about(path))?;
     let ledger = Ledger::new(&scenario, usize::MAX);
     let blank = Report::new(&scenario, &ledger, &Tally::default(), Run::default());

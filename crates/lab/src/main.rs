@@ -114,6 +114,9 @@ fn run_share(job: &Job, options: &run::Options, share: &Share) -> job::Outcome {
     });
     match input.map(|(scenario, text)| run::run_share(&scenario, &text, options, share)) {
         Ok(Ok(())) => job::Outcome::Kept,
+        Ok(Err(error @ run::RunError::OnlySimulated(_))) => {
+            job::complain(&error, job::Outcome::BadInput)
+        }
         Ok(Err(error)) => job::complain(&error, job::Outcome::Failed),
         Err(error) => job::complain(&*error, job::Outcome::BadInput),
     }

@@ -5,7 +5,8 @@ use std::ops::Range;
 use swarmcast_proto::{Instant, TimeDelta};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::scenario::{Scenario, Stream};
+use crate::scenario::{FrameTrace, Scenario, Stream};
+use crate::world::{Dice, Purpose};
 
 /// Frames a second.
 pub const FRAME_RATE: u32 = 25;
@@ -15,12 +16,17 @@ pub const FRAME_INTERVAL: TimeDelta = TimeDelta::micros(1_000_000 / FRAME_RATE a
 const PATIENCE: TimeDelta = TimeDelta::secs(1);
 /// The length of a transport packet.
 pub const PACKET_LEN: usize = 188;
+/// How a keyframe interval's size follows the last one's, as measured on a football match.
+const SWING_CORRELATION: f64 = 0.62;
 
-/// The frames of one run, numbered from 0. Frame 0 is a keyframe, produced as the run begins.
+/// The frames of one run, numbered from 0. Frame 0 is produced as the run begins.
 #[derive(Clone, Debug)]
 pub struct Source {
     seed: u64,
-    frames_per_keyframe: u32,
+    /// The pattern of keyframes repeats after this many frames.
+    period: u32,
+    /// The keyframes of the first period, rising. Never empty.
+    keyframes: Vec<u32>,
     /// The packet with which each frame starts, and then the total.
     starts: Vec<u64>,
 }
@@ -28,25 +34,22 @@ pub struct Source {
 impl Source {
     /// The stream that `scenario` describes.
     pub fn new(scenario: &Scenario) -> Self {
-        let Stream { bitrate, keyframe_every, keyframe_share, .. } = scenario.stream;
-        let period = (keyframe_every.as_secs_f64() * f64::from(FRAME_RATE)).round().max(1.0) as u32;
-        let packets_per_period = bitrate.as_bytes_per_sec() as f64 * f64::from(period)
+        let frames = Self::frame_from(scenario.end());
+        let Pattern { period, keyframes, progress } = match &scenario.stream.frames {
+            Some(trace) => Pattern::replayed(trace, frames),
+            None => Pattern::synthetic(scenario, frames),
+        };
+        let packets_per_period = scenario.stream.bitrate.as_bytes_per_sec() as f64
+            * f64::from(period)
             / f64::from(FRAME_RATE)
             / PACKET_LEN as f64;
         let mut starts = vec![0];
-        for frame in 1..=Self::frame_from(scenario.end()) {
-            let within = match frame % period {
-                0 => 0.0,
-                place => {
-                    let rest = f64::from(place - 1) / f64::from(period - 1);
-                    keyframe_share + (1.0 - keyframe_share) * rest
-                }
-            };
+        for periods in progress {
             // Rounding the running total, not each frame, keeps the mean rate exact.
-            let start = ((f64::from(frame / period) + within) * packets_per_period).round() as u64;
-            starts.push(start.max(starts[frame as usize - 1] + 1));
+            let start = (periods * packets_per_period).round() as u64;
+            starts.push(start.max(starts[starts.len() - 1] + 1));
         }
-        Self { seed: scenario.seed, frames_per_keyframe: period, starts }
+        Self { seed: scenario.seed, period, keyframes, starts }
     }
 
     /// How many frames the run has.
@@ -66,12 +69,15 @@ impl Source {
 
     /// Whether a player can start at `frame`.
     pub fn is_keyframe(&self, frame: u32) -> bool {
-        frame.is_multiple_of(self.frames_per_keyframe)
+        self.keyframe_from(frame) == frame
     }
 
     /// The first keyframe at or after `frame`.
     pub fn keyframe_from(&self, frame: u32) -> u32 {
-        frame.next_multiple_of(self.frames_per_keyframe)
+        let within = frame % self.period;
+        let next =
+            self.keyframes.get(self.keyframes.partition_point(|&keyframe| keyframe < within));
+        frame - within + next.copied().unwrap_or(self.period + self.keyframes[0])
     }
 
     /// Where an origin that has yet to read `frame` must carry on, if `now` is too late for that one.
@@ -123,4 +129,61 @@ impl Source {
         packet[..header.len()].copy_from_slice(header);
         packet
     }
+}
+
+/// A stream's keyframes and the relative sizes of its frames, whatever its bitrate.
+struct Pattern {
+    period: u32,
+    keyframes: Vec<u32>,
+    /// The bytes up to the end of each frame of the run, in units of a mean period's.
+    progress: Vec<f64>,
+}
+
+impl Pattern {
+    fn synthetic(scenario: &Scenario, frames: u32) -> Self {
+        let Stream { keyframe_every, keyframe_share, swing, .. } = scenario.stream;
+        let period = (keyframe_every.as_secs_f64() * f64::from(FRAME_RATE)).round().max(1.0) as u32;
+        let sizes = interval_sizes(scenario.seed, swing, frames.div_ceil(period));
+        let sums = running_sums(sizes.iter().copied());
+        let progress = (1..=frames).map(|frame| {
+            let interval = (frame / period) as usize;
+            match frame % period {
+                0 => sums[interval],
+                within => {
+                    let rest = f64::from(within - 1) / f64::from(period - 1);
+                    sums[interval]
+                        + (keyframe_share + (1.0 - keyframe_share) * rest) * sizes[interval]
+                }
+            }
+        });
+        Self { period, keyframes: vec![0], progress: progress.collect() }
+    }
+
+    fn replayed(trace: &FrameTrace, frames: u32) -> Self {
+        let period = trace.bytes.len() as u32;
+        let sums = running_sums(trace.bytes.iter().copied().map(f64::from));
+        let progress = (1..=frames).map(|frame| {
+            f64::from(frame / period) + sums[(frame % period) as usize] / sums[period as usize]
+        });
+        Self { period, keyframes: trace.keyframes.clone(), progress: progress.collect() }
+    }
+}
+
+/// A log-normal, first-order autoregressive series, scaled so that its mean over the run is 1.
+fn interval_sizes(seed: u64, swing: f64, intervals: u32) -> Vec<f64> {
+    let mut dice = Dice::new(seed, Purpose::Swing, 0);
+    let innovation = (1.0 - SWING_CORRELATION.powi(2)).sqrt();
+    let first = dice.normal();
+    let next = |last: &f64| Some(SWING_CORRELATION * last + innovation * dice.normal());
+    let logs = std::iter::successors(Some(first), next).take(intervals as usize);
+    let sizes: Vec<f64> = logs.map(|log| (swing * log).exp()).collect();
+    let mean = sizes.iter().sum::<f64>() / f64::from(intervals);
+    sizes.iter().map(|size| size / mean).collect()
+}
+
+/// The sums of the first 0, 1, 2 and so on of `terms`.
+fn running_sums(terms: impl Iterator<Item = f64>) -> Vec<f64> {
+    let mut sums = vec![0.0];
+    terms.for_each(|term| sums.push(sums[sums.len() - 1] + term));
+    sums
 }

@@ -139,3 +139,45 @@ fn the_trace_has_a_line_a_second_for_each_chosen_viewer() {
     assert_eq!(lines.len(), 5);
     assert!(lines[0].starts_with("t=20 host=4 group=all region="), "{}", lines[0]);
 }
+
+#[test]
+fn frames_made_while_the_origin_is_paused_stay_wanted() {
+    let paused_for = |seconds: u32| {
+        let fault = format!(
+            "kind = 'origin_pause', during_s = [8, 8], back_after_s = [{seconds}, {seconds}]"
+        );
+        let report =
+            simulate(&format!("{SMALL_SWARM}faults = [{{ {fault} }}]"), Default::default());
+        assert_eq!(report.violations.total(), 0);
+        report
+    };
+    let brief = paused_for(2);
+    assert!(brief.delay_s.max > Some(2.0) && brief.series.0[9].served > Some(0.9));
+    assert_eq!(paused_for(12).series.0[9].served, Some(0.0));
+}
+
+#[test]
+fn threads_change_nothing_on_lines_that_tcp_shares() {
+    let hiccup = "faults = [{ kind = 'hiccup', during_s = [9, 9], back_after_s = [1, 1] }]";
+    let lines =
+        SMALL_SWARM.replace("count = 20", "count = 20, tcp_up = 0.3, tcp_down = 0.3") + hiccup;
+    let on = |threads| {
+        simulate(&lines, sim::Options { threads: NonZeroUsize::new(threads), ..Default::default() })
+    };
+    let report = on(1);
+    for share in [report.tcp_share.up, report.tcp_share.down] {
+        assert!((0.1..0.99).contains(&share.unwrap()), "{share:?}");
+    }
+    assert!(report == on(3));
+}
+
+#[test]
+fn overrun_counts_what_is_sent_towards_a_viewer_even_if_it_is_lost_on_the_way() {
+    let lone = SMALL_SWARM.replace("count = 20", "count = 1, download_kbps = [8000, 8000]");
+    let overrun = |loss| {
+        let report = simulate(&lone.replace("loss = 0.05", loss), Default::default());
+        report.groups["all"].overrun.max.unwrap()
+    };
+    let (clean, lossy) = (overrun("loss = 0"), overrun("loss = 0.15"));
+    assert!((0.25..0.35).contains(&clean) && lossy > clean * 1.1, "{clean} {lossy}");
+}

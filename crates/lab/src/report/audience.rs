@@ -19,6 +19,10 @@ pub struct AudienceFigures {
     pub on_time_p1: Option<f64>,
     /// From asking until a steady picture began.
     pub join_s: Percentiles,
+    /// The share of watching time in which the picture was frozen.
+    pub stalled: Option<f64>,
+    /// The most that was sent towards a viewer in ten seconds, over what its downlink can carry.
+    pub overrun: Percentiles,
     /// What became of them.
     pub viewers: ViewerCounts,
 }
@@ -51,6 +55,8 @@ impl AudienceFigures {
             on_time: audience.on_time.value(),
             on_time_p1: first_percentile(&audience.on_time_each),
             join_s: Percentiles::of(&audience.join, TimeDelta::secs(1)),
+            stalled: audience.stalled.value(),
+            overrun: Percentiles::of_values(&audience.overrun_each),
             viewers: ViewerCounts {
                 asked: admitted + refused + queued_at_end + left_unserved,
                 admitted,

@@ -37,18 +37,22 @@ pub struct Report {
     pub ready_s: Percentiles,
     /// From a generation's time until it was played.
     pub delay_s: Percentiles,
-    /// The share of watching time in which the picture was frozen.
-    pub stalled: Option<f64>,
+    /// As `delay_s`, for a player that never catches up.
+    pub steady_delay_s: Percentiles,
     /// The share of received payload that was of no use.
     pub wasted: Option<f64>,
     /// What `wasted` is made of.
     pub waste: Waste,
     /// IP bytes sent for each stream byte verified in time.
     pub wire_cost: Option<f64>,
+    /// 1 − the IP bytes that the broadcaster's hosts sent for each stream byte played.
+    pub offload: Option<f64>,
     /// The origin's busiest second, as a share of its cap.
     pub origin_peak: f64,
     /// A packet's wait in its sender's uplink queue.
     pub uplink_queue_ms: Percentiles,
+    /// What the households' TCP transfers got of their links.
+    pub tcp_share: TcpShare,
     /// The upload that existed, over what the audience needed.
     pub supply: Option<f64>,
     /// Broken promises.
@@ -84,8 +88,30 @@ impl Percentiles {
         let at = |per_mille| {
             Some(histogram.quantile(per_mille)?.as_micros() as f64 / unit.as_micros() as f64)
         };
+        Self::from_quantiles(at)
+    }
+
+    fn of_values(values: &[f64]) -> Self {
+        let mut sorted = values.to_vec();
+        sorted.sort_unstable_by(f64::total_cmp);
+        Self::from_quantiles(|per_mille| {
+            let rank = (sorted.len() * per_mille as usize).div_ceil(1_000);
+            Some(sorted[rank.checked_sub(1)?])
+        })
+    }
+
+    fn from_quantiles(at: impl Fn(u64) -> Option<f64>) -> Self {
         Self { p50: at(500), p90: at(900), p99: at(990), p999: at(999), max: at(1_000) }
     }
+}
+
+/// The mean share of a link, after cross traffic, that a TCP transfer got while it ran.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct TcpShare {
+    /// On uplinks.
+    pub up: Option<f64>,
+    /// On downlinks.
+    pub down: Option<f64>,
 }
 
 /// Shares of the received payload, which add up to `wasted`.
@@ -131,7 +157,9 @@ impl Report {
         ready.record_infinite(everyone.on_time.whole.saturating_sub(ready.count()));
         let mut violations = tally.violations;
         violations.merge(&ledger.violations);
-        let sent = tally.traffic.ip_bytes + ledger.egress_by_second.iter().sum::<u64>();
+        let origin_sent: u64 = ledger.egress_by_second.iter().sum();
+        let sent = origin_sent + tally.traffic.ip_bytes;
+        let paid_for = origin_sent + tally.traffic.broadcaster_ip_bytes;
         let of_received = |part| Fraction { part, whole: tally.payload.received }.value();
         let of_wanted = |part| Fraction { part, whole: everyone.served.whole }.value();
         Self {
@@ -139,7 +167,7 @@ impl Report {
             on_time_worst_10s: series::worst_on_time(ledger, tally),
             ready_s: Percentiles::of(&ready, TimeDelta::secs(1)),
             delay_s: Percentiles::of(&tally.delay.all, TimeDelta::secs(1)),
-            stalled: tally.stalled.value(),
+            steady_delay_s: Percentiles::of(&tally.steady_delay, TimeDelta::secs(1)),
             wasted: of_received(tally.payload.wasted()),
             waste: Waste {
                 dependent: of_received(tally.payload.dependent),
@@ -150,8 +178,12 @@ impl Report {
                 unplayed: of_received(tally.payload.unplayed),
             },
             wire_cost: Fraction { part: sent, whole: tally.verified_in_time_bytes }.value(),
+            offload: Fraction { part: paid_for, whole: tally.played_bytes }
+                .value()
+                .map(|paid| 1.0 - paid),
             origin_peak: ledger.cap.peak(),
             uplink_queue_ms: Percentiles::of(&tally.traffic.uplink_waits, TimeDelta::millis(1)),
+            tcp_share: TcpShare { up: tally.tcp_up.value(), down: tally.tcp_down.value() },
             supply: supply(scenario, tally, ticks),
             violations,
             diagnosis: Diagnosis {

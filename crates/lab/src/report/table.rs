@@ -58,13 +58,20 @@ impl Table<'_> {
             ("served", served),
             ("unserved", shares(all.served.map(|served| 1.0 - served), &causes)),
             ("on_time", shares(all.on_time, &worst)),
-            ("stalled", shown(report.stalled, 4)),
+            ("stalled", shown(all.stalled, 4)),
             ("join_s", spread(&all.join_s, 2)),
             ("ready_s", spread(&report.ready_s, 2)),
             ("delay_s", spread(&report.delay_s, 2)),
+            ("steady_delay_s", spread(&report.steady_delay_s, 2)),
+            ("overrun", spread(&all.overrun, 2)),
+            (
+                "tcp_share",
+                named(&[("up", report.tcp_share.up), ("down", report.tcp_share.down)], 3),
+            ),
             ("uplink_queue_ms", spread(&report.uplink_queue_ms, 0)),
             ("wasted", shares(report.wasted, &wastes)),
             ("wire_cost", shown(report.wire_cost, 3)),
+            ("offload", shown(report.offload, 4)),
             ("origin_peak", shown(Some(report.origin_peak), 3)),
             ("supply", shown(report.supply, 2)),
             ("viewers", counts(&all.viewers)),
@@ -75,7 +82,13 @@ impl Table<'_> {
         let groups = groups.map(|(name, group)| {
             let (served, on_time) = (shown(group.served, 4), shown(group.on_time, 4));
             let join = pair(&group.join_s);
-            (format!("group {name}"), format!("served {served}  on_time {on_time}  join_s {join}"))
+            let (stalled, overrun) = (shown(group.stalled, 4), pair(&group.overrun));
+            let figures = format!(
+                "served {served}  on_time {on_time}  join_s {join}  stalled {stalled}  \
+                 overrun {overrun}  shed {}",
+                group.viewers.shed
+            );
+            (format!("group {name}"), figures)
         });
         let warnings = run.warnings.iter().map(|warning| ("WARNING".to_owned(), warning.clone()));
         let rows = rows.into_iter().map(|(name, text)| (name.to_owned(), text));
@@ -95,7 +108,7 @@ impl Table<'_> {
             ("join", pair(&all.join_s)),
             ("ready", pair(&report.ready_s)),
             ("delay", pair(&report.delay_s)),
-            ("stalled", shown(report.stalled, 4)),
+            ("stalled", shown(all.stalled, 4)),
             ("wasted", shown(report.wasted, 3)),
             ("wire", shown(report.wire_cost, 3)),
             ("queue_p99", shown(report.uplink_queue_ms.p99, 0)),

@@ -28,7 +28,7 @@ use judge::Judge;
 use machines::Share;
 
 use crate::report::Report;
-use crate::scenario::Scenario;
+use crate::scenario::{FaultKind, Group, Scenario};
 use crate::world::World;
 
 /// How to run a scenario over real sockets.
@@ -52,6 +52,9 @@ pub enum RunError {
     /// The scenario has browsers, which only the simulator models.
     #[error("transport = \"webrtc\" is only simulated; `make crowd` runs real browsers")]
     Browsers,
+    /// The scenario uses this key or kind of fault, which only the simulator models.
+    #[error("`{0}` is only simulated; use `swarmcast-lab sim`")]
+    OnlySimulated(&'static str),
     /// A node failed, and has said why on standard error.
     #[error("the process of host {0} ended by itself, which no fault of the scenario explains")]
     NodeFailed(u32),
@@ -94,5 +97,16 @@ pub fn run_share(
 }
 
 fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
+    let any_group = |uses: fn(&Group) -> bool| scenario.groups.iter().any(uses);
+    let only_simulated = [
+        ("frames", scenario.stream.frames.is_some()),
+        ("uplink_trace", any_group(|group| group.uplink_trace.is_some())),
+        ("tcp_up", any_group(|group| group.tcp_up > 0.0)),
+        ("tcp_down", any_group(|group| group.tcp_down > 0.0)),
+        ("origin_pause", scenario.faults.iter().any(|fault| fault.kind == FaultKind::OriginPause)),
+    ];
+    if let Some((key, _)) = only_simulated.into_iter().find(|(_, is_used)| *is_used) {
+        return Err(RunError::OnlySimulated(key));
+    }
     Some(World::new(scenario)).filter(|world| !world.has_tabs()).ok_or(RunError::Browsers)
 }

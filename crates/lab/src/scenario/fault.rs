@@ -35,6 +35,13 @@ pub enum FaultKind {
         /// What it finds when it restarts.
         disk: Disk,
     },
+    /// The origin is frozen, and the source's output waits for it.
+    OriginPause,
+    /// The network holds packets, and then delivers them all at once.
+    Hiccup {
+        /// Only packets to or from this region are held.
+        region: Option<usize>,
+    },
     /// Separate trackers die.
     TrackerCrash {
         /// The share of them that does.

@@ -66,7 +66,8 @@ impl<'a> Table<'a> {
 
     /// Rejects any key that is not among the space-separated `known`.
     pub fn only(self, known: &str) -> Parsed<Self> {
-        let unknown = self.fields().find(|(name, _)| !known.split(' ').any(|key| key == *name));
+        let unknown =
+            self.fields().find(|(name, _)| !known.split_whitespace().any(|key| key == *name));
         match unknown {
             Some((_, field)) => field.reject(format!("is not a key here; these are: {known}")),
             None => Ok(self),

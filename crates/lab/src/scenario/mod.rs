@@ -8,14 +8,20 @@ mod fault;
 mod field;
 mod machine_faults;
 mod parse;
+mod rates;
+mod traces;
+
+use std::sync::Arc;
 
 pub use expectation::{Bound, Expectation};
 pub use fault::{Disk, Fault, FaultKind, Harm, Pick, Quota, Victims};
 pub use field::ScenarioError;
 pub use machine_faults::{MachineFault, MachineFaults, Mishap};
+pub use rates::Rates;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
+pub use traces::{FrameTrace, LinkTrace, TraceError};
 
-/// A checked scenario, with every default filled in. Parse one with [`str::parse`].
+/// A checked scenario, with every default filled in. Make one with [`Self::parse`].
 #[derive(Clone, Debug, PartialEq)]
 pub struct Scenario {
     /// Decides every random draw.
@@ -53,7 +59,7 @@ pub struct Between<T> {
 }
 
 /// What is broadcast.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Stream {
     /// The mean rate of the bytes that are played.
     pub bitrate: Rate,
@@ -61,6 +67,10 @@ pub struct Stream {
     pub keyframe_every: TimeDelta,
     /// The share of the bytes that arrives with the keyframes.
     pub keyframe_share: f64,
+    /// The deviation of the logarithm of each keyframe interval's size.
+    pub swing: f64,
+    /// Frames to replay, in place of the three fields above.
+    pub frames: Option<Arc<FrameTrace>>,
     /// How far behind the origin a generation may be played.
     pub max_delay: TimeDelta,
 }
@@ -93,7 +103,7 @@ pub struct Network {
     pub rtt: Vec<Vec<TimeDelta>>,
 }
 
-/// Viewers whose links are drawn from the same ranges: rates log-uniformly, the rest uniformly.
+/// Viewers whose links are drawn from the same distributions. A range is drawn from uniformly.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Group {
     /// Its key in the report.
@@ -103,15 +113,21 @@ pub struct Group {
     /// When each asks to watch.
     pub join: Between<Instant>,
     /// The uplink, before cross traffic.
-    pub upload: Between<Rate>,
+    pub upload: Rates,
+    /// When the uplink delivers, unless it does so evenly.
+    pub uplink_trace: Option<Arc<LinkTrace>>,
     /// The downlink.
-    pub download: Between<Rate>,
+    pub download: Rates,
     /// The length of each link's drop-tail queue.
     pub buffer: Between<TimeDelta>,
     /// Delay added one way at this end.
     pub access: Between<TimeDelta>,
     /// The greatest share of the uplink that other traffic takes.
     pub cross_traffic: f64,
+    /// The share of the time for which a TCP transfer fills the uplink.
+    pub tcp_up: f64,
+    /// The share of the time for which a TCP transfer fills the downlink.
+    pub tcp_down: f64,
     /// Loss on this link, each way.
     pub extra_loss: f64,
     /// The share of the group in each of the network's regions. They add up to 1.

@@ -1,14 +1,17 @@
 //! Every key of a scenario file, with its default and its limits.
 
+use std::fs;
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use super::field::{Field, Parsed, Table, document};
 use super::{
     Behaviour, Between, Disk, Fault, FaultKind, Group, Harm, Nat, Network, OriginHost, Pick, Quota,
-    Scenario, ScenarioError, Stream, Transport, Victims,
+    Rates, Scenario, ScenarioError, Stream, TraceError, Transport, Victims,
 };
 
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
@@ -21,6 +24,13 @@ impl FromStr for Scenario {
     type Err = ScenarioError;
 
     fn from_str(text: &str) -> Parsed<Self> {
+        Self::parse(text, Path::new(""))
+    }
+}
+
+impl Scenario {
+    /// Reads the text of a scenario. The files that it names are looked for in `folder`.
+    pub fn parse(text: &str, folder: &Path) -> Result<Self, ScenarioError> {
         let document = document(text)?;
         let root = Table::root(text, &document)
             .only("seed duration_s stream origin network viewers relays faults")?;
@@ -28,7 +38,7 @@ impl FromStr for Scenario {
         let mut scenario = Self {
             seed: root.maybe("seed", |seed| seed.whole(u64::MAX))?.unwrap_or(1),
             duration: secs(root.need("duration_s")?.number(1.0..=*SECONDS.end())?),
-            stream: stream(root.need("stream")?)?,
+            stream: stream(root.need("stream")?, folder)?,
             origin: origin(root.need("origin")?, &network)?,
             network,
             groups: Vec::new(),
@@ -36,7 +46,7 @@ impl FromStr for Scenario {
             machine_faults: Default::default(),
         };
         for field in root.maybe("viewers", |all| all.list())?.unwrap_or_default() {
-            scenario.groups.push(group(field, &scenario)?);
+            scenario.groups.push(group(field, &scenario, folder)?);
         }
         for field in root.maybe("relays", |all| all.list())?.unwrap_or_default() {
             scenario.groups.push(relays(field, &scenario)?);
@@ -48,15 +58,29 @@ impl FromStr for Scenario {
     }
 }
 
-fn stream(field: Field) -> Parsed<Stream> {
-    let table = field.table()?.only("bitrate_kbps keyframe_every_s keyframe_share max_delay_s")?;
+fn stream(field: Field, folder: &Path) -> Parsed<Stream> {
+    let table = field
+        .table()?
+        .only("bitrate_kbps keyframe_every_s keyframe_share swing frames max_delay_s")?;
+    if let (Some(frames), Some(_)) = (table.get("frames"), table.get("swing")) {
+        return frames.reject("cannot go with `swing`");
+    }
     Ok(Stream {
         // A frame is at least one transport packet, which makes 37.6 kbit/s.
         bitrate: kbps(table.need("bitrate_kbps")?.number(40.0..=1e6)?),
         keyframe_every: secs(table.number_or("keyframe_every_s", 2.0, 0.04..=3_600.0)?),
         keyframe_share: table.number_or("keyframe_share", 0.15, SHARE)?,
+        swing: table.number_or("swing", 0.0, 0.0..=3.0)?,
+        frames: table.maybe("frames", |name| trace(&name, folder))?,
         max_delay: secs(table.number_or("max_delay_s", 8.0, 0.04..=3_600.0)?),
     })
+}
+
+fn trace<T: FromStr<Err = TraceError>>(name: &Field, folder: &Path) -> Parsed<Arc<T>> {
+    let path = folder.join(name.text()?);
+    let text = fs::read_to_string(&path).map_err(|error| error.to_string());
+    text.and_then(|text| text.parse().map(Arc::new).map_err(|error: TraceError| error.to_string()))
+        .or_else(|problem| name.reject(format!("{}: {problem}", path.display())))
 }
 
 fn origin(field: Field, network: &Network) -> Parsed<OriginHost> {
@@ -112,7 +136,7 @@ fn group_names(scenario: &Scenario) -> Vec<&str> {
     scenario.groups.iter().map(|group| group.name.as_str()).collect()
 }
 
-fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
+fn group(field: Field, scenario: &Scenario, folder: &Path) -> Parsed<Group> {
     const NATS: &[(&str, Nat)] =
         &[("none", Nat::None), ("cone", Nat::Cone), ("symmetric", Nat::Symmetric)];
     const TRANSPORTS: &[(&str, Transport)] =
@@ -132,6 +156,7 @@ fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
     ];
     let table = field.table()?.only(
         "name count join_s upload_kbps download_kbps buffer_ms access_ms cross_traffic extra_loss \
+         uplink_trace tcp_up tcp_down \
          regions nat clock_error_s behaviour transport",
     )?;
     let regions = &scenario.network.regions;
@@ -142,11 +167,16 @@ fn group(field: Field, scenario: &Scenario) -> Parsed<Group> {
         name: new_name(&table.need("name")?, &group_names(scenario))?,
         count: table.need("count")?.whole(10_000_000)? as usize,
         join: window(&table.need("join_s")?, scenario)?,
-        upload: table.need("upload_kbps")?.range(KBPS)?.map(kbps),
-        download: table.range_or("download_kbps", [10_000.0, 100_000.0], KBPS)?.map(kbps),
+        upload: rates(table.need("upload_kbps")?)?,
+        uplink_trace: table.maybe("uplink_trace", |name| trace(&name, folder))?,
+        download: table
+            .maybe("download_kbps", rates)?
+            .unwrap_or_else(|| Rates::between(kbps(10_000.0), kbps(100_000.0))),
         buffer: table.range_or("buffer_ms", [50.0, 400.0], MILLIS)?.map(millis),
         access: table.range_or("access_ms", [2.0, 20.0], MILLIS)?.map(millis),
         cross_traffic: table.number_or("cross_traffic", 0.0, SHARE)?,
+        tcp_up: table.number_or("tcp_up", 0.0, SHARE)?,
+        tcp_down: table.number_or("tcp_down", 0.0, SHARE)?,
         extra_loss: table.number_or("extra_loss", 0.0, SHARE)?,
         regions: spread(&table, regions)?,
         nat,
@@ -163,16 +193,20 @@ fn relays(field: Field, scenario: &Scenario) -> Parsed<Group> {
     let table = field.table()?.only("name count cap_kbps upload_kbps join_s regions")?;
     let cap = table.need("cap_kbps")?.number(KBPS)?;
     let exactly = |value| Between { low: value, high: value };
+    let fixed = |rate| Rates::between(kbps(rate), kbps(rate));
     let from_the_start = exactly(0.0).map(|seconds| Instant::ZERO + secs(seconds));
     Ok(Group {
         name: new_name(&table.need("name")?, &group_names(scenario))?,
         count: table.need("count")?.whole(10_000)? as usize,
         join: table.maybe("join_s", |join| window(&join, scenario))?.unwrap_or(from_the_start),
-        upload: table.range_or("upload_kbps", [cap, cap], KBPS)?.map(kbps),
-        download: exactly(cap.max(100_000.0)).map(kbps),
+        upload: table.maybe("upload_kbps", rates)?.unwrap_or_else(|| fixed(cap)),
+        uplink_trace: None,
+        download: fixed(cap.max(100_000.0)),
         buffer: exactly(50.0).map(millis),
         access: exactly(2.0).map(millis),
         cross_traffic: 0.0,
+        tcp_up: 0.0,
+        tcp_down: 0.0,
         extra_loss: 0.0,
         regions: spread(&table, &scenario.network.regions)?,
         nat: Nat::None,
@@ -180,6 +214,26 @@ fn relays(field: Field, scenario: &Scenario) -> Parsed<Group> {
         behaviour: Behaviour::Relay(kbps(cap)),
         transport: Transport::Udp,
     })
+}
+
+fn rates(field: Field) -> Parsed<Rates> {
+    let Ok(table) = field.table() else {
+        let Between { low, high } = field.range(KBPS)?.map(kbps);
+        return Ok(Rates::between(low, high));
+    };
+    let mut points = Vec::new();
+    for (name, rate) in table.fields() {
+        let percent = name.strip_prefix('p').and_then(|digits| digits.parse::<f64>().ok());
+        let Some(percent) = percent.filter(|percent| (0.0..=100.0).contains(percent)) else {
+            return rate.reject("is not a percentile from p0 to p100");
+        };
+        points.push((percent / 100.0, kbps(rate.number(KBPS)?)));
+    }
+    points.sort_by(|one, other| one.0.total_cmp(&other.0));
+    if points.is_empty() || !points.is_sorted_by(|low, high| low.0 < high.0 && low.1 <= high.1) {
+        return field.reject("needs percentiles, each given once, whose rates do not fall");
+    }
+    Ok(Rates { points, is_table: true })
 }
 
 fn spread(table: &Table, regions: &[String]) -> Parsed<Vec<f64>> {
@@ -235,6 +289,11 @@ fn fault(field: Field, scenario: &Scenario) -> Parsed<Fault> {
         "origin_crash" => FaultKind::OriginCrash {
             disk: with("disk")?.maybe("disk", |disk| disk.choice(DISKS))?.unwrap_or(Disk::Kept),
         },
+        "origin_pause" => with("").map(|_| FaultKind::OriginPause)?,
+        "hiccup" => FaultKind::Hiccup {
+            region: with("region")?
+                .maybe("region", |region| region.index_in(&scenario.network.regions))?,
+        },
         "tracker_crash" if scenario.origin.trackers == 0 => {
             return kind.reject("needs separate trackers, but `origin.trackers` is 0");
         }
@@ -242,7 +301,8 @@ fn fault(field: Field, scenario: &Scenario) -> Parsed<Fault> {
             FaultKind::TrackerCrash { share: with("share")?.need("share")?.number(SHARE)? }
         }
         other => {
-            let kinds = "leave crash pause cut throttle partition origin_crash tracker_crash";
+            let kinds = "leave crash pause cut throttle partition hiccup origin_crash origin_pause \
+                         tracker_crash";
             return kind.reject(format!("\"{other}\" is none of: {kinds}"));
         }
     };

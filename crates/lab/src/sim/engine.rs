@@ -14,7 +14,7 @@ use super::shard::{Scratch, Shard};
 use super::station::{Station, Surroundings};
 use super::trace::Reading;
 use super::windows::Windows;
-use crate::tally::{Ledger, Tally};
+use crate::tally::{Ledger, Overrun, Tally};
 use crate::world::{HostId, Meters, Outages, World};
 
 /// How to run a world. None of it changes what happens there.
@@ -53,12 +53,19 @@ pub fn run(
 ) -> Outcome {
     let engine = Engine::new(world, cast, ledger, settings);
     let mut timeline = Outages::new(world, world.scenario.machine_faults.clone());
+    let mut overrun = Overrun::new(world.hosts().len());
     let between = |window: u64| {
         cast.update(&mut engine.ledger.write());
         if let Some(last) = window.checked_sub(1) {
             // The first window that is empty closes the viewers' records.
             if engine.windows.time(last).is_empty() {
                 return ControlFlow::Break(());
+            }
+            if engine.windows.ends_step(last, Overrun::STEP) {
+                for outgoing in &engine.outgoing {
+                    overrun.take_from(&mut outgoing.lock().bytes_towards);
+                }
+                overrun.end_step(engine.windows.time(last).end);
             }
             if engine.windows.starts_second(last) {
                 let mut bulletin = engine.bulletin.lock();
@@ -74,7 +81,13 @@ pub fn run(
         }
         ControlFlow::Continue(())
     };
-    lockstep::run(settings.threads, engine.shards.len(), || Worker::new(&engine), between);
+    lockstep::run(
+        settings.threads,
+        engine.shards.len(),
+        |thread| Worker::new(&engine, thread),
+        between,
+    );
+    overrun.close(world, &mut engine.tally.lock());
     let packets = engine.bulletin.lock().packets;
     Outcome {
         ledger: engine.ledger.into_inner().into_inner(),
@@ -91,6 +104,8 @@ struct Engine<'w> {
     windows: Windows,
     sharding: Sharding,
     shards: Vec<CachePadded<Mutex<Shard<'w>>>>,
+    /// One for each thread.
+    outgoing: Vec<CachePadded<Mutex<Outgoing>>>,
     inboxes: Inboxes,
     ledger: CachePadded<RwLock<Ledger>>,
     tally: Mutex<Tally>,
@@ -106,6 +121,7 @@ impl<'w> Engine<'w> {
             Mutex::new(Shard::new(hosts.map(|id| Station::new(world, id)).collect(), windows))
                 .into()
         };
+        let outgoing = |_| Mutex::new(Outgoing::new(sharding, world.hosts().len())).into();
         Self {
             world,
             cast,
@@ -113,6 +129,7 @@ impl<'w> Engine<'w> {
             windows,
             sharding,
             shards: (0..sharding.shards()).map(shard).collect(),
+            outgoing: (0..settings.threads).map(outgoing).collect(),
             inboxes: Inboxes::new(sharding),
             ledger: RwLock::new(ledger).into(),
             tally: Mutex::default(),
@@ -137,7 +154,7 @@ impl Meters for Engine<'_> {
 struct Worker<'e, 'w> {
     engine: &'e Engine<'w>,
     scratch: Scratch,
-    outgoing: Outgoing,
+    outgoing: &'e Mutex<Outgoing>,
     outbox: Outbox,
     tally: Tally,
     packets: u64,
@@ -145,11 +162,11 @@ struct Worker<'e, 'w> {
 }
 
 impl<'e, 'w> Worker<'e, 'w> {
-    fn new(engine: &'e Engine<'w>) -> Self {
+    fn new(engine: &'e Engine<'w>, thread: usize) -> Self {
         Self {
             engine,
             scratch: Scratch::default(),
-            outgoing: Outgoing::new(engine.sharding),
+            outgoing: &engine.outgoing[thread],
             outbox: Outbox::default(),
             tally: Tally::default(),
             packets: 0,
@@ -165,7 +182,7 @@ impl lockstep::Worker for Worker<'_, '_> {
         let around = &mut Surroundings {
             world: engine.world,
             cast: engine.cast,
-            outgoing: &mut self.outgoing,
+            outgoing: &mut self.outgoing.lock(),
             outlet: Outlet { outbox: &mut self.outbox, ledger: &ledger, tally: &mut self.tally },
             packets: &mut self.packets,
         };
@@ -186,7 +203,7 @@ impl lockstep::Worker for Worker<'_, '_> {
     }
 
     fn flush(&mut self) {
-        self.outgoing.deliver(&self.engine.inboxes);
+        self.outgoing.lock().deliver(&self.engine.inboxes);
         let mut bulletin = self.engine.bulletin.lock();
         bulletin.packets += std::mem::take(&mut self.packets);
         bulletin.readings.append(&mut self.readings);

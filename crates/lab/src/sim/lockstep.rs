@@ -25,10 +25,11 @@ pub trait Worker {
 }
 
 /// Runs rounds from 0 until `before`, which is called alone before each, breaks off.
+/// `worker` is given the thread's number.
 pub fn run<W: Worker>(
     threads: usize,
     shards: usize,
-    worker: impl Fn() -> W + Sync,
+    worker: impl Fn(usize) -> W + Sync,
     mut before: impl FnMut(u64) -> ControlFlow<()> + Send,
 ) {
     if before(0).is_break() {
@@ -51,7 +52,7 @@ pub fn run<W: Worker>(
             let (rounds, worker, before) = (&rounds, &worker, &before);
             scope.spawn(move || {
                 let _end = EndOnExit(rounds);
-                rounds.work(thread, worker(), |round| before.lock()(round));
+                rounds.work(thread, worker(thread), |round| before.lock()(round));
             });
         }
     });
@@ -163,7 +164,7 @@ mod tests {
 
     fn count(threads: usize, shards: usize, fails_in: u64) -> u64 {
         let rounds: Vec<_> = (0..shards).map(|_| AtomicU64::new(0)).collect();
-        let worker = || Counter { rounds: &rounds, unflushed: Vec::new(), fails_in };
+        let worker = |_| Counter { rounds: &rounds, unflushed: Vec::new(), fails_in };
         run(threads, shards, worker, |round| {
             assert!(rounds.iter().all(|shard| shard.load(Ordering::Relaxed) == round));
             if round < 500 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }

@@ -16,8 +16,11 @@ use crate::world::{HostId, Line, Sent, World};
 pub enum Account {
     /// The origin's are in the ledger.
     None,
-    Bytes,
-    BytesAndWaits,
+    /// A separate tracker or a relay.
+    Broadcaster,
+    Attacker,
+    /// An honest or freeloading viewer.
+    Viewer,
 }
 
 pub struct Port<'a> {
@@ -36,10 +39,13 @@ impl Port<'_> {
         let sent = self.line.send(self.world, self.now, transmit.to, transmit.ip_len());
         *self.packets += 1;
         if self.account != Account::None {
-            self.tally.traffic.sent(transmit.ip_len() as u64);
+            self.tally.traffic.sent(transmit.ip_len() as u64, self.account == Account::Broadcaster);
         }
-        if let (Account::BytesAndWaits, Some(waited)) = (self.account, sent.waited) {
+        if let (Account::Viewer, Some(waited)) = (self.account, sent.waited) {
             self.tally.traffic.waited(waited);
+        }
+        if let Some(host) = sent.towards {
+            self.outgoing.bytes_towards[host.index()] += transmit.ip_len() as u32;
         }
         if let Some(flight) = &sent.flight {
             self.outgoing.post(flight, transmit);
@@ -107,7 +113,7 @@ impl Wire for MeteredPort<'_> {
             return None;
         }
         meter.ip_bytes += transmit.ip_len();
-        let Sent { waited, flight } = port.send(&transmit);
+        let Sent { waited, flight, .. } = port.send(&transmit);
         let arrives = flight?.arrives;
         Some(arrives + (arrives - now - waited?))
     }

@@ -58,11 +58,14 @@ impl Inboxes {
 pub struct Outgoing {
     sharding: Sharding,
     bags: Vec<Bag>,
+    /// For each host, the IP bytes sent its way that `overrun` has yet to count.
+    pub bytes_towards: Vec<u32>,
 }
 
 impl Outgoing {
-    pub fn new(sharding: Sharding) -> Self {
-        Self { sharding, bags: (0..sharding.shards()).map(|_| Bag::default()).collect() }
+    pub fn new(sharding: Sharding, hosts: usize) -> Self {
+        let bags = (0..sharding.shards()).map(|_| Bag::default()).collect();
+        Self { sharding, bags, bytes_towards: vec![0; hosts] }
     }
 
     #[inline]

@@ -49,8 +49,9 @@ impl<'w> Station<'w> {
         let is_counted = |group: usize| world.scenario.groups[group].behaviour.is_counted();
         let account = match world.host(id).kind {
             HostKind::Origin => Account::None,
-            HostKind::Viewer { group } if is_counted(group) => Account::BytesAndWaits,
-            _ => Account::Bytes,
+            HostKind::Viewer { group } if is_counted(group) => Account::Viewer,
+            _ if world.is_broadcasters(id) => Account::Broadcaster,
+            _ => Account::Attacker,
         };
         Self {
             program: None,
@@ -121,6 +122,7 @@ impl<'w> Station<'w> {
     /// Does what is due once a second.
     pub fn tick(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
         self.sample(now, around);
+        self.count_tcp_usage(now, around);
         let is_paused = self.unread.is_some();
         if !is_paused && self.program.as_ref().is_some_and(|program| program.wants_new_identity()) {
             for change in [Change::Leave, Change::Start] {
@@ -164,6 +166,15 @@ impl<'w> Station<'w> {
         (self.timer, self.unread) = (Instant::NEVER, None);
     }
 
+    /// Only the time for which a viewer is connected counts, since otherwise TCP has no rival.
+    fn count_tcp_usage(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
+        let (up, down) = self.line.take_tcp_usage(now);
+        let is_connected = self.program.is_some() && self.unread.is_none() && !self.line.is_cut();
+        if is_connected && self.account == Account::Viewer {
+            around.outlet.tally.add_tcp_usage(up, down);
+        }
+    }
+
     fn sample(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
         if let Some(program) = &mut self.program {
             program.sample(now, self.line.uplink(now), &mut around.outlet);
@@ -198,7 +209,7 @@ impl<'w> Station<'w> {
             }
             Change::Cut | Change::Mend => self.line.set_cut(change == Change::Cut),
             Change::Throttle(factor) => {
-                self.line.throttle(around.world, factor);
+                self.line.throttle(around.world, now, factor);
                 self.sample(now, around);
             }
             Change::Isolate | Change::Reunite => {}

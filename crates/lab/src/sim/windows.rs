@@ -36,6 +36,13 @@ impl Windows {
         start(window)..start(window + 1)
     }
 
+    /// Whether `window` reaches a multiple of `step`, or the end of the run.
+    pub fn ends_step(self, window: u64, step: TimeDelta) -> bool {
+        let Range { start, end } = self.time(window);
+        let steps = |at: Instant| at.as_micros() / step.as_micros();
+        steps(start) != steps(end) || end == self.end
+    }
+
     /// Whether `window` is the first of its second.
     pub fn starts_second(self, window: u64) -> bool {
         window.is_multiple_of(self.per_second)

@@ -1,6 +1,6 @@
 //! One viewer's observations, passed to the checkers and to each measure.
 
-use swarmcast_proto::{GenerationId, Instant};
+use swarmcast_proto::{GenerationId, Instant, TimeDelta};
 
 use super::holdings::{Held, Holdings};
 use super::joining::Joining;
@@ -30,6 +30,8 @@ pub struct Life {
     played: Option<(u32, u32)>,
     /// The generation that would carry the picture on without a keyframe.
     picture_needs: Option<u32>,
+    /// The greatest delay since it joined, or since its own or the origin's last fault.
+    steady_delay: TimeDelta,
     /// `None` while a fault is in force.
     connected: Option<(Spell, Stalls)>,
     account: Account,
@@ -50,6 +52,7 @@ impl Life {
             skips: Skips::default(),
             played: None,
             picture_needs: None,
+            steady_delay: TimeDelta::ZERO,
             connected: Some((Spell::first(at, ledger), Stalls::starting_by(Instant::NEVER))),
             account: Account::default(),
             presence: Presence::new(at),
@@ -153,12 +156,22 @@ impl Life {
         let passed = ledger.published(passed).flatten().map(|index| ledger.entry(index).id);
         violations.unreported_skip += self.skips.unreported(passed, id);
         self.played = Some((first, index));
-        tally.delay.record(entry.time, at - entry.time);
+        let delay = at - entry.time;
+        tally.delay.record(entry.time, delay);
+        // A gap in the source is an outage of the origin, after which a player starts afresh.
+        if !entry.follows_on {
+            self.steady_delay = TimeDelta::ZERO;
+        }
+        if !interrupted {
+            self.steady_delay = self.steady_delay.max(delay);
+        }
+        tally.steady_delay.record(self.steady_delay.max(delay));
         (bytes == entry.bytes && at <= entry.due).then_some(index)
     }
 
     fn count_play(&mut self, at: Instant, index: u32, ledger: &Ledger, tally: &mut Tally) {
         let entry = ledger.entry(index);
+        tally.played_bytes += u64::from(entry.len);
         let unbroken = self.picture_needs == Some(index) && entry.follows_on;
         let watchable = unbroken || entry.starts_keyframe;
         if watchable {
@@ -235,6 +248,7 @@ impl Life {
 
     fn reconnect(&mut self, at: Instant, ledger: &Ledger, tally: &mut Tally) {
         if self.presence.released(at, tally) {
+            self.steady_delay = TimeDelta::ZERO;
             let has_played = self.played.is_some();
             let counted_by = if has_played { at + ledger.max_delay } else { Instant::NEVER };
             let spell = Spell::after_fault(at, has_played, ledger);

@@ -8,6 +8,7 @@ mod holdings;
 mod joining;
 mod ledger;
 mod life;
+mod overrun;
 mod presence;
 mod spell;
 mod stalls;
@@ -17,6 +18,7 @@ mod traffic;
 
 pub use ledger::Ledger;
 pub use life::Life;
+pub use overrun::Overrun;
 pub(crate) use steps::TICK;
 pub use sums::Tally;
 pub(crate) use sums::{Audience, Fraction};

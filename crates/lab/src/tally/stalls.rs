@@ -41,14 +41,14 @@ impl Stalls {
     pub fn settle(&self, at: Instant, group: usize, tally: &mut Tally) {
         if at > self.counted_from {
             self.end_gap(at, group, tally);
-            tally.stalled.whole += (at - self.counted_from).as_micros() as u64;
+            tally.group(group).stalled.whole += (at - self.counted_from).as_micros() as u64;
         }
     }
 
     fn end_gap(&self, at: Instant, group: usize, tally: &mut Tally) {
         let gap = at - self.moving.map_or(self.counted_from, |(_, latest)| latest);
         if gap > LONGEST_GAP {
-            tally.stalled.part += gap.as_micros() as u64;
+            tally.group(group).stalled.part += gap.as_micros() as u64;
         }
         if let Some((first, latest)) = self.moving {
             tally.group(group).playing.add_ticks(first..at.min(latest + LONGEST_GAP));

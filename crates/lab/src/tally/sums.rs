@@ -6,6 +6,7 @@ use super::Traffic;
 use super::steps::{Steps, second_of};
 use crate::check::Violations;
 use crate::histogram::Histogram;
+use crate::world::TcpUsage;
 
 /// Sums over viewers; some hundreds of kilobytes. The order of merging makes no difference.
 #[derive(Clone, Debug, Default)]
@@ -16,8 +17,11 @@ pub struct Tally {
     pub(crate) violations: Violations,
     pub(crate) ready: Durations,
     pub(crate) delay: Durations,
-    /// Microseconds.
-    pub(crate) stalled: Fraction,
+    pub(crate) steady_delay: Histogram,
+    /// Of the links' time, in nanoseconds.
+    pub(crate) tcp_up: Fraction,
+    pub(crate) tcp_down: Fraction,
+    pub(crate) played_bytes: u64,
     pub(crate) verified_in_time_bytes: u64,
     pub(crate) payload: Payload,
     pub(crate) unserved: Unserved,
@@ -37,13 +41,22 @@ impl Tally {
         self.violations.merge(&other.violations);
         self.ready.merge(&other.ready);
         self.delay.merge(&other.delay);
-        self.stalled.merge(other.stalled);
+        self.steady_delay.merge(&other.steady_delay);
+        self.tcp_up.merge(other.tcp_up);
+        self.tcp_down.merge(other.tcp_down);
+        self.played_bytes += other.played_bytes;
         self.verified_in_time_bytes += other.verified_in_time_bytes;
         self.payload.merge(&other.payload);
         self.unserved.merge(&other.unserved);
         self.connected_us += other.connected_us;
         self.uplink_microbytes += other.uplink_microbytes;
         self.timeline.merge(&other.timeline);
+    }
+
+    /// Counts what TCP transfers got of a connected viewer's uplink and downlink.
+    pub fn add_tcp_usage(&mut self, up: TcpUsage, down: TcpUsage) {
+        self.tcp_up.merge(Fraction { part: up.used_ns, whole: up.available_ns });
+        self.tcp_down.merge(Fraction { part: down.used_ns, whole: down.available_ns });
     }
 
     pub(super) fn group(&mut self, group: usize) -> &mut Audience {
@@ -89,6 +102,10 @@ pub struct Audience {
     /// One entry for each viewer that was owed enough to be ranked.
     pub on_time_each: Vec<Fraction>,
     pub join: Histogram<10_000>,
+    /// Microseconds.
+    pub stalled: Fraction,
+    /// One entry for each downlink.
+    pub overrun_each: Vec<f64>,
     pub admitted: u64,
     pub refused: u64,
     pub queued_at_end: u64,
@@ -105,6 +122,8 @@ impl Audience {
         self.served_each.extend(&other.served_each);
         self.on_time_each.extend(&other.on_time_each);
         self.join.merge(&other.join);
+        self.stalled.merge(other.stalled);
+        self.overrun_each.extend(&other.overrun_each);
         self.admitted += other.admitted;
         self.refused += other.refused;
         self.queued_at_end += other.queued_at_end;

@@ -23,15 +23,15 @@ impl CrossTraffic {
         Self { next_change, share: 0.0, most, dice }
     }
 
-    /// Moves on to `now`, and says whether the share changed.
+    /// Makes the next change to the share, if one is due by `now`, and says when it fell.
     #[inline]
-    pub fn advance(&mut self, now: Instant) -> bool {
-        let changed = self.next_change <= now;
-        while self.next_change <= now {
+    pub fn pop_change(&mut self, now: Instant) -> Option<Instant> {
+        let at = self.next_change;
+        (at <= now).then(|| {
             self.share = self.most * self.dice.unit();
             self.next_change += self.dice.wait(MEAN_GAP_S);
-        }
-        changed
+            at
+        })
     }
 
     /// The share that it takes at present.
@@ -52,7 +52,8 @@ mod tests {
         let mut traffic = CrossTraffic::new(0.5, Dice::new(1, Purpose::CrossTraffic, 0));
         let (mut changes, mut total) = (0, 0.0);
         for tenth in 0..1_000_000 {
-            changes += u32::from(traffic.advance(Instant::ZERO + TimeDelta::millis(100 * tenth)));
+            let now = Instant::ZERO + TimeDelta::millis(100 * tenth);
+            changes += std::iter::from_fn(|| traffic.pop_change(now)).count();
             total += traffic.share();
         }
         assert!((9_600..10_300).contains(&changes), "{changes}");

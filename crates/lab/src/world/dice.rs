@@ -5,7 +5,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_pcg::Pcg64Mcg;
-use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::scenario::Between;
 
@@ -32,6 +32,14 @@ pub enum Purpose {
     Disk,
     /// A whole scenario, for soaking.
     Mix,
+    /// The sizes of the stream's keyframe intervals.
+    Swing,
+    /// When TCP transfers use an uplink.
+    TcpUp,
+    /// When TCP transfers use a downlink.
+    TcpDown,
+    /// Where in its trace an uplink starts.
+    TraceStart,
 }
 
 /// One stream of randomness.
@@ -75,9 +83,9 @@ impl Dice {
         range.low + (range.high - range.low).scaled(self.unit())
     }
 
-    /// Log-uniform in the range.
-    pub fn rate(&mut self, range: Between<Rate>) -> Rate {
-        range.low.scaled(range.high.ratio(range.low).powf(self.unit()))
+    /// Standard normal, by the Box-Muller transform.
+    pub fn normal(&mut self) -> f64 {
+        (-2.0 * (1.0 - self.unit()).ln()).sqrt() * (std::f64::consts::TAU * self.unit()).cos()
     }
 
     /// The wait for the next of some events that come at random, `mean_s` apart on average.

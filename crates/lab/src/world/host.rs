@@ -104,12 +104,15 @@ fn server(kind: HostKind, region: usize) -> Host {
 
 fn viewer(scenario: &Scenario, group: usize, mut dice: Dice) -> Host {
     let ranges = &scenario.groups[group];
+    let (region, starts) = (dice.weighted(&ranges.regions), dice.moment(ranges.join));
+    let (up_quantile, down_quantile) = (dice.unit(), dice.unit());
+    let are_tied = ranges.upload.is_table && ranges.download.is_table;
     Host {
         kind: HostKind::Viewer { group },
-        region: dice.weighted(&ranges.regions),
-        starts: dice.moment(ranges.join),
-        upload: dice.rate(ranges.upload),
-        download: dice.rate(ranges.download),
+        region,
+        starts,
+        upload: ranges.upload.at(up_quantile),
+        download: ranges.download.at(if are_tied { up_quantile } else { down_quantile }),
         buffer: dice.span(ranges.buffer),
         access: dice.span(ranges.access),
         cross_traffic: ranges.cross_traffic,

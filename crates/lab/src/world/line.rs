@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
+use super::bottleneck::{Bottleneck, TcpUsage};
 use super::cross_traffic::CrossTraffic;
 use super::loss::Loss;
 use super::nat::{Mappings, any_port};
@@ -29,8 +30,8 @@ pub struct Line {
     extra_loss: f64,
     loss: Loss,
     dice: Dice,
-    up: Queue,
-    down: Queue,
+    up: Bottleneck,
+    down: Bottleneck,
     uploaded: u64,
     cross_traffic: CrossTraffic,
     /// The uplink after throttling and before cross traffic.
@@ -43,6 +44,8 @@ pub struct Line {
 pub struct Sent {
     /// Its wait in the uplink's queue, if it got in.
     pub waited: Option<TimeDelta>,
+    /// The host towards which it left the uplink, whether or not it gets there.
+    pub towards: Option<HostId>,
     /// Where it is going, unless it is lost on the way.
     pub flight: Option<Flight>,
 }
@@ -68,6 +71,13 @@ impl Line {
             HostKind::Origin => Queue::unlimited(),
             _ => Queue::new(rate, host.buffer),
         };
+        let group = world.group_of(id);
+        let mut up = queue(host.upload);
+        if let Some(trace) = group.and_then(|group| group.uplink_trace.clone()) {
+            let start = trace.period().scaled(world.dice(Purpose::TraceStart, id).unit());
+            up = up.following(trace, start);
+        }
+        let (tcp_up, tcp_down) = group.map_or((0.0, 0.0), |group| (group.tcp_up, group.tcp_down));
         let public = world.addresses.nth(id.0);
         let mut line = Self {
             id,
@@ -82,8 +92,10 @@ impl Line {
             extra_loss: host.extra_loss,
             loss: Loss::new(network.loss, network.loss_burst),
             dice: world.dice(Purpose::Path, id),
-            up: queue(host.upload),
-            down: queue(host.download),
+            up: Bottleneck::new(up, tcp_up, || world.dice(Purpose::TcpUp, id)),
+            down: Bottleneck::new(queue(host.download), tcp_down, || {
+                world.dice(Purpose::TcpDown, id)
+            }),
             uploaded: 0,
             cross_traffic: CrossTraffic::new(
                 host.cross_traffic,
@@ -132,9 +144,10 @@ impl Line {
     }
 
     /// Sets the uplink to `factor` times what was drawn for it.
-    pub fn throttle(&mut self, world: &World, factor: f64) {
+    pub fn throttle(&mut self, world: &World, now: Instant, factor: f64) {
+        self.follow_cross_traffic(now);
         self.upload = world.host(self.id).upload.scaled(factor);
-        self.up.set_rate(self.left_over());
+        self.up.set_rate(now, self.left_over());
     }
 
     /// What other traffic leaves of the uplink.
@@ -142,6 +155,12 @@ impl Line {
     pub fn uplink(&mut self, now: Instant) -> Rate {
         self.follow_cross_traffic(now);
         self.left_over()
+    }
+
+    /// What TCP transfers have got of the uplink and of the downlink since the last call.
+    pub fn take_tcp_usage(&mut self, now: Instant) -> (TcpUsage, TcpUsage) {
+        self.follow_cross_traffic(now);
+        (self.up.take_tcp_usage(now), self.down.take_tcp_usage(now))
     }
 
     /// IP bytes that have gone up the line since the run began.
@@ -162,7 +181,8 @@ impl Line {
         let Some(passage) = self.up.offer(now, ip_len) else { return Sent::default() };
         self.uploaded += ip_len as u64;
         let flight = self.fly(world, passage.leaves, SocketAddrV4::new(self.public, port), to);
-        Sent { waited: Some(passage.waited), flight }
+        let towards = flight.map(|flight| flight.to).or_else(|| world.host_at(to));
+        Sent { waited: Some(passage.waited), towards, flight }
     }
 
     /// Takes a packet down the line, and says when it reaches the NAT. Call it in order of arrival.
@@ -198,14 +218,15 @@ impl Line {
         let host = world.host_at(to)?;
         let fixed = self.access + world.delay_to(host, self.region, leaves)?;
         let jitter = world.scenario.network.jitter.scaled(self.dice.unit());
-        let arrives = leaves + fixed.max(LEAST_DELAY) + jitter;
+        let arrives =
+            world.after_hiccups(leaves + fixed.max(LEAST_DELAY) + jitter, self.region, host)?;
         Some(Flight { to: host, port: to.port(), from, arrives })
     }
 
     #[inline]
     fn follow_cross_traffic(&mut self, now: Instant) {
-        if self.cross_traffic.advance(now) {
-            self.up.set_rate(self.left_over());
+        while let Some(at) = self.cross_traffic.pop_change(now) {
+            self.up.set_rate(at, self.left_over());
         }
     }
 

@@ -3,7 +3,9 @@
 
 mod action;
 mod addresses;
+mod bottleneck;
 mod cross_traffic;
+mod cubic;
 mod dice;
 mod host;
 mod line;
@@ -19,6 +21,7 @@ use std::ops::Range;
 
 pub use action::{Action, Change};
 use addresses::Addresses;
+pub use bottleneck::TcpUsage;
 pub use dice::{Dice, Purpose};
 pub use host::{Host, HostId, HostKind};
 pub use line::{Flight, Line, Sent};
@@ -27,12 +30,14 @@ use swarmcast_proto::{Instant, Rate, SigningKey, TimeDelta};
 pub use timeline::Timeline;
 pub use victims::Meters;
 
-use crate::scenario::{Behaviour, FaultKind, Scenario, Transport};
+use crate::scenario::{Behaviour, FaultKind, Group, Scenario, Transport};
 
 /// Where the origin and the trackers listen.
 const SERVER_PORT: u16 = 7400;
 /// No packet is quicker than this, so that simulated time can move on in steps.
 const LEAST_DELAY: TimeDelta = TimeDelta::micros(250);
+/// What a hiccup held is released in order, this many times faster than it came.
+const RELEASE_SPEEDUP: i64 = 1000;
 
 /// Everything about a run that is settled before it starts.
 #[derive(Debug)]
@@ -44,6 +49,9 @@ pub struct World {
     /// All that a sender needs of each host, packed to stay in the cache.
     places: Vec<Place>,
     partitions: Vec<Partition>,
+    /// In the order in which they begin.
+    hiccups: Vec<Hiccup>,
+    origin_pauses: Vec<Range<Instant>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +63,12 @@ struct Place {
 #[derive(Clone, Debug)]
 struct Partition {
     region: usize,
+    during: Range<Instant>,
+}
+
+#[derive(Clone, Debug)]
+struct Hiccup {
+    region: Option<usize>,
     during: Range<Instant>,
 }
 
@@ -73,15 +87,30 @@ impl World {
             region: host.region as u32,
             access_us: host.access.as_micros() as u32,
         };
-        let partitions = scenario.faults.iter().zip(0..).filter_map(|(fault, index)| {
-            let FaultKind::Partition { region } = fault.kind else { return None };
+        let (mut partitions, mut hiccups, mut origin_pauses) = (Vec::new(), Vec::new(), Vec::new());
+        for (fault, index) in scenario.faults.iter().zip(0..) {
             let mut dice = Dice::new(scenario.seed, Purpose::Fault, index);
             let opens = fault.during.low;
-            let heals = fault.back_after.map_or(Instant::NEVER, |after| opens + dice.span(after));
-            Some(Partition { region, during: opens..heals })
-        });
-        let (places, partitions) = (hosts.iter().map(place).collect(), partitions.collect());
-        Self { scenario: scenario.clone(), addresses, hosts, places, partitions }
+            let during =
+                opens..fault.back_after.map_or(Instant::NEVER, |after| opens + dice.span(after));
+            match fault.kind {
+                FaultKind::Partition { region } => partitions.push(Partition { region, during }),
+                FaultKind::Hiccup { region } => hiccups.push(Hiccup { region, during }),
+                FaultKind::OriginPause => origin_pauses.push(during),
+                _ => {}
+            }
+        }
+        hiccups.sort_by_key(|hiccup| hiccup.during.start);
+        let places = hosts.iter().map(place).collect();
+        Self {
+            scenario: scenario.clone(),
+            addresses,
+            hosts,
+            places,
+            partitions,
+            hiccups,
+            origin_pauses,
+        }
     }
 
     /// Every host, in order of [`HostId`].
@@ -102,6 +131,22 @@ impl World {
     /// What was drawn for a host.
     pub fn host(&self, id: HostId) -> &Host {
         &self.hosts[id.index()]
+    }
+
+    /// The group of a viewer's or a relay's host.
+    pub fn group_of(&self, id: HostId) -> Option<&Group> {
+        let HostKind::Viewer { group } = self.host(id).kind else { return None };
+        Some(&self.scenario.groups[group])
+    }
+
+    /// Whether the broadcaster pays for what a host sends.
+    pub fn is_broadcasters(&self, id: HostId) -> bool {
+        self.group_of(id).is_none() || self.relay_cap(id).is_some()
+    }
+
+    /// Whether an `origin_pause` is in force.
+    pub fn is_origin_paused(&self, at: Instant) -> bool {
+        self.origin_pauses.iter().any(|pause| pause.contains(&at))
     }
 
     /// Whether any viewer is in a browser.
@@ -150,6 +195,26 @@ impl World {
         // Servers have no access delay, but every packet has a viewer at one end at least.
         let least_access = self.scenario.groups.iter().map(|group| group.access.low).min();
         (least_rtt.unwrap_or_default() / 2 + least_access.unwrap_or_default()).max(LEAST_DELAY)
+    }
+
+    /// When a packet that is due at `arrives` does arrive; `None` if it is held past the run's end.
+    #[inline]
+    fn after_hiccups(
+        &self,
+        mut arrives: Instant,
+        from_region: usize,
+        to: HostId,
+    ) -> Option<Instant> {
+        for Hiccup { region, during } in &self.hiccups {
+            let is_on_path = |region| region == from_region || region == self.host(to).region;
+            if during.contains(&arrives) && region.is_none_or(is_on_path) {
+                if during.end >= self.scenario.end() {
+                    return None;
+                }
+                arrives = during.end - (during.end - arrives) / RELEASE_SPEEDUP;
+            }
+        }
+        Some(arrives)
     }
 
     /// The fixed part of the delay from a region to a host; `None` across a partition.

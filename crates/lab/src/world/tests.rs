@@ -73,7 +73,7 @@ fn a_packet_takes_its_queue_both_access_delays_and_half_the_round_trip() {
     let flight = second.flight.unwrap();
     assert_eq!((second.waited, flight.to), (Some(TimeDelta::millis(10)), far));
     assert_eq!(flight.arrives - at_s(0), TimeDelta::millis(20 + 3 + 50 + 3));
-    line.throttle(&world, 0.5);
+    line.throttle(&world, at_s(1), 0.5);
     let slowed = line.send(&world, at_s(1), to, 500).flight.unwrap();
     assert_eq!(slowed.arrives - at_s(1), TimeDelta::millis(10 + 56));
 }
@@ -176,4 +176,56 @@ fn overlapping_throttles_multiply_and_end_one_by_one() {
     let changes = actions.iter().filter(|action| action.host == HostId(9)).skip(1);
     let changes: Vec<_> = changes.map(|action| action.change).collect();
     assert_eq!(changes, [0.5, 0.125, 0.25, 1.0].map(Change::Throttle));
+}
+
+#[test]
+fn a_viewer_has_one_percentile_in_two_tables_but_not_in_a_table_and_a_range() {
+    let upload = "upload_kbps = { p0 = 100, p10 = 1000, p50 = 16_000, p100 = 16_000 }";
+    let rates = |download| {
+        let world = world(&format!("{upload}\ndownload_kbps = {download}"), "");
+        let hosts = world.viewers().map(|id| world.host(id));
+        let mut kbps: Vec<_> =
+            hosts.map(|host| (host.upload.as_kbps(), host.download.as_kbps())).collect();
+        kbps.sort_unstable();
+        kbps
+    };
+    let tied = rates("{ p100 = 90_000, p0 = 900 }");
+    assert!(tied.is_sorted_by_key(|(_, down)| *down));
+    assert!(!rates("[900, 90_000]").is_sorted_by_key(|(_, down)| *down));
+    // The 30th percentile lies halfway between 1,000 and 16,000 on a log scale.
+    for (kbps, share) in [(100, 0.0), (1000, 0.1), (4000, 0.3), (16_000, 0.5), (16_001, 1.0)] {
+        let slower = tied.partition_point(|(up, _)| *up < kbps) as f64 / 2000.0;
+        assert!((slower - share).abs() < 0.03, "{slower} are below {kbps}");
+    }
+}
+
+#[test]
+fn a_hiccup_holds_packets_to_or_from_its_region_and_releases_them_in_order() {
+    let hiccup = "{ kind = 'hiccup', during_s = [20, 20], region = 'far', back_after_s = [2, 2] }";
+    let world = world(HOMES, hiccup);
+    let (near, far) = (viewer_in(&world, 0), viewer_in(&world, 1));
+    for (from, to, is_held) in [(near, far, true), (far, near, true), (near, HostId::ORIGIN, false)]
+    {
+        let (mut line, to) = (Line::new(&world, from), Line::new(&world, to).local());
+        let sent = (190..230).map(|tenth| Instant::ZERO + TimeDelta::millis(100 * tenth));
+        let arrivals: Vec<_> =
+            sent.map(|now| line.send(&world, now, to, 100).flight.unwrap().arrives).collect();
+        assert!(arrivals.is_sorted_by(|one, next| one < next));
+        let released = at_s(22) - TimeDelta::millis(2)..at_s(22);
+        let held = arrivals.iter().filter(|arrives| released.contains(arrives)).count();
+        assert_eq!(held, if is_held { 20 } else { 0 });
+    }
+}
+
+#[test]
+fn overlapping_pauses_of_the_origin_are_one_and_outlast_its_restart() {
+    let faults = "{ kind = 'origin_pause', during_s = [20, 20], back_after_s = [5, 5] },\
+         { kind = 'origin_pause', during_s = [22, 22], back_after_s = [10, 10] },\
+         { kind = 'origin_crash', during_s = [27, 27], back_after_s = [1, 1] }";
+    let origins = actions(&world(HOMES, faults)).into_iter().filter(|it| it.host == HostId::ORIGIN);
+    let crash = Change::CrashOrigin(crate::scenario::Disk::Kept);
+    let (start, pause) = (Change::Start, Change::Pause);
+    let expected =
+        [(0, start), (20, pause), (27, crash), (28, start), (28, pause), (32, Change::Resume)];
+    assert!(origins.map(|it| (it.at, it.change)).eq(expected.map(|(s, change)| (at_s(s), change))));
 }

@@ -37,6 +37,8 @@ enum Step {
         index: usize,
         change: Change,
     },
+    /// An `origin_pause` begins or ends.
+    OriginPause,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -93,6 +95,9 @@ impl<'w> Timeline<'w> {
                 .plan(partition.during.start, Step::Partition { index, change: Change::Isolate });
             timeline.plan(partition.during.end, Step::Partition { index, change: Change::Reunite });
         }
+        for at in world.origin_pauses.iter().flat_map(|pause| [pause.start, pause.end]) {
+            timeline.plan(at, Step::OriginPause);
+        }
         for (fault, entry) in scenario.faults.iter().enumerate() {
             if let FaultKind::Viewers { victims, .. } = &entry.kind {
                 timeline.candidates.insert(fault, Candidates::new(world, victims));
@@ -141,6 +146,7 @@ impl<'w> Timeline<'w> {
                 _ => self.plan(now + RETRY, step),
             },
             Step::Recover { harm, host } => self.recover(now, harm, host),
+            Step::OriginPause => self.pause_or_resume_origin(now),
             Step::Partition { index, change } => {
                 self.partitions.retain(|other| *other != index);
                 self.partitions.extend((change == Change::Isolate).then_some(index));
@@ -155,7 +161,8 @@ impl<'w> Timeline<'w> {
         let condition = &mut self.conditions[host.index()];
         match change {
             Change::Start => condition.running = true,
-            Change::Leave | Change::Crash | Change::CrashOrigin(_) => condition.running = false,
+            Change::Leave | Change::Crash => condition.running = false,
+            Change::CrashOrigin(_) => *condition = Condition::default(),
             Change::Pause | Change::Cut | Change::Isolate => condition.hindrances += 1,
             Change::Resume | Change::Mend | Change::Reunite => condition.hindrances -= 1,
             Change::Throttle(_) => {}
@@ -165,10 +172,21 @@ impl<'w> Timeline<'w> {
 
     fn start(&mut self, now: Instant, host: HostId) {
         self.act(now, host, Change::Start);
-        if host.index() > self.world.trackers().len() {
+        if host == HostId::ORIGIN {
+            self.pause_or_resume_origin(now);
+        } else if host.index() > self.world.trackers().len() {
             for index in self.partitions.clone() {
                 self.apply_partition(now, index, host, Change::Isolate);
             }
+        }
+    }
+
+    fn pause_or_resume_origin(&mut self, now: Instant) {
+        let origin = &self.conditions[HostId::ORIGIN.index()];
+        match (origin.running, origin.hindrances > 0, self.world.is_origin_paused(now)) {
+            (true, false, true) => self.act(now, HostId::ORIGIN, Change::Pause),
+            (true, true, false) => self.act(now, HostId::ORIGIN, Change::Resume),
+            _ => {}
         }
     }
 
@@ -203,7 +221,8 @@ impl<'w> Timeline<'w> {
                     self.crash_server(now, fault, host, Change::Crash);
                 }
             }
-            FaultKind::Partition { .. } => {}
+            // The world has drawn their times already.
+            FaultKind::Partition { .. } | FaultKind::Hiccup { .. } | FaultKind::OriginPause => {}
         }
     }
 

@@ -18,7 +18,7 @@ fn a_viewer_that_plays_everything_scores_full_marks() {
     let shares = [all.served, all.served_p1, all.on_time, all.on_time_p1, report.on_time_worst_10s];
     assert_eq!(shares, [Some(1.0); 5]);
     assert_eq!([all.join_s.max, report.ready_s.max, report.delay_s.max], [Some(1.0); 3]);
-    assert_eq!((report.stalled, report.violations.total()), (Some(0.0), 0));
+    assert_eq!((report.audience.stalled, report.violations.total()), (Some(0.0), 0));
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn one_lost_generation_spoils_the_picture_until_the_next_keyframe() {
     assert_eq!(report.audience.on_time, ratio(259, 260));
     assert_eq!(report.on_time_worst_10s, ratio(49, 50));
     // Frozen from the play of 102 to that of 110, out of 59 s since the first play.
-    assert_eq!(report.stalled, ratio(1_600, 59_000));
+    assert_eq!(report.audience.stalled, ratio(1_600, 59_000));
     assert_eq!((report.ready_s.p99, report.ready_s.max), (Some(1.0), None));
     assert_eq!(report.series.0[20].served, ratio(15, 25));
     assert_eq!([21, 22, 23].map(|second| report.series.0[second].playing), [1, 0, 1]);
@@ -57,7 +57,7 @@ fn a_viewer_that_goes_wanted_only_what_was_played_or_due() {
     let report = broadcast.report();
     assert_eq!(report.audience.served, ratio(500, 551));
     assert_eq!(report.audience.on_time, ratio(100, 111));
-    assert_eq!(report.stalled, ratio(30_000 - 20_800, 29_000));
+    assert_eq!(report.audience.stalled, ratio(30_000 - 20_800, 29_000));
 }
 
 #[test]
@@ -70,7 +70,7 @@ fn after_a_fault_a_viewer_wants_and_is_owed_from_the_next_keyframe() {
     assert_eq!(report.audience.served, ratio(500 + 450, 500 + 500));
     assert_eq!(report.diagnosis.after_return, ratio(50, 1_000));
     assert_eq!(report.audience.on_time, ratio(100 + 90, 100 + 100));
-    assert_eq!(report.stalled, Some(0.0));
+    assert_eq!(report.audience.stalled, Some(0.0));
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn a_viewer_that_never_resumes_stalls_from_the_greatest_delay_after_its_last_fau
     let mut broadcast = Broadcast::whole();
     let viewer = broadcast.viewer(0).plays(0..100).sees(21_000, Paused).sees(22_000, Cut);
     viewer.sees(25_000, Back).sees(32_000, Back).stays();
-    assert_eq!(broadcast.report().stalled, ratio(20, 20 + 20));
+    assert_eq!(broadcast.report().audience.stalled, ratio(20, 20 + 20));
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn unplayed_bytes_are_waste_only_if_the_viewer_stayed_until_they_were_due() {
 fn wire_cost_is_all_bytes_sent_over_those_verified_in_time() {
     let mut broadcast = Broadcast::whole();
     broadcast.origin(0, OriginObservation::Sent { ip_bytes: 47_000 });
-    broadcast.tally.traffic.sent(94_000);
+    broadcast.tally.traffic.sent(94_000, false);
     broadcast.viewer(0).plays(0..10).sees(10_001, Verified { id: id(1, 10) }).stays();
     broadcast.viewer_in(2, 0).plays(0..10).stays();
     let report = broadcast.report();
@@ -247,4 +247,40 @@ fn every_viewer_is_counted_once_in_its_group_and_attackers_not_at_all() {
         (report.groups["vandals"].served, report.groups["vandals"].viewers.asked),
         (None, 0)
     );
+}
+
+#[test]
+fn a_player_that_never_catches_up_keeps_its_greatest_delay_until_a_fault() {
+    let mut broadcast = Broadcast::whole();
+    let viewer = broadcast.viewer(0).plays_at(1_150, 0).plays(1..200);
+    viewer.sees(40_900, Cut).sees(40_950, Back).plays(200..295).stays();
+    let report = broadcast.report();
+    assert_eq!((report.delay_s.p50, report.steady_delay_s.p50), (Some(1.0), Some(1.15)));
+
+    let mut broadcast = Broadcast::whole();
+    let viewer = broadcast.viewer(0).plays_at(1_150, 0).plays(1..100);
+    viewer.sees(20_900, Cut).sees(20_950, Back).plays(100..295).stays();
+    let steady = broadcast.report().steady_delay_s;
+    assert_eq!((steady.p50, steady.p90), (Some(1.0), Some(1.15)));
+}
+
+#[test]
+fn offload_charges_only_what_the_broadcaster_sent() {
+    let mut broadcast = Broadcast::whole();
+    broadcast.viewer(0).plays(0..100).stays();
+    broadcast.origin(1_000, OriginObservation::Sent { ip_bytes: 15 * GENERATION_LEN as u32 });
+    broadcast.tally.traffic.sent(10 * GENERATION_LEN, true);
+    broadcast.tally.traffic.sent(90 * GENERATION_LEN, false);
+    assert_eq!(broadcast.report().offload, Some(0.75));
+}
+
+#[test]
+fn each_group_has_its_own_stalls() {
+    let mut broadcast = Broadcast::whole();
+    broadcast.viewer_in(0, 0).plays(0..295).stays();
+    broadcast.viewer_in(1, 0).plays(0..103).skips(103..104).plays(104..295).stays();
+    let report = broadcast.report();
+    let stalled = ["fans", "metered"].map(|name| report.groups[name].stalled);
+    assert_eq!(stalled, [Some(0.0), ratio(1_600, 59_000)]);
+    assert_eq!(report.audience.stalled, ratio(1_600, 118_000));
 }

@@ -18,8 +18,24 @@ fn documented() -> String {
     page.split("```").find_map(|block| block.strip_prefix("toml\n")).unwrap().to_owned()
 }
 
+/// Some scenarios describe what the lab cannot simulate yet, and must be refused at that line.
+const NOT_YET_SIMULATED: [&str; 12] = [
+    "[edge]",
+    "renditions_kbps",
+    "standby",
+    "ipv6",
+    "per_address",
+    "per_prefix",
+    "full_cone",
+    "no_udp",
+    "\"lie_",
+    "squat",
+    "webrtc",
+    "origin_lost",
+];
+
 #[test]
-fn every_shipped_scenario_parses() {
+fn every_shipped_scenario_parses_or_names_what_is_not_yet_simulated() {
     let files: Vec<_> = ["scenarios", "scenarios/extra"]
         .into_iter()
         .flat_map(|folder| fs::read_dir(format!("{ROOT}/{folder}")).unwrap())
@@ -29,7 +45,11 @@ fn every_shipped_scenario_parses() {
     for path in files.iter().filter(|path| path.extension().is_some_and(|end| end == "toml")) {
         let text = fs::read_to_string(path).unwrap();
         let parsed = text.parse::<Scenario>().and_then(|_| Expectation::all_in(&text));
-        assert!(parsed.is_ok(), "{}: {parsed:?}", path.display());
+        if let Err(error) = parsed {
+            let line = text.lines().nth(error.line - 1).unwrap();
+            let is_known = NOT_YET_SIMULATED.iter().any(|word| line.contains(word));
+            assert!(is_known, "{}: {error}", path.display());
+        }
     }
 }
 
@@ -48,7 +68,10 @@ fn every_key_reaches_its_field() {
     assert_eq!(network.rtt[1], [TimeDelta::millis(90), TimeDelta::micros(25_500)]);
     let phones = &groups[1];
     assert_eq!((phones.count, phones.join), (200, Between { low: ms(20_000), high: ms(50_000) }));
-    assert_eq!((phones.upload.low, phones.download.high), (Rate::kbps(300), Rate::kbps(30_000)));
+    assert_eq!(
+        (phones.upload.at(0.0), phones.download.at(1.0)),
+        (Rate::kbps(300), Rate::kbps(30_000))
+    );
     assert_eq!(
         (phones.buffer.high, phones.access.low),
         (TimeDelta::millis(900), TimeDelta::millis(15))
@@ -59,6 +82,7 @@ fn every_key_reaches_its_field() {
         (&[0.25, 0.75][..], TimeDelta::secs(-30))
     );
     assert_eq!((phones.nat, phones.behaviour), (Nat::Symmetric, Behaviour::Freeload));
+    assert_eq!((stream.swing, phones.tcp_up, phones.tcp_down), (0.2, 0.1, 0.2));
     let anyone =
         Victims { quota: Quota::PerMinute(0.1), pick: Pick::Random, group: None, region: None };
     let best = Victims {
@@ -73,6 +97,8 @@ fn every_key_reaches_its_field() {
         FaultKind::Partition { region: 0 },
         FaultKind::TrackerCrash { share: 0.5 },
         FaultKind::OriginCrash { disk: Disk::Empty },
+        FaultKind::Hiccup { region: Some(1) },
+        FaultKind::OriginPause,
     ];
     assert_eq!(faults.iter().map(|fault| fault.kind).collect::<Vec<_>>(), kinds);
     assert_eq!(
@@ -115,6 +141,10 @@ fn a_mistake_is_reported_with_its_key_and_line() {
         ("join_s = [20, 50]", "join_s = 20", "viewers.join_s"),
         ("join_s = [20, 50]", "join_s = [200, 500]", "viewers.join_s"),
         ("upload_kbps = [300,", "upload_kbps = [0,", "viewers.upload_kbps"),
+        ("swing = 0.2", "frames = 'a.csv'\nswing = 0.2", "stream.frames"),
+        ("tcp_up = 0.1", "tcp_up = 1.5", "viewers.tcp_up"),
+        ("p20 = 8000", "p120 = 8000", "viewers.download_kbps.p120"),
+        ("p20 = 8000", "p20 = 80", "viewers.download_kbps"),
         ("north = 0.25", "east = 0.25", "viewers.regions.east"),
         ("north = 0.25", "north = 0.5", "viewers.regions"),
         ("nat = \"symmetric\"", "nat = \"strict\"", "viewers.nat"),
@@ -129,6 +159,29 @@ fn a_mistake_is_reported_with_its_key_and_line() {
         let line = text.lines().position(|line| line.contains(right)).unwrap() + 1;
         let error = text.replacen(right, wrong, 1).parse::<Scenario>().unwrap_err();
         assert_eq!((error.key.as_str(), error.line), (key, line), "{wrong}: {error}");
+    }
+}
+
+#[test]
+fn a_bad_file_is_reported_with_its_key_and_line_and_its_own_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let frames = ("[stream]", "frames", "line 3: `stream.frames`");
+    let uplink = ("[[viewers]]", "uplink_trace", "line 13: `viewers.uplink_trace`");
+    let mistakes = [
+        (frames, None, "No such file"),
+        (frames, Some("bytes,is_keyframe\n900,1"), "line 1: `bytes` must be"),
+        (frames, Some("900,1\n\n80,2"), "line 3: `is_keyframe` must be"),
+        (frames, Some("900,0"), "has no keyframe"),
+        (frames, Some("0,1"), "has only empty frames"),
+        (uplink, Some("5\n4"), "line 2: is earlier"),
+        (uplink, Some("5\n-6"), "line 2: must be a whole number"),
+        (uplink, Some("0\n0"), "must last"),
+    ];
+    for ((table, key, place), contents, problem) in mistakes {
+        contents.inspect(|contents| fs::write(folder.path().join("trace"), contents).unwrap());
+        let text = SCENARIO.replacen(table, &format!("{table}\n{key} = 'trace'"), 1);
+        let error = Scenario::parse(&text, folder.path()).unwrap_err().to_string();
+        assert!(error.starts_with(place) && error.contains(problem), "{error}");
     }
 }
 

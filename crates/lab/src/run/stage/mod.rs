@@ -142,7 +142,13 @@ impl<'w> Stage<'w> {
         match deed {
             Deed::Start(_) => {}
             Deed::SetCut(is_cut) => program.socket().line.set_cut(is_cut),
-            Deed::Throttle(factor) => program.socket().line.throttle(self.setting.world, factor),
+            Deed::Throttle(factor) => {
+                program.socket().line.throttle(
+                    self.setting.world,
+                    self.setting.clock.now(),
+                    factor,
+                );
+            }
             Deed::Pause => *due = Instant::NEVER,
             Deed::Resume => *due = Instant::LONG_AGO,
             Deed::Leave | Deed::Crash => {

@@ -81,7 +81,7 @@ impl<'w> EmulatedSocket<'w> {
         (0..=entrance.predecessors).for_each(|_| line.reopen(world));
         let counts_waits = match world.host(host).kind {
             HostKind::Viewer { group } => {
-                line.throttle(world, entrance.throttle);
+                line.throttle(world, clock.now(), entrance.throttle);
                 world.scenario.groups[group].behaviour.is_counted()
             }
             HostKind::Origin | HostKind::Tracker => false,
@@ -192,7 +192,7 @@ impl Socket for EmulatedSocket<'_> {
         SACK.set((wrapped, bounds));
         self.reading.uploaded += self.line.uploaded() - uploaded;
         if self.host() != HostId::ORIGIN {
-            self.reading.traffic.sent(burst.into());
+            self.reading.traffic.sent(burst.into(), self.world.is_broadcasters(self.host()));
         } else if burst > 0 {
             self.last_burst = Some((now, burst));
         }

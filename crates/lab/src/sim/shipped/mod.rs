@@ -89,7 +89,13 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             Wiretap::new(Origin::new(config, own_now))
         });
         let next_frame = Source::frame_from(now);
-        OriginProgram { origin, next_frame, site: &self.site, world: self.world }
+        OriginProgram {
+            origin,
+            next_frame,
+            source_waits: false,
+            site: &self.site,
+            world: self.world,
+        }
     }
 
     fn tracker(&self, mut launch: Launch<'_>) -> Clocked<Tracker, C> {

@@ -59,6 +59,8 @@ impl Site {
 pub struct OriginProgram<'w, C: Cipher> {
     pub origin: Clocked<Wiretap<Origin>, C>,
     pub next_frame: u32,
+    /// An `origin_pause` has struck, and the frames made since have yet to be read.
+    pub source_waits: bool,
     pub site: &'w Mutex<Site>,
     pub world: &'w World,
 }
@@ -98,13 +100,17 @@ where
             site.seen.push((now, OriginObservation::Durable { id }));
             origin.recorded(id);
         }
-        if let Some(keyframe) = source.resumption(self.next_frame, now) {
+        if !std::mem::take(&mut self.source_waits)
+            && let Some(keyframe) = source.resumption(self.next_frame, now)
+        {
             site.seen.push((now, OriginObservation::Missed));
             self.next_frame = keyframe;
         }
-        if Source::time_of(self.next_frame) <= now {
+        // The real driver cannot tell when a backlog's frames came, and dates them all by the first.
+        let came = own_now - (now - Source::time_of(self.next_frame));
+        while Source::time_of(self.next_frame) <= now {
             let frame = self.next_frame;
-            origin.ingest(own_now, &source.frame(frame), source.is_keyframe(frame));
+            origin.ingest_dated(own_now, came, &source.frame(frame), source.is_keyframe(frame));
             self.next_frame += 1;
         }
         self.settle(now, &mut site, outlet)
@@ -123,6 +129,8 @@ where
 
     fn on_change(&mut self, now: Instant, change: Change, _: &mut Outlet<'_>) {
         let seen = match change {
+            Change::Pause if self.world.is_origin_paused(now) => return self.source_waits = true,
+            Change::Resume if self.source_waits => return,
             Change::Pause | Change::Cut => OriginObservation::Away,
             Change::Resume | Change::Mend => OriginObservation::Back,
             _ => return,
