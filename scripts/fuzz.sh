@@ -23,7 +23,7 @@ for name; do
     work=target/fuzz/$name
     mkdir -p "$work/corpus"
     "$programs/$name" "$work/corpus" "crates/fuzz/corpus/$name" -max_total_time="$seconds" \
-        -len_control=5 -timeout=20 -artifact_prefix="$work/" &>"$work/log" &
+        -max_len=65536 -len_control=5 -timeout=20 -artifact_prefix="$work/" &>"$work/log" &
     pids+=($!)
 done
 

@@ -2,7 +2,6 @@
 
 use swarmcast_node::ts::{PACKET_BYTES, Packet, Reader};
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
-use swarmcast_proto::webrtc::Request;
 use swarmcast_proto::wire::{Downstream, TrackerMessage, Upstream};
 use swarmcast_proto::{Fidelity, Instant, MAX_MESSAGE, StreamUrl, TimeDelta};
 
@@ -19,11 +18,6 @@ pub fn wire(input: &[u8]) {
     if let Some(postcard) = TrackerMessage::parse(message) {
         assert_eq!(TrackerMessage::parse(&postcard.write()), Some(postcard));
     }
-
-    if let Some(request) = Request::parse(input) {
-        assert_eq!(Request::parse(&request.write()), Some(request));
-    }
-    crate::port::knock(input);
 
     let (now, mut out) = (Instant::ZERO, Outbox::default());
     let config =

@@ -3,19 +3,24 @@
 //! `make fuzz` searches for such bytes; `make test` replays the inputs in `corpus/`.
 
 mod formats;
+mod http;
 mod log;
 mod neighbour;
 mod port;
 mod script;
 mod ticket;
+mod time_limit;
 
 pub use formats::{ts, watch_link, wire};
+pub use http::http;
 pub use log::log;
 pub use neighbour::neighbour;
+pub use port::{dtls, sctp, signal, stun};
 use swarmcast_proto::{
     Fidelity, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TicketPolicy, TimeDelta,
 };
 pub use ticket::ticket;
+pub use time_limit::time_limited;
 
 const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 

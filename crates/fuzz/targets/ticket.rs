@@ -1,4 +1,6 @@
 //! Runs [`swarmcast_fuzz::ticket`] under libFuzzer.
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| swarmcast_fuzz::ticket(input));
+use swarmcast_fuzz::{ticket, time_limited};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| time_limited(ticket, input));

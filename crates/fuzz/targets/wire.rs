@@ -1,4 +1,6 @@
 //! Runs [`swarmcast_fuzz::wire`] under libFuzzer.
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|input: &[u8]| swarmcast_fuzz::wire(input));
+use swarmcast_fuzz::{time_limited, wire};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| time_limited(wire, input));

@@ -2,8 +2,15 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::{Mutex, PoisonError};
 
-fn replay(name: &str, target: fn(&[u8])) {
+use swarmcast_fuzz::time_limited;
+
+/// The time limit counts the whole process, so only one target runs at once.
+static TURN: Mutex<()> = Mutex::new(());
+
+fn replay(name: &str, target: impl Fn(&[u8])) {
+    let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(name);
     let paths: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty());
@@ -15,7 +22,7 @@ fn replay(name: &str, target: fn(&[u8])) {
 
 #[test]
 fn no_message_changes_its_meaning_or_is_amplified() {
-    replay("wire", swarmcast_fuzz::wire);
+    replay("wire", |input| time_limited(swarmcast_fuzz::wire, input));
 }
 
 #[test]
@@ -40,5 +47,30 @@ fn no_neighbour_makes_a_viewer_break_a_promise() {
 
 #[test]
 fn no_ticket_is_accepted_for_more_than_it_says() {
-    replay("ticket", swarmcast_fuzz::ticket);
+    replay("ticket", |input| time_limited(swarmcast_fuzz::ticket, input));
+}
+
+#[test]
+fn no_stun_message_crashes_or_stalls_a_node() {
+    replay("stun", |input| time_limited(swarmcast_fuzz::stun, input));
+}
+
+#[test]
+fn no_dtls_record_crashes_or_stalls_a_node() {
+    replay("dtls", |input| time_limited(swarmcast_fuzz::dtls, input));
+}
+
+#[test]
+fn no_sctp_packet_crashes_or_stalls_a_node() {
+    replay("sctp", |input| time_limited(swarmcast_fuzz::sctp, input));
+}
+
+#[test]
+fn no_signalling_message_crashes_or_stalls_a_node() {
+    replay("signal", |input| time_limited(swarmcast_fuzz::signal, input));
+}
+
+#[test]
+fn no_http_request_crashes_or_stalls_a_node() {
+    replay("http", |input| time_limited(swarmcast_fuzz::http, input));
 }

@@ -34,6 +34,8 @@ use crate::{Egress, Socket, Udp, clock};
 const STUN: RangeInclusive<u8> = 0..=3;
 const OURS: RangeInclusive<u8> = 4..=14;
 const DTLS: RangeInclusive<u8> = 20..=63;
+/// Nobody honest sends more than fits an Ethernet frame. Longer datagrams reach no parser.
+const MAX_DATAGRAM_BYTES: usize = 1_500;
 /// How often channels' timers are looked at.
 const UPKEEP: TimeDelta = TimeDelta::millis(25);
 
@@ -147,7 +149,7 @@ impl<S: Socket> Socket for WebRtc<S> {
     fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
         let mut foreign = Vec::new();
         self.socket.receive(|from, datagram| match datagram.first() {
-            _ if is_tab(from) => {}
+            _ if is_tab(from) || datagram.len() > MAX_DATAGRAM_BYTES => {}
             Some(first) if OURS.contains(first) => deliver(from, datagram),
             _ => foreign.push((from, datagram.to_vec())),
         })?;

@@ -7,11 +7,41 @@ use stun_codec::rfc5389::attributes::{Fingerprint, MessageIntegrity, Username, X
 use stun_codec::rfc5389::{Attribute, methods};
 use stun_codec::{Message, MessageClass, MessageDecoder, MessageEncoder};
 
+const HEADER_BYTES: usize = 20;
+/// The limit of RFC 8489, section 6.1, for a path of unknown MTU. Browsers send about 100 bytes.
+const MAX_MESSAGE_BYTES: usize = 548;
+/// Browsers send up to eight.
+const MAX_ATTRIBUTES: usize = 16;
+
+/// Whether `message` is short, has few attributes and repeats none.
+///
+/// `stun_codec` encodes the whole message again for each MESSAGE-INTEGRITY and FINGERPRINT that it
+/// decodes, so its work grows faster than the square of their number.
+fn is_cheap_to_decode(message: &[u8]) -> bool {
+    if message.len() > MAX_MESSAGE_BYTES {
+        return false;
+    }
+    let mut rest = message.get(HEADER_BYTES..).unwrap_or_default();
+    let mut seen = Vec::new();
+    while let Some(&[kind @ .., high, low]) = rest.first_chunk::<4>() {
+        if seen.len() == MAX_ATTRIBUTES || seen.contains(&kind) {
+            return false;
+        }
+        seen.push(kind);
+        let padded_len = usize::from(u16::from_be_bytes([high, low])).next_multiple_of(4);
+        rest = rest.get(4 + padded_len..).unwrap_or_default();
+    }
+    true
+}
+
 /// A binding request.
 pub(super) struct Binding(Message<Attribute>);
 
 impl Binding {
     pub fn parse(datagram: &[u8]) -> Option<Self> {
+        if !is_cheap_to_decode(datagram) {
+            return None;
+        }
         let message = MessageDecoder::<Attribute>::new().decode_from_bytes(datagram).ok()?.ok()?;
         (message.class() == MessageClass::Request && message.method() == methods::BINDING)
             .then_some(Self(message))
@@ -38,5 +68,27 @@ impl Binding {
             reply.add_attribute(Fingerprint::new(&reply).ok()?);
         }
         MessageEncoder::new().encode_into_bytes(reply).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stun_codec::TransactionId;
+
+    use super::*;
+
+    fn request_with_fingerprints(count: usize) -> Vec<u8> {
+        let id = TransactionId::new([1; 12]);
+        let mut request = Message::<Attribute>::new(MessageClass::Request, methods::BINDING, id);
+        for _ in 0..count {
+            request.add_attribute(Fingerprint::new(&request).unwrap());
+        }
+        MessageEncoder::new().encode_into_bytes(request).unwrap()
+    }
+
+    #[test]
+    fn a_request_that_repeats_a_costly_attribute_is_not_decoded() {
+        assert!(Binding::parse(&request_with_fingerprints(1)).is_some());
+        assert!(Binding::parse(&request_with_fingerprints(2)).is_none());
     }
 }
