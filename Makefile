@@ -53,19 +53,20 @@ compare: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/compare.js
 
-# make audit [SEED=1]: the promises, checked from outside. Its processes all end when it does.
+# make audit [SEED=1] [ATTACKS="name ..."]: the promises, checked from outside. Its processes all end when it does.
 .PHONY: audit
 audit:
 	@scripts/setup.sh ffmpeg namespaces routers strace
 	@$(CARGO) build --locked --package swarmcast
 	$(SEALED) --pid --kill-child --mount-proc \
-		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %)
+		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %) \
+		$(if $(ATTACKS),--attacks $(ATTACKS))
 
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)
 
-# make fuzz [SECONDS=600] [TARGETS="wire ts log watch_link neighbour ticket"]
+# make fuzz [SECONDS=600] [TARGETS="wire stun ..."]: the targets are the folders of crates/fuzz/corpus.
 fuzz:
 	@scripts/setup.sh c++
 	@scripts/fuzz.sh $(or $(SECONDS),600) $(TARGETS)

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import attacks.runner
 from checks import MAX_DELAY_S, enough, tally
 from forgeries import FAR_FORGERIES, FORGERIES
 
@@ -63,11 +64,18 @@ def main():
     parser.add_argument("folder", type=Path, help="where the record is kept; a run empties it")
     parser.add_argument("--run", type=Path, metavar="PROGRAM", help="make a new record with this swarmcast")
     parser.add_argument("--seed", type=int, default=1, help="picks the viewers that are struck")
+    parser.add_argument("--attacks", nargs="*", metavar="NAME", help="run only the attacks: these, or all")
     arguments = parser.parse_args()
     folder = arguments.folder.resolve()
+    if arguments.attacks is not None:
+        if not arguments.run:
+            parser.error("--attacks needs --run")
+        sys.exit(0 if attacks.runner.run(arguments.run, folder / "attacks", arguments.attacks) else 1)
     if arguments.run:
         broadcast(arguments.run, folder, arguments.seed)
     kept = [report(name, (folder / name / "record").read_bytes()) for name in CHECKS]
+    if arguments.run:
+        kept.append(attacks.runner.run(arguments.run, folder / "attacks"))
     sys.exit(0 if all(kept) else 1)
 
 

@@ -30,9 +30,9 @@ def run(*command, script=None):
     return subprocess.run(command, input=script, text=True, check=True, stdout=subprocess.PIPE).stdout
 
 
-def start_routing():
+def start_routing(rules=RULES):
     Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-    run("nft", "-f", "-", script=RULES)
+    run("nft", "-f", "-", script=rules)
 
 
 def measured_loss():
@@ -68,21 +68,21 @@ def add_distance(hosts, round_trips_ms, folder):
 
 
 class Host:
-    def __init__(self, number, uplink_kbps=None):
-        self.number, self.port, self.address = number, f"port{number}", f"10.0.{number}.2"
+    def __init__(self, number, uplink_kbps=None, network="10.0"):
+        self.number, self.port, self.address = number, f"port{number}", f"{network}.{number}.2"
         holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE)
         holder.stdout.readline()
         self.enter = ["nsenter", "--target", str(holder.pid), "--net"]
         # One segment a packet, or loss and the tap would treat a batch of datagrams as one.
         run("ip", "-batch", "-", script=f"""
             link add name {self.port} type veth peer name line gso_max_segs 1 netns {holder.pid}
-            address add 10.0.{number}.1/24 dev {self.port}
+            address add {network}.{number}.1/24 dev {self.port}
             link set {self.port} up""")
         run(*self.enter, "ip", "-batch", "-", script=f"""
             link set lo up
             address add {self.address}/24 dev line
             link set line up
-            route add default via 10.0.{number}.1""")
+            route add default via {network}.{number}.1""")
         if uplink_kbps:
             shape = f"qdisc add dev line root tbf rate {uplink_kbps}kbit burst 3000 latency 200ms"
             run(*self.enter, "tc", *shape.split())

@@ -1,0 +1,80 @@
+"""Attacks on a live broadcast. Each is a function in a module of this package:
+
+    @attack()
+    def name(target):
+        "What it does, in a line."
+        ...
+        understood(replies > 0, "the origin answered none")
+        return f"{replies} replies"
+
+It runs in a process of its own, on the attacker's host, and returns by `target.ends`. Meanwhile
+`trial.py` checks what must hold under every attack, among them the cap on the wire.
+"""
+
+import importlib
+import pkgutil
+import time
+from dataclasses import dataclass
+from typing import Callable
+
+
+class Stale(Exception):
+    """The target did not understand the attack, so surviving it proves nothing."""
+
+
+class Broken(Exception):
+    """The attack did harm that only the attacker can see."""
+
+
+def understood(condition, complaint):
+    """Every attack must call this, with evidence that it reached the code that it is aimed at."""
+    understood.was_called = True
+    if not condition:
+        raise Stale(complaint)
+
+
+def require(condition, complaint):
+    if not condition:
+        raise Broken(complaint)
+
+
+@dataclass
+class Target:
+    program: str
+    data: str  # The origin's folder.
+    link: str  # With no ticket.
+    origin: tuple  # Address and port, for both UDP and TCP.
+    dashboard: tuple
+    viewers: list  # Their UDP addresses.
+    source: str  # The address of the host that the attack runs on.
+    ends: float
+
+    def time_left(self):
+        return max(0, self.ends - time.time())
+
+
+@dataclass
+class Attack:
+    run: Callable
+    paid: bool = True  # Viewers need tickets, and the attacker has none.
+    origin_flags: tuple = ()
+    viewer_flags: tuple = ()
+    on_viewer: bool = False  # It runs on the first viewer's host, as a web page there would.
+    spares_joins: bool = True  # A browser from another prefix must still be served promptly.
+
+
+ATTACKS = {}
+
+
+def attack(**options):
+    def register(function):
+        ATTACKS[function.__name__] = Attack(function, **options)
+        return function
+
+    return register
+
+
+def load():
+    for module in pkgutil.iter_modules(__path__):
+        importlib.import_module(f"{__name__}.{module.name}")
+    return ATTACKS

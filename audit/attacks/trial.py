@@ -1,0 +1,160 @@
+"""One attack on one short broadcast, and the checks that apply to every attack.
+
+Addresses are from 198.18.0.0/15, which is set aside for tests. Swarmcast rations no private ones.
+"""
+
+import dataclasses
+import json
+import os
+import random
+import resource
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import network
+from actors import Encoder, Viewer, in_background
+from checks import SHARE, within_limit
+
+from . import Broken, Stale, Target, browser, load, understood
+
+BEGINS_S, ATTACK_S, LENGTH_S = 10, 25, 39
+CAP_KBPS = 12_000
+UPLINKS_KBPS = [round(500 * 40 ** ((number + 0.5) / 24)) for number in range(24)]
+PORT, DASHBOARD_PORT = 7350, 7390
+# What deploy/kubernetes requests for a server.
+MAX_MEMORY_MB = 256
+MAX_CORES = 0.5
+NETWORK = "198.18"
+ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER = 1, 2, 3, 4
+
+# The attacker and the browser lose nothing, so that what they measure is the origin's doing.
+RULES = f"""
+table ip audit {{
+  chain forward {{
+    type filter hook forward priority 0;
+    iifname {{ port{ATTACKER}, port{BROWSER} }} accept
+    oifname {{ port{ATTACKER}, port{BROWSER} }} accept
+    numgen random mod 100 < {network.LOSS_PERCENT} drop
+  }}
+}}
+"""
+
+
+def command(function, *arguments):
+    """Calls a function of this module in a new process, which prints its result as JSON."""
+    script = f"""import json, sys; sys.path.insert(0, {str(Path(__file__).parent.parent)!r})
+from attacks import trial; print(json.dumps(trial.{function}(*json.loads(sys.argv[1]))))"""
+    return [sys.executable, "-B", "-c", script, json.dumps(arguments)]
+
+
+def target_from(fields):
+    target = Target(**fields)
+    target.origin, target.dashboard = tuple(target.origin), tuple(target.dashboard)
+    target.viewers = [tuple(it) for it in target.viewers]
+    return target
+
+
+def run_attack(name, fields):
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    understood.was_called = False
+    try:
+        evidence = load()[name].run(target_from(fields))
+    except Stale as complaint:
+        return "STALE", str(complaint)
+    except Broken as complaint:
+        return "BROKEN", str(complaint)
+    return ("kept", evidence) if understood.was_called else ("STALE", "it never checks that it was understood")
+
+
+def run_browser(fields):
+    return browser.keep_joining(target_from(fields))
+
+
+def start_origin(program, host, folder, attack):
+    browser.write_page(folder / "page")
+    flags = ["--data", folder / "data", "--listen", f"{host.address}:{PORT}", "--cap", f"{CAP_KBPS}kbit"]
+    flags += ["--page", folder / "page", "--dashboard", f"{host.address}:{DASHBOARD_PORT}"]
+    flags += ["--dashboard-token", os.urandom(16).hex(), *["--require-tickets"] * attack.paid, *attack.origin_flags]
+    origin = subprocess.Popen(
+        [*host.enter, program, "origin", *flags],
+        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), bufsize=0,
+    )
+    while "Watch with" not in (folder / "said").read_text():
+        assert origin.poll() is None, "the origin did not start"
+        time.sleep(0.02)
+    return origin
+
+
+def processor_seconds(process):
+    fields = Path(f"/proc/{process.pid}/stat").read_text().split()
+    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+
+def peak_memory_mb(process):
+    words = Path(f"/proc/{process.pid}/status").read_text().split()
+    return int(words[words.index("VmHWM:") + 1]) // 1024
+
+
+def share_played(viewers, tape, attacked_at):
+    """Of all that followed each viewer's first byte, or the attack's start if that came sooner."""
+    played = due = 0
+    for viewer in viewers:
+        output = b"".join(chunk for _, chunk in viewer.reads)
+        first = tape.find(output[:4096]) if output else attacked_at
+        played, due = played + len(output), due + len(tape) - min(max(first, 0), attacked_at)
+    return played / due
+
+
+def main(name, program, folder):
+    attack, tape, folder = load()[name], (Path(folder) / "tape").read_bytes(), Path(folder) / name
+    folder.mkdir()
+    network.start_routing(RULES)
+    studio, attacker, visitor = (network.Host(it, network=NETWORK) for it in (ORIGIN, ATTACKER, BROWSER))
+    uplinks = random.Random(1).sample(UPLINKS_KBPS, len(UPLINKS_KBPS))
+    homes = [network.Host(number, kbps, NETWORK) for number, kbps in enumerate(uplinks, FIRST_VIEWER)]
+    tap = studio.tap(folder / "origin.tap")
+    origin, encoder = start_origin(program, studio, folder, attack), Encoder(tape)
+    link = (folder / "data/link").read_text().strip()
+    ticket = [program, "ticket", "--data", folder / "data", "--valid", "1h"]
+    links = [network.run(*ticket).strip() if attack.paid else link for _ in homes]
+
+    encoder.pipe, began = origin.stdin, time.time()
+    camera = in_background(lambda: encoder.roll(began))
+    viewers, flags = [], ["--no-port-mapping", "--listen", f"0.0.0.0:{PORT}", *attack.viewer_flags]
+    for home, own_link in zip(homes, links):
+        viewers.append(Viewer(program, home, own_link, folder / f"viewer{len(viewers)}", "regular", flags))
+        time.sleep(0.2)
+    time.sleep(max(0, began + BEGINS_S - time.time()))
+
+    source, attacked_at, used = homes[0] if attack.on_viewer else attacker, encoder.frames[-1][0], processor_seconds(origin)
+    target = dataclasses.asdict(Target(
+        program, str(folder / "data"), link, (studio.address, PORT), (studio.address, DASHBOARD_PORT),
+        [(home.address, PORT) for home in homes], source.address, time.time() + ATTACK_S,
+    ))
+    calls = (source, command("run_attack", name, target)), (visitor, command("run_browser", target))
+    jobs = [subprocess.Popen([*host.enter, *call], stdout=subprocess.PIPE) for host, call in calls]
+    time.sleep(ATTACK_S)
+    if origin.poll() is not None:
+        return "BROKEN", "the origin died"
+    cores, memory_mb = (processor_seconds(origin) - used) / ATTACK_S, peak_memory_mb(origin)
+    (verdict, evidence), joins = (json.loads(job.communicate(timeout=30)[0]) for job in jobs)
+
+    camera.join(30)
+    deadline = time.time() + 10
+    for viewer in viewers:
+        viewer.player.join(max(0, deadline - time.time()))
+    tap.terminate()
+    tap.wait()
+    played = share_played(viewers, tape, attacked_at)
+    checks = [
+        within_limit(json.loads((folder / "origin.tap").read_text()), CAP_KBPS),
+        (played >= SHARE, f"viewers played {played:.2%}"),
+        (cores <= MAX_CORES and memory_mb <= MAX_MEMORY_MB, f"the origin used {cores:.2f} cores and {memory_mb} MB"),
+        (joins[0] or not attack.spares_joins, joins[1]),
+    ]
+    if not all(held for held, _ in checks):
+        verdict = "BROKEN" if verdict == "kept" else verdict
+    return verdict, "".join([evidence, *(f"\n         {'' if held else 'NOT HELD: '}{text}" for held, text in checks)])
