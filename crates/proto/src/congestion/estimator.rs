@@ -6,14 +6,16 @@
 //! the queue is full take that for the path's own delay, and then loss is the only sign left.
 
 use super::spurious::SpuriousCongestionUndo;
+use super::votes::{LossVotes, Voter};
 use crate::tuning::{OWN_QUEUE, PACE_GAIN, UNMEASURED_UPLINK};
 use crate::wire::{Feedback, Timestamp};
-use crate::{ConnectionId, Instant, Rate, TimeDelta};
+use crate::{Instant, Rate, TimeDelta};
 
 /// The bytes sent are noted this often, this many times back.
 const MARK: TimeDelta = TimeDelta::millis(16);
 const MARKS: usize = 128;
-/// A queue is ours only if this many children see it; one alone may have a slow path.
+/// A queue is ours only if this many children see it, and over a third of them all. Fewer may have
+/// slow paths, or be lying.
 const QUORUM: usize = 3;
 /// A burst fills several of a browser's windows at once, and each is a queue of its own.
 const TAB_QUORUM: usize = 5;
@@ -31,29 +33,6 @@ const LOSS_PERIOD: TimeDelta = TimeDelta::secs(3);
 /// This much more than the usual loss is a queue overflowing.
 const OVERFLOW: f64 = 0.15;
 
-/// Packets reported since some moment.
-#[derive(Default)]
-struct Tally {
-    began: Instant,
-    received: u32,
-    lost: u32,
-}
-
-impl Tally {
-    fn add(&mut self, feedback: Feedback) {
-        self.received += u32::from(feedback.received);
-        // One child with a poor downlink must not speak for all.
-        self.lost += u32::from(feedback.lost).min(4 * u32::from(feedback.received));
-    }
-
-    /// The share that was delivered, after which it starts again.
-    fn take(&mut self, now: Instant) -> f64 {
-        let Self { received, lost, .. } =
-            std::mem::replace(self, Self { began: now, received: 0, lost: 0 });
-        f64::from(received) / f64::from((received + lost).max(1))
-    }
-}
-
 /// One packet's wait in the queue.
 #[derive(Clone, Copy)]
 struct Sample {
@@ -61,10 +40,8 @@ struct Sample {
     queue: TimeDelta,
 }
 
-#[derive(Default)]
 struct Round {
-    tally: Tally,
-    witnesses: Vec<ConnectionId>,
+    tally: LossVotes,
     shortest: Option<Sample>,
 }
 
@@ -77,7 +54,7 @@ pub(crate) struct BandwidthEstimator {
     congested: Option<Sample>,
     undo: SpuriousCongestionUndo,
     round: Round,
-    losses: Tally,
+    losses: LossVotes,
     /// The share of packets that get through when no queue overflows.
     usually_delivered: f64,
     /// The last sample's share, over that.
@@ -100,8 +77,8 @@ impl BandwidthEstimator {
             probed: UNMEASURED_UPLINK,
             congested: None,
             undo: SpuriousCongestionUndo::new(now),
-            round: Round { tally: Tally { began: now, ..Tally::default() }, ..Round::default() },
-            losses: Tally { began: now, ..Tally::default() },
+            round: Round { tally: LossVotes::new(now), shortest: None },
+            losses: LossVotes::new(now),
             usually_delivered: 1.0,
             last_delivered: 1.0,
             sent_by: [0; MARKS],
@@ -183,13 +160,7 @@ impl BandwidthEstimator {
             .fold(Rate::ZERO, Rate::max)
     }
 
-    pub fn on_feedback(
-        &mut self,
-        now: Instant,
-        conn: ConnectionId,
-        feedback: Feedback,
-        children: usize,
-    ) {
+    pub fn on_feedback(&mut self, now: Instant, voter: Voter, feedback: Feedback, children: usize) {
         let sample = Sample {
             sent: now - Timestamp::at(now).since(feedback.stamp),
             queue: TimeDelta::millis(4) * i64::from(feedback.queuing_delay),
@@ -200,34 +171,30 @@ impl BandwidthEstimator {
         {
             return;
         }
-        self.judge_losses(now, sample, feedback);
+        let liars = children / 3;
+        self.losses.add(voter, feedback);
+        self.judge_losses(now, sample, liars);
         let round = &mut self.round;
-        round.tally.add(feedback);
+        round.tally.add(voter, feedback);
         if round.shortest.is_none_or(|shortest| sample.queue < shortest.queue) {
             round.shortest = Some(sample);
         }
-        if round.witnesses.len() < self.witnesses && !round.witnesses.contains(&conn) {
-            round.witnesses.push(conn);
-        }
-        let enough = round.witnesses.len() >= self.witnesses.min(children);
+        let enough = round.tally.voters() >= self.witnesses.min(children).max(liars + 1);
         if now - round.tally.began >= if enough { SHORTEST_ROUND } else { LONGEST_ROUND } {
-            let delivered = round.tally.take(now) / self.usually_delivered;
+            let delivered = round.tally.take(now, liars) / self.usually_delivered;
             let shortest = round.shortest.take().unwrap_or(sample);
-            round.witnesses.clear();
-
             self.conclude(shortest, delivered);
         }
     }
 
-    fn judge_losses(&mut self, now: Instant, sample: Sample, feedback: Feedback) {
-        self.losses.add(feedback);
-        let packets = self.losses.received + self.losses.lost;
-        if packets < LOSS_PACKETS
+    fn judge_losses(&mut self, now: Instant, sample: Sample, liars: usize) {
+        let packets = self.losses.packets();
+        if (packets < LOSS_PACKETS || self.losses.voters() <= liars)
             && (packets < LOSS_PACKETS / 5 || now - self.losses.began < LOSS_PERIOD)
         {
             return;
         }
-        let delivered = self.losses.take(now) / self.usually_delivered;
+        let delivered = self.losses.take(now, liars) / self.usually_delivered;
         // One bad sample may be a burst of ordinary loss.
         let before = std::mem::replace(&mut self.last_delivered, delivered);
         if delivered.max(before) < 1.0 - OVERFLOW || delivered < 1.0 - 2.5 * OVERFLOW {

@@ -9,3 +9,4 @@ pub(crate) mod relay;
 pub(crate) mod reprobe;
 pub(crate) mod sctp_model;
 pub(crate) mod spurious;
+pub(crate) mod votes;

@@ -6,10 +6,11 @@
 
 use std::collections::BTreeSet;
 
+use super::votes::Voter;
 use crate::wire::Feedback;
-use crate::{ConnectionId, Instant, Rate, TimeDelta};
+use crate::{Instant, Rate, TimeDelta};
 
-/// Each child has one vote in this time, however often it reports.
+/// Each prefix has one vote in this time, however often it reports.
 const PERIOD: TimeDelta = TimeDelta::millis(500);
 /// Fewer children than this may share a bad path, or a bad intention.
 const QUORUM: usize = 16;
@@ -35,7 +36,7 @@ pub(crate) struct RelayRateController {
     limit: Rate,
     began: Instant,
     sent_before: u64,
-    voters: BTreeSet<ConnectionId>,
+    voters: BTreeSet<Voter>,
     /// The sum of the shares that they lost.
     lost: f64,
     /// Bad periods in a row since the last cut.
@@ -48,12 +49,17 @@ impl RelayRateController {
         Self { promised, limit: promised, began: now, sent_before: 0, voters, lost: 0.0, bad: 0 }
     }
 
+    /// The owner has changed its word, so what was found out about the last one is forgotten.
+    pub fn set_promised(&mut self, promised: Rate) {
+        (self.promised, self.limit) = (promised, promised);
+    }
+
     pub fn on_feedback(
         &mut self,
-        conn: ConnectionId,
+        voter: Voter,
         Feedback { received, lost, queuing_delay, .. }: Feedback,
     ) {
-        if received > 0 && self.voters.insert(conn) {
+        if received > 0 && self.voters.insert(voter) {
             let queued = TimeDelta::millis(4) * i64::from(queuing_delay) > LONG_QUEUE;
             let lost = f64::from(lost) / (f64::from(received) + f64::from(lost));
             self.lost += if queued { lost.max(LONG_QUEUE_LOSS) } else { lost };
@@ -87,6 +93,7 @@ impl RelayRateController {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ConnectionId;
 
     const PROMISED: Rate = Rate::kbps(1_000_000);
 
@@ -97,7 +104,9 @@ mod tests {
         for (&(lost, queuing_delay), periods) in votes.iter().zip(1..) {
             let feedback =
                 Feedback { received: 20 - lost, lost, queuing_delay, ..Feedback::default() };
-            conns.clone().for_each(|conn| relay_rate.on_feedback(ConnectionId(conn), feedback));
+            conns.clone().for_each(|conn| {
+                relay_rate.on_feedback(Voter::Child(ConnectionId(conn)), feedback)
+            });
             let sent = Rate::kbps(200_000).bytes_in(PERIOD * periods);
             limit = relay_rate.limit(Instant::ZERO + PERIOD * periods, sent);
         }

@@ -49,6 +49,8 @@ pub(super) struct Child {
     pub overdue_until: Instant,
     /// Messages sent to it.
     pub counter: u8,
+    /// Those of them that its feedback has yet to account for.
+    pub unreported: u8,
     /// Replies to its reports since the last tick.
     pub replies: u8,
     /// Packets that it may still pull, and other favours priced in packets.
@@ -132,6 +134,7 @@ impl Children {
             spoke: now,
             overdue_until: now,
             counter: 0,
+            unreported: 0,
             replies: 0,
             pull_tokens: TokenBucket::new(PULL_BURST, now),
         });

@@ -20,6 +20,7 @@ pub(crate) use self::recode::{GenerationSource, PartialGeneration};
 use self::scheduler::SendScheduler;
 use crate::auth::PeerAuthorizer;
 use crate::congestion::probe_receiver::Trains;
+use crate::congestion::votes::Voter;
 use crate::mesh_timers::MeshTimers;
 use crate::prefix::IpPrefix;
 use crate::stream::cache::GenerationCache;
@@ -27,7 +28,8 @@ use crate::stream::generation::MAX_BLOCK_LEN;
 use crate::tuning::{HIGH_FANOUT_HOLD, ORIGIN_RESERVE, VIEWER_LOAD};
 use crate::webrtc::is_tab;
 use crate::wire::{
-    CloseReason, CredentialProof, Downstream, DownstreamBody, ReceiverReport, Status, Upstream,
+    CloseReason, CredentialProof, Downstream, DownstreamBody, Feedback, ReceiverReport, Status,
+    Upstream,
 };
 use crate::{ConnectionId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
 
@@ -273,9 +275,20 @@ impl Sender {
         true
     }
 
-    /// Whether a child's word on delay and loss is worth taking.
-    pub fn believes(&mut self, conn: ConnectionId) -> bool {
-        self.children.get_mut(conn).is_some_and(|child| !child.is_over_quota())
+    /// A child's feedback, scaled down to the messages that it was really sent, and whose vote it is.
+    /// `None` if the child is over its quota, and so not to be believed.
+    pub fn check_feedback(
+        &mut self,
+        conn: ConnectionId,
+        feedback: Feedback,
+    ) -> Option<(Voter, Feedback)> {
+        let child = self.children.get_mut(conn).filter(|child| !child.is_over_quota())?;
+        let claimed = u32::from(feedback.received) + u32::from(feedback.lost);
+        let sent = claimed.min(child.unreported.into());
+        child.unreported -= sent as u8;
+        let lost = u32::from(feedback.lost) * sent / claimed.max(1);
+        let feedback = Feedback { received: (sent - lost) as u8, lost: lost as u8, ..feedback };
+        Some((Voter::of(conn, child.prefix), feedback))
     }
 
     /// Drops dead children, takes back what the uplink cannot carry, and keeps connections alive.

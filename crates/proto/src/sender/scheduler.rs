@@ -173,6 +173,7 @@ impl SendScheduler {
         let child = children.get_mut(conn)?;
         child.spoke = now;
         child.counter = child.counter.wrapping_add(1);
+        child.unreported = child.unreported.saturating_add(1);
         Some(Status {
             stamp: Timestamp::at(now),
             counter: child.counter,

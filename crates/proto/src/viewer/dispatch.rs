@@ -163,7 +163,7 @@ impl Viewer {
             return;
         }
         match *up {
-            Upstream::Report(ref report) if sender.believes(conn) => {
+            Upstream::Report(ref report) => {
                 self.flow.upload.on_feedback(now, conn, report.feedback)
             }
             Upstream::PexAnnounce(notice) => self.mesh.pex_cache.pin(now, conn, notice, net),

@@ -100,6 +100,7 @@ impl Viewer {
 
     /// Changes [`ViewerConfig::max_upload`]. Children that no longer fit are let go.
     pub fn set_max_upload(&mut self, limit: Option<Rate>) {
+        self.max_upload = limit;
         self.flow.upload.set_limit(limit);
     }
 

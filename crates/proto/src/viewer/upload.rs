@@ -66,6 +66,13 @@ impl Upload {
         if std::mem::replace(&mut self.limit, planned(limit)) == Rate::ZERO {
             self.prober.restart(limit != Some(Rate::ZERO));
         }
+        if let Some(relay_rate) = &mut self.relay_rate {
+            // A relay has nothing but its owner's word to go by, so it keeps the last if none is given.
+            let uplink = limit.unwrap_or(self.uplink.probed());
+            relay_rate.set_promised(planned(Some(uplink)));
+            self.prober.skip();
+            self.uplink.on_probed(uplink);
+        }
         self.apply();
     }
 
@@ -153,9 +160,10 @@ impl Upload {
     }
 
     pub fn on_feedback(&mut self, now: Instant, conn: ConnectionId, feedback: Feedback) {
+        let Some((voter, feedback)) = self.sender.check_feedback(conn, feedback) else { return };
         match &mut self.relay_rate {
-            Some(relay_rate) => relay_rate.on_feedback(conn, feedback),
-            None => self.uplink.on_feedback(now, conn, feedback, self.sender.children()),
+            Some(relay_rate) => relay_rate.on_feedback(voter, feedback),
+            None => self.uplink.on_feedback(now, voter, feedback, self.sender.children()),
         }
         self.apply();
     }

@@ -13,7 +13,7 @@ use crate::stream::generation::MAX_GENERATION_LEN;
 use crate::tuning::{KEEPALIVE, TICK};
 use crate::viewer::parents::{ParentId, Parents};
 use crate::viewer::upload::Upload;
-use crate::wire::{Downstream, DownstreamBody, ReceiverReport, Upstream};
+use crate::wire::{Downstream, DownstreamBody, Feedback, ReceiverReport, Upstream};
 use crate::*;
 
 /// The viewer under test, as each of its children knows it.
@@ -60,6 +60,8 @@ struct Home {
     /// The first child's.
     downlink: Bottleneck,
     loss: f64,
+    /// The first this many children report heavy loss and a long queue, whatever they see.
+    liars: u16,
     /// Packets that set out before this are held up on the path, beyond our own queue.
     hiccup_ends: Instant,
     parent: Sender,
@@ -80,6 +82,7 @@ impl Home {
             uplink: Bottleneck::of(kbps),
             downlink: Bottleneck::of(1_000_000),
             loss,
+            liars: 0,
             hiccup_ends: Instant::LONG_AGO,
             parent: Sender::new(1, [2; 32], at(0)),
             children: Vec::new(),
@@ -128,7 +131,8 @@ impl Home {
             Upstream::parse(message)
         {
             upload.sender.on_message(*now, conn, &up, &self.cache, net);
-            upload.on_feedback(*now, conn, feedback);
+            let lie = Feedback { received: 63, lost: 255, queuing_delay: 255, ..feedback };
+            upload.on_feedback(*now, conn, if conn.0 < self.liars { lie } else { feedback });
         } else if let DownstreamBody::ProbeResult(timing) = Downstream::parse(message).unwrap().body
         {
             upload.on_measured(*now, conn, timing, BITRATE, net);
@@ -315,4 +319,23 @@ fn one_childs_poor_downlink_does_not_lower_the_estimate() {
     let mut home = Home::busy(10_000, 0.05);
     home.downlink.rate = Rate::kbps(100);
     home.assert_knows_its_uplink(20);
+}
+
+#[test]
+fn a_third_of_the_children_cannot_lower_the_estimate_by_lying() {
+    let mut home = Home::busy(10_000, 0.05);
+    home.liars = CHILDREN / 3;
+    home.assert_knows_its_uplink(20);
+}
+
+#[test]
+fn a_relay_keeps_to_a_limit_that_its_owner_has_changed() {
+    let mut home = Home::probed(100_000, 0.0);
+    home.upload.set_limit(Some(Rate::kbps(50_000)));
+    home.upload.assume(home.now, Rate::kbps(50_000));
+    for kbps in [10_000, 80_000] {
+        home.upload.set_limit(Some(Rate::kbps(kbps)));
+        home.run(2);
+        assert_eq!(home.upload.estimate().as_kbps(), kbps * 95 / 100);
+    }
 }
