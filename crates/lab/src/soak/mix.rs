@@ -12,6 +12,8 @@ const LONGEST_FAULT_S: u32 = 12;
 /// By now the swarm has had ten seconds of peace, and must have recovered.
 pub const RECOVERED_S: Range<usize> = 67..76;
 const DURATION_S: usize = RECOVERED_S.end + 8;
+/// Seeds from this one on also draw bursty streams, competing TCP, hiccups and pauses of the origin.
+const FIRST_ROUGH_SEED: u64 = 1_000_000;
 const REGIONS: [&str; 3] = ["north", "south", "east"];
 
 /// The scenario of `seed`, as the text of a file.
@@ -19,7 +21,8 @@ const REGIONS: [&str; 3] = ["north", "south", "east"];
 /// Every third one keeps within what viewers are promised, and expects that promise. The rest may
 /// do anything at all, and expect only that those who come afterwards are served.
 pub fn scenario(seed: u64) -> String {
-    let mut mix = Mix { dice: Dice::new(seed, Purpose::Mix, 0), text: String::new() };
+    let (dice, is_rough) = (Dice::new(seed, Purpose::Mix, 0), seed >= FIRST_ROUGH_SEED);
+    let mut mix = Mix { dice, is_rough, text: String::new() };
     let is_ordinary = seed.is_multiple_of(3);
     mix.line("# expect: groups.latecomers.served >= 0.8");
     if is_ordinary {
@@ -34,12 +37,16 @@ pub fn scenario(seed: u64) -> String {
         for _ in 0..mix.among(3..8) {
             mix.any_fault(trackers);
         }
+        if is_rough {
+            mix.standstills();
+        }
     }
     mix.text
 }
 
 struct Mix {
     dice: Dice,
+    is_rough: bool,
     text: String,
 }
 
@@ -62,9 +69,13 @@ impl Mix {
         let (cap, trackers) = (bitrate * self.among(6..13), self.among(0..3));
         let burst = if is_ordinary { 1 } else { self.one_of(&[1, 1, 4]) };
         let jitter = self.one_of(&[0, 10, 20]);
+        self.line(format!("\n[stream]\nbitrate_kbps = {bitrate}"));
+        if self.is_rough {
+            let swing = self.one_of(&[0.1, 0.21, 0.3]);
+            self.line(format!("swing = {swing}"));
+        }
         self.line(format!(
-            "\n[stream]\nbitrate_kbps = {bitrate}\n\
-             \n[origin]\ncap_kbps = {cap}\nregion = \"north\"\ntrackers = {trackers}\n\
+            "\n[origin]\ncap_kbps = {cap}\nregion = \"north\"\ntrackers = {trackers}\n\
              \n[network]\nloss = 0.05\nloss_burst = {burst}\njitter_ms = {jitter}\n\
              regions = {REGIONS:?}\nrtt_ms = [[30, 110, 200], [110, 50, 170], [200, 170, 70]]"
         ));
@@ -98,10 +109,22 @@ impl Mix {
 
     fn group(&mut self, name: &str, count: u32, join_s: Range<u32>, keys: &str) {
         let Range { start, end } = join_s;
+        let upload = if self.is_rough {
+            "{ p0 = 500, p15 = 2000, p100 = 20_000 }"
+        } else {
+            "[1500, 20_000]"
+        };
         self.line(format!(
             "\n[[viewers]]\nname = \"{name}\"\ncount = {count}\njoin_s = [{start}, {end}]\n\
-             upload_kbps = [1500, 20_000]\ncross_traffic = 0.5\n{keys}"
+             upload_kbps = {upload}\ncross_traffic = 0.5\n{keys}"
         ));
+        if self.is_rough {
+            let [up, down] = [(); 2].map(|()| self.one_of(&[0.0, 0.15, 0.3]));
+            self.line(format!(
+                "download_kbps = {{ p0 = 6000, p15 = 20_000, p100 = 100_000 }}\n\
+                 tcp_up = {up}\ntcp_down = {down}"
+            ));
+        }
     }
 
     /// Splits 30% a minute among crashes, pauses and cuts.
@@ -131,6 +154,21 @@ impl Mix {
                 self.fault("tracker_crash", opens..opens, &format!("share = {share}"), ends);
             }
             _ => self.viewer_fault(opens),
+        }
+    }
+
+    /// One or two faults that hold the stream up without losing it.
+    fn standstills(&mut self) {
+        for _ in 0..self.among(1..3) {
+            let (opens, kind) = (self.among(TROUBLE_S), self.one_of(&["hiccup", "origin_pause"]));
+            let is_regional = kind == "hiccup" && self.dice.chance(0.5);
+            let region = format!("region = \"{}\"\n", self.one_of(&REGIONS));
+            let seconds = self.one_of(&[0.3, 1.5, 3.0, 6.0, 10.0]);
+            let keys = format!(
+                "{}back_after_s = [{seconds}, {seconds}]",
+                if is_regional { &region } else { "" }
+            );
+            self.fault(kind, opens..opens, &keys, false);
         }
     }
 
@@ -170,7 +208,7 @@ mod tests {
 
     #[test]
     fn every_mix_is_a_valid_scenario() {
-        for seed in 0..1000 {
+        for seed in (0..1000).chain(FIRST_ROUGH_SEED..FIRST_ROUGH_SEED + 1000) {
             let text = scenario(seed);
             text.parse::<Scenario>().unwrap_or_else(|error| panic!("{error}\n{text}"));
         }
