@@ -119,7 +119,7 @@ def life_of(origin, encoder):
             cursor = max(cursor, found) + len(data)
             entered = encoder.frames[bisect.bisect(offsets, cursor - len(data)) - 1][1]
             durable = next((at for length, at in syncs if length >= end), math.inf)
-            keyframe, signed_hash = bool(manifest[0] & 1), manifest[29:61].hex()
+            keyframe, signed_hash = bool(manifest[0] & 0x80), manifest[29:61].hex()
             generations.append(Generation(number, keyframe, signed_hash, fingerprint(data), is_input, entered, durable))
     on_disk = {number for segment in log.glob("*.seg") for number, *_ in records_in(segment)}
     verify = subprocess.run([origin.program, "verify", log.parent], capture_output=True)

@@ -15,6 +15,8 @@ use strum::IntoStaticStr;
 pub enum Diagnostic {
     /// A datagram, or the message in it, was discarded.
     PacketDropped { from: SocketAddr, reason: PacketDrop },
+    /// A message was used, but for extension fields from a later version.
+    FieldsSkipped { from: SocketAddr, count: u16 },
     /// A handshake with a would-be parent has begun.
     ParentConnecting { peer: SocketAddr, is_origin: bool },
     /// That handshake has completed.
@@ -36,6 +38,8 @@ pub enum Diagnostic {
 pub enum PacketDrop {
     /// It could not be parsed.
     Malformed,
+    /// Its kind is from a later version.
+    UnknownKind,
     /// It names a connection that has closed, or never existed.
     UnknownConnection,
     /// It failed authentication, or is a replay.
@@ -104,6 +108,7 @@ impl Diagnostic {
     pub fn drop_reason(&self) -> Option<(&'static str, &'static str)> {
         match self {
             Self::PacketDropped { reason, .. } => Some(("packet", reason.into())),
+            Self::FieldsSkipped { .. } => Some(("field", "unknown_tag")),
             Self::ParentDropped { reason, .. } => Some(("parent", reason.into())),
             Self::ChildDropped { reason, .. } => Some(("child", reason.into())),
             Self::ViewerRefused { reason, .. } => Some(("viewer", reason.into())),

@@ -50,6 +50,7 @@ pub fn generation(epoch: Epoch, seq: u32, len: usize) -> Generation {
         small_mtu: false,
         len: 0,
         hash: [0; 32],
+        extensions: Default::default(),
         signature: [0; 64],
     };
     Generation::sign(manifest, bytes, &key(), Fidelity::REAL)

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use crate::Instant;
 use crate::diagnostics::Diagnostic;
+use crate::wire::format::wire_struct;
 
 /// The bytes that IPv4 and UDP add to a datagram.
 pub const UDP_OVERHEAD: usize = 28;
@@ -20,13 +21,15 @@ pub struct ConnectionId(pub u16);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerKey(pub [u8; 32]);
 
-/// What it takes to dial a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PeerAddress {
-    /// Where it was last seen.
-    pub address: SocketAddr,
-    /// Who must answer.
-    pub key: PeerKey,
+wire_struct! {
+    /// What it takes to dial a node.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct PeerAddress {
+        /// Where it was last seen.
+        pub address: SocketAddr,
+        /// Who must answer.
+        pub key: PeerKey,
+    }
 }
 
 /// What a role can do to the network.

@@ -20,7 +20,7 @@ const MAX_TIME: TimeDelta = TimeDelta::secs(24);
 struct Habit {
     /// It applies to every tracker message, rather than to what the liar sends on links.
     payloads: bool,
-    /// The low four bits of the first byte.
+    /// As [`short_kind`] gives it.
     kind: u8,
     /// It applies to one such message in this many.
     every: usize,
@@ -44,7 +44,7 @@ impl Adversary {
             self.overheard.push(packet.bytes.clone());
         }
         self.seen += 1;
-        let (len, kind) = (packet.bytes.len(), packet.bytes.first().map(|flags| flags & 15));
+        let (len, kind) = (packet.bytes.len(), short_kind(packet));
         for habit in &self.habits {
             let reaches = match packet.kind {
                 Kind::TrackerMessage => habit.payloads,
@@ -103,6 +103,12 @@ impl Adversary {
             _ => self.run(swarm, script.byte().into()),
         }
     }
+}
+
+/// A message's kind in four bits. On a connection, the highest says that it goes to a parent.
+fn short_kind(packet: &Packet) -> Option<u8> {
+    let first = *packet.bytes.first()?;
+    Some(if packet.kind == Kind::Message { first >> 7 << 3 | first >> 2 & 7 } else { first & 15 })
 }
 
 /// The liar sends a message on one of its links.

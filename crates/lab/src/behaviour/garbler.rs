@@ -108,7 +108,11 @@ impl Garble for DownstreamBody<'_> {
             Self::ProbeResult(timing) => timing.garble(dice),
             Self::Digest(seq, _digest) => seq.garble(dice),
             Self::PexResponse(contacts) => contacts.garble(dice),
-            Self::Keepalive | Self::Relay(_) | Self::Manifests(_) | Self::Close(_) => {}
+            Self::Keepalive
+            | Self::Relay(_)
+            | Self::Manifests(_)
+            | Self::Close(_)
+            | Self::Unknown(_) => {}
         }
     }
 }

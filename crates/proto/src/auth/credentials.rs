@@ -42,18 +42,21 @@ impl Credentials {
 
     /// The door to keep for our own children, if the stream is paid for.
     pub fn authorizer(&self) -> Option<PeerAuthorizer> {
-        self.pass.filter(|pass| pass.paid).map(|_| PeerAuthorizer::new(self.verifier, true))
+        self.pass
+            .as_ref()
+            .filter(|pass| pass.paid)
+            .map(|_| PeerAuthorizer::new(self.verifier, true))
     }
 
     /// Whether our time is up. A free stream can be watched on, whatever the pass says.
     pub fn has_expired(&self, now: Instant) -> bool {
-        let needed = self.pass.filter(|pass| pass.paid || pass.relay);
+        let needed = self.pass.as_ref().filter(|pass| pass.paid || pass.relay);
         needed.is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
     }
 
     /// The pass, for the tracker that gave us `cookie`, if it has a reason to look.
     pub fn show_tracker(&self, cookie: u64) -> Option<Box<CredentialProof>> {
-        let pass = self.pass.filter(|pass| pass.paid || pass.relay)?;
+        let pass = self.pass.as_ref().filter(|pass| pass.paid || pass.relay)?;
         Some(self.show(pass, Challenge::Tracker(cookie)))
     }
 
@@ -67,19 +70,20 @@ impl Credentials {
     ) -> Option<Box<CredentialProof>> {
         let pass = self
             .pass
+            .as_ref()
             .filter(|pass| if pass.paid { !has_spoken } else { pass.relay && is_origin })?;
         Some(self.show(pass, Challenge::Parent(key)))
     }
 
     /// The pass, for all our children, if we are a relay with this connection `key` and it is time to.
     pub fn show_children(&mut self, now: Instant, key: PeerKey) -> Option<Box<CredentialProof>> {
-        let pass = self.pass.filter(|pass| pass.relay && now >= self.next_relay_proof)?;
+        let pass = self.pass.as_ref().filter(|pass| pass.relay && now >= self.next_relay_proof)?;
         self.next_relay_proof = now + RELAY_PROOF_INTERVAL;
         Some(self.show(pass, Challenge::Relay(key)))
     }
 
-    fn show(&self, pass: Credential, challenge: Challenge) -> Box<CredentialProof> {
+    fn show(&self, pass: &Credential, challenge: Challenge) -> Box<CredentialProof> {
         let proof = self.verifier.fidelity.signatures.sign(&self.key, &challenge.signed_bytes());
-        Box::new(CredentialProof { pass, proof })
+        Box::new(CredentialProof { pass: pass.clone(), proof })
     }
 }

@@ -60,6 +60,7 @@ impl CredentialIssuer {
             expires_s: claims.expires_s,
             relay: claims.relay,
             paid: self.policy.required,
+            extensions: Default::default(),
             signature: [0; 64],
         };
         pass.signature = fidelity.signatures.sign(&self.key, &pass.signed_bytes(stream));

@@ -65,9 +65,9 @@ impl PeerAuthorizer {
 
     /// The connections to close: those that have waited too long, and those whose pass has run out.
     pub fn unwelcome(&self, now: Instant) -> Vec<ConnectionId> {
-        let queuing_delay = self.waiting.len().saturating_sub(MAX_WAITING);
+        let excess = self.waiting.len().saturating_sub(MAX_WAITING);
         let idle = (self.waiting.iter().enumerate())
-            .take_while(|&(place, &(_, since))| place < queuing_delay || now - since > PATIENCE)
+            .take_while(|&(index, &(_, since))| index < excess || now - since > PATIENCE)
             .map(|(_, &(conn, _))| conn);
         let unix_s = self.verifier.unix_s(now);
         let expired = self.authorized.iter().filter(|(_, peer)| peer.expires_s <= unix_s);

@@ -152,7 +152,8 @@ fn a_tracker_admits_a_pass_only_from_its_holder_and_until_it_expires() {
     assert_eq!(gate.admit(START, host(1), 11, Some(&shown)), Some(Ok(false)));
     assert_eq!(gate.admit(START, host(1), 11, None), Some(Err(Denial::Missing)));
     assert_eq!(gate.admit(START, host(2), 22, Some(&shown)), Some(Err(Denial::Invalid)));
-    let promoted = CredentialProof { pass: Credential { relay: true, ..shown.pass }, ..*shown };
+    let promoted =
+        CredentialProof { pass: Credential { relay: true, ..shown.pass.clone() }, ..*shown };
     assert_eq!(gate.admit(START, host(3), 11, Some(&promoted)), Some(Err(Denial::Invalid)));
     let later = START + TimeDelta::secs(3_600);
     assert_eq!(gate.admit(later, host(1), 11, Some(&shown)), Some(Err(Denial::Expired)));

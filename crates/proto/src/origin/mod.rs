@@ -261,7 +261,7 @@ impl Role for Origin {
     }
 
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
-        let Some(up) = Upstream::parse(message) else { return };
+        let Some(up) = Upstream::receive(message, conn, net) else { return };
         self.sender.on_message(now, conn, &up, &self.cache, net);
         if let Upstream::StaleEpoch(manifest) = up
             && self.sender.charge_request(conn)
@@ -280,7 +280,7 @@ impl Role for Origin {
     ) {
         // Shorter blocks cost 1% more bytes, so they are used only once a browser has come.
         self.signer.segmenter.small_mtu |= crate::webrtc::is_tab(from);
-        match TrackerMessage::parse(payload) {
+        match TrackerMessage::receive(payload, from, net) {
             Some(TrackerMessage::TimeRequest { nonce, cookie })
                 if self.tracker.can_reply(now, from, cookie) =>
             {

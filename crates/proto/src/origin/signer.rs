@@ -114,6 +114,7 @@ impl Signer {
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
+            extensions: Default::default(),
             signature: [0; 64],
         };
         self.next.seq += 1;

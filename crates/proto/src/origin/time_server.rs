@@ -39,7 +39,8 @@ impl TimeServer {
     ) -> (TrackerMessage, Vec<SocketAddr>) {
         self.due = Instant::NEVER;
         let (askers, nonces) = self.askers.drain(..).unzip();
-        let mut signed = SignedTime { epoch, time, nonces, signature: [0; 64] };
+        let mut signed =
+            SignedTime { epoch, time, nonces, extensions: Default::default(), signature: [0; 64] };
         signed.signature = fidelity.signatures.sign(key, &signed.signed_bytes(&key.stream()));
         (TrackerMessage::TimeResponse(signed), askers)
     }

@@ -55,6 +55,7 @@ impl Sender {
                 self.on_pull(now, conn, pull, source, net);
             }
         }
+        manifests.truncate(Downstream::manifests_per_message(&manifests));
         if !manifests.is_empty() && self.charge_request(conn) {
             self.say(now, conn, DownstreamBody::Manifests(manifests), net);
         }
@@ -133,7 +134,9 @@ impl Sender {
             .take_while(|manifest| manifest.time >= since)
             .cloned()
             .collect();
-        for manifests in recent.chunks(Downstream::MAX_MANIFESTS).take(MAX_TUNING_MESSAGES) {
+        for manifests in
+            recent.chunks(Downstream::manifests_per_message(&recent)).take(MAX_TUNING_MESSAGES)
+        {
             if self.charge_request(conn) {
                 self.say(now, conn, DownstreamBody::Manifests(manifests.to_vec()), net);
             }

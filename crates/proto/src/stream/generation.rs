@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use swarmcast_codec::{MAX_BLOCKS, Shape};
 
-use crate::wire::{Message, Reader, bit};
-use crate::{Epoch, Fidelity, GenerationId, Rate, Signature, SigningKey, StreamKey, TimeDelta};
+use crate::wire::format::{
+    Bits, Field, Message, Micros, Reader, SignedExtensions, signed_bytes, wire_struct,
+};
+use crate::{Fidelity, GenerationId, Rate, Signature, SigningKey, StreamKey, TimeDelta};
 
-/// The longest block: what is left of a message after its status, label and coefficients.
+/// The longest block: what is left of a message after its status, header and coefficients.
 pub(crate) const MAX_BLOCK_LEN: usize = 1175;
 /// The longest generation: 200 whole transport packets.
 pub(crate) const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN;
@@ -65,29 +67,33 @@ impl Layout {
     }
 }
 
-/// What the origin signs about a generation.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Manifest {
-    /// Its number.
-    pub id: GenerationId,
-    /// When its first byte reached the origin, at the earliest, on the origin's clock.
-    pub time: TimeDelta,
-    /// Its length in stream bytes.
-    pub len: u16,
-    /// The stream's recent rate, by which parents price a lease.
-    pub bitrate: Rate,
-    /// A player can start at its first byte.
-    pub keyframe: bool,
-    /// It is empty, and marks the end of the broadcast.
-    pub last: bool,
-    /// Its blocks are short enough for browsers.
-    pub small_mtu: bool,
-    /// The origin has hundreds of children, so packets differ from the first hop on.
-    pub high_fanout: bool,
-    /// BLAKE3 of its bytes.
-    pub hash: [u8; 32],
-    /// The origin's signature over all of the above.
-    pub signature: Signature,
+wire_struct! {
+    /// What the origin signs about a generation.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct Manifest {
+        /// A player can start at its first byte.
+        pub keyframe: bool,
+        /// It is empty, and marks the end of the broadcast.
+        pub last: bool,
+        /// Its blocks are short enough for browsers.
+        pub small_mtu: bool,
+        /// The origin has hundreds of children, so packets differ from the first hop on.
+        pub high_fanout: bool,
+        /// Signed fields that later versions add.
+        pub extensions: SignedExtensions,
+        /// Its number.
+        pub id: GenerationId,
+        /// When its first byte reached the origin, at the earliest, on the origin's clock.
+        pub time: TimeDelta as Micros<48>,
+        /// Its length in stream bytes.
+        pub len: u16,
+        /// The stream's recent rate, by which parents price a lease.
+        pub bitrate: Rate as Bits<24>,
+        /// BLAKE3 of its bytes.
+        pub hash: [u8; 32],
+        /// The origin's signature over all of the above.
+        pub signature: Signature,
+    }
 }
 
 impl Manifest {
@@ -104,43 +110,14 @@ impl Manifest {
     }
 
     fn signed_bytes(&self, stream: &StreamKey) -> Message {
+        signed_bytes(b"swarmcast manifest", stream, self)
+    }
+
+    /// The bytes that it takes in a message.
+    pub(crate) fn encoded_len(&self) -> usize {
         let mut to = Message::default();
-        self.write_fields(to.bytes(b"swarmcast manifest").bytes(&stream.0));
-        to
-    }
-
-    fn write_fields<'m>(&self, to: &'m mut Message) -> &'m mut Message {
-        self.id
-            .epoch
-            .write(to.u8(u8::from(self.keyframe)
-                | u8::from(self.last) << 1
-                | u8::from(self.small_mtu) << 2
-                | u8::from(self.high_fanout) << 3))
-            .u32(self.id.seq)
-            .uint::<6>(self.time.as_micros() as u64)
-            .u16(self.len)
-            .uint::<3>(self.bitrate.as_bytes_per_sec())
-            .bytes(&self.hash)
-    }
-
-    pub(crate) fn write(&self, to: &mut Message) {
-        self.write_fields(to).bytes(&self.signature);
-    }
-
-    pub(crate) fn read(from: &mut Reader) -> Option<Self> {
-        let flags = from.u8().filter(|&flags| flags < 16)?;
-        Some(Self {
-            keyframe: bit(flags, 0),
-            last: bit(flags, 1),
-            small_mtu: bit(flags, 2),
-            high_fanout: bit(flags, 3),
-            id: GenerationId { epoch: Epoch::read(from)?, seq: from.u32()? },
-            time: TimeDelta::micros(from.uint::<6>()? as i64),
-            len: from.u16()?,
-            bitrate: Rate::bytes_per_sec(from.uint::<3>()?),
-            hash: from.array()?,
-            signature: from.array()?,
-        })
+        self.write(&mut to);
+        to.len()
     }
 }
 
@@ -227,8 +204,8 @@ impl Generation {
 
     /// Reads a record back, checking its signature and hash.
     pub fn from_record(record: &[u8], stream: &StreamKey, fidelity: Fidelity) -> Option<Self> {
-        let mut from = Reader(record);
+        let mut from = Reader::new(record);
         let manifest = Manifest::read(&mut from).filter(|it| it.is_signed_by(stream, fidelity))?;
-        Self::check(&manifest, from.0.to_vec(), fidelity)
+        Self::check(&manifest, from.rest().to_vec(), fidelity)
     }
 }

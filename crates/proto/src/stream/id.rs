@@ -4,18 +4,20 @@ use std::fmt;
 
 use rand::Rng;
 
-use crate::wire::{Message, Reader};
+use crate::wire::format::{Bits, wire_struct};
 
-/// One unbroken run of an origin.
-///
-/// The random `nonce` makes it unique whatever the origin's disk and clock say, so no number can
-/// ever be issued twice. `count` only puts epochs in order.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Epoch {
-    /// Unix seconds at the start, or one more than the highest count known, if that is higher.
-    pub count: u64,
-    /// Drawn afresh at every start.
-    pub nonce: u64,
+wire_struct! {
+    /// One unbroken run of an origin.
+    ///
+    /// The random `nonce` makes it unique whatever the origin's disk and clock say, so no number can
+    /// ever be issued twice. `count` only puts epochs in order.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub struct Epoch {
+        /// Unix seconds at the start, or one more than the highest count known, if that is higher.
+        pub count: u64 as Bits<40>,
+        /// Drawn afresh at every start.
+        pub nonce: u64,
+    }
 }
 
 impl Epoch {
@@ -37,23 +39,17 @@ impl Epoch {
     pub fn tag(&self) -> u8 {
         (self.nonce as u8).max(u8::from(self.count > 0))
     }
-
-    pub(crate) fn read(from: &mut Reader) -> Option<Self> {
-        Some(Self { count: from.uint::<5>()?, nonce: from.uint::<8>()? })
-    }
-
-    pub(crate) fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
-        to.uint::<5>(self.count).uint::<8>(self.nonce)
-    }
 }
 
-/// A generation's number. Numbers print at a fixed width, so they sort as text too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct GenerationId {
-    /// The run of the origin that made it.
-    pub epoch: Epoch,
-    /// Its place in that run, from 0 and without gaps.
-    pub seq: u32,
+wire_struct! {
+    /// A generation's number. Numbers print at a fixed width, so they sort as text too.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub struct GenerationId {
+        /// The run of the origin that made it.
+        pub epoch: Epoch,
+        /// Its sequence number in that run, from 0 and without gaps.
+        pub seq: u32,
+    }
 }
 
 impl GenerationId {

@@ -42,9 +42,6 @@ pub enum StreamUrlError {
     /// Its ticket is damaged.
     #[error(transparent)]
     Ticket(#[from] MalformedTicket),
-    /// Something else follows the `?`.
-    #[error("only paid and ticket=TICKET may follow the ? in a link; copy the link again")]
-    Option,
 }
 
 impl fmt::Display for StreamUrl {
@@ -74,15 +71,16 @@ impl FromStr for StreamUrl {
         if trackers.len() > MAX_TRACKERS {
             return Err(StreamUrlError::TooManyTrackers);
         }
-        let mut conn = Self { stream, origin, trackers, paid: false, ticket: None };
+        let mut url = Self { stream, origin, trackers, paid: false, ticket: None };
         for option in options.split_terminator('&') {
             match option.strip_prefix("ticket=") {
-                Some(ticket) => conn.ticket = Some(ticket.parse()?),
-                None if option == "paid" => conn.paid = true,
-                None => return Err(StreamUrlError::Option),
+                Some(ticket) => url.ticket = Some(ticket.parse()?),
+                None if option == "paid" => url.paid = true,
+                // An option from a later version, which this one can do without.
+                None => {}
             }
         }
-        Ok(conn)
+        Ok(url)
     }
 }
 
@@ -108,11 +106,11 @@ mod tests {
 
     #[test]
     fn a_link_survives_printing_and_a_trailing_newline() {
-        let conn = parse("example.org:7000,[2001:db8::1]:1,192.0.2.1:65535\n").unwrap();
-        assert_eq!(conn.stream, StreamKey([0xab; 32]));
-        assert_eq!(conn.origin, "example.org:7000");
-        assert_eq!(conn.trackers, ["[2001:db8::1]:1", "192.0.2.1:65535"]);
-        assert_eq!(conn.to_string().parse(), Ok(conn));
+        let url = parse("example.org:7000,[2001:db8::1]:1,192.0.2.1:65535\n").unwrap();
+        assert_eq!(url.stream, StreamKey([0xab; 32]));
+        assert_eq!(url.origin, "example.org:7000");
+        assert_eq!(url.trackers, ["[2001:db8::1]:1", "192.0.2.1:65535"]);
+        assert_eq!(url.to_string().parse(), Ok(url));
     }
 
     #[test]
@@ -122,13 +120,13 @@ mod tests {
             ("?ticket=a.b.c", false, Some("a.b.c")),
             ("?paid&ticket=a.b.c", true, Some("a.b.c")),
         ] {
-            let conn = parse(&format!("a:1,b:2{options}")).unwrap();
-            assert_eq!((conn.paid, conn.ticket.as_ref().map(Ticket::as_str)), (paid, ticket));
-            assert!(conn.to_string().ends_with(&format!("b:2{options}")));
-            assert!(!format!("{conn:?}").contains("a.b.c"));
+            let url = parse(&format!("a:1,b:2{options}")).unwrap();
+            assert_eq!((url.paid, url.ticket.as_ref().map(Ticket::as_str)), (paid, ticket));
+            assert!(url.to_string().ends_with(&format!("b:2{options}")));
+            assert!(!format!("{url:?}").contains("a.b.c"));
         }
         assert_eq!(parse("a:1?ticket=a.b"), Err(MalformedTicket.into()));
-        assert_eq!(parse("a:1?pai"), Err(StreamUrlError::Option));
+        assert_eq!(parse("a:1?edge=https://a.example/b&paid&new"), parse("a:1?paid"));
     }
 
     #[test]
@@ -147,7 +145,7 @@ mod tests {
             addresses in "([a-c\\[\\]:\né]{0,4}:[0-9]{0,5},?){0,3}",
         ) {
             match parse(&addresses) {
-                Ok(conn) => prop_assert_eq!(conn.to_string().parse(), Ok(conn)),
+                Ok(url) => prop_assert_eq!(url.to_string().parse(), Ok(url)),
                 Err(error) => prop_assert_eq!(error.to_string().lines().count(), 1),
             }
         }

@@ -26,7 +26,7 @@ impl Cookies {
 
     fn make_cookie(&self, address: SocketAddr, period: i64) -> u64 {
         let mut input = Message::default();
-        input.address(address).uint::<8>(period as u64);
+        input.field(&address).field(&(period as u64));
         let hash = blake3::keyed_hash(&self.key, &input);
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }

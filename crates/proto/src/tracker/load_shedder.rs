@@ -122,7 +122,7 @@ impl LoadShedder {
 
     /// Notes that `from` has called while the budget was short, and says if it had before.
     fn was_ignored(&mut self, from: SocketAddr) -> bool {
-        let hash = self.hash(Message::default().address(from));
+        let hash = self.hash(Message::default().field(&from));
         self.ignored.resize(IGNORED, 0);
         let address_hash = (hash / IGNORED) as u16 + 1;
         std::mem::replace(&mut self.ignored[hash % IGNORED], address_hash) == address_hash

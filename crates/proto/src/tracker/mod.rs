@@ -266,7 +266,7 @@ impl Role for Tracker {
         payload: &[u8],
         net: &mut impl Net,
     ) {
-        if let Some(payload) = TrackerMessage::parse(payload) {
+        if let Some(payload) = TrackerMessage::receive(payload, from, net) {
             self.handle(now, from, payload, net);
         }
     }

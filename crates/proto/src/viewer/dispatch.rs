@@ -56,20 +56,26 @@ impl Role for Viewer {
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         self.wake(now, net);
         match self.mesh.parents.slot_of(conn) {
-            Some(slot) => Downstream::parse(message)
+            Some(slot) => Downstream::receive(message, conn, net)
                 .into_iter()
                 .for_each(|down| self.on_down(now, slot, down, net)),
-            None => {
-                Upstream::parse(message).into_iter().for_each(|up| self.on_up(now, conn, &up, net))
-            }
+            None => Upstream::receive(message, conn, net)
+                .into_iter()
+                .for_each(|up| self.on_up(now, conn, &up, net)),
         }
         self.flush(now, net);
     }
 
-    fn on_unconnected(&mut self, now: Instant, _: SocketAddr, payload: &[u8], net: &mut impl Net) {
+    fn on_unconnected(
+        &mut self,
+        now: Instant,
+        source: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) {
         self.wake(now, net);
         let trackers = &mut self.mesh.trackers;
-        match TrackerMessage::parse(payload) {
+        match TrackerMessage::receive(payload, source, net) {
             Some(TrackerMessage::TimeResponse(time)) => self.flow.on_time(now, &time, &self.mesh),
             Some(TrackerMessage::Cookie { token, cookie, reflexive_address }) => {
                 if let Some(from) = trackers.sender(token) {
@@ -137,7 +143,7 @@ impl Viewer {
         let same_epoch = self.flow.on_status(now, slot, &down.status, &mut self.mesh);
         let (flow, mesh) = (&mut self.flow, &mut self.mesh);
         match down.body {
-            DownstreamBody::Keepalive => {}
+            DownstreamBody::Keepalive | DownstreamBody::Unknown(_) => {}
             DownstreamBody::Relay(shown) => flow.on_relay_proof(slot, &shown, mesh, net),
             DownstreamBody::Coded(coded) => flow.on_coded(now, slot, &coded, same_epoch, mesh, net),
             DownstreamBody::Digest(seq, digest) => {

@@ -150,9 +150,10 @@ impl Viewer {
 
     fn on_credential(&mut self, now: Instant, pass: Credential, net: &mut impl Net) {
         let Some(credentials) = self.mesh.trackers.credentials.as_mut() else { return };
+        let is_relay = pass.relay;
         if credentials.take(now, pass) {
             self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
-            if let Some(uplink) = self.max_upload.filter(|_| pass.relay) {
+            if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
                 self.flow.upload.assume(now, uplink);
             }
             self.mesh.trackers.on_credential(now);

@@ -38,7 +38,7 @@ impl Request {
 
     /// Parses a body.
     pub fn parse(body: &[u8]) -> Option<Self> {
-        let from = &mut Reader(body);
+        let from = &mut Reader::new(body);
         Some(Self {
             secret: from.array()?,
             hold: (HOLD_UNIT * i64::from(from.u8()?)).min(MAX_POLL_WAIT),
@@ -57,7 +57,7 @@ impl Request {
 impl Reply {
     /// Parses a body.
     pub fn parse(body: &[u8]) -> Option<Self> {
-        Some(Self { datagrams: Reader(body).list(read_datagram)? })
+        Some(Self { datagrams: Reader::new(body).list(read_datagram)? })
     }
 
     /// Writes the body.

@@ -85,15 +85,15 @@ impl Description {
 
 impl Signal {
     pub fn parse(datagram: &[u8]) -> Option<Self> {
-        let from = &mut Reader(datagram.strip_prefix(&[SIGNAL])?);
+        let from = &mut Reader::new(datagram.strip_prefix(&[SIGNAL])?);
         let flags = from.u8()?;
         let leg = match flags >> 1 {
             0 => Leg::Direct,
-            1 => Leg::To(from.address()?),
-            2 => Leg::From(from.address()?),
+            1 => Leg::To(from.field()?),
+            2 => Leg::From(from.field()?),
             _ => return None,
         };
-        let session = from.uint::<8>()?;
+        let session = from.field()?;
         let description = Description {
             fingerprint: from.array()?,
             ufrag: read_text(from)?,
@@ -114,12 +114,12 @@ impl Signal {
         let (to, answer) = (message.u8(SIGNAL), u8::from(self.is_answer));
         match self.leg {
             Leg::Direct => to.u8(answer),
-            Leg::To(peer) => to.u8(2 | answer).address(peer),
-            Leg::From(peer) => to.u8(4 | answer).address(peer),
+            Leg::To(peer) => to.u8(2 | answer).field(&peer),
+            Leg::From(peer) => to.u8(4 | answer).field(&peer),
         };
         let Description { ufrag, password, fingerprint, candidates } = &self.description;
-        write_text(write_text(to.uint::<8>(self.session).bytes(fingerprint), ufrag), password);
-        candidates.iter().for_each(|it| _ = write_text(to, &it.host).u16(it.port));
+        write_text(write_text(to.field(&self.session).bytes(fingerprint), ufrag), password);
+        candidates.iter().for_each(|it| _ = write_text(to, &it.host).field(&it.port));
         message.to_vec()
     }
 }

@@ -1,41 +1,49 @@
 //! Tickets and passes on the wire, as `docs/tickets.md` specifies them.
 
-use super::bytes::{Message, Reader, bit};
+use super::format::{Field, Message, Reader, SignedExtensions, signed_bytes, wire_struct};
 use crate::{PeerKey, Signature, StreamKey, Ticket};
 
-/// A ticket, offered to the origin in exchange for a [`Credential`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct CredentialRequest {
-    /// An Ed25519 public key that the viewer has just made.
-    pub holder: [u8; 32],
-    /// The ticket.
-    pub ticket: Ticket,
+wire_struct! {
+    /// A ticket, offered to the origin in exchange for a [`Credential`].
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct CredentialRequest {
+        /// An Ed25519 public key that the viewer has just made.
+        pub holder: [u8; 32],
+        /// The ticket.
+        pub ticket: Ticket,
+    }
 }
 
-/// The origin's word that the holder of a key has a good ticket. It is of no use to anyone else.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Credential {
-    /// That key.
-    pub holder: [u8; 32],
-    /// The origin's wall clock when it signed, in Unix seconds.
-    pub issued_s: u64,
-    /// When the ticket runs out, by that clock.
-    pub expires_s: u64,
-    /// The holder is one of the broadcaster's relays.
-    pub relay: bool,
-    /// The stream needs tickets, so the holder must ask its own children for passes.
-    pub paid: bool,
-    /// Over [`Credential::signed_bytes`].
-    pub signature: Signature,
+wire_struct! {
+    /// The origin's word that the holder of a key has a good ticket. It is of no use to anyone else.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct Credential {
+        /// The holder is one of the broadcaster's relays.
+        pub relay: bool,
+        /// The stream needs tickets, so the holder must ask its own children for passes.
+        pub paid: bool,
+        /// Signed fields that later versions add.
+        pub extensions: SignedExtensions,
+        /// That key.
+        pub holder: [u8; 32],
+        /// The origin's wall clock when it signed, in Unix seconds.
+        pub issued_s: u64,
+        /// When the ticket runs out, by that clock.
+        pub expires_s: u64,
+        /// Over [`Credential::signed_bytes`].
+        pub signature: Signature,
+    }
 }
 
-/// A pass, with its holder's signature on a [`Challenge`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CredentialProof {
-    /// The pass.
-    pub pass: Credential,
-    /// Over [`Challenge::signed_bytes`].
-    pub proof: Signature,
+wire_struct! {
+    /// A pass, with its holder's signature on a [`Challenge`].
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct CredentialProof {
+        /// The pass.
+        pub pass: Credential,
+        /// Over [`Challenge::signed_bytes`].
+        pub proof: Signature,
+    }
 }
 
 /// Names whom a pass is shown to, or by, so that they cannot show it on.
@@ -66,55 +74,21 @@ pub enum Denial {
     Shared,
 }
 
-impl CredentialRequest {
-    pub(super) fn read(from: &mut Reader) -> Option<Self> {
-        Some(Self { holder: from.array()?, ticket: str::from_utf8(from.0).ok()?.parse().ok()? })
+/// Its length, then its text.
+impl Field<'_> for Ticket {
+    fn read(from: &mut Reader) -> Option<Self> {
+        str::from_utf8(from.sized()?).ok()?.parse().ok()
     }
 
-    pub(super) fn write(&self, to: &mut Message) {
-        to.bytes(&self.holder).bytes(self.ticket.as_str().as_bytes());
+    fn write(&self, to: &mut Message) {
+        to.sized(|to| _ = to.bytes(self.as_str().as_bytes()));
     }
 }
 
 impl Credential {
     /// The bytes that the signature covers.
     pub fn signed_bytes(&self, stream: &StreamKey) -> Message {
-        let mut to = Message::default();
-        self.write_fields(to.bytes(b"swarmcast pass").bytes(&stream.0));
-        to
-    }
-
-    fn write_fields<'m>(&self, to: &'m mut Message) -> &'m mut Message {
-        to.u8(u8::from(self.relay) | u8::from(self.paid) << 1)
-            .bytes(&self.holder)
-            .uint::<8>(self.issued_s)
-            .uint::<8>(self.expires_s)
-    }
-
-    pub(super) fn read(from: &mut Reader) -> Option<Self> {
-        let flags = from.u8()?;
-        Some(Self {
-            relay: bit(flags, 0),
-            paid: bit(flags, 1),
-            holder: from.array()?,
-            issued_s: from.uint::<8>()?,
-            expires_s: from.uint::<8>()?,
-            signature: from.array()?,
-        })
-    }
-
-    pub(super) fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
-        self.write_fields(to).bytes(&self.signature)
-    }
-}
-
-impl CredentialProof {
-    pub(super) fn read(from: &mut Reader) -> Option<Box<Self>> {
-        Some(Box::new(Self { pass: Credential::read(from)?, proof: from.array()? }))
-    }
-
-    pub(super) fn write<'m>(&self, to: &'m mut Message) -> &'m mut Message {
-        self.pass.write(to).bytes(&self.proof)
+        signed_bytes(b"swarmcast credential", stream, self)
     }
 }
 
@@ -123,7 +97,9 @@ impl Challenge {
     pub fn signed_bytes(self) -> Message {
         let mut to = Message::default();
         match self {
-            Self::Tracker(cookie) => to.bytes(b"swarmcast shown to tracker").uint::<8>(cookie),
+            Self::Tracker(cookie) => {
+                to.bytes(b"swarmcast shown to tracker").bytes(&cookie.to_be_bytes())
+            }
             Self::Parent(key) => to.bytes(b"swarmcast shown to supplier").bytes(&key.0),
             Self::Relay(key) => to.bytes(b"swarmcast shown by relay").bytes(&key.0),
         };
@@ -131,9 +107,13 @@ impl Challenge {
     }
 }
 
-impl Denial {
-    pub(super) fn read(from: &mut Reader) -> Option<Self> {
+impl Field<'_> for Denial {
+    fn read(from: &mut Reader) -> Option<Self> {
         let all = [Self::Missing, Self::Invalid, Self::Expired, Self::Shared];
-        all.get(usize::from(from.u8()?)).copied()
+        Some(all.get(usize::from(from.u8()?)).copied().unwrap_or(Self::Invalid))
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.u8(*self as u8);
     }
 }

@@ -2,54 +2,62 @@
 
 use swarmcast_codec::Digest;
 
-use super::bytes::{Message, Reader, bit};
 use super::credential::CredentialProof;
-use super::fields::{CloseReason, Have, Nat, Timestamp, TruncatedSeq, read_contact, write_contact};
-use crate::stream::generation::blocks_for;
-use crate::{Manifest, PeerAddress};
+use super::fields::{CloseReason, Have, Nat, Timestamp, TruncatedSeq};
+use super::format::{
+    Bits, Field, Message, Reader, Skipped, read_extensions, wire_enum, wire_struct,
+};
+use super::{FIRST_UPSTREAM_KIND, KIND_BITS};
+use crate::stream::generation::{MAX_BLOCK_LEN, blocks_for, max_block_len};
+use crate::{MAX_MESSAGE, Manifest, PeerAddress};
 
-/// How a parent stands. It heads every message, so it costs no packets of its own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Status {
-    /// [`Epoch::tag`](crate::Epoch::tag) of the generations that the message speaks of.
-    pub epoch: u8,
-    /// When it was sent.
-    pub stamp: Timestamp,
-    /// Counts this connection's messages, so that the child can tell how many were lost.
-    pub counter: u8,
-    /// What can be pulled.
-    pub have: Have,
-    /// How many of the lanes asked for it has leased to this child.
-    pub granted: u8,
-    /// The most lanes that it would lease to this child.
-    pub limit: u8,
-    /// The leased share of its uplink, in percent.
-    pub load: u8,
-    /// How many packets this child could pull now.
-    pub pull_credit: u8,
-    /// How old generations are when it has verified them, in units of 32 ms.
-    pub lag: u8,
-    /// How much longer it will fear pollution and push nothing, from 0 to [`Status::MAX_ALERT`].
-    pub verify_first: u8,
-    /// Its NAT.
-    pub nat: Nat,
+wire_struct! {
+    /// A parent's state. It heads every message, so it costs no packets of its own. Its extension
+    /// fields take tags from 128, to stay clear of those of the body.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Status {
+        /// Its NAT.
+        pub nat: Nat,
+        /// [`Epoch::tag`](crate::Epoch::tag) of the generations that the message speaks of.
+        pub epoch: u8,
+        /// When it was sent.
+        pub stamp: Timestamp,
+        /// Counts this connection's messages, so that the child can tell how many were lost.
+        pub counter: u8,
+        /// What can be pulled.
+        pub have: Have,
+        /// How much longer it will fear pollution and push nothing, from 0 to [`Status::MAX_ALERT`].
+        pub verify_first: u8 as Bits<4>,
+        /// How many of the lanes asked for it has leased to this child.
+        pub granted: u8 as Bits<6>,
+        /// The most lanes that it would lease to this child.
+        pub limit: u8 as Bits<6>,
+        /// The leased share of its uplink, in percent.
+        pub load: u8,
+        /// How many packets this child could pull now.
+        pub pull_credit: u8,
+        /// How old generations are when it has verified them, in units of 32 ms.
+        pub lag: u8,
+    }
 }
 
-/// What a coded packet says of itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PacketHeader {
-    /// Its generation.
-    pub seq: TruncatedSeq,
-    /// That generation's length, which fixes the number and size of its blocks.
-    pub len: u16,
-    /// [`Manifest::small_mtu`].
-    pub small_mtu: bool,
-    /// The sender verified the generation, and so answers for this packet.
-    pub verified: bool,
-    /// The pull that it answers, or 0 for a push.
-    pub request_id: u8,
-    /// How many more packets of this push or pull will follow.
-    pub left: u8,
+wire_struct! {
+    /// What a coded packet says of itself.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct PacketHeader {
+        /// Its generation.
+        pub seq: TruncatedSeq,
+        /// That generation's length, which fixes the number and size of its blocks.
+        pub len: u16,
+        /// The pull that it answers, or 0 for a push.
+        pub request_id: u8,
+        /// [`Manifest::small_mtu`].
+        pub small_mtu: bool,
+        /// The sender verified the generation, and so answers for this packet.
+        pub verified: bool,
+        /// How many more packets of this push or pull will follow.
+        pub left: u8 as Bits<6>,
+    }
 }
 
 /// A random linear combination of one generation's blocks.
@@ -63,38 +71,73 @@ pub struct CodedPacket<'a> {
     pub payload: &'a [u8],
 }
 
-/// How far apart the packets of a probe train arrived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ProbeResult {
-    /// Which train.
-    pub train: u8,
-    /// The gap, in microseconds.
-    pub gap_us: u32,
-    /// Its standard error.
-    pub error_us: u32,
+impl<'a> Field<'a> for CodedPacket<'a> {
+    #[inline(always)]
+    fn read(from: &mut Reader<'a>) -> Option<Self> {
+        let header = PacketHeader::read(from)?;
+        let coefficients = from.bytes(blocks_for(header.len, header.small_mtu))?;
+        Some(Self { header, coefficients, payload: from.rest() })
+    }
+
+    fn write(&self, to: &mut Message) {
+        self.header.write(to);
+        to.bytes(self.coefficients).bytes(self.payload);
+    }
+
+    fn read_extension(&mut self, tag: u8, value: &'a [u8]) -> Option<bool> {
+        self.header.read_extension(tag, value)
+    }
 }
 
-/// What follows the [`Status`].
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum DownstreamBody<'a> {
-    /// Nothing.
-    Keepalive,
-    /// The parent is one of the broadcaster's relays, and here is its pass.
-    Relay(Box<CredentialProof>),
-    /// Stream data.
-    Coded(CodedPacket<'a>),
-    /// At most [`Downstream::MAX_MANIFESTS`] manifests.
-    Manifests(Vec<Manifest>),
-    /// The pull with this ticket will not be served.
-    Reject(u8),
-    /// How a probe train arrived.
-    ProbeResult(ProbeResult),
-    /// The answer to [`Upstream::ChecksumRequest`](super::Upstream::ChecksumRequest).
-    Digest(TruncatedSeq, Box<Digest>),
-    /// Other parents with room, who have been told to expect the child.
-    PexResponse(Vec<PeerAddress>),
-    /// The connection is about to close.
-    Close(CloseReason),
+impl Field<'_> for Digest {
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.array().map(Self)
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.bytes(&self.0);
+    }
+}
+
+wire_struct! {
+    /// How far apart the packets of a probe train arrived.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct ProbeResult {
+        /// Which train.
+        pub train: u8,
+        /// The gap, in microseconds.
+        pub gap_us: u32,
+        /// Its standard error.
+        pub error_us: u32,
+    }
+}
+
+wire_enum! {
+    /// What follows the [`Status`]. Kinds run from 0 to 31, and 31 is `CODED_EXTENDED`.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum DownstreamBody<'a> {
+        /// Nothing.
+        Keepalive = 0,
+        /// The parent is one of the broadcaster's relays, and here is its pass.
+        Relay(proof: Box<CredentialProof>) = 8,
+        /// Stream data.
+        Coded(packet: CodedPacket<'a>) = 1,
+        /// As many manifests as [`Downstream::manifests_per_message`] allows.
+        Manifests(manifests: Vec<Manifest>) = 2,
+        /// The pull with this request id will not be served.
+        Reject(request_id: u8) = 3,
+        /// How a probe train arrived.
+        ProbeResult(result: ProbeResult) = 4,
+        /// The response to [`Upstream::ChecksumRequest`](super::Upstream::ChecksumRequest).
+        Digest(seq: TruncatedSeq, digest: Box<Digest>) = 5,
+        /// Other parents with room, who have been told to expect the child.
+        PexResponse(peers: Vec<PeerAddress>) = 6,
+        /// The connection is about to close.
+        Close(reason: CloseReason) = 7,
+        ;
+        /// A kind from a later version. Its status still counts, or the message would seem lost.
+        Unknown(u8),
+    }
 }
 
 /// A message from a parent to a child.
@@ -106,128 +149,73 @@ pub struct Downstream<'a> {
     pub body: DownstreamBody<'a>,
 }
 
-// The kinds.
-const KEEPALIVE: u8 = 0;
 const CODED: u8 = 1;
-const MANIFESTS: u8 = 2;
-const REJECT: u8 = 3;
-const PROBE_RESULT: u8 = 4;
-const DIGEST: u8 = 5;
-const PEX_RESPONSE: u8 = 6;
-const CLOSE: u8 = 7;
+/// A coded packet's payload runs to the end of the message. If it has extension fields, it takes
+/// this kind, and they come between the status and the packet's header, after their length.
+const CODED_EXTENDED: u8 = 31;
 
 impl<'a> Downstream<'a> {
     /// The most manifests that fit in one message.
     pub const MAX_MANIFESTS: usize = 9;
 
+    /// How many of `manifests` are sure to fit in one message, since extensions lengthen them.
+    pub fn manifests_per_message(manifests: &[Manifest]) -> usize {
+        /// For the status, with extension fields of its own, and the count.
+        const HEAD_ROOM: usize = 96;
+        let fit = |manifest: &Manifest| (MAX_MESSAGE - HEAD_ROOM) / manifest.encoded_len();
+        manifests.iter().map(fit).fold(Self::MAX_MANIFESTS, usize::min)
+    }
+
     /// Parses a message.
     #[inline]
     pub fn parse(message: &'a [u8]) -> Option<Self> {
-        let from = &mut Reader(message);
-        let flags = from.u8()?;
-        let (epoch, stamp, counter) = (from.u8()?, Timestamp(from.u16()?), from.u8()?);
-        let have = Have { newest: TruncatedSeq(from.u16()?), recent: from.u32()?, run: from.u8()? };
-        let lease = from.u16()?;
-        let status = Status {
-            verify_first: (lease >> 12) as u8,
-            nat: Nat::from_bits(flags >> 5)?,
-            epoch,
-            stamp,
-            counter,
-            have,
-            granted: (lease >> 6 & 63) as u8,
-            limit: (lease & 63) as u8,
-            load: from.u8()?,
-            pull_credit: from.u8()?,
-            lag: from.u8()?,
+        Self::parse_counting(message, &mut Skipped::default())
+    }
+
+    /// Parses a message, and notes what was unknown in it.
+    #[inline]
+    pub fn parse_counting(message: &'a [u8], skipped: &mut Skipped) -> Option<Self> {
+        let from = &mut Reader::new(message);
+        let kind = Some(from.bits(KIND_BITS)? as u8).filter(|&it| it < FIRST_UPSTREAM_KIND)?;
+        let mut status = Status::read(from)?;
+        let (mut body, extensions) = if kind == CODED_EXTENDED {
+            let extensions = from.sized()?;
+            (DownstreamBody::Coded(CodedPacket::read(from)?), extensions)
+        } else if DownstreamBody::is_known(kind) {
+            (DownstreamBody::read_fixed(kind, from)?, from.rest())
+        } else {
+            skipped.kind = true;
+            (DownstreamBody::Unknown(kind), &[][..])
         };
-        let body = match flags & 15 {
-            KEEPALIVE if bit(flags, 4) => DownstreamBody::Relay(CredentialProof::read(from)?),
-            KEEPALIVE => DownstreamBody::Keepalive,
-            CODED => {
-                let header = PacketHeader {
-                    small_mtu: bit(flags, 4),
-                    verified: bit(flags, 7),
-                    seq: TruncatedSeq(from.u16()?),
-                    len: from.u16()?,
-                    request_id: from.u8()?,
-                    left: from.u8()?,
-                };
-                let (coefficients, payload) =
-                    from.0.split_at_checked(blocks_for(header.len, header.small_mtu))?;
-                DownstreamBody::Coded(CodedPacket { header, coefficients, payload })
-            }
-            MANIFESTS => DownstreamBody::Manifests(from.list(Manifest::read)?),
-            REJECT => DownstreamBody::Reject(from.u8()?),
-            PROBE_RESULT => DownstreamBody::ProbeResult(ProbeResult {
-                train: from.u8()?,
-                gap_us: from.u32()?,
-                error_us: from.u32()?,
-            }),
-            DIGEST => {
-                DownstreamBody::Digest(TruncatedSeq(from.u16()?), Box::new(Digest(from.array()?)))
-            }
-            PEX_RESPONSE => DownstreamBody::PexResponse(from.list(read_contact)?),
-            CLOSE => DownstreamBody::Close(CloseReason::read(from)?),
-            _ => return None,
-        };
+        read_extensions(extensions, skipped, |tag, value| {
+            Some(status.read_extension(tag, value)? || body.read_extension(tag, value)?)
+        })?;
         Some(Self { status, body })
     }
 
     /// Writes the message.
     pub fn write(&self) -> Message {
-        let mut message = Message::default();
-        let (status, to) = (&self.status, &mut message);
-        match &self.body {
-            DownstreamBody::Keepalive => _ = status.write(KEEPALIVE, to),
-            DownstreamBody::Relay(shown) => _ = shown.write(status.write(KEEPALIVE | 1 << 4, to)),
-            DownstreamBody::Coded(coded) => {
-                status
-                    .write_coded(&coded.header, to)
-                    .bytes(coded.coefficients)
-                    .bytes(coded.payload);
-            }
-            DownstreamBody::Manifests(manifests) => {
-                status.write(MANIFESTS, to);
-                manifests.iter().for_each(|manifest| manifest.write(to));
-            }
-            DownstreamBody::Reject(request_id) => _ = status.write(REJECT, to).u8(*request_id),
-            DownstreamBody::ProbeResult(it) => {
-                _ = status.write(PROBE_RESULT, to).u8(it.train).u32(it.gap_us).u32(it.error_us)
-            }
-            DownstreamBody::Digest(seq, digest) => {
-                _ = status.write(DIGEST, to).u16(seq.0).bytes(&digest.0)
-            }
-            DownstreamBody::PexResponse(contacts) => {
-                status.write(PEX_RESPONSE, to);
-                contacts.iter().for_each(|contact| write_contact(contact, to));
-            }
-            DownstreamBody::Close(why) => _ = status.write(CLOSE, to).u8(*why as u8),
+        let mut to = Message::default();
+        if let DownstreamBody::Coded(packet) = &self.body {
+            let packet_len = packet.coefficients.len() + packet.payload.len();
+            let room = MAX_MESSAGE - packet_len;
+            self.status
+                .write_coded_within(room, &packet.header, &mut to)
+                .bytes(packet.coefficients)
+                .bytes(packet.payload);
+        } else {
+            self.status.write(to.bits(self.body.kind().into(), KIND_BITS));
+            self.body.write_fixed(&mut to);
+            self.body.write_extensions(&mut to);
+            self.status.write_extensions(&mut to);
         }
-        message
+        to
     }
 }
 
 impl Status {
     /// The highest [`Self::verify_first`].
     pub const MAX_ALERT: u8 = 15;
-
-    #[inline]
-    fn write<'m>(&self, kind: u8, to: &'m mut Message) -> &'m mut Message {
-        to.u8(kind | (self.nat as u8) << 5)
-            .u8(self.epoch)
-            .u16(self.stamp.0)
-            .u8(self.counter)
-            .u16(self.have.newest.0)
-            .u32(self.have.recent)
-            .u8(self.have.run)
-            .u16(
-                u16::from(self.verify_first) << 12
-                    | u16::from(self.granted & 63) << 6
-                    | u16::from(self.limit & 63),
-            )
-            .bytes(&[self.load, self.pull_credit, self.lag])
-    }
 
     /// Writes all that comes before a coded packet's coefficients, so that it can be coded in place.
     #[inline]
@@ -236,19 +224,52 @@ impl Status {
         header: &PacketHeader,
         to: &'m mut Message,
     ) -> &'m mut Message {
-        self.write(CODED | u8::from(header.small_mtu) << 4 | u8::from(header.verified) << 7, to)
-            .u16(header.seq.0)
-            .u16(header.len)
-            .bytes(&[header.request_id, header.left])
+        let blocks = blocks_for(header.len, header.small_mtu);
+        let packet_len = blocks + usize::from(header.len).div_ceil(blocks.max(1));
+        self.write_coded_within(max_coded_len(header.small_mtu) - packet_len, header, to)
     }
+
+    /// Extension fields are left out if they would make this part longer than `room`.
+    #[inline]
+    fn write_coded_within<'m>(
+        &self,
+        room: usize,
+        header: &PacketHeader,
+        to: &'m mut Message,
+    ) -> &'m mut Message {
+        let write_extensions = |to: &mut Message| {
+            header.write_extensions(to);
+            self.write_extensions(to);
+        };
+        write_extensions(to);
+        if !to.is_empty() {
+            to.truncate(0);
+            self.write(to.bits(CODED_EXTENDED.into(), KIND_BITS));
+            header.write(to.sized(write_extensions));
+            if to.len() <= room {
+                return to;
+            }
+            to.truncate(0);
+        }
+        self.write(to.bits(CODED.into(), KIND_BITS));
+        header.write(to);
+        to
+    }
+}
+
+/// The longest message that holds a coded packet. A browser's must fit in one SCTP packet.
+#[inline]
+fn max_coded_len(small_mtu: bool) -> usize {
+    MAX_MESSAGE - (MAX_BLOCK_LEN - max_block_len(small_mtu))
 }
 
 /// Whether a connection message holds coded payload.
 pub fn carries_stream(message: &[u8]) -> bool {
-    message.first().is_some_and(|flags| flags & 15 == CODED)
+    let kind = Reader::new(message).bits(KIND_BITS);
+    kind.is_some_and(|kind| matches!(kind as u8, CODED | CODED_EXTENDED))
 }
 
-/// The epoch tag and short place of the newest generation whose data or manifest a connection message holds.
+/// The epoch tag and truncated sequence number of the newest generation whose data or manifest a connection message holds.
 pub fn generation_of(message: &[u8]) -> Option<(u8, u16)> {
     let down = Downstream::parse(message)?;
     match down.body {

@@ -1,11 +1,9 @@
 //! Small values that several messages share.
 
-use std::net::SocketAddr;
+use super::format::{Field, Message, Reader, wire_struct};
+use crate::{Instant, TimeDelta};
 
-use super::bytes::{Message, Reader};
-use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
-
-/// The low 16 bits of a generation's place in its epoch.
+/// The low 16 bits of a generation's sequence number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TruncatedSeq(pub u16);
 
@@ -15,21 +13,35 @@ impl TruncatedSeq {
         Self(seq as u16)
     }
 
-    /// The place with these low bits that lies closest to `near`.
+    /// The sequence number with these low bits that lies closest to `near`.
     pub fn widen(self, near: u32) -> Option<u32> {
         near.checked_add_signed(i32::from(self.0.wrapping_sub(near as u16) as i16))
     }
 }
 
-/// The generations that a parent has verified and will serve.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Have {
-    /// The newest of them.
-    pub newest: TruncatedSeq,
-    /// Bit `i` stands for `newest - i`. Zero if it has none.
-    pub recent: u32,
-    /// It also has this many before the 32 recent ones, without a gap.
-    pub run: u8,
+impl Field<'_> for TruncatedSeq {
+    #[inline]
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.u16().map(Self)
+    }
+
+    #[inline]
+    fn write(&self, to: &mut Message) {
+        self.0.write(to);
+    }
+}
+
+wire_struct! {
+    /// The generations that a parent has verified and will serve.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Have {
+        /// The newest of them.
+        pub newest: TruncatedSeq,
+        /// Bit `i` stands for `newest - i`. Zero if it has none.
+        pub recent: u32,
+        /// It also has this many before the 32 recent ones, without a gap.
+        pub run: u8,
+    }
 }
 
 impl Have {
@@ -43,13 +55,15 @@ impl Have {
     }
 }
 
-/// The generations that a child still wants to be sent or told about unasked.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Wants {
-    /// Nothing before this one.
-    pub from: TruncatedSeq,
-    /// Nor `from + i`, if bit `i` is set.
-    pub except: u32,
+wire_struct! {
+    /// The generations that a child still wants to be sent or told about unasked.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Wants {
+        /// Nothing before this one.
+        pub from: TruncatedSeq,
+        /// Nor `from + i`, if bit `i` is set.
+        pub except: u32,
+    }
 }
 
 impl Wants {
@@ -69,7 +83,7 @@ impl Wants {
 pub struct Timestamp(pub u16);
 
 impl Timestamp {
-    /// The stamp for `now`.
+    /// The timestamp for `now`.
     pub fn at(now: Instant) -> Self {
         Self((now.as_micros() >> 8) as u16)
     }
@@ -80,10 +94,22 @@ impl Timestamp {
     }
 }
 
+impl Field<'_> for Timestamp {
+    #[inline]
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.u16().map(Self)
+    }
+
+    #[inline]
+    fn write(&self, to: &mut Message) {
+        self.0.write(to);
+    }
+}
+
 /// What stands between a viewer and the internet, as far as it can tell.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Nat {
-    /// Nothing: anyone can dial it.
+    /// Nothing: anyone can connect to it.
     #[default]
     Open,
     /// One public address for everyone, open only to those it has sent to.
@@ -96,36 +122,42 @@ impl Nat {
     /// Every kind, in wire order.
     pub const ALL: [Self; 3] = [Self::Open, Self::Cone, Self::Symmetric];
 
-    /// Whether hole punching can connection the two.
+    /// Whether hole punching can connect the two.
     pub fn can_reach(self, other: Self) -> bool {
         self == Self::Open || other == Self::Open || (self, other) == (Self::Cone, Self::Cone)
     }
+}
 
-    pub(super) fn from_bits(bits: u8) -> Option<Self> {
-        Self::ALL.get(usize::from(bits & 3)).copied()
+/// Two bits.
+impl Field<'_> for Nat {
+    #[inline(always)]
+    fn read(from: &mut Reader) -> Option<Self> {
+        // A kind that we do not know is taken for the hardest to reach.
+        Some(Self::ALL.get(from.bits(2)? as usize).copied().unwrap_or(Self::Symmetric))
+    }
+
+    #[inline(always)]
+    fn write(&self, to: &mut Message) {
+        to.bits(*self as u64, 2);
     }
 }
 
 /// Why a connection is being closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CloseReason {
-    /// It is no longer needed, or its place is.
+    /// It is no longer needed, or its slot is wanted for another peer.
     NotNeeded,
     /// The other end was proved to have sent corrupt data.
     Banned,
 }
 
-impl CloseReason {
-    pub(super) fn read(from: &mut Reader) -> Option<Self> {
-        [Self::NotNeeded, Self::Banned].get(usize::from(from.u8()?)).copied()
+impl Field<'_> for CloseReason {
+    fn read(from: &mut Reader) -> Option<Self> {
+        // The connection closes whatever the reason, so an unknown one is the mildest.
+        Some(if from.u8()? == Self::Banned as u8 { Self::Banned } else { Self::NotNeeded })
     }
-}
 
-pub(super) fn read_contact(from: &mut Reader) -> Option<PeerAddress> {
-    let address: SocketAddr = from.address()?;
-    Some(PeerAddress { address, key: PeerKey(from.array()?) })
-}
-
-pub(super) fn write_contact(contact: &PeerAddress, to: &mut Message) {
-    to.address(contact.address).bytes(&contact.key.0);
+    fn write(&self, to: &mut Message) {
+        to.u8(*self as u8);
+    }
 }

@@ -1,28 +1,39 @@
-//! The wire format, as `docs/protocol.md` specifies it. Parsing never panics.
+//! Every message, as `docs/spec/` specifies it. Parsing never panics.
+//!
+//! A message is its kind, a fixed part and an extension area. Its declaration here is also its
+//! parser and its writer. To add a field, add a line such as `pub rank: u8 = 3,` to the struct,
+//! with a tag that the message does not use yet: older peers skip it, and it takes no bytes while
+//! it has its default value. To add a message, add a variant with an unused kind.
 
-mod bytes;
 mod credential;
 mod downstream;
 mod fields;
+pub(crate) mod format;
 mod peer_response;
 mod qoe;
+mod receive;
 mod request_header;
 mod tracker;
 mod upstream;
 
-pub use bytes::Message;
-pub(crate) use bytes::{Reader, bit};
 pub use credential::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
 pub use downstream::{
     CodedPacket, Downstream, DownstreamBody, PacketHeader, ProbeResult, Status, carries_stream,
     generation_of,
 };
 pub use fields::{CloseReason, Have, Nat, Timestamp, TruncatedSeq, Wants};
+pub(crate) use format::Reader;
+pub use format::{Message, SignedExtensions, Skipped};
 pub use peer_response::{AdmissionDecision, PeerResponse};
 pub use qoe::QoeReport;
 pub use request_header::RequestHeader;
 pub use tracker::{Announcement, SignedTime, TrackerMessage};
 pub use upstream::{Feedback, PexAnnounce, Probe, Pull, ReceiverReport, Upstream};
+
+/// A message on a connection starts with its kind, in this many bits.
+const KIND_BITS: u32 = 6;
+/// Lower kinds travel from parent to child, and the rest from child to parent.
+const FIRST_UPSTREAM_KIND: u8 = 32;
 
 #[cfg(test)]
 mod tests;

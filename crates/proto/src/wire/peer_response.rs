@@ -1,7 +1,6 @@
-//! A tracker's verdict on a viewer, and the parents that it names.
+//! A tracker's decision on a viewer, and the parents that it names.
 
-use super::bytes::{Message, Reader, bit};
-use super::fields::{read_contact, write_contact};
+use super::format::{AtMost, Bits, Field, Message, Millis, Reader, wire_struct};
 use crate::{PeerAddress, PeerKey, TimeDelta};
 
 /// A tracker's decision.
@@ -19,60 +18,50 @@ pub enum AdmissionDecision {
     Shed,
 }
 
-/// A tracker's reply.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PeerResponse {
-    /// The viewer's token.
-    pub token: u64,
-    /// The decision.
-    pub decision: AdmissionDecision,
-    /// When to announce, or to ask, again.
-    pub retry_after: TimeDelta,
-    /// The origin's key, if the viewer should dial it.
-    pub origin: Option<PeerKey>,
-    /// At most [`PeerResponse::MAX_PARENTS`] viewers with room.
-    pub parents: Vec<PeerAddress>,
-    /// The first this many of them, below 16, are the broadcaster's relays.
-    pub relays: u8,
+wire_struct! {
+    /// A tracker's reply.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct PeerResponse {
+        /// The viewer's token.
+        pub token: u64,
+        /// When to announce, or to ask, again.
+        pub retry_after: TimeDelta as Millis,
+        /// The decision.
+        pub decision: AdmissionDecision,
+        /// The first this many parents, below 16, are the broadcaster's relays.
+        pub relays: u8 as Bits<4>,
+        /// The origin's key, if the viewer should connect to it.
+        pub origin: Option<PeerKey>,
+        /// At most [`PeerResponse::MAX_PARENTS`] viewers with room.
+        pub parents: Vec<PeerAddress> as AtMost<16>,
+    }
 }
 
 impl PeerResponse {
-    /// The most parents in one answer.
+    /// The most parents in one response.
     pub const MAX_PARENTS: usize = 16;
+}
 
-    pub(super) fn read(from: &mut Reader) -> Option<Self> {
-        let flags = from.u8()?;
-        Some(Self {
-            decision: match flags & 7 {
-                0 => AdmissionDecision::AnnounceAck,
-                1 => AdmissionDecision::Admitted,
-                2 => AdmissionDecision::Queued(from.u8()?),
-                3 => AdmissionDecision::Full,
-                4 => AdmissionDecision::Shed,
-                _ => return None,
-            },
-            token: from.uint::<8>()?,
-            retry_after: TimeDelta::millis(i64::from(from.u16()?)),
-            origin: if bit(flags, 3) { Some(PeerKey(from.array()?)) } else { None },
-            relays: flags >> 4,
-            parents: from.list(read_contact).filter(|all| all.len() <= Self::MAX_PARENTS)?,
+/// One byte, and another for the wait if the viewer is queued.
+impl Field<'_> for AdmissionDecision {
+    fn read(from: &mut Reader) -> Option<Self> {
+        Some(match from.u8()? {
+            0 => Self::AnnounceAck,
+            1 => Self::Admitted,
+            2 => Self::Queued(from.u8()?),
+            3 => Self::Full,
+            4 => Self::Shed,
+            _ => return None,
         })
     }
 
-    pub(super) fn write(&self, to: &mut Message) {
-        let flags = u8::from(self.origin.is_some()) << 3 | self.relays << 4;
-        match self.decision {
-            AdmissionDecision::AnnounceAck => to.u8(flags),
-            AdmissionDecision::Admitted => to.u8(flags | 1),
-            AdmissionDecision::Queued(seconds) => to.u8(flags | 2).u8(seconds),
-            AdmissionDecision::Full => to.u8(flags | 3),
-            AdmissionDecision::Shed => to.u8(flags | 4),
-        }
-        .uint::<8>(self.token)
-        .u16(self.retry_after.as_millis().clamp(0, u16::MAX.into()) as u16);
-        if let Some(key) = self.origin {
-            to.bytes(&key.0);
-        }
-        self.parents.iter().for_each(|contact| write_contact(contact, to));
+    fn write(&self, to: &mut Message) {
+        match *self {
+            Self::AnnounceAck => to.u8(0),
+            Self::Admitted => to.u8(1),
+            Self::Queued(seconds) => to.u8(2).u8(seconds),
+            Self::Full => to.u8(3),
+            Self::Shed => to.u8(4),
+        };
     }
 }

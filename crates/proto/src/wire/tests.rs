@@ -46,7 +46,7 @@ prop_compose! {
         (seq, len, keyframe, last, hash, signature) in any::<(u32, u16, bool, bool, [u8; 32], Signature)>(),
     ) -> Manifest {
         let (id, bitrate) = (GenerationId { epoch, seq }, Rate::bytes_per_sec(rate));
-        Manifest { id, time, len, bitrate, keyframe, last, small_mtu, high_fanout: id.seq % 2 == 1, hash, signature }
+        Manifest { id, time, len, bitrate, keyframe, last, small_mtu, high_fanout: id.seq % 2 == 1, extensions: Default::default(), hash, signature }
     }
 }
 
@@ -66,7 +66,7 @@ prop_compose! {
         (holder, issued_s, expires_s, relay, paid) in any::<([u8; 32], u64, u64, bool, bool)>(),
         [signature, proof] in any::<[Signature; 2]>(),
     ) -> Box<CredentialProof> {
-        Box::new(CredentialProof { pass: Credential { holder, issued_s, expires_s, relay, paid, signature }, proof })
+        Box::new(CredentialProof { pass: Credential { holder, issued_s, expires_s, relay, paid, extensions: Default::default(), signature }, proof })
     }
 }
 
@@ -118,7 +118,7 @@ prop_compose! {
         epoch in epoch(), time in time(), signature in any::<Signature>(),
         nonces in vec(any::<u64>(), 0..=SignedTime::MAX_NONCES),
     ) -> SignedTime {
-        SignedTime { epoch, time, nonces, signature }
+        SignedTime { epoch, time, nonces, extensions: Default::default(), signature }
     }
 }
 
@@ -208,7 +208,7 @@ proptest! {
     ) {
         let small_mtu = small_mtu && blocks_for(len as u16, true) <= MAX_BLOCKS;
         let shape = Layout::of(len as u16, small_mtu, Fidelity::REAL).unwrap().shape;
-        let header = PacketHeader { seq: TruncatedSeq(seq), len: len as u16, small_mtu, verified, request_id, left };
+        let header = PacketHeader { seq: TruncatedSeq(seq), len: len as u16, small_mtu, verified, request_id, left: left % 64 };
         let (coefficients, rest) = bytes.split_at(shape.blocks());
         let coded = CodedPacket { header, coefficients, payload: &rest[..shape.block_len()] };
         let down = Downstream { status, body: DownstreamBody::Coded(coded) };
@@ -294,11 +294,11 @@ fn a_manifest_is_laid_out_and_signed_as_specified() {
     let generation = generation(EPOCH, 20, 2_001);
     let (manifest, stream) = (generation.manifest(), key().stream());
     let fields =
-        "01 00000003e8 000000000000000b 00000014 0000001e8480 07d1 03d090".replace(' ', "");
+        "80 00000003e8 000000000000000b 00000014 0000001e8480 07d1 03d090".replace(' ', "");
     let hash = blake3::hash(generation.bytes());
     let fields = [&hex::decode(fields).unwrap()[..], hash.as_bytes()].concat();
     let signed = [b"swarmcast manifest", &stream.0[..], &fields].concat();
     assert!(Fidelity::REAL.signatures.verify(&stream, &signed, &manifest.signature));
     let message = Upstream::StaleEpoch(Box::new(manifest.clone())).write();
-    assert_eq!(*message, [&[14], &fields[..], &manifest.signature].concat());
+    assert_eq!(*message, [&[38 << 2], &fields[..], &manifest.signature].concat());
 }

@@ -13,7 +13,13 @@ fn ask(clock: &mut ClockSync, now: Instant, epoch: Epoch) -> Option<u64> {
 /// The word of an origin whose epoch began at zero.
 fn sign(key: &SigningKey, read: Instant, nonce: u64) -> SignedTime {
     let (time, nonces) = (read - at(0), vec![1, nonce]);
-    let mut signed = SignedTime { epoch: EPOCH, time, nonces, signature: [0; 64] };
+    let mut signed = SignedTime {
+        epoch: EPOCH,
+        time,
+        nonces,
+        extensions: Default::default(),
+        signature: [0; 64],
+    };
     signed.signature = Fidelity::REAL.signatures.sign(key, &signed.signed_bytes(&key.stream()));
     signed
 }
