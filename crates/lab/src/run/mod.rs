@@ -101,6 +101,7 @@ fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
     let only_simulated = [
         ("frames", scenario.stream.frames.is_some()),
         ("uplink_trace", any_group(|group| group.uplink_trace.is_some())),
+        ("ipv6", any_group(|group| group.ipv6 > 0.0)),
         ("tcp_up", any_group(|group| group.tcp_up > 0.0)),
         ("tcp_down", any_group(|group| group.tcp_down > 0.0)),
         ("origin_pause", scenario.faults.iter().any(|fault| fault.kind == FaultKind::OriginPause)),

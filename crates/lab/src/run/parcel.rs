@@ -1,11 +1,11 @@
 //! How an emulated packet travels in a real one.
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use swarmcast_proto::Instant;
 
 use super::machines::Neighbourhood;
-use crate::world::{Flight, HostId};
+use crate::world::{Flight, HostId, Protocol};
 
 /// Host `n` really listens at the `n`-th address from this one, on its own machine.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
@@ -40,9 +40,10 @@ impl Route {
 
 /// Puts a packet's envelope, which says where and when it arrives, in front of it.
 pub fn wrap(flight: &Flight, datagram: &[u8], out: &mut Vec<u8>) {
+    let IpAddr::V4(from) = flight.from.ip() else { unreachable!("a run refuses IPv6") };
     out.extend(flight.to.0.to_be_bytes());
     out.extend(flight.arrives.as_micros().to_be_bytes());
-    out.extend(flight.from.ip().octets());
+    out.extend(from.octets());
     out.extend(flight.from.port().to_be_bytes());
     out.extend(flight.port.to_be_bytes());
     out.extend(datagram);
@@ -58,7 +59,8 @@ pub fn unwrap(parcel: &[u8]) -> Option<(Flight, &[u8])> {
     let flight = Flight {
         to: HostId(u32::from_be_bytes(*to)),
         arrives: Instant::from_micros(i64::from_be_bytes(*arrives)),
-        from: SocketAddrV4::new((*ip).into(), u16::from_be_bytes(*from_port)),
+        from: (*ip, u16::from_be_bytes(*from_port)).into(),
+        protocol: Protocol::Udp,
         port: u16::from_be_bytes(*port),
     };
     Some((flight, datagram))

@@ -134,6 +134,12 @@ pub struct Group {
     pub regions: Vec<f64>,
     /// What stands between a viewer and the network.
     pub nat: Nat,
+    /// The share of the group that also has IPv6, behind a stateful firewall.
+    pub ipv6: f64,
+    /// How many viewers share one public IPv4 address.
+    pub per_address: u32,
+    /// How many share one IPv4 /24 and one IPv6 /48. It is at least `per_address`.
+    pub per_prefix: u32,
     /// The error of a viewer's wall clock.
     pub clock_error: Between<TimeDelta>,
     /// What these viewers do.
@@ -158,8 +164,12 @@ pub enum Nat {
     None,
     /// One mapping, open only to addresses already sent to.
     Cone,
+    /// One mapping, open to anyone.
+    FullCone,
     /// A mapping for each destination.
     Symmetric,
+    /// Only TCP gets out.
+    NoUdp,
 }
 
 /// What a viewer does.

@@ -137,8 +137,13 @@ fn group_names(scenario: &Scenario) -> Vec<&str> {
 }
 
 fn group(field: Field, scenario: &Scenario, folder: &Path) -> Parsed<Group> {
-    const NATS: &[(&str, Nat)] =
-        &[("none", Nat::None), ("cone", Nat::Cone), ("symmetric", Nat::Symmetric)];
+    const NATS: &[(&str, Nat)] = &[
+        ("none", Nat::None),
+        ("cone", Nat::Cone),
+        ("full_cone", Nat::FullCone),
+        ("symmetric", Nat::Symmetric),
+        ("no_udp", Nat::NoUdp),
+    ];
     const TRANSPORTS: &[(&str, Transport)] =
         &[("udp", Transport::Udp), ("webrtc", Transport::WebRtc)];
     const BEHAVIOURS: &[(&str, Behaviour)] = &[
@@ -157,12 +162,11 @@ fn group(field: Field, scenario: &Scenario, folder: &Path) -> Parsed<Group> {
     let table = field.table()?.only(
         "name count join_s upload_kbps download_kbps buffer_ms access_ms cross_traffic extra_loss \
          uplink_trace tcp_up tcp_down \
-         regions nat clock_error_s behaviour transport",
+         regions nat ipv6 per_address per_prefix clock_error_s behaviour transport",
     )?;
     let regions = &scenario.network.regions;
     let nat = table.maybe("nat", |nat| nat.choice(NATS))?.unwrap_or(Nat::None);
-    // The model gives a tab one port, so it cannot put one behind a symmetric NAT.
-    let transports = &TRANSPORTS[..if nat == Nat::Symmetric { 1 } else { 2 }];
+    let (per_address, per_prefix) = address_sharing(&table)?;
     Ok(Group {
         name: new_name(&table.need("name")?, &group_names(scenario))?,
         count: table.need("count")?.whole(10_000_000)? as usize,
@@ -180,12 +184,28 @@ fn group(field: Field, scenario: &Scenario, folder: &Path) -> Parsed<Group> {
         extra_loss: table.number_or("extra_loss", 0.0, SHARE)?,
         regions: spread(&table, regions)?,
         nat,
+        ipv6: table.number_or("ipv6", 0.0, SHARE)?,
+        per_address,
+        per_prefix,
         clock_error: table.range_or("clock_error_s", [0.0, 0.0], -1e9..=1e9)?.map(secs),
         behaviour: table
             .maybe("behaviour", |behaviour| behaviour.choice(BEHAVIOURS))?
             .unwrap_or(Behaviour::Honest),
-        transport: table.maybe("transport", |it| it.choice(transports))?.unwrap_or(Transport::Udp),
+        transport: table.maybe("transport", |it| it.choice(TRANSPORTS))?.unwrap_or(Transport::Udp),
     })
+}
+
+/// `per_address` and `per_prefix`. An address has only so many ports, and a /24 so many addresses.
+fn address_sharing(table: &Table) -> Parsed<(u32, u32)> {
+    let count = |key, limits: RangeInclusive<u32>| {
+        let given = table.maybe(key, |field| {
+            field.number((*limits.start()).into()..=(*limits.end()).into())?;
+            field.whole(u32::MAX.into())
+        });
+        Ok(given?.map_or(*limits.start(), |count| count as u32))
+    };
+    let per_address = count("per_address", 1..=10_000)?;
+    Ok((per_address, count("per_prefix", per_address..=per_address * 256)?))
 }
 
 /// Relays are a group like any other, on links such as a data centre has.
@@ -210,6 +230,9 @@ fn relays(field: Field, scenario: &Scenario) -> Parsed<Group> {
         extra_loss: 0.0,
         regions: spread(&table, &scenario.network.regions)?,
         nat: Nat::None,
+        ipv6: 0.0,
+        per_address: 1,
+        per_prefix: 1,
         clock_error: exactly(0.0).map(secs),
         behaviour: Behaviour::Relay(kbps(cap)),
         transport: Transport::Udp,

@@ -1,12 +1,13 @@
 //! Packets in flight, packed end to end in pages so that none costs an allocation.
 
 use std::cell::RefCell;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use bytemuck::{Pod, Zeroable};
 use swarmcast_proto::Instant;
 
 use crate::prefetch;
+use crate::world::{HostId, Protocol, World};
 
 const PAGE_BYTES: usize = 4096;
 const LABEL_LEN: usize = size_of::<Label>();
@@ -25,6 +26,7 @@ thread_local! {
 pub struct Label {
     /// When it reaches the receiver's downlink or, once `downloaded`, its NAT.
     pub due_us: i64,
+    /// The source address, or the low bits of an IPv6 one, which name its host.
     pub from_ip: u32,
     pub from_port: u16,
     pub to_port: u16,
@@ -35,18 +37,31 @@ pub struct Label {
     /// The bytes that are charged.
     pub ip_len: u16,
     /// 1 once it has been through the downlink's queue.
-    pub downloaded: u16,
+    pub downloaded: u8,
+    /// [`Self::IPV6`] and [`Self::TCP`].
+    pub flags: u8,
 }
 
 impl Label {
+    pub const IPV6: u8 = 1;
+    pub const TCP: u8 = 2;
+
     #[inline]
     pub fn due(&self) -> Instant {
         Instant::from_micros(self.due_us)
     }
 
     #[inline]
-    pub fn from(&self) -> SocketAddrV4 {
-        SocketAddrV4::new(Ipv4Addr::from_bits(self.from_ip), self.from_port)
+    pub fn from(&self, world: &World) -> SocketAddr {
+        if self.flags & Self::IPV6 == 0 {
+            return (Ipv4Addr::from_bits(self.from_ip), self.from_port).into();
+        }
+        (world.ipv6_of(HostId(self.from_ip)).expect("it sent by IPv6"), self.from_port).into()
+    }
+
+    #[inline]
+    pub fn protocol(&self) -> Protocol {
+        if self.flags & Self::TCP == 0 { Protocol::Udp } else { Protocol::Tcp }
     }
 }
 

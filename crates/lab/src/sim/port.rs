@@ -1,15 +1,15 @@
 //! A station's way out: up its line, into the report's sums, and on to the receiver's shard.
 
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 
 use swarmcast_proto::Instant;
 use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
 
 use super::post::Outgoing;
 use super::program::Carried;
-use super::tunnel::{Tunnel, Wire, stand_in};
+use super::tunnel::{Tunnel, Wire};
 use crate::tally::Tally;
-use crate::world::{HostId, Line, Sent, World};
+use crate::world::{HostId, Line, Protocol, Sent, World};
 
 /// Which of the report's sums a host's packets go into.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,7 +36,13 @@ pub struct Port<'a> {
 impl Port<'_> {
     #[inline]
     pub fn send(&mut self, transmit: &Transmit<'_>) -> Sent {
-        let sent = self.line.send(self.world, self.now, transmit.to, transmit.ip_len());
+        self.send_by(Protocol::Udp, transmit)
+    }
+
+    #[inline]
+    fn send_by(&mut self, protocol: Protocol, transmit: &Transmit<'_>) -> Sent {
+        let sent =
+            self.line.send_by(protocol, self.world, self.now, transmit.to, transmit.ip_len());
         *self.packets += 1;
         if self.account != Account::None {
             self.tally.traffic.sent(transmit.ip_len() as u64, self.account == Account::Broadcaster);
@@ -69,10 +75,13 @@ struct Meter {
 struct MeteredPort<'a>(&'a mut Meter, Port<'a>);
 
 impl WebRtc {
-    pub fn new(world: &World, id: HostId, now: Instant) -> Self {
+    pub fn new(world: &World, id: HostId, line: &Line, now: Instant) -> Self {
         let cap = (id == HostId::ORIGIN).then_some(world.scenario.origin.cap);
         let gate = cap.or(world.relay_cap(id)).map(|cap| EgressLimiter::new(cap, now));
-        Self { tunnel: Tunnel::new(world, id, now), meter: Meter { gate, ip_bytes: 0 } }
+        Self {
+            tunnel: Tunnel::new(world, id, line.local_ipv6(), now),
+            meter: Meter { gate, ip_bytes: 0 },
+        }
     }
 
     /// If a packet is for the node, says whom the node should take it to be from.
@@ -82,7 +91,7 @@ impl WebRtc {
         bytes: &[u8],
         port: Port<'_>,
     ) -> Option<SocketAddr> {
-        let (now, from) = (port.now, stand_in::real(from));
+        let now = port.now;
         let from_tab = port.world.host_at(from).is_some_and(|host| port.world.is_tab(host));
         self.tunnel.receive(now, (from, from_tab), bytes, &mut MeteredPort(&mut self.meter, port))
     }
@@ -106,14 +115,20 @@ impl WebRtc {
 }
 
 impl Wire for MeteredPort<'_> {
-    fn send(&mut self, to: SocketAddrV4, datagram: &[u8], extra: usize) -> Option<Instant> {
+    fn send_by(
+        &mut self,
+        protocol: Protocol,
+        to: SocketAddr,
+        datagram: &[u8],
+        extra: usize,
+    ) -> Option<Instant> {
         let Self(meter, port) = self;
-        let (now, transmit) = (port.now, Transmit { to: to.into(), datagram, omitted: extra });
+        let (now, transmit) = (port.now, Transmit { to, datagram, omitted: extra });
         if meter.gate.as_mut().is_some_and(|gate| !gate.take(now, transmit.ip_len())) {
             return None;
         }
         meter.ip_bytes += transmit.ip_len();
-        let Sent { waited, flight, .. } = port.send(&transmit);
+        let Sent { waited, flight, .. } = port.send_by(protocol, &transmit);
         let arrives = flight?.arrives;
         Some(arrives + (arrives - now - waited?))
     }

@@ -1,6 +1,7 @@
 //! How packets get from the shard that sent them to the shard and window in which they arrive.
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 
 use crossbeam_utils::CachePadded;
 use parking_lot::Mutex;
@@ -8,7 +9,7 @@ use swarmcast_proto::connection::Transmit;
 
 use super::bag::{Bag, Label};
 use super::windows::Windows;
-use crate::world::{Flight, HostId};
+use crate::world::{Flight, HostId, Protocol};
 
 /// Enough shards for threads to even out their work, since a window lasts as long as its last shard.
 const SHARDS_PER_THREAD: usize = 8;
@@ -71,15 +72,20 @@ impl Outgoing {
     #[inline]
     pub fn post(&mut self, flight: &Flight, transmit: &Transmit<'_>) {
         let (shard, slot) = self.sharding.locate(flight.to);
+        let (from_ip, family) = match flight.from.ip() {
+            IpAddr::V4(ip) => (ip.to_bits(), 0),
+            IpAddr::V6(ip) => (ip.to_bits() as u32, Label::IPV6),
+        };
         let label = Label {
             due_us: flight.arrives.as_micros(),
-            from_ip: flight.from.ip().to_bits(),
+            from_ip,
             from_port: flight.from.port(),
             to_port: flight.port,
             slot: slot as u16,
             len: transmit.datagram.len() as u16,
             ip_len: transmit.ip_len() as u16,
             downloaded: 0,
+            flags: family | if flight.protocol == Protocol::Tcp { Label::TCP } else { 0 },
         };
         self.bags[shard].push(&label, transmit.datagram);
     }

@@ -18,7 +18,7 @@ use crate::world::Action;
 struct Arrival {
     /// Those already through the downlink come first, since it keeps its order.
     turn: i64,
-    from_ip: u32,
+    from: (u32, u16),
     place: Place,
 }
 
@@ -71,7 +71,8 @@ impl<'w> Shard<'w> {
         arrivals.resize_with(arrivals.len().max(self.stations.len()), Vec::new);
         due.for_each(|place, label, _| {
             let turn = label.due_us - (i64::from(label.downloaded) << 62);
-            arrivals[usize::from(label.slot)].push(Arrival { turn, from_ip: label.from_ip, place });
+            let from = (label.from_ip, label.from_port);
+            arrivals[usize::from(label.slot)].push(Arrival { turn, from, place });
         });
 
         let is_busy = |slot: &usize| !arrivals[*slot].is_empty() || self.next_events[*slot] < end;

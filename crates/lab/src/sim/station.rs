@@ -108,13 +108,13 @@ impl<'w> Station<'w> {
         datagram: &mut [u8],
         around: &mut Surroundings<'_, 'w>,
     ) {
-        let (now, from) = (label.due(), label.from());
+        let (now, from) = (label.due(), label.from(around.world));
         self.run_until(now + TimeDelta::micros(1), around);
-        if self.line.lets_in(now, from, label.to_port) {
+        if self.line.lets_in(now, from, label.to_port, label.protocol()) {
             match &mut self.unread {
-                None => self.read(now, from.into(), datagram, around),
+                None => self.read(now, from, datagram, around),
                 Some(unread) if unread.len() >= SOCKET_BUFFER_DATAGRAMS => {}
-                Some(unread) => unread.push((from.into(), datagram.to_vec())),
+                Some(unread) => unread.push((from, datagram.to_vec())),
             }
         }
     }
@@ -191,8 +191,10 @@ impl<'w> Station<'w> {
                 let (host, local, ledger) = (self.id, self.line.local(), around.outlet.ledger);
                 let launch = Launch { now, host, local, dice: &mut self.dice, ledger };
                 self.program = Some(around.cast.launch(launch));
-                self.webrtc =
-                    around.world.has_tabs().then(|| WebRtc::new(around.world, host, now).into());
+                self.webrtc = around
+                    .world
+                    .has_tabs()
+                    .then(|| WebRtc::new(around.world, host, &self.line, now).into());
                 self.timer = now;
                 self.sample(now, around);
             }

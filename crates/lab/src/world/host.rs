@@ -68,6 +68,8 @@ pub struct Host {
     pub extra_loss: f64,
     /// What stands between it and the network.
     pub nat: Nat,
+    /// Whether it has IPv6 as well as IPv4.
+    pub has_ipv6: bool,
     /// How wrong its clock is.
     pub clock_error: TimeDelta,
 }
@@ -79,10 +81,10 @@ pub(super) fn draw_all(scenario: &Scenario) -> Vec<Host> {
         server(HostKind::Tracker, (origin.region + tracker) % scenario.network.regions.len())
     });
     let groups = scenario.groups.iter().enumerate();
-    let viewers =
-        groups.flat_map(|(index, group)| std::iter::repeat_n(index, group.count)).zip(0..).map(
-            |(group, nth)| viewer(scenario, group, Dice::new(scenario.seed, Purpose::Profile, nth)),
-        );
+    let members = groups.flat_map(|(index, group)| (0..group.count).map(move |nth| (index, nth)));
+    let viewers = members.zip(0..).map(|((group, member), nth)| {
+        viewer(scenario, group, member, Dice::new(scenario.seed, Purpose::Profile, nth))
+    });
     [origin].into_iter().chain(trackers).chain(viewers).collect()
 }
 
@@ -98,15 +100,18 @@ fn server(kind: HostKind, region: usize) -> Host {
         cross_traffic: 0.0,
         extra_loss: 0.0,
         nat: Nat::None,
+        has_ipv6: true,
         clock_error: TimeDelta::ZERO,
     }
 }
 
-fn viewer(scenario: &Scenario, group: usize, mut dice: Dice) -> Host {
+fn viewer(scenario: &Scenario, group: usize, member: usize, mut dice: Dice) -> Host {
     let ranges = &scenario.groups[group];
     let (region, starts) = (dice.weighted(&ranges.regions), dice.moment(ranges.join));
     let (up_quantile, down_quantile) = (dice.unit(), dice.unit());
     let are_tied = ranges.upload.is_table && ranges.download.is_table;
+    // Dealt out evenly and not drawn, so that even a small group has just its share.
+    let with_ipv6_among = |members: usize| (members as f64 * ranges.ipv6).round();
     Host {
         kind: HostKind::Viewer { group },
         region,
@@ -118,6 +123,7 @@ fn viewer(scenario: &Scenario, group: usize, mut dice: Dice) -> Host {
         cross_traffic: ranges.cross_traffic,
         extra_loss: ranges.extra_loss,
         nat: ranges.nat,
+        has_ipv6: with_ipv6_among(member + 1) > with_ipv6_among(member),
         clock_error: dice.span(ranges.clock_error),
     }
 }

@@ -2,17 +2,16 @@
 //!
 //! Out: NAT, uplink queue, loss, delay. In: loss, downlink queue, NAT.
 
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use super::bottleneck::{Bottleneck, TcpUsage};
 use super::cross_traffic::CrossTraffic;
 use super::loss::Loss;
-use super::nat::{Mappings, any_port};
+use super::nat::{Protocol, Translator};
 use super::queue::Queue;
-use super::{Dice, HostId, HostKind, LEAST_DELAY, Purpose, SERVER_PORT, World};
-use crate::scenario::Nat;
+use super::{Dice, HostId, HostKind, LEAST_DELAY, Purpose, World};
 
 /// One host's link. It outlasts the programs that use it.
 #[derive(Clone, Debug)]
@@ -20,9 +19,7 @@ pub struct Line {
     id: HostId,
     region: usize,
     access: TimeDelta,
-    public: Ipv4Addr,
-    local: SocketAddrV4,
-    nat: Option<Box<Mappings>>,
+    translator: Translator,
     /// The socket that is sending, and the highest that has. See [`Self::use_socket`].
     socket: u8,
     last_socket: u8,
@@ -58,7 +55,9 @@ pub struct Flight {
     /// The port to which it is addressed.
     pub port: u16,
     /// The address that it seems to come from.
-    pub from: SocketAddrV4,
+    pub from: SocketAddr,
+    /// What carries it.
+    pub protocol: Protocol,
     /// When it reaches that host's downlink.
     pub arrives: Instant,
 }
@@ -78,14 +77,12 @@ impl Line {
             up = up.following(trace, start);
         }
         let (tcp_up, tcp_down) = group.map_or((0.0, 0.0), |group| (group.tcp_up, group.tcp_down));
-        let public = world.addresses.nth(id.0);
-        let mut line = Self {
+        let mut ports = world.dice(Purpose::Ports, id);
+        Self {
             id,
             region: host.region,
             access: host.access,
-            public,
-            local: SocketAddrV4::new(public, SERVER_PORT),
-            nat: None,
+            translator: Translator::new(world, id, &mut ports),
             socket: 0,
             last_socket: 0,
             is_cut: false,
@@ -102,32 +99,27 @@ impl Line {
                 world.dice(Purpose::CrossTraffic, id),
             ),
             upload: host.upload,
-            ports: world.dice(Purpose::Ports, id),
-        };
-        line.reopen(world);
-        line
+            ports,
+        }
     }
 
     /// A new program opens its socket. A viewer gets a new port, so packets for the last are dropped.
     pub fn reopen(&mut self, world: &World) {
-        let host = world.host(self.id);
-        if let HostKind::Viewer { .. } = host.kind {
-            self.local.set_port(any_port(&mut self.ports));
-        }
-        if host.nat != Nat::None {
-            self.local.set_ip(Ipv4Addr::new(192, 168, 1, 2 + self.ports.below(250) as u8));
-            let dice = Dice::new(u64::from_le_bytes(self.ports.bytes()), Purpose::Ports, 0);
-            self.nat = Some(Box::new(Mappings::new(host.nat == Nat::Symmetric, dice)));
-        }
+        self.translator = Translator::new(world, self.id, &mut self.ports);
     }
 
     /// The socket's address, as its own host sees it.
     pub fn local(&self) -> SocketAddr {
-        self.local.into()
+        self.translator.local()
     }
 
-    /// Sends from another of the program's sockets from now on. Seen from outside, its port differs
-    /// from the first one's in the low bits, and what comes back to it is let in too.
+    /// The socket's IPv6 address, if its host has one.
+    pub fn local_ipv6(&self) -> Option<SocketAddr> {
+        self.translator.local_ipv6()
+    }
+
+    /// Sends from another of the program's sockets from now on. Seen from outside, its port is that
+    /// many on from the first one's, and what comes back to it is let in too.
     #[inline]
     pub fn use_socket(&mut self, socket: u8) {
         (self.socket, self.last_socket) = (socket, self.last_socket.max(socket));
@@ -168,20 +160,34 @@ impl Line {
         self.uploaded
     }
 
-    /// Takes a packet from this host as far as the downlink of another.
+    /// Takes a UDP datagram from this host as far as the downlink of another.
     #[inline]
     pub fn send(&mut self, world: &World, now: Instant, to: SocketAddr, ip_len: usize) -> Sent {
-        let SocketAddr::V4(to) = to else { return Sent::default() };
-        if self.is_cut {
+        self.send_by(Protocol::Udp, world, now, to, ip_len)
+    }
+
+    /// As [`Self::send`], by either protocol.
+    #[inline]
+    pub fn send_by(
+        &mut self,
+        protocol: Protocol,
+        world: &World,
+        now: Instant,
+        to: SocketAddr,
+        ip_len: usize,
+    ) -> Sent {
+        if self.is_cut || !self.translator.can_send(to) {
             return Sent::default();
         }
-        let port = self.nat.as_mut().map_or(self.local.port(), |nat| nat.outbound(now, to));
-        let port = port ^ u16::from(self.socket);
+        let from = self.translator.outbound(now, to, protocol).map(|mut from| {
+            from.set_port(self.translator.ports.step(from.port(), self.socket.into()));
+            from
+        });
         self.follow_cross_traffic(now);
         let Some(passage) = self.up.offer(now, ip_len) else { return Sent::default() };
         self.uploaded += ip_len as u64;
-        let flight = self.fly(world, passage.leaves, SocketAddrV4::new(self.public, port), to);
-        let towards = flight.map(|flight| flight.to).or_else(|| world.host_at(to));
+        let flight = from.and_then(|from| self.fly(world, passage.leaves, from, to, protocol));
+        let towards = flight.map(|flight| flight.to).or_else(|| from.and(world.host_at(to)));
         Sent { waited: Some(passage.waited), towards, flight }
     }
 
@@ -196,11 +202,17 @@ impl Line {
 
     /// Whether a packet that has come down the line reaches the socket.
     #[inline]
-    pub fn lets_in(&mut self, now: Instant, from: SocketAddrV4, port: u16) -> bool {
-        let own_port = self.local.port();
+    pub fn lets_in(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        port: u16,
+        protocol: Protocol,
+    ) -> bool {
+        let ports = self.translator.ports;
         !self.is_cut
-            && (0..=self.last_socket).map(|socket| port ^ u16::from(socket)).any(|port| {
-                self.nat.as_mut().map_or(port == own_port, |nat| nat.inbound(now, from, port))
+            && (0..=self.last_socket).any(|socket| {
+                self.translator.inbound(now, from, ports.step(port, -i32::from(socket)), protocol)
             })
     }
 
@@ -209,8 +221,9 @@ impl Line {
         &mut self,
         world: &World,
         leaves: Instant,
-        from: SocketAddrV4,
-        to: SocketAddrV4,
+        from: SocketAddr,
+        to: SocketAddr,
+        protocol: Protocol,
     ) -> Option<Flight> {
         if self.loss.strikes(&mut self.dice) || self.dice.chance(self.extra_loss) {
             return None;
@@ -220,7 +233,7 @@ impl Line {
         let jitter = world.scenario.network.jitter.scaled(self.dice.unit());
         let arrives =
             world.after_hiccups(leaves + fixed.max(LEAST_DELAY) + jitter, self.region, host)?;
-        Some(Flight { to: host, port: to.port(), from, arrives })
+        Some(Flight { to: host, port: to.port(), from, protocol, arrives })
     }
 
     #[inline]

@@ -16,15 +16,16 @@ mod queue;
 mod timeline;
 mod victims;
 
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::{Ipv6Addr, SocketAddr};
 use std::ops::Range;
 
 pub use action::{Action, Change};
-use addresses::Addresses;
+use addresses::AddressPlan;
 pub use bottleneck::TcpUsage;
 pub use dice::{Dice, Purpose};
 pub use host::{Host, HostId, HostKind};
 pub use line::{Flight, Line, Sent};
+pub use nat::Protocol;
 pub use outages::Outages;
 use swarmcast_proto::{Instant, Rate, SigningKey, TimeDelta};
 pub use timeline::Timeline;
@@ -44,7 +45,7 @@ const RELEASE_SPEEDUP: i64 = 1000;
 pub struct World {
     /// What it was drawn from.
     pub scenario: Scenario,
-    addresses: Addresses,
+    addresses: AddressPlan,
     hosts: Vec<Host>,
     /// All that a sender needs of each host, packed to stay in the cache.
     places: Vec<Place>,
@@ -81,7 +82,7 @@ impl Partition {
 impl World {
     /// Draws the world.
     pub fn new(scenario: &Scenario) -> Self {
-        let addresses = Addresses::new(scenario.seed);
+        let addresses = AddressPlan::new(scenario);
         let hosts = host::draw_all(scenario);
         let place = |host: &Host| Place {
             region: host.region as u32,
@@ -177,16 +178,25 @@ impl World {
         SigningKey::from_bytes(&self.dice(Purpose::Key, HostId::ORIGIN).bytes())
     }
 
-    /// Where the origin or a tracker listens.
+    /// Where the origin or a tracker listens by IPv4.
     pub fn server_address(&self, id: HostId) -> SocketAddr {
-        SocketAddrV4::new(self.addresses.nth(id.0), SERVER_PORT).into()
+        (self.addresses.ipv4(id).0, SERVER_PORT).into()
+    }
+
+    /// Where it listens by IPv6.
+    pub fn server_address_ipv6(&self, id: HostId) -> SocketAddr {
+        (self.addresses.ipv6(id), SERVER_PORT).into()
+    }
+
+    /// A host's IPv6 address, if it has one.
+    pub fn ipv6_of(&self, id: HostId) -> Option<Ipv6Addr> {
+        self.host(id).has_ipv6.then(|| self.addresses.ipv6(id))
     }
 
     /// The host, if any, to which packets for this address go.
     #[inline]
-    pub fn host_at(&self, address: SocketAddrV4) -> Option<HostId> {
-        let index = self.addresses.index_of(*address.ip())?;
-        ((index as usize) < self.hosts.len()).then_some(HostId(index))
+    pub fn host_at(&self, address: SocketAddr) -> Option<HostId> {
+        self.addresses.host_at(address)
     }
 
     /// No packet takes less than this from one host to another.

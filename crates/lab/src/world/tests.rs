@@ -1,5 +1,3 @@
-use std::net::SocketAddr;
-
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::*;
@@ -84,15 +82,17 @@ fn a_host_behind_a_nat_hears_replies_only_while_uncut_and_on_the_same_socket() {
     let mut line = Line::new(&world, viewer_in(&world, 0));
     let origin = world.server_address(HostId::ORIGIN);
     let reflexive_address = line.send(&world, at_s(0), origin, 100).flight.unwrap().from;
-    let (SocketAddr::V4(origin), SocketAddr::V4(local)) = (origin, line.local()) else { panic!() };
-    assert!(local.ip().is_private() && !reflexive_address.ip().is_private());
+    assert!(
+        line.local().to_string().starts_with("192.168.")
+            && reflexive_address.ip() != line.local().ip()
+    );
     line.set_cut(true);
-    assert!(!line.lets_in(at_s(1), origin, reflexive_address.port()));
-    assert_eq!(line.send(&world, at_s(1), origin.into(), 100).flight, None);
+    assert!(!line.lets_in(at_s(1), origin, reflexive_address.port(), Protocol::Udp));
+    assert_eq!(line.send(&world, at_s(1), origin, 100).flight, None);
     line.set_cut(false);
-    assert!(line.lets_in(at_s(2), origin, reflexive_address.port()));
+    assert!(line.lets_in(at_s(2), origin, reflexive_address.port(), Protocol::Udp));
     line.reopen(&world);
-    assert!(!line.lets_in(at_s(3), origin, reflexive_address.port()));
+    assert!(!line.lets_in(at_s(3), origin, reflexive_address.port(), Protocol::Udp));
 }
 
 #[test]

@@ -19,20 +19,8 @@ fn documented() -> String {
 }
 
 /// Some scenarios describe what the lab cannot simulate yet, and must be refused at that line.
-const NOT_YET_SIMULATED: [&str; 12] = [
-    "[edge]",
-    "renditions_kbps",
-    "standby",
-    "ipv6",
-    "per_address",
-    "per_prefix",
-    "full_cone",
-    "no_udp",
-    "\"lie_",
-    "squat",
-    "webrtc",
-    "origin_lost",
-];
+const NOT_YET_SIMULATED: [&str; 7] =
+    ["[edge]", "renditions_kbps", "standby", "\"lie_", "squat", "webrtc", "origin_lost"];
 
 #[test]
 fn every_shipped_scenario_parses_or_names_what_is_not_yet_simulated() {
@@ -148,6 +136,8 @@ fn a_mistake_is_reported_with_its_key_and_line() {
         ("north = 0.25", "east = 0.25", "viewers.regions.east"),
         ("north = 0.25", "north = 0.5", "viewers.regions"),
         ("nat = \"symmetric\"", "nat = \"strict\"", "viewers.nat"),
+        ("nat = \"symmetric\"", "per_address = 0", "viewers.per_address"),
+        ("nat = \"symmetric\"", "per_prefix = 4\nper_address = 5", "viewers.per_prefix"),
         ("kind = \"crash\"", "kind = \"fire\"", "faults.kind"),
         ("rate_per_min = 0.1", "rate_per_min = 0.1\nshare = 0.1", "faults.rate_per_min"),
         ("rate_per_min = 0.1", "factor = 0.1", "faults.factor"),

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::mem::take;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Wake;
 use std::thread::{self, Thread};
@@ -129,10 +128,9 @@ impl<'w> OriginProgram<'w> {
         for overheard in self.driver.role_mut().drain() {
             match overheard {
                 Overheard::Released(seen) => self.seen.push(Stamped::new(at, seen)),
-                Overheard::Fed(SocketAddr::V4(address)) => {
+                Overheard::Fed(address) => {
                     self.fed.extend(self.setting.world.host_at(address).map(|host| (host.0, at)));
                 }
-                Overheard::Fed(SocketAddr::V6(_)) => {}
             }
         }
     }

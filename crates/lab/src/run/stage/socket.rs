@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::io;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ use crate::run::lab_clock::LabClock;
 use crate::run::machines::READ_GAP;
 use crate::run::message::{Entrance, Reading};
 use crate::run::parcel::{self, Route};
-use crate::world::{Flight, HostId, HostKind, Line, World};
+use crate::world::{Flight, HostId, HostKind, Line, Protocol, World};
 
 /// The longest that the real socket goes unread, however slow the emulated network.
 const LONGEST_GAP: TimeDelta = TimeDelta::millis(20);
@@ -40,7 +40,7 @@ thread_local! {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Parcel {
     arrives: Instant,
-    from: SocketAddrV4,
+    from: SocketAddr,
     port: u16,
     datagram: Vec<u8>,
 }
@@ -162,9 +162,9 @@ impl Socket for EmulatedSocket<'_> {
         }
         let landed = self.landing.iter().take_while(|(lands, _)| *lands <= now).count();
         for (lands, mut parcel) in self.landing.drain(..landed) {
-            if self.line.lets_in(lands, parcel.from, parcel.port) {
+            if self.line.lets_in(lands, parcel.from, parcel.port, Protocol::Udp) {
                 self.reading.lateness.record(now - lands);
-                deliver(parcel.from.into(), &mut parcel.datagram);
+                deliver(parcel.from, &mut parcel.datagram);
             }
         }
         Ok(())

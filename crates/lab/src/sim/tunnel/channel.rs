@@ -1,17 +1,22 @@
 //! One simulated data channel: a handshake of as many round trips as a real one, and then a window.
 
+use std::net::SocketAddr;
+
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::ice::Ice;
 use super::window::Window;
 
 /// The first bytes of STUN's question and answer, and of a flight of ICE, DTLS or SCTP.
 pub const ASK_ADDRESS: u8 = 0;
 pub const TELL_ADDRESS: u8 = 1;
 pub const FLIGHT: u8 = 22;
+/// In place of a flight's number: the answering end's connectivity check, which opens its NAT.
+pub const CHECK: u8 = u8::MAX;
 /// The caller's channel opens on this flight, counting from 0, and the other end's just before.
 /// Browsers overlap the three handshakes. A native node takes them in turn.
 const LAST_FLIGHT: (u8, u8) = (5, 9);
-const REPEAT: TimeDelta = TimeDelta::millis(350);
+pub const REPEAT: TimeDelta = TimeDelta::millis(350);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
@@ -26,6 +31,7 @@ pub enum Stage {
 pub struct Channel {
     pub stage: Stage,
     pub is_caller: bool,
+    pub ice: Ice,
     /// When to repeat what has had no answer.
     pub repeat_at: Instant,
     /// Only between two tabs: a native node lets neither direction's window close.
@@ -33,9 +39,15 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(is_caller: bool, between_tabs: bool) -> Self {
+    pub fn new(peer: SocketAddr, is_caller: bool, between_tabs: bool) -> Self {
         let window = between_tabs.then(Window::new);
-        Self { stage: Stage::Described, is_caller, repeat_at: Instant::NEVER, window }
+        Self {
+            stage: Stage::Described,
+            is_caller,
+            ice: Ice::new(peer),
+            repeat_at: Instant::NEVER,
+            window,
+        }
     }
 
     pub fn enter(&mut self, now: Instant, stage: Stage) {

@@ -4,11 +4,12 @@
 //! that were measured on Chromium; `docs/results-browser.md` says what it leaves out.
 
 mod channel;
+mod ice;
 pub mod stand_in;
 mod window;
 
 use std::collections::BTreeMap;
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 
 use swarmcast_proto::connection::{EgressLimiter, Transmit};
 use swarmcast_proto::webrtc::{
@@ -17,8 +18,10 @@ use swarmcast_proto::webrtc::{
 };
 use swarmcast_proto::{Instant, TimeDelta};
 
-use self::channel::{ASK_ADDRESS, Channel, FLIGHT, Stage, TELL_ADDRESS};
-use crate::world::{HostId, HostKind, World};
+use self::channel::{ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
+use self::ice::Ice;
+use crate::scenario::Nat;
+use crate::world::{HostId, HostKind, Protocol, World};
 
 const UPKEEP: TimeDelta = TimeDelta::millis(100);
 const MAX_CALLS: (usize, usize) = (96, 30_000);
@@ -37,7 +40,18 @@ const CONNECTION_LIFE: TimeDelta = TimeDelta::millis(1_800);
 /// The way out to a host's line.
 pub trait Wire {
     /// Sends a datagram with `extra` bytes more. Says when a reply could be back, unless it is lost.
-    fn send(&mut self, to: SocketAddrV4, datagram: &[u8], extra: usize) -> Option<Instant>;
+    fn send_by(
+        &mut self,
+        protocol: Protocol,
+        to: SocketAddr,
+        datagram: &[u8],
+        extra: usize,
+    ) -> Option<Instant>;
+
+    /// The same, by UDP.
+    fn send(&mut self, to: SocketAddr, datagram: &[u8], extra: usize) -> Option<Instant> {
+        self.send_by(Protocol::Udp, to, datagram, extra)
+    }
 }
 
 pub struct Tunnel {
@@ -46,8 +60,12 @@ pub struct Tunnel {
     /// A tracker's allowances for mail and for STUN.
     front: Option<(EgressLimiter, EgressLimiter)>,
     origin: SocketAddr,
+    ipv6: Option<SocketAddr>,
+    agent: Agent,
     signalling: Signalling,
     channels: BTreeMap<SocketAddr, Channel>,
+    /// The peers whose packets come from another address than the one that they are known by.
+    aliases: BTreeMap<SocketAddr, SocketAddr>,
     /// When each tab was last sent mail.
     mailed: BTreeMap<SocketAddr, Instant>,
     /// Acknowledgements that have yet to be charged to the uplink.
@@ -62,8 +80,18 @@ pub struct Tunnel {
     due: Instant,
 }
 
+/// How this host takes part in ICE.
+#[derive(Clone, Copy)]
+struct Agent {
+    /// The origin, by each version of IP that this host has.
+    stun_servers: [Option<SocketAddr>; 2],
+    /// Every browser repeats its checks, but the repeats change nothing unless the first could have
+    /// shown the peer an address that it cannot know otherwise.
+    repeats_checks: bool,
+}
+
 impl Tunnel {
-    pub fn new(world: &World, id: HostId, now: Instant) -> Self {
+    pub fn new(world: &World, id: HostId, ipv6: Option<SocketAddr>, now: Instant) -> Self {
         let in_tab = world.is_tab(id);
         let cap = match world.host(id).kind {
             HostKind::Origin => Some(world.scenario.origin.cap),
@@ -80,6 +108,15 @@ impl Tunnel {
                 )
             }),
             origin: world.server_address(HostId::ORIGIN),
+            ipv6,
+            agent: Agent {
+                stun_servers: [
+                    Some(world.server_address(HostId::ORIGIN)),
+                    ipv6.map(|_| world.server_address_ipv6(HostId::ORIGIN)),
+                ],
+                repeats_checks: in_tab && world.host(id).nat == Nat::Symmetric,
+            },
+            aliases: BTreeMap::new(),
             signalling: Signalling::new(if in_tab { MAX_CALLS.0 } else { MAX_CALLS.1 }),
             channels: BTreeMap::new(),
             mailed: BTreeMap::new(),
@@ -96,19 +133,35 @@ impl Tunnel {
     pub fn receive(
         &mut self,
         now: Instant,
-        (real, from_tab): (SocketAddrV4, bool),
+        (real, from_tab): (SocketAddr, bool),
         datagram: &[u8],
         wire: &mut impl Wire,
     ) -> Option<SocketAddr> {
-        let from = if from_tab { stand_in::of(real) } else { real.into() };
+        let from = match (self.aliases.get(&real), real) {
+            (Some(&peer), _) => peer,
+            (None, SocketAddr::V4(real)) if from_tab => stand_in::of(real),
+            (None, _) => real,
+        };
         let is_open = self.signalling.is_open(from);
         let ack = usize::from(is_open) * if self.in_tab { ACK_BYTES.0 } else { ACK_BYTES.1 };
         self.owed_bytes += ack;
         self.declared += ack;
         match *datagram {
             [ASK_ADDRESS] => self.tell_address(now, real, wire),
-            [TELL_ADDRESS] => self.on_address(now),
-            [FLIGHT, flight] => self.on_flight(now, from, flight, wire),
+            [TELL_ADDRESS] if real.is_ipv4() => self.on_address(now),
+            [TELL_ADDRESS] => {}
+            [FLIGHT, flight, a, b, c, d] => {
+                let id = u32::from_be_bytes([a, b, c, d]);
+                let by_id = || self.channels.iter().find(|(_, it)| it.ice.local_id == id);
+                let peer = match self.channels.contains_key(&from) {
+                    true => from,
+                    false => *by_id()?.0,
+                };
+                if peer != from {
+                    self.aliases.insert(real, peer);
+                }
+                self.on_flight(now, peer, real, flight, wire);
+            }
             _ if is_signal(datagram) => self.signalling.on_signal(now, from, datagram, |_| true),
             _ if is_open || may_go_by_http(datagram) || !(from_tab || self.in_tab) => {
                 self.signalling.on_datagram(now, from, datagram);
@@ -139,19 +192,25 @@ impl Tunnel {
                 Some(window) => {
                     window.push(now, datagram.len() + omitted, (datagram.to_vec(), extra))
                 }
-                None => _ = wire.send(real, datagram, extra + std::mem::take(&mut self.owed_bytes)),
+                None => {
+                    _ = wire.send(
+                        channel.ice.path(),
+                        datagram,
+                        extra + std::mem::take(&mut self.owed_bytes),
+                    )
+                }
             }
-            pump(now, to, channel, &mut self.owed_bytes, wire);
+            pump(now, channel, &mut self.owed_bytes, wire);
             self.due = self.due.min(channel.next_timer());
         } else if !may_go_by_http(datagram) {
             self.signalling.connect(now, to, datagram, cause);
         } else if self.in_tab && !is_tab(to) && real.port() == self.origin.port() {
-            wire.send(real, datagram, MAIL_BYTES.0);
+            wire.send_by(Protocol::Tcp, real, datagram, MAIL_BYTES.0);
         } else if let Some((mail, _)) = &mut self.front {
             let connects = self.mailed.insert(to, now).is_none_or(|it| now - it > CONNECTION_LIFE);
             let extra = MAIL_BYTES.1 + usize::from(connects) * CONNECTION_BYTES;
             if mail.take(now, datagram.len() + extra) {
-                wire.send(real, datagram, extra);
+                wire.send_by(Protocol::Tcp, real, datagram, extra);
             }
         }
     }
@@ -174,11 +233,11 @@ impl Tunnel {
             self.take_step(now, step, wire);
         }
         if now >= self.due {
-            for (&peer, channel) in &mut self.channels {
+            for channel in self.channels.values_mut() {
                 if now >= channel.repeat_at {
-                    speak(now, peer, channel, channel.stage, self.origin, wire);
+                    speak(now, channel, channel.stage, self.agent, wire);
                 }
-                pump(now, peer, channel, &mut self.owed_bytes, wire);
+                pump(now, channel, &mut self.owed_bytes, wire);
             }
             self.due =
                 self.channels.values().map(Channel::next_timer).fold(Instant::NEVER, Instant::min);
@@ -189,7 +248,8 @@ impl Tunnel {
     fn take_step(&mut self, now: Instant, step: Step, wire: &mut impl Wire) {
         let (peer, stage) = match step {
             Step::Connect(peer, offer) => {
-                let channel = Channel::new(offer.is_none(), self.in_tab && is_tab(peer));
+                let mut channel = Channel::new(peer, offer.is_none(), self.in_tab && is_tab(peer));
+                offer.inspect(|offer| channel.ice.on_remote_description(offer));
                 self.channels.insert(peer, channel);
                 if !self.in_tab || peer == self.origin {
                     self.describe(now, peer);
@@ -198,19 +258,25 @@ impl Tunnel {
                     (peer, Stage::Gathering)
                 }
             }
-            Step::Answered(peer, _) => (peer, Stage::Calling(0)),
-            Step::HangUp(peer) => return drop(self.channels.remove(&peer)),
+            Step::Answered(peer, answer) => {
+                self.channels.entry(peer).and_modify(|it| it.ice.on_remote_description(&answer));
+                (peer, Stage::Calling(0))
+            }
+            Step::HangUp(peer) => {
+                self.aliases.retain(|_, known_as| *known_as != peer);
+                return drop(self.channels.remove(&peer));
+            }
             Step::Send(to, datagram) | Step::Relay(to, datagram) => {
                 return self.send(now, Transmit::new(to, &datagram), None, wire);
             }
         };
         if let Some(channel) = self.channels.get_mut(&peer) {
-            speak(now, peer, channel, stage, self.origin, wire);
+            speak(now, channel, stage, self.agent, wire);
             self.due = self.due.min(channel.next_timer());
         }
     }
 
-    fn tell_address(&mut self, now: Instant, to: SocketAddrV4, wire: &mut impl Wire) {
+    fn tell_address(&mut self, now: Instant, to: SocketAddr, wire: &mut impl Wire) {
         if self.front.as_mut().is_some_and(|(_, stun)| stun.take(now, 2 * STUN_BYTES)) {
             wire.send(to, &[TELL_ADDRESS], STUN_BYTES);
         }
@@ -239,53 +305,67 @@ impl Tunnel {
             candidates: hosts
                 .iter()
                 .map(|&len| Candidate { host: "0".repeat(len), port: 1 })
+                .chain(self.ipv6.filter(|_| self.front.is_none()).map(Candidate::from))
                 .collect(),
         };
+        self.channels.entry(peer).and_modify(|it| it.ice.local_id = Ice::id_of(&ours));
         self.signalling.on_described(now, peer, ours);
     }
 
-    fn on_flight(&mut self, now: Instant, from: SocketAddr, flight: u8, wire: &mut impl Wire) {
-        let Some(channel) = self.channels.get_mut(&from) else { return };
-        if let Some(reply) = channel.on_flight(now, flight) {
-            wire.send(stand_in::real(from), &[FLIGHT, reply], FLIGHT_BYTES);
+    fn on_flight(
+        &mut self,
+        now: Instant,
+        peer: SocketAddr,
+        source: SocketAddr,
+        flight: u8,
+        wire: &mut impl Wire,
+    ) {
+        let Some(channel) = self.channels.get_mut(&peer) else { return };
+        let stage = channel.stage;
+        // A native node's packet of this kind only opens its NAT: it is no check.
+        if flight == CHECK && is_tab(peer) && channel.ice.add_candidate(source) {
+            if stage == Stage::Calling(0) {
+                send_flight(channel, source, 0, wire);
+            }
+        } else if let Some(reply) = channel.on_flight(now, flight) {
+            channel.ice.select(source);
+            send_flight(channel, source, reply, wire);
         }
         self.due = self.due.min(channel.next_timer());
-        if channel.stage == Stage::Open && !self.signalling.is_open(from) {
-            self.signalling.on_open(now, from);
+        if channel.stage == Stage::Open && !self.signalling.is_open(peer) {
+            self.signalling.on_open(now, peer);
         }
     }
 }
 
 /// Enters a stage of the handshake, or repeats it.
-fn speak(
-    now: Instant,
-    peer: SocketAddr,
-    channel: &mut Channel,
-    stage: Stage,
-    origin: SocketAddr,
-    wire: &mut impl Wire,
-) {
+fn speak(now: Instant, channel: &mut Channel, stage: Stage, agent: Agent, wire: &mut impl Wire) {
     channel.enter(now, stage);
-    match stage {
-        Stage::Gathering => wire.send(stand_in::real(origin), &[ASK_ADDRESS], STUN_BYTES),
-        Stage::Calling(flight) => wire.send(stand_in::real(peer), &[FLIGHT, flight], FLIGHT_BYTES),
-        Stage::Described if !channel.is_caller => {
-            wire.send(stand_in::real(peer), &[FLIGHT, u8::MAX], STUN_BYTES)
+    let flight = match stage {
+        Stage::Gathering => {
+            let servers = agent.stun_servers.into_iter().flatten();
+            return servers.for_each(|server| _ = wire.send(server, &[ASK_ADDRESS], STUN_BYTES));
         }
-        Stage::Described | Stage::Open => None,
+        Stage::Calling(flight) => flight,
+        Stage::Described if !channel.is_caller => CHECK,
+        Stage::Described | Stage::Open => return,
     };
+    channel.ice.candidates().iter().for_each(|&to| send_flight(channel, to, flight, wire));
+    if flight == CHECK && agent.repeats_checks && !channel.ice.is_selected() {
+        channel.repeat_at = now + REPEAT;
+    }
 }
 
-fn pump(
-    now: Instant,
-    to: SocketAddr,
-    channel: &mut Channel,
-    owed: &mut usize,
-    wire: &mut impl Wire,
-) {
+fn send_flight(channel: &Channel, to: SocketAddr, flight: u8, wire: &mut impl Wire) {
+    let id = channel.ice.remote_id.to_be_bytes();
+    let extra = if flight == CHECK { STUN_BYTES } else { FLIGHT_BYTES } - id.len();
+    wire.send(to, &[FLIGHT, flight, id[0], id[1], id[2], id[3]], extra);
+}
+
+fn pump(now: Instant, channel: &mut Channel, owed: &mut usize, wire: &mut impl Wire) {
+    let to = channel.ice.path();
     if let Some(window) = &mut channel.window {
-        window.pump(now, |(datagram, extra)| {
-            wire.send(stand_in::real(to), &datagram, extra + std::mem::take(owed))
-        });
+        window
+            .pump(now, |(datagram, extra)| wire.send(to, &datagram, extra + std::mem::take(owed)));
     }
 }

@@ -2,9 +2,10 @@
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
-use swarmcast_proto::webrtc::tab_address;
+use swarmcast_proto::webrtc::{is_tab, tab_address};
 
-/// A true stand-in address, but with the real one where the hash of the tab's secret would be.
+/// A true stand-in address, but with the source of the tab's HTTP where the hash of its secret
+/// would be.
 pub fn of(real: SocketAddrV4) -> SocketAddr {
     let SocketAddr::V6(stand_in) = tab_address(&[0; 16], (*real.ip()).into()) else {
         unreachable!("stand-in addresses are IPv6");
@@ -15,11 +16,11 @@ pub fn of(real: SocketAddrV4) -> SocketAddr {
 }
 
 /// Undoes [`of`], and leaves a native node's address as it is.
-pub fn real(address: SocketAddr) -> SocketAddrV4 {
+pub fn real(address: SocketAddr) -> SocketAddr {
     match address {
-        SocketAddr::V4(real) => real,
-        SocketAddr::V6(it) => {
-            SocketAddrV4::new(Ipv4Addr::from_bits(it.ip().to_bits() as u32), it.port())
+        SocketAddr::V6(it) if is_tab(address) => {
+            (Ipv4Addr::from_bits(it.ip().to_bits() as u32), it.port()).into()
         }
+        _ => address,
     }
 }

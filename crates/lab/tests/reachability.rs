@@ -1,0 +1,53 @@
+//! Who can reach whom, shown by small simulated swarms behind each kind of NAT.
+
+use std::num::NonZeroUsize;
+
+use swarmcast_lab::report::Report;
+use swarmcast_lab::sim;
+
+/// The origin can send the stream four times, so most viewers must find each other.
+const WORLD: &str = "
+    seed = 1
+    duration_s = 70
+    stream = { bitrate_kbps = 2000 }
+    origin = { cap_kbps = 10000, region = 'near' }
+    network = { loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[40]] }
+";
+const TAB: &str = "transport = 'webrtc'";
+
+/// Each group is its name, its size, and more keys.
+fn simulate(groups: &[(&str, u32, &[&str])]) -> Report {
+    let tables = groups.iter().map(|(name, count, keys)| {
+        let keys = keys.join("\n");
+        format!(
+            "[[viewers]]\nname = '{name}'\ncount = {count}\njoin_s = [0, 15]\n\
+             upload_kbps = [6000, 20000]\n{keys}\n"
+        )
+    });
+    let scenario = format!("{WORLD}{}", tables.collect::<String>()).parse().unwrap();
+    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
+    let report = sim::run(&scenario, &options).unwrap();
+    assert_eq!(report.violations.total(), 0);
+    report
+}
+
+fn figure(report: &Report, group: &str, key: &str) -> Option<f64> {
+    report.figure(&format!("groups.{group}.{key}")).flatten()
+}
+
+#[track_caller]
+fn assert_served(report: &Report, group: &str) {
+    let [served, on_time] = ["served", "on_time"].map(|key| figure(report, group, key));
+    assert!(served >= Some(0.97) && on_time >= Some(0.99), "{group}: {served:?}, {on_time:?}");
+}
+
+#[test]
+fn tabs_behind_symmetric_nats_reach_each_other_by_ipv6() {
+    assert_served(&simulate(&[("phones", 30, &[TAB, "nat = 'symmetric'", "ipv6 = 1"])]), "phones");
+}
+
+#[test]
+fn a_tab_whose_network_blocks_udp_plays_nothing() {
+    let report = simulate(&[("offices", 3, &[TAB, "nat = 'no_udp'"])]);
+    assert_eq!(figure(&report, "offices", "served"), Some(0.0));
+}
