@@ -8,7 +8,7 @@ import subprocess
 import time
 
 PAGE_BYTES = {"index.html": 1_000, "swarmcast.js": 110_000, "swarmcast.wasm": 150_000}
-SIGNALLING_PATH = "/mail"
+SIGNALLING_PATH = "/signal"
 # The page alone takes 1.2 s at 15% of the cap, and a lost SYN or STUN request costs a second.
 MAX_JOIN_S = 4
 

@@ -119,7 +119,7 @@ export class Swarm {
 
   async #post(request, authority, body) {
     const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-    const reply = await fetch(`${SCHEME}://${authority}/mail`, { method: "POST", body, signal })
+    const reply = await fetch(`${SCHEME}://${authority}/signal`, { method: "POST", body, signal })
       .then((response) => (response.ok ? response.arrayBuffer() : undefined))
       .catch(() => undefined);
     this.reached.tracker ||= reply !== undefined;

@@ -17,7 +17,7 @@ pub trait Socket {
     /// Sends without blocking. What cannot be sent is lost, as it might be anywhere on the way.
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>);
 
-    /// The next batch may dial a tab that was named `by` this peer, who can pass an offer on to it.
+    /// The next batch may connect to a tab that was named `by` this peer, who can pass an offer on to it.
     fn introduce(&mut self, _tab: SocketAddr, _by: SocketAddr) {}
 
     /// The IP bytes that it has sent since the last call, beyond those of the datagrams given to it.

@@ -1,6 +1,6 @@
 //! Where a tab first reaches a tracker: short HTTP or HTTPS exchanges, on a thread of their own.
 
-mod mailroom;
+mod long_poll;
 mod metered;
 mod page;
 mod places;
@@ -25,7 +25,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-pub(crate) use self::mailroom::Mailroom;
+pub(crate) use self::long_poll::LongPollServer;
 use self::metered::{Budget, Metered};
 pub use self::page::Page;
 use self::places::Shares;
@@ -35,12 +35,12 @@ use crate::Egress;
 /// The most of a cap that the page's files may take.
 const FILE_SHARE: f64 = 0.15;
 
-const LONGEST_BODY: usize = 16 << 10;
+const MAX_BODY_BYTES: usize = 16 << 10;
 /// A connection outlasts a reply just long enough for the next step of a join.
 const IDLE_TIME: Duration = Duration::from_millis(800);
 /// How long a stranger may take over a handshake or a body, and over a whole connection.
 const PATIENCE: Duration = Duration::from_secs(5);
-const LONGEST_CONNECTION: Duration = Duration::from_secs(120);
+const MAX_CONNECTION_TIME: Duration = Duration::from_secs(120);
 /// A stalled reader must not have the kernel store what was paid for long ago.
 const SEND_BUFFER_BYTES: usize = 8 << 10;
 
@@ -59,7 +59,7 @@ pub struct GatewayConfig {
 }
 
 pub(crate) struct Gateway {
-    mailroom: Mailroom,
+    long_poll: LongPollServer,
     budget: Budget,
     tls: Option<Tls>,
     page: Option<Page>,
@@ -72,11 +72,11 @@ impl Gateway {
         cap: Option<Rate>,
         egress: Egress,
         driver: Waker,
-    ) -> io::Result<Mailroom> {
+    ) -> io::Result<LongPollServer> {
         let share = |share| Egress::new(cap.map(|cap| cap.scaled(share)));
         let budget = Budget { all: egress, mail: share(HTTP_SHARE), files: share(FILE_SHARE) };
-        let mailroom = Mailroom::new(driver);
-        let gateway = Arc::new(Self { mailroom: mailroom.clone(), budget, tls, page });
+        let long_poll = LongPollServer::new(driver);
+        let gateway = Arc::new(Self { long_poll: long_poll.clone(), budget, tls, page });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         listener.set_nonblocking(true)?;
         socket2::SockRef::from(&listener).set_send_buffer_size(SEND_BUFFER_BYTES)?;
@@ -84,7 +84,7 @@ impl Gateway {
         thread::Builder::new()
             .name("gateway".into())
             .spawn(move || runtime.block_on(gateway.accept(listener)))?;
-        Ok(mailroom)
+        Ok(long_poll)
     }
 
     async fn accept(self: Arc<Self>, listener: TcpListener) {
@@ -100,7 +100,7 @@ impl Gateway {
             let gateway = self.clone();
             tokio::spawn(async move {
                 // What goes wrong with one stranger's connection concerns nobody else.
-                let _ = timeout(LONGEST_CONNECTION, gateway.greet(stream, from.ip())).await;
+                let _ = timeout(MAX_CONNECTION_TIME, gateway.greet(stream, from.ip())).await;
                 drop((place, share));
             });
         }
@@ -129,7 +129,7 @@ impl Gateway {
         let respond = |request: hyper::Request<Incoming>| async move {
             sends_file.store(request.method() != Method::POST, Ordering::Relaxed);
             let response = match (request.method(), request.uri().path()) {
-                (&Method::POST, "/mail") => self.exchange(request.into_body(), from).await,
+                (&Method::POST, "/signal") => self.exchange(request.into_body(), from).await,
                 (&Method::GET | &Method::HEAD, path) => self.file(path),
                 _ => Err(StatusCode::NOT_FOUND),
             };
@@ -145,7 +145,7 @@ impl Gateway {
         hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIME)
-            .max_buf_size(LONGEST_BODY)
+            .max_buf_size(MAX_BODY_BYTES)
             .auto_date_header(false)
             .serve_connection(TokioIo::new(stream), hyper::service::service_fn(respond))
             .await
@@ -153,11 +153,11 @@ impl Gateway {
     }
 
     async fn exchange(&self, body: Incoming, from: IpAddr) -> Result<Response, StatusCode> {
-        let body = timeout(PATIENCE, Limited::new(body, LONGEST_BODY).collect()).await;
+        let body = timeout(PATIENCE, Limited::new(body, MAX_BODY_BYTES).collect()).await;
         let request = body.ok().and_then(|body| Request::parse(&body.ok()?.to_bytes()));
         let request = request.filter(|it| it.datagrams.iter().all(|letter| may_go_by_http(letter)));
         let request = request.ok_or(StatusCode::BAD_REQUEST)?;
-        let datagrams = self.mailroom.exchange(tab_address(&request.secret, from), request).await;
+        let datagrams = self.long_poll.exchange(tab_address(&request.secret, from), request).await;
         Ok(Response::new(Reply { datagrams }.write().into()))
     }
 

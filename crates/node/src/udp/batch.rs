@@ -7,7 +7,7 @@ use quinn_udp::UdpSocketState;
 use swarmcast_proto::connection::Transmit;
 
 /// Keeps a run of full datagrams within what one send may carry.
-const LONGEST_RUN: usize = 48;
+const MAX_RUN: usize = 48;
 /// A batch this large saves all that there is to save, and still fits the processor's cache.
 pub(super) const FULL_BYTES: usize = 128 << 10;
 
@@ -52,7 +52,7 @@ impl Batch {
     }
 
     pub fn push(&mut self, port: &Port, to: SocketAddr, datagram: &[u8]) {
-        let (start, limit) = (self.bytes.len(), port.state.max_gso_segments().min(LONGEST_RUN));
+        let (start, limit) = (self.bytes.len(), port.state.max_gso_segments().min(MAX_RUN));
         self.bytes.extend_from_slice(datagram);
         self.ip_bytes += Transmit::new(to, datagram).ip_len();
         let (stride, end) = (datagram.len(), self.bytes.len());

@@ -2,7 +2,7 @@
 
 mod batch;
 mod bell;
-mod courier;
+mod send_thread;
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSliceMut};
@@ -18,7 +18,7 @@ use swarmcast_proto::connection::Transmit;
 
 use self::batch::{Batch, FULL_BYTES, Port};
 use self::bell::Bell;
-use self::courier::{Courier, HELD_BYTES};
+use self::send_thread::{HELD_BYTES, SendThread};
 use crate::Socket;
 
 /// Rides out a descheduled thread or a join storm. The kernel may grant less.
@@ -44,7 +44,7 @@ pub struct Udp {
     bell: Arc<Bell>,
     /// The last read filled every slot, so there is no call to wait.
     maybe_readable: bool,
-    courier: Option<Courier>,
+    send_thread: Option<SendThread>,
 }
 
 impl Udp {
@@ -62,7 +62,7 @@ impl Udp {
             is_ipv6: address.is_ipv6(),
             bell: Arc::new(Bell::new()?),
             maybe_readable: false,
-            courier: None,
+            send_thread: None,
         })
     }
 
@@ -82,7 +82,7 @@ impl Udp {
         if cap < TWO_THREADS {
             return Ok(cap);
         }
-        self.courier = Some(Courier::start(Arc::clone(&self.port))?);
+        self.send_thread = Some(SendThread::start(Arc::clone(&self.port))?);
         Ok(Rate::bytes_per_sec(cap.as_bytes_per_sec() - HELD_BYTES as u64))
     }
 
@@ -92,9 +92,9 @@ impl Udp {
     }
 
     fn flush(&self, batch: &mut Batch) {
-        match &self.courier {
+        match &self.send_thread {
             _ if batch.ip_bytes() == 0 => {}
-            Some(courier) => courier.take(batch),
+            Some(send_thread) => send_thread.take(batch),
             None => batch.send(&self.port),
         }
     }

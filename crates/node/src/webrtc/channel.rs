@@ -10,7 +10,7 @@ use swarmcast_proto::Instant;
 use swarmcast_proto::webrtc::{Candidate, Description};
 
 use super::sctp::{Association, Phase};
-use super::wire::Wire;
+use super::send_queue::SendQueue;
 use crate::fresh_seed;
 
 /// Room for the longest datagram inside DTLS and SCTP, so that none is ever split.
@@ -28,7 +28,7 @@ pub(super) struct Identity {
 
 impl Identity {
     pub fn new() -> io::Result<Self> {
-        // ICE has proved the tab's address, and the link inside will prove whatever else matters.
+        // ICE has proved the tab's address, and the Noise handshake inside will prove whatever else matters.
         let config = Config::builder()
             .mtu(RECORD_LIMIT)
             .use_server_cookie(false)
@@ -77,7 +77,7 @@ impl Channel {
         now: Instant,
         (from, datagram): (SocketAddr, &[u8]),
         identity: &Identity,
-        wire: &mut Wire,
+        queue: &mut SendQueue,
         deliver: &mut impl FnMut(&[u8]),
     ) {
         self.path.get_or_insert(from);
@@ -86,39 +86,39 @@ impl Channel {
             Box::new(Dtls::new_12(identity.config.clone(), identity.certificate.clone(), time))
         });
         let outcome = dtls.handle_timeout(time).and_then(|()| dtls.handle_packet(datagram));
-        self.drain(now, outcome.is_ok(), wire, deliver);
-        self.acknowledge(now, wire);
+        self.drain(now, outcome.is_ok(), queue, deliver);
+        self.acknowledge(now, queue);
     }
 
-    pub fn send(&mut self, now: Instant, datagram: &[u8], wire: &mut Wire) {
+    pub fn send(&mut self, now: Instant, datagram: &[u8], queue: &mut SendQueue) {
         if self.sctp.phase == Phase::Open {
             let packet = self.sctp.packet(Some(datagram));
-            self.seal(now, &packet, wire);
+            self.seal(now, &packet, queue);
         }
     }
 
-    pub fn tick(&mut self, now: Instant, wire: &mut Wire) {
+    pub fn tick(&mut self, now: Instant, queue: &mut SendQueue) {
         if let Some(dtls) = self.dtls.as_mut().filter(|_| self.sctp.phase == Phase::Listening) {
             let outcome = dtls.handle_timeout(std::time::Instant::now());
-            self.drain(now, outcome.is_ok(), wire, &mut |_| {});
+            self.drain(now, outcome.is_ok(), queue, &mut |_| {});
         }
-        self.acknowledge(now, wire);
+        self.acknowledge(now, queue);
     }
 
-    pub fn close(mut self, now: Instant, wire: &mut Wire) {
+    pub fn close(mut self, now: Instant, queue: &mut SendQueue) {
         let closing = self.dtls.as_mut().is_some_and(|dtls| dtls.close().is_ok());
-        self.drain(now, closing, wire, &mut |_| {});
+        self.drain(now, closing, queue, &mut |_| {});
     }
 
-    fn acknowledge(&mut self, now: Instant, wire: &mut Wire) {
+    fn acknowledge(&mut self, now: Instant, queue: &mut SendQueue) {
         for packet in self.sctp.poll(now) {
-            self.seal(now, &packet, wire);
+            self.seal(now, &packet, queue);
         }
     }
 
-    fn seal(&mut self, now: Instant, packet: &[u8], wire: &mut Wire) {
+    fn seal(&mut self, now: Instant, packet: &[u8], queue: &mut SendQueue) {
         let sealed = self.dtls.as_mut().is_some_and(|it| it.send_application_data(packet).is_ok());
-        self.drain(now, sealed, wire, &mut |_| {});
+        self.drain(now, sealed, queue, &mut |_| {});
     }
 
     /// Collects what the last call into DTLS produced. An error ends this channel, and no more.
@@ -126,16 +126,16 @@ impl Channel {
         &mut self,
         now: Instant,
         succeeded: bool,
-        wire: &mut Wire,
+        queue: &mut SendQueue,
         deliver: &mut impl FnMut(&[u8]),
     ) {
         let mut buffer = [0; 2_048];
         while succeeded && let Some((dtls, path)) = self.dtls.as_mut().zip(self.path) {
             match dtls.poll_output(&mut buffer) {
                 Output::Timeout(_) => return,
-                Output::Packet(record) => wire.send(now, path, record),
+                Output::Packet(record) => queue.send(now, path, record),
                 Output::ApplicationData(packet) => self.sctp.receive(now, packet, deliver),
-                Output::Connected => self.sctp.expect_greeting(now),
+                Output::Connected => self.sctp.expect_init(now),
                 Output::CloseNotify | Output::BufferTooSmall { .. } => break,
                 _ => {}
             }

@@ -9,11 +9,11 @@ use swarmcast_proto::{Instant, IpPrefix};
 
 use super::channel::{Channel, Identity};
 use super::sctp::Phase;
+use super::send_queue::SendQueue;
 use super::stun::Binding;
-use super::wire::Wire;
 
 /// A tab checks from each of its networks.
-const MOST_PATHS: usize = 4;
+const MAX_PATHS: usize = 4;
 
 pub(super) struct Channels {
     pub identity: Identity,
@@ -23,11 +23,11 @@ pub(super) struct Channels {
     by_path: HashMap<SocketAddr, SocketAddr>,
 }
 
-/// Tells the switchboard if a channel has opened or closed since it was `before`.
-fn report(now: Instant, tab: SocketAddr, before: Phase, after: Phase, board: &mut Signalling) {
+/// Tells `signalling` if a channel has opened or closed since it was `before`.
+fn report(now: Instant, tab: SocketAddr, before: Phase, after: Phase, signalling: &mut Signalling) {
     match after {
-        Phase::Open if before != after => board.on_open(now, tab),
-        Phase::Closed => board.hang_up(tab),
+        Phase::Open if before != after => signalling.on_open(now, tab),
+        Phase::Closed => signalling.hang_up(tab),
         _ => {}
     }
 }
@@ -54,37 +54,43 @@ impl Channels {
         Ok(ours)
     }
 
-    pub fn remove(&mut self, now: Instant, tab: SocketAddr, wire: &mut Wire) {
+    pub fn remove(&mut self, now: Instant, tab: SocketAddr, queue: &mut SendQueue) {
         let Some(channel) = self.all.remove(&tab) else { return };
         self.by_ufrag.remove(&channel.ours.ufrag);
         channel.checked.iter().for_each(|path| _ = self.by_path.remove(path));
-        channel.close(now, wire);
+        channel.close(now, queue);
     }
 
     /// Opens our NAT, if we have one, to the checks of the tab that `theirs` describes.
-    pub fn punch(now: Instant, theirs: &Description, wire: &mut Wire) {
+    pub fn punch(now: Instant, theirs: &Description, queue: &mut SendQueue) {
         for candidate in &theirs.candidates {
             // Anyone may send an offer, and no NAT stands between us and a private address.
             if let Ok(ip) = candidate.host.parse::<IpAddr>()
                 && IpPrefix::of((ip, candidate.port).into()).is_some()
             {
-                (0..2).for_each(|_| wire.send(now, (ip, candidate.port).into(), &[0]));
+                (0..2).for_each(|_| queue.send(now, (ip, candidate.port).into(), &[0]));
             }
         }
     }
 
     /// Answers a connectivity check.
-    pub fn on_check(&mut self, now: Instant, from: SocketAddr, check: &Binding, wire: &mut Wire) {
+    pub fn on_check(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        check: &Binding,
+        queue: &mut SendQueue,
+    ) {
         let Some(&tab) = check.ufrag().and_then(|ufrag| self.by_ufrag.get(ufrag)) else { return };
         let Some(channel) = self.all.get_mut(&tab) else { return };
         if !check.is_signed_with(&channel.ours.password) {
             return;
         }
-        if channel.checked.len() < MOST_PATHS && !self.by_path.contains_key(&from) {
+        if channel.checked.len() < MAX_PATHS && !self.by_path.contains_key(&from) {
             channel.checked.push(from);
             self.by_path.insert(from, tab);
         }
-        check.reply(from, Some(&channel.ours.password)).inspect(|it| wire.send(now, from, it));
+        check.reply(from, Some(&channel.ours.password)).inspect(|it| queue.send(now, from, it));
     }
 
     /// Takes in a DTLS datagram, and adds what it carried to `arrivals`.
@@ -93,24 +99,24 @@ impl Channels {
         now: Instant,
         from: SocketAddr,
         record: &[u8],
-        (board, wire): (&mut Signalling, &mut Wire),
+        (signalling, queue): (&mut Signalling, &mut SendQueue),
         arrivals: &mut Vec<(SocketAddr, Vec<u8>)>,
     ) {
         let Some(&tab) = self.by_path.get(&from) else { return };
         let Some(channel) = self.all.get_mut(&tab) else { return };
         let before = channel.phase();
-        channel.receive(now, (from, record), &self.identity, wire, &mut |datagram| {
-            board.on_datagram(now, tab, datagram);
+        channel.receive(now, (from, record), &self.identity, queue, &mut |datagram| {
+            signalling.on_datagram(now, tab, datagram);
             arrivals.push((tab, datagram.to_vec()));
         });
-        report(now, tab, before, channel.phase(), board);
+        report(now, tab, before, channel.phase(), signalling);
     }
 
-    pub fn tick(&mut self, now: Instant, board: &mut Signalling, wire: &mut Wire) {
+    pub fn tick(&mut self, now: Instant, signalling: &mut Signalling, queue: &mut SendQueue) {
         for (&tab, channel) in &mut self.all {
             let before = channel.phase();
-            channel.tick(now, wire);
-            report(now, tab, before, channel.phase(), board);
+            channel.tick(now, queue);
+            report(now, tab, before, channel.phase(), signalling);
         }
     }
 }

@@ -1,17 +1,17 @@
 //! A socket that reaches browser tabs as well as UDP ports.
 //!
 //! STUN, DTLS and the protocol's own datagrams share one port, and their first bytes tell them
-//! apart. What arrives from a tab, by channel or by mail, seems to come from its stand-in address.
+//! apart. What arrives from a tab, by channel or by HTTP, seems to come from its stand-in address.
 
-mod acquaintances;
 mod channel;
 mod channels;
-mod mirror;
+mod recent_peers;
 mod sctp;
+mod send_queue;
 mod stun;
+mod stun_server;
 #[cfg(test)]
 mod tests;
-mod wire;
 
 use std::io;
 use std::net::SocketAddr;
@@ -22,12 +22,12 @@ use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::webrtc::{Signalling, Step, is_signal, is_tab, may_go_by_http};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
-use self::acquaintances::Acquaintances;
 use self::channels::Channels;
-use self::mirror::Mirror;
+use self::recent_peers::RecentPeers;
+use self::send_queue::SendQueue;
 use self::stun::Binding;
-use self::wire::Wire;
-use crate::gateway::{Gateway, GatewayConfig, Mailroom};
+use self::stun_server::StunServer;
+use crate::gateway::{Gateway, GatewayConfig, LongPollServer};
 use crate::{Egress, Socket, Udp, clock};
 
 // First bytes, as RFC 7983 shares them out. A signal's lies just beyond ours.
@@ -37,19 +37,19 @@ const DTLS: RangeInclusive<u8> = 20..=63;
 /// Nobody honest sends more than fits an Ethernet frame. Longer datagrams reach no parser.
 const MAX_DATAGRAM_BYTES: usize = 1_500;
 /// How often channels' timers are looked at.
-const UPKEEP: TimeDelta = TimeDelta::millis(25);
+const TICK: TimeDelta = TimeDelta::millis(25);
 
 /// A socket, with data channels on the same port and, for a tracker, a gateway beside it.
 pub struct WebRtc<S = Udp> {
     socket: S,
-    wire: Wire,
+    queue: SendQueue,
     cap: Option<Rate>,
     channels: Channels,
     signalling: Signalling,
-    /// A tracker's mailroom, and its answers to STUN.
-    front: Option<(Mailroom, Mirror)>,
-    acquaintances: Acquaintances,
-    /// The tabs that the node is about to dial, each with whoever named it.
+    /// What only an origin or a tracker has.
+    gateway: Option<(LongPollServer, StunServer)>,
+    recent_peers: RecentPeers,
+    /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
     /// IP bytes that the node knows of.
     counted: u64,
@@ -60,9 +60,9 @@ impl WebRtc<Udp> {
     /// Lets tabs make first contact here, by HTTP and STUN.
     pub fn open_gateway(&mut self, config: GatewayConfig) -> io::Result<()> {
         self.channels.identity.candidates = config.public.into_iter().map(Into::into).collect();
-        let (egress, waker) = (self.wire.egress.clone(), self.socket.waker());
-        let mailroom = Gateway::start(config, self.cap, egress, waker)?;
-        self.front = Some((mailroom, Mirror::new(self.cap)));
+        let (egress, waker) = (self.queue.egress.clone(), self.socket.waker());
+        let long_poll = Gateway::start(config, self.cap, egress, waker)?;
+        self.gateway = Some((long_poll, StunServer::new(self.cap)));
         Ok(())
     }
 }
@@ -72,12 +72,12 @@ impl<S: Socket> WebRtc<S> {
     pub fn new(socket: S, max_channels: usize, cap: Option<Rate>) -> io::Result<Self> {
         Ok(Self {
             socket,
-            wire: Wire::new(Egress::new(cap)),
+            queue: SendQueue::new(Egress::new(cap)),
             cap,
             channels: Channels::new()?,
             signalling: Signalling::new(max_channels),
-            front: None,
-            acquaintances: Acquaintances::default(),
+            gateway: None,
+            recent_peers: RecentPeers::default(),
             introductions: Vec::new(),
             counted: 0,
             next_tick: Instant::ZERO,
@@ -92,27 +92,27 @@ impl<S: Socket> WebRtc<S> {
     fn on_stun(&mut self, now: Instant, from: SocketAddr, datagram: &[u8]) {
         let Some(request) = Binding::parse(datagram) else { return };
         if request.ufrag().is_some() {
-            self.channels.on_check(now, from, &request, &mut self.wire);
-        } else if let Some((_, mirror)) = &mut self.front
+            self.channels.on_check(now, from, &request, &mut self.queue);
+        } else if let Some((_, stun_server)) = &mut self.gateway
             && let Some(reply) = request.reply(from, None)
-            && mirror.answers(now, from, Transmit::new(from, &reply).ip_len())
+            && stun_server.answers(now, from, Transmit::new(from, &reply).ip_len())
         {
-            self.wire.send(now, from, &reply);
+            self.queue.send(now, from, &reply);
         }
     }
 
-    /// Sends by whichever way reaches `to`. A tab that is waiting for mail may have lost its channel.
+    /// Sends by whichever way reaches `to`. A tab that is polling by HTTP may have lost its channel.
     fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
         if !is_tab(to) {
-            return self.wire.send(now, to, datagram);
+            return self.queue.send(now, to, datagram);
         }
         let is_open = self.signalling.is_open(to);
-        if let Some((mailroom, _)) = self.front.as_ref().filter(|_| may_go_by_http(datagram))
-            && (!is_open || mailroom.is_waiting(to))
+        if let Some((long_poll, _)) = self.gateway.as_ref().filter(|_| may_go_by_http(datagram))
+            && (!is_open || long_poll.is_waiting(to))
         {
-            mailroom.leave(to, datagram);
+            long_poll.enqueue(to, datagram);
         } else if let Some(channel) = self.channels.get_mut(to).filter(|_| is_open) {
-            channel.send(now, datagram, &mut self.wire);
+            channel.send(now, datagram, &mut self.queue);
         } else {
             let cause = self.introductions.iter().find(|(tab, _)| *tab == to).map(|it| it.1);
             self.signalling.connect(now, to, datagram, cause);
@@ -124,14 +124,14 @@ impl<S: Socket> WebRtc<S> {
             match step {
                 Step::Connect(tab, offer) => match self.channels.add(tab) {
                     Ok(ours) => {
-                        offer.inspect(|theirs| Channels::punch(now, theirs, &mut self.wire));
+                        offer.inspect(|theirs| Channels::punch(now, theirs, &mut self.queue));
                         self.signalling.on_described(now, tab, ours);
                     }
                     Err(_) => self.signalling.hang_up(tab),
                 },
-                Step::Answered(_, theirs) => Channels::punch(now, &theirs, &mut self.wire),
-                Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.wire),
-                Step::Relay(to, _) if !is_tab(to) && !self.acquaintances.contains(to) => {}
+                Step::Answered(_, theirs) => Channels::punch(now, &theirs, &mut self.queue),
+                Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.queue),
+                Step::Relay(to, _) if !is_tab(to) && !self.recent_peers.contains(to) => {}
                 Step::Send(to, datagram) | Step::Relay(to, datagram) => {
                     self.route(now, to, &datagram)
                 }
@@ -154,22 +154,22 @@ impl<S: Socket> Socket for WebRtc<S> {
             _ => foreign.push((from, datagram.to_vec())),
         })?;
         let now = clock::now();
-        let mut arrivals = self.front.as_ref().map_or_else(Vec::new, |it| it.0.collect());
+        let mut arrivals = self.gateway.as_ref().map_or_else(Vec::new, |it| it.0.take_incoming());
         for (from, datagram) in foreign {
             match datagram.first() {
                 Some(first) if STUN.contains(first) => self.on_stun(now, from, &datagram),
                 Some(first) if DTLS.contains(first) => {
-                    let parts = (&mut self.signalling, &mut self.wire);
+                    let parts = (&mut self.signalling, &mut self.queue);
                     self.channels.on_record(now, from, &datagram, parts, &mut arrivals);
                 }
-                _ if self.acquaintances.contains(from) => arrivals.push((from, datagram)),
+                _ if self.recent_peers.contains(from) => arrivals.push((from, datagram)),
                 _ => {}
             }
         }
         for (from, mut datagram) in arrivals {
             if is_signal(&datagram) {
                 // The origin is called directly, so nobody can take a tab's place there.
-                let direct_only = self.front.is_some();
+                let direct_only = self.gateway.is_some();
                 let welcome = |peer| is_tab(peer) && (peer == from || !direct_only);
                 self.signalling.on_signal(now, from, &datagram, welcome);
             } else {
@@ -184,19 +184,19 @@ impl<S: Socket> Socket for WebRtc<S> {
         for transmit in datagrams {
             // Neighbours send short messages often, so the long ones need not pay for this.
             if transmit.datagram.len() < 1_000 && !is_tab(transmit.to) {
-                self.acquaintances.add(now, transmit.to);
+                self.recent_peers.add(now, transmit.to);
             }
             self.counted += transmit.ip_len() as u64;
             self.route(now, transmit.to, transmit.datagram);
         }
         self.introductions.clear();
         if now >= self.next_tick {
-            self.next_tick = now + UPKEEP;
-            self.channels.tick(now, &mut self.signalling, &mut self.wire);
+            self.next_tick = now + TICK;
+            self.channels.tick(now, &mut self.signalling, &mut self.queue);
             self.signalling.tick(now);
         }
         self.take_steps(now);
-        self.wire.flush(&mut self.socket);
+        self.queue.flush(&mut self.socket);
     }
 
     fn introduce(&mut self, tab: SocketAddr, by: SocketAddr) {
@@ -205,7 +205,7 @@ impl<S: Socket> Socket for WebRtc<S> {
 
     fn take_overhead(&mut self) -> u64 {
         // What the node counted and never went out is not owed to it later.
-        let sent = self.wire.egress.sent();
+        let sent = self.queue.egress.sent();
         sent.saturating_sub(std::mem::replace(&mut self.counted, sent))
     }
 }

@@ -30,7 +30,7 @@ const COOKIE: [u8; 8] = [0, 7, 0, 8, 0, 0, 0, 0];
 /// Support for FORWARD-TSN, said in both ways.
 const EXTENSIONS: [u8; 9] = [192, 0, 0, 4, 128, 8, 0, 5, FORWARD_TSN];
 const WINDOW_BYTES: u32 = 1 << 20;
-const LONGEST_MESSAGE: usize = 1_500;
+const MAX_MESSAGE_BYTES: usize = 1_500;
 /// An acknowledgement waits this long to ride with data, unless this much is unacknowledged.
 const ACK_DELAY: TimeDelta = TimeDelta::millis(150);
 const ACK_AFTER_BYTES: usize = 1_000;
@@ -40,7 +40,7 @@ const HANDSHAKE_REPEAT: TimeDelta = TimeDelta::millis(150);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
     Listening,
-    Greeted,
+    InitReceived,
     Open,
     Closed,
 }
@@ -107,17 +107,17 @@ impl Association {
         body: &[u8],
         deliver: &mut impl FnMut(&[u8]),
     ) -> Option<()> {
-        if (kind, self.phase) == (DATA, Phase::Greeted) {
+        if (kind, self.phase) == (DATA, Phase::InitReceived) {
             self.phase = Phase::Open;
         }
         match (kind, self.phase) {
             // The two begin alike, and the answer to our INIT repeats what a lost one of theirs said.
-            (INIT | INIT_ACK, Phase::Listening | Phase::Greeted) => {
+            (INIT | INIT_ACK, Phase::Listening | Phase::InitReceived) => {
                 (self.their_tag, self.newest_seen) =
                     (word(body, 0)?, word(body, 12)?.wrapping_sub(1));
-                (self.phase, self.due) = (Phase::Greeted, now);
+                (self.phase, self.due) = (Phase::InitReceived, now);
             }
-            (COOKIE_ECHO, Phase::Greeted | Phase::Open) => {
+            (COOKIE_ECHO, Phase::InitReceived | Phase::Open) => {
                 (self.phase, self.due) = (Phase::Open, now);
                 self.chunks.clear();
                 self.add(COOKIE_ACK, 0, &[]);
@@ -165,7 +165,7 @@ impl Association {
         message.extend_from_slice(payload);
         if flags & LAST != 0 {
             deliver(&message);
-        } else if message.len() < LONGEST_MESSAGE {
+        } else if message.len() < MAX_MESSAGE_BYTES {
             self.partial = Some((tsn.wrapping_add(1), message));
         }
     }
@@ -178,7 +178,7 @@ impl Association {
     }
 
     /// DTLS is up, so the browser's INIT should follow at once. If it does not, we send ours.
-    pub fn expect_greeting(&mut self, now: Instant) {
+    pub fn expect_init(&mut self, now: Instant) {
         self.due = self.due.min(now + HANDSHAKE_REPEAT);
     }
 
@@ -195,7 +195,7 @@ impl Association {
                 vec![self.packet(None)]
             }
             // The cookie is acknowledged unseen, which saves a round trip and outlives its loss.
-            Phase::Greeted => {
+            Phase::InitReceived => {
                 self.add(INIT_ACK, 0, &[words.as_flattened(), &COOKIE, &EXTENSIONS]);
                 let first = self.packet(None);
                 self.add(COOKIE_ACK, 0, &[]);

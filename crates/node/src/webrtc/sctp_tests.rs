@@ -38,7 +38,7 @@ fn open(first_tsn: u32) -> Association {
 #[test]
 fn it_opens_though_the_browsers_init_and_cookie_are_both_lost() {
     let (mut association, later) = (Association::new(7), NOW + HANDSHAKE_REPEAT);
-    association.expect_greeting(NOW);
+    association.expect_init(NOW);
     assert!(association.poll(NOW).is_empty());
     assert_eq!(kinds_due(&mut association, later), [INIT]);
     feed(&mut association, INIT_ACK, 0, &words(&[9, 0, 0, 1]));

@@ -14,12 +14,12 @@ type Datagrams = Vec<(SocketAddr, Vec<u8>)>;
 
 /// A network on which the test is everybody else.
 #[derive(Default)]
-struct Paper {
+struct FakeSocket {
     arriving: Datagrams,
     sent: Datagrams,
 }
 
-impl Socket for Paper {
+impl Socket for FakeSocket {
     fn wait(&mut self, _: Duration) -> io::Result<()> {
         Ok(())
     }
@@ -47,32 +47,32 @@ fn tab() -> SocketAddr {
     tab_address(&[1; 16], host(HOME).ip())
 }
 
-fn node_that_has_written_to(hosts: &[u8]) -> WebRtc<Paper> {
-    let mut node = WebRtc::new(Paper::default(), 8, None).unwrap();
+fn node_that_has_written_to(hosts: &[u8]) -> WebRtc<FakeSocket> {
+    let mut node = WebRtc::new(FakeSocket::default(), 8, None).unwrap();
     node.send(hosts.iter().map(|&to| Transmit::new(host(to), &[4])));
     node.beneath().sent.clear();
     node
 }
 
 /// All that the node sends on account of one datagram.
-fn provoke(node: &mut WebRtc<Paper>, from: u8, datagram: &[u8]) -> Datagrams {
+fn provoke(node: &mut WebRtc<FakeSocket>, from: u8, datagram: &[u8]) -> Datagrams {
     node.beneath().arriving.push((host(from), datagram.into()));
     node.receive(|_, _| {}).unwrap();
     node.send(std::iter::empty());
     std::mem::take(&mut node.beneath().sent)
 }
 
-/// A switchboard that has called `peer` through `via`, and its offer.
+/// Signalling that has sent an offer to `peer` through `via`, and that offer.
 fn call(peer: SocketAddr, via: u8, candidates: &[SocketAddr]) -> (Signalling, Vec<u8>) {
-    let mut board = Signalling::new(1);
-    board.connect(Instant::ZERO, peer, &[6], Some(host(via)));
-    board.poll();
+    let mut signalling = Signalling::new(1);
+    signalling.connect(Instant::ZERO, peer, &[6], Some(host(via)));
+    signalling.poll();
     let (ufrag, password) = ("tab".into(), "secret".into());
     let candidates = candidates.iter().map(|&address| address.into()).collect();
     let ours = Description { ufrag, password, fingerprint: [0; 32], candidates };
-    board.on_described(Instant::ZERO, peer, ours);
-    let Some(Step::Send(_, offer)) = board.poll() else { panic!("no offer") };
-    (board, offer)
+    signalling.on_described(Instant::ZERO, peer, ours);
+    let Some(Step::Send(_, offer)) = signalling.poll() else { panic!("no offer") };
+    (signalling, offer)
 }
 
 fn passed_on(from: SocketAddr, signal: &[u8]) -> Vec<u8> {
@@ -83,7 +83,7 @@ fn passed_on(from: SocketAddr, signal: &[u8]) -> Vec<u8> {
 }
 
 /// A node that has answered a tab's offer, its description, and all that it sent.
-fn answered(candidates: &[SocketAddr]) -> (WebRtc<Paper>, Description, Datagrams) {
+fn answered(candidates: &[SocketAddr]) -> (WebRtc<FakeSocket>, Description, Datagrams) {
     let mut node = node_that_has_written_to(&[TRACKER]);
     let (mut caller, offer) = call(host(NODE), TRACKER, candidates);
     let sent = provoke(&mut node, TRACKER, &passed_on(tab(), &offer));
@@ -158,7 +158,7 @@ fn a_tabs_signal_is_passed_on_only_to_someone_that_the_node_is_in_touch_with() {
 #[test]
 fn what_would_break_the_cap_is_dropped_whatever_the_node_beneath_allows() {
     let (cap, began) = (Rate::kbps(1_000), clock::now());
-    let mut node = WebRtc::new(Paper::default(), 8, Some(cap)).unwrap();
+    let mut node = WebRtc::new(FakeSocket::default(), 8, Some(cap)).unwrap();
     node.send((0..10_000).map(|_| Transmit::new(host(HOME), &[4; 1_000])));
     let sent_bytes = 1_000 * node.beneath().sent.len() as u64;
     assert!(cap.time_for(sent_bytes) <= clock::now() - began);

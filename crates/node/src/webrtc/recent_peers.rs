@@ -1,4 +1,4 @@
-//! Whom a node has written to lately. It passes signals on only to them, so it is no open relay.
+//! The addresses that a node has sent to lately. It relays signalling only to them, so it is no open relay.
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use rustc_hash::FxHashSet;
 use swarmcast_proto::{Instant, TimeDelta};
 
-/// An address is remembered for one to two of these. Adverts are at most this far apart.
+/// An address is remembered for one to two of these. Announcements are at most this far apart.
 const PERIOD: TimeDelta = TimeDelta::secs(60);
 /// A flood shortens the period rather than fill the memory.
 const MOST: usize = 1 << 20;
@@ -14,29 +14,29 @@ const MOST: usize = 1 << 20;
 const BATCH: usize = 256;
 
 #[derive(Default)]
-pub(super) struct Acquaintances {
+pub(super) struct RecentPeers {
     /// Addresses are kept as secret hashes, a quarter of their size: a tracker knows a million.
     hasher: RandomState,
-    unfiled: Vec<u64>,
+    pending: Vec<u64>,
     recent: FxHashSet<u64>,
     older: FxHashSet<u64>,
     period_ends: Instant,
 }
 
-impl Acquaintances {
+impl RecentPeers {
     pub fn add(&mut self, now: Instant, address: SocketAddr) {
-        let is_over = now >= self.period_ends || self.recent.len() + self.unfiled.len() >= MOST;
-        if is_over || self.unfiled.len() == BATCH {
-            self.unfiled.drain(..).for_each(|hash| _ = self.recent.insert(hash));
+        let is_over = now >= self.period_ends || self.recent.len() + self.pending.len() >= MOST;
+        if is_over || self.pending.len() == BATCH {
+            self.pending.drain(..).for_each(|hash| _ = self.recent.insert(hash));
         }
         if is_over {
             (self.older, self.period_ends) = (std::mem::take(&mut self.recent), now + PERIOD);
         }
-        self.unfiled.push(self.hasher.hash_one(address));
+        self.pending.push(self.hasher.hash_one(address));
     }
 
     pub fn contains(&self, address: SocketAddr) -> bool {
         let hash = self.hasher.hash_one(address);
-        self.recent.contains(&hash) || self.older.contains(&hash) || self.unfiled.contains(&hash)
+        self.recent.contains(&hash) || self.older.contains(&hash) || self.pending.contains(&hash)
     }
 }

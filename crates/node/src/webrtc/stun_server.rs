@@ -1,7 +1,7 @@
-//! Which tabs a tracker tells their public address. See `journal/43-neighbours-as-trackers.md`.
+//! Which STUN binding requests a tracker answers. See journal 43.
 //!
 //! A browser asks once for each connection, and then again every ten seconds for as long as that
-//! lasts. In a crowd those reminders would outnumber real questions several times over. Left
+//! lasts. In a crowd those keepalives would outnumber first requests several times over. Left
 //! unanswered, they stop after half a minute, and the connection is none the worse.
 
 use std::hash::{BuildHasher, RandomState};
@@ -20,10 +20,10 @@ const PERIOD: TimeDelta = TimeDelta::secs(12);
 /// A flood shortens the period rather than fill the memory.
 const MOST: usize = 1 << 21;
 
-pub(super) struct Mirror {
-    questions: Egress,
-    /// What looks like a reminder may be a port in new hands, so those are answered while they are few.
-    reminders: Egress,
+pub(super) struct StunServer {
+    first_requests: Egress,
+    /// What looks like a keepalive may be a port in new hands, so those are answered while they are few.
+    keepalives: Egress,
     hasher: RandomState,
     /// When each port first asked.
     recent: FxHashMap<u64, Instant>,
@@ -31,12 +31,12 @@ pub(super) struct Mirror {
     period_ends: Instant,
 }
 
-impl Mirror {
+impl StunServer {
     pub fn new(cap: Option<Rate>) -> Self {
         let share = |share| Egress::new(cap.map(|cap| cap.scaled(share)));
         Self {
-            questions: share(STUN_SHARE),
-            reminders: share(STUN_KEEPALIVE_SHARE),
+            first_requests: share(STUN_SHARE),
+            keepalives: share(STUN_KEEPALIVE_SHARE),
             hasher: RandomState::new(),
             recent: FxHashMap::default(),
             older: FxHashMap::default(),
@@ -52,7 +52,8 @@ impl Mirror {
         let port = self.hasher.hash_one(from);
         let first =
             self.recent.entry(port).or_insert_with(|| *self.older.get(&port).unwrap_or(&now));
-        let allowance = if now - *first > GATHERING { &self.reminders } else { &self.questions };
+        let allowance =
+            if now - *first > GATHERING { &self.keepalives } else { &self.first_requests };
         allowance.take(now, ip_len)
     }
 }
@@ -65,13 +66,14 @@ mod tests {
     #[test]
     fn new_connections_are_answered_however_many_old_ones_keep_asking() {
         const NEW_EACH_MS: u32 = 5;
-        let mut mirror = Mirror::new(Some(Rate::kbps(25_000)));
+        let mut stun_server = StunServer::new(Some(Rate::kbps(25_000)));
         let (began, mut answered) = (clock::now() + TimeDelta::secs(1), [0; 2]);
         for number in 0..60_000 * NEW_EACH_MS {
             let now = began + TimeDelta::millis((number / NEW_EACH_MS).into());
             for asker in (0..=number).rev().step_by(10_000 * NEW_EACH_MS as usize) {
                 let from = (asker.to_be_bytes(), 1).into();
-                answered[usize::from(asker != number)] += u32::from(mirror.answers(now, from, 60));
+                answered[usize::from(asker != number)] +=
+                    u32::from(stun_server.answers(now, from, 60));
             }
         }
         assert_eq!(answered[0], 60_000 * NEW_EACH_MS);

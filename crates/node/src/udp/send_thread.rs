@@ -13,13 +13,13 @@ const BATCHES: usize = 4;
 pub(super) const HELD_BYTES: usize = BATCHES * (FULL_BYTES + 1_500);
 
 /// Dropping it waits until it has sent all that it was given.
-pub(super) struct Courier {
+pub(super) struct SendThread {
     full: Option<Sender<Batch>>,
     empty: Receiver<Batch>,
     thread: Option<JoinHandle<()>>,
 }
 
-impl Courier {
+impl SendThread {
     pub fn start(port: Arc<Port>) -> io::Result<Self> {
         let ((full, to_send), (sent, empty)) = (mpsc::channel::<Batch>(), mpsc::channel());
         (0..BATCHES).for_each(|_| _ = sent.send(Batch::default()));
@@ -32,14 +32,14 @@ impl Courier {
         Ok(Self { full: Some(full), empty, thread: Some(thread) })
     }
 
-    /// Takes `batch` in exchange for an empty one, and so waits while it has its hands full.
+    /// Takes `batch` in exchange for an empty one, and so waits while all are in use.
     pub fn take(&self, batch: &mut Batch) {
-        let empty = self.empty.recv().expect("the thread outlives the courier");
+        let empty = self.empty.recv().expect("the thread outlives its handle");
         let _ = self.full.as_ref().map(|full| full.send(mem::replace(batch, empty)));
     }
 }
 
-impl Drop for Courier {
+impl Drop for SendThread {
     fn drop(&mut self) {
         self.full = None;
         let _ = self.thread.take().map(JoinHandle::join);

@@ -8,13 +8,13 @@ use swarmcast_proto::connection::Transmit;
 
 use crate::{Egress, Socket};
 
-pub(super) struct Wire {
+pub(super) struct SendQueue {
     pub egress: Egress,
     bytes: Vec<u8>,
     queued: Vec<(SocketAddr, Range<usize>)>,
 }
 
-impl Wire {
+impl SendQueue {
     pub fn new(egress: Egress) -> Self {
         Self { egress, bytes: Vec::new(), queued: Vec::new() }
     }
