@@ -1,5 +1,6 @@
 //! What goes wrong during a run.
 
+use serde::Deserialize;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::Between;
@@ -90,7 +91,8 @@ pub enum Quota {
 }
 
 /// How victims are chosen.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Pick {
     /// By lot.
     Random,
@@ -101,7 +103,8 @@ pub enum Pick {
 }
 
 /// The disk with which a crashed origin restarts. It always keeps its key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Disk {
     /// Everything that was synced.
     Kept,

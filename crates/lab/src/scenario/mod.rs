@@ -5,7 +5,6 @@
 
 mod expectation;
 mod fault;
-mod field;
 mod machine_faults;
 mod parse;
 mod rates;
@@ -15,9 +14,10 @@ use std::sync::Arc;
 
 pub use expectation::{Bound, Expectation};
 pub use fault::{Disk, Fault, FaultKind, Harm, Pick, Quota, Victims};
-pub use field::ScenarioError;
 pub use machine_faults::{MachineFault, MachineFaults, Mishap};
+pub use parse::ScenarioError;
 pub use rates::Rates;
+use serde::Deserialize;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 pub use traces::{FrameTrace, LinkTrace, TraceError};
 
@@ -149,16 +149,19 @@ pub struct Group {
 }
 
 /// What carries a viewer's datagrams.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Transport {
     /// It is the native program.
     Udp,
     /// It is a browser tab.
+    #[serde(rename = "webrtc")]
     WebRtc,
 }
 
 /// A kind of address translation.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Nat {
     /// A public address.
     None,
@@ -173,7 +176,8 @@ pub enum Nat {
 }
 
 /// What a viewer does.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Behaviour {
     /// Runs the shipped code.
     Honest,
@@ -198,6 +202,7 @@ pub enum Behaviour {
     /// Replaces each number that it sends, one time in four.
     LieRandom,
     /// Is one of the broadcaster's relays, and was told to send no more than this.
+    #[serde(skip)]
     Relay(Rate),
 }
 

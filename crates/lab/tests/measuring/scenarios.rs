@@ -19,8 +19,7 @@ fn documented() -> String {
 }
 
 /// Some scenarios describe what the lab cannot simulate yet, and must be refused at that line.
-const NOT_YET_SIMULATED: [&str; 7] =
-    ["[edge]", "renditions_kbps", "standby", "\"lie_", "squat", "webrtc", "origin_lost"];
+const NOT_YET_SIMULATED: [&str; 4] = ["[edge]", "renditions_kbps", "standby", "origin_lost"];
 
 #[test]
 fn every_shipped_scenario_parses_or_names_what_is_not_yet_simulated() {
@@ -131,7 +130,7 @@ fn a_mistake_is_reported_with_its_key_and_line() {
         ("upload_kbps = [300,", "upload_kbps = [0,", "viewers.upload_kbps"),
         ("swing = 0.2", "frames = 'a.csv'\nswing = 0.2", "stream.frames"),
         ("tcp_up = 0.1", "tcp_up = 1.5", "viewers.tcp_up"),
-        ("p20 = 8000", "p120 = 8000", "viewers.download_kbps.p120"),
+        ("p20 = 8000", "p120 = 8000", "viewers.download_kbps"),
         ("p20 = 8000", "p20 = 80", "viewers.download_kbps"),
         ("north = 0.25", "east = 0.25", "viewers.regions.east"),
         ("north = 0.25", "north = 0.5", "viewers.regions"),
@@ -142,6 +141,10 @@ fn a_mistake_is_reported_with_its_key_and_line() {
         ("rate_per_min = 0.1", "rate_per_min = 0.1\nshare = 0.1", "faults.rate_per_min"),
         ("rate_per_min = 0.1", "factor = 0.1", "faults.factor"),
         ("group = \"homes\"", "group = \"flats\"", "faults.group"),
+        ("[stream]", "[strem]", "strem"),
+        ("join_s = [20, 50]", "join_s = [20, 30, 50]", "viewers.join_s"),
+        ("behaviour = \"freeload\"", "behaviour = \"relay\"", "viewers.behaviour"),
+        ("[90, 25.5]", "[90, -1]", "network.rtt_ms"),
         ("disk = \"empty\"", "share = 1", "faults.share"),
     ];
     let text = documented();
@@ -179,6 +182,11 @@ fn a_bad_file_is_reported_with_its_key_and_line_and_its_own_line() {
 fn a_missing_key_is_reported_at_its_table() {
     let error = SCENARIO.replace("name = \"metered\"", "").parse::<Scenario>().unwrap_err();
     assert_eq!(error.to_string(), "line 17: `viewers.name`: is missing");
+    let error = SCENARIO.replace("duration_s = 60", "").parse::<Scenario>().unwrap_err();
+    assert_eq!(error.to_string(), "line 1: `duration_s`: is missing");
+    let throttle = "[[faults]]\nkind = 'throttle'\nduring_s = [1, 1]\nshare = 1";
+    let error = format!("{SCENARIO}{throttle}").parse::<Scenario>().unwrap_err();
+    assert_eq!(error.to_string(), "line 29: `faults.factor`: is missing");
 }
 
 #[test]

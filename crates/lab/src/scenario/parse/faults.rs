@@ -1,0 +1,116 @@
+//! The `[[faults]]` tables.
+
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::error::{Checked, reject, require};
+use super::number::{Number, Range, Seconds, Share};
+use super::{Name, group_names, index_of, window};
+use crate::scenario::{Disk, Fault, FaultKind, Harm, Pick, Quota, Scenario, Victims};
+
+/// One struct has every kind's keys, because serde loses track of lines inside a tagged enum.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a table")]
+pub struct FaultTable {
+    kind: Spanned<Kind>,
+    during_s: Spanned<Range<Seconds>>,
+    back_after_s: Option<Range<Seconds>>,
+    share: Option<Spanned<Share>>,
+    rate_per_min: Option<Spanned<Number<0, 60>>>,
+    pick: Option<Spanned<Pick>>,
+    group: Option<Name>,
+    region: Option<Name>,
+    factor: Option<Spanned<Number<0, 1_000>>>,
+    disk: Option<Spanned<Disk>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Kind {
+    Leave,
+    Crash,
+    Pause,
+    Cut,
+    Throttle,
+    Partition,
+    Hiccup,
+    OriginCrash,
+    OriginPause,
+    TrackerCrash,
+}
+
+pub fn check(table: &Spanned<FaultTable>, scenario: &Scenario) -> Checked<Fault> {
+    let keys = table.get_ref();
+    keys.refuse_those_of_other_kinds()?;
+    let region = keys.region.as_ref().map(|name| index_of(name, &scenario.network.regions));
+    let region = region.transpose()?;
+    let viewers =
+        |harm| Ok(FaultKind::Viewers { harm, victims: victims(table, region, scenario)? });
+    let kind = match keys.kind.get_ref() {
+        Kind::Leave => viewers(Harm::Leave)?,
+        Kind::Crash => viewers(Harm::Crash)?,
+        Kind::Pause => viewers(Harm::Pause)?,
+        Kind::Cut => viewers(Harm::Cut)?,
+        Kind::Throttle => {
+            viewers(Harm::Throttle { factor: require(table, "factor", &keys.factor)?.get_ref().0 })?
+        }
+        Kind::Partition => FaultKind::Partition { region: *require(table, "region", &region)? },
+        Kind::Hiccup => FaultKind::Hiccup { region },
+        Kind::OriginCrash => FaultKind::OriginCrash {
+            disk: keys.disk.as_ref().map_or(Disk::Kept, |disk| *disk.get_ref()),
+        },
+        Kind::OriginPause => FaultKind::OriginPause,
+        Kind::TrackerCrash if scenario.origin.trackers == 0 => {
+            return reject(&keys.kind, "needs separate trackers, but `origin.trackers` is 0");
+        }
+        Kind::TrackerCrash => {
+            FaultKind::TrackerCrash { share: require(table, "share", &keys.share)?.get_ref().0 }
+        }
+    };
+    Ok(Fault {
+        kind,
+        during: window(&keys.during_s, scenario)?,
+        back_after: keys.back_after_s.map(|after| after.map(Number::secs)),
+    })
+}
+
+impl FaultTable {
+    fn refuse_those_of_other_kinds(&self) -> Checked<()> {
+        fn only_if<T>(applies: bool, value: &Option<Spanned<T>>) -> Checked<()> {
+            let stray = value.as_ref().filter(|_| !applies);
+            stray.map_or(Ok(()), |value| reject(value, "is not a key of this kind of fault"))
+        }
+        let kind = *self.kind.get_ref();
+        let hits_viewers =
+            matches!(kind, Kind::Leave | Kind::Crash | Kind::Pause | Kind::Cut | Kind::Throttle);
+        only_if(hits_viewers || kind == Kind::TrackerCrash, &self.share)?;
+        only_if(hits_viewers, &self.rate_per_min)?;
+        only_if(hits_viewers, &self.pick)?;
+        only_if(hits_viewers, &self.group)?;
+        only_if(hits_viewers || matches!(kind, Kind::Partition | Kind::Hiccup), &self.region)?;
+        only_if(kind == Kind::Throttle, &self.factor)?;
+        only_if(kind == Kind::OriginCrash, &self.disk)
+    }
+}
+
+fn victims(
+    table: &Spanned<FaultTable>,
+    region: Option<usize>,
+    scenario: &Scenario,
+) -> Checked<Victims> {
+    let FaultTable { share, rate_per_min, pick, group, .. } = table.get_ref();
+    let quota = match (rate_per_min, share, pick) {
+        (None, ..) => Quota::Share(require(table, "share", share)?.get_ref().0),
+        (Some(rate), Some(_), _) => return reject(rate, "cannot go with `share`"),
+        (Some(_), _, Some(pick)) if *pick.get_ref() != Pick::Random => {
+            return reject(pick, "must be \"random\" with `rate_per_min`");
+        }
+        (Some(rate), ..) => Quota::PerMinute(rate.get_ref().0),
+    };
+    Ok(Victims {
+        quota,
+        pick: pick.as_ref().map_or(Pick::Random, |pick| *pick.get_ref()),
+        group: group.as_ref().map(|name| index_of(name, &group_names(scenario))).transpose()?,
+        region,
+    })
+}
