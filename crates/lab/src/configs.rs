@@ -11,7 +11,7 @@ use swarmcast_proto::{
     TicketPolicy, TrackerConfig, ViewerConfig,
 };
 
-use crate::world::{HostId, HostKind, World};
+use crate::network::{HostId, HostKind, World};
 
 /// The default of `swarmcast tracker`.
 const TRACKER_CAP: Rate = Rate::kbps(100_000);

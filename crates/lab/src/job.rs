@@ -6,11 +6,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use crate::emulation::RunError;
+use crate::emulation::machines::MergeError;
+use crate::metrics::{Ledger, Metrics};
 use crate::report::{Report, Run, Table, charts, page};
-use crate::run::RunError;
-use crate::run::machines::MergeError;
 use crate::scenario::{Expectation, MachineFaults, Scenario};
-use crate::tally::{Ledger, Tally};
 
 /// How a job ended. The numbers are the program's exit status.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -160,7 +160,7 @@ fn read(path: &Path) -> Result<(Scenario, Vec<Expectation>), Box<dyn Error>> {
     let scenario = Scenario::parse(&text, path.parent().unwrap_or(path)).map_err(about(path))?;
     let expectations = Expectation::all_in(&text).map_err(about(path))?;
     let ledger = Ledger::new(&scenario, usize::MAX);
-    let blank = Report::new(&scenario, &ledger, &Tally::default(), Run::default());
+    let blank = Report::new(&scenario, &ledger, &Metrics::default(), Run::default());
     for Expectation { key, line, .. } in &expectations {
         if blank.figure(key).is_none() && !key.starts_with("run.") {
             eprintln!("warning: {}: line {line}: `{key}`: no such figure", path.display());

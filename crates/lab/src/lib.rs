@@ -1,21 +1,21 @@
 //! Scenarios, the simulator, the real-socket runner, checkers and reports.
 
-pub mod behaviour;
+pub mod attackers;
 pub mod check;
 pub mod configs;
+pub mod emulation;
 pub mod histogram;
 pub mod job;
+pub mod metrics;
+pub mod network;
 pub mod observation;
 pub mod overrides;
 mod prefetch;
 pub mod report;
-pub mod run;
 pub mod scenario;
 pub mod sim;
 pub mod soak;
 pub mod source;
-pub mod tally;
 pub mod wiretap;
-pub mod world;
 
 pub mod stand_in;

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
+use swarmcast_lab::emulation::machines::{self, Share};
 use swarmcast_lab::job::{self, HostFaults, Job};
-use swarmcast_lab::run::machines::{self, Share};
-use swarmcast_lab::{run, sim, soak};
+use swarmcast_lab::{emulation, sim, soak};
 use swarmcast_proto::Params;
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page tables.
@@ -35,7 +35,7 @@ enum Command {
         #[command(flatten)]
         job: Job,
         #[command(flatten)]
-        options: run::Options,
+        options: emulation::Options,
         #[command(flatten)]
         share: Option<Share>,
     },
@@ -58,8 +58,8 @@ enum Command {
     },
     /// Print the protocol's tunables and their defaults
     Params,
-    #[command(name = run::stage::COMMAND, hide = true)]
-    Stage,
+    #[command(name = emulation::worker::COMMAND, hide = true)]
+    Worker,
     /// Look for mistakes in a scenario, without running it
     Check {
         /// The scenario, a TOML file
@@ -84,7 +84,7 @@ fn main() -> ExitCode {
         }
         Command::Run { job, options, share: None } => {
             let text = || std::fs::read_to_string(&job.scenario);
-            job.execute(|scenario| Ok(run::run(scenario, &text()?, &options)?)).into()
+            job.execute(|scenario| Ok(emulation::run(scenario, &text()?, &options)?)).into()
         }
         Command::Soak(options) => {
             let failed = soak::run(&options, |failure| println!("{failure}"));
@@ -99,7 +99,7 @@ fn main() -> ExitCode {
             print!("{}", toml::to_string(&Params::DEFAULT).expect("tunables are plain values"));
             ExitCode::SUCCESS
         }
-        Command::Stage => match run::stage::perform() {
+        Command::Worker => match emulation::worker::run() {
             Ok(()) => ExitCode::SUCCESS,
             Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
         },
@@ -107,14 +107,14 @@ fn main() -> ExitCode {
     }
 }
 
-fn run_share(job: &Job, options: &run::Options, share: &Share) -> job::Outcome {
+fn run_share(job: &Job, options: &emulation::Options, share: &Share) -> job::Outcome {
     let input = job.prepare().and_then(|(scenario, _)| {
         share.check(&scenario)?;
         Ok((scenario, std::fs::read_to_string(&job.scenario)?))
     });
-    match input.map(|(scenario, text)| run::run_share(&scenario, &text, options, share)) {
+    match input.map(|(scenario, text)| emulation::run_share(&scenario, &text, options, share)) {
         Ok(Ok(())) => job::Outcome::Kept,
-        Ok(Err(error @ run::RunError::OnlySimulated(_))) => {
+        Ok(Err(error @ emulation::RunError::OnlySimulated(_))) => {
             job::complain(&error, job::Outcome::BadInput)
         }
         Ok(Err(error)) => job::complain(&error, job::Outcome::Failed),

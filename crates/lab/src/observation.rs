@@ -75,8 +75,8 @@ pub enum ViewerObservation {
         held: u32,
     },
     /// It told its user where it stands.
-    Told(Standing),
-    /// Its decoder's running totals. Take them every few seconds, and last thing in its life.
+    Told(AdmissionState),
+    /// Its decoder's running totals. Take them every few seconds, and last thing in its session.
     ReceiveCounters(#[serde(with = "IntakeFields")] ReceiveCounters),
     /// Its uplink from now on, after cross traffic and throttling. It is 0 until first observed.
     Uplink {
@@ -103,9 +103,11 @@ impl ViewerObservation {
             Event::Skip { from, until, .. } => Self::Skipped { from, until },
             Event::Verified { id, .. } => Self::Verified { id },
             Event::Abandoned { id, held } => Self::Abandoned { id, held },
-            Event::State(State::Connecting | State::Queued { .. }) => Self::Told(Standing::Waiting),
-            Event::State(State::Refused(_)) => Self::Told(Standing::Refused),
-            Event::State(State::Live | State::Ended) => Self::Told(Standing::Admitted),
+            Event::State(State::Connecting | State::Queued { .. }) => {
+                Self::Told(AdmissionState::Waiting)
+            }
+            Event::State(State::Refused(_)) => Self::Told(AdmissionState::Refused),
+            Event::State(State::Live | State::Ended) => Self::Told(AdmissionState::Admitted),
             Event::Banned(_) => return None,
         })
     }
@@ -113,7 +115,7 @@ impl ViewerObservation {
 
 /// What a viewer last told its user.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum AdmissionState {
     /// Connecting or queued.
     Waiting,
     /// Turned away.

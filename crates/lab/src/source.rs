@@ -5,8 +5,8 @@ use std::ops::Range;
 use swarmcast_proto::{Instant, TimeDelta};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::network::{Rng, RngStream};
 use crate::scenario::{FrameTrace, Scenario, Stream};
-use crate::world::{Dice, Purpose};
 
 /// Frames a second.
 pub const FRAME_RATE: u32 = 25;
@@ -171,10 +171,10 @@ impl Pattern {
 
 /// A log-normal, first-order autoregressive series, scaled so that its mean over the run is 1.
 fn interval_sizes(seed: u64, swing: f64, intervals: u32) -> Vec<f64> {
-    let mut dice = Dice::new(seed, Purpose::Swing, 0);
+    let mut rng = Rng::new(seed, RngStream::Swing, 0);
     let innovation = (1.0 - SWING_CORRELATION.powi(2)).sqrt();
-    let first = dice.normal();
-    let next = |last: &f64| Some(SWING_CORRELATION * last + innovation * dice.normal());
+    let first = rng.normal();
+    let next = |last: &f64| Some(SWING_CORRELATION * last + innovation * rng.normal());
     let logs = std::iter::successors(Some(first), next).take(intervals as usize);
     let sizes: Vec<f64> = logs.map(|log| (swing * log).exp()).collect();
     let mean = sizes.iter().sum::<f64>() / f64::from(intervals);

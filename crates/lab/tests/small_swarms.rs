@@ -42,7 +42,7 @@ fn assert_watched_undisturbed(report: &Report) {
     }
 }
 
-/// Returns how often an attacker was shunned.
+/// Returns how often an attacker was banned.
 #[track_caller]
 fn assert_harmless(behaviour: &str) -> u64 {
     let attackers = group("attackers", 15, [5, 15], &format!("{HOMES}\nbehaviour = '{behaviour}'"));

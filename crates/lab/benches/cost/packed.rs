@@ -1,6 +1,6 @@
 //! How many viewers a core carries when they share processes, each with a socket of its own.
 //!
-//! The cost is that of the whole run: the emulated links, the origin and the conductor are in it.
+//! The cost is that of the whole run: the emulated links, the origin and the orchestrator are in it.
 
 use std::fs;
 use std::process::{Command, Stdio};

@@ -4,7 +4,7 @@ use serde::Serialize;
 use swarmcast_proto::TimeDelta;
 
 use super::Percentiles;
-use crate::tally::{Audience, Fraction};
+use crate::metrics::{Audience, Fraction};
 
 /// How some viewers fared.
 #[derive(Clone, Debug, PartialEq, Serialize)]

@@ -22,8 +22,8 @@ pub use table::Table;
 
 use crate::check::Violations;
 use crate::histogram::Histogram;
+use crate::metrics::{Audience, Fraction, Ledger, Metrics, TICK};
 use crate::scenario::Scenario;
-use crate::tally::{Audience, Fraction, Ledger, TICK, Tally};
 
 /// The figures of one run. They cover honest and freeloading viewers.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -143,57 +143,57 @@ pub struct Diagnosis {
 }
 
 impl Report {
-    /// Works the figures out, once every life has been closed into `tally`.
-    pub fn new(scenario: &Scenario, ledger: &Ledger, tally: &Tally, run: Run) -> Self {
+    /// Works the figures out, once every session has been closed into `metrics`.
+    pub fn new(scenario: &Scenario, ledger: &Ledger, metrics: &Metrics, run: Run) -> Self {
         let mut everyone = Audience::default();
-        tally.groups.iter().for_each(|group| everyone.merge(group));
+        metrics.groups.iter().for_each(|group| everyone.merge(group));
         let ticks = (scenario.duration.as_micros() / TICK.as_micros()) as usize + 1;
         let nobody = Audience::default();
         let groups = scenario.groups.iter().enumerate().map(|(index, group)| {
-            let audience = tally.groups.get(index).unwrap_or(&nobody);
+            let audience = metrics.groups.get(index).unwrap_or(&nobody);
             (group.name.clone(), AudienceFigures::new(audience, ticks))
         });
-        let mut ready = tally.ready.all.clone();
+        let mut ready = metrics.ready.all.clone();
         ready.record_infinite(everyone.on_time.whole.saturating_sub(ready.count()));
-        let mut violations = tally.violations;
+        let mut violations = metrics.violations;
         violations.merge(&ledger.violations);
         let origin_sent: u64 = ledger.egress_by_second.iter().sum();
-        let sent = origin_sent + tally.traffic.ip_bytes;
-        let paid_for = origin_sent + tally.traffic.broadcaster_ip_bytes;
-        let of_received = |part| Fraction { part, whole: tally.payload.received }.value();
+        let sent = origin_sent + metrics.traffic.ip_bytes;
+        let paid_for = origin_sent + metrics.traffic.broadcaster_ip_bytes;
+        let of_received = |part| Fraction { part, whole: metrics.payload.received }.value();
         let of_wanted = |part| Fraction { part, whole: everyone.served.whole }.value();
         Self {
             audience: AudienceFigures::new(&everyone, ticks),
-            on_time_worst_10s: series::worst_on_time(ledger, tally),
+            on_time_worst_10s: series::worst_on_time(ledger, metrics),
             ready_s: Percentiles::of(&ready, TimeDelta::secs(1)),
-            delay_s: Percentiles::of(&tally.delay.all, TimeDelta::secs(1)),
-            steady_delay_s: Percentiles::of(&tally.steady_delay, TimeDelta::secs(1)),
-            wasted: of_received(tally.payload.wasted()),
+            delay_s: Percentiles::of(&metrics.delay.all, TimeDelta::secs(1)),
+            steady_delay_s: Percentiles::of(&metrics.steady_delay, TimeDelta::secs(1)),
+            wasted: of_received(metrics.payload.wasted()),
             waste: Waste {
-                dependent: of_received(tally.payload.dependent),
-                overshoot: of_received(tally.payload.overshoot),
-                late: of_received(tally.payload.late),
-                polluted: of_received(tally.payload.polluted),
-                padding: of_received(tally.payload.padding),
-                unplayed: of_received(tally.payload.unplayed),
+                dependent: of_received(metrics.payload.dependent),
+                overshoot: of_received(metrics.payload.overshoot),
+                late: of_received(metrics.payload.late),
+                polluted: of_received(metrics.payload.polluted),
+                padding: of_received(metrics.payload.padding),
+                unplayed: of_received(metrics.payload.unplayed),
             },
-            wire_cost: Fraction { part: sent, whole: tally.verified_in_time_bytes }.value(),
-            offload: Fraction { part: paid_for, whole: tally.played_bytes }
+            wire_cost: Fraction { part: sent, whole: metrics.verified_in_time_bytes }.value(),
+            offload: Fraction { part: paid_for, whole: metrics.played_bytes }
                 .value()
                 .map(|paid| 1.0 - paid),
             origin_peak: ledger.cap.peak(),
-            uplink_queue_ms: Percentiles::of(&tally.traffic.uplink_waits, TimeDelta::millis(1)),
-            tcp_share: TcpShare { up: tally.tcp_up.value(), down: tally.tcp_down.value() },
-            supply: supply(scenario, tally, ticks),
+            uplink_queue_ms: Percentiles::of(&metrics.traffic.uplink_waits, TimeDelta::millis(1)),
+            tcp_share: TcpShare { up: metrics.tcp_up.value(), down: metrics.tcp_down.value() },
+            supply: supply(scenario, metrics, ticks),
             violations,
             diagnosis: Diagnosis {
-                before_first_play: of_wanted(tally.unserved.before_first_play),
-                after_return: of_wanted(tally.unserved.after_return),
-                mid_stream: of_wanted(tally.unserved.mid_stream),
+                before_first_play: of_wanted(metrics.unserved.before_first_play),
+                after_return: of_wanted(metrics.unserved.after_return),
+                mid_stream: of_wanted(metrics.unserved.mid_stream),
             },
             groups: groups.collect(),
             run,
-            series: Series::new(scenario, ledger, tally, &everyone),
+            series: Series::new(scenario, ledger, metrics, &everyone),
         }
     }
 
@@ -206,12 +206,12 @@ impl Report {
 }
 
 /// Weighting each moment by its viewers cancels the divisor, and leaves one total over another.
-fn supply(scenario: &Scenario, tally: &Tally, ticks: usize) -> Option<f64> {
-    let connected = tally.timeline.connected_by_tick.values(ticks);
+fn supply(scenario: &Scenario, metrics: &Metrics, ticks: usize) -> Option<f64> {
+    let connected = metrics.timeline.connected_by_tick.values(ticks);
     let watched = TICK * connected.iter().filter(|&&viewers| viewers > 0).count() as i64;
     let offered = u128::from(scenario.origin.cap.as_bytes_per_sec()) * watched.as_micros() as u128
-        + tally.uplink_microbytes;
+        + metrics.uplink_microbytes;
     let needed =
-        u128::from(scenario.stream.bitrate.as_bytes_per_sec()) * u128::from(tally.connected_us);
+        u128::from(scenario.stream.bitrate.as_bytes_per_sec()) * u128::from(metrics.connected_us);
     (needed > 0).then(|| offered as f64 / needed as f64)
 }

@@ -4,9 +4,9 @@ use serde::Serialize;
 use swarmcast_proto::TimeDelta;
 
 use crate::histogram::Histogram;
+use crate::metrics::{Audience, Fraction, Ledger, Metrics, TICK};
 use crate::scenario::Scenario;
 use crate::source::{FRAME_RATE, Source};
-use crate::tally::{Audience, Fraction, Ledger, TICK, Tally};
 
 const TICKS_PER_SECOND: usize = (TimeDelta::secs(1).as_micros() / TICK.as_micros()) as usize;
 
@@ -48,12 +48,12 @@ impl Series {
     pub(super) fn new(
         scenario: &Scenario,
         ledger: &Ledger,
-        tally: &Tally,
+        metrics: &Metrics,
         everyone: &Audience,
     ) -> Self {
         let seconds = (scenario.duration.as_millis() / 1_000) as usize;
         let (ticks, frames) = (seconds * TICKS_PER_SECOND, seconds * FRAME_RATE as usize);
-        let timeline = &tally.timeline;
+        let timeline = &metrics.timeline;
         let connected = timeline.connected_by_tick.values(ticks);
         let queued = timeline.queued_by_tick.values(ticks);
         let playing = everyone.playing.values(ticks);
@@ -65,7 +65,7 @@ impl Series {
             timeline.wasted_by_second.values(seconds),
             timeline.received_by_second.values(seconds),
         );
-        let on_time = on_time_by_frame(ledger, tally);
+        let on_time = on_time_by_frame(ledger, metrics);
         let second = |time_s: usize| {
             let tick = time_s * TICKS_PER_SECOND;
             let frames = time_s * FRAME_RATE as usize..(time_s + 1) * FRAME_RATE as usize;
@@ -79,10 +79,10 @@ impl Series {
                 queued: queued[tick],
                 served: pooled(&served[frames.clone()]),
                 on_time: pooled(&on_time[frames]),
-                ready_p50_s: quantile(&tally.ready.by_second, 500),
-                ready_p99_s: quantile(&tally.ready.by_second, 990),
-                delay_p50_s: quantile(&tally.delay.by_second, 500),
-                delay_p99_s: quantile(&tally.delay.by_second, 990),
+                ready_p50_s: quantile(&metrics.ready.by_second, 500),
+                ready_p99_s: quantile(&metrics.ready.by_second, 990),
+                delay_p50_s: quantile(&metrics.delay.by_second, 500),
+                delay_p99_s: quantile(&metrics.delay.by_second, 990),
                 origin_kbps: ledger.egress_by_second[time_s] as f64 / 125.0,
                 wasted: wasted[time_s].value().map(|share| share.min(1.0)),
             }
@@ -100,18 +100,18 @@ impl Series {
 
 /// The least `on_time` over every ten seconds. A generation's time is always some frame's, so
 /// sliding by frames misses no window.
-pub(super) fn worst_on_time(ledger: &Ledger, tally: &Tally) -> Option<f64> {
-    let mut by_frame = on_time_by_frame(ledger, tally);
+pub(super) fn worst_on_time(ledger: &Ledger, metrics: &Metrics) -> Option<f64> {
+    let mut by_frame = on_time_by_frame(ledger, metrics);
     by_frame.truncate(Source::frame_from(ledger.horizon()) as usize);
     let window = by_frame.len().clamp(1, 10 * FRAME_RATE as usize);
     by_frame.windows(window).filter_map(pooled).min_by(f64::total_cmp)
 }
 
 /// Played and owed generations, by the frame in which they start.
-fn on_time_by_frame(ledger: &Ledger, tally: &Tally) -> Vec<Fraction> {
+fn on_time_by_frame(ledger: &Ledger, metrics: &Metrics) -> Vec<Fraction> {
     let by_generation = fractions(
-        tally.timeline.played_by_generation.values(ledger.entries.len()),
-        tally.timeline.owed_by_generation.values(ledger.entries.len()),
+        metrics.timeline.played_by_generation.values(ledger.entries.len()),
+        metrics.timeline.owed_by_generation.values(ledger.entries.len()),
     );
     let mut by_frame = vec![Fraction::default(); ledger.source().frames() as usize + 1];
     for (entry, on_time) in ledger.entries.iter().zip(by_generation) {

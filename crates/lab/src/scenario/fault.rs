@@ -22,7 +22,7 @@ pub enum FaultKind {
     /// Single viewers are hit.
     Viewers {
         /// What happens to each.
-        harm: Harm,
+        effect: ViewerFault,
         /// Which ones.
         victims: Victims,
     },
@@ -52,7 +52,7 @@ pub enum FaultKind {
 
 /// What happens to a viewer.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Harm {
+pub enum ViewerFault {
     /// It quits and may say goodbye. A new viewer comes back.
     Leave,
     /// It vanishes. A new viewer comes back.

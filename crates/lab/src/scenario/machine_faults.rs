@@ -14,13 +14,13 @@ pub struct MachineFaults {
     pub faults: Vec<MachineFault>,
 }
 
-/// One machine's spell of trouble.
+/// One machine's interval of trouble.
 #[derive(Clone, Debug, PartialEq)]
 pub struct MachineFault {
     /// Its place in the list of hosts.
     pub machine: u32,
     /// What befell it.
-    pub mishap: Mishap,
+    pub kind: MachineFaultKind,
     /// For how long.
     pub during: Range<Instant>,
 }
@@ -28,7 +28,7 @@ pub struct MachineFault {
 /// What can befall a machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Mishap {
+pub enum MachineFaultKind {
     /// It loses power. Its programs start afresh at the end.
     Crash,
     /// It is frozen while its clock runs on.

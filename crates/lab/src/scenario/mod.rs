@@ -13,8 +13,8 @@ mod traces;
 use std::sync::Arc;
 
 pub use expectation::{Bound, Expectation};
-pub use fault::{Disk, Fault, FaultKind, Harm, Pick, Quota, Victims};
-pub use machine_faults::{MachineFault, MachineFaults, Mishap};
+pub use fault::{Disk, Fault, FaultKind, Pick, Quota, Victims, ViewerFault};
+pub use machine_faults::{MachineFault, MachineFaultKind, MachineFaults};
 pub use parse::ScenarioError;
 pub use rates::Rates;
 use serde::Deserialize;
@@ -187,7 +187,7 @@ pub enum Behaviour {
     Blackhole,
     /// Corrupts every payload.
     Pollute,
-    /// Earns trust, then corrupts a few payloads, and returns under a new key when shunned.
+    /// Earns trust, then corrupts a few payloads, and returns under a new key when banned.
     PolluteSly,
     /// Earns trust, then corrupts every payload that it does not vouch for.
     PolluteDeniably,

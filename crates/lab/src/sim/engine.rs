@@ -7,15 +7,15 @@ use parking_lot::{Mutex, RwLock};
 use swarmcast_proto::Instant;
 use swarmcast_proto::connection::Outbox;
 
+use super::host::{Context, SimHost};
 use super::lockstep;
-use super::post::{Inboxes, Outgoing, Sharding};
-use super::program::{Cast, Outlet};
+use super::program::{NodeFactory, Outputs};
+use super::routing::{Inboxes, Outgoing, Sharding};
 use super::shard::{Scratch, Shard};
-use super::station::{Station, Surroundings};
 use super::trace::Reading;
 use super::windows::Windows;
-use crate::tally::{Ledger, Overrun, Tally};
-use crate::world::{HostId, Meters, Outages, World};
+use crate::metrics::{Ledger, Metrics, Overrun};
+use crate::network::{HostId, Outages, TrafficCounters, World};
 
 /// How to run a world. None of it changes what happens there.
 #[derive(Clone, Copy, Debug)]
@@ -28,34 +28,34 @@ pub struct Settings {
 /// What a run has to show for itself.
 pub struct Outcome {
     pub ledger: Ledger,
-    pub tally: Tally,
+    pub metrics: Metrics,
     /// Datagrams sent.
     pub packets: u64,
 }
 
 /// How far a run has come.
 #[derive(Default)]
-pub struct Bulletin {
+pub struct Snapshot {
     pub now: Instant,
     /// Datagrams sent so far.
     pub packets: u64,
-    /// Those taken since the last bulletin, in order of host.
+    /// Those taken since the last snapshot, in order of host.
     pub readings: Vec<Reading>,
 }
 
-/// Runs `world` to its end, with a bulletin in each simulated second.
+/// Runs `world` to its end, with a snapshot in each simulated second.
 pub fn run(
     world: &World,
-    cast: &dyn Cast,
+    factory: &dyn NodeFactory,
     ledger: Ledger,
     settings: Settings,
-    mut publish: impl FnMut(&Bulletin) + Send,
+    mut publish: impl FnMut(&Snapshot) + Send,
 ) -> Outcome {
-    let engine = Engine::new(world, cast, ledger, settings);
+    let engine = Engine::new(world, factory, ledger, settings);
     let mut timeline = Outages::new(world, world.scenario.machine_faults.clone());
     let mut overrun = Overrun::new(world.hosts().len());
     let between = |window: u64| {
-        cast.update(&mut engine.ledger.write());
+        factory.update(&mut engine.ledger.write());
         if let Some(last) = window.checked_sub(1) {
             // The first window that is empty closes the viewers' records.
             if engine.windows.time(last).is_empty() {
@@ -68,11 +68,11 @@ pub fn run(
                 overrun.end_step(engine.windows.time(last).end);
             }
             if engine.windows.starts_second(last) {
-                let mut bulletin = engine.bulletin.lock();
-                bulletin.now = engine.windows.time(last).start;
-                bulletin.readings.sort_unstable_by_key(|reading| reading.host);
-                publish(&bulletin);
-                bulletin.readings.clear();
+                let mut snapshot = engine.snapshot.lock();
+                snapshot.now = engine.windows.time(last).start;
+                snapshot.readings.sort_unstable_by_key(|reading| reading.host);
+                publish(&snapshot);
+                snapshot.readings.clear();
             }
         }
         while let Some(action) = timeline.pop(engine.windows.time(window).end, &engine) {
@@ -87,11 +87,11 @@ pub fn run(
         |thread| Worker::new(&engine, thread),
         between,
     );
-    overrun.close(world, &mut engine.tally.lock());
-    let packets = engine.bulletin.lock().packets;
+    overrun.close(world, &mut engine.metrics.lock());
+    let packets = engine.snapshot.lock().packets;
     Outcome {
         ledger: engine.ledger.into_inner().into_inner(),
-        tally: engine.tally.into_inner(),
+        metrics: engine.metrics.into_inner(),
         packets,
     }
 }
@@ -99,7 +99,7 @@ pub fn run(
 /// What the threads share.
 struct Engine<'w> {
     world: &'w World,
-    cast: &'w dyn Cast,
+    factory: &'w dyn NodeFactory,
     settings: Settings,
     windows: Windows,
     sharding: Sharding,
@@ -108,23 +108,28 @@ struct Engine<'w> {
     outgoing: Vec<CachePadded<Mutex<Outgoing>>>,
     inboxes: Inboxes,
     ledger: CachePadded<RwLock<Ledger>>,
-    tally: Mutex<Tally>,
-    bulletin: CachePadded<Mutex<Bulletin>>,
+    metrics: Mutex<Metrics>,
+    snapshot: CachePadded<Mutex<Snapshot>>,
 }
 
 impl<'w> Engine<'w> {
-    fn new(world: &'w World, cast: &'w dyn Cast, ledger: Ledger, settings: Settings) -> Self {
+    fn new(
+        world: &'w World,
+        factory: &'w dyn NodeFactory,
+        ledger: Ledger,
+        settings: Settings,
+    ) -> Self {
         let windows = Windows::new(world.least_delay(), world.scenario.end());
         let sharding = Sharding::new(world.hosts().len(), settings.threads);
         let shard = |first| {
             let hosts = world.hosts().skip(first).step_by(sharding.shards());
-            Mutex::new(Shard::new(hosts.map(|id| Station::new(world, id)).collect(), windows))
+            Mutex::new(Shard::new(hosts.map(|id| SimHost::new(world, id)).collect(), windows))
                 .into()
         };
         let outgoing = |_| Mutex::new(Outgoing::new(sharding, world.hosts().len())).into();
         Self {
             world,
-            cast,
+            factory,
             settings,
             windows,
             sharding,
@@ -132,21 +137,21 @@ impl<'w> Engine<'w> {
             outgoing: (0..settings.threads).map(outgoing).collect(),
             inboxes: Inboxes::new(sharding),
             ledger: RwLock::new(ledger).into(),
-            tally: Mutex::default(),
-            bulletin: CachePadded::default(),
+            metrics: Mutex::default(),
+            snapshot: CachePadded::default(),
         }
     }
 }
 
 /// Read between windows, so a fault's aim can be up to one window out of date.
-impl Meters for Engine<'_> {
+impl TrafficCounters for Engine<'_> {
     fn uploaded(&self, host: HostId) -> u64 {
         let (shard, slot) = self.sharding.locate(host);
-        self.shards[shard].lock().stations[slot].line().uploaded()
+        self.shards[shard].lock().sim_hosts[slot].link().uploaded()
     }
 
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant> {
-        self.cast.last_fed_by_origin(host)
+        self.factory.last_fed_by_origin(host)
     }
 }
 
@@ -156,7 +161,7 @@ struct Worker<'e, 'w> {
     scratch: Scratch,
     outgoing: &'e Mutex<Outgoing>,
     outbox: Outbox,
-    tally: Tally,
+    metrics: Metrics,
     packets: u64,
     readings: Vec<Reading>,
 }
@@ -168,7 +173,7 @@ impl<'e, 'w> Worker<'e, 'w> {
             scratch: Scratch::default(),
             outgoing: &engine.outgoing[thread],
             outbox: Outbox::default(),
-            tally: Tally::default(),
+            metrics: Metrics::default(),
             packets: 0,
             readings: Vec::new(),
         }
@@ -179,39 +184,43 @@ impl lockstep::Worker for Worker<'_, '_> {
     fn run(&mut self, index: usize, window: u64) {
         let engine = self.engine;
         let (mut shard, ledger) = (engine.shards[index].lock(), engine.ledger.read());
-        let around = &mut Surroundings {
+        let context = &mut Context {
             world: engine.world,
-            cast: engine.cast,
+            factory: engine.factory,
             outgoing: &mut self.outgoing.lock(),
-            outlet: Outlet { outbox: &mut self.outbox, ledger: &ledger, tally: &mut self.tally },
+            outputs: Outputs {
+                outbox: &mut self.outbox,
+                ledger: &ledger,
+                metrics: &mut self.metrics,
+            },
             packets: &mut self.packets,
         };
         let time = engine.windows.time(window);
         if engine.windows.starts_second(window) {
-            shard.tick(time.start, around);
+            shard.tick(time.start, context);
             if let Some(nth) = engine.settings.trace_every {
                 let traced =
-                    shard.stations.iter_mut().filter(|station| station.id().index() % nth == 0);
-                self.readings.extend(traced.filter_map(|station| station.reading(time.start)));
+                    shard.sim_hosts.iter_mut().filter(|sim_host| sim_host.id().index() % nth == 0);
+                self.readings.extend(traced.filter_map(|sim_host| sim_host.reading(time.start)));
             }
         }
         if time.is_empty() {
-            shard.stations.iter_mut().for_each(|station| station.stop(time.end, None, around));
+            shard.sim_hosts.iter_mut().for_each(|sim_host| sim_host.stop(time.end, None, context));
         } else {
-            shard.run(time.end, engine.inboxes.collect(index), &mut self.scratch, around);
+            shard.run(time.end, engine.inboxes.collect(index), &mut self.scratch, context);
         }
     }
 
     fn flush(&mut self) {
         self.outgoing.lock().deliver(&self.engine.inboxes);
-        let mut bulletin = self.engine.bulletin.lock();
-        bulletin.packets += std::mem::take(&mut self.packets);
-        bulletin.readings.append(&mut self.readings);
+        let mut snapshot = self.engine.snapshot.lock();
+        snapshot.packets += std::mem::take(&mut self.packets);
+        snapshot.readings.append(&mut self.readings);
     }
 }
 
 impl Drop for Worker<'_, '_> {
     fn drop(&mut self) {
-        self.engine.tally.lock().merge(&self.tally);
+        self.engine.metrics.lock().merge(&self.metrics);
     }
 }

@@ -1,19 +1,19 @@
 //! Runs a scenario in simulated time, driving the shipped protocol core packet by packet.
 //!
-//! `engine` takes `shard`s of `station`s through `windows` of time on threads in `lockstep`, with
-//! packets going between them by `post`. What runs on the stations is `shipped`.
+//! `engine` takes `shard`s of `host`s through `windows` of time on threads in `lockstep`, with
+//! packets going between them by `routing`. What runs on the hosts is `shipped`.
 //! `journal/06-simulator.md` says why.
 
-mod bag;
+mod batch;
 mod engine;
+mod host;
 mod lockstep;
 mod port;
-mod post;
 mod program;
 mod progress;
+mod routing;
 mod shard;
 mod shipped;
-mod station;
 mod trace;
 mod tunnel;
 mod windows;
@@ -23,21 +23,21 @@ use std::io::{self, BufWriter, Write};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use engine::{Bulletin, Outcome, Settings};
+use engine::{Outcome, Settings, Snapshot};
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
-use program::Cast;
+use program::NodeFactory;
 use progress::Progress;
 use shipped::Shipped;
 use swarmcast_proto::Fidelity;
 use swarmcast_proto::connection::Noise;
 
+use crate::metrics::Ledger;
+use crate::network::World;
 use crate::overrides::Override;
 use crate::report::{Report, Run};
 use crate::scenario::Scenario;
 use crate::stand_in::{StandInCipher, StandInSignatures};
-use crate::tally::Ledger;
-use crate::world::World;
 
 /// Eight bytes of each block are enough for pollution to show, all but once in 2⁶⁴ times.
 const STAND_IN: Fidelity = Fidelity { signatures: &StandInSignatures, block_limit: 8 };
@@ -77,15 +77,15 @@ pub fn run(scenario: &Scenario, options: &Options) -> io::Result<Report> {
     let mut run = Run { mode: "sim".into(), seed: scenario.seed, ..Run::default() };
     let outcome = if options.full_payloads {
         run.payloads = "full".into();
-        let cast = Shipped::<Noise>::new(&world, Fidelity::REAL, options);
-        simulate(&world, &cast, Fidelity::REAL, options, &mut run)?
+        let factory = Shipped::<Noise>::new(&world, Fidelity::REAL, options);
+        simulate(&world, &factory, Fidelity::REAL, options, &mut run)?
     } else {
         run.payloads = format!(
             "{} bytes of each block, charged at full size; checksums for signatures and encryption",
             STAND_IN.block_limit
         );
-        let cast = Shipped::<StandInCipher>::new(&world, STAND_IN, options);
-        simulate(&world, &cast, STAND_IN, options, &mut run)?
+        let factory = Shipped::<StandInCipher>::new(&world, STAND_IN, options);
+        simulate(&world, &factory, STAND_IN, options, &mut run)?
     };
     run.wall_s = started.elapsed().as_secs_f64();
     if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
@@ -93,12 +93,12 @@ pub fn run(scenario: &Scenario, options: &Options) -> io::Result<Report> {
         let unit_bytes = if cfg!(target_vendor = "apple") { 1.0 } else { 1024.0 };
         run.peak_rss_mb = usage.max_rss() as f64 * unit_bytes / 1e6;
     }
-    Ok(Report::new(scenario, &outcome.ledger, &outcome.tally, run))
+    Ok(Report::new(scenario, &outcome.ledger, &outcome.metrics, run))
 }
 
 fn simulate(
     world: &World,
-    cast: &dyn Cast,
+    factory: &dyn NodeFactory,
     fidelity: Fidelity,
     options: &Options,
     run: &mut Run,
@@ -113,10 +113,10 @@ fn simulate(
         threads: options.threads.map_or_else(|| useful_threads(world), usize::from),
         trace_every: trace.is_some().then(|| options.trace_every.map_or(1, usize::from)),
     };
-    let publish = |bulletin: &Bulletin| {
-        progress.iter_mut().for_each(|progress| progress.show(bulletin));
+    let publish = |snapshot: &Snapshot| {
+        progress.iter_mut().for_each(|progress| progress.show(snapshot));
         if let Some(file) = &mut trace {
-            let written = bulletin.readings.iter().try_for_each(|line| line.write(world, file));
+            let written = snapshot.readings.iter().try_for_each(|line| line.write(world, file));
             if let Err(error) = written.and_then(|()| file.flush()) {
                 run.warnings.push(format!("the trace is incomplete: {error}"));
                 trace = None;
@@ -124,10 +124,10 @@ fn simulate(
         }
     };
     let ledger = Ledger::new(&world.scenario, fidelity.block_limit);
-    let outcome = engine::run(world, cast, ledger, settings, publish);
-    run.dashboard = cast.dashboard();
-    run.details.insert("shunned".into(), cast.shunned());
-    run.details.insert("drops".into(), cast.drops());
+    let outcome = engine::run(world, factory, ledger, settings, publish);
+    run.dashboard = factory.dashboard();
+    run.details.insert("shunned".into(), factory.shunned());
+    run.details.insert("drops".into(), factory.drops());
     run.details.insert("threads".into(), settings.threads.into());
     run.details.insert("packets".into(), outcome.packets.into());
     Ok(outcome)

@@ -1,19 +1,19 @@
-//! A station's way out: up its line, into the report's sums, and on to the receiver's shard.
+//! A host's way out: up its link, into the report's sums, and on to the receiver's shard.
 
 use std::net::SocketAddr;
 
 use swarmcast_proto::Instant;
 use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
 
-use super::post::Outgoing;
-use super::program::Carried;
+use super::program::SentBytes;
+use super::routing::Outgoing;
 use super::tunnel::{Tunnel, Wire};
-use crate::tally::Tally;
-use crate::world::{HostId, Line, Protocol, Sent, World};
+use crate::metrics::Metrics;
+use crate::network::{AccessLink, HostId, Protocol, Sent, World};
 
 /// Which of the report's sums a host's packets go into.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Account {
+pub enum SenderClass {
     /// The origin's are in the ledger.
     None,
     /// A separate tracker or a relay.
@@ -26,9 +26,9 @@ pub enum Account {
 pub struct Port<'a> {
     pub now: Instant,
     pub world: &'a World,
-    pub line: &'a mut Line,
-    pub account: Account,
-    pub tally: &'a mut Tally,
+    pub link: &'a mut AccessLink,
+    pub class: SenderClass,
+    pub metrics: &'a mut Metrics,
     pub outgoing: &'a mut Outgoing,
     pub packets: &'a mut u64,
 }
@@ -42,13 +42,15 @@ impl Port<'_> {
     #[inline]
     fn send_by(&mut self, protocol: Protocol, transmit: &Transmit<'_>) -> Sent {
         let sent =
-            self.line.send_by(protocol, self.world, self.now, transmit.to, transmit.ip_len());
+            self.link.send_by(protocol, self.world, self.now, transmit.to, transmit.ip_len());
         *self.packets += 1;
-        if self.account != Account::None {
-            self.tally.traffic.sent(transmit.ip_len() as u64, self.account == Account::Broadcaster);
+        if self.class != SenderClass::None {
+            self.metrics
+                .traffic
+                .sent(transmit.ip_len() as u64, self.class == SenderClass::Broadcaster);
         }
-        if let (Account::Viewer, Some(waited)) = (self.account, sent.waited) {
-            self.tally.traffic.waited(waited);
+        if let (SenderClass::Viewer, Some(waited)) = (self.class, sent.waited) {
+            self.metrics.traffic.waited(waited);
         }
         if let Some(host) = sent.towards {
             self.outgoing.bytes_towards[host.index()] += transmit.ip_len() as u32;
@@ -75,11 +77,11 @@ struct Meter {
 struct MeteredPort<'a>(&'a mut Meter, Port<'a>);
 
 impl WebRtc {
-    pub fn new(world: &World, id: HostId, line: &Line, now: Instant) -> Self {
+    pub fn new(world: &World, id: HostId, link: &AccessLink, now: Instant) -> Self {
         let cap = (id == HostId::ORIGIN).then_some(world.scenario.origin.cap);
         let gate = cap.or(world.relay_cap(id)).map(|cap| EgressLimiter::new(cap, now));
         Self {
-            tunnel: Tunnel::new(world, id, line.local_ipv6(), now),
+            tunnel: Tunnel::new(world, id, link.local_ipv6(), now),
             meter: Meter { gate, ip_bytes: 0 },
         }
     }
@@ -102,7 +104,7 @@ impl WebRtc {
         outbox: &mut Outbox,
         cause: Option<SocketAddr>,
         port: Port<'_>,
-    ) -> (Carried, Instant) {
+    ) -> (SentBytes, Instant) {
         let (now, wire) = (port.now, &mut MeteredPort(&mut self.meter, port));
         let counted: usize = outbox.iter().map(|transmit| transmit.ip_len()).sum();
         outbox.iter().for_each(|transmit| self.tunnel.send(now, transmit, cause, wire));
@@ -110,7 +112,7 @@ impl WebRtc {
         let due = self.tunnel.settle(now, wire);
         let ip_bytes = std::mem::take(&mut self.meter.ip_bytes);
         let overhead = self.tunnel.take_declared().unwrap_or(ip_bytes.saturating_sub(counted));
-        (Carried { ip_bytes: ip_bytes as u32, overhead: overhead as u64 }, due)
+        (SentBytes { ip_bytes: ip_bytes as u32, overhead: overhead as u64 }, due)
     }
 }
 

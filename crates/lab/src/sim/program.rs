@@ -5,19 +5,19 @@ use std::net::SocketAddr;
 use swarmcast_proto::connection::Outbox;
 use swarmcast_proto::{Instant, Rate, SwarmStats, ViewerStats};
 
-use crate::tally::{Ledger, Tally};
-use crate::world::{Change, Dice, HostId};
+use crate::metrics::{Ledger, Metrics};
+use crate::network::{Change, HostId, Rng};
 
 /// Where a program puts what it sends and what it is seen to do.
-pub struct Outlet<'a> {
+pub struct Outputs<'a> {
     pub outbox: &'a mut Outbox,
     pub ledger: &'a Ledger,
-    pub tally: &'a mut Tally,
+    pub metrics: &'a mut Metrics,
 }
 
 /// What a WebRTC driver has sent for its node.
 #[derive(Clone, Copy)]
-pub struct Carried {
+pub struct SentBytes {
     pub ip_bytes: u32,
     /// The part of that which the node has not counted.
     pub overhead: u64,
@@ -31,20 +31,20 @@ pub trait Program: Send {
         now: Instant,
         from: SocketAddr,
         datagram: &mut [u8],
-        outlet: &mut Outlet<'_>,
+        outputs: &mut Outputs<'_>,
     ) -> Instant;
 
     /// Does what is due, and says when to call it next. It is first called as the program starts.
-    fn on_timer(&mut self, now: Instant, outlet: &mut Outlet<'_>) -> Instant;
+    fn on_timer(&mut self, now: Instant, outputs: &mut Outputs<'_>) -> Instant;
 
     /// Something was done to its host. This is for the record: the node must not find out.
-    fn on_change(&mut self, _now: Instant, _change: Change, _outlet: &mut Outlet<'_>) {}
+    fn on_change(&mut self, _now: Instant, _change: Change, _outputs: &mut Outputs<'_>) {}
 
     /// In a world with tabs, this is what leaves the host, rather than what was in the outbox.
-    fn on_carried(&mut self, _now: Instant, _carried: Carried) {}
+    fn on_sent_bytes(&mut self, _now: Instant, _sent_bytes: SentBytes) {}
 
     /// Takes the readings that are due once a second.
-    fn sample(&mut self, _now: Instant, _uplink: Rate, _outlet: &mut Outlet<'_>) {}
+    fn sample(&mut self, _now: Instant, _uplink: Rate, _outputs: &mut Outputs<'_>) {}
 
     /// A viewer's opinion of itself, for the trace.
     fn stats(&self) -> Option<ViewerStats> {
@@ -56,13 +56,13 @@ pub trait Program: Send {
         0
     }
 
-    /// Whether it asks to be stopped and started again, as a shunned attacker does.
+    /// Whether it asks to be stopped and started again, as a banned attacker does.
     fn wants_new_identity(&self) -> bool {
         false
     }
 
     /// It is stopped by `cause`, or by the end of the run.
-    fn end(self: Box<Self>, _now: Instant, _cause: Option<Change>, _outlet: &mut Outlet<'_>) {}
+    fn end(self: Box<Self>, _now: Instant, _cause: Option<Change>, _outputs: &mut Outputs<'_>) {}
 }
 
 /// What a program starts with.
@@ -72,12 +72,12 @@ pub struct Launch<'a> {
     /// Its socket's address, as its own host sees it.
     pub local: SocketAddr,
     /// The host's source of randomness.
-    pub dice: &'a mut Dice,
+    pub rng: &'a mut Rng,
     pub ledger: &'a Ledger,
 }
 
 /// Decides what runs on each host.
-pub trait Cast: Sync {
+pub trait NodeFactory: Sync {
     /// Starts a host's program.
     fn launch(&self, launch: Launch<'_>) -> Box<dyn Program + '_>;
 
@@ -89,7 +89,7 @@ pub trait Cast: Sync {
         Vec::new()
     }
 
-    /// How often polluters were shunned, and how often anyone else was.
+    /// How often polluters were banned, and how often anyone else was.
     fn shunned(&self) -> serde_json::Value {
         serde_json::Value::Null
     }

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant as WallInstant};
 
 use swarmcast_proto::Instant;
 
-use super::engine::Bulletin;
-use crate::world::World;
+use super::engine::Snapshot;
+use crate::network::World;
 
 const TERMINAL_EVERY: Duration = Duration::from_millis(500);
 const LOG_EVERY: Duration = Duration::from_secs(15);
@@ -36,23 +36,23 @@ impl Progress {
         Self { work_before, is_terminal: io::stderr().is_terminal(), last: None, is_drawn: false }
     }
 
-    pub fn show(&mut self, bulletin: &Bulletin) {
-        let present = (WallInstant::now(), bulletin.now, bulletin.packets);
+    pub fn show(&mut self, snapshot: &Snapshot) {
+        let present = (WallInstant::now(), snapshot.now, snapshot.packets);
         let (shown, then, packets_then) = *self.last.get_or_insert(present);
         if shown.elapsed() < if self.is_terminal { TERMINAL_EVERY } else { LOG_EVERY } {
             return;
         }
         self.last = Some(present);
         let work_at = |at| self.work_before[second_of(at)];
-        let (done, all) = (work_at(bulletin.now), self.work_before[self.work_before.len() - 1]);
+        let (done, all) = (work_at(snapshot.now), self.work_before[self.work_before.len() - 1]);
         let wall_s = shown.elapsed().as_secs_f64();
         let left_s = (wall_s * (all - done) / (done - work_at(then))) as u64;
         let line = format!(
             "{} of {} s simulated, {:.0}% of the work, {:.1} million packets a second, {}:{:02} left",
-            second_of(bulletin.now),
+            second_of(snapshot.now),
             self.work_before.len() - 1,
             100.0 * done / all,
-            (bulletin.packets - packets_then) as f64 / wall_s / 1e6,
+            (snapshot.packets - packets_then) as f64 / wall_s / 1e6,
             left_s / 60,
             left_s % 60,
         );

@@ -5,21 +5,21 @@
 
 use swarmcast_proto::Instant;
 
-use super::bag::{Bag, Label, Place};
-use super::post::Calendar;
-use super::station::{Station, Surroundings};
+use super::batch::{BatchOffset, PacketBatch, PacketMeta};
+use super::host::{Context, SimHost};
+use super::routing::CalendarQueue;
 use super::windows::Windows;
+use crate::network::Action;
 use crate::prefetch;
-use crate::world::Action;
 
 /// Sorts a host's packets into an order that does not depend on which threads carried them. One
-/// sender's packets never overtake each other between threads, so `place` may settle its ties.
+/// sender's packets never overtake each other between threads, so `offset` may settle its ties.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Arrival {
     /// Those already through the downlink come first, since it keeps its order.
     turn: i64,
     from: (u32, u16),
-    place: Place,
+    offset: BatchOffset,
 }
 
 /// A thread's lists for the shard in hand, kept for their memory.
@@ -32,28 +32,28 @@ pub struct Scratch {
 }
 
 pub struct Shard<'w> {
-    pub stations: Vec<Station<'w>>,
-    /// Each station's next event, so that idle ones need not be touched.
+    pub sim_hosts: Vec<SimHost<'w>>,
+    /// Each host's next event, so that idle ones need not be touched.
     next_events: Vec<Instant>,
-    calendar: Calendar,
+    calendar: CalendarQueue,
 }
 
 impl<'w> Shard<'w> {
-    pub fn new(stations: Vec<Station<'w>>, windows: Windows) -> Self {
-        let next_events = vec![Instant::NEVER; stations.len()];
-        Self { stations, next_events, calendar: Calendar::new(windows) }
+    pub fn new(sim_hosts: Vec<SimHost<'w>>, windows: Windows) -> Self {
+        let next_events = vec![Instant::NEVER; sim_hosts.len()];
+        Self { sim_hosts, next_events, calendar: CalendarQueue::new(windows) }
     }
 
     pub fn plan(&mut self, slot: usize, action: Action) {
-        self.stations[slot].plan(action);
+        self.sim_hosts[slot].plan(action);
         self.next_events[slot] = self.next_events[slot].min(action.at);
     }
 
     /// Does what is due once a second.
-    pub fn tick(&mut self, now: Instant, around: &mut Surroundings<'_, 'w>) {
-        for (station, next_event) in self.stations.iter_mut().zip(&mut self.next_events) {
-            station.tick(now, around);
-            *next_event = station.next_event();
+    pub fn tick(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
+        for (sim_host, next_event) in self.sim_hosts.iter_mut().zip(&mut self.next_events) {
+            sim_host.tick(now, context);
+            *next_event = sim_host.next_event();
         }
     }
 
@@ -61,54 +61,54 @@ impl<'w> Shard<'w> {
     pub fn run(
         &mut self,
         end: Instant,
-        inbox: Bag,
+        inbox: PacketBatch,
         Scratch { arrivals, busy }: &mut Scratch,
-        around: &mut Surroundings<'_, 'w>,
+        context: &mut Context<'_, 'w>,
     ) {
-        inbox.for_each(|_, label, datagram| self.calendar.file(&label, datagram));
+        inbox.for_each(|_, meta, datagram| self.calendar.file(&meta, datagram));
         drop(inbox);
         let mut due = self.calendar.turn();
-        arrivals.resize_with(arrivals.len().max(self.stations.len()), Vec::new);
-        due.for_each(|place, label, _| {
-            let turn = label.due_us - (i64::from(label.downloaded) << 62);
-            let from = (label.from_ip, label.from_port);
-            arrivals[usize::from(label.slot)].push(Arrival { turn, from, place });
+        arrivals.resize_with(arrivals.len().max(self.sim_hosts.len()), Vec::new);
+        due.for_each(|offset, meta, _| {
+            let turn = meta.due_us - (i64::from(meta.downloaded) << 62);
+            let from = (meta.from_ip, meta.from_port);
+            arrivals[usize::from(meta.slot)].push(Arrival { turn, from, offset });
         });
 
         let is_busy = |slot: &usize| !arrivals[*slot].is_empty() || self.next_events[*slot] < end;
         busy.clear();
-        busy.extend((0..self.stations.len()).filter(is_busy));
+        busy.extend((0..self.sim_hosts.len()).filter(is_busy));
         for (turn, &slot) in busy.iter().enumerate() {
             if let Some(&next) = busy.get(turn + 1) {
-                self.stations[next].prefetch();
-                arrivals[next].iter().for_each(|arrival| due.prefetch(arrival.place));
+                self.sim_hosts[next].prefetch();
+                arrivals[next].iter().for_each(|arrival| due.prefetch(arrival.offset));
             }
             if let Some(&after_next) = busy.get(turn + 2) {
-                prefetch::for_reading(&self.stations[after_next], size_of::<Station<'_>>());
+                prefetch::for_reading(&self.sim_hosts[after_next], size_of::<SimHost<'_>>());
             }
-            let (station, arrivals) = (&mut self.stations[slot], &mut arrivals[slot]);
+            let (sim_host, arrivals) = (&mut self.sim_hosts[slot], &mut arrivals[slot]);
             arrivals.sort_unstable();
             for arrival in arrivals.drain(..) {
-                let (label, datagram) = due.get(arrival.place);
-                match download(station, label) {
-                    Some(label) if label.due() < end => station.receive(&label, datagram, around),
-                    Some(label) if label.due() < around.world.scenario.end() => {
-                        self.calendar.file(&label, datagram);
+                let (meta, datagram) = due.get(arrival.offset);
+                match download(sim_host, meta) {
+                    Some(meta) if meta.due() < end => sim_host.receive(&meta, datagram, context),
+                    Some(meta) if meta.due() < context.world.scenario.end() => {
+                        self.calendar.file(&meta, datagram);
                     }
                     _ => {}
                 }
             }
-            station.run_until(end, around);
-            self.next_events[slot] = station.next_event();
+            sim_host.run_until(end, context);
+            self.next_events[slot] = sim_host.next_event();
         }
     }
 }
 
 #[inline]
-fn download(station: &mut Station<'_>, label: Label) -> Option<Label> {
-    if label.downloaded != 0 {
-        return Some(label);
+fn download(sim_host: &mut SimHost<'_>, meta: PacketMeta) -> Option<PacketMeta> {
+    if meta.downloaded != 0 {
+        return Some(meta);
     }
-    let due = station.line().download(label.due(), label.ip_len.into())?;
-    Some(Label { due_us: due.as_micros(), downloaded: 1, ..label })
+    let due = sim_host.link().download(meta.due(), meta.ip_len.into())?;
+    Some(PacketMeta { due_us: due.as_micros(), downloaded: 1, ..meta })
 }

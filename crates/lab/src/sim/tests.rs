@@ -7,12 +7,12 @@ use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::{ConnectionId, Instant, Net, Role, TimeDelta};
 
 use super::engine::{self, Settings};
-use super::program::{Cast, Launch, Program};
+use super::program::{Launch, NodeFactory, Program};
 use super::shipped::event_log::EventLog;
 use super::shipped::{Clock, Clocked};
+use crate::metrics::Ledger;
+use crate::network::{HostId, World};
 use crate::stand_in::StandInCipher;
-use crate::tally::Ledger;
-use crate::world::{HostId, World};
 
 /// Who heard from whom, and how long after its own start.
 type Heard = (HostId, TimeDelta, SocketAddr);
@@ -63,15 +63,15 @@ impl Role for Chatter<'_> {
 
 struct Chatters<'w>(&'w World, Mutex<Vec<Heard>>);
 
-impl Cast for Chatters<'_> {
-    fn launch(&self, Launch { now, host: id, dice, .. }: Launch<'_>) -> Box<dyn Program + '_> {
+impl NodeFactory for Chatters<'_> {
+    fn launch(&self, Launch { now, host: id, rng, .. }: Launch<'_>) -> Box<dyn Program + '_> {
         let Self(world, heard) = self;
         let (clock, origin) =
-            (Clock::new(TimeDelta::ZERO, dice), world.server_address(HostId::ORIGIN));
+            (Clock::new(TimeDelta::ZERO, rng), world.server_address(HostId::ORIGIN));
         let started = clock.read(now);
         let role = Chatter { id, origin, started, next: started, last_sender: "-".into(), heard };
         let stream = world.origin_key().stream();
-        let config = NodeConfig { stream, seed: dice.bytes(), cap: None, max_connections: 0 };
+        let config = NodeConfig { stream, seed: rng.bytes(), cap: None, max_connections: 0 };
         Box::new(Clocked::<_, StandInCipher>::new(
             role,
             config,
@@ -97,10 +97,10 @@ fn chatter(network: &str, viewers: &str, faults: &str, threads: usize) -> Vec<He
          viewers = [{{ name = 'all', join_s = [0, 0], upload_kbps = [800, 800], {viewers} }}]"
     );
     let world = World::new(&text.parse().unwrap());
-    let cast = Chatters(&world, Mutex::default());
+    let factory = Chatters(&world, Mutex::default());
     let settings = Settings { threads, trace_every: None };
-    engine::run(&world, &cast, Ledger::new(&world.scenario, 8), settings, |_| {});
-    let mut heard = cast.1.into_inner();
+    engine::run(&world, &factory, Ledger::new(&world.scenario, 8), settings, |_| {});
+    let mut heard = factory.1.into_inner();
     heard.sort_by_key(|(host, ..)| *host);
     heard
 }

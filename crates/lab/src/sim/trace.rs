@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use swarmcast_proto::{Instant, Rate, ViewerStats};
 
-use crate::world::{HostId, HostKind, World};
+use crate::network::{HostId, HostKind, World};
 
 /// The truth about a viewer's uplink, beside its own opinion of itself.
 #[derive(Clone, Copy, Debug)]
@@ -16,7 +16,7 @@ pub struct Reading {
     /// IP bytes that went up its line in the second before.
     pub sent_bytes: u64,
     /// The fault that has it down, if any.
-    pub hindrance: &'static str,
+    pub suspension: &'static str,
     pub stats: ViewerStats,
 }
 
@@ -33,7 +33,7 @@ impl Reading {
             world.scenario.network.regions[host.region],
             self.uplink.as_kbps(),
             self.sent_bytes,
-            self.hindrance,
+            self.suspension,
             self.stats,
         )
     }

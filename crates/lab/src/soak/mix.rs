@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::ops::Range;
 
-use crate::world::{Dice, Purpose};
+use crate::network::{Rng, RngStream};
 
 /// Every fault strikes within these seconds.
 const TROUBLE_S: Range<u32> = 12..45;
@@ -21,8 +21,8 @@ const REGIONS: [&str; 3] = ["north", "south", "east"];
 /// Every third one keeps within what viewers are promised, and expects that promise. The rest may
 /// do anything at all, and expect only that those who come afterwards are served.
 pub fn scenario(seed: u64) -> String {
-    let (dice, is_rough) = (Dice::new(seed, Purpose::Mix, 0), seed >= FIRST_ROUGH_SEED);
-    let mut mix = Mix { dice, is_rough, text: String::new() };
+    let (rng, is_rough) = (Rng::new(seed, RngStream::Mix, 0), seed >= FIRST_ROUGH_SEED);
+    let mut mix = Mix { rng, is_rough, text: String::new() };
     let is_ordinary = seed.is_multiple_of(3);
     mix.line("# expect: groups.latecomers.served >= 0.8");
     if is_ordinary {
@@ -45,7 +45,7 @@ pub fn scenario(seed: u64) -> String {
 }
 
 struct Mix {
-    dice: Dice,
+    rng: Rng,
     is_rough: bool,
     text: String,
 }
@@ -56,11 +56,11 @@ impl Mix {
     }
 
     fn among(&mut self, range: Range<u32>) -> u32 {
-        range.start + self.dice.below(range.len()) as u32
+        range.start + self.rng.below(range.len()) as u32
     }
 
     fn one_of<T: Copy>(&mut self, choices: &[T]) -> T {
-        choices[self.dice.below(choices.len())]
+        choices[self.rng.below(choices.len())]
     }
 
     /// Writes the stream, origin and network, and returns the number of separate trackers.
@@ -100,7 +100,7 @@ impl Mix {
             ("hog", 2, "behaviour = \"hog\""),
         ];
         for (name, most, keys) in extras {
-            if self.dice.chance(0.35) {
+            if self.rng.chance(0.35) {
                 let count = self.among(1..most + 1);
                 self.group(name, count, 0..35, keys);
             }
@@ -150,7 +150,7 @@ impl Mix {
                 self.fault("partition", opens..opens, &format!("region = \"{region}\""), true);
             }
             3 if trackers > 0 => {
-                let (share, ends) = (self.one_of(&[0.5, 1.0]), self.dice.chance(0.5));
+                let (share, ends) = (self.one_of(&[0.5, 1.0]), self.rng.chance(0.5));
                 self.fault("tracker_crash", opens..opens, &format!("share = {share}"), ends);
             }
             _ => self.viewer_fault(opens),
@@ -161,7 +161,7 @@ impl Mix {
     fn standstills(&mut self) {
         for _ in 0..self.among(1..3) {
             let (opens, kind) = (self.among(TROUBLE_S), self.one_of(&["hiccup", "origin_pause"]));
-            let is_regional = kind == "hiccup" && self.dice.chance(0.5);
+            let is_regional = kind == "hiccup" && self.rng.chance(0.5);
             let region = format!("region = \"{}\"\n", self.one_of(&REGIONS));
             let seconds = self.one_of(&[0.3, 1.5, 3.0, 6.0, 10.0]);
             let keys = format!(
@@ -175,7 +175,7 @@ impl Mix {
     fn viewer_fault(&mut self, opens: u32) {
         let kind = self.one_of(&["leave", "crash", "pause", "cut", "throttle"]);
         let closes =
-            if self.dice.chance(0.5) { opens } else { self.among(opens..TROUBLE_S.end + 1) };
+            if self.rng.chance(0.5) { opens } else { self.among(opens..TROUBLE_S.end + 1) };
         let share = self.one_of(&[0.1, 0.3, 0.6, 1.0]);
         let mut keys = match self.one_of(&["", "random", "top_uploaders", "origin_neighbours"]) {
             "" if closes > opens => format!("rate_per_min = {share}"),
@@ -186,7 +186,7 @@ impl Mix {
             keys += &format!("\nfactor = {}", self.one_of(&[0.05, 0.2, 0.5]));
         }
         // Only a small fault may be for good, or too little upload would be left to recover with.
-        let ends = share > 0.1 || self.dice.chance(0.5);
+        let ends = share > 0.1 || self.rng.chance(0.5);
         self.fault(kind, opens..closes, &keys, ends);
     }
 

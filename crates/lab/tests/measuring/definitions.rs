@@ -1,11 +1,11 @@
-//! The tally works on ranges. Here the definitions are applied a frame at a time, to random
+//! The set of metrics works on ranges. Here the definitions are applied a frame at a time, to random
 //! viewers of generations that are cut in the middle of frames, and the two must agree.
 
 use std::ops::Range;
 
 use proptest::prelude::*;
+use swarmcast_lab::metrics::Metrics;
 use swarmcast_lab::observation::{OriginObservation, ViewerObservation};
-use swarmcast_lab::tally::Tally;
 
 use crate::script::{Broadcast, END_MS, FRAME_LEN, id};
 
@@ -62,8 +62,9 @@ impl Story {
             unbroken = played.is_some() && (unbroken || frame.is_multiple_of(50));
             let time = frame as i64 * 40;
             let settled = played.unwrap_or(time + MAX_DELAY_MS);
-            let within =
-                |spell: &Range<i64>| time >= keyframe_from(spell.start) && settled <= spell.end;
+            let within = |interval: &Range<i64>| {
+                time >= keyframe_from(interval.start) && settled <= interval.end
+            };
             (self.spells().iter().any(within) && !(20_000..24_000).contains(&time))
                 .then_some(unbroken)
         };
@@ -77,7 +78,8 @@ impl Story {
         let judge = |index| {
             let (time, played) = (broadcast.time_ms(index), self.played_ms(broadcast, index));
             let settled = played.unwrap_or(time + MAX_DELAY_MS);
-            let connected = spells.iter().any(|spell| time >= spell.start && settled <= spell.end);
+            let connected =
+                spells.iter().any(|interval| time >= interval.start && settled <= interval.end);
             (connected && time < END_MS - MAX_DELAY_MS).then_some(played.is_some())
         };
         let unplayed = |&index: &usize| self.played_ms(broadcast, index).is_none();
@@ -146,13 +148,13 @@ proptest! {
         let mut broadcast = broadcast(37);
         stories.iter().for_each(|story| story.tell(&mut broadcast));
         let together = broadcast.report();
-        let mut merged = Tally::default();
+        let mut merged = Metrics::default();
         for story in stories.iter().rev() {
-            broadcast.tally = Tally::default();
+            broadcast.metrics = Metrics::default();
             story.tell(&mut broadcast);
-            merged.merge(&broadcast.tally);
+            merged.merge(&broadcast.metrics);
         }
-        broadcast.tally = merged;
+        broadcast.metrics = merged;
         prop_assert_eq!(broadcast.report(), together);
     }
 }

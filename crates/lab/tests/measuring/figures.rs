@@ -3,7 +3,7 @@
 use swarmcast_lab::observation::ViewerObservation::{
     Abandoned, Back, Cut, Paused, Told, Uplink, Verified,
 };
-use swarmcast_lab::observation::{OriginObservation, Standing, ViewerObservation};
+use swarmcast_lab::observation::{AdmissionState, OriginObservation, ViewerObservation};
 use swarmcast_lab::report::ViewerCounts;
 use swarmcast_proto::{ReceiveCounters, TimeDelta};
 
@@ -40,7 +40,7 @@ fn one_lost_generation_spoils_the_picture_until_the_next_keyframe() {
 #[test]
 fn waiting_in_the_queue_costs_served_but_not_on_time() {
     let mut broadcast = Broadcast::whole();
-    broadcast.viewer(10_500).sees(20_500, Told(Standing::Admitted)).plays(100..295).stays();
+    broadcast.viewer(10_500).sees(20_500, Told(AdmissionState::Admitted)).plays(100..295).stays();
     let report = broadcast.report();
     // It wants from the keyframe at 12 s, and sees from 20 s.
     assert_eq!(report.audience.served, ratio(800, 1_000));
@@ -106,14 +106,14 @@ fn frames_dropped_between_epochs_without_a_crash_are_wanted() {
 }
 
 #[test]
-fn joining_ends_with_the_first_of_two_unbroken_seconds() {
+fn join_timer_ends_with_the_first_of_two_unbroken_seconds() {
     let mut broadcast = Broadcast::whole();
     broadcast.viewer(0).plays(0..9).skips(9..10).plays(10..295).stays();
     assert_eq!(broadcast.report().audience.join_s.max, Some(3.0));
 }
 
 #[test]
-fn only_viewers_connected_ten_seconds_count_as_never_joining() {
+fn only_viewers_connected_ten_seconds_count_as_never_join_timer() {
     let mut broadcast = Broadcast::whole();
     broadcast.viewer(0).plays(0..295).stays();
     broadcast.viewer(0).leaves(9_999);
@@ -189,7 +189,7 @@ fn unplayed_bytes_are_waste_only_if_the_viewer_stayed_until_they_were_due() {
 fn wire_cost_is_all_bytes_sent_over_those_verified_in_time() {
     let mut broadcast = Broadcast::whole();
     broadcast.origin(0, OriginObservation::Sent { ip_bytes: 47_000 });
-    broadcast.tally.traffic.sent(94_000, false);
+    broadcast.metrics.traffic.sent(94_000, false);
     broadcast.viewer(0).plays(0..10).sees(10_001, Verified { id: id(1, 10) }).stays();
     broadcast.viewer_in(2, 0).plays(0..10).stays();
     let report = broadcast.report();
@@ -200,7 +200,7 @@ fn wire_cost_is_all_bytes_sent_over_those_verified_in_time() {
 fn queue_waits_are_ranked_over_packets_and_rounded_up() {
     let mut broadcast = Broadcast::whole();
     (1..=200)
-        .for_each(|wait| broadcast.tally.traffic.waited(TimeDelta::micros(wait * 1_000 - 500)));
+        .for_each(|wait| broadcast.metrics.traffic.waited(TimeDelta::micros(wait * 1_000 - 500)));
     let waits = broadcast.report().uplink_queue_ms;
     assert_eq!([waits.p50, waits.p99, waits.max], [100.0, 198.0, 199.5].map(Some));
 }
@@ -224,9 +224,9 @@ fn supply_counts_the_cap_and_the_uplinks_of_connected_honest_viewers() {
 #[test]
 fn every_viewer_is_counted_once_in_its_group_and_attackers_not_at_all() {
     let mut broadcast = Broadcast::whole();
-    broadcast.viewer(0).plays(0..100).sees(21_000, Told(Standing::Refused)).stays();
+    broadcast.viewer(0).plays(0..100).sees(21_000, Told(AdmissionState::Refused)).stays();
     broadcast.viewer(0).plays(150..295).stays();
-    broadcast.viewer(0).sees(1_000, Told(Standing::Refused)).stays();
+    broadcast.viewer(0).sees(1_000, Told(AdmissionState::Refused)).stays();
     broadcast.viewer(0).leaves(5_000);
     broadcast.viewer_in(1, 0).plays(0..295).stays();
     broadcast.viewer_in(1, 0).stays();
@@ -269,8 +269,8 @@ fn offload_charges_only_what_the_broadcaster_sent() {
     let mut broadcast = Broadcast::whole();
     broadcast.viewer(0).plays(0..100).stays();
     broadcast.origin(1_000, OriginObservation::Sent { ip_bytes: 15 * GENERATION_LEN as u32 });
-    broadcast.tally.traffic.sent(10 * GENERATION_LEN, true);
-    broadcast.tally.traffic.sent(90 * GENERATION_LEN, false);
+    broadcast.metrics.traffic.sent(10 * GENERATION_LEN, true);
+    broadcast.metrics.traffic.sent(90 * GENERATION_LEN, false);
     assert_eq!(broadcast.report().offload, Some(0.75));
 }
 

@@ -3,8 +3,8 @@
 use std::fs;
 
 use swarmcast_lab::scenario::{
-    Behaviour, Between, Bound, Disk, Expectation, FaultKind, Harm, Nat, Pick, Quota, Scenario,
-    Victims,
+    Behaviour, Between, Bound, Disk, Expectation, FaultKind, Nat, Pick, Quota, Scenario, Victims,
+    ViewerFault,
 };
 use swarmcast_proto::{Rate, TimeDelta};
 
@@ -79,8 +79,8 @@ fn every_key_reaches_its_field() {
         region: Some(1),
     };
     let kinds = [
-        FaultKind::Viewers { harm: Harm::Crash, victims: anyone },
-        FaultKind::Viewers { harm: Harm::Throttle { factor: 0.25 }, victims: best },
+        FaultKind::Viewers { effect: ViewerFault::Crash, victims: anyone },
+        FaultKind::Viewers { effect: ViewerFault::Throttle { factor: 0.25 }, victims: best },
         FaultKind::Partition { region: 0 },
         FaultKind::TrackerCrash { share: 0.5 },
         FaultKind::OriginCrash { disk: Disk::Empty },

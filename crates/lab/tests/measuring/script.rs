@@ -5,10 +5,10 @@
 
 use std::ops::Range;
 
+use swarmcast_lab::metrics::{Ledger, Metrics, ViewerSession};
 use swarmcast_lab::observation::{Fingerprint, OriginObservation, ViewerObservation};
 use swarmcast_lab::report::{Report, Run};
 use swarmcast_lab::scenario::Scenario;
-use swarmcast_lab::tally::{Ledger, Life, Tally};
 use swarmcast_proto::{Epoch, GenerationId, Instant};
 
 pub const SCENARIO: &str = r#"duration_s = 60
@@ -55,7 +55,7 @@ pub fn id(epoch: u64, seq: u32) -> GenerationId {
 pub struct Broadcast {
     pub scenario: Scenario,
     pub ledger: Ledger,
-    pub tally: Tally,
+    pub metrics: Metrics,
     /// What was issued, in order, and where in the source it lies.
     pub issued: Vec<(GenerationId, Range<u64>)>,
 }
@@ -65,7 +65,7 @@ impl Broadcast {
     pub fn silent() -> Self {
         let scenario = SCENARIO.parse().unwrap();
         let ledger = Ledger::new(&scenario, usize::MAX);
-        Self { scenario, ledger, tally: Tally::default(), issued: Vec::new() }
+        Self { scenario, ledger, metrics: Metrics::default(), issued: Vec::new() }
     }
 
     /// The origin has issued the whole run in one epoch.
@@ -115,23 +115,23 @@ impl Broadcast {
     }
 
     pub fn viewer_in(&mut self, group: usize, at_ms: i64) -> Viewer<'_> {
-        Viewer { life: Life::new(ms(at_ms), group, &self.ledger), broadcast: self }
+        Viewer { session: ViewerSession::new(ms(at_ms), group, &self.ledger), broadcast: self }
     }
 
     pub fn report(&self) -> Report {
-        Report::new(&self.scenario, &self.ledger, &self.tally, Run::default())
+        Report::new(&self.scenario, &self.ledger, &self.metrics, Run::default())
     }
 }
 
 #[must_use]
 pub struct Viewer<'a> {
     broadcast: &'a mut Broadcast,
-    life: Life,
+    session: ViewerSession,
 }
 
 impl Viewer<'_> {
     pub fn sees(mut self, at_ms: i64, seen: ViewerObservation) -> Self {
-        self.life.observe(ms(at_ms), seen, &self.broadcast.ledger, &mut self.broadcast.tally);
+        self.session.observe(ms(at_ms), seen, &self.broadcast.ledger, &mut self.broadcast.metrics);
         self
     }
 
@@ -159,7 +159,7 @@ impl Viewer<'_> {
     }
 
     pub fn leaves(self, at_ms: i64) {
-        self.life.close(ms(at_ms), &self.broadcast.ledger, &mut self.broadcast.tally);
+        self.session.close(ms(at_ms), &self.broadcast.ledger, &mut self.broadcast.metrics);
     }
 
     pub fn stays(self) {

@@ -3,7 +3,7 @@
 use plotters::prelude::*;
 
 use super::{Drawn, FAULT_COLOUR, FONT, frame, picture, seconds};
-use crate::scenario::{Fault, FaultKind, Harm, Pick, Quota, Scenario};
+use crate::scenario::{Fault, FaultKind, Pick, Quota, Scenario, ViewerFault};
 
 /// A bar for each fault's window, paler while its victims may still be away.
 pub fn draw(scenario: &Scenario) -> Drawn<String> {
@@ -40,9 +40,9 @@ fn describe(fault: &Fault, scenario: &Scenario) -> String {
     let percent = |share: f64| format!("{}%", (share * 1e4).round() / 1e2);
     let region = |index: usize| &scenario.network.regions[index];
     match fault.kind {
-        FaultKind::Viewers { harm, victims } => {
-            let harm = match harm {
-                Harm::Throttle { factor } => format!("throttle to {}", percent(factor)),
+        FaultKind::Viewers { effect, victims } => {
+            let effect = match effect {
+                ViewerFault::Throttle { factor } => format!("throttle to {}", percent(factor)),
                 other => format!("{other:?}").to_lowercase(),
             };
             let quota = match victims.quota {
@@ -57,7 +57,7 @@ fn describe(fault: &Fault, scenario: &Scenario) -> String {
             let group = victims.group.map(|index| format!(", {}", scenario.groups[index].name));
             let place = victims.region.map(|index| format!(", in {}", region(index)));
             format!(
-                "{harm}: {quota}{pick}{}{}",
+                "{effect}: {quota}{pick}{}{}",
                 group.unwrap_or_default(),
                 place.unwrap_or_default()
             )

@@ -6,7 +6,7 @@ use toml::Spanned;
 use super::error::{Checked, reject, require};
 use super::number::{Number, Range, Seconds, Share};
 use super::{Name, group_names, index_of, window};
-use crate::scenario::{Disk, Fault, FaultKind, Harm, Pick, Quota, Scenario, Victims};
+use crate::scenario::{Disk, Fault, FaultKind, Pick, Quota, Scenario, Victims, ViewerFault};
 
 /// One struct has every kind's keys, because serde loses track of lines inside a tagged enum.
 #[derive(Deserialize)]
@@ -45,15 +45,15 @@ pub fn check(table: &Spanned<FaultTable>, scenario: &Scenario) -> Checked<Fault>
     let region = keys.region.as_ref().map(|name| index_of(name, &scenario.network.regions));
     let region = region.transpose()?;
     let viewers =
-        |harm| Ok(FaultKind::Viewers { harm, victims: victims(table, region, scenario)? });
+        |effect| Ok(FaultKind::Viewers { effect, victims: victims(table, region, scenario)? });
     let kind = match keys.kind.get_ref() {
-        Kind::Leave => viewers(Harm::Leave)?,
-        Kind::Crash => viewers(Harm::Crash)?,
-        Kind::Pause => viewers(Harm::Pause)?,
-        Kind::Cut => viewers(Harm::Cut)?,
-        Kind::Throttle => {
-            viewers(Harm::Throttle { factor: require(table, "factor", &keys.factor)?.get_ref().0 })?
-        }
+        Kind::Leave => viewers(ViewerFault::Leave)?,
+        Kind::Crash => viewers(ViewerFault::Crash)?,
+        Kind::Pause => viewers(ViewerFault::Pause)?,
+        Kind::Cut => viewers(ViewerFault::Cut)?,
+        Kind::Throttle => viewers(ViewerFault::Throttle {
+            factor: require(table, "factor", &keys.factor)?.get_ref().0,
+        })?,
         Kind::Partition => FaultKind::Partition { region: *require(table, "region", &region)? },
         Kind::Hiccup => FaultKind::Hiccup { region },
         Kind::OriginCrash => FaultKind::OriginCrash {

@@ -8,7 +8,7 @@ use toml::Spanned;
 
 use super::error::{self, Checked, ScenarioError, reject};
 use super::number::{Seconds, Whole};
-use crate::scenario::{MachineFault, MachineFaults, Mishap};
+use crate::scenario::{MachineFault, MachineFaultKind, MachineFaults};
 
 const MOST_MACHINES: u64 = 1_000_000;
 
@@ -24,7 +24,7 @@ struct File {
 #[serde(deny_unknown_fields, expecting = "a table")]
 struct FaultTable {
     host: Spanned<Whole<0, MOST_MACHINES>>,
-    kind: Mishap,
+    kind: MachineFaultKind,
     start_s: Seconds,
     end_s: Option<Spanned<Seconds>>,
 }
@@ -52,6 +52,6 @@ impl FaultTable {
             Some(end) if end.get_ref().instant() >= start => end.get_ref().instant(),
             Some(end) => return reject(end, "is before `start_s`"),
         };
-        Ok(MachineFault { machine, mishap: self.kind, during: start..end })
+        Ok(MachineFault { machine, kind: self.kind, during: start..end })
     }
 }

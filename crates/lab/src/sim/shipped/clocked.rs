@@ -6,8 +6,8 @@ use swarmcast_proto::connection::{Cipher, Node, NodeConfig, Outbox};
 use swarmcast_proto::{Instant, Role, TimeDelta};
 
 use super::event_log::EventLog;
-use crate::sim::program::{Outlet, Program};
-use crate::world::Dice;
+use crate::network::Rng;
+use crate::sim::program::{Outputs, Program};
 
 /// The real driver sleeps in whole milliseconds, so a timer is up to this late.
 const TICK_US: i64 = 1000;
@@ -21,8 +21,8 @@ pub struct Clock {
 
 impl Clock {
     /// The core has no wall clock to get wrong, so `error` can only move this one's zero further.
-    pub fn new(error: TimeDelta, dice: &mut Dice) -> Self {
-        Self { ahead: error + LONGEST_UPTIME.scaled(dice.unit()) }
+    pub fn new(error: TimeDelta, rng: &mut Rng) -> Self {
+        Self { ahead: error + LONGEST_UPTIME.scaled(rng.unit()) }
     }
 
     /// What it shows at `now` on the lab's clock.
@@ -82,13 +82,13 @@ where
         now: Instant,
         from: SocketAddr,
         datagram: &mut [u8],
-        outlet: &mut Outlet<'_>,
+        outputs: &mut Outputs<'_>,
     ) -> Instant {
-        self.receive(now, from, datagram, outlet.outbox);
-        self.on_timer(now, outlet)
+        self.receive(now, from, datagram, outputs.outbox);
+        self.on_timer(now, outputs)
     }
 
-    fn on_timer(&mut self, now: Instant, outlet: &mut Outlet<'_>) -> Instant {
-        self.settle(now, outlet.outbox, |_| {})
+    fn on_timer(&mut self, now: Instant, outputs: &mut Outputs<'_>) -> Instant {
+        self.settle(now, outputs.outbox, |_| {})
     }
 }

@@ -2,8 +2,8 @@
 
 use swarmcast_proto::{Epoch, GenerationId, Instant, TimeDelta};
 
+use crate::network::Rng;
 use crate::scenario::{Between, Disk};
-use crate::world::Dice;
 
 /// A modest disk, which now and then stalls for longer than a generation lasts.
 const USUAL_SYNC: Between<TimeDelta> =
@@ -21,20 +21,20 @@ pub struct Log {
     syncing: Option<(Instant, GenerationId)>,
     /// The last one written since the present sync began.
     waiting: Option<GenerationId>,
-    dice: Dice,
+    rng: Rng,
 }
 
 impl Log {
-    pub fn new(dice: Dice) -> Self {
-        Self { synced: Vec::new(), syncing: None, waiting: None, dice }
+    pub fn new(rng: Rng) -> Self {
+        Self { synced: Vec::new(), syncing: None, waiting: None, rng }
     }
 
     pub fn write(&mut self, now: Instant, id: GenerationId) {
         if self.syncing.is_some() {
             self.waiting = Some(id);
         } else {
-            let takes = if self.dice.chance(STALL_CHANCE) { STALLED_SYNC } else { USUAL_SYNC };
-            self.syncing = Some((now + self.dice.span(takes), id));
+            let takes = if self.rng.chance(STALL_CHANCE) { STALLED_SYNC } else { USUAL_SYNC };
+            self.syncing = Some((now + self.rng.span(takes), id));
         }
     }
 
@@ -71,7 +71,7 @@ impl Log {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::world::Purpose;
+    use crate::network::RngStream;
 
     fn id(count: u64) -> GenerationId {
         GenerationId { epoch: Epoch { count, nonce: 0 }, seq: 0 }
@@ -81,7 +81,7 @@ mod tests {
     fn a_crash_loses_what_was_not_synced_and_a_worse_disk_loses_more() {
         let at_s = |secs| Instant::ZERO + TimeDelta::secs(secs);
         for (disk, expected) in [(Disk::Kept, Some(2)), (Disk::Old, Some(1)), (Disk::Empty, None)] {
-            let mut log = Log::new(Dice::new(1, Purpose::Disk, 0));
+            let mut log = Log::new(Rng::new(1, RngStream::Disk, 0));
             for (secs, count) in [(10, 1), (40, 2)] {
                 log.write(at_s(secs), id(count));
                 assert_eq!(log.poll_synced(at_s(secs)), None);

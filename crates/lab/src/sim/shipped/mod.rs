@@ -1,7 +1,7 @@
 //! The shipped origin, tracker and viewer, as programs on simulated hosts.
 
+mod ban_stats;
 mod clocked;
-mod court;
 mod disk;
 pub(super) mod event_log;
 mod origin;
@@ -10,26 +10,26 @@ mod viewer;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+use ban_stats::BanStats;
 pub use clocked::{Clock, Clocked};
-use court::Court;
 use event_log::EventLog;
-use origin::{OriginProgram, Site};
+use origin::{OriginProgram, OriginState};
 use parking_lot::Mutex;
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::{Fidelity, Instant, Origin, Role, SwarmStats, Tracker};
 use viewer::ViewerProgram;
 
-use super::program::{Cast, Launch, Program};
-use crate::behaviour::Actor;
+use super::program::{Launch, NodeFactory, Program};
+use crate::attackers::Actor;
 use crate::configs::Configs;
+use crate::metrics::{Ledger, ViewerSession};
+use crate::network::{HostId, HostKind, World};
 use crate::observation::OriginObservation;
 use crate::overrides::params_with;
 use crate::sim::Options;
 use crate::source::Source;
-use crate::tally::{Ledger, Life};
 use crate::wiretap::Wiretap;
-use crate::world::{HostId, HostKind, World};
 
 /// Unix seconds at the start of every run.
 const WALL_CLOCK_AT_START: u64 = 1_800_000_000;
@@ -38,8 +38,8 @@ const WALL_CLOCK_AT_START: u64 = 1_800_000_000;
 pub struct Shipped<'w, C> {
     world: &'w World,
     configs: Configs<'w>,
-    site: Mutex<Site>,
-    court: Court<'w>,
+    state: Mutex<OriginState>,
+    bans: BanStats<'w>,
     drops: Arc<Mutex<DropCounters>>,
     /// The host whose diagnostics are printed.
     story: Option<usize>,
@@ -51,8 +51,8 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         Self {
             world,
             configs: Configs::new(world, fidelity).with_params(params_with(&options.overrides)),
-            site: Mutex::new(Site::new(world)),
-            court: Court::new(world),
+            state: Mutex::new(OriginState::new(world)),
+            bans: BanStats::new(world),
             drops: Arc::default(),
             story: options.story,
             cipher: PhantomData,
@@ -66,12 +66,12 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         role: impl FnOnce([u8; 32], Instant) -> R,
     ) -> Clocked<R, C> {
         let host = self.world.host(launch.host);
-        let clock = Clock::new(host.clock_error, launch.dice);
-        let role = role(launch.dice.bytes(), clock.read(launch.now));
+        let clock = Clock::new(host.clock_error, launch.rng);
+        let role = role(launch.rng.bytes(), clock.read(launch.now));
         let log = EventLog::new(self.story == Some(launch.host.index()), self.drops.clone());
         Clocked::new(
             role,
-            self.configs.node(launch.host, launch.dice.bytes()),
+            self.configs.node(launch.host, launch.rng.bytes()),
             clock,
             log,
             launch.now,
@@ -79,13 +79,13 @@ impl<'w, C: Cipher> Shipped<'w, C> {
     }
 
     fn origin(&self, mut launch: Launch<'_>) -> OriginProgram<'_, C> {
-        let (now, mut site) = (launch.now, self.site.lock());
-        if site.has_crashed {
-            site.seen.push((now, OriginObservation::Restarted));
+        let (now, mut state) = (launch.now, self.state.lock());
+        if state.has_crashed {
+            state.seen.push((now, OriginObservation::Restarted));
         }
         let origin = self.node(&mut launch, |seed, own_now| {
             let wall_clock = WALL_CLOCK_AT_START + now.as_micros() as u64 / 1_000_000;
-            let config = self.configs.origin(site.log.last_epoch(), wall_clock, seed);
+            let config = self.configs.origin(state.log.last_epoch(), wall_clock, seed);
             Wiretap::new(Origin::new(config, own_now))
         });
         let next_frame = Source::frame_from(now);
@@ -93,7 +93,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             origin,
             next_frame,
             source_waits: false,
-            site: &self.site,
+            state: &self.state,
             world: self.world,
         }
     }
@@ -114,13 +114,13 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         }
         ViewerProgram {
             viewer,
-            life: Life::new(launch.now, group, launch.ledger),
-            court: &self.court,
+            session: ViewerSession::new(launch.now, group, launch.ledger),
+            bans: &self.bans,
         }
     }
 }
 
-impl<C> Cast for Shipped<'_, C>
+impl<C> NodeFactory for Shipped<'_, C>
 where
     C: Cipher<Attempt: Send, Session: Send> + Send + 'static,
 {
@@ -133,17 +133,17 @@ where
     }
 
     fn update(&self, ledger: &mut Ledger) {
-        for (at, seen) in self.site.lock().seen.drain(..) {
+        for (at, seen) in self.state.lock().seen.drain(..) {
             ledger.observe(at, seen);
         }
     }
 
     fn dashboard(&self) -> Vec<(Instant, SwarmStats)> {
-        self.site.lock().dashboard.clone()
+        self.state.lock().dashboard.clone()
     }
 
     fn shunned(&self) -> serde_json::Value {
-        self.court.record()
+        self.bans.record()
     }
 
     fn drops(&self) -> serde_json::Value {
@@ -155,6 +155,6 @@ where
     }
 
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant> {
-        self.site.lock().last_fed[host.index()]
+        self.state.lock().last_fed[host.index()]
     }
 }

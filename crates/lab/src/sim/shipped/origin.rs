@@ -8,15 +8,15 @@ use swarmcast_proto::{Instant, Origin, Rate, SwarmStats};
 
 use super::clocked::Clocked;
 use super::disk::Log;
+use crate::network::{Change, HostId, RngStream, World};
 use crate::observation::OriginObservation;
-use crate::sim::program::{Carried, Outlet, Program};
+use crate::sim::program::{Outputs, Program, SentBytes};
 use crate::sim::tunnel::stand_in;
 use crate::source::Source;
 use crate::wiretap::{Overheard, Wiretap};
-use crate::world::{Change, HostId, Purpose, World};
 
 /// What outlives the origin's process.
-pub struct Site {
+pub struct OriginState {
     pub log: Log,
     /// What the ledger has yet to hear.
     pub seen: Vec<(Instant, OriginObservation)>,
@@ -27,10 +27,10 @@ pub struct Site {
     pub dashboard: Vec<(Instant, SwarmStats)>,
 }
 
-impl Site {
+impl OriginState {
     pub fn new(world: &World) -> Self {
         Self {
-            log: Log::new(world.dice(Purpose::Disk, HostId::ORIGIN)),
+            log: Log::new(world.rng(RngStream::Disk, HostId::ORIGIN)),
             seen: Vec::new(),
             last_fed: vec![None; world.hosts().len()],
             has_crashed: false,
@@ -61,19 +61,24 @@ pub struct OriginProgram<'w, C: Cipher> {
     pub next_frame: u32,
     /// An `origin_pause` has struck, and the frames made since have yet to be read.
     pub source_waits: bool,
-    pub site: &'w Mutex<Site>,
+    pub state: &'w Mutex<OriginState>,
     pub world: &'w World,
 }
 
 impl<C: Cipher> OriginProgram<'_, C> {
-    fn settle(&mut self, now: Instant, site: &mut Site, outlet: &mut Outlet<'_>) -> Instant {
+    fn settle(
+        &mut self,
+        now: Instant,
+        state: &mut OriginState,
+        outputs: &mut Outputs<'_>,
+    ) -> Instant {
         let timer =
-            self.origin.settle(now, outlet.outbox, |role| site.drain(now, role, self.world));
-        let ip_bytes = outlet.outbox.iter().map(|transmit| transmit.ip_len() as u32).sum();
+            self.origin.settle(now, outputs.outbox, |role| state.drain(now, role, self.world));
+        let ip_bytes = outputs.outbox.iter().map(|transmit| transmit.ip_len() as u32).sum();
         if ip_bytes > 0 && !self.world.has_tabs() {
-            site.seen.push((now, OriginObservation::Sent { ip_bytes }));
+            state.seen.push((now, OriginObservation::Sent { ip_bytes }));
         }
-        timer.min(site.log.next_sync()).min(Source::time_of(self.next_frame))
+        timer.min(state.log.next_sync()).min(Source::time_of(self.next_frame))
     }
 }
 
@@ -86,24 +91,24 @@ where
         now: Instant,
         from: SocketAddr,
         datagram: &mut [u8],
-        outlet: &mut Outlet<'_>,
+        outputs: &mut Outputs<'_>,
     ) -> Instant {
-        self.origin.receive(now, from, datagram, outlet.outbox);
-        self.settle(now, &mut self.site.lock(), outlet)
+        self.origin.receive(now, from, datagram, outputs.outbox);
+        self.settle(now, &mut self.state.lock(), outputs)
     }
 
-    fn on_timer(&mut self, now: Instant, outlet: &mut Outlet<'_>) -> Instant {
-        let (mut site, source) = (self.site.lock(), outlet.ledger.source());
+    fn on_timer(&mut self, now: Instant, outputs: &mut Outputs<'_>) -> Instant {
+        let (mut state, source) = (self.state.lock(), outputs.ledger.source());
         let (own_now, origin) =
             (self.origin.clock.read(now), &mut self.origin.node.role_mut().role);
-        if let Some(id) = site.log.poll_synced(now) {
-            site.seen.push((now, OriginObservation::Durable { id }));
+        if let Some(id) = state.log.poll_synced(now) {
+            state.seen.push((now, OriginObservation::Durable { id }));
             origin.recorded(id);
         }
         if !std::mem::take(&mut self.source_waits)
             && let Some(keyframe) = source.resumption(self.next_frame, now)
         {
-            site.seen.push((now, OriginObservation::Missed));
+            state.seen.push((now, OriginObservation::Missed));
             self.next_frame = keyframe;
         }
         // The real driver cannot tell when a backlog's frames came, and dates them all by the first.
@@ -113,21 +118,21 @@ where
             origin.ingest_dated(own_now, came, &source.frame(frame), source.is_keyframe(frame));
             self.next_frame += 1;
         }
-        self.settle(now, &mut site, outlet)
+        self.settle(now, &mut state, outputs)
     }
 
-    fn on_carried(&mut self, now: Instant, Carried { ip_bytes, overhead }: Carried) {
+    fn on_sent_bytes(&mut self, now: Instant, SentBytes { ip_bytes, overhead }: SentBytes) {
         if ip_bytes > 0 {
-            self.site.lock().seen.push((now, OriginObservation::Sent { ip_bytes }));
+            self.state.lock().seen.push((now, OriginObservation::Sent { ip_bytes }));
             self.origin.node.charge(overhead);
         }
     }
 
-    fn sample(&mut self, now: Instant, _: Rate, _: &mut Outlet<'_>) {
-        self.site.lock().dashboard.push((now, self.origin.node.role().role.audience()));
+    fn sample(&mut self, now: Instant, _: Rate, _: &mut Outputs<'_>) {
+        self.state.lock().dashboard.push((now, self.origin.node.role().role.audience()));
     }
 
-    fn on_change(&mut self, now: Instant, change: Change, _: &mut Outlet<'_>) {
+    fn on_change(&mut self, now: Instant, change: Change, _: &mut Outputs<'_>) {
         let seen = match change {
             Change::Pause if self.world.is_origin_paused(now) => return self.source_waits = true,
             Change::Resume if self.source_waits => return,
@@ -135,15 +140,15 @@ where
             Change::Resume | Change::Mend => OriginObservation::Back,
             _ => return,
         };
-        self.site.lock().seen.push((now, seen));
+        self.state.lock().seen.push((now, seen));
     }
 
-    fn end(self: Box<Self>, now: Instant, cause: Option<Change>, _: &mut Outlet<'_>) {
+    fn end(self: Box<Self>, now: Instant, cause: Option<Change>, _: &mut Outputs<'_>) {
         if let Some(Change::CrashOrigin(disk)) = cause {
-            let mut site = self.site.lock();
-            site.log.crash(now, disk);
-            site.seen.push((now, OriginObservation::Crashed));
-            site.has_crashed = true;
+            let mut state = self.state.lock();
+            state.log.crash(now, disk);
+            state.seen.push((now, OriginObservation::Crashed));
+            state.has_crashed = true;
         }
     }
 }

@@ -5,28 +5,28 @@ use std::net::SocketAddr;
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::{Event, Instant, Rate, ViewerStats};
 
+use super::ban_stats::BanStats;
 use super::clocked::Clocked;
-use super::court::Court;
-use crate::behaviour::Actor;
+use crate::attackers::Actor;
+use crate::metrics::ViewerSession;
+use crate::network::Change;
 use crate::observation::ViewerObservation;
-use crate::sim::program::{Carried, Outlet, Program};
-use crate::tally::Life;
-use crate::world::Change;
+use crate::sim::program::{Outputs, Program, SentBytes};
 
 pub struct ViewerProgram<'w, C: Cipher> {
     pub viewer: Clocked<Actor, C>,
-    pub life: Life,
-    pub court: &'w Court<'w>,
+    pub session: ViewerSession,
+    pub bans: &'w BanStats<'w>,
 }
 
 impl<C: Cipher> ViewerProgram<'_, C> {
-    fn observe(&mut self, now: Instant, seen: ViewerObservation, outlet: &mut Outlet<'_>) {
-        self.life.observe(now, seen, outlet.ledger, outlet.tally);
+    fn observe(&mut self, now: Instant, seen: ViewerObservation, outputs: &mut Outputs<'_>) {
+        self.session.observe(now, seen, outputs.ledger, outputs.metrics);
     }
 
-    fn read_intake(&mut self, now: Instant, outlet: &mut Outlet<'_>) {
+    fn read_intake(&mut self, now: Instant, outputs: &mut Outputs<'_>) {
         let counters = self.viewer.node.role().stats().counters;
-        self.observe(now, ViewerObservation::ReceiveCounters(counters), outlet);
+        self.observe(now, ViewerObservation::ReceiveCounters(counters), outputs);
     }
 }
 
@@ -39,43 +39,43 @@ where
         now: Instant,
         from: SocketAddr,
         datagram: &mut [u8],
-        outlet: &mut Outlet<'_>,
+        outputs: &mut Outputs<'_>,
     ) -> Instant {
-        self.viewer.receive(now, from, datagram, outlet.outbox);
-        self.on_timer(now, outlet)
+        self.viewer.receive(now, from, datagram, outputs.outbox);
+        self.on_timer(now, outputs)
     }
 
     #[inline]
-    fn on_timer(&mut self, now: Instant, outlet: &mut Outlet<'_>) -> Instant {
-        self.viewer.settle(now, outlet.outbox, |viewer| {
+    fn on_timer(&mut self, now: Instant, outputs: &mut Outputs<'_>) -> Instant {
+        self.viewer.settle(now, outputs.outbox, |viewer| {
             while let Some(event) = viewer.poll_event() {
                 if let Some(seen) = ViewerObservation::of(&event) {
-                    self.life.observe(now, seen, outlet.ledger, outlet.tally);
+                    self.session.observe(now, seen, outputs.ledger, outputs.metrics);
                 } else if let Event::Banned(address) = event {
-                    self.court.on_shunned(address);
+                    self.bans.on_banned(address);
                 }
             }
         })
     }
 
-    fn on_change(&mut self, now: Instant, change: Change, outlet: &mut Outlet<'_>) {
+    fn on_change(&mut self, now: Instant, change: Change, outputs: &mut Outputs<'_>) {
         let seen = match change {
             Change::Pause => ViewerObservation::Paused,
             Change::Cut | Change::Isolate => ViewerObservation::Cut,
             Change::Resume | Change::Mend | Change::Reunite => ViewerObservation::Back,
             _ => return,
         };
-        self.observe(now, seen, outlet);
+        self.observe(now, seen, outputs);
     }
 
-    fn on_carried(&mut self, _: Instant, carried: Carried) {
-        self.viewer.node.charge(carried.overhead);
+    fn on_sent_bytes(&mut self, _: Instant, sent_bytes: SentBytes) {
+        self.viewer.node.charge(sent_bytes.overhead);
     }
 
-    fn sample(&mut self, now: Instant, uplink: Rate, outlet: &mut Outlet<'_>) {
+    fn sample(&mut self, now: Instant, uplink: Rate, outputs: &mut Outputs<'_>) {
         let bytes_per_sec = uplink.as_bytes_per_sec();
-        self.observe(now, ViewerObservation::Uplink { bytes_per_sec }, outlet);
-        self.read_intake(now, outlet);
+        self.observe(now, ViewerObservation::Uplink { bytes_per_sec }, outputs);
+        self.read_intake(now, outputs);
     }
 
     fn stats(&self) -> Option<ViewerStats> {
@@ -90,11 +90,11 @@ where
         self.viewer.node.role().wants_new_identity()
     }
 
-    fn end(mut self: Box<Self>, now: Instant, cause: Option<Change>, outlet: &mut Outlet<'_>) {
+    fn end(mut self: Box<Self>, now: Instant, cause: Option<Change>, outputs: &mut Outputs<'_>) {
         if cause == Some(Change::Leave) {
-            self.viewer.node.shut_down(self.viewer.clock.read(now), outlet.outbox);
+            self.viewer.node.shut_down(self.viewer.clock.read(now), outputs.outbox);
         }
-        self.read_intake(now, outlet);
-        self.life.close(now, outlet.ledger, outlet.tally);
+        self.read_intake(now, outputs);
+        self.session.close(now, outputs.ledger, outputs.metrics);
     }
 }

@@ -1,4 +1,4 @@
-//! WebRTC between a simulated node and its line, for `transport = "webrtc"`.
+//! WebRTC between a simulated node and its link, for `transport = "webrtc"`.
 //!
 //! The signalling is the shipped [`Signalling`]. What lies beneath it is a model, with the sizes
 //! that were measured on Chromium; `docs/results-browser.md` says what it leaves out.
@@ -20,8 +20,8 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use self::channel::{ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
 use self::ice::Ice;
+use crate::network::{HostId, HostKind, Protocol, World};
 use crate::scenario::Nat;
-use crate::world::{HostId, HostKind, Protocol, World};
 
 const UPKEEP: TimeDelta = TimeDelta::millis(100);
 const MAX_CALLS: (usize, usize) = (96, 30_000);
@@ -35,9 +35,9 @@ const FLIGHT_BYTES: usize = 600;
 const MAIL_BYTES: (usize, usize) = (500, 220);
 /// Setting up and closing a connection, and ending the request that waited for offers.
 const CONNECTION_BYTES: usize = 450;
-const CONNECTION_LIFE: TimeDelta = TimeDelta::millis(1_800);
+const CONNECTION_SESSION: TimeDelta = TimeDelta::millis(1_800);
 
-/// The way out to a host's line.
+/// The way out to a host's link.
 pub trait Wire {
     /// Sends a datagram with `extra` bytes more. Says when a reply could be back, unless it is lost.
     fn send_by(
@@ -207,7 +207,8 @@ impl Tunnel {
         } else if self.in_tab && !is_tab(to) && real.port() == self.origin.port() {
             wire.send_by(Protocol::Tcp, real, datagram, MAIL_BYTES.0);
         } else if let Some((mail, _)) = &mut self.front {
-            let connects = self.mailed.insert(to, now).is_none_or(|it| now - it > CONNECTION_LIFE);
+            let connects =
+                self.mailed.insert(to, now).is_none_or(|it| now - it > CONNECTION_SESSION);
             let extra = MAIL_BYTES.1 + usize::from(connects) * CONNECTION_BYTES;
             if mail.take(now, datagram.len() + extra) {
                 wire.send_by(Protocol::Tcp, real, datagram, extra);

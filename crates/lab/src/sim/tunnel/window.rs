@@ -132,20 +132,20 @@ impl<T> Window<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::world::{Dice, Purpose};
+    use crate::network::{Rng, RngStream};
 
     /// The kbit/s that arrive at 5% loss, of `burst` full datagrams offered every 150 ms.
     fn goodput_kbps(round_trip_ms: i64, burst: usize) -> f64 {
         const SECONDS: i64 = 300;
-        let (mut window, mut dice, mut arrived) =
-            (Window::new(), Dice::new(1, Purpose::Path, 0), 0);
+        let (mut window, mut rng, mut arrived) =
+            (Window::new(), Rng::new(1, RngStream::Path, 0), 0);
         for millis in 0..SECONDS * 1_000 {
             let now = Instant::ZERO + TimeDelta::millis(millis);
             for _ in (0..burst).filter(|_| millis % 150 == 0) {
                 window.push(now, 1_136, ());
             }
             window.pump(now, |()| {
-                let acked = (!dice.chance(0.05)).then(|| now + TimeDelta::millis(round_trip_ms));
+                let acked = (!rng.chance(0.05)).then(|| now + TimeDelta::millis(round_trip_ms));
                 acked.inspect(|_| arrived += 1_136)
             });
         }

@@ -1,0 +1,220 @@
+//! An attacker that follows the protocol, but garbles the numbers in what it sends.
+//!
+//! Every pattern here names all the fields of its type, so a field that is added to a message does
+//! not compile until it is either garbled or listed as left alone.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::wire::{
+    Announcement, CodedPacket, Downstream, DownstreamBody, Feedback, Have, Nat, PacketHeader,
+    PexAnnounce, Probe, ProbeResult, Pull, QoeReport, ReceiverReport, RequestHeader, Status,
+    Timestamp, TrackerMessage, TruncatedSeq, Upstream, Wants,
+};
+use swarmcast_proto::{ConnectionId, Instant, Lanes, PeerAddress};
+
+use super::tactic::{Fate, Tactic};
+use crate::network::Rng;
+
+const GARBLED_SHARE: f64 = 0.25;
+
+pub struct Garbler {
+    rng: Rng,
+}
+
+impl Garbler {
+    pub fn new(rng: Rng) -> Self {
+        Self { rng }
+    }
+}
+
+impl Tactic for Garbler {
+    fn outgoing(&mut self, _: Instant, _: ConnectionId, message: &[u8]) -> Fate {
+        if let Some(mut down) = Downstream::parse(message) {
+            down.garble(&mut self.rng);
+            return Fate::Replaced(down.write());
+        }
+        let mut up = Upstream::parse(message).expect("the viewer writes valid messages");
+        up.garble(&mut self.rng);
+        Fate::Replaced(up.write())
+    }
+
+    fn edit_postcard(&mut self, payload: &mut TrackerMessage) {
+        payload.garble(&mut self.rng);
+    }
+}
+
+trait Garble {
+    /// Replaces each number, one time in four, with an extreme or a random one.
+    fn garble(&mut self, rng: &mut Rng);
+}
+
+macro_rules! garble_integers {
+    ($($integer:ty),*) => {$(
+        impl Garble for $integer {
+            fn garble(&mut self, rng: &mut Rng) {
+                if rng.chance(GARBLED_SHARE) {
+                    // Half way round is the extreme of a number that wraps.
+                    let opposite = self.wrapping_add(Self::MAX / 2);
+                    let random = Self::from_le_bytes(rng.bytes());
+                    *self = [0, Self::MAX, opposite, random][rng.below(4)];
+                }
+            }
+        }
+    )*};
+}
+
+/// Garbles the fields before `except`.
+macro_rules! garble_fields {
+    ($($type:ty { $($field:ident),* $(; except $($kept:ident),*)? })*) => {$(
+        impl Garble for $type {
+            fn garble(&mut self, rng: &mut Rng) {
+                let Self { $($field,)* $($($kept: _,)*)? } = self;
+                $($field.garble(rng);)*
+            }
+        }
+    )*};
+}
+
+garble_integers!(u8, u16, u32, u64);
+
+// Keys, signed data and payloads are left alone: forging those only gets the sender banned, and
+// is what the polluters do. A probe's filler is the length of its message.
+garble_fields! {
+    Downstream<'_> { status, body }
+    Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat }
+    Have { newest, recent, run }
+    CodedPacket<'_> { header; except coefficients, payload }
+    PacketHeader { seq, len, small_mtu, verified, request_id, left }
+    ProbeResult { train, gap_us, error_us }
+    PeerAddress { address; except key }
+    ReceiverReport { epoch, lanes, wants, verify_first, newcomer, symmetric_nat, upload_lanes, feedback, pulls; except pass }
+    Wants { from, except }
+    Feedback { stamp, queuing_delay, received, lost }
+    Pull { seq, count, manifest, backlog, request_id }
+    Probe { train, left; except filler }
+    PexAnnounce { nat, room, distance; except key }
+    RequestHeader {
+        cookie, token, nat, distance, upload_lanes, age_s, admitted, fed_by_origin, lagging, sample
+    }
+    QoeReport { played, missed, delay, waited_cs }
+    Announcement { room; except key }
+}
+
+impl Garble for DownstreamBody<'_> {
+    fn garble(&mut self, rng: &mut Rng) {
+        match self {
+            Self::Coded(coded) => coded.garble(rng),
+            Self::Reject(request_id) => request_id.garble(rng),
+            Self::ProbeResult(timing) => timing.garble(rng),
+            Self::Digest(seq, _digest) => seq.garble(rng),
+            Self::PexResponse(contacts) => contacts.garble(rng),
+            Self::Keepalive
+            | Self::Relay(_)
+            | Self::Manifests(_)
+            | Self::Close(_)
+            | Self::Unknown(_) => {}
+        }
+    }
+}
+
+impl Garble for Upstream {
+    fn garble(&mut self, rng: &mut Rng) {
+        match self {
+            Self::Report(report) => report.garble(rng),
+            Self::Probe(probe) => probe.garble(rng),
+            Self::ManifestRequest(tenths) => tenths.garble(rng),
+            Self::ChecksumRequest(seq, _seed) => seq.garble(rng),
+            Self::PexRequest(nat, count) => {
+                nat.garble(rng);
+                count.garble(rng);
+            }
+            Self::PexAnnounce(notice) => notice.garble(rng),
+            Self::PunchRequest(address) => address.garble(rng),
+            Self::StaleEpoch(_) | Self::Close(_) => {}
+        }
+    }
+}
+
+impl Garble for TrackerMessage {
+    fn garble(&mut self, rng: &mut Rng) {
+        match self {
+            Self::TimeRequest { nonce, cookie } => {
+                nonce.garble(rng);
+                cookie.garble(rng);
+            }
+            Self::PeerRequest(header, count) => {
+                header.garble(rng);
+                count.garble(rng);
+            }
+            Self::Announce(header, announcement) => {
+                header.garble(rng);
+                announcement.garble(rng);
+            }
+            Self::CredentialRequest(header, _request) => header.garble(rng),
+            Self::WithCredential(_proof, inner) => inner.garble(rng),
+            // Only the origin and trackers send these.
+            Self::TimeResponse(_)
+            | Self::Cookie { .. }
+            | Self::PeerResponse(_)
+            | Self::PunchRequest { .. }
+            | Self::Credential(..)
+            | Self::Denied(..) => {}
+        }
+    }
+}
+
+impl Garble for bool {
+    fn garble(&mut self, rng: &mut Rng) {
+        if rng.chance(GARBLED_SHARE) {
+            *self = rng.chance(0.5);
+        }
+    }
+}
+
+impl Garble for Nat {
+    fn garble(&mut self, rng: &mut Rng) {
+        if rng.chance(GARBLED_SHARE) {
+            *self = Self::ALL[rng.below(Self::ALL.len())];
+        }
+    }
+}
+
+impl Garble for TruncatedSeq {
+    fn garble(&mut self, rng: &mut Rng) {
+        self.0.garble(rng);
+    }
+}
+
+impl Garble for Timestamp {
+    fn garble(&mut self, rng: &mut Rng) {
+        self.0.garble(rng);
+    }
+}
+
+impl Garble for Lanes {
+    fn garble(&mut self, rng: &mut Rng) {
+        let mut bits = self.bits();
+        bits.garble(rng);
+        *self = Self::from_bits(bits);
+    }
+}
+
+impl Garble for SocketAddr {
+    fn garble(&mut self, rng: &mut Rng) {
+        let mut port = self.port();
+        port.garble(rng);
+        self.set_port(port);
+    }
+}
+
+impl<T: Garble> Garble for Option<T> {
+    fn garble(&mut self, rng: &mut Rng) {
+        self.iter_mut().for_each(|it| it.garble(rng));
+    }
+}
+
+impl<T: Garble> Garble for Vec<T> {
+    fn garble(&mut self, rng: &mut Rng) {
+        self.iter_mut().for_each(|it| it.garble(rng));
+    }
+}

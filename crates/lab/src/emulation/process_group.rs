@@ -1,0 +1,161 @@
+//! The processes of a run: which one has which host, and how an operation reaches it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::mpsc::{self, Receiver, Sender};
+
+use rustix::process::Signal;
+
+use super::RunError;
+use super::load::{Cost, Usage};
+use super::message::{Notification, Operation, WorkerCommand, WorkerSetup};
+use super::process::{InboxItem, Process};
+use crate::network::{HostId, World};
+
+/// Dropping it kills every process.
+pub struct ProcessGroup {
+    setup: WorkerSetup,
+    servers: u32,
+    viewers_per_process: usize,
+    /// How many processes the viewers are dealt out to, like cards, so that all are equally busy.
+    /// It counts those of other machines too.
+    packs: u32,
+    /// By the first of their hosts.
+    members: BTreeMap<HostId, Member>,
+    /// For every process that was ever started, by serial number.
+    accounts: Vec<Account>,
+    peak_resident_bytes: u64,
+    resident_bytes: u64,
+    post: Sender<InboxItem>,
+    inbox: Receiver<InboxItem>,
+}
+
+struct Member {
+    process: Process,
+    serial: usize,
+    is_stopped: bool,
+}
+
+struct Account {
+    first_host: HostId,
+    usage: Usage,
+    may_end: bool,
+    has_ended: bool,
+}
+
+impl ProcessGroup {
+    pub fn new(world: &World, setup: WorkerSetup, viewers_per_process: NonZeroUsize) -> Self {
+        let (post, inbox) = mpsc::channel();
+        let machines = setup.cluster.as_ref().map_or(1, |it| it.header.machines);
+        // The first of several has no viewers.
+        let machines = (machines as usize - 1).max(1);
+        let packs_each = world.viewers().len().div_ceil(viewers_per_process.get() * machines);
+        Self {
+            setup,
+            servers: 1 + world.trackers().len() as u32,
+            viewers_per_process: viewers_per_process.get(),
+            packs: (packs_each * machines) as u32,
+            members: BTreeMap::new(),
+            accounts: Vec::new(),
+            peak_resident_bytes: 0,
+            resident_bytes: 0,
+            post,
+            inbox,
+        }
+    }
+
+    /// Does it with a signal if the host has a process to itself and a signal can do it.
+    /// A crashed origin is gone, and all its notifications are in the inbox, when this returns.
+    pub fn carry_out(&mut self, host: HostId, operation: Operation) -> io::Result<()> {
+        let nth_viewer = host.0.checked_sub(self.servers);
+        let first = nth_viewer.map_or(host, |nth| HostId(self.servers + nth % self.packs));
+        let is_alone = nth_viewer.is_none() || self.viewers_per_process == 1;
+        if matches!(operation, Operation::Start(_))
+            && (is_alone || !self.members.contains_key(&first))
+        {
+            self.spawn(first)?;
+        }
+        // A throttle can end while its host has no program.
+        let Some(member) = self.members.get_mut(&first) else { return Ok(()) };
+        let may_end = &mut self.accounts[member.serial].may_end;
+        match operation {
+            _ if *may_end => Ok(()),
+            Operation::Crash if host == HostId::ORIGIN => {
+                *may_end = true;
+                self.members.remove(&first);
+                Ok(())
+            }
+            // Waiting for each to die would spread a mass crash over a noticeable time.
+            Operation::Leave | Operation::Crash if is_alone => {
+                *may_end = true;
+                member.process.signal(if matches!(operation, Operation::Leave) {
+                    Signal::TERM
+                } else {
+                    Signal::KILL
+                })
+            }
+            Operation::Pause | Operation::Resume if is_alone => {
+                member.is_stopped = matches!(operation, Operation::Pause);
+                member.process.signal(if member.is_stopped { Signal::STOP } else { Signal::CONT })
+            }
+            _ => member.process.command(WorkerCommand { host: host.0, operation }),
+        }
+    }
+
+    fn spawn(&mut self, first_host: HostId) -> io::Result<()> {
+        // A predecessor that has not quite gone would hold on to the host's socket.
+        self.members.remove(&first_host);
+        let (serial, usage) = (self.accounts.len(), Usage::default());
+        self.accounts.push(Account { first_host, usage, may_end: false, has_ended: false });
+        let process = Process::spawn(serial, &self.setup, self.post.clone())?;
+        self.members.insert(first_host, Member { process, serial, is_stopped: false });
+        Ok(())
+    }
+
+    /// The next notification that has come, if any.
+    pub fn next_notification(&mut self) -> Result<Option<Notification>, RunError> {
+        while let Ok((serial, notification)) = self.inbox.try_recv() {
+            let account = &mut self.accounts[serial];
+            match notification {
+                Some(Notification::Usage(usage)) => self.account_for(serial, usage),
+                Some(Notification::Done) => account.may_end = true,
+                Some(notification) => return Ok(Some(notification)),
+                None if account.may_end => {
+                    account.has_ended = true;
+                    let usage = Usage { resident_bytes: 0, ..account.usage };
+                    self.account_for(serial, usage);
+                    self.members.retain(|_, member| member.serial != serial);
+                }
+                None => return Err(RunError::NodeFailed(account.first_host.0)),
+            }
+        }
+        Ok(None)
+    }
+
+    fn account_for(&mut self, serial: usize, usage: Usage) {
+        let before = std::mem::replace(&mut self.accounts[serial].usage, usage);
+        self.resident_bytes = self.resident_bytes + usage.resident_bytes - before.resident_bytes;
+        self.peak_resident_bytes = self.peak_resident_bytes.max(self.resident_bytes);
+    }
+
+    /// Every process stops by itself at the end of the run, but a frozen one has to be woken first.
+    pub fn dismiss(&self) -> io::Result<()> {
+        let mut frozen = self.members.values().filter(|member| member.is_stopped);
+        frozen.try_for_each(|member| member.process.signal(Signal::CONT))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.accounts.iter().all(|account| account.has_ended)
+    }
+
+    pub fn cost(&self) -> Cost {
+        let own = Usage::of_this_process();
+        Cost {
+            processes: self.accounts.len(),
+            viewers_per_process: self.viewers_per_process,
+            cpu_s: own.cpu_s + self.accounts.iter().map(|account| account.usage.cpu_s).sum::<f64>(),
+            peak_resident_bytes: own.resident_bytes + self.peak_resident_bytes,
+        }
+    }
+}

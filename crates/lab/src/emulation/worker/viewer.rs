@@ -1,0 +1,107 @@
+//! A viewer, and a player that records all that it is given.
+
+use swarmcast_node::{clock, fresh_seed};
+use swarmcast_proto::{Event, Instant};
+
+use super::Fallible;
+use super::program::{Driven, Notifications, Program, WorkerContext, next_due};
+use super::socket::EmulatedSocket;
+use crate::attackers::Actor;
+use crate::emulation::message::{Notification, StartState};
+use crate::network::HostId;
+use crate::observation::{Stamped, ViewerObservation};
+use crate::scenario::Behaviour;
+
+pub struct ViewerProgram<'w> {
+    context: &'w WorkerContext<'w>,
+    driver: Driven<'w, Actor>,
+    behaviour: Behaviour,
+    host: u32,
+    predecessors: u32,
+}
+
+impl<'w> ViewerProgram<'w> {
+    pub fn start(
+        context: &'w WorkerContext<'w>,
+        socket: EmulatedSocket<'w>,
+        group: usize,
+        StartState { predecessors, .. }: StartState,
+    ) -> Fallible<Self> {
+        let (behaviour, host) = (context.world.scenario.groups[group].behaviour, socket.host().0);
+        let driver = context.driver(ask_to_watch(context, &socket, behaviour)?, socket)?;
+        Ok(Self { context, driver, behaviour, host, predecessors })
+    }
+
+    fn notification(&self, seen: ViewerObservation) -> Notification {
+        let seen = Stamped::new(self.context.clock.now(), seen);
+        Notification::Viewer { host: self.host, predecessors: self.predecessors, seen }
+    }
+}
+
+fn ask_to_watch(
+    context: &WorkerContext,
+    socket: &EmulatedSocket,
+    behaviour: Behaviour,
+) -> Fallible<Actor> {
+    let config = context.configs.viewer(socket.host(), socket.link.local(), fresh_seed()?);
+    Ok(Actor::new(behaviour, config, clock::now()))
+}
+
+/// What a player that is handed `event` at `now` puts out. As any driver must, it skips a
+/// generation that it is too late to write, which a pause at the wrong moment can cause.
+fn put_out(event: &Event, now: Instant) -> Option<ViewerObservation> {
+    match event {
+        Event::Play { generation, deadline, .. } if now > *deadline => {
+            Some(ViewerObservation::Skipped {
+                from: generation.id(),
+                until: generation.id().next(),
+            })
+        }
+        _ => ViewerObservation::of(event),
+    }
+}
+
+impl<'w> Program<'w> for ViewerProgram<'w> {
+    fn poll(&mut self, notifications: &mut Notifications) -> Fallible<Instant> {
+        let (host, predecessors, lab_clock) = (self.host, self.predecessors, self.context.clock);
+        self.driver.poll(|actor, _| {
+            while let Some(event) = actor.poll_event() {
+                let now = clock::now();
+                if let Some(seen) = put_out(&event, now) {
+                    let seen = Stamped::new(lab_clock.translate(now), seen);
+                    notifications.add(&Notification::Viewer { host, predecessors, seen });
+                }
+            }
+        })?;
+        // What it sends at the next poll leaves from this socket, which keeps each identity to one.
+        let socket = self.driver.role().socket();
+        self.driver.socket_mut().link.use_socket(socket);
+        if self.driver.role().wants_new_identity() {
+            self.say_goodbye();
+            self.driver.socket_mut().link.reopen(self.context.world);
+            let actor = ask_to_watch(self.context, self.driver.socket_mut(), self.behaviour)?;
+            self.driver.restart(actor, self.context.configs.node(HostId(host), fresh_seed()?));
+        }
+        Ok(next_due(&mut self.driver))
+    }
+
+    fn socket(&mut self) -> &mut EmulatedSocket<'w> {
+        self.driver.socket_mut()
+    }
+
+    fn sample(&mut self, notifications: &mut Notifications) {
+        let now = self.context.clock.now();
+        let bytes_per_sec = self.socket().link.uplink(now).as_bytes_per_sec();
+        notifications.add(&self.notification(ViewerObservation::Uplink { bytes_per_sec }));
+        notifications.add(
+            &self.notification(ViewerObservation::ReceiveCounters(
+                self.driver.role().stats().counters,
+            )),
+        );
+        notifications.add(&Notification::Reading(self.socket().take_reading()));
+    }
+
+    fn say_goodbye(&mut self) {
+        self.driver.shut_down();
+    }
+}

@@ -1,0 +1,261 @@
+//! One viewer's observations, passed to the checkers and to each measure.
+
+use swarmcast_proto::{GenerationId, Instant, TimeDelta};
+
+use super::interval::{ConnectedInterval, ViewerTotals};
+use super::join_timer::JoinTimer;
+use super::presence::Presence;
+use super::received_data::{Held, ReceivedData};
+use super::stalls::Stalls;
+use super::{Ledger, Metrics};
+use crate::check::deadline::Deadline;
+use crate::check::order::Order;
+use crate::check::skips::Skips;
+use crate::observation::{AdmissionState, Fingerprint, ViewerObservation};
+use crate::scenario::Behaviour;
+use crate::source::FRAME_RATE;
+
+/// A viewer is ranked among the others once it has wanted, or been owed, this much.
+const RANKED_FRAMES: u64 = 30 * FRAME_RATE as u64;
+
+/// One viewer, from asking to watch until it leaves or crashes, or the run ends.
+#[derive(Clone, Debug)]
+pub struct ViewerSession {
+    group: usize,
+    behaviour: Behaviour,
+    order: Order,
+    deadline: Deadline,
+    skips: Skips,
+    /// The first and the latest generation played.
+    played: Option<(u32, u32)>,
+    /// The generation that would carry the picture on without a keyframe.
+    picture_needs: Option<u32>,
+    /// The greatest delay since it joined, or since its own or the origin's last fault.
+    steady_delay: TimeDelta,
+    /// `None` while a fault is in force.
+    connected: Option<(ConnectedInterval, Stalls)>,
+    totals: ViewerTotals,
+    presence: Presence,
+    join_timer: JoinTimer,
+    received_data: ReceivedData,
+    shed: bool,
+}
+
+impl ViewerSession {
+    /// A viewer of the scenario's `group` asks to watch. Attackers' sessions count for nothing.
+    pub fn new(at: Instant, group: usize, ledger: &Ledger) -> Self {
+        Self {
+            group,
+            behaviour: ledger.behaviours[group],
+            order: Order::default(),
+            deadline: Deadline::default(),
+            skips: Skips::default(),
+            played: None,
+            picture_needs: None,
+            steady_delay: TimeDelta::ZERO,
+            connected: Some((
+                ConnectedInterval::first(at, ledger),
+                Stalls::starting_by(Instant::NEVER),
+            )),
+            totals: ViewerTotals::default(),
+            presence: Presence::new(at),
+            join_timer: JoinTimer::new(at),
+            received_data: ReceivedData::new(at),
+            shed: false,
+        }
+    }
+
+    /// Observations come in time order. Each may go to a different set of metrics.
+    pub fn observe(
+        &mut self,
+        at: Instant,
+        seen: ViewerObservation,
+        ledger: &Ledger,
+        metrics: &mut Metrics,
+    ) {
+        if !self.behaviour.is_counted() {
+            return;
+        }
+        // Real processes outlive the run by a moment. Their plays are still checked on their own time.
+        let within_run = at.min(ledger.end);
+        match seen {
+            ViewerObservation::Played { id, bytes, interrupted } => {
+                if let Some(index) = self.check_play(at, id, bytes, interrupted, ledger, metrics) {
+                    self.count_play(within_run, index, ledger, metrics);
+                }
+            }
+            ViewerObservation::Skipped { from, until } => self.skips.reported(from..until),
+            ViewerObservation::Verified { id } => self.hold(at, id, None, ledger, metrics),
+            ViewerObservation::Abandoned { id, held } => {
+                self.hold(at, id, Some(held), ledger, metrics)
+            }
+            ViewerObservation::Told(admission) => {
+                self.presence.advance(within_run, metrics);
+                self.presence.admission = admission;
+                self.shed |= self.played.is_some() && admission == AdmissionState::Refused;
+            }
+            ViewerObservation::ReceiveCounters(counters) => {
+                self.received_data.took_in(within_run, counters, metrics)
+            }
+            ViewerObservation::Uplink { bytes_per_sec } if self.behaviour == Behaviour::Honest => {
+                self.presence.advance(within_run, metrics);
+                self.presence.uplink_bytes_per_sec = bytes_per_sec;
+            }
+            ViewerObservation::Uplink { .. } => {}
+            ViewerObservation::Paused => {
+                self.deadline.paused();
+                self.disconnect(within_run, ledger, metrics);
+            }
+            ViewerObservation::Cut => self.disconnect(within_run, ledger, metrics),
+            ViewerObservation::Back => self.reconnect(within_run, ledger, metrics),
+        }
+    }
+
+    /// It left or crashed at `at`, or `at` is the end of the run.
+    pub fn close(mut self, at: Instant, ledger: &Ledger, metrics: &mut Metrics) {
+        if !self.behaviour.is_counted() {
+            return;
+        }
+        self.disconnect(at.min(ledger.end), ledger, metrics);
+        let ViewerTotals { served, on_time, owed_frames } = self.totals;
+        let audience = metrics.group(self.group);
+        audience.served.merge(served);
+        audience.on_time.merge(on_time);
+        audience.served_each.extend((served.whole >= RANKED_FRAMES).then_some(served));
+        audience.on_time_each.extend((owed_frames >= RANKED_FRAMES).then_some(on_time));
+        self.join_timer.close(audience);
+        audience.shed += u64::from(self.shed);
+        match self.presence.admission {
+            _ if self.played.is_some() => audience.admitted += 1,
+            _ if at < ledger.end => audience.left_unserved += 1,
+            AdmissionState::Refused => audience.refused += 1,
+            AdmissionState::Waiting | AdmissionState::Admitted => audience.queued_at_end += 1,
+        }
+    }
+
+    /// Holds a play against the promises. Returns its index if it was right, in order and in time.
+    fn check_play(
+        &mut self,
+        at: Instant,
+        id: GenerationId,
+        bytes: Fingerprint,
+        interrupted: bool,
+        ledger: &Ledger,
+        metrics: &mut Metrics,
+    ) -> Option<u32> {
+        let violations = &mut metrics.violations;
+        let Some((index, entry)) = ledger.find(id) else {
+            violations.wrong_bytes += 1;
+            return None;
+        };
+        violations.wrong_bytes += u64::from(bytes != entry.bytes);
+        violations.too_late += u64::from(!self.deadline.admits(at, entry.due, interrupted));
+        if !self.order.admits(id, index) {
+            violations.out_of_order += 1;
+            return None;
+        }
+        let (first, passed) =
+            self.played.map_or((index, 0..0), |(first, latest)| (first, latest + 1..index));
+        let passed = ledger.published(passed).flatten().map(|index| ledger.entry(index).id);
+        violations.unreported_skip += self.skips.unreported(passed, id);
+        self.played = Some((first, index));
+        let delay = at - entry.time;
+        metrics.delay.record(entry.time, delay);
+        // A gap in the source is an outage of the origin, after which a player starts afresh.
+        if !entry.follows_on {
+            self.steady_delay = TimeDelta::ZERO;
+        }
+        if !interrupted {
+            self.steady_delay = self.steady_delay.max(delay);
+        }
+        metrics.steady_delay.record(self.steady_delay.max(delay));
+        (bytes == entry.bytes && at <= entry.due).then_some(index)
+    }
+
+    fn count_play(&mut self, at: Instant, index: u32, ledger: &Ledger, metrics: &mut Metrics) {
+        let entry = ledger.entry(index);
+        metrics.played_bytes += u64::from(entry.len);
+        let unbroken = self.picture_needs == Some(index) && entry.follows_on;
+        let watchable = unbroken || entry.starts_keyframe;
+        if watchable {
+            self.picture_needs = Some(index + 1);
+            self.join_timer.watched(at, entry.frames.len() as u32, unbroken);
+        }
+        let verified = self.received_data.played(index).unwrap_or(at);
+        self.count_ready(index, verified, ledger, metrics);
+        if let Some((interval, stalls)) = &mut self.connected {
+            interval.played(index, watchable, ledger);
+            stalls.played(at, watchable && !entry.frames.is_empty(), self.group, metrics);
+        }
+    }
+
+    /// Counts when a generation, now played or due, was verified, if it was owed.
+    fn count_ready(&self, index: u32, verified: Instant, ledger: &Ledger, metrics: &mut Metrics) {
+        let time = ledger.entry(index).time;
+        if let (Some((interval, _)), Some((first, _))) = (&self.connected, self.played)
+            && index >= first
+            && interval.owed_times(ledger).contains(&time)
+            && ledger.owable(index..index + 1).next().is_some()
+        {
+            metrics.ready.record(time, verified - time);
+        }
+    }
+
+    /// The decoder verified `id`, or gave it up with `abandoned` bytes in hand.
+    fn hold(
+        &mut self,
+        at: Instant,
+        id: GenerationId,
+        abandoned: Option<u32>,
+        ledger: &Ledger,
+        metrics: &mut Metrics,
+    ) {
+        let Some((index, entry)) = ledger.find(id) else { return };
+        if abandoned.is_none() && at <= entry.due.min(ledger.end) {
+            metrics.verified_in_time_bytes += u64::from(entry.len);
+        }
+        if !self.presence.excuses(entry) {
+            let (bytes, verified) =
+                abandoned.map_or((entry.len, at), |held| (held, Instant::NEVER));
+            self.received_data.hold(Held { index, bytes, verified });
+        }
+        while let Some(held) = self.received_data.pop_overdue(at.min(ledger.end), ledger) {
+            self.count_unplayed(held, ledger, metrics);
+        }
+    }
+
+    fn count_unplayed(&self, held: Held, ledger: &Ledger, metrics: &mut Metrics) {
+        let entry = ledger.entry(held.index);
+        metrics.payload.unplayed += u64::from(held.bytes);
+        let arriving = entry.time..held.verified.min(entry.due);
+        metrics.timeline.wasted_by_second.spread_over_seconds(arriving, held.bytes.into());
+        if held.verified != Instant::NEVER {
+            self.count_ready(held.index, held.verified, ledger, metrics);
+        }
+    }
+
+    fn disconnect(&mut self, at: Instant, ledger: &Ledger, metrics: &mut Metrics) {
+        for held in self.received_data.take() {
+            if ledger.entry(held.index).due <= at {
+                self.count_unplayed(held, ledger, metrics);
+            }
+        }
+        self.presence.hit(at, metrics);
+        self.join_timer.stopped(at);
+        if let Some((interval, stalls)) = self.connected.take() {
+            let first_played = self.played.map(|(first, _)| first);
+            interval.settle(at, first_played, &mut self.totals, ledger, metrics);
+            stalls.settle(at, self.group, metrics);
+        }
+    }
+
+    fn reconnect(&mut self, at: Instant, ledger: &Ledger, metrics: &mut Metrics) {
+        if self.presence.released(at, metrics) {
+            self.steady_delay = TimeDelta::ZERO;
+            let has_played = self.played.is_some();
+            let counted_by = if has_played { at + ledger.max_delay } else { Instant::NEVER };
+            let interval = ConnectedInterval::after_fault(at, has_played, ledger);
+            self.connected = Some((interval, Stalls::starting_by(counted_by)));
+        }
+    }
+}

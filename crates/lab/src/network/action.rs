@@ -1,0 +1,45 @@
+//! What a run does to its hosts.
+
+use swarmcast_proto::Instant;
+
+use super::HostId;
+use crate::scenario::Disk;
+
+/// Something to do to a host.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Action {
+    /// When.
+    pub at: Instant,
+    /// To which.
+    pub host: HostId,
+    /// What.
+    pub change: Change,
+}
+
+/// What can be done to a host.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Change {
+    /// Its program starts afresh: for the first time, or after leaving or crashing.
+    Start,
+    /// The viewer quits, and may say goodbye.
+    Leave,
+    /// The viewer or tracker vanishes.
+    Crash,
+    /// The origin vanishes, and will find this disk at its next start.
+    CrashOrigin(Disk),
+    /// The viewer is frozen.
+    Pause,
+    /// It runs again.
+    Resume,
+    /// Its link is cut.
+    Cut,
+    /// Its link is mended.
+    Mend,
+    /// Its uplink is this multiple of what was drawn, from now on.
+    Throttle(f64),
+    /// A partition separates the viewer from the origin. Only its figures need to know:
+    /// [`AccessLink`](super::AccessLink) drops the packets without being told.
+    Isolate,
+    /// That partition healed.
+    Reunite,
+}

@@ -1,0 +1,289 @@
+//! One simulated host: its link, its program, and the faults done to either.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use swarmcast_proto::connection::Outbox;
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::batch::PacketMeta;
+use super::port::{Port, SenderClass, WebRtc};
+use super::program::{Launch, NodeFactory, Outputs, Program};
+use super::routing::Outgoing;
+use super::trace::Reading;
+use crate::network::{AccessLink, Action, Change, HostId, HostKind, Rng, RngStream, World};
+use crate::prefetch;
+
+/// What the 4 MiB that a node asks for holds, with the kernel's overhead for each datagram.
+const SOCKET_BUFFER_DATAGRAMS: usize = 1800;
+const MOST_PREFETCHED_BYTES: usize = 2048;
+
+/// What a thread lends a host while it runs it.
+pub struct Context<'a, 'w> {
+    pub world: &'w World,
+    pub factory: &'w dyn NodeFactory,
+    pub outgoing: &'a mut Outgoing,
+    pub outputs: Outputs<'a>,
+    /// Counts the datagrams sent.
+    pub packets: &'a mut u64,
+}
+
+pub struct SimHost<'w> {
+    program: Option<Box<dyn Program + 'w>>,
+    /// When the program's timer fires; never while it is paused or not running.
+    timer: Instant,
+    /// What has reached the socket of a paused program.
+    unread: Option<Vec<(SocketAddr, Vec<u8>)>>,
+    class: SenderClass,
+    link: AccessLink,
+    /// Every running program has one, in a world that has any tabs.
+    webrtc: Option<Box<WebRtc>>,
+    actions: VecDeque<Action>,
+    id: HostId,
+    uploaded_at_last_reading: u64,
+    rng: Rng,
+}
+
+impl<'w> SimHost<'w> {
+    pub fn new(world: &World, id: HostId) -> Self {
+        let is_counted = |group: usize| world.scenario.groups[group].behaviour.is_counted();
+        let class = match world.host(id).kind {
+            HostKind::Origin => SenderClass::None,
+            HostKind::Viewer { group } if is_counted(group) => SenderClass::Viewer,
+            _ if world.is_broadcasters(id) => SenderClass::Broadcaster,
+            _ => SenderClass::Attacker,
+        };
+        Self {
+            program: None,
+            timer: Instant::NEVER,
+            unread: None,
+            class,
+            link: AccessLink::new(world, id),
+            webrtc: None,
+            actions: VecDeque::new(),
+            id,
+            uploaded_at_last_reading: 0,
+            rng: world.rng(RngStream::Machine, id),
+        }
+    }
+
+    pub fn id(&self) -> HostId {
+        self.id
+    }
+
+    pub fn link(&mut self) -> &mut AccessLink {
+        &mut self.link
+    }
+
+    /// Actions must be planned in time order.
+    pub fn plan(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+
+    /// When it next has something to do, if no packet comes.
+    #[inline]
+    pub fn next_event(&self) -> Instant {
+        self.actions.front().map_or(self.timer, |action| action.at.min(self.timer))
+    }
+
+    /// Runs the timers and actions that are due before `until`.
+    #[inline]
+    pub fn run_until(&mut self, until: Instant, context: &mut Context<'_, 'w>) {
+        while self.next_event() < until {
+            match self.actions.front().copied().filter(|action| action.at <= self.timer) {
+                Some(action) => {
+                    self.actions.pop_front();
+                    self.apply(action, context);
+                }
+                None => self.fire_timer(self.timer, context),
+            }
+        }
+    }
+
+    /// Takes a packet that has come down the link.
+    #[inline]
+    pub fn receive(
+        &mut self,
+        meta: &PacketMeta,
+        datagram: &mut [u8],
+        context: &mut Context<'_, 'w>,
+    ) {
+        let (now, from) = (meta.due(), meta.from(context.world));
+        self.run_until(now + TimeDelta::micros(1), context);
+        if self.link.lets_in(now, from, meta.to_port, meta.protocol()) {
+            match &mut self.unread {
+                None => self.read(now, from, datagram, context),
+                Some(unread) if unread.len() >= SOCKET_BUFFER_DATAGRAMS => {}
+                Some(unread) => unread.push((from, datagram.to_vec())),
+            }
+        }
+    }
+
+    /// Does what is due once a second.
+    pub fn tick(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
+        self.sample(now, context);
+        self.count_tcp_usage(now, context);
+        let is_paused = self.unread.is_some();
+        if !is_paused && self.program.as_ref().is_some_and(|program| program.wants_new_identity()) {
+            for change in [Change::Leave, Change::Start] {
+                self.apply(Action { at: now, host: self.id, change }, context);
+            }
+        }
+    }
+
+    /// Starts fetching its program from memory, ahead of its turn.
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Some(program) = self.program.as_deref() {
+            prefetch::for_reading(program, size_of_val(program).min(MOST_PREFETCHED_BYTES));
+        }
+    }
+
+    /// A line for the trace, if a viewer is running.
+    pub fn reading(&mut self, now: Instant) -> Option<Reading> {
+        let before = std::mem::replace(&mut self.uploaded_at_last_reading, self.link.uploaded());
+        Some(Reading {
+            stats: self.program.as_ref()?.stats()?,
+            at: now,
+            host: self.id,
+            uplink: self.link.uplink(now),
+            sent_bytes: self.link.uploaded() - before,
+            suspension: match (self.unread.is_some(), self.link.is_cut()) {
+                (true, _) => "paused",
+                (_, true) => "cut",
+                _ => "none",
+            },
+        })
+    }
+
+    /// Ends the program, for `cause` or because the run is over.
+    pub fn stop(&mut self, now: Instant, cause: Option<Change>, context: &mut Context<'_, 'w>) {
+        if let Some(program) = self.program.take() {
+            program.end(now, cause, &mut context.outputs);
+            self.transmit(now, None, context);
+            self.webrtc = None;
+        }
+        (self.timer, self.unread) = (Instant::NEVER, None);
+    }
+
+    /// Only the time for which a viewer is connected counts, since otherwise TCP has no rival.
+    fn count_tcp_usage(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
+        let (up, down) = self.link.take_tcp_usage(now);
+        let is_connected = self.program.is_some() && self.unread.is_none() && !self.link.is_cut();
+        if is_connected && self.class == SenderClass::Viewer {
+            context.outputs.metrics.add_tcp_usage(up, down);
+        }
+    }
+
+    fn sample(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
+        if let Some(program) = &mut self.program {
+            program.sample(now, self.link.uplink(now), &mut context.outputs);
+        }
+    }
+
+    fn apply(&mut self, Action { at: now, change, .. }: Action, context: &mut Context<'_, 'w>) {
+        if let Some(program) = &mut self.program {
+            program.on_change(now, change, &mut context.outputs);
+        }
+        match change {
+            Change::Start => {
+                self.link.reopen(context.world);
+                let (host, local, ledger) = (self.id, self.link.local(), context.outputs.ledger);
+                let launch = Launch { now, host, local, rng: &mut self.rng, ledger };
+                self.program = Some(context.factory.launch(launch));
+                self.webrtc = context
+                    .world
+                    .has_tabs()
+                    .then(|| WebRtc::new(context.world, host, &self.link, now).into());
+                self.timer = now;
+                self.sample(now, context);
+            }
+            Change::Leave | Change::Crash | Change::CrashOrigin(_) => {
+                self.stop(now, Some(change), context);
+                self.link.set_cut(false);
+            }
+            Change::Pause => (self.unread, self.timer) = (Some(Vec::new()), Instant::NEVER),
+            Change::Resume => {
+                for (from, mut datagram) in self.unread.take().unwrap_or_default() {
+                    self.read(now, from, &mut datagram, context);
+                }
+                self.timer = now;
+            }
+            Change::Cut | Change::Mend => self.link.set_cut(change == Change::Cut),
+            Change::Throttle(factor) => {
+                self.link.throttle(context.world, now, factor);
+                self.sample(now, context);
+            }
+            Change::Isolate | Change::Reunite => {}
+        }
+    }
+
+    #[inline]
+    fn read(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        context: &mut Context<'_, 'w>,
+    ) {
+        let from = match self.webrtc {
+            None => Some(from),
+            Some(_) => self.unwrap(now, from, datagram, context),
+        };
+        if let Some((program, from)) = self.program.as_mut().zip(from) {
+            self.timer = program.on_datagram(now, from, datagram, &mut context.outputs);
+        }
+        self.transmit(now, from, context);
+    }
+
+    #[inline]
+    fn fire_timer(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
+        let program = self.program.as_mut().expect("only a running program has a timer");
+        self.timer = program.on_timer(now, &mut context.outputs);
+        self.transmit(now, None, context);
+    }
+
+    /// Sends what the program has left in the outbox, which a datagram from `cause` may have led to.
+    #[inline]
+    fn transmit(&mut self, now: Instant, cause: Option<SocketAddr>, context: &mut Context<'_, 'w>) {
+        self.link.use_socket(self.program.as_ref().map_or(0, |program| program.socket()));
+        if self.webrtc.is_some() {
+            return self.wrap(now, cause, context);
+        }
+        let (mut port, outbox) = context.port(now, &mut self.link, self.class);
+        outbox.iter().for_each(|transmit| _ = port.send(&transmit));
+        outbox.clear();
+    }
+
+    fn unwrap(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        datagram: &[u8],
+        context: &mut Context<'_, 'w>,
+    ) -> Option<SocketAddr> {
+        let (port, _) = context.port(now, &mut self.link, self.class);
+        self.webrtc.as_mut()?.receive(from, datagram, port)
+    }
+
+    fn wrap(&mut self, now: Instant, cause: Option<SocketAddr>, context: &mut Context<'_, 'w>) {
+        let Some(webrtc) = &mut self.webrtc else { return };
+        let (port, outbox) = context.port(now, &mut self.link, self.class);
+        let (sent_bytes, due) = webrtc.send(outbox, cause, port);
+        self.timer = self.timer.min(due);
+        self.program.iter_mut().for_each(|program| program.on_sent_bytes(now, sent_bytes));
+    }
+}
+
+impl Context<'_, '_> {
+    #[inline]
+    fn port<'a>(
+        &'a mut self,
+        now: Instant,
+        link: &'a mut AccessLink,
+        class: SenderClass,
+    ) -> (Port<'a>, &'a mut Outbox) {
+        let Self { world, outgoing, outputs: Outputs { outbox, metrics, .. }, packets, .. } = self;
+        (Port { now, world, link, class, metrics, outgoing, packets }, outbox)
+    }
+}
