@@ -77,7 +77,7 @@ export class Session {
   }
 
   #onState(state, detail) {
-    if (state.startsWith("ticket")) return this.#finish(state);
+    if (/^(ticket|version)-/.test(state)) return this.#finish(state);
     // The end of a broadcast is still to be shown when the core has finished with it.
     if (state === "ended")
       return setTimeout(() => this.#finish(state), 1000 * this.#picture.cushion);

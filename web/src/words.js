@@ -43,6 +43,18 @@ const STATES = {
   "ticket-invalid": ticket("Your ticket isn’t for this broadcast"),
   "ticket-expired": ticket("Your ticket has expired"),
   "ticket-shared": ticket("Your ticket is in use in too many places"),
+  "version-too-old": [
+    "stopped",
+    "Upgrade",
+    "This player is too old for this broadcast",
+    "Reload the page. If that doesn’t help, ask the site to upgrade its player.",
+  ],
+  "version-too-new": [
+    "stopped",
+    "Upgrade",
+    "This broadcast is too old for this player",
+    "Ask the broadcaster to upgrade.",
+  ],
   "bad-link": ["stopped", "Error", "This link doesn’t work", ASK],
   "no-webrtc": [
     "stopped",

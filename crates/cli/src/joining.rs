@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, anyhow};
 use swarmcast_node::{Udp, any_port_like, fresh_seed, local_ip_towards};
-use swarmcast_proto::{Fidelity, Params, Rate, StreamUrl, ViewerConfig};
+use swarmcast_proto::{Fidelity, Params, Rate, StreamUrl, TimeDelta, ViewerConfig};
 
+use crate::address;
 use crate::status::Status;
-use crate::{MAX_DELAY, address};
 
 /// Finds the swarm and opens a socket to it.
 pub fn prepare(
@@ -34,7 +34,7 @@ pub fn prepare(
         origin,
         trackers: trackers.collect(),
         local,
-        max_delay: MAX_DELAY,
+        player_buffer: TimeDelta::ZERO,
         max_upload,
         ticket: link.ticket.clone(),
         seed: fresh_seed()?,

@@ -27,7 +27,7 @@ use clap::{CommandFactory, FromArgMatches, Parser};
 use clap_complete::Shell;
 use swarmcast_proto::TimeDelta;
 
-/// No generation is played further behind the origin than this.
+/// The longest delay bound that an origin may sign, and the default.
 const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 
 /// Live video that viewers forward to each other.

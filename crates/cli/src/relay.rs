@@ -7,7 +7,7 @@ use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, RELAY_CONNECTIONS};
 use swarmcast_proto::{
-    Event, Instant, Rate, Refusal, State, StreamUrl, Ticket, Viewer, ViewerConfig, ViewerStats,
+    Event, Instant, Rate, State, StreamUrl, Ticket, Viewer, ViewerConfig, ViewerStats,
 };
 
 use crate::quantity::{megabits, megabytes, parse_rate};
@@ -66,7 +66,7 @@ pub fn run(args: &Args) -> Result<()> {
     let socket = WebRtc::new(socket, RELAY_CONNECTIONS, cap)?;
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     let (mut state, mut sent) = (State::Connecting, Meter::default());
-    while !stop.is_asked() && !matches!(state, State::Ended | State::Refused(Refusal::Ticket(_))) {
+    while !stop.is_asked() && state != State::Ended && state.remedy().is_none() {
         driver.turn(Instant::NEVER, |relay, now| {
             while let Some(event) = relay.poll_event() {
                 relocation.observe(&event, now);
@@ -82,7 +82,7 @@ pub fn run(args: &Args) -> Result<()> {
         status.update(|elapsed| describe(state, &driver, sent.read(driver.sent(), elapsed)));
     }
     driver.shut_down();
-    if let State::Refused(Refusal::Ticket(why)) = state {
+    if let Some(why) = state.remedy() {
         bail!(why);
     }
     let why = if state == State::Ended { "The broadcast has ended" } else { "Stopped" };

@@ -108,7 +108,7 @@ impl<'w> Configs<'w> {
             origin: world.server_address(HostId::ORIGIN),
             trackers: world.trackers().map(|id| world.server_address(id)).collect(),
             local,
-            max_delay: world.scenario.stream.max_delay - PLAYER_BUFFER * world.is_tab(host).into(),
+            player_buffer: PLAYER_BUFFER * world.is_tab(host).into(),
             max_upload: world.relay_cap(host),
             ticket: self.ticket(host),
             seed,

@@ -95,24 +95,24 @@ fn converse<C: Cipher>() -> (Vec<usize>, [Vec<usize>; 2]) {
 
 #[test]
 fn a_conversation_is_charged_the_same_with_either_cipher() {
-    let expected = (vec![95, 105, 153, 73, 73, 52, 51, 50, 50, 32], [vec![2, 0], vec![3, 1]]);
+    let expected = (vec![97, 107, 153, 74, 74, 52, 51, 50, 50, 32], [vec![2, 0], vec![3, 1]]);
     assert_eq!(converse::<Noise>(), expected);
     assert_eq!(converse::<StandInCipher>(), expected);
 }
 
 fn refuses_mix_ups<C: Cipher>() {
     let [viewer, parent] = [1, 2].map(|seed| C::new([seed; 32], StreamKey([1; 32])));
-    let (_, for_another_key) = viewer.connect([3; 32], PeerKey([9; 32]), [0; 2]).unwrap();
-    assert!(parent.answer([4; 32], &for_another_key, [0; 20]).is_none());
+    let (_, for_another_key) = viewer.connect([3; 32], PeerKey([9; 32]), [0; 4]).unwrap();
+    assert!(parent.answer([4; 32], &for_another_key, [0; 22]).is_none());
 
-    let (mut connect, hello) = viewer.connect([3; 32], parent.key(), [1, 2]).unwrap();
-    assert!(C::new([2; 32], StreamKey([9; 32])).answer([4; 32], &hello, [0; 20]).is_none());
-    let (down, heard, answer) = parent.answer([4; 32], &hello, [5; 20]).unwrap();
-    let (another_session, ..) = parent.answer([6; 32], &hello, [5; 20]).unwrap();
-    let (mut another_dial, _) = viewer.connect([7; 32], parent.key(), [1, 2]).unwrap();
+    let (mut connect, hello) = viewer.connect([3; 32], parent.key(), [1, 2, 3, 4]).unwrap();
+    assert!(C::new([2; 32], StreamKey([9; 32])).answer([4; 32], &hello, [0; 22]).is_none());
+    let (down, heard, answer) = parent.answer([4; 32], &hello, [5; 22]).unwrap();
+    let (another_session, ..) = parent.answer([6; 32], &hello, [5; 22]).unwrap();
+    let (mut another_dial, _) = viewer.connect([7; 32], parent.key(), [1, 2, 3, 4]).unwrap();
     assert!(C::finish(&mut another_dial, &answer).is_none());
     let (up, told) = C::finish(&mut connect, &answer).unwrap();
-    assert_eq!((heard, told), ([1, 2], [5; 20]));
+    assert_eq!((heard, told), ([1, 2, 3, 4], [5; 22]));
 
     let mut tag = vec![0; C::CARRIED_TAG_LEN];
     C::seal(&up, 8, b"", &mut [], &mut tag);

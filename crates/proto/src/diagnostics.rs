@@ -40,6 +40,8 @@ pub enum PacketDrop {
     Malformed,
     /// Its kind is from a later version.
     UnknownKind,
+    /// Its sender speaks none of our protocol versions.
+    UnsupportedVersion,
     /// It names a connection that has closed, or never existed.
     UnknownConnection,
     /// It failed authentication, or is a replay.

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use crate::Instant;
 use crate::diagnostics::Diagnostic;
+use crate::wire::Versions;
 use crate::wire::format::wire_struct;
 
 /// The bytes that IPv4 and UDP add to a datagram.
@@ -70,6 +71,11 @@ pub trait Net {
 
 /// One of the protocol's state machines. Roles time out their own silent connections.
 pub trait Role {
+    /// The protocol versions that it speaks. They never change.
+    fn versions(&self) -> Versions {
+        Versions::SUPPORTED
+    }
+
     /// Whether to answer a dial from this address.
     fn should_accept(&self, from: SocketAddr) -> bool;
 

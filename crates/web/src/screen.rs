@@ -1,6 +1,6 @@
 //! Telling the page what to play and show.
 
-use swarmcast_proto::wire::Denial;
+use swarmcast_proto::wire::{Denial, VersionMismatch};
 use swarmcast_proto::{Event, GenerationId, Instant, Refusal, State};
 
 use crate::Host;
@@ -44,6 +44,8 @@ fn name(state: State) -> &'static str {
         State::Ended => "ended",
         State::Refused(Refusal::Full) => "full",
         State::Refused(Refusal::Shed) => "shed",
+        State::Refused(Refusal::Version(VersionMismatch::TooOld)) => "version-too-old",
+        State::Refused(Refusal::Version(VersionMismatch::TooNew)) => "version-too-new",
         State::Refused(Refusal::Ticket(Denial::Missing)) => "ticket-missing",
         State::Refused(Refusal::Ticket(Denial::Invalid)) => "ticket-invalid",
         State::Refused(Refusal::Ticket(Denial::Expired)) => "ticket-expired",

@@ -7,9 +7,7 @@ use swarmcast_proto::webrtc::{
     ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Signalling, Step, TabSecret, is_signal,
     may_go_by_http,
 };
-use swarmcast_proto::{
-    Fidelity, Instant, Params, Rate, StreamUrl, TimeDelta, Viewer, ViewerConfig,
-};
+use swarmcast_proto::{Fidelity, Instant, Params, Rate, StreamUrl, Viewer, ViewerConfig};
 use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
@@ -17,8 +15,6 @@ use crate::mailbox::Mailbox;
 use crate::screen::Screen;
 use crate::{Host, sdp};
 
-/// No picture is shown further behind the origin than this.
-const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 /// Each peer connection costs a browser a socket and a megabyte or so.
 const MAX_CHANNELS: usize = 96;
 /// Of the owner's limit, what is left after WebRTC's handshakes and checks.
@@ -113,7 +109,7 @@ impl Tab {
             origin: trackers[0].address,
             trackers: trackers[1..].iter().map(|tracker| tracker.address).collect(),
             local: (Ipv4Addr::UNSPECIFIED, 0).into(),
-            max_delay: MAX_DELAY - PLAYER_BUFFER,
+            player_buffer: PLAYER_BUFFER,
             max_upload: upload_limit(max_upload_kbps),
             ticket: link.ticket,
             seed: blake3::derive_key("swarmcast tab seed", entropy),

@@ -106,7 +106,14 @@ impl Broadcast {
 
     fn snapshot(&self, input: Rate) -> Snapshot {
         let (stats, audience) = (self.driver.role().stats(), self.driver.role().audience());
-        Snapshot { flow: self.flow(input), input, damage: self.damage, stats, audience }
+        Snapshot {
+            flow: self.flow(input),
+            input,
+            damage: self.damage,
+            stats,
+            audience,
+            max_delay: self.driver.role().max_delay(),
+        }
     }
 
     fn describe(&mut self, elapsed: TimeDelta) -> String {

@@ -8,10 +8,10 @@ use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
 use swarmcast_node::ts::Damage;
 use swarmcast_proto::{OriginStats, Rate, SwarmStats, TimeDelta};
 
+use crate::address;
 use crate::quantity::megabits;
 use crate::reporter::{Reporter, rate};
 use crate::status::Status;
-use crate::{MAX_DELAY, address};
 
 const USUAL_PORT: u16 = 7390;
 const SHORTEST_TOKEN: usize = 16;
@@ -100,6 +100,7 @@ pub struct Snapshot {
     pub damage: Damage,
     pub stats: OriginStats,
     pub audience: SwarmStats,
+    pub max_delay: TimeDelta,
 }
 
 impl Snapshot {
@@ -130,7 +131,7 @@ impl Snapshot {
             Figure::new("on_time_ratio", "Generations played, of those due", audience.on_time),
             time("delay_median_seconds", "How far behind the median viewer is", audience.delay_p50),
             time("delay_p99_seconds", "How far behind the slowest 1% are", audience.delay_p99),
-            time("max_delay_seconds", "Nothing is played later than this", Some(MAX_DELAY)),
+            time("max_delay_seconds", "Nothing is played later than this", Some(self.max_delay)),
             rate("supply_bytes_per_second", "What the whole swarm can send", audience.supply),
             rate("demand_bytes_per_second", "What its viewers need", audience.demand),
             rate("queue_at_bytes_per_second", "The demand at which a queue forms", queue_at),

@@ -12,13 +12,13 @@ use swarmcast_node::log::{DataFolder, Log};
 use swarmcast_node::{Driver, Recorder, Udp, WebRtc, clock, fresh_seed, key_file};
 use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
 use swarmcast_proto::{
-    Fidelity, Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl,
+    Fidelity, Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TimeDelta,
 };
 
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{MAX_DELAY, address, browsers, json_log, link_file, ticket};
+use crate::{address, browsers, json_log, link_file, ticket};
 use broadcast::Broadcast;
 
 pub const EXAMPLE: &str = "\
@@ -58,6 +58,10 @@ pub struct Args {
     /// The most disk that the log may take, in MB, GB or TB; the oldest goes first
     #[arg(long, value_name = "SIZE", default_value = "2GB", value_parser = parse_retention)]
     retain: u64,
+    /// No viewer plays further behind than this; a lower bound skips more when the swarm is in trouble
+    #[arg(long, value_name = "SECONDS", default_value_t = 8)]
+    #[arg(value_parser = clap::value_parser!(u8).range(4..=8))]
+    max_delay: u8,
     #[command(flatten)]
     browsers: browsers::Args,
     #[command(flatten)]
@@ -87,7 +91,7 @@ pub fn run(args: &Args) -> Result<()> {
     let config = OriginConfig {
         key,
         cap: args.cap,
-        max_delay: MAX_DELAY,
+        max_delay: TimeDelta::secs(args.max_delay.into()),
         last_epoch: log.last_epoch(),
         wall_clock: clock::calendar_s(),
         tickets,

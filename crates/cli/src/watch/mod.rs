@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use swarmcast_node::player::Cue;
 use swarmcast_node::{Driver, Forward, PortMap, Throttled, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
-use swarmcast_proto::{Instant, Rate, Refusal, State, StreamUrl, TimeDelta, Viewer, ViewerConfig};
+use swarmcast_proto::{Instant, Rate, State, StreamUrl, TimeDelta, Viewer, ViewerConfig};
 
 use self::players::Players;
 use self::progress::Progress;
@@ -19,7 +19,7 @@ use crate::quantity::{megabytes, parse_upload_limit};
 use crate::relocation::Relocation;
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{MAX_DELAY, address, joining, link_file};
+use crate::{address, joining, link_file};
 
 pub const EXAMPLE: &str = "\
 Examples:
@@ -88,8 +88,9 @@ pub fn run(args: &Args) -> Result<()> {
     driver.socket_mut().beneath().drain();
 
     let ended = progress.state == State::Ended;
-    let tally = players.finish(if ended { MAX_DELAY } else { GRACE_AFTER_SIGNAL }, &stop)?;
-    if let State::Refused(Refusal::Ticket(why)) = progress.state {
+    let tally = players
+        .finish(if ended { driver.role().max_delay() } else { GRACE_AFTER_SIGNAL }, &stop)?;
+    if let Some(why) = progress.state.remedy() {
         bail!(why);
     }
     let why = if ended { "The broadcast has ended" } else { "Stopped" };

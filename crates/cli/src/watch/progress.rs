@@ -26,7 +26,7 @@ impl Progress {
     }
 
     pub fn is_over(&self) -> bool {
-        matches!(self.state, State::Ended | State::Refused(Refusal::Ticket(_)))
+        self.state == State::Ended || self.state.remedy().is_some()
     }
 
     pub fn observe(&mut self, event: &Event, now: Instant, status: &Status) {
@@ -75,6 +75,7 @@ impl Progress {
             (State::Refused(Refusal::Full), _) => "the swarm is full; asking again".into(),
             (State::Refused(Refusal::Shed), _) => "the swarm ran short; asking again".into(),
             (State::Refused(Refusal::Ticket(why)), _) => why.to_string(),
+            (State::Refused(Refusal::Version(why)), _) => why.to_string(),
             (State::Live, Some(delay)) => format!("live, {:.1} s behind", delay.as_secs_f64()),
             (State::Live, None) => "waiting for video".into(),
             (State::Ended, _) => "ended".into(),

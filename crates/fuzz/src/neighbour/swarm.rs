@@ -52,7 +52,7 @@ fn viewer(node: usize, start: u8, now: Instant) -> Viewer {
         origin: address(ORIGIN),
         trackers: Vec::new(),
         local: address(node),
-        max_delay: MAX_DELAY,
+        player_buffer: TimeDelta::ZERO,
         ticket: None,
         max_upload: Some(Rate::kbps(4_000)),
         seed: std::array::from_fn(|at| [node as u8, start][at % 2]),

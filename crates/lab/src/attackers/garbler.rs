@@ -94,7 +94,8 @@ garble_fields! {
     Probe { train, left; except filler }
     PexAnnounce { nat, room, distance; except key }
     RequestHeader {
-        cookie, token, nat, distance, upload_lanes, age_s, admitted, fed_by_origin, lagging, sample
+        cookie, token, nat, distance, upload_lanes, age_s, admitted, fed_by_origin, lagging, sample;
+        except versions
     }
     QoeReport { played, missed, delay, waited_cs }
     Announcement { room; except key }
@@ -158,6 +159,7 @@ impl Garble for TrackerMessage {
             | Self::PeerResponse(_)
             | Self::PunchRequest { .. }
             | Self::Credential(..)
+            | Self::UnsupportedVersion { .. }
             | Self::Denied(..) => {}
         }
     }

@@ -9,9 +9,9 @@ pub const TAG_LEN: usize = CONNECTION_OVERHEAD - HEADER_LEN;
 const EPHEMERAL_LEN: usize = 32;
 
 /// What an initiator tells a parent in the handshake.
-pub type InitPayload = [u8; 2];
+pub type InitPayload = [u8; 4];
 /// What a parent tells an initiator in the handshake.
-pub type ResponsePayload = [u8; 20];
+pub type ResponsePayload = [u8; 22];
 /// A [`InitPayload`] that only the parent can read.
 pub type SealedInit = [u8; EPHEMERAL_LEN + size_of::<InitPayload>() + TAG_LEN];
 /// An [`ResponsePayload`] that only the parent can have written.

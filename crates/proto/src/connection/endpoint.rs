@@ -6,11 +6,12 @@ use super::NodeConfig;
 use super::cipher::Cipher;
 use super::egress::Egress;
 use super::initiator::Initiator;
-use super::packet::{self, Handshake, Kind, Sealed};
+use super::packet::{self, Handshake, Kind, Parameters, Sealed};
 use super::responder::Responder;
 use super::secrets::{Purpose, Secrets};
 use super::table::{Order, Slot, Table};
 use crate::diagnostics::{Diagnostic, PacketDrop};
+use crate::wire::Versions;
 use crate::{ConnectionId, Instant, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role};
 
 /// Two, so that one loss does not leave the viewer without our address.
@@ -26,6 +27,7 @@ pub(super) struct Connections<C: Cipher> {
 
 /// What ordinary messages never touch, kept out of their cache lines.
 struct Setup<C: Cipher> {
+    versions: Versions,
     cipher: C,
     secrets: Secrets,
     initiator: Initiator<C>,
@@ -33,11 +35,12 @@ struct Setup<C: Cipher> {
 }
 
 impl<C: Cipher> Connections<C> {
-    pub fn new(config: &NodeConfig) -> Self {
+    pub fn new(config: &NodeConfig, versions: Versions) -> Self {
         let mut secrets = Secrets::new(&config.seed);
         let cipher = C::new(secrets.draw(), config.stream);
-        let responder = Responder::new(config.max_connections, config.cap);
-        let setup = Box::new(Setup { cipher, secrets, initiator: Initiator::new(), responder });
+        let responder = Responder::new(versions, config.max_connections, config.cap);
+        let setup =
+            Box::new(Setup { versions, cipher, secrets, initiator: Initiator::new(), responder });
         Self { due: Instant::NEVER, table: Table::new(config.max_connections), setup }
     }
 
@@ -128,7 +131,7 @@ impl<C: Cipher> Endpoint<'_, C> {
     #[cold]
     pub fn on_handshake(&mut self, from: SocketAddr, packet: Handshake, role: &mut impl Role) {
         let Self { connections: Connections { table, setup, due }, egress } = self;
-        let Setup { cipher, secrets, initiator, responder } = &mut **setup;
+        let Setup { versions, cipher, secrets, initiator, responder } = &mut **setup;
         match packet {
             Handshake::Punch(key) => {
                 initiator.on_punch(PeerAddress { address: from, key }, secrets, egress)
@@ -144,11 +147,15 @@ impl<C: Cipher> Endpoint<'_, C> {
                 }
             }
             Handshake::Response(token, answer) => {
-                if let Some((id, conn, reflexive_address)) = initiator.on_response(token, answer) {
-                    table.set(id, Slot::Keyed(conn));
-                    self.connections.reschedule();
-                    role.on_connected(self.egress.now, id, reflexive_address, self);
+                let Some(done) = initiator.on_response(token, answer) else { return };
+                if versions.negotiate(done.versions).is_ok() {
+                    table.set(done.id, Slot::Keyed(done.connection));
+                    role.on_connected(self.egress.now, done.id, done.reflexive_address, self);
+                } else {
+                    self.discard(from, PacketDrop::UnsupportedVersion);
+                    self.report_closed(done.id, role);
                 }
+                self.connections.reschedule();
             }
         }
     }
@@ -188,9 +195,8 @@ impl<C: Cipher> Net for Endpoint<'_, C> {
     fn connect(&mut self, contact: PeerAddress) -> Option<ConnectionId> {
         let Connections { table, setup, .. } = &mut *self.connections;
         let id = table.hold(contact.address)?;
-        let Some(begun) =
-            setup.cipher.connect(setup.secrets.draw(), contact.key, id.0.to_be_bytes())
-        else {
+        let payload = Parameters { versions: setup.versions, conn: id }.to_init();
+        let Some(begun) = setup.cipher.connect(setup.secrets.draw(), contact.key, payload) else {
             table.release(id);
             return None;
         };

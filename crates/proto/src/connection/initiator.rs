@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 
 use super::cipher::{Cipher, SealedInit, SealedResponse};
 use super::egress::Egress;
-use super::packet::{self, Cookie, Handshake, INITS_PER_PUNCH, Init, Token};
+use super::packet::{Cookie, Handshake, INITS_PER_PUNCH, Init, Parameters, Token};
 use super::secrets::Secrets;
 use super::table::Connection;
 use crate::webrtc::is_tab;
+use crate::wire::Versions;
 use crate::{ConnectionId, Instant, PeerAddress, PeerKey, TimeDelta};
 
 /// When a dial repeats its hello. See `journal/02-links.md`.
@@ -93,6 +94,16 @@ impl<C: Cipher> Attempt<C> {
     }
 }
 
+/// A handshake whose response has been authenticated.
+pub(super) struct Completed<C: Cipher> {
+    pub id: ConnectionId,
+    pub connection: Connection<C>,
+    /// The responder's.
+    pub versions: Versions,
+    /// Our address, as the responder saw it.
+    pub reflexive_address: SocketAddr,
+}
+
 pub(super) struct Initiator<C: Cipher> {
     pub in_tab: bool,
     pending: Vec<Attempt<C>>,
@@ -159,20 +170,18 @@ impl<C: Cipher> Initiator<C> {
 
     /// The finished connection and how the parent saw us. The connection's address is the one that the token
     /// was sent to, because the answer's own source could be forged.
-    pub fn on_response(
-        &mut self,
-        token: Token,
-        answer: &SealedResponse,
-    ) -> Option<(ConnectionId, Connection<C>, SocketAddr)> {
+    pub fn on_response(&mut self, token: Token, answer: &SealedResponse) -> Option<Completed<C>> {
         let (index, route) = self.find(token)?;
         let (session, text) = C::finish(&mut self.pending[index].state, answer)?;
-        let (remote, reflexive_address) = packet::read_response_payload(text);
+        let (remote, reflexive_address) = Parameters::from_response(text);
         let attempt = self.remove(index);
-        Some((
-            attempt.conn,
-            Connection::new(session, attempt.routes[route].address, remote, true),
+        let connection = Connection::new(session, attempt.routes[route].address, remote.conn, true);
+        Some(Completed {
+            id: attempt.conn,
+            connection,
+            versions: remote.versions,
             reflexive_address,
-        ))
+        })
     }
 
     /// Forgets one dial that has run out of time.

@@ -38,7 +38,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
     /// A node with no connections yet.
     pub fn new(role: R, config: NodeConfig, now: Instant) -> Self {
         Self {
-            connections: Connections::new(&config),
+            connections: Connections::new(&config, role.versions()),
             counter: EgressCounter::new(config.cap, now),
             role,
         }

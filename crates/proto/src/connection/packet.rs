@@ -2,8 +2,9 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
-use super::cipher::{HEADER_LEN, ResponsePayload, SealedInit, SealedResponse};
+use super::cipher::{HEADER_LEN, InitPayload, ResponsePayload, SealedInit, SealedResponse};
 use super::egress::Egress;
+use crate::wire::Versions;
 use crate::{CONNECTION_OVERHEAD, ConnectionId, MAX_MESSAGE, PeerKey};
 
 // RFC 7983 leaves first bytes 4 to 15 free, so WebRTC can share our port.
@@ -25,7 +26,7 @@ pub(super) type Cookie = [u8; 8];
 const INIT_LEN: usize = 1 + size_of::<(Token, Cookie, SealedInit)>();
 pub(super) const RETRY_LEN: usize = 1 + size_of::<(Token, Cookie)>();
 pub(super) const RESPONSE_LEN: usize = 1 + size_of::<(Token, SealedResponse)>();
-const PUNCH_PADDING: [u8; 12] = [0; 12];
+const PUNCH_PADDING: [u8; 13] = [0; 13];
 const PUNCH_LEN: usize = 1 + size_of::<PeerKey>() + PUNCH_PADDING.len();
 
 /// The most bytes that an unproven address gets for each one that it sent.
@@ -163,19 +164,38 @@ pub(super) fn address_bytes(address: SocketAddr) -> [u8; 18] {
     bytes
 }
 
-pub(super) fn write_response_payload(
-    conn: ConnectionId,
-    reflexive_address: SocketAddr,
-) -> ResponsePayload {
-    let mut text = ResponsePayload::default();
-    text[..2].copy_from_slice(&conn.0.to_be_bytes());
-    text[2..].copy_from_slice(&address_bytes(reflexive_address));
-    text
+/// What each end says of itself in the handshake.
+#[derive(Clone, Copy)]
+pub(super) struct Parameters {
+    pub versions: Versions,
+    /// The id that packets sent to this end must carry.
+    pub conn: ConnectionId,
 }
 
-pub(super) fn read_response_payload(text: ResponsePayload) -> (ConnectionId, SocketAddr) {
-    let [link_high, link_low, ip @ .., port_high, port_low] = text;
-    let port = u16::from_be_bytes([port_high, port_low]);
-    let reflexive_address = SocketAddr::new(Ipv6Addr::from(ip).to_canonical(), port);
-    (ConnectionId(u16::from_be_bytes([link_high, link_low])), reflexive_address)
+impl Parameters {
+    pub fn to_init(self) -> InitPayload {
+        let [high, low] = self.conn.0.to_be_bytes();
+        [self.versions.oldest, self.versions.newest, high, low]
+    }
+
+    pub fn from_init([oldest, newest, high, low]: InitPayload) -> Self {
+        let conn = ConnectionId(u16::from_be_bytes([high, low]));
+        Self { versions: Versions { oldest, newest }, conn }
+    }
+
+    /// A responder adds the address that the handshake came from.
+    pub fn to_response(self, reflexive_address: SocketAddr) -> ResponsePayload {
+        let mut payload = ResponsePayload::default();
+        let (parameters, address) = payload.split_at_mut(size_of::<InitPayload>());
+        parameters.copy_from_slice(&self.to_init());
+        address.copy_from_slice(&address_bytes(reflexive_address));
+        payload
+    }
+
+    pub fn from_response(payload: ResponsePayload) -> (Self, SocketAddr) {
+        let [oldest, newest, high, low, ip @ .., port_high, port_low] = payload;
+        let port = u16::from_be_bytes([port_high, port_low]);
+        let reflexive_address = SocketAddr::new(Ipv6Addr::from(ip).to_canonical(), port);
+        (Self::from_init([oldest, newest, high, low]), reflexive_address)
+    }
 }

@@ -6,10 +6,11 @@ use std::net::SocketAddr;
 use super::cipher::{Cipher, SealedResponse};
 use super::egress::Egress;
 use super::outbox::ip_len;
-use super::packet::{self, Handshake, Init, RESPONSE_LEN, RETRY_LEN, Token};
+use super::packet::{Handshake, Init, Parameters, RESPONSE_LEN, RETRY_LEN, Token};
 use super::secrets::{Purpose, Secrets};
 use super::table::{Connection, Slot, Table};
 use super::token_bucket::ExactTokenBucket;
+use crate::wire::Versions;
 use crate::{ConnectionId, Instant, Rate, TimeDelta, UDP_OVERHEAD};
 
 /// Time for a whole dial, and then for a few tries at the first message.
@@ -34,6 +35,7 @@ struct Recent {
 }
 
 pub(super) struct Responder {
+    versions: Versions,
     given: BTreeMap<AttemptId, SealedResponse>,
     /// The keys of `given`, oldest first.
     recent: VecDeque<Recent>,
@@ -44,12 +46,13 @@ pub(super) struct Responder {
 }
 
 impl Responder {
-    pub fn new(max_connections: usize, cap: Option<Rate>) -> Self {
+    pub fn new(versions: Versions, max_connections: usize, cap: Option<Rate>) -> Self {
         let limit = max_connections.div_ceil(4).clamp(1, MAX_HANDSHAKES);
         let budget = cap.map(|cap| cap.scaled(CAP_SHARE).max(LEAST_BUDGET).as_bytes_per_sec());
         let affordable =
             budget.map_or(u64::MAX, |bytes| bytes / (UDP_OVERHEAD + RESPONSE_LEN) as u64);
         Self {
+            versions,
             given: BTreeMap::new(),
             recent: VecDeque::new(),
             limit,
@@ -96,18 +99,25 @@ impl Responder {
         egress: &mut Egress,
     ) {
         let Some(id) = table.hold(from) else { return };
-        let text = packet::write_response_payload(id, from);
+        let text = Parameters { versions: self.versions, conn: id }.to_response(from);
         let Some((session, remote, answer)) = cipher.answer(entropy, init.boxed, text) else {
             return table.release(id);
         };
-        let remote = ConnectionId(u16::from_be_bytes(remote));
-        table.set(id, Slot::Keyed(Connection::new(session, from, remote, false)));
+        let remote = Parameters::from_init(remote);
+        // An initiator of another version gets the response too, which tells it why it has failed.
+        let unproven = self.versions.negotiate(remote.versions).is_ok().then_some(id);
+        match unproven {
+            Some(_) => {
+                table.set(id, Slot::Keyed(Connection::new(session, from, remote.conn, false)))
+            }
+            None => table.release(id),
+        }
         if self.recent.len() == self.limit {
             self.forget_oldest(table);
         }
         let (attempt, expires) = ((from, init.token), egress.now + HALF_OPEN_LIFE);
         self.given.insert(attempt, answer);
-        self.recent.push_back(Recent { attempt, expires, unproven: Some(id) });
+        self.recent.push_back(Recent { attempt, expires, unproven });
         Handshake::Response(init.token, &answer).send(from, egress);
     }
 

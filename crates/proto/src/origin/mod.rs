@@ -25,7 +25,7 @@ use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::tracker::OriginOffer;
 use crate::tuning::{HIGH_FANOUT_STREAMS, STRONG, TICK};
-use crate::wire::{TrackerMessage, Upstream};
+use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
 use crate::{
     ConnectionId, Generation, GenerationId, Instant, Lanes, Net, Role, SwarmStats, TimeDelta,
     Tracker, TrackerConfig,
@@ -229,14 +229,22 @@ impl Origin {
         );
     }
 
+    /// The delay bound that it signs.
+    pub fn max_delay(&self) -> TimeDelta {
+        self.config.max_delay
+    }
+
+    /// Signs these fields into every manifest from now on.
+    pub fn set_manifest_extensions(&mut self, extensions: SignedExtensions) {
+        self.signer.extensions = extensions;
+    }
+
     fn tell_time(&mut self, now: Instant, net: &mut impl Net) {
         if now >= self.time_server.due() {
-            let OriginConfig { key, fidelity, .. } = &self.config;
             let (time, askers) = self.time_server.answer(
                 self.signer.next.epoch,
                 now - self.signer.clock_began,
-                key,
-                *fidelity,
+                &self.config,
             );
             askers.into_iter().for_each(|to| self.tracker.send_unconnected(to, &time, net));
         }
@@ -244,6 +252,10 @@ impl Origin {
 }
 
 impl Role for Origin {
+    fn versions(&self) -> Versions {
+        self.config.params.versions
+    }
+
     fn should_accept(&self, _: SocketAddr) -> bool {
         self.sender.children() < 3 * self.slots() + 16
     }
@@ -280,6 +292,9 @@ impl Role for Origin {
     ) {
         // Shorter blocks cost 1% more bytes, so they are used only once a browser has come.
         self.signer.segmenter.small_mtu |= crate::webrtc::is_tab(from);
+        if self.tracker.refuse_version(now, from, payload, net) {
+            return;
+        }
         match TrackerMessage::receive(payload, from, net) {
             Some(TrackerMessage::TimeRequest { nonce, cookie })
                 if self.tracker.can_reply(now, from, cookie) =>

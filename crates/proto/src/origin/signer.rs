@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use super::OriginConfig;
 use super::segmenter::{Segment, Segmenter};
 use crate::tuning::{ASSUMED_BITRATE, HIGH_FANOUT_STREAMS};
+use crate::wire::SignedExtensions;
 use crate::{Epoch, Fidelity, Generation, GenerationId, Instant, Manifest, SigningKey};
 
 /// A run steps past a later epoch only this often, so that two origins with one key cannot
@@ -15,6 +16,7 @@ const MAX_CATCH_UPS: u8 = 8;
 /// Input is dropped while this many generations await the disk. Drivers stop reading long before.
 const MAX_BACKLOG: usize = 1_024;
 pub(super) struct Signer {
+    pub extensions: SignedExtensions,
     key: SigningKey,
     fidelity: Fidelity,
     /// What manifests are to say of the origin's size.
@@ -38,6 +40,7 @@ impl Signer {
     pub fn new(config: &OriginConfig, mut rng: ChaCha8Rng, now: Instant) -> Self {
         let count = config.wall_clock.max(config.last_epoch.map_or(1, |last| last.count + 1));
         Self {
+            extensions: SignedExtensions::default(),
             key: config.key.clone(),
             fidelity: config.fidelity,
             high_fanout: config.cap.ratio(ASSUMED_BITRATE) >= HIGH_FANOUT_STREAMS,
@@ -114,7 +117,7 @@ impl Signer {
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
-            extensions: Default::default(),
+            extensions: self.extensions.clone(),
             signature: [0; 64],
         };
         self.next.seq += 1;

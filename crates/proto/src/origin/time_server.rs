@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::wire::{SignedTime, TrackerMessage};
-use crate::{Epoch, Fidelity, Instant, SigningKey, TimeDelta};
+use crate::{Epoch, Instant, OriginConfig, TimeDelta};
 
 /// How long a request waits for others to share its signature.
 const BATCH_TIME: TimeDelta = TimeDelta::millis(3);
@@ -34,13 +34,20 @@ impl TimeServer {
         &mut self,
         epoch: Epoch,
         time: TimeDelta,
-        key: &SigningKey,
-        fidelity: Fidelity,
+        config: &OriginConfig,
     ) -> (TrackerMessage, Vec<SocketAddr>) {
+        let OriginConfig { ref key, max_delay, params, fidelity, .. } = *config;
         self.due = Instant::NEVER;
         let (askers, nonces) = self.askers.drain(..).unzip();
-        let mut signed =
-            SignedTime { epoch, time, nonces, extensions: Default::default(), signature: [0; 64] };
+        let mut signed = SignedTime {
+            versions: params.versions,
+            max_delay,
+            epoch,
+            time,
+            nonces,
+            extensions: Default::default(),
+            signature: [0; 64],
+        };
         signed.signature = fidelity.signatures.sign(key, &signed.signed_bytes(&key.stream()));
         (TrackerMessage::TimeResponse(signed), askers)
     }

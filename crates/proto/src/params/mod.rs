@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::wire::Versions;
 use crate::{Rate, TimeDelta};
 
 /// Defines a struct of tunables and its `DEFAULT`, from fields of the form `name: Type = default`.
@@ -35,6 +36,8 @@ params! {
     ///
     /// When serialised, times are in seconds and rates in kbit/s.
     pub struct Params {
+        /// The protocol versions to claim. Tests change it to stand for another release.
+        versions: Versions = Versions::SUPPORTED,
         /// When to start playing, and how far behind the origin.
         playout: PlayoutParams = PlayoutParams::DEFAULT,
     }

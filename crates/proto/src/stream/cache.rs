@@ -48,6 +48,11 @@ impl GenerationCache {
         }
     }
 
+    /// Changes how much of the stream it keeps, from the next manifest on.
+    pub fn set_keep(&mut self, keep: TimeDelta) {
+        self.keep = keep;
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }

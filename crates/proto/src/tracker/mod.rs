@@ -31,9 +31,10 @@ use self::load_shedder::{LoadShedder, Priority};
 pub(crate) use self::origin_slots::OriginOffer;
 pub use self::qoe::SwarmStats;
 use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
+use crate::diagnostics::{Diagnostic, PacketDrop};
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
-use crate::wire::{CredentialProof, Message, PeerResponse, TrackerMessage};
+use crate::wire::{CredentialProof, Message, PeerResponse, TrackerMessage, Versions};
 use crate::{ConnectionId, Fidelity, Instant, Net, Params, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
@@ -66,6 +67,7 @@ pub struct TrackerStats {
 
 /// Soft state only: it shares nothing, and starts empty.
 pub struct Tracker {
+    versions: Versions,
     shedder: LoadShedder,
     cookies: Cookies,
     authorizer: TrackerAuthorizer,
@@ -82,6 +84,7 @@ impl Tracker {
         let TrackerConfig { stream, fidelity, .. } = config;
         let verifier = CredentialVerifier { stream, fidelity, calendar: (config.wall_clock, now) };
         Self {
+            versions: config.params.versions,
             shedder: LoadShedder::new(
                 config.budget,
                 blake3::derive_key("swarmcast ration", &secret),
@@ -143,6 +146,32 @@ impl Tracker {
         net.send_unconnected(to, &message);
         self.shedder.spend(message.len() + 1 + UDP_OVERHEAD);
         self.shedder.set_aside(if is_tab(to) { tabs::HTTP_MESSAGE_BYTES } else { 0 });
+    }
+
+    /// Whether `payload` is a request from a node that speaks none of our versions. If so, it gets
+    /// a reply that is no longer than the shortest request.
+    pub(crate) fn refuse_version(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) -> bool {
+        let versions = self.versions;
+        let prefix = TrackerMessage::request_prefix(payload);
+        let Some((_, token)) = prefix.filter(|&(theirs, _)| versions.negotiate(theirs).is_err())
+        else {
+            return false;
+        };
+        net.log(Diagnostic::PacketDropped { from, reason: PacketDrop::UnsupportedVersion });
+        if self.can_reply(now, from, 0) {
+            self.send_unconnected(
+                from,
+                &TrackerMessage::UnsupportedVersion { token, versions },
+                net,
+            );
+        }
+        true
     }
 
     pub(crate) fn handle(
@@ -247,6 +276,10 @@ impl Tracker {
 }
 
 impl Role for Tracker {
+    fn versions(&self) -> Versions {
+        self.versions
+    }
+
     fn should_accept(&self, _: SocketAddr) -> bool {
         false
     }
@@ -266,7 +299,9 @@ impl Role for Tracker {
         payload: &[u8],
         net: &mut impl Net,
     ) {
-        if let Some(payload) = TrackerMessage::receive(payload, from, net) {
+        if !self.refuse_version(now, from, payload, net)
+            && let Some(payload) = TrackerMessage::receive(payload, from, net)
+        {
             self.handle(now, from, payload, net);
         }
     }

@@ -16,8 +16,9 @@ pub struct ViewerConfig {
     pub trackers: Vec<SocketAddr>,
     /// This host's own address on the route to the origin. If others see the same, there is no NAT.
     pub local: SocketAddr,
-    /// How far behind the origin a generation may be played.
-    pub max_delay: TimeDelta,
+    /// How long the player holds video before it shows it. This is taken off the delay bound that
+    /// the origin signs.
+    pub player_buffer: TimeDelta,
     /// The owner's limit on upload. [`Rate::ZERO`] forwards nothing, and says so.
     pub max_upload: Option<Rate>,
     /// For a paid stream. With a relay's ticket, `max_upload` is taken for the uplink's true rate.

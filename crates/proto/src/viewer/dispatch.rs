@@ -6,10 +6,14 @@ use super::Viewer;
 use super::discovery::Mesh;
 use super::parents::ParentId;
 use crate::diagnostics::{Diagnostic, ParentDrop};
-use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream};
+use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream, Versions};
 use crate::{ConnectionId, Instant, Net, Role};
 
 impl Role for Viewer {
+    fn versions(&self) -> Versions {
+        self.flow.versions
+    }
+
     fn should_accept(&self, _: SocketAddr) -> bool {
         self.mesh.trackers.is_admitted() && self.flow.upload.has_place_for_a_child()
     }
@@ -90,6 +94,12 @@ impl Role for Viewer {
             }
             Some(TrackerMessage::Credential(token, pass)) if trackers.sender(token).is_some() => {
                 self.on_credential(now, *pass, net);
+            }
+            // Anyone on the path could have sent it, so only the origin's signed time can refuse us.
+            Some(TrackerMessage::UnsupportedVersion { token, .. })
+                if trackers.sender(token).is_some_and(|from| trackers.is_origin(from)) =>
+            {
+                self.flow.playout.clock.refresh(now)
             }
             Some(TrackerMessage::Denied(token, why)) => {
                 if let Some(from) = trackers.sender(token) {

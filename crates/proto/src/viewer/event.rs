@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::wire::Denial;
+use crate::wire::{Denial, VersionMismatch};
 use crate::{Generation, GenerationId, Instant, Rate, TimeDelta};
 
 /// Something that happened to a viewer, at the time of the call that caused it.
@@ -87,6 +87,19 @@ pub enum Refusal {
     Shed,
     /// Something is wrong with its ticket. Waiting is unlikely to help.
     Ticket(Denial),
+    /// The origin has signed that it speaks none of this viewer's protocol versions.
+    Version(VersionMismatch),
+}
+
+impl State {
+    /// What the viewer's owner must do, if it has been turned away and waiting will not help.
+    pub fn remedy(self) -> Option<String> {
+        match self {
+            Self::Refused(Refusal::Ticket(why)) => Some(why.to_string()),
+            Self::Refused(Refusal::Version(why)) => Some(why.to_string()),
+            _ => None,
+        }
+    }
 }
 
 /// Stream payload bytes received, and the ways in which some were of no use.

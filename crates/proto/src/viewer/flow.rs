@@ -11,7 +11,7 @@ use swarmcast_codec::Digest;
 
 use super::config::ViewerConfig;
 use super::discovery::Mesh;
-use super::event::{Event, State};
+use super::event::{Event, Refusal, State};
 use super::parents::ParentId;
 use super::playout::controller::PlayoutController;
 use super::receive::requests::PlayoutPosition;
@@ -21,7 +21,7 @@ use crate::auth::proves_relay;
 use crate::diagnostics::ParentDrop;
 use crate::wire::{
     CodedPacket, CredentialProof, ReceiverReport, SignedTime, Status, TrackerMessage, TruncatedSeq,
-    Upstream,
+    Upstream, Versions,
 };
 use crate::{Fidelity, GenerationId, Instant, Lanes, Manifest, Net, StreamKey, TimeDelta};
 
@@ -33,6 +33,8 @@ const LONG_OUTAGE: f64 = 0.7;
 const NEWS_LAG: u32 = 8;
 /// A tab with an uplink of this many lanes is never a newcomer.
 const AMPLE_UPLOAD_LANES: u16 = 60;
+/// Sizes buffers until the origin has signed its delay bound. Nothing is played before that.
+const ASSUMED_MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 
 pub(super) struct Flow {
     pub receiver: Receiver,
@@ -43,12 +45,16 @@ pub(super) struct Flow {
     state: State,
     stream: StreamKey,
     fidelity: Fidelity,
-    max_delay: TimeDelta,
+    pub versions: Versions,
+    player_buffer: TimeDelta,
+    /// The signed delay bound, less the player's buffer.
+    pub max_delay: TimeDelta,
 }
 
 impl Flow {
     pub fn new(config: &ViewerConfig, mut rng: ChaCha8Rng, now: Instant) -> Self {
-        let ViewerConfig { stream, fidelity, max_delay, max_upload, .. } = *config;
+        let ViewerConfig { stream, fidelity, player_buffer, max_upload, .. } = *config;
+        let max_delay = ASSUMED_MAX_DELAY - player_buffer;
         Self {
             receiver: Receiver::new(max_delay, fidelity, now),
             playout: PlayoutController::new(&config.params.playout, max_delay, now),
@@ -58,6 +64,8 @@ impl Flow {
             state: State::Connecting,
             stream,
             fidelity,
+            versions: config.params.versions,
+            player_buffer,
             max_delay,
         }
     }
@@ -70,7 +78,9 @@ impl Flow {
     }
 
     pub fn set_state(&mut self, state: State) {
-        if std::mem::replace(&mut self.state, state) != state {
+        // A tracker that shares our version may admit us, but the origin's word stands.
+        let is_final = matches!(self.state, State::Refused(Refusal::Version(_)));
+        if !is_final && std::mem::replace(&mut self.state, state) != state {
             self.events.push_back(Event::State(state));
         }
     }
@@ -105,8 +115,16 @@ impl Flow {
     }
 
     pub fn on_time(&mut self, now: Instant, time: &SignedTime, mesh: &Mesh) {
-        self.playout.clock.on_time(now, time, &self.stream, self.fidelity);
-        self.show(now, mesh);
+        if !self.playout.clock.on_time(now, time, &self.stream, self.fidelity) {
+            return;
+        }
+        self.max_delay = time.max_delay - self.player_buffer;
+        self.playout.set_max_delay(self.max_delay);
+        self.receiver.cache.set_keep(self.max_delay);
+        match self.versions.negotiate(time.versions) {
+            Ok(_) => self.show(now, mesh),
+            Err(why) => self.set_state(State::Refused(Refusal::Version(why))),
+        }
     }
 
     fn ban(&mut self, slot: ParentId, mesh: &mut Mesh, net: &mut impl Net) {

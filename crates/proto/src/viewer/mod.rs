@@ -32,7 +32,7 @@ use crate::wire::{
     AdmissionDecision, Credential, Denial, DownstreamBody, Nat, PeerResponse, ProbeResult,
     RequestHeader,
 };
-use crate::{ConnectionId, Instant, Net, Rate};
+use crate::{ConnectionId, Instant, Net, Rate, TimeDelta};
 
 /// One member of the audience.
 pub struct Viewer {
@@ -78,6 +78,11 @@ impl Viewer {
     /// What stands between it and other viewers, as far as it can tell.
     pub fn nat(&self) -> Nat {
         self.mesh.trackers.nat()
+    }
+
+    /// How far behind the origin a generation may be handed to the player.
+    pub fn max_delay(&self) -> TimeDelta {
+        self.flow.max_delay
     }
 
     /// A snapshot.
@@ -190,6 +195,7 @@ impl Viewer {
             false => upload_lanes,
         };
         let header = RequestHeader {
+            versions: self.flow.versions,
             distance: (self.flow.playout.clock.rtt().as_millis() / 4).min(255) as u8,
             upload_lanes: self.flow.upload.upload_lanes().map(worth),
             lagging: self.flow.playout.is_falling_behind(),

@@ -15,6 +15,7 @@ mod receive;
 mod request_header;
 mod tracker;
 mod upstream;
+mod version;
 
 pub use credential::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
 pub use downstream::{
@@ -29,6 +30,7 @@ pub use qoe::QoeReport;
 pub use request_header::RequestHeader;
 pub use tracker::{Announcement, SignedTime, TrackerMessage};
 pub use upstream::{Feedback, PexAnnounce, Probe, Pull, ReceiverReport, Upstream};
+pub use version::{VersionMismatch, Versions};
 
 /// A message on a connection starts with its kind, in this many bits.
 const KIND_BITS: u32 = 6;

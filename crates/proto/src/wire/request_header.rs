@@ -3,11 +3,14 @@
 use super::fields::Nat;
 use super::format::wire_struct;
 use super::qoe::QoeReport;
+use super::version::Versions;
 
 wire_struct! {
     /// What a viewer says of itself whenever it writes to a tracker.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct RequestHeader {
+        /// The versions that it speaks. This and the token come first in every version.
+        pub versions: Versions,
         /// The viewer's secret, which every reply must repeat.
         pub token: u64,
         /// The tracker's proof that the viewer receives at its address.

@@ -97,7 +97,7 @@ prop_compose! {
         [age_s, played, missed, waited_cs] in any::<[u16; 4]>(),
     ) -> RequestHeader {
         let sample = QoeReport { played, missed, delay, waited_cs };
-        RequestHeader { cookie, token, nat, distance, upload_lanes, age_s, admitted, fed_by_origin, lagging, sample }
+        RequestHeader { versions: Versions { oldest: distance, newest: delay }, cookie, token, nat, distance, upload_lanes, age_s, admitted, fed_by_origin, lagging, sample }
     }
 }
 
@@ -118,7 +118,7 @@ prop_compose! {
         epoch in epoch(), time in time(), signature in any::<Signature>(),
         nonces in vec(any::<u64>(), 0..=SignedTime::MAX_NONCES),
     ) -> SignedTime {
-        SignedTime { epoch, time, nonces, extensions: Default::default(), signature }
+        SignedTime { versions: Versions::SUPPORTED, max_delay: crate::fixtures::MAX_DELAY, epoch, time, nonces, extensions: Default::default(), signature }
     }
 }
 

@@ -9,6 +9,7 @@ use super::format::{
 };
 use super::peer_response::PeerResponse;
 use super::request_header::RequestHeader;
+use super::version::Versions;
 use crate::{Epoch, PeerKey, Signature, StreamKey, TimeDelta};
 
 wire_struct! {
@@ -23,9 +24,14 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// The origin's word that its clock read `time` after it had seen each of `nonces`.
+    /// The origin's word that its clock read `time` after it had seen each of `nonces`, and
+    /// the terms of the broadcast. Its layout is the same in every version.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct SignedTime {
+        /// The versions that the broadcast can be watched with.
+        pub versions: Versions,
+        /// How far behind the origin a generation of this epoch may be shown.
+        pub max_delay: TimeDelta as Micros<32>,
         /// Its current epoch.
         pub epoch: Epoch,
         /// The time on the clock that dates its generations.
@@ -84,6 +90,14 @@ wire_enum! {
             /// At most [`TrackerMessage::MAX_PUNCH_TARGETS`] that will connect.
             viewers: Vec<SocketAddr> as AtMost<8>,
         } = 6,
+        /// Tracker to viewer: I speak none of your versions. It is not authenticated, so a viewer
+        /// only checks with the origin. Its layout is the same in every version.
+        UnsupportedVersion {
+            /// The viewer's token.
+            token: u64,
+            /// The tracker's versions.
+            versions: Versions,
+        } = 7,
         /// Viewer to origin: give me a pass for this ticket.
         CredentialRequest(header: RequestHeader, request: Box<CredentialRequest>) = 16,
         /// The reply, after the viewer's token.
@@ -95,8 +109,15 @@ wire_enum! {
     }
 }
 
-/// A request for the time is padded to this length, which is over a third of the longest reply's.
-const TIME_REQUEST_LEN: usize = 56;
+// The kinds of request, for the code below.
+const PEER_REQUEST: u8 = 2;
+const ANNOUNCE: u8 = 3;
+const CREDENTIAL_REQUEST: u8 = 16;
+const WITH_CREDENTIAL: u8 = 19;
+
+/// A request for the time is padded to this length, which keeps a reply under three times as long
+/// even if it has 128 bytes of extensions.
+const TIME_REQUEST_LEN: usize = 96;
 
 impl TrackerMessage {
     /// The most viewers in one punch request.
@@ -115,6 +136,17 @@ impl TrackerMessage {
         let mut message = Self::read_fixed(kind, from)?;
         read_extensions(from.rest(), skipped, |tag, value| message.read_extension(tag, value))?;
         (payload.len() >= message.min_len()).then_some(message)
+    }
+
+    /// The sender's versions and token, if `payload` is a request to a tracker in any version.
+    pub(crate) fn request_prefix(payload: &[u8]) -> Option<(Versions, u64)> {
+        let from = &mut Reader::new(payload);
+        let mut kind = from.u8()?;
+        if kind == WITH_CREDENTIAL {
+            kind = CredentialProof::read(from).and(from.u8())?;
+        }
+        matches!(kind, PEER_REQUEST | ANNOUNCE | CREDENTIAL_REQUEST)
+            .then(|| from.field().zip(from.field()))?
     }
 
     /// Writes the message.
@@ -139,8 +171,8 @@ impl TrackerMessage {
 /// The request inside a [`TrackerMessage::WithCredential`]: its kind, then its fixed part.
 impl<'a> Field<'a> for TrackerMessage {
     fn read(from: &mut Reader<'a>) -> Option<Self> {
-        // A peer request or an announcement. Any other kind could nest without end.
-        let kind = from.u8().filter(|kind| matches!(kind, 2 | 3))?;
+        // Allowing any kind would let the message nest without end.
+        let kind = from.u8().filter(|&kind| matches!(kind, PEER_REQUEST | ANNOUNCE))?;
         Self::read_fixed(kind, from)
     }
 

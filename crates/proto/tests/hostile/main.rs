@@ -8,4 +8,5 @@ mod neighbours;
 mod origin_disasters;
 mod rig;
 mod tickets;
+mod versions;
 mod viewer_faults;

@@ -2,6 +2,7 @@
 
 use super::world::*;
 use crate::connection::NodeConfig;
+use crate::wire::Versions;
 use crate::{ConnectionId, Instant, Net, PeerAddress, PeerKey, StreamKey, TimeDelta};
 
 #[test]
@@ -13,6 +14,19 @@ fn a_dial_takes_one_round_trip_and_tells_the_viewer_its_address() {
         world.run(ONE_WAY * 2);
         assert_eq!(world.heard(VIEWER), [Heard::Dialled(conn, address.parse().unwrap())]);
         assert_eq!(world.hosts[VIEWER].node.next_timer(), Instant::NEVER);
+    }
+}
+
+#[test]
+fn a_handshake_needs_a_common_version_and_fails_in_one_round_trip_without_one() {
+    for (oldest, newest, connects) in [(1, 2, false), (1, 3, true), (4, 9, true), (5, 9, false)] {
+        let mut world = World::new();
+        world.restart_as(PARENT, Versions { oldest: 3, newest: 4 });
+        world.restart_as(VIEWER, Versions { oldest, newest });
+        let conn = world.connect();
+        world.run(ONE_WAY * 2);
+        let connected = Heard::Dialled(conn, world.address(VIEWER));
+        assert_eq!(world.heard(VIEWER), [if connects { connected } else { Heard::Closed(conn) }]);
     }
 }
 

@@ -14,14 +14,14 @@ fn a_dialler_that_follows_the_document_is_understood() {
     let pattern = "Noise_NK_25519_ChaChaPoly_BLAKE2s".parse().unwrap();
     let builder = snow::Builder::with_resolver(pattern, Box::new(SeededResolver([7; 32])));
     let builder = builder.prologue(&prologue).unwrap().remote_public_key(&key.0).unwrap();
-    let (mut noise, mut boxed, mut text) = (builder.build_initiator().unwrap(), [0; 50], [0; 20]);
-    noise.write_message(&[1, 2], &mut boxed).unwrap();
+    let (mut noise, mut boxed, mut text) = (builder.build_initiator().unwrap(), [0; 52], [0; 22]);
+    noise.write_message(&[1, 9, 1, 2], &mut boxed).unwrap();
     world.inject(PARENT, from, &[&[6][..], b"my token", &[0; 8], &boxed].concat());
 
     let answer = world.intercept();
     assert_eq!(answer[..9], *b"\x08my token");
     noise.read_message(&answer[9..], &mut text).unwrap();
-    assert_eq!(text, [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255, 10, 0, 0, 1, 0, 9]);
+    assert_eq!(text, [1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 255, 255, 10, 0, 0, 1, 0, 9]);
 
     let (up, down) = noise.dangerously_get_raw_split();
     let seal = |key: [u8; 32], header: [u8; 6], mut body: [u8; 2]| {

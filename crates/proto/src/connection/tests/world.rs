@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::connection::endpoint::Endpoint;
 use crate::connection::{Node, NodeConfig, Noise, Outbox, VIEWER_CONNECTIONS};
+use crate::wire::Versions;
 use crate::{ConnectionId, Instant, Net, PeerAddress, Role, StreamKey, TimeDelta};
 
 pub const ONE_WAY: TimeDelta = TimeDelta::millis(20);
@@ -26,11 +27,16 @@ pub enum Heard {
 #[derive(Default)]
 pub struct Listener {
     heard: Vec<Heard>,
+    versions: Versions,
     pub ignores_dials: bool,
     pub hangs_up: bool,
 }
 
 impl Role for Listener {
+    fn versions(&self) -> Versions {
+        self.versions
+    }
+
     fn should_accept(&self, _: SocketAddr) -> bool {
         !self.ignores_dials
     }
@@ -160,6 +166,11 @@ impl World {
 
     pub fn restart(&mut self, host: usize, config: NodeConfig) {
         self.hosts[host].node = Node::new(Listener::default(), config, self.now);
+    }
+
+    pub fn restart_as(&mut self, host: usize, versions: Versions) {
+        let role = Listener { versions, ..Listener::default() };
+        self.hosts[host].node = Node::new(role, config(host as u8 + 1), self.now);
     }
 
     pub fn address(&self, host: usize) -> SocketAddr {

@@ -180,7 +180,7 @@ impl TrackerClient {
         self.sessions.last().map_or(0, |origin| origin.cookie)
     }
 
-    fn is_origin(&self, address: SocketAddr) -> bool {
+    pub fn is_origin(&self, address: SocketAddr) -> bool {
         self.sessions.last().is_some_and(|origin| origin.address == address)
     }
 

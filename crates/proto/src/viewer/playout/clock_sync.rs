@@ -70,19 +70,27 @@ impl ClockSync {
         Some(nonce)
     }
 
+    /// Asks again as soon as the pause between requests allows.
+    pub fn refresh(&mut self, now: Instant) {
+        self.reading.iter_mut().for_each(|reading| reading.stale = now);
+    }
+
+    /// Returns whether the origin signed it in response to a request of ours.
     pub fn on_time(
         &mut self,
         now: Instant,
         signed: &SignedTime,
         stream: &StreamKey,
         fidelity: Fidelity,
-    ) {
+    ) -> bool {
         let Some(&(_, sent)) = self.nonces.iter().find(|(nonce, _)| signed.nonces.contains(nonce))
         else {
-            return;
+            return false;
         };
         // Any epoch will do: the nonce shows that it is the origin's now, even if it is a lower one.
-        if fidelity.signatures.verify(stream, &signed.signed_bytes(stream), &signed.signature) {
+        let genuine =
+            fidelity.signatures.verify(stream, &signed.signed_bytes(stream), &signed.signature);
+        if genuine {
             // Both readings err early, so the later is the truer.
             let began = (sent - signed.time)
                 .max(self.began(signed.epoch, sent).unwrap_or(Instant::LONG_AGO));
@@ -92,5 +100,6 @@ impl ClockSync {
             self.nonces.clear();
             self.next_request = Some(now + REST);
         }
+        genuine
     }
 }

@@ -36,6 +36,11 @@ impl PlayoutController {
         Self { clock: ClockSync::default(), playout, max_delay, live_from: 0, tuning_requests: 0 }
     }
 
+    pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
+        self.max_delay = max_delay;
+        self.playout.set_max_delay(max_delay);
+    }
+
     pub fn enter_tab(&mut self) {
         self.playout.in_tab = true;
     }

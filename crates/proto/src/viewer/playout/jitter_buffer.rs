@@ -34,6 +34,10 @@ impl JitterBuffer {
         }
     }
 
+    pub fn set_ceiling(&mut self, ceiling: TimeDelta) {
+        (self.ceiling, self.current) = (ceiling, self.current.min(ceiling));
+    }
+
     pub fn current(&self) -> TimeDelta {
         self.current
     }

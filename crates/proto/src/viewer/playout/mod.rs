@@ -81,9 +81,14 @@ pub(super) struct Playout {
     wake: Instant,
 }
 
+/// The most that a generation's age may be at hand-over, if it is to be written within `max_delay`.
+fn handover_limit(max_delay: TimeDelta) -> TimeDelta {
+    max_delay - max_delay.scaled(WRITE_SLACK).max(HANDOVER) - HANDOVER
+}
+
 impl Playout {
     pub fn new(params: &'static PlayoutParams, max_delay: TimeDelta, now: Instant) -> Self {
-        let limit = max_delay - max_delay.scaled(WRITE_SLACK).max(HANDOVER) - HANDOVER;
+        let limit = handover_limit(max_delay);
         Self {
             params,
             phase: Phase::Tuning { asked: now },
@@ -98,6 +103,11 @@ impl Playout {
             limit,
             wake: Instant::NEVER,
         }
+    }
+
+    pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
+        self.limit = handover_limit(max_delay);
+        self.delay.set_ceiling(self.limit - SKIP_LEAD * 2);
     }
 
     pub fn next_timer(&self) -> Instant {

@@ -14,6 +14,8 @@ fn ask(clock: &mut ClockSync, now: Instant, epoch: Epoch) -> Option<u64> {
 fn sign(key: &SigningKey, read: Instant, nonce: u64) -> SignedTime {
     let (time, nonces) = (read - at(0), vec![1, nonce]);
     let mut signed = SignedTime {
+        versions: Default::default(),
+        max_delay: crate::fixtures::MAX_DELAY,
         epoch: EPOCH,
         time,
         nonces,

@@ -11,7 +11,7 @@ fn viewer() -> Viewer {
         origin: address(ORIGIN),
         trackers: vec![],
         local: address(2),
-        max_delay: TimeDelta::secs(8),
+        player_buffer: TimeDelta::ZERO,
         max_upload: None,
         ticket: None,
         seed: [1; 32],

@@ -67,6 +67,10 @@ pub struct Swarm {
     /// Whether servers that start from now on ask for tickets, and what viewers bring.
     pub paid: bool,
     pub ticket: Option<Ticket>,
+    /// The tunables and the delay bound of nodes that start from now on, if not the usual.
+    pub params: Option<&'static Params>,
+    pub max_delay: Option<TimeDelta>,
+    pub drops: diagnostics::DropCounters,
     pub promises: Promises,
     pub meddler: Option<Meddler>,
     /// What arrived at addresses where there is no host.
@@ -106,7 +110,8 @@ impl Swarm {
     }
 
     pub fn start_origin(&mut self, at: SocketAddr, last_epoch: Option<Epoch>, wall_clock: u64) {
-        let (seed, max_delay, fidelity) = (self.seed(), MAX_DELAY, Fidelity::REAL);
+        let (seed, max_delay, fidelity) =
+            (self.seed(), self.max_delay.unwrap_or(MAX_DELAY), Fidelity::REAL);
         let config = OriginConfig {
             key: key(),
             tickets: TicketPolicy { required: self.paid, issuers: Vec::new() },
@@ -115,7 +120,7 @@ impl Swarm {
             last_epoch,
             wall_clock,
             seed,
-            params: &Params::DEFAULT,
+            params: self.params.unwrap_or(&Params::DEFAULT),
             fidelity,
         };
         let role = Tapped { role: Origin::new(config, self.now), rewrite: None };
@@ -130,7 +135,7 @@ impl Swarm {
             paid: self.paid,
             wall_clock: WALL_CLOCK,
             seed: self.seed(),
-            params: &Params::DEFAULT,
+            params: self.params.unwrap_or(&Params::DEFAULT),
             fidelity: Fidelity::REAL,
         };
         let program = Program::Tracker(self.node(Tracker::new(config, self.now), None));
@@ -151,11 +156,11 @@ impl Swarm {
             origin,
             trackers: self.trackers.clone(),
             local,
-            max_delay: MAX_DELAY,
+            player_buffer: TimeDelta::ZERO,
             ticket: self.ticket.clone(),
             max_upload: Some(Rate::kbps(4_000)),
             seed: self.seed(),
-            params: &Params::DEFAULT,
+            params: self.params.unwrap_or(&Params::DEFAULT),
             fidelity: Fidelity::REAL,
         };
         let role = Tapped { role: Viewer::new(config, self.now), rewrite: None };
@@ -257,6 +262,7 @@ impl Swarm {
         for (&from, host) in self.hosts.iter_mut().filter(|(_, host)| !host.paused) {
             out.clear();
             host.turn(now, &mut out);
+            out.drain_diagnostics().for_each(|event| self.drops.count(&event));
             sent.extend(out.iter().map(|it| Datagram {
                 from,
                 to: it.to,

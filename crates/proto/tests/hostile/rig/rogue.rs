@@ -2,6 +2,8 @@
 
 use std::net::SocketAddr;
 
+use swarmcast_proto::diagnostics::Diagnostic;
+use swarmcast_proto::wire::Versions;
 use swarmcast_proto::{ConnectionId, Instant, Net, PeerAddress, PeerKey, Role, TimeDelta};
 
 /// Turns each connection message that a role would send into those that are sent.
@@ -42,9 +44,15 @@ impl<N: Net> Net for Tap<'_, N> {
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
         self.0.send_unconnected(to, payload);
     }
+    fn log(&mut self, event: Diagnostic) {
+        self.0.log(event);
+    }
 }
 
 impl<R: Role> Role for Tapped<R> {
+    fn versions(&self) -> Versions {
+        self.role.versions()
+    }
     fn should_accept(&self, from: SocketAddr) -> bool {
         self.role.should_accept(from)
     }
