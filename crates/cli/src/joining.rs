@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use anyhow::{Result, anyhow};
 use swarmcast_node::{Udp, any_port_like, fresh_seed, local_ip_towards};
-use swarmcast_proto::{Fidelity, Params, Rate, StreamUrl, TimeDelta, ViewerConfig};
+use swarmcast_proto::{Params, Profile, Rate, StreamUrl, TimeDelta, ViewerConfig};
 
 use crate::address;
 use crate::status::Status;
@@ -30,6 +30,7 @@ pub fn prepare(
         found.map_err(|error| status.note(format!("Doing without a tracker: {error}"))).ok()
     });
     let config = ViewerConfig {
+        profile: Profile::Native,
         stream: link.stream,
         origin,
         trackers: trackers.collect(),
@@ -39,7 +40,6 @@ pub fn prepare(
         ticket: link.ticket.clone(),
         seed: fresh_seed()?,
         params: &Params::DEFAULT,
-        fidelity: Fidelity::REAL,
     };
     Ok((config, socket))
 }

@@ -7,7 +7,7 @@ use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, RELAY_CONNECTIONS};
 use swarmcast_proto::{
-    Event, Instant, Rate, State, StreamUrl, Ticket, Viewer, ViewerConfig, ViewerStats,
+    Event, Instant, Profile, Rate, State, StreamUrl, Ticket, Viewer, ViewerStats,
 };
 
 use crate::quantity::{megabits, megabytes, parse_rate};
@@ -42,9 +42,9 @@ pub struct Args {
     log: json_log::Args,
 }
 
-fn is_for_relays(ticket: &Ticket, link: &StreamUrl, config: &ViewerConfig) -> bool {
+fn is_for_relays(ticket: &Ticket, link: &StreamUrl) -> bool {
     // Whether it has expired is for the origin's clock to say.
-    ticket.check(&link.stream, &[], 0, config.fidelity).is_ok_and(|claims| claims.relay)
+    ticket.check(&link.stream, &[], 0).is_ok_and(|claims| claims.relay)
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -52,9 +52,10 @@ pub fn run(args: &Args) -> Result<()> {
     let (mut config, socket) =
         joining::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
     ensure!(
-        args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link, &config)),
+        args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link)),
         "this link is not for relays; make one on the origin's machine: swarmcast ticket --relay"
     );
+    config.profile = Profile::Relay;
     config.local.set_ip(args.advertise.unwrap_or(config.local.ip()));
     let stop = Stop::on_signals()?;
     let mut reporter = args.reporter.start(&status)?;

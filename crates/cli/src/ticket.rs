@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::pkcs8::DecodePublicKey;
 use swarmcast_node::{clock, fresh_seed, key_file};
-use swarmcast_proto::{Claims, Fidelity, IssuerKey, StreamUrl, Ticket, TicketPolicy};
+use swarmcast_proto::{Claims, IssuerKey, StreamUrl, Ticket, TicketPolicy};
 
 use crate::link_file;
 
@@ -85,7 +85,7 @@ pub fn run(args: &Args) -> Result<()> {
         subject: Some(args.subject.clone().unwrap_or(hex::encode(&fresh_seed()?[..8]))),
         relay: args.relay,
     };
-    let ticket = Ticket::mint(&claims, &link.stream, &key, Fidelity::REAL)
+    let ticket = Ticket::mint(&claims, &link.stream, &key)
         .map_err(|_| anyhow!("the ticket would be too long; choose a shorter --subject"))?;
     Ok(writeln!(io::stdout(), "{}", StreamUrl { ticket: Some(ticket), ..link })?)
 }

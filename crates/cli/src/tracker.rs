@@ -6,9 +6,7 @@ use anyhow::Result;
 use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
-use swarmcast_proto::{
-    Fidelity, Instant, Params, Rate, StreamUrl, Tracker, TrackerConfig, TrackerStats,
-};
+use swarmcast_proto::{Instant, Params, Rate, StreamUrl, Tracker, TrackerConfig, TrackerStats};
 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
@@ -54,7 +52,6 @@ pub fn run(args: &Args) -> Result<()> {
         wall_clock: clock::calendar_s(),
         seed: fresh_seed()?,
         params: &Params::DEFAULT,
-        fidelity: Fidelity::REAL,
     };
     let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_connections: 0 };
     let mut driver = Driver::new(Tracker::new(config, started), node, socket);

@@ -17,7 +17,7 @@ pub use log::log;
 pub use neighbour::neighbour;
 pub use port::{dtls, sctp, signal, stun};
 use swarmcast_proto::{
-    Fidelity, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TicketPolicy, TimeDelta,
+    Instant, Origin, OriginConfig, Params, Rate, SigningKey, TicketPolicy, TimeDelta,
 };
 pub use ticket::ticket;
 pub use time_limit::time_limited;
@@ -29,7 +29,7 @@ fn key() -> SigningKey {
 }
 
 /// An origin with an empty disk. Its cap is too small for three viewers to do without each other.
-fn origin(run: u8, wall_clock: u64, fidelity: Fidelity, now: Instant) -> Origin {
+fn origin(run: u8, wall_clock: u64, params: &'static Params, now: Instant) -> Origin {
     let config = OriginConfig {
         key: key(),
         tickets: TicketPolicy::default(),
@@ -38,8 +38,7 @@ fn origin(run: u8, wall_clock: u64, fidelity: Fidelity, now: Instant) -> Origin 
         last_epoch: None,
         wall_clock,
         seed: [run; 32],
-        params: &Params::DEFAULT,
-        fidelity,
+        params,
     };
     Origin::new(config, now)
 }

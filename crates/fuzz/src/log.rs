@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay};
-use swarmcast_proto::{Fidelity, Generation, Instant};
+use swarmcast_proto::{Generation, Instant, Params};
 
 use crate::script::Script;
 
 /// Two generations from each of four runs. The last run's are recorded after the damage.
 static RUNS: LazyLock<[[Generation; 2]; 4]> = LazyLock::new(|| {
     [1, 2, 3, 4].map(|run| {
-        let mut origin = crate::origin(run, run.into(), Fidelity::REAL, Instant::ZERO);
+        let mut origin = crate::origin(run, run.into(), &Params::DEFAULT, Instant::ZERO);
         origin.ingest(Instant::ZERO, &[run; 188], true);
         origin.finish(Instant::ZERO);
         [(); 2].map(|()| origin.poll_record().expect("one was cut, and one marks the end"))
@@ -82,6 +82,6 @@ pub fn log(input: &[u8]) {
     assert_eq!(intact(data.path()), [&before[..], &RUNS[3]].concat());
 
     // No injury gets past a record's checksum, so its own parser is tried bare.
-    let parsed = Generation::from_record(input, &crate::key().stream(), Fidelity::REAL);
+    let parsed = Generation::from_record(input, &crate::key().stream());
     assert!(parsed.is_none_or(|it| RUNS.as_flattened().contains(&it)));
 }

@@ -3,7 +3,8 @@
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde_json::Value;
-use swarmcast_proto::{Fidelity, IssuerKey, Signature, Signatures, SigningKey, StreamKey, Ticket};
+use swarmcast_proto::simulation::{Fidelity, Signatures};
+use swarmcast_proto::{IssuerKey, Signature, SigningKey, StreamKey, Ticket};
 
 const TODAY_S: u64 = 1_800_000_000;
 const STREAM: StreamKey = StreamKey([0xab; 32]);
@@ -33,7 +34,9 @@ pub fn ticket(input: &[u8]) {
     for text in [&*String::from_utf8_lossy(input), &encoded] {
         let Ok(ticket) = text.parse::<Ticket>() else { continue };
         assert!(ticket.as_str() == text && text.is_ascii() && text.len() <= Ticket::MAX_LEN);
-        let Ok(claims) = ticket.check(&STREAM, &[ISSUER], TODAY_S, fidelity) else { continue };
+        let Ok(claims) = fidelity.check_ticket(&ticket, &STREAM, &[ISSUER], TODAY_S) else {
+            continue;
+        };
         assert!(claims.expires_s > TODAY_S && !claims.relay);
         // A claim that we skip may be too deep or too large for the plain reader.
         if let [Some(header), Some(payload)] = [0, 1].map(|index| json(text, index)) {

@@ -7,7 +7,7 @@ use swarmcast_proto::connection::{
 };
 use swarmcast_proto::webrtc::PLAYER_BUFFER;
 use swarmcast_proto::{
-    Claims, Epoch, Fidelity, OriginConfig, Params, Rate, SigningKey, StreamKey, Ticket,
+    Claims, Epoch, OriginConfig, Params, Profile, Rate, SigningKey, StreamKey, Ticket,
     TicketPolicy, TrackerConfig, ViewerConfig,
 };
 
@@ -19,18 +19,17 @@ const TRACKER_CAP: Rate = Rate::kbps(100_000);
 /// Makes the configuration of each node of a world.
 pub struct Configs<'w> {
     world: &'w World,
-    fidelity: Fidelity,
     key: SigningKey,
     params: &'static Params,
 }
 
 impl<'w> Configs<'w> {
-    /// For nodes that work with this fidelity.
-    pub fn new(world: &'w World, fidelity: Fidelity) -> Self {
-        Self { world, fidelity, key: world.origin_key(), params: &Params::DEFAULT }
+    /// For nodes with the tunables that ship.
+    pub fn new(world: &'w World) -> Self {
+        Self { world, key: world.origin_key(), params: &Params::DEFAULT }
     }
 
-    /// The same with other tunables than those that ship.
+    /// The same with other tunables, or another fidelity.
     pub fn with_params(self, params: &'static Params) -> Self {
         Self { params, ..self }
     }
@@ -70,13 +69,12 @@ impl<'w> Configs<'w> {
             tickets: TicketPolicy { required: scenario.origin.tickets, issuers: Vec::new() },
             seed,
             params: self.params,
-            fidelity: self.fidelity,
         }
     }
 
     /// A separate tracker.
     pub fn tracker(&self, seed: [u8; 32]) -> TrackerConfig {
-        let (paid, fidelity) = (self.world.scenario.origin.tickets, self.fidelity);
+        let paid = self.world.scenario.origin.tickets;
         // The lab's tickets outlast any run, so the date does not matter.
         TrackerConfig {
             stream: self.stream(),
@@ -85,7 +83,6 @@ impl<'w> Configs<'w> {
             wall_clock: 0,
             seed,
             params: self.params,
-            fidelity,
         }
     }
 
@@ -95,7 +92,9 @@ impl<'w> Configs<'w> {
         (relay || self.world.scenario.origin.tickets).then(|| {
             let claims =
                 Claims { expires_s: u32::MAX.into(), subject: Some(host.0.to_string()), relay };
-            Ticket::mint(&claims, &self.stream(), &self.key, self.fidelity)
+            self.params
+                .fidelity
+                .mint_ticket(&claims, &self.stream(), &self.key)
                 .expect("the subject is short")
         })
     }
@@ -103,7 +102,13 @@ impl<'w> Configs<'w> {
     /// The viewer or relay on `host`, whose socket is at `local`.
     pub fn viewer(&self, host: HostId, local: SocketAddr, seed: [u8; 32]) -> ViewerConfig {
         let world = self.world;
+        let profile = match world.relay_cap(host) {
+            Some(_) => Profile::Relay,
+            None if world.is_tab(host) => Profile::Browser,
+            None => Profile::Native,
+        };
         ViewerConfig {
+            profile,
             stream: self.stream(),
             origin: world.server_address(HostId::ORIGIN),
             trackers: world.trackers().map(|id| world.server_address(id)).collect(),
@@ -113,7 +118,6 @@ impl<'w> Configs<'w> {
             ticket: self.ticket(host),
             seed,
             params: self.params,
-            fidelity: self.fidelity,
         }
     }
 }

@@ -7,7 +7,8 @@
 use swarmcast_proto::connection::{
     Cipher, InitPayload, ResponsePayload, SealedInit, SealedResponse,
 };
-use swarmcast_proto::{PeerKey, Signature, Signatures, SigningKey, StreamKey};
+use swarmcast_proto::simulation::Signatures;
+use swarmcast_proto::{PeerKey, Signature, SigningKey, StreamKey};
 
 /// Stands in for Ed25519, with a 64-bit checksum of the key and the message.
 #[derive(Clone, Copy, Debug)]

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::diagnostics::Diagnostic;
-use swarmcast_proto::{ConnectionId, Instant, Net, PeerAddress, PeerKey, Role, wire};
+use swarmcast_proto::{ConnectionId, Instant, Net, PeerAddress, PeerKey, Profile, Role, wire};
 
 use crate::observation::OriginObservation;
 
@@ -44,7 +44,7 @@ impl<R> Wiretap<R> {
 struct Tapped<'a, N>(&'a mut N, &'a mut Notes);
 
 impl<N: Net> Net for Tapped<'_, N> {
-    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
+    fn send_truncated(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
         let Self(net, notes) = self;
         if let Some((tag, seq)) = wire::generation_of(message)
             && notes.released[usize::from(seq as u8)].replace((tag, seq)) != Some((tag, seq))
@@ -54,7 +54,7 @@ impl<N: Net> Net for Tapped<'_, N> {
         if wire::carries_stream(message) {
             notes.overheard.push(Overheard::Fed(net.address(conn)));
         }
-        net.send(conn, message, omitted);
+        net.send_truncated(conn, message, omitted);
     }
 
     fn key(&self) -> PeerKey {
@@ -91,6 +91,10 @@ impl<N: Net> Net for Tapped<'_, N> {
 }
 
 impl<R: Role> Role for Wiretap<R> {
+    fn profile(&self) -> Profile {
+        self.role.profile()
+    }
+
     fn should_accept(&self, from: SocketAddr) -> bool {
         self.role.should_accept(from)
     }

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 
 use swarmcast_lab::stand_in::{StandInCipher, StandInSignatures};
 use swarmcast_proto::connection::{Cipher, Node, NodeConfig, Noise, Outbox};
+use swarmcast_proto::simulation::Fidelity;
 use swarmcast_proto::{
-    ConnectionId, Fidelity, Instant, Net, PeerAddress, PeerKey, Role, SigningKey, StreamKey,
+    ConnectionId, Instant, Net, PeerAddress, PeerKey, Role, SigningKey, StreamKey,
 };
 
 /// Dials on its timer. Each end answers a message with a shorter one, and closes on an empty one.
@@ -32,7 +33,7 @@ impl Role for Countdown {
         net: &mut impl Net,
     ) {
         assert_eq!(reflexive_address, address(0));
-        net.send(conn, &[7; 3], 100);
+        net.send_truncated(conn, &[7; 3], 100);
     }
 
     fn on_closed(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
@@ -42,7 +43,7 @@ impl Role for Countdown {
     fn on_message(&mut self, _: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         self.heard.push(message.len());
         match message {
-            [7, shorter @ ..] => net.send(conn, shorter, 0),
+            [7, shorter @ ..] => net.send(conn, shorter),
             _ => net.close(conn),
         }
     }

@@ -1,7 +1,7 @@
 //! Signed generations for tests, made by a real origin on virtual time.
 
 use swarmcast_proto::{
-    Fidelity, Generation, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TimeDelta,
+    Generation, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TimeDelta,
 };
 
 pub fn key() -> SigningKey {
@@ -19,7 +19,6 @@ pub fn origin_with(script: &str) -> Origin {
         tickets: Default::default(),
         seed: [2; 32],
         params: &Params::DEFAULT,
-        fidelity: Fidelity::REAL,
     };
     let (mut origin, mut now) = (Origin::new(config, Instant::ZERO), Instant::ZERO);
     for letter in script.chars() {

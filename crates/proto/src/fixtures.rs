@@ -103,7 +103,7 @@ impl Net for Notepad {
         if self.to_tabs { webrtc::tab_address(&[0; 16], real.ip()) } else { real }
     }
 
-    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
+    fn send_truncated(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
         self.sent += (message.len() + omitted + CONNECTION_OVERHEAD + UDP_OVERHEAD) as u64;
         self.messages.push((conn, message.to_vec()));
     }

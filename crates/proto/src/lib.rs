@@ -14,8 +14,11 @@ mod mesh_timers;
 mod origin;
 pub mod params;
 mod prefix;
+mod profile;
 mod role;
 mod sender;
+#[cfg(feature = "simulation")]
+pub mod simulation;
 mod stream;
 mod token_bucket;
 mod tracker;
@@ -29,12 +32,14 @@ pub use auth::{Claims, IssuerKey, MalformedTicket, Ticket, TicketPolicy};
 pub use origin::{Origin, OriginConfig, OriginStats};
 pub use params::Params;
 pub use prefix::IpPrefix;
+pub use profile::Profile;
 pub use role::{
     CONNECTION_OVERHEAD, ConnectionId, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role, UDP_OVERHEAD,
 };
+use stream::fidelity::Fidelity;
 pub use stream::generation::{Generation, Manifest};
 pub use stream::id::{Epoch, GenerationId};
-pub use stream::keys::{Fidelity, Signature, Signatures, SigningKey, StreamKey};
+pub use stream::keys::{Signature, SigningKey, StreamKey};
 pub use stream::lanes::Lanes;
 pub use stream::url::{StreamUrl, StreamUrlError};
 pub use tracker::{SwarmStats, Tracker, TrackerConfig, TrackerStats};

@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use crate::Instant;
 use crate::diagnostics::Diagnostic;
 use crate::wire::Versions;
 use crate::wire::format::wire_struct;
+use crate::{Instant, Profile};
 
 /// The bytes that IPv4 and UDP add to a datagram.
 pub const UDP_OVERHEAD: usize = 28;
@@ -42,7 +42,7 @@ pub trait Net {
     /// This node's own key.
     fn key(&self) -> PeerKey;
 
-    /// IP bytes sent so far, handshakes and omitted bytes included.
+    /// IP bytes sent so far, handshakes included.
     fn sent(&self) -> u64;
 
     /// Starts a connection, which ends in [`Role::on_connected`] or [`Role::on_closed`]. `None` if there
@@ -58,9 +58,15 @@ pub trait Net {
     /// Where the other end of a connection is now.
     fn address(&self, conn: ConnectionId) -> SocketAddr;
 
-    /// Sends on a connection. `omitted` more bytes are charged but not carried; it is zero unless
-    /// [`Fidelity`](crate::Fidelity) shortens payloads.
-    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize);
+    /// Sends on a connection.
+    #[inline]
+    fn send(&mut self, conn: ConnectionId, message: &[u8]) {
+        self.send_truncated(conn, message, 0);
+    }
+
+    /// Sends the start of a message whose other `omitted` bytes a simulator only charges for.
+    #[doc(hidden)]
+    fn send_truncated(&mut self, conn: ConnectionId, message: &[u8], omitted: usize);
 
     /// Sends a tracker message, which costs one byte more than UDP does.
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]);
@@ -74,6 +80,11 @@ pub trait Role {
     /// The protocol versions that it speaks. They never change.
     fn versions(&self) -> Versions {
         Versions::SUPPORTED
+    }
+
+    /// What kind of machine it runs on. It never changes.
+    fn profile(&self) -> Profile {
+        Profile::Native
     }
 
     /// Whether to answer a dial from this address.

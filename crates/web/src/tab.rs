@@ -7,7 +7,7 @@ use swarmcast_proto::webrtc::{
     ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Signalling, Step, TabSecret, is_signal,
     may_go_by_http,
 };
-use swarmcast_proto::{Fidelity, Instant, Params, Rate, StreamUrl, Viewer, ViewerConfig};
+use swarmcast_proto::{Instant, Params, Profile, Rate, StreamUrl, Viewer, ViewerConfig};
 use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
@@ -82,7 +82,7 @@ fn new_node(config: &mut ViewerConfig, now: Instant) -> Node<Viewer> {
     config.seed = blake3::derive_key("swarmcast tab viewer seed", &config.seed);
     let links =
         NodeConfig { stream: config.stream, seed, cap: None, max_connections: 2 * MAX_CHANNELS };
-    Node::new(Viewer::new(config.clone(), now).in_tab().unpaced(), links, now).in_tab()
+    Node::new(Viewer::new(config.clone(), now).unpaced(), links, now)
 }
 
 #[wasm_bindgen]
@@ -105,6 +105,7 @@ impl Tab {
             })
             .collect();
         let mut config = ViewerConfig {
+            profile: Profile::Browser,
             stream: link.stream,
             origin: trackers[0].address,
             trackers: trackers[1..].iter().map(|tracker| tracker.address).collect(),
@@ -114,7 +115,6 @@ impl Tab {
             ticket: link.ticket,
             seed: blake3::derive_key("swarmcast tab seed", entropy),
             params: &Params::DEFAULT,
-            fidelity: Fidelity::REAL,
         };
         let secret = blake3::derive_key("swarmcast tab secret", entropy);
         Ok(Self {

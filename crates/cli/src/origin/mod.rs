@@ -12,7 +12,7 @@ use swarmcast_node::log::{DataFolder, Log};
 use swarmcast_node::{Driver, Recorder, Udp, WebRtc, clock, fresh_seed, key_file};
 use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
 use swarmcast_proto::{
-    Fidelity, Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TimeDelta,
+    Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TimeDelta,
 };
 
 use crate::quantity::{parse_rate, parse_retention};
@@ -97,7 +97,6 @@ pub fn run(args: &Args) -> Result<()> {
         tickets,
         seed: fresh_seed()?,
         params: &Params::DEFAULT,
-        fidelity: Fidelity::REAL,
     };
     let node = NodeConfig {
         stream,

@@ -158,7 +158,7 @@ fn name(cause: Cause) -> &'static str {
 #[cfg(test)]
 mod tests {
     use swarmcast_proto::{
-        Epoch, Fidelity, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TimeDelta,
+        Epoch, Instant, Origin, OriginConfig, Params, Rate, SigningKey, TimeDelta,
     };
 
     use super::*;
@@ -182,7 +182,6 @@ mod tests {
             tickets: Default::default(),
             seed: [0; 32],
             params: &Params::DEFAULT,
-            fidelity: Fidelity::REAL,
         };
         let mut origin = Origin::new(config, Instant::ZERO);
         origin.finish(Instant::ZERO);

@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use ed25519_dalek::pkcs8::EncodePublicKey;
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
 use serde_json::Value;
-use swarmcast_proto::{Claims, Fidelity, SigningKey, StreamUrl, Ticket};
+use swarmcast_proto::{Claims, SigningKey, StreamUrl, Ticket};
 
 use crate::rig::{Encoder, Process, Rig, Viewer, take_turn, wait_until, watch_on};
 
@@ -140,7 +140,7 @@ fn a_paid_stream_plays_for_tickets_from_the_origin_or_its_shop_and_for_nobody_el
         let link: StreamUrl = rig.link().parse().unwrap();
         let claims = Claims { expires_s: u32::MAX.into(), subject: None, relay: false };
         let key = SigningKey::from_bytes(&[secret; 32]);
-        let ticket = Ticket::mint(&claims, &link.stream, &key, Fidelity::REAL).ok();
+        let ticket = Ticket::mint(&claims, &link.stream, &key).ok();
         StreamUrl { ticket, ..link }.to_string()
     };
 

@@ -115,7 +115,7 @@ fn short_kind(packet: &Packet) -> Option<u8> {
 fn say(swarm: &mut Swarm, which: u8, message: &[u8]) {
     let conns: Vec<_> = swarm.wires.links_of(LIAR).collect();
     if let Some(&conn) = conns.iter().cycle().nth(which.into()) {
-        Port(&mut swarm.wires, LIAR).send(conn, message, 0);
+        Port(&mut swarm.wires, LIAR).send(conn, message);
     }
 }
 

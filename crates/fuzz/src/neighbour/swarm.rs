@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use swarmcast_proto::simulation::{Fidelity, Signatures};
 use swarmcast_proto::*;
 
 use super::wires::{NODES, Port, Wires, address};
@@ -13,7 +14,8 @@ pub const STEP: TimeDelta = TimeDelta::millis(10);
 const KEYFRAME_STEPS: i64 = 60;
 /// About 1 Mbit/s.
 const STEP_BYTES: usize = 7 * 188;
-const FIDELITY: Fidelity = Fidelity { signatures: &KeyedHash, block_limit: 8 };
+static PARAMS: Params =
+    Params::DEFAULT.with_fidelity(Fidelity { signatures: &KeyedHash, block_limit: 8 });
 
 /// Far quicker than Ed25519, and as hard for a fuzzer to forge.
 #[derive(Debug)]
@@ -48,6 +50,7 @@ pub struct Swarm {
 
 fn viewer(node: usize, start: u8, now: Instant) -> Viewer {
     let config = ViewerConfig {
+        profile: Profile::Native,
         stream: crate::key().stream(),
         origin: address(ORIGIN),
         trackers: Vec::new(),
@@ -56,8 +59,7 @@ fn viewer(node: usize, start: u8, now: Instant) -> Viewer {
         ticket: None,
         max_upload: Some(Rate::kbps(4_000)),
         seed: std::array::from_fn(|at| [node as u8, start][at % 2]),
-        params: &Params::DEFAULT,
-        fidelity: FIDELITY,
+        params: &PARAMS,
     };
     Viewer::new(config, now)
 }
@@ -77,7 +79,7 @@ impl Swarm {
     pub fn new() -> Self {
         Self {
             wires: Wires::default(),
-            origin: crate::origin(0, 100, FIDELITY, Instant::ZERO),
+            origin: crate::origin(0, 100, &PARAMS, Instant::ZERO),
             viewers: std::array::from_fn(|index| viewer(index + 1, 0, Instant::ZERO)),
             paused_until: Default::default(),
             recorded: BTreeMap::new(),
@@ -91,9 +93,7 @@ impl Swarm {
         self.wires.reset(node);
         self.played[node] = None;
         match node {
-            ORIGIN => {
-                self.origin = crate::origin(self.starts, wall_clock, FIDELITY, self.wires.now)
-            }
+            ORIGIN => self.origin = crate::origin(self.starts, wall_clock, &PARAMS, self.wires.now),
             _ => self.viewers[node - 1] = viewer(node, self.starts, self.wires.now),
         }
     }

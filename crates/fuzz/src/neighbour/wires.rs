@@ -141,7 +141,7 @@ impl Net for Port<'_> {
         address(self.end(id).map_or(NODES, |(_, peer)| peer))
     }
 
-    fn send(&mut self, id: ConnectionId, message: &[u8], omitted: usize) {
+    fn send_truncated(&mut self, id: ConnectionId, message: &[u8], omitted: usize) {
         assert!(message.len() + omitted <= MAX_MESSAGE);
         if let Some((conn, peer)) = self.end(id) {
             self.0.sent[self.1] += omitted as u64;

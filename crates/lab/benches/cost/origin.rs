@@ -199,7 +199,7 @@ impl Role for Child<'_> {
             }],
             ..ReceiverReport::default()
         };
-        net.send(conn, &Upstream::Report(report).write(), 0);
+        net.send(conn, &Upstream::Report(report).write());
     }
 
     fn next_timer(&self) -> Instant {

@@ -111,7 +111,7 @@ impl Tactic for Blackhole {
         for (conn, child) in &mut self.children {
             if let Some(truth) = child.last_status {
                 let status = child.boast(now, truth, self.newest);
-                net.send(*conn, &Downstream { status, body: DownstreamBody::Keepalive }.write(), 0);
+                net.send(*conn, &Downstream { status, body: DownstreamBody::Keepalive }.write());
             }
         }
     }

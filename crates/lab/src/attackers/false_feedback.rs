@@ -77,7 +77,7 @@ impl Tactic for FalseFeedback {
         self.next_report = now + REPORT_INTERVAL;
         for (conn, parent) in &mut self.parents {
             if let Some(report) = parent.last_report.take() {
-                net.send(*conn, &parent.falsify(report), 0);
+                net.send(*conn, &parent.falsify(report));
             }
         }
     }

@@ -96,7 +96,7 @@ impl Tactic for Hog {
         self.next_nag = now + NAGGING;
         for (conn, parent) in &mut self.parents {
             if let Some(report) = parent.last_report.take() {
-                net.send(*conn, &parent.demand(report), 0);
+                net.send(*conn, &parent.demand(report));
             }
         }
     }

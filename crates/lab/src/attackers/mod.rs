@@ -25,7 +25,7 @@ use polluter::{DeniablePolluter, Polluter, SlyPolluter};
 use squatter::Squatter;
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{
-    ConnectionId, Event, Instant, Net, Rate, Role, Viewer, ViewerConfig, ViewerStats,
+    ConnectionId, Event, Instant, Net, Profile, Rate, Role, Viewer, ViewerConfig, ViewerStats,
 };
 use sybil::Sybil;
 use tactic::{Tactic, Tampered};
@@ -63,11 +63,6 @@ impl Actor {
             config.max_upload = Some(Rate::ZERO);
         }
         Self { tactic, viewer: Viewer::new(config, now) }
-    }
-
-    /// See [`Viewer::in_tab`].
-    pub fn in_tab(self) -> Self {
-        Self { viewer: self.viewer.in_tab(), ..self }
     }
 
     /// See [`Viewer::poll_event`].
@@ -110,6 +105,10 @@ macro_rules! call {
 }
 
 impl Role for Actor {
+    fn profile(&self) -> Profile {
+        self.viewer.profile()
+    }
+
     fn should_accept(&self, from: SocketAddr) -> bool {
         self.viewer.should_accept(from)
             || self.tactic.as_ref().is_some_and(|tactic| tactic.answers_everyone())

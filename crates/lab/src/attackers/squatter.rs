@@ -105,7 +105,7 @@ impl Tactic for Squatter {
                 ..ReceiverReport::default()
             };
             if conn.is_open {
-                net.send(id, &Upstream::Report(report).write(), 0);
+                net.send(id, &Upstream::Report(report).write());
             }
             true
         });

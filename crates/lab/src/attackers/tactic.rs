@@ -98,10 +98,10 @@ impl Net for Tampered<'_> {
         self.net.address(conn)
     }
 
-    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
+    fn send_truncated(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
         match self.tactic.outgoing(self.now, conn, message) {
-            Fate::Sent => self.net.send(conn, message, omitted),
-            Fate::Replaced(forgery) => self.net.send(conn, &forgery, omitted),
+            Fate::Sent => self.net.send_truncated(conn, message, omitted),
+            Fate::Replaced(forgery) => self.net.send_truncated(conn, &forgery, omitted),
             Fate::Dropped => {}
         }
     }

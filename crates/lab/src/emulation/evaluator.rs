@@ -3,7 +3,8 @@
 use std::mem;
 
 use serde_json::json;
-use swarmcast_proto::{Fidelity, Instant};
+use swarmcast_proto::Instant;
+use swarmcast_proto::simulation::Fidelity;
 
 use super::load::Load;
 use super::record::{Record, Sessions};

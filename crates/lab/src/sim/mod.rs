@@ -29,7 +29,8 @@ use nix::sys::time::TimeValLike;
 use program::NodeFactory;
 use progress::Progress;
 use shipped::Shipped;
-use swarmcast_proto::Fidelity;
+use swarmcast_proto::simulation::Fidelity;
+
 use swarmcast_proto::connection::Noise;
 
 use crate::metrics::Ledger;

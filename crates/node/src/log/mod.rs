@@ -13,7 +13,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use swarmcast_proto::{Epoch, Fidelity, Generation, StreamKey};
+use swarmcast_proto::{Epoch, Generation, StreamKey};
 
 use disk::{Disk, Folder};
 pub use replay::{Finding, Flaw, replay};
@@ -93,7 +93,7 @@ impl Log {
         let (segments, found) = Segments::recover(disk, retention_bytes.max(LEAST_RETENTION_BYTES))
             .map_err(|error| LogError::Unusable(folder.path.clone(), error))?;
         let epoch_of = |record: Vec<u8>| {
-            Generation::from_record(&record, stream, Fidelity::REAL)
+            Generation::from_record(&record, stream)
                 .map(|generation| generation.id().epoch)
                 .ok_or_else(|| LogError::OtherKey(folder.path.clone()))
         };

@@ -4,7 +4,7 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use swarmcast_proto::{Fidelity, Generation, GenerationId, StreamKey};
+use swarmcast_proto::{Generation, GenerationId, StreamKey};
 
 use super::disk::{Disk, Folder};
 use super::frame::{Piece, pieces};
@@ -96,8 +96,7 @@ fn check(
     stream: &StreamKey,
     previous: Option<GenerationId>,
 ) -> Result<Generation, Flaw> {
-    let generation =
-        Generation::from_record(record, stream, Fidelity::REAL).ok_or(Flaw::Unsigned)?;
+    let generation = Generation::from_record(record, stream).ok_or(Flaw::Unsigned)?;
     if previous >= Some(generation.id()) {
         return Err(Flaw::OutOfOrder(generation.id()));
     }

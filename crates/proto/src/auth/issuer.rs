@@ -47,7 +47,7 @@ impl CredentialIssuer {
     ) -> Result<Credential, Denial> {
         let (CredentialVerifier { stream, fidelity, .. }, issued_s) =
             (verifier, verifier.unix_s(now));
-        let claims = ticket.check(stream, &self.policy.issuers, issued_s, *fidelity)?;
+        let claims = ticket.check_with(stream, &self.policy.issuers, issued_s, *fidelity)?;
         if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
             let hash = blake3::hash(ticket.as_str().as_bytes());
             let id = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");

@@ -88,6 +88,14 @@ impl Ticket {
         claims: &Claims,
         stream: &StreamKey,
         key: &SigningKey,
+    ) -> Result<Self, MalformedTicket> {
+        Self::mint_with(claims, stream, key, Fidelity::REAL)
+    }
+
+    pub(crate) fn mint_with(
+        claims: &Claims,
+        stream: &StreamKey,
+        key: &SigningKey,
         fidelity: Fidelity,
     ) -> Result<Self, MalformedTicket> {
         let payload = Payload {
@@ -106,6 +114,15 @@ impl Ticket {
     /// What it says, if it is good for `stream` at `unix_s`. No JSON is read until the signature
     /// has been found to be the origin's or an issuer's, and only the origin can name a relay.
     pub fn check(
+        &self,
+        stream: &StreamKey,
+        issuers: &[IssuerKey],
+        unix_s: u64,
+    ) -> Result<Claims, Denial> {
+        self.check_with(stream, issuers, unix_s, Fidelity::REAL)
+    }
+
+    pub(crate) fn check_with(
         &self,
         stream: &StreamKey,
         issuers: &[IssuerKey],

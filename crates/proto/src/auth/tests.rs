@@ -26,12 +26,12 @@ fn shop() -> SigningKey {
 fn signed(key: &SigningKey, header: &str, payload: &str) -> Ticket {
     let payload = payload.replace("STREAM", &hex::encode(origin().stream().0));
     let text = format!("{}.{}", BASE64.encode(header), BASE64.encode(payload));
-    let signature = Fidelity::REAL.signatures.sign(key, text.as_bytes());
+    let signature = key.sign(text.as_bytes());
     format!("{text}.{}", BASE64.encode(signature)).parse().unwrap()
 }
 
 fn check(ticket: &Ticket) -> Result<Claims, Denial> {
-    ticket.check(&origin().stream(), &[IssuerKey(shop().stream().0)], TODAY_S, Fidelity::REAL)
+    ticket.check(&origin().stream(), &[IssuerKey(shop().stream().0)], TODAY_S)
 }
 
 fn for_an_hour() -> Ticket {
@@ -116,7 +116,7 @@ fn only_known_keys_and_the_one_algorithm_are_accepted() {
 #[test]
 fn only_the_origins_own_key_can_name_a_relay() {
     let claims = Claims { expires_s: TODAY_S + 1, subject: None, relay: true };
-    let by = |key| check(&Ticket::mint(&claims, &origin().stream(), &key, Fidelity::REAL).unwrap());
+    let by = |key| check(&Ticket::mint(&claims, &origin().stream(), &key).unwrap());
     assert_eq!((by(origin()), by(shop())), (Ok(claims.clone()), Err(Denial::Invalid)));
 }
 

@@ -96,7 +96,7 @@ impl Prober {
         let filler = FILLER.min(self.fidelity.block_limit);
         let length = if self.in_tab { FIRST_WINDOW } else { self.length.unwrap_or(0) };
         for left in (0..length).rev() {
-            net.send(
+            net.send_truncated(
                 conn,
                 &Upstream::Probe(Probe { train: self.train, left, filler }).write(),
                 FILLER - filler,

@@ -12,7 +12,7 @@ use super::secrets::{Purpose, Secrets};
 use super::table::{Order, Slot, Table};
 use crate::diagnostics::{Diagnostic, PacketDrop};
 use crate::wire::Versions;
-use crate::{ConnectionId, Instant, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role};
+use crate::{ConnectionId, Instant, MAX_MESSAGE, Net, PeerAddress, PeerKey, Profile, Role};
 
 /// Two, so that one loss does not leave the viewer without our address.
 const PUNCHES: usize = 2;
@@ -35,21 +35,22 @@ struct Setup<C: Cipher> {
 }
 
 impl<C: Cipher> Connections<C> {
-    pub fn new(config: &NodeConfig, versions: Versions) -> Self {
+    pub fn new(config: &NodeConfig, versions: Versions, profile: Profile) -> Self {
         let mut secrets = Secrets::new(&config.seed);
         let cipher = C::new(secrets.draw(), config.stream);
         let responder = Responder::new(versions, config.max_connections, config.cap);
-        let setup =
-            Box::new(Setup { versions, cipher, secrets, initiator: Initiator::new(), responder });
+        let setup = Box::new(Setup {
+            versions,
+            cipher,
+            secrets,
+            initiator: Initiator::new(profile),
+            responder,
+        });
         Self { due: Instant::NEVER, table: Table::new(config.max_connections), setup }
     }
 
     pub fn key(&self) -> PeerKey {
         self.setup.cipher.key()
-    }
-
-    pub fn set_in_tab(&mut self) {
-        self.setup.initiator.in_tab = true;
     }
 
     fn reschedule(&mut self) {
@@ -226,7 +227,7 @@ impl<C: Cipher> Net for Endpoint<'_, C> {
     }
 
     #[inline]
-    fn send(&mut self, id: ConnectionId, message: &[u8], omitted: usize) {
+    fn send_truncated(&mut self, id: ConnectionId, message: &[u8], omitted: usize) {
         debug_assert!(message.len() + omitted <= MAX_MESSAGE);
         if let Some(conn) = self.connections.table.proven(id) {
             conn.send(Kind::Message, message, omitted, &mut self.egress);

@@ -9,7 +9,7 @@ use super::secrets::Secrets;
 use super::table::Connection;
 use crate::webrtc::is_tab;
 use crate::wire::Versions;
-use crate::{ConnectionId, Instant, PeerAddress, PeerKey, TimeDelta};
+use crate::{ConnectionId, Instant, PeerAddress, PeerKey, Profile, TimeDelta};
 
 /// When a dial repeats its hello. See `journal/02-links.md`.
 const REPEATS: [TimeDelta; 4] = [
@@ -105,15 +105,15 @@ pub(super) struct Completed<C: Cipher> {
 }
 
 pub(super) struct Initiator<C: Cipher> {
-    pub in_tab: bool,
+    profile: Profile,
     pending: Vec<Attempt<C>>,
     /// Punches that matched no dial, oldest first, with when they lapse.
     early_punches: Vec<(Instant, PeerAddress)>,
 }
 
 impl<C: Cipher> Initiator<C> {
-    pub fn new() -> Self {
-        Self { in_tab: false, pending: Vec::new(), early_punches: Vec::new() }
+    pub fn new(profile: Profile) -> Self {
+        Self { profile, pending: Vec::new(), early_punches: Vec::new() }
     }
 
     pub fn start(
@@ -126,7 +126,7 @@ impl<C: Cipher> Initiator<C> {
     ) {
         let now = egress.now;
         let routes = vec![Route::new(address, u8::MAX, secrets)];
-        let by_channel = self.in_tab || is_tab(address);
+        let by_channel = self.profile.is_browser() || is_tab(address);
         let mut attempt =
             Attempt { conn, key, state, init, started: now, due: now, by_channel, routes };
         for (lapses, punch) in self.early_punches.extract_if(.., |(_, punch)| punch.key == key) {

@@ -38,7 +38,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
     /// A node with no connections yet.
     pub fn new(role: R, config: NodeConfig, now: Instant) -> Self {
         Self {
-            connections: Connections::new(&config, role.versions()),
+            connections: Connections::new(&config, role.versions(), role.profile()),
             counter: EgressCounter::new(config.cap, now),
             role,
         }
@@ -90,12 +90,6 @@ impl<R: Role, C: Cipher> Node<R, C> {
         self.role.on_overhead(bytes);
     }
 
-    /// Says that the node runs in a tab, where every dial must first wait for a data channel.
-    pub fn in_tab(mut self) -> Self {
-        self.connections.set_in_tab();
-        self
-    }
-
     /// The role.
     pub fn role(&self) -> &R {
         &self.role
@@ -111,7 +105,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
         self.connections.key()
     }
 
-    /// IP bytes sent so far, handshakes and omitted bytes included.
+    /// IP bytes sent so far, handshakes included.
     pub fn sent(&self) -> u64 {
         self.counter.sent()
     }

@@ -32,6 +32,7 @@ pub struct Transmit<'a> {
     /// The UDP payload.
     pub datagram: &'a [u8],
     /// Bytes that a simulator must charge for as well. Always zero on a real network.
+    #[doc(hidden)]
     pub omitted: usize,
 }
 

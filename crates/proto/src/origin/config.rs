@@ -1,6 +1,6 @@
 //! What an origin is told when it starts.
 
-use crate::{Epoch, Fidelity, Params, Rate, SigningKey, TicketPolicy, TimeDelta};
+use crate::{Epoch, Params, Rate, SigningKey, TicketPolicy, TimeDelta};
 
 /// What an origin is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -21,6 +21,4 @@ pub struct OriginConfig {
     pub seed: [u8; 32],
     /// [`Params::DEFAULT`], outside the lab.
     pub params: &'static Params,
-    /// [`Fidelity::REAL`], outside simulators.
-    pub fidelity: Fidelity,
 }

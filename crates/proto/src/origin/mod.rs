@@ -74,7 +74,7 @@ impl Origin {
     pub fn new(config: OriginConfig, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let budget = config.cap.scaled(TRACKER_SHARE);
-        let OriginConfig { wall_clock, fidelity, .. } = config;
+        let (wall_clock, fidelity) = (config.wall_clock, config.params.fidelity);
         let (stream, paid) = (config.key.stream(), config.tickets.required);
         let mut sender = Sender::new(LANES_PER_PREFIX_CHILD, rng.random(), now).of_origin();
         let verifier = CredentialVerifier { stream, fidelity, calendar: (wall_clock, now) };
@@ -86,7 +86,6 @@ impl Origin {
             wall_clock,
             seed: rng.random(),
             params: config.params,
-            fidelity,
         };
         let issuer = CredentialIssuer::new(config.key.clone(), config.tickets.clone());
         Self {

@@ -42,7 +42,7 @@ impl Signer {
         Self {
             extensions: SignedExtensions::default(),
             key: config.key.clone(),
-            fidelity: config.fidelity,
+            fidelity: config.params.fidelity,
             high_fanout: config.cap.ratio(ASSUMED_BITRATE) >= HIGH_FANOUT_STREAMS,
             catch_ups: 0,
             next: GenerationId { epoch: Epoch::draw(count, config.last_epoch, &mut rng), seq: 0 },
@@ -130,7 +130,7 @@ impl Signer {
         if later.id.epoch > self.next.epoch
             && self.catch_ups < MAX_CATCH_UPS
             && self.ended.is_none()
-            && later.is_signed_by(&self.key.stream(), self.fidelity)
+            && later.verify(&self.key.stream(), self.fidelity)
         {
             let later = later.id.epoch;
             let epoch = Epoch::draw(later.count + 1, [later, self.next.epoch], &mut self.rng);

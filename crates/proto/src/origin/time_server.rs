@@ -36,7 +36,7 @@ impl TimeServer {
         time: TimeDelta,
         config: &OriginConfig,
     ) -> (TrackerMessage, Vec<SocketAddr>) {
-        let OriginConfig { ref key, max_delay, params, fidelity, .. } = *config;
+        let OriginConfig { ref key, max_delay, params, .. } = *config;
         self.due = Instant::NEVER;
         let (askers, nonces) = self.askers.drain(..).unzip();
         let mut signed = SignedTime {
@@ -48,7 +48,8 @@ impl TimeServer {
             extensions: Default::default(),
             signature: [0; 64],
         };
-        signed.signature = fidelity.signatures.sign(key, &signed.signed_bytes(&key.stream()));
+        signed.signature =
+            params.fidelity.signatures.sign(key, &signed.signed_bytes(&key.stream()));
         (TrackerMessage::TimeResponse(signed), askers)
     }
 }

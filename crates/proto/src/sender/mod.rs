@@ -346,7 +346,7 @@ impl Sender {
         net: &mut impl Net,
     ) {
         if let Some(status) = self.scheduler.status_for(now, conn, &mut self.children) {
-            net.send(conn, &Downstream { status, body }.write(), 0);
+            net.send(conn, &Downstream { status, body }.write());
         }
     }
 }

@@ -155,7 +155,7 @@ impl SendScheduler {
         if let Some((layout, verified)) =
             recode::code(due, status, source, &mut self.rng, &mut message)
         {
-            net.send(due.conn, &message, layout.omitted.into());
+            net.send_truncated(due.conn, &message, layout.omitted.into());
             self.forwarded += layout.block_len() as u64;
             self.recoded += if verified { 0 } else { layout.block_len() as u64 };
         }

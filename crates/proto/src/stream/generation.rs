@@ -101,7 +101,11 @@ impl Manifest {
     pub(crate) const MAX_BITRATE: Rate = Rate::bytes_per_sec((1 << 24) - 1);
 
     /// Whether the owner of `stream` signed it.
-    pub fn is_signed_by(&self, stream: &StreamKey, fidelity: Fidelity) -> bool {
+    pub fn is_signed_by(&self, stream: &StreamKey) -> bool {
+        self.verify(stream, Fidelity::REAL)
+    }
+
+    pub(crate) fn verify(&self, stream: &StreamKey, fidelity: Fidelity) -> bool {
         fidelity.signatures.verify(stream, &self.signed_bytes(stream), &self.signature)
     }
 
@@ -185,7 +189,7 @@ impl Generation {
         self.manifest().id
     }
 
-    /// The stream's bytes, or the start of each block if [`Fidelity::block_limit`] applies.
+    /// The stream's bytes.
     pub fn bytes(&self) -> &[u8] {
         self.0.bytes()
     }
@@ -203,9 +207,9 @@ impl Generation {
     }
 
     /// Reads a record back, checking its signature and hash.
-    pub fn from_record(record: &[u8], stream: &StreamKey, fidelity: Fidelity) -> Option<Self> {
+    pub fn from_record(record: &[u8], stream: &StreamKey) -> Option<Self> {
         let mut from = Reader::new(record);
-        let manifest = Manifest::read(&mut from).filter(|it| it.is_signed_by(stream, fidelity))?;
-        Self::check(&manifest, from.rest().to_vec(), fidelity)
+        let manifest = Manifest::read(&mut from).filter(|it| it.is_signed_by(stream))?;
+        Self::check(&manifest, from.rest().to_vec(), Fidelity::REAL)
     }
 }

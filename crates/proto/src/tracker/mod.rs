@@ -35,7 +35,7 @@ use crate::diagnostics::{Diagnostic, PacketDrop};
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{CredentialProof, Message, PeerResponse, TrackerMessage, Versions};
-use crate::{ConnectionId, Fidelity, Instant, Net, Params, Rate, Role, StreamKey, UDP_OVERHEAD};
+use crate::{ConnectionId, Instant, Net, Params, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -52,8 +52,6 @@ pub struct TrackerConfig {
     pub seed: [u8; 32],
     /// [`Params::DEFAULT`], outside the lab.
     pub params: &'static Params,
-    /// [`Fidelity::REAL`], outside simulators.
-    pub fidelity: Fidelity,
 }
 
 /// A snapshot of a tracker.
@@ -81,7 +79,7 @@ impl Tracker {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let secret: [u8; 32] = rng.random();
         let index_key = blake3::derive_key("swarmcast peer index", &secret);
-        let TrackerConfig { stream, fidelity, .. } = config;
+        let (stream, fidelity) = (config.stream, config.params.fidelity);
         let verifier = CredentialVerifier { stream, fidelity, calendar: (config.wall_clock, now) };
         Self {
             versions: config.params.versions,

@@ -6,7 +6,7 @@ use crate::fixtures::{Notepad, address, at, key};
 use crate::prefix::IpPrefix;
 use crate::tuning::{OVERLOAD_RETRY_AFTER, PARENTS};
 use crate::wire::{Announcement, Nat, PeerResponse, RequestHeader, TrackerMessage};
-use crate::{Fidelity, Instant, Params, PeerKey, Rate, Role, TimeDelta};
+use crate::{Instant, Params, PeerKey, Rate, Role, TimeDelta};
 
 /// Parents are the hosts below this, and each one's token is its number.
 const POOL: u16 = 20_000;
@@ -21,7 +21,7 @@ struct Office {
 
 impl Office {
     fn new(budget: Rate) -> Self {
-        let (stream, fidelity) = (key().stream(), Fidelity::REAL);
+        let stream = key().stream();
         let config = TrackerConfig {
             stream,
             budget,
@@ -29,7 +29,6 @@ impl Office {
             wall_clock: 0,
             seed: [1; 32],
             params: &Params::DEFAULT,
-            fidelity,
         };
         let mut tracker = Tracker::new(config, at(0));
         for host in 0..POOL {

@@ -6,7 +6,7 @@ use crate::wire::{AdmissionDecision, Announcement, RequestHeader};
 
 /// What a tab's very first request gets from a tracker that has `viewers` with this `upload_lanes`.
 fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
-    let (stream, fidelity) = (StreamKey([1; 32]), Fidelity::REAL);
+    let stream = StreamKey([1; 32]);
     let budget = Rate::kbps(100_000);
     let config = TrackerConfig {
         stream,
@@ -15,7 +15,6 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
         wall_clock: 0,
         seed: [2; 32],
         params: &Params::DEFAULT,
-        fidelity,
     };
     let (mut tracker, mut net) = (Tracker::new(config, at(0)), Notepad::default());
     for host in 0..viewers {

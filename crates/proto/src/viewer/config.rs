@@ -2,12 +2,14 @@
 
 use std::net::SocketAddr;
 
-use crate::{Fidelity, Params, Rate, StreamKey, Ticket, TimeDelta};
+use crate::{Params, Profile, Rate, StreamKey, Ticket, TimeDelta};
 
 /// All that a viewer knows at the start. Its upload rate, its NAT and the time are not among it.
 /// Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
 pub struct ViewerConfig {
+    /// What kind of machine it runs on.
+    pub profile: Profile,
     /// Whose signature to trust.
     pub stream: StreamKey,
     /// Where the origin, and so its built-in tracker, listens.
@@ -21,12 +23,10 @@ pub struct ViewerConfig {
     pub player_buffer: TimeDelta,
     /// The owner's limit on upload. [`Rate::ZERO`] forwards nothing, and says so.
     pub max_upload: Option<Rate>,
-    /// For a paid stream. With a relay's ticket, `max_upload` is taken for the uplink's true rate.
+    /// For a paid stream, or a relay.
     pub ticket: Option<Ticket>,
     /// Fresh randomness.
     pub seed: [u8; 32],
     /// [`Params::DEFAULT`], outside the lab.
     pub params: &'static Params,
-    /// [`Fidelity::REAL`], outside simulators.
-    pub fidelity: Fidelity,
 }

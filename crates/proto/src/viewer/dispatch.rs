@@ -7,9 +7,13 @@ use super::discovery::Mesh;
 use super::parents::ParentId;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream, Versions};
-use crate::{ConnectionId, Instant, Net, Role};
+use crate::{ConnectionId, Instant, Net, Profile, Role};
 
 impl Role for Viewer {
+    fn profile(&self) -> Profile {
+        self.profile
+    }
+
     fn versions(&self) -> Versions {
         self.flow.versions
     }

@@ -53,9 +53,10 @@ pub(super) struct Flow {
 
 impl Flow {
     pub fn new(config: &ViewerConfig, mut rng: ChaCha8Rng, now: Instant) -> Self {
-        let ViewerConfig { stream, fidelity, player_buffer, max_upload, .. } = *config;
+        let ViewerConfig { stream, player_buffer, max_upload, .. } = *config;
+        let fidelity = config.params.fidelity;
         let max_delay = ASSUMED_MAX_DELAY - player_buffer;
-        Self {
+        let mut flow = Self {
             receiver: Receiver::new(max_delay, fidelity, now),
             playout: PlayoutController::new(&config.params.playout, max_delay, now),
             upload: Upload::new(max_upload, fidelity, rng.random(), now),
@@ -67,7 +68,12 @@ impl Flow {
             versions: config.params.versions,
             player_buffer,
             max_delay,
+        };
+        if config.profile.is_browser() {
+            flow.upload.enter_tab();
+            flow.playout.enter_tab();
         }
+        flow
     }
 
     pub fn next_timer(&self) -> Instant {
@@ -214,10 +220,10 @@ impl Flow {
             if manifest.id.epoch < cache.epoch()
                 && let Some((parent, newest)) = mesh.parents.get(slot).zip(cache.newest())
             {
-                net.send(parent.conn(), &Upstream::StaleEpoch(Box::new(newest.clone())).write(), 0);
+                net.send(parent.conn(), &Upstream::StaleEpoch(Box::new(newest.clone())).write());
             } else if !cache.lacks(&manifest) {
                 continue;
-            } else if manifest.is_signed_by(&self.stream, self.fidelity) {
+            } else if manifest.verify(&self.stream, self.fidelity) {
                 self.adopt(now, manifest, mesh, net);
             } else {
                 self.ban(slot, mesh, net);

@@ -32,10 +32,11 @@ use crate::wire::{
     AdmissionDecision, Credential, Denial, DownstreamBody, Nat, PeerResponse, ProbeResult,
     RequestHeader,
 };
-use crate::{ConnectionId, Instant, Net, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
 
 /// One member of the audience.
 pub struct Viewer {
+    profile: Profile,
     mesh: Mesh,
     flow: Flow,
     /// What its owner said that it may upload, which is all that a relay has to go by.
@@ -50,10 +51,11 @@ impl Viewer {
         let mut trackers =
             TrackerClient::new(config.origin, &config.trackers, config.local, now, &mut rng);
         trackers.credentials = config.ticket.clone().map(|ticket| {
-            Box::new(Credentials::new(ticket, config.stream, config.fidelity, &rng.random()))
+            Box::new(Credentials::new(ticket, config.stream, config.params.fidelity, &rng.random()))
         });
         Self {
-            mesh: Mesh::new(trackers, config.origin, now),
+            profile: config.profile,
+            mesh: Mesh::new(trackers, config.origin, config.profile, now),
             flow: Flow::new(&config, rng, now),
             max_upload: config.max_upload,
             next_tick: now,
@@ -109,14 +111,6 @@ impl Viewer {
         self.flow.upload.set_limit(limit);
     }
 
-    /// Says that it runs in a browser, whose connections are narrow and whose player has its own buffer.
-    pub fn in_tab(mut self) -> Self {
-        self.mesh.parents.in_tab = true;
-        self.flow.upload.enter_tab();
-        self.flow.playout.enter_tab();
-        self
-    }
-
     /// Plays each generation as soon as it is verified and next, for a player that keeps time itself.
     pub fn unpaced(mut self) -> Self {
         self.flow.playout.stop_pacing();
@@ -155,7 +149,7 @@ impl Viewer {
 
     fn on_credential(&mut self, now: Instant, pass: Credential, net: &mut impl Net) {
         let Some(credentials) = self.mesh.trackers.credentials.as_mut() else { return };
-        let is_relay = pass.relay;
+        let is_relay = pass.relay && self.profile == Profile::Relay;
         if credentials.take(now, pass) {
             self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
             if let Some(uplink) = self.max_upload.filter(|_| is_relay) {

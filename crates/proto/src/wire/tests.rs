@@ -277,7 +277,7 @@ fn a_generation_with_a_wrong_byte_or_dirty_padding_does_not_verify() {
 #[test]
 fn a_record_reads_back_only_under_the_key_that_signed_it() {
     let truth = generation(EPOCH, 1, 2_001);
-    let read = |stream| Generation::from_record(&truth.to_record(), &stream, Fidelity::REAL);
+    let read = |stream| Generation::from_record(&truth.to_record(), &stream);
     assert_eq!(read(key().stream()).as_ref(), Some(&truth));
     assert_eq!(read(crate::SigningKey::from_bytes(&[99; 32]).stream()), None);
 }
@@ -298,7 +298,7 @@ fn a_manifest_is_laid_out_and_signed_as_specified() {
     let hash = blake3::hash(generation.bytes());
     let fields = [&hex::decode(fields).unwrap()[..], hash.as_bytes()].concat();
     let signed = [b"swarmcast manifest", &stream.0[..], &fields].concat();
-    assert!(Fidelity::REAL.signatures.verify(&stream, &signed, &manifest.signature));
+    assert!(stream.verify(&signed, &manifest.signature));
     let message = Upstream::StaleEpoch(Box::new(manifest.clone())).write();
     assert_eq!(*message, [&[38 << 2], &fields[..], &manifest.signature].concat());
 }

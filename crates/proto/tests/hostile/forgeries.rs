@@ -25,7 +25,7 @@ fn someone_was_shunned(swarm: &Swarm) -> bool {
 
 /// The first manifest of a broadcast by `key`, and its last.
 fn manifests_of(key: SigningKey, wall_clock: u64) -> [Manifest; 2] {
-    let (max_delay, fidelity) = (MAX_DELAY, Fidelity::REAL);
+    let max_delay = MAX_DELAY;
     let config = OriginConfig {
         key,
         tickets: TicketPolicy::default(),
@@ -35,7 +35,6 @@ fn manifests_of(key: SigningKey, wall_clock: u64) -> [Manifest; 2] {
         wall_clock,
         seed: [1; 32],
         params: &Params::DEFAULT,
-        fidelity,
     };
     let mut origin = Origin::new(config, Instant::ZERO);
     origin.ingest(Instant::ZERO, &[0x47; 188], true);
@@ -54,14 +53,14 @@ fn a_manifest_with_any_field_changed_fails_its_signature() {
         down.write(),
         Downstream { body: DownstreamBody::Keepalive, ..down.clone() }.write().len(),
     );
-    assert!(genuine.is_signed_by(&key().stream(), Fidelity::REAL));
+    assert!(genuine.is_signed_by(&key().stream()));
     for bit in head * 8..message.len() * 8 {
         let mut forged = message.to_vec();
         forged[bit / 8] ^= 1 << (bit % 8);
         if let Some(Downstream { body: DownstreamBody::Manifests(all), .. }) =
             Downstream::parse(&forged)
         {
-            assert!(!all[0].is_signed_by(&key().stream(), Fidelity::REAL), "bit {bit}");
+            assert!(!all[0].is_signed_by(&key().stream()), "bit {bit}");
         }
     }
 }
@@ -144,14 +143,12 @@ fn time_is_believed_only_if_the_origin_signed_it_for_this_very_request() {
     assert!(!plays_with_time(|it| SignedTime { time: it.time - TimeDelta::secs(1), ..it }));
     assert!(!plays_with_time(|mut time| {
         let other = SigningKey::from_bytes(&[8; 32]);
-        time.signature =
-            Fidelity::REAL.signatures.sign(&other, &time.signed_bytes(&key().stream()));
+        time.signature = other.sign(&time.signed_bytes(&key().stream()));
         time
     }));
     assert!(!plays_with_time(|mut time| {
         time.nonces = vec![1];
-        time.signature =
-            Fidelity::REAL.signatures.sign(&key(), &time.signed_bytes(&key().stream()));
+        time.signature = key().sign(&time.signed_bytes(&key().stream()));
         time
     }));
 }

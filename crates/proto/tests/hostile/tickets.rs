@@ -11,7 +11,7 @@ const GATECRASHER: SocketAddr = address(900, 1, 5000);
 
 fn ticket(name: usize, valid_s: u64, relay: bool) -> Option<Ticket> {
     let claims = Claims { expires_s: WALL_CLOCK + valid_s, subject: Some(name.to_string()), relay };
-    Ticket::mint(&claims, &key().stream(), &key(), Fidelity::REAL).ok()
+    Ticket::mint(&claims, &key().stream(), &key()).ok()
 }
 
 /// A separate tracker and eight viewers, who have all paid.

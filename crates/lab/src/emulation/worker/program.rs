@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use swarmcast_node::{Driver, fresh_seed};
-use swarmcast_proto::{Fidelity, Instant, Role, Tracker};
+use swarmcast_proto::{Instant, Role, Tracker};
 
 use super::Fallible;
 use super::socket::EmulatedSocket;
@@ -65,7 +65,7 @@ pub struct WorkerContext<'w> {
 impl<'w> WorkerContext<'w> {
     pub fn new(world: &'w World, setup: WorkerSetup) -> Self {
         let clock = LabClock::starting_at(Instant::from_micros(setup.zero_us));
-        Self { world, configs: Configs::new(world, Fidelity::REAL), clock, setup }
+        Self { world, configs: Configs::new(world), clock, setup }
     }
 
     pub fn socket(&self, host: HostId, start_state: StartState) -> io::Result<EmulatedSocket<'w>> {

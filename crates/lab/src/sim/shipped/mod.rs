@@ -17,7 +17,8 @@ use origin::{OriginProgram, OriginState};
 use parking_lot::Mutex;
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::diagnostics::DropCounters;
-use swarmcast_proto::{Fidelity, Instant, Origin, Role, SwarmStats, Tracker};
+use swarmcast_proto::simulation::Fidelity;
+use swarmcast_proto::{Instant, Origin, Role, SwarmStats, Tracker};
 use viewer::ViewerProgram;
 
 use super::program::{Launch, NodeFactory, Program};
@@ -50,7 +51,9 @@ impl<'w, C: Cipher> Shipped<'w, C> {
     pub fn new(world: &'w World, fidelity: Fidelity, options: &Options) -> Self {
         Self {
             world,
-            configs: Configs::new(world, fidelity).with_params(params_with(&options.overrides)),
+            configs: Configs::new(world).with_params(Box::leak(Box::new(
+                params_with(&options.overrides).clone().with_fidelity(fidelity),
+            ))),
             state: Mutex::new(OriginState::new(world)),
             bans: BanStats::new(world),
             drops: Arc::default(),
@@ -105,13 +108,9 @@ impl<'w, C: Cipher> Shipped<'w, C> {
     fn viewer(&self, mut launch: Launch<'_>, group: usize) -> ViewerProgram<'_, C> {
         let (world, host, local) = (self.world, launch.host, launch.local);
         let behaviour = world.scenario.groups[group].behaviour;
-        let mut viewer = self.node(&mut launch, |seed, now| {
-            let actor = Actor::new(behaviour, self.configs.viewer(host, local, seed), now);
-            if world.is_tab(host) { actor.in_tab() } else { actor }
+        let viewer = self.node(&mut launch, |seed, now| {
+            Actor::new(behaviour, self.configs.viewer(host, local, seed), now)
         });
-        if world.is_tab(host) {
-            viewer.node = viewer.node.in_tab();
-        }
         ViewerProgram {
             viewer,
             session: ViewerSession::new(launch.now, group, launch.ledger),

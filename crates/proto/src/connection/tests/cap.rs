@@ -92,7 +92,7 @@ fn messages_and_their_omitted_bytes_count_against_the_cap_and_drops_do_not_count
     let (_, down) = world.establish();
     world.run(TimeDelta::secs(1));
     let before = world.hosts[PARENT].node.sent();
-    world.act(PARENT, |net| (0..100).for_each(|_| net.send(down, b"x", MAX_MESSAGE - 1)));
+    world.act(PARENT, |net| (0..100).for_each(|_| net.send_truncated(down, b"x", MAX_MESSAGE - 1)));
     assert_eq!(world.in_flight.len(), 10);
     assert_eq!(world.hosts[PARENT].node.sent() - before, 12_800);
 }

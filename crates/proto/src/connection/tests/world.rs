@@ -219,7 +219,7 @@ impl World {
     }
 
     pub fn send(&mut self, host: usize, conn: ConnectionId, message: &[u8]) {
-        self.act(host, |net| net.send(conn, message, 0));
+        self.act(host, |net| net.send(conn, message));
     }
 
     /// A new connection's ids at the viewer and at the parent.

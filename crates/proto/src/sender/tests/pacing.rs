@@ -39,7 +39,7 @@ fn a_viewer_whose_upload_was_off_for_long_has_no_debt_to_work_off_when_it_is_tur
     let mut shop = Shop::new(0, &[]);
     shop.publish(1);
     // An hour of its own reports.
-    shop.net.send(ConnectionId(0), &[], 10_000_000);
+    shop.net.send_truncated(ConnectionId(0), &[], 10_000_000);
     shop.net.messages.clear();
     shop.run(SECOND);
     shop.set_capacity(100);

@@ -25,7 +25,7 @@ use crate::mesh_timers::MeshTimers;
 use crate::prefix::{IpPrefix, may_contact};
 use crate::stream::cache::GenerationCache;
 use crate::wire::{Nat, PeerResponse, ReceiverReport, Upstream};
-use crate::{ConnectionId, Instant, Net, PeerAddress, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
 const COOLING_OFF: TimeDelta = TimeDelta::secs(4);
@@ -49,9 +49,14 @@ pub(super) struct Mesh {
 }
 
 impl Mesh {
-    pub fn new(trackers: TrackerClient, origin: SocketAddr, now: Instant) -> Self {
+    pub fn new(
+        trackers: TrackerClient,
+        origin: SocketAddr,
+        profile: Profile,
+        now: Instant,
+    ) -> Self {
         Self {
-            parents: Parents::new(),
+            parents: Parents::new(profile),
             trackers,
             origin,
             heard: None,
@@ -89,7 +94,7 @@ impl Mesh {
                 .status()
                 .is_some_and(|it| it.have.recent != 0 && cache.widen(it.have.newest).is_none())
             {
-                net.send(parent.conn(), &Upstream::ManifestRequest(0).write(), 0);
+                net.send(parent.conn(), &Upstream::ManifestRequest(0).write());
             }
         }
     }

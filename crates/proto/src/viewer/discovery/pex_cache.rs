@@ -103,7 +103,7 @@ impl PexCache {
                 let same = self.0.iter_mut().filter(|(_, it)| it.conn == drawn.conn);
                 same.for_each(|(_, it)| it.room -= DEBIT);
             } else if drawn.nat != Nat::Open && !by_channel(drawn) {
-                net.send(drawn.conn, &Upstream::PunchRequest(address).write(), 0);
+                net.send(drawn.conn, &Upstream::PunchRequest(address).write());
             }
         }
         candidates.into_iter().map(|(_, it)| it.contact).collect()

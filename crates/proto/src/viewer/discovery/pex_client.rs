@@ -64,11 +64,7 @@ impl PexClient {
     fn send(&mut self, now: Instant, conn: ConnectionId, nat: Nat, wanted: u8, net: &mut impl Net) {
         self.recent.retain(|it| it.conn != conn && now - it.sent < PARENT_PAUSE);
         self.recent.push(PendingRequest { conn, sent: now, wanted });
-        net.send(
-            conn,
-            &Upstream::PexRequest(nat, (wanted + EXTRA).min(MAX_PEX_ENTRIES)).write(),
-            0,
-        );
+        net.send(conn, &Upstream::PexRequest(nat, (wanted + EXTRA).min(MAX_PEX_ENTRIES)).write());
     }
 
     pub fn may_fall_back(&self, now: Instant) -> bool {
@@ -140,7 +136,7 @@ impl PexClient {
                 room: room.div_ceil(NOTICE_SHARE).min(255) as u8,
                 distance: (parent.min_rtt().as_millis() / 4).min(255) as u8,
             };
-            net.send(parent.conn(), &Upstream::PexAnnounce(notice).write(), 0);
+            net.send(parent.conn(), &Upstream::PexAnnounce(notice).write());
         }
     }
 }

@@ -18,7 +18,7 @@ use crate::token_bucket::TokenBucket;
 use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR, TICK};
 use crate::webrtc::is_tab;
 use crate::wire::{CloseReason, Pull, ReceiverReport, Status, Upstream};
-use crate::{ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Profile, Rate, TimeDelta};
 
 /// How many former parents are remembered, so as not to dial them again.
 const MAX_DENYLIST: usize = 64;
@@ -54,13 +54,13 @@ pub(super) struct Parents {
 }
 
 impl Parents {
-    pub fn new() -> Self {
+    pub fn new(profile: Profile) -> Self {
         Self {
             conns: [None; MAX_PARENTS],
             slots: Vec::new(),
             due: ParentSet::EMPTY,
             timers: MeshTimers::default(),
-            in_tab: false,
+            in_tab: profile.is_browser(),
             is_low_bandwidth: false,
             calls: TokenBucket::new(CALL_BURST, Instant::LONG_AGO),
             sent: 100.0,
@@ -214,7 +214,7 @@ impl Parents {
             if parent.has_queued_pulls() {
                 self.due.insert(slot);
             }
-            net.send(conn, &Upstream::Report(report).write(), 0);
+            net.send(conn, &Upstream::Report(report).write());
             self.note_loss(feedback.received.into(), feedback.lost.min(feedback.received).into());
         }
     }
@@ -352,7 +352,7 @@ impl Parents {
         if let Some(parent) = self.remove(slot, until) {
             net.log(Diagnostic::ParentDropped { peer: parent.contact().address, reason });
             if parent.is_connected() && reason == ParentDrop::Banned {
-                net.send(parent.conn(), &Upstream::Close(CloseReason::Banned).write(), 0);
+                net.send(parent.conn(), &Upstream::Close(CloseReason::Banned).write());
             }
             net.close(parent.conn());
         }

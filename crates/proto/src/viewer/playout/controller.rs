@@ -112,11 +112,7 @@ impl PlayoutController {
     pub fn request_manifests(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         let asked = self.playout.tuning_since().unwrap_or(now - RECONNECT_TIME);
         let back = (now - asked + LOOK_BACK).min(self.max_delay);
-        net.send(
-            conn,
-            &Upstream::ManifestRequest((back.as_millis() / 100).min(255) as u8).write(),
-            0,
-        );
+        net.send(conn, &Upstream::ManifestRequest((back.as_millis() / 100).min(255) as u8).write());
         self.tuning_requests = self.tuning_requests.saturating_add(1);
     }
 

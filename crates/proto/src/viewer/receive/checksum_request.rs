@@ -40,7 +40,6 @@ impl ChecksumRequest {
             net.send(
                 parent.conn(),
                 &Upstream::ChecksumRequest(TruncatedSeq::of(seq), self.seed).write(),
-                0,
             );
             self.asked.insert(slot);
             self.due = context.now + parent.rtt() + SERVICE;

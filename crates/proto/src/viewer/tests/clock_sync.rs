@@ -22,7 +22,7 @@ fn sign(key: &SigningKey, read: Instant, nonce: u64) -> SignedTime {
         extensions: Default::default(),
         signature: [0; 64],
     };
-    signed.signature = Fidelity::REAL.signatures.sign(key, &signed.signed_bytes(&key.stream()));
+    signed.signature = key.sign(&signed.signed_bytes(&key.stream()));
     signed
 }
 

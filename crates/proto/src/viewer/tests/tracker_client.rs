@@ -7,6 +7,7 @@ const ORIGIN: u16 = 1;
 
 fn viewer() -> Viewer {
     let config = ViewerConfig {
+        profile: Profile::Native,
         stream: key().stream(),
         origin: address(ORIGIN),
         trackers: vec![],
@@ -16,7 +17,6 @@ fn viewer() -> Viewer {
         ticket: None,
         seed: [1; 32],
         params: &Params::DEFAULT,
-        fidelity: Fidelity::REAL,
     };
     Viewer::new(config, at(0))
 }

@@ -110,8 +110,7 @@ impl Swarm {
     }
 
     pub fn start_origin(&mut self, at: SocketAddr, last_epoch: Option<Epoch>, wall_clock: u64) {
-        let (seed, max_delay, fidelity) =
-            (self.seed(), self.max_delay.unwrap_or(MAX_DELAY), Fidelity::REAL);
+        let (seed, max_delay) = (self.seed(), self.max_delay.unwrap_or(MAX_DELAY));
         let config = OriginConfig {
             key: key(),
             tickets: TicketPolicy { required: self.paid, issuers: Vec::new() },
@@ -121,7 +120,6 @@ impl Swarm {
             wall_clock,
             seed,
             params: self.params.unwrap_or(&Params::DEFAULT),
-            fidelity,
         };
         let role = Tapped { role: Origin::new(config, self.now), rewrite: None };
         let program = Program::Origin(self.node(role, Some(CAP)), Studio::default());
@@ -136,7 +134,6 @@ impl Swarm {
             wall_clock: WALL_CLOCK,
             seed: self.seed(),
             params: self.params.unwrap_or(&Params::DEFAULT),
-            fidelity: Fidelity::REAL,
         };
         let program = Program::Tracker(self.node(Tracker::new(config, self.now), None));
         let at = address(2 + self.trackers.len() as u16, 1, 7000);
@@ -152,6 +149,7 @@ impl Swarm {
 
     pub fn join_at(&mut self, local: SocketAddr, origin: SocketAddr) -> SocketAddr {
         let config = ViewerConfig {
+            profile: Profile::Native,
             stream: key().stream(),
             origin,
             trackers: self.trackers.clone(),
@@ -161,7 +159,6 @@ impl Swarm {
             max_upload: Some(Rate::kbps(4_000)),
             seed: self.seed(),
             params: self.params.unwrap_or(&Params::DEFAULT),
-            fidelity: Fidelity::REAL,
         };
         let role = Tapped { role: Viewer::new(config, self.now), rewrite: None };
         let program = Program::Viewer(self.node(role, None));

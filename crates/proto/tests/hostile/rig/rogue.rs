@@ -35,10 +35,12 @@ impl<N: Net> Net for Tap<'_, N> {
     fn address(&self, conn: ConnectionId) -> SocketAddr {
         self.0.address(conn)
     }
-    fn send(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
+    fn send_truncated(&mut self, conn: ConnectionId, message: &[u8], omitted: usize) {
         match self.1 {
-            Some(rewrite) => rewrite(message).iter().for_each(|it| self.0.send(conn, it, omitted)),
-            None => self.0.send(conn, message, omitted),
+            Some(rewrite) => {
+                rewrite(message).iter().for_each(|it| self.0.send_truncated(conn, it, omitted))
+            }
+            None => self.0.send_truncated(conn, message, omitted),
         }
     }
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
@@ -117,7 +119,7 @@ impl Role for Squatter {
     fn on_connected(&mut self, _: Instant, conn: ConnectionId, _: SocketAddr, net: &mut impl Net) {
         self.state.connecting -= 1;
         self.state.held.push(conn);
-        net.send(conn, &self.message, 0);
+        net.send(conn, &self.message);
     }
     fn on_closed(&mut self, _: Instant, conn: ConnectionId, _: &mut impl Net) {
         match self.state.held.iter().position(|&it| it == conn) {
@@ -135,7 +137,7 @@ impl Role for Squatter {
             return;
         }
         state.next = now + self.period;
-        state.held.iter().for_each(|&conn| net.send(conn, &self.message, 0));
+        state.held.iter().for_each(|&conn| net.send(conn, &self.message));
         if state.held.len() + state.connecting < self.conns {
             state.connecting += usize::from(net.connect(self.parent).is_some());
         }
