@@ -56,7 +56,8 @@ pub struct Job {
 /// The faults of whole machines, for the commands that can allow for them.
 #[derive(Clone, Debug, clap::Args)]
 pub struct HostFaults {
-    /// When whole hosts of a many-host run lost power, froze or were cut off (see docs/many-machines.md)
+    /// When whole hosts of a many-host run lost power, froze or were cut off (see
+    /// docs/many-machines.md)
     #[arg(long, value_name = "FILE", value_parser = read_host_faults)]
     host_faults: Option<MachineFaults>,
 }

@@ -9,7 +9,8 @@ use swarmcast_lab::job::{self, HostFaults, Job};
 use swarmcast_lab::{emulation, sim, soak};
 use swarmcast_proto::Params;
 
-/// It puts the heap on huge pages, without which a big simulation spends its time walking page tables.
+/// It puts the heap on huge pages, without which a big simulation spends its time walking page
+/// tables.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -48,7 +48,7 @@ pub enum ViewerObservation {
         id: GenerationId,
         /// What it put out.
         bytes: Fingerprint,
-        /// The write was under way when a pause struck.
+        /// The write was under way when a pause began.
         interrupted: bool,
     },
     /// It reported that it will not play `from..until`.

@@ -1,4 +1,4 @@
-//! The lab's camera: a transport stream whose every byte can be worked out from its position.
+//! The lab's video source: a transport stream whose every byte can be worked out from its position.
 
 use std::ops::Range;
 
@@ -13,7 +13,7 @@ pub const FRAME_RATE: u32 = 25;
 /// The time between frames.
 pub const FRAME_INTERVAL: TimeDelta = TimeDelta::micros(1_000_000 / FRAME_RATE as i64);
 /// A frame that the origin has not read by this age is lost, for the source never waits.
-const PATIENCE: TimeDelta = TimeDelta::secs(1);
+const LONGEST_UNREAD: TimeDelta = TimeDelta::secs(1);
 /// The length of a transport packet.
 pub const PACKET_LEN: usize = 188;
 /// How a keyframe interval's size follows the last one's, as measured on a football match.
@@ -82,7 +82,8 @@ impl Source {
 
     /// Where an origin that has yet to read `frame` must carry on, if `now` is too late for that one.
     pub fn resumption(&self, frame: u32, now: Instant) -> Option<u32> {
-        (now - Self::time_of(frame) > PATIENCE).then(|| self.keyframe_from(Self::frame_from(now)))
+        (now - Self::time_of(frame) > LONGEST_UNREAD)
+            .then(|| self.keyframe_from(Self::frame_from(now)))
     }
 
     /// The transport packets of `frame`, which must be less than [`Self::frames`].

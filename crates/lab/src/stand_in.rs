@@ -46,12 +46,12 @@ pub struct StandInSession {
 }
 
 impl StandInSession {
-    fn of_dialler(transcript: u64) -> Self {
+    fn of_initiator(transcript: u64) -> Self {
         Self { sending: transcript as u32, receiving: (transcript >> 32) as u32 }
     }
 
     fn of_parent(transcript: u64) -> Self {
-        Self::of_dialler(transcript.rotate_left(32))
+        Self::of_initiator(transcript.rotate_left(32))
     }
 }
 
@@ -95,7 +95,7 @@ impl Cipher for StandInCipher {
         answer: &SealedResponse,
     ) -> Option<(StandInSession, ResponsePayload)> {
         let (transcript, heard) = read_box(*connect, answer)?;
-        Some((StandInSession::of_dialler(transcript), heard))
+        Some((StandInSession::of_initiator(transcript), heard))
     }
 
     #[inline]

@@ -10,7 +10,7 @@ use crate::network::{Flight, HostId, Protocol};
 /// Host `n` really listens at the `n`-th address from this one, on its own machine.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 
-/// The one place that knows where a host really is. No number leads off the machine.
+/// A host's real address, which is always a loopback one.
 pub fn real_address(host: HostId, port: u16) -> Option<SocketAddr> {
     let ip = Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits().checked_add(host.0)?);
     ip.is_loopback().then(|| (ip, port).into())
@@ -38,7 +38,7 @@ impl Route {
     }
 }
 
-/// Puts a packet's envelope, which says where and when it arrives, in front of it.
+/// Makes an envelope: a header that says where and when a packet arrives, and then the packet.
 pub fn wrap(flight: &Flight, datagram: &[u8], out: &mut Vec<u8>) {
     let IpAddr::V4(from) = flight.from.ip() else { unreachable!("a run refuses IPv6") };
     out.extend(flight.to.0.to_be_bytes());

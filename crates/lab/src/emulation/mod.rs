@@ -2,8 +2,8 @@
 //!
 //! The *orchestrator* follows the world's timeline, starting and signalling processes. Each process
 //! is a [`worker`] for one node, or for several viewers, behind a socket that emulates the host's
-//! line. Packets go straight from process to process; only commands and notifications pass the orchestrator,
-//! which keeps them in a record and works the report out from that alone.
+//! link. Packets go straight from process to process; only commands and notifications pass the
+//! orchestrator, which keeps them in a record and works the report out from that alone.
 
 mod envelope;
 mod evaluator;
@@ -38,7 +38,8 @@ pub struct Options {
     /// Viewers that share a process. With more than one, faults are commands instead of signals
     #[arg(long, value_name = "N", default_value = "1")]
     pub viewers_per_process: NonZeroUsize,
-    /// Where to keep the origin's log while the run lasts [default: --record, or the temporary folder]
+    /// Where to keep the origin's log while the run lasts [default: --record, or the temporary
+    /// folder]
     #[arg(long, value_name = "DIR")]
     pub disk: Option<PathBuf>,
 }

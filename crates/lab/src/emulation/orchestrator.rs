@@ -1,4 +1,4 @@
-//! Follows the timeline in real time: starts nodes, strikes them, and writes down what they see.
+//! Follows the timeline in real time: starts nodes, injects faults, and records what they see.
 
 use std::io::{self, IsTerminal};
 use std::net::{Ipv4Addr, UdpSocket};
@@ -27,7 +27,7 @@ const HEAD_START: TimeDelta = TimeDelta::millis(500);
 const GLANCE: TimeDelta = TimeDelta::millis(50);
 /// A storm has thousands of actions a second, which need not each wake every orchestrator.
 const LEAST_SLEEP: TimeDelta = TimeDelta::millis(2);
-/// How long after the end the processes get to hand in their last notifications.
+/// How long after the end the processes get to send their last notifications.
 const LAST_NOTIFICATIONS: TimeDelta = TimeDelta::secs(5);
 /// A viewer that wakes from a pause is behind with its packets through no fault of the machine's.
 const WAKING: TimeDelta = TimeDelta::millis(500);
@@ -173,7 +173,7 @@ impl<'w> Orchestrator<'w> {
         Incarnation { began_us: self.began.as_micros(), wall_s, cost, ..Incarnation::default() }
     }
 
-    /// Sleeps until `until` at the latest, and takes down the notifications that have come.
+    /// Sleeps until `until` at the latest, and records the notifications that have come.
     fn listen(&mut self, until: Instant) -> Result<(), RunError> {
         std::thread::sleep(self.clock.until(until.min(self.clock.now() + GLANCE)));
         if self.interrupted.load(Ordering::Relaxed) {
@@ -259,12 +259,12 @@ impl<'w> Orchestrator<'w> {
                 Operation::Resume
             }
             Change::Cut => Operation::SetCut(true),
-            Change::Mend => Operation::SetCut(false),
+            Change::Restore => Operation::SetCut(false),
             Change::Throttle(factor) => {
                 state.throttle = factor;
                 Operation::Throttle(factor)
             }
-            Change::Isolate | Change::Reunite => return None,
+            Change::Isolate | Change::Rejoin => return None,
         })
     }
 
@@ -276,7 +276,7 @@ impl<'w> Orchestrator<'w> {
             Change::Leave | Change::Crash => return session.ended = now,
             Change::Pause => ViewerObservation::Paused,
             Change::Cut | Change::Isolate => ViewerObservation::Cut,
-            Change::Resume | Change::Mend | Change::Reunite => ViewerObservation::Back,
+            Change::Resume | Change::Restore | Change::Rejoin => ViewerObservation::Back,
             Change::Throttle(_) | Change::CrashOrigin(_) => return,
         };
         session.seen.push(Stamped::new(now, seen));

@@ -18,7 +18,7 @@ pub struct ProcessGroup {
     setup: WorkerSetup,
     servers: u32,
     viewers_per_process: usize,
-    /// How many processes the viewers are dealt out to, like cards, so that all are equally busy.
+    /// How many processes the viewers are assigned to, round-robin, so that all are equally busy.
     /// It counts those of other machines too.
     packs: u32,
     /// By the first of their hosts.

@@ -1,7 +1,7 @@
 //! All that was seen in a run.
 //!
-//! Nothing is judged while the run lasts. That keeps the orchestrator light, lets notifications arrive in any
-//! order, and means that the records of several machines need only be put end to end.
+//! Nothing is judged while the run lasts. That keeps the orchestrator light, lets notifications
+//! arrive in any order, and means that the records of several machines need only be put end to end.
 
 use std::collections::BTreeMap;
 
@@ -41,7 +41,7 @@ impl SessionRecord {
         Self { asked: Instant::NEVER, ended: Instant::NEVER, seen: Vec::new() };
 }
 
-/// One orchestrator's time at work. A machine that loses power has several.
+/// One lifetime of an orchestrator. A machine that loses power has several.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Incarnation {
     pub began_us: i64,

@@ -1,4 +1,4 @@
-//! An interval: an unbroken stretch in which a viewer is connected.
+//! An unbroken stretch in which a viewer is connected.
 //!
 //! What it wanted and was owed depends on when the interval ends, so plays are kept as runs, of which
 //! a healthy viewer has one, and settled then.

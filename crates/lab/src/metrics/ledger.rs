@@ -50,7 +50,8 @@ pub struct Ledger {
     lost_frames: Vec<Range<u32>>,
     /// Generations that a crash caught unsynced, which were never part of the broadcast.
     lost_generations: Vec<Range<u32>>,
-    /// Generations of lost frames, which an origin that is cut off goes on issuing. Nobody is owed them.
+    /// Generations of lost frames, which an origin that is cut off goes on issuing. Nobody is owed
+    /// them.
     unowed_generations: Vec<Range<u32>>,
     pub(crate) egress_by_second: Vec<u64>,
     pub(crate) violations: Violations,

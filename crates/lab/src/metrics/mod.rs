@@ -1,8 +1,8 @@
 //! Turns observations into sums.
 //!
-//! A run keeps one [`Ledger`] for the origin, one [`ViewerSession`] for each viewer from the moment it asks
-//! to watch, and one [`Metrics`] for each thread. When every session has been closed, the merged set of metrics
-//! and the ledger make a [`Report`](crate::report::Report).
+//! A run keeps one [`Ledger`] for the origin, one [`ViewerSession`] for each viewer from the moment
+//! it asks to watch, and one [`Metrics`] for each thread. When every session has been closed, the
+//! merged metrics and the ledger make a [`Report`](crate::report::Report).
 
 mod interval;
 mod join_timer;

@@ -65,7 +65,7 @@ impl ViewerSession {
         }
     }
 
-    /// Observations come in time order. Each may go to a different set of metrics.
+    /// Observations come in time order. Each may go to a different thread's metrics.
     pub fn observe(
         &mut self,
         at: Instant,
@@ -76,7 +76,8 @@ impl ViewerSession {
         if !self.behaviour.is_counted() {
             return;
         }
-        // Real processes outlive the run by a moment. Their plays are still checked on their own time.
+        // Real processes outlive the run by a moment. Their plays are still checked on their own
+        // time.
         let within_run = at.min(ledger.end);
         match seen {
             ViewerObservation::Played { id, bytes, interrupted } => {

@@ -125,7 +125,7 @@ impl AccessLink {
         (self.socket, self.last_socket) = (socket, self.last_socket.max(socket));
     }
 
-    /// Cuts the link, both ways, or mends it.
+    /// Cuts the link, both ways, or restores it.
     pub fn set_cut(&mut self, is_cut: bool) {
         self.is_cut = is_cut;
     }

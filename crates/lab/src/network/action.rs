@@ -33,13 +33,13 @@ pub enum Change {
     Resume,
     /// Its link is cut.
     Cut,
-    /// Its link is mended.
-    Mend,
+    /// Its link is restored.
+    Restore,
     /// Its uplink is this multiple of what was drawn, from now on.
     Throttle(f64),
     /// A partition separates the viewer from the origin. Only its figures need to know:
     /// [`AccessLink`](super::AccessLink) drops the packets without being told.
     Isolate,
     /// That partition healed.
-    Reunite,
+    Rejoin,
 }

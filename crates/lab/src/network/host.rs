@@ -23,7 +23,7 @@ impl HostId {
     }
 
     /// Which of so many real machines plays it. The origin has the first to itself, if there is
-    /// another, and the rest are dealt out like cards.
+    /// another, and the rest are assigned round-robin.
     #[inline]
     pub fn machine(self, machines: u32) -> u32 {
         let others = self.0.checked_sub(1).and_then(|nth| nth.checked_rem(machines - 1));

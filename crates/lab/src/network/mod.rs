@@ -1,5 +1,5 @@
 //! The world that a scenario describes, drawn from its seed: hosts, the links between them, and
-//! the faults that strike. The simulator and the real-socket runner share it, and no node sees it.
+//! the faults. The simulator and the real-socket runner share it, and no node sees it.
 
 mod access_link;
 mod action;

@@ -1,7 +1,7 @@
 //! Lays the faults of whole machines over a timeline.
 //!
 //! The timeline itself must not hear of them: every machine of a real run follows its own copy,
-//! and none knows what has befallen the others.
+//! and none knows the others' faults.
 
 use std::collections::VecDeque;
 use std::iter::repeat_n;
@@ -11,13 +11,13 @@ use swarmcast_proto::Instant;
 use super::{Action, Change, HostId, Timeline, TrafficCounters, World};
 use crate::scenario::{Disk, MachineFaultKind, MachineFaults};
 
-/// A [`Timeline`] whose actions are held back from machines that are in trouble.
+/// A [`Timeline`] whose actions are held back from machines that have a fault.
 #[derive(Debug)]
 pub struct Outages<'w> {
     world: &'w World,
     timeline: Timeline<'w>,
     faults: MachineFaults,
-    /// When some machine's trouble begins or ends, latest first.
+    /// When some machine's fault begins or ends, latest first.
     turns: Vec<(Instant, u32)>,
     /// For each host: as the timeline would have it, and as it is. Empty if there are no faults.
     states: Vec<(State, State)>,
@@ -51,9 +51,9 @@ impl State {
             Change::Start => *self = Self { starts: self.starts + 1, ..fresh },
             Change::Leave | Change::Crash | Change::CrashOrigin(_) => self.ended = Some(change),
             Change::Pause | Change::Resume => self.is_paused = change == Change::Pause,
-            Change::Cut | Change::Mend => self.is_cut = change == Change::Cut,
+            Change::Cut | Change::Restore => self.is_cut = change == Change::Cut,
             Change::Isolate => self.isolations += 1,
-            Change::Reunite => self.isolations -= 1,
+            Change::Rejoin => self.isolations -= 1,
             Change::Throttle(factor) => self.throttle = factor,
         }
     }
@@ -78,15 +78,15 @@ impl State {
         let mut step = |from: u32, to: u32, up, down| {
             changes.extend(repeat_n(if to > from { up } else { down }, from.abs_diff(to) as usize));
         };
-        step(self.isolations, goal.isolations, Change::Isolate, Change::Reunite);
-        step(self.is_cut.into(), goal.is_cut.into(), Change::Cut, Change::Mend);
+        step(self.isolations, goal.isolations, Change::Isolate, Change::Rejoin);
+        step(self.is_cut.into(), goal.is_cut.into(), Change::Cut, Change::Restore);
         step(self.is_paused.into(), goal.is_paused.into(), Change::Pause, Change::Resume);
         changes
     }
 }
 
 impl<'w> Outages<'w> {
-    /// The course of a run in which `faults` strike as well as the scenario's own.
+    /// The course of a run in which `faults` occur as well as the scenario's own.
     pub fn new(world: &'w World, faults: MachineFaults) -> Self {
         let ends = faults
             .faults
@@ -193,7 +193,7 @@ mod tests {
 
     #[test]
     fn a_machine_that_regains_power_starts_its_hosts_in_the_state_that_they_should_be_in() {
-        let expected = "10 Start, 15 Crash, 30 Start, 30 Cut, 40 Mend, 60 Leave, 62 Start";
+        let expected = "10 Start, 15 Crash, 30 Start, 30 Cut, 40 Restore, 60 Leave, 62 Start";
         assert_eq!(story(1, "crash", 15, 30), expected);
         assert_eq!(story(0, "crash", 15, 30), "0 Start, 15 CrashOrigin(Kept), 30 Start");
     }
@@ -207,7 +207,7 @@ mod tests {
 
     #[test]
     fn a_host_on_a_cut_machine_stays_cut_through_its_own_faults() {
-        let expected = "10 Start, 20 Cut, 60 Leave, 62 Start, 62 Cut, 70 Mend";
+        let expected = "10 Start, 20 Cut, 60 Leave, 62 Start, 62 Cut, 70 Restore";
         assert_eq!(story(1, "cut", 30, 70), expected);
     }
 }

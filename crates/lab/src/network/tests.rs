@@ -107,7 +107,7 @@ fn a_partition_drops_what_crosses_it_and_isolates_the_side_without_the_origin() 
     assert!(!reaches_origin(1, 6));
 
     let far: Vec<_> = world.viewers().filter(|id| world.host(*id).region == 1).collect();
-    for change in [Change::Isolate, Change::Reunite] {
+    for change in [Change::Isolate, Change::Rejoin] {
         let mut hosts = hosts_with(change, &actions(&world));
         hosts.sort();
         assert_eq!(hosts, far, "those who join during the partition count too");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use swarmcast_proto::{Instant, TimeDelta};
 
-use super::victims::{Candidates, LATELY, TrafficCounters, share_of};
+use super::victims::{Candidates, LOOKBACK, TrafficCounters, share_of};
 use super::{Action, Change, HostId, Rng, RngStream, World};
 use crate::scenario::{FaultKind, Pick, Quota, ViewerFault};
 
@@ -20,7 +20,7 @@ enum Step {
     Open {
         fault: usize,
     },
-    /// The next random hit of a fault that strikes at a rate.
+    /// The next random hit of a fault that has a rate.
     Tick {
         fault: usize,
     },
@@ -93,7 +93,7 @@ impl<'w> Timeline<'w> {
         for (index, partition) in world.partitions.iter().enumerate() {
             timeline
                 .plan(partition.during.start, Step::Partition { index, change: Change::Isolate });
-            timeline.plan(partition.during.end, Step::Partition { index, change: Change::Reunite });
+            timeline.plan(partition.during.end, Step::Partition { index, change: Change::Rejoin });
         }
         for at in world.origin_pauses.iter().flat_map(|pause| [pause.start, pause.end]) {
             timeline.plan(at, Step::OriginPause);
@@ -102,7 +102,7 @@ impl<'w> Timeline<'w> {
             if let FaultKind::Viewers { victims, .. } = &entry.kind {
                 timeline.candidates.insert(fault, Candidates::new(world, victims));
                 if victims.pick == Pick::TopUploaders {
-                    timeline.plan(entry.during.low - LATELY, Step::Mark { fault });
+                    timeline.plan(entry.during.low - LOOKBACK, Step::Mark { fault });
                 }
             }
             timeline.plan(entry.during.low, Step::Open { fault });
@@ -164,7 +164,7 @@ impl<'w> Timeline<'w> {
             Change::Leave | Change::Crash => condition.running = false,
             Change::CrashOrigin(_) => *condition = Condition::default(),
             Change::Pause | Change::Cut | Change::Isolate => condition.suspensions += 1,
-            Change::Resume | Change::Mend | Change::Reunite => condition.suspensions -= 1,
+            Change::Resume | Change::Restore | Change::Rejoin => condition.suspensions -= 1,
             Change::Throttle(_) => {}
         }
         self.ready.push_back(Action { at, host, change });
@@ -234,8 +234,8 @@ impl<'w> Timeline<'w> {
         }
     }
 
-    /// Lots are drawn among all candidates, and those that fall on one who is not connected are
-    /// wasted. That leaves just the wanted rate on each who is, newcomers included.
+    /// Poisson thinning: draws are made among all candidates, and those of one not connected are
+    /// discarded. That leaves just the wanted rate on each who is, newcomers included.
     fn tick(&mut self, now: Instant, fault: usize) {
         let host = self.candidates[&fault].any(&mut self.rng[fault]);
         if let FaultKind::Viewers { effect, .. } = self.world.scenario.faults[fault].kind
@@ -251,8 +251,8 @@ impl<'w> Timeline<'w> {
         if let FaultKind::Viewers { victims, .. } = entry.kind
             && let Quota::PerMinute(share) = victims.quota
         {
-            let lots_a_minute = share * self.candidates[&fault].len() as f64;
-            let at = now + self.rng[fault].wait(60.0 / lots_a_minute);
+            let draws_a_minute = share * self.candidates[&fault].len() as f64;
+            let at = now + self.rng[fault].wait(60.0 / draws_a_minute);
             if at <= entry.during.high {
                 self.plan(at, Step::Tick { fault });
             }
@@ -288,7 +288,7 @@ impl<'w> Timeline<'w> {
         match effect {
             ViewerFault::Leave | ViewerFault::Crash => self.start(now, host),
             ViewerFault::Pause => self.act(now, host, Change::Resume),
-            ViewerFault::Cut => self.act(now, host, Change::Mend),
+            ViewerFault::Cut => self.act(now, host, Change::Restore),
             ViewerFault::Throttle { factor } => {
                 let throttles = &mut self.conditions[host.index()].throttles;
                 if let Some(ended) = throttles.iter().position(|other| *other == factor) {

@@ -8,7 +8,7 @@ use super::{HostId, HostKind, Rng, World};
 use crate::scenario::{Pick, Victims};
 
 /// How far back the picks look.
-pub(super) const LATELY: TimeDelta = TimeDelta::secs(10);
+pub(super) const LOOKBACK: TimeDelta = TimeDelta::secs(10);
 
 /// What the links have carried so far, for faults that aim.
 pub trait TrafficCounters {
@@ -73,7 +73,7 @@ impl Candidates {
                 });
             }
             Pick::OriginNeighbours => pool.retain(|(host, _)| {
-                counters.last_fed_by_origin(*host).is_some_and(|fed| now - fed <= LATELY)
+                counters.last_fed_by_origin(*host).is_some_and(|fed| now - fed <= LOOKBACK)
             }),
         }
         pool.iter().take(share_of(pool.len(), share)).map(|(host, _)| *host).collect()

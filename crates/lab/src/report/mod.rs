@@ -197,7 +197,8 @@ impl Report {
         }
     }
 
-    /// The figure at a dotted key such as `join_s.p99`. The outer `None` means that there is no such key.
+    /// The figure at a dotted key such as `join_s.p99`. The outer `None` means that there is no
+    /// such key.
     pub fn figure(&self, key: &str) -> Option<Option<f64>> {
         let report = serde_json::to_value(self).ok()?;
         let figure = key.split('.').try_fold(&report, |object, name| object.get(name))?;

@@ -94,11 +94,11 @@ pub enum Quota {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Pick {
-    /// By lot.
+    /// At random.
     Random,
     /// Those that sent the most bytes in the last 10 s.
     TopUploaders,
-    /// By lot among those that the origin sent stream data to in the last 10 s.
+    /// At random among those that the origin sent stream data to in the last 10 s.
     OriginNeighbours,
 }
 

@@ -1,4 +1,4 @@
-//! Faults that strike a whole machine of a many-machine run, and with it every host that it plays.
+//! Faults of a whole machine of a many-machine run, and so of every host that it emulates.
 
 use std::ops::Range;
 
@@ -14,18 +14,18 @@ pub struct MachineFaults {
     pub faults: Vec<MachineFault>,
 }
 
-/// One machine's interval of trouble.
+/// One fault of one machine.
 #[derive(Clone, Debug, PartialEq)]
 pub struct MachineFault {
     /// Its place in the list of hosts.
     pub machine: u32,
-    /// What befell it.
+    /// What happened to it.
     pub kind: MachineFaultKind,
     /// For how long.
     pub during: Range<Instant>,
 }
 
-/// What can befall a machine.
+/// What can happen to a machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum MachineFaultKind {
@@ -38,7 +38,7 @@ pub enum MachineFaultKind {
 }
 
 impl MachineFaults {
-    /// Those that strike one machine.
+    /// Those of one machine.
     pub fn of(&self, machine: u32) -> impl Iterator<Item = &MachineFault> {
         self.faults.iter().filter(move |fault| fault.machine == machine)
     }

@@ -195,7 +195,8 @@ pub enum Behaviour {
     Hog,
     /// Reports to its parents whatever will most lower what they give to others.
     LieFeedback,
-    /// Takes no video, and tells trackers under 256 identities that it starves or has upload to spare.
+    /// Takes no video, and tells trackers under 256 identities that it starves or has upload to
+    /// spare.
     LieCapacity,
     /// Claims a strong uplink, seeks only the origin, and forwards nothing.
     Squat,

@@ -65,7 +65,7 @@ impl PacketMeta {
     }
 }
 
-/// Where a packet lies in a batch. Later packets have greater places.
+/// Where a packet lies in a batch. Later packets have greater offsets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct BatchOffset(u32);
 

@@ -1,4 +1,4 @@
-//! Takes a world through its windows: faults are dealt out between them, and shards run within.
+//! Takes a world through its windows: faults are scheduled between them, and shards run within.
 
 use std::ops::ControlFlow;
 

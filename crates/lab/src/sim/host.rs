@@ -18,7 +18,7 @@ use crate::prefetch;
 const SOCKET_BUFFER_DATAGRAMS: usize = 1800;
 const MOST_PREFETCHED_BYTES: usize = 2048;
 
-/// What a thread lends a host while it runs it.
+/// What a host needs from the thread that runs it.
 pub struct Context<'a, 'w> {
     pub world: &'w World,
     pub factory: &'w dyn NodeFactory,
@@ -209,12 +209,12 @@ impl<'w> SimHost<'w> {
                 }
                 self.timer = now;
             }
-            Change::Cut | Change::Mend => self.link.set_cut(change == Change::Cut),
+            Change::Cut | Change::Restore => self.link.set_cut(change == Change::Cut),
             Change::Throttle(factor) => {
                 self.link.throttle(context.world, now, factor);
                 self.sample(now, context);
             }
-            Change::Isolate | Change::Reunite => {}
+            Change::Isolate | Change::Rejoin => {}
         }
     }
 

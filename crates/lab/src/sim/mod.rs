@@ -60,7 +60,8 @@ pub struct Options {
     /// Trace only every N-th viewer
     #[arg(long, value_name = "N", requires = "trace")]
     pub trace_every: Option<NonZeroUsize>,
-    /// Print every decision of the node on this host: 0 is the origin, and --trace numbers the viewers
+    /// Print every decision of the node on this host: 0 is the origin, and --trace numbers the
+    /// viewers
     #[arg(long, value_name = "HOST")]
     pub story: Option<usize>,
     /// Override a tunable on every node, with times in seconds and rates in kbit/s (see `params`)
@@ -127,7 +128,7 @@ fn simulate(
     let ledger = Ledger::new(&world.scenario, fidelity.block_limit);
     let outcome = engine::run(world, factory, ledger, settings, publish);
     run.dashboard = factory.dashboard();
-    run.details.insert("shunned".into(), factory.shunned());
+    run.details.insert("shunned".into(), factory.bans());
     run.details.insert("drops".into(), factory.drops());
     run.details.insert("threads".into(), settings.threads.into());
     run.details.insert("packets".into(), outcome.packets.into());

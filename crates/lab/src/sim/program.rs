@@ -90,7 +90,7 @@ pub trait NodeFactory: Sync {
     }
 
     /// How often polluters were banned, and how often anyone else was.
-    fn shunned(&self) -> serde_json::Value {
+    fn bans(&self) -> serde_json::Value {
         serde_json::Value::Null
     }
 

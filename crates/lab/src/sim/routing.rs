@@ -17,7 +17,7 @@ const LEAST_SHARDS_TO_SHARE: usize = 64;
 /// Few enough hosts that one window's packets for a shard stay in a core's cache.
 const MOST_HOSTS_PER_SHARD: usize = 512;
 
-/// Deals hosts out to shards in turn, so that every shard has its share of every group.
+/// Assigns hosts to shards round-robin, so that every shard has its share of every group.
 #[derive(Clone, Copy, Debug)]
 pub struct Sharding {
     bits: u32,

@@ -13,7 +13,7 @@ pub struct Reading {
     pub host: HostId,
     /// After cross traffic and throttling.
     pub uplink: Rate,
-    /// IP bytes that went up its line in the second before.
+    /// IP bytes that went up its link in the second before.
     pub sent_bytes: u64,
     /// The fault that has it down, if any.
     pub suspension: &'static str,

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use crate::network::{Rng, RngStream};
 
-/// Every fault strikes within these seconds.
-const TROUBLE_S: Range<u32> = 12..45;
+/// Every fault begins within these seconds.
+const FAULTS_S: Range<u32> = 12..45;
 /// Every fault that ends lasts at most this long.
 const LONGEST_FAULT_S: u32 = 12;
 /// By now the swarm has had ten seconds of peace, and must have recovered.
@@ -134,12 +134,12 @@ impl Mix {
         for (kind, percent) in
             [("crash", crashes), ("pause", pauses), ("cut", 30 - crashes - pauses)]
         {
-            self.fault(kind, TROUBLE_S, &format!("rate_per_min = 0.{percent:02}"), true);
+            self.fault(kind, FAULTS_S, &format!("rate_per_min = 0.{percent:02}"), true);
         }
     }
 
     fn any_fault(&mut self, trackers: u32) {
-        let opens = self.among(TROUBLE_S);
+        let opens = self.among(FAULTS_S);
         match self.among(0..10) {
             0 | 1 => {
                 let disk = self.one_of(&["kept", "old", "empty"]);
@@ -160,7 +160,7 @@ impl Mix {
     /// One or two faults that hold the stream up without losing it.
     fn standstills(&mut self) {
         for _ in 0..self.among(1..3) {
-            let (opens, kind) = (self.among(TROUBLE_S), self.one_of(&["hiccup", "origin_pause"]));
+            let (opens, kind) = (self.among(FAULTS_S), self.one_of(&["hiccup", "origin_pause"]));
             let is_regional = kind == "hiccup" && self.rng.chance(0.5);
             let region = format!("region = \"{}\"\n", self.one_of(&REGIONS));
             let seconds = self.one_of(&[0.3, 1.5, 3.0, 6.0, 10.0]);
@@ -174,8 +174,7 @@ impl Mix {
 
     fn viewer_fault(&mut self, opens: u32) {
         let kind = self.one_of(&["leave", "crash", "pause", "cut", "throttle"]);
-        let closes =
-            if self.rng.chance(0.5) { opens } else { self.among(opens..TROUBLE_S.end + 1) };
+        let closes = if self.rng.chance(0.5) { opens } else { self.among(opens..FAULTS_S.end + 1) };
         let share = self.one_of(&[0.1, 0.3, 0.6, 1.0]);
         let mut keys = match self.one_of(&["", "random", "top_uploaders", "origin_neighbours"]) {
             "" if closes > opens => format!("rate_per_min = {share}"),

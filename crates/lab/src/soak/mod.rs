@@ -19,7 +19,8 @@ const RECOVERED_SERVED: f64 = 0.9;
 /// Which seeds to try.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// The first seed. Those from 1000000 on add bursty streams, competing TCP, hiccups and origin pauses
+    /// The first seed. Those from 1000000 on add bursty streams, competing TCP, hiccups and origin
+    /// pauses
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub first: u64,
     /// How many seeds

@@ -1,4 +1,4 @@
-//! The set of metrics works on ranges. Here the definitions are applied a frame at a time, to random
+//! The metrics work on ranges. Here the definitions are applied a frame at a time, to random
 //! viewers of generations that are cut in the middle of frames, and the two must agree.
 
 use std::ops::Range;

@@ -40,7 +40,7 @@ pub enum MergeError {
     /// Without it, nothing that viewers played can be judged.
     #[error("origin.record, which host 0 writes, is not among the records")]
     NoOrigin,
-    /// The faults would strike the wrong viewers.
+    /// The faults would hit the wrong viewers.
     #[error("the host faults are for {0} hosts, but the run had {1}")]
     OtherHosts(u32, u32),
 }

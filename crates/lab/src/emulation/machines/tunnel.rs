@@ -23,7 +23,8 @@ use crate::emulation::lab_clock::LabClock;
 const LONGEST_DATAGRAM: usize = 1_472;
 /// Sockets are read at least this often, so that an envelope need not come much before its time.
 pub const READ_GAP: TimeDelta = TimeDelta::millis(8);
-/// An envelope leaves at least this long before it is due: that gap, and as much for the real network.
+/// An envelope leaves at least this long before it is due: that gap, and as much for the real
+/// network.
 const HEAD_START: TimeDelta = TimeDelta::millis(16);
 /// Waking for each packet would cost more than carrying it.
 const NAP: Duration = Duration::from_millis(1);
@@ -142,7 +143,7 @@ impl Shared {
     }
 }
 
-/// Hands over what has come, and then naps unless there is more.
+/// Hands over what has come, and then sleeps briefly unless there is more.
 fn read_dry(udp: &mut Udp, mut deliver: impl FnMut(&[u8])) -> io::Result<()> {
     for _ in 0..MOST_BATCHES {
         let mut is_dry = true;

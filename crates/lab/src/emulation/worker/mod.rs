@@ -1,4 +1,5 @@
-//! A node's process: it takes commands on standard input, and writes notifications to standard output.
+//! A node's process: it takes commands on standard input, and writes notifications to standard
+//! output.
 //!
 //! It stops by itself when the run ends or the orchestrator goes, however that happens.
 
@@ -31,10 +32,10 @@ use crate::scenario::Scenario;
 /// The argument that makes the lab's program a node's process.
 pub const COMMAND: &str = "worker";
 
-/// Running totals are handed in this often, which bounds what a kill can take with it.
+/// Running totals are sent this often, which bounds what a kill can take with it.
 const SAMPLE_EVERY: TimeDelta = TimeDelta::millis(500);
-/// How long the notifications of viewers that share a process may wait. No fault kills such a process, and
-/// each write wakes the orchestrator.
+/// How long the notifications of viewers that share a process may wait. No fault kills such a
+/// process, and each write wakes the orchestrator.
 const SHARED_NOTIFICATIONS_WAIT: TimeDelta = TimeDelta::millis(50);
 
 type Fallible<T = ()> = Result<T, Box<dyn Error>>;

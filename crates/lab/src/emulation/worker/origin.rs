@@ -28,7 +28,7 @@ pub struct OriginProgram<'w> {
     source: Source,
     next_frame: u32,
     worst_frame_lag: TimeDelta,
-    /// What it has been seen to do since that was last handed in.
+    /// What it has been seen to do since that was last sent.
     seen: Vec<Stamped<OriginObservation>>,
     /// Where that goes on one of many machines, whose orchestrator would sync it too late.
     record: Option<RecordFile>,
@@ -97,7 +97,8 @@ impl<'w> OriginProgram<'w> {
         }
     }
 
-    /// Flushes its notifications, so that no kill or loss of power can hide a generation that viewers go on to play.
+    /// Flushes its notifications, so that no kill or loss of power can hide a generation that
+    /// viewers go on to play.
     fn exchange_with_disk(&mut self, notifications: &mut Notifications) -> Fallible {
         let (lab_clock, mut has_synced) = (self.context.clock, false);
         self.recorder.exchange(&mut self.driver.role_mut().role, |progress| {

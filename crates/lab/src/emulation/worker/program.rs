@@ -25,7 +25,7 @@ pub trait Program<'w> {
         false
     }
 
-    /// Hands in its running totals.
+    /// Sends its running totals.
     fn sample(&mut self, notifications: &mut Notifications) {
         notifications.add(&Notification::Reading(self.socket().take_reading()));
     }

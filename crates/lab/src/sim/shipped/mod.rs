@@ -141,7 +141,7 @@ where
         self.state.lock().dashboard.clone()
     }
 
-    fn shunned(&self) -> serde_json::Value {
+    fn bans(&self) -> serde_json::Value {
         self.bans.record()
     }
 

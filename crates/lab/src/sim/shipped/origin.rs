@@ -59,7 +59,7 @@ impl OriginState {
 pub struct OriginProgram<'w, C: Cipher> {
     pub origin: Clocked<Wiretap<Origin>, C>,
     pub next_frame: u32,
-    /// An `origin_pause` has struck, and the frames made since have yet to be read.
+    /// An `origin_pause` has begun, and the frames made since have yet to be read.
     pub source_waits: bool,
     pub state: &'w Mutex<OriginState>,
     pub world: &'w World,
@@ -137,7 +137,7 @@ where
             Change::Pause if self.world.is_origin_paused(now) => return self.source_waits = true,
             Change::Resume if self.source_waits => return,
             Change::Pause | Change::Cut => OriginObservation::Away,
-            Change::Resume | Change::Mend => OriginObservation::Back,
+            Change::Resume | Change::Restore => OriginObservation::Back,
             _ => return,
         };
         self.state.lock().seen.push((now, seen));

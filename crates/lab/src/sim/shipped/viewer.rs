@@ -62,7 +62,7 @@ where
         let seen = match change {
             Change::Pause => ViewerObservation::Paused,
             Change::Cut | Change::Isolate => ViewerObservation::Cut,
-            Change::Resume | Change::Mend | Change::Reunite => ViewerObservation::Back,
+            Change::Resume | Change::Restore | Change::Rejoin => ViewerObservation::Back,
             _ => return,
         };
         self.observe(now, seen, outputs);
