@@ -37,6 +37,12 @@ fn swarms_keep_every_promise_under_random_faults_and_recover_afterwards() {
 }
 
 #[test]
+fn swarms_keep_every_promise_through_bursts_competing_tcp_and_hiccups_too() {
+    let seeds = soak::Options { first: 1_000_000, count: 6, threads: NonZeroUsize::new(4) };
+    assert_eq!(soak::run(&seeds, |failure| eprintln!("{failure}")), 0, "seeds failed, as above");
+}
+
+#[test]
 fn viewers_that_were_cut_off_together_do_not_stay_content_with_each_other() {
     let seed = soak::Options { first: 763, count: 1, threads: NonZeroUsize::new(1) };
     assert_eq!(soak::run(&seed, |failure| eprintln!("{failure}")), 0);

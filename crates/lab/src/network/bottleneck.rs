@@ -147,4 +147,37 @@ mod tests {
             assert!((0.95..=1.0).contains(&share), "{share} of {kbps} kbit/s, {buffer_ms} ms");
         }
     }
+
+    /// Sends 1,250-byte packets, each at a random moment of its interval, for 30 s. Returns TCP's
+    /// share of the link, and the packets' mean wait in milliseconds.
+    fn beside_a_steady_flow(link_kbps: u64, buffer_ms: i64, flow_kbps: i64) -> (f64, f64) {
+        let mut link = link(link_kbps, buffer_ms, 1.0);
+        let (gap, mut rng) = (TimeDelta::secs(10) / flow_kbps, Rng::new(1, RngStream::Path, 0));
+        let times = (0..3 * flow_kbps).map(|nth| at_s(0) + gap * nth + gap.scaled(rng.unit()));
+        let departures = times.filter_map(|now| link.offer(now, 1250));
+        let waits: Vec<_> = departures.map(|it| it.waited.as_secs_f64() * 1e3).collect();
+        let usage = link.take_tcp_usage(at_s(30));
+        let mean_wait_ms = waits.iter().sum::<f64>() / waits.len() as f64;
+        (usage.used_ns as f64 / usage.available_ns as f64, mean_wait_ms)
+    }
+
+    /// The kernel's figures are medians of three runs of `scripts/measure-cubic.py`.
+    #[test]
+    fn a_transfer_takes_the_share_and_builds_the_queue_that_linux_does() {
+        let kernel = [
+            ((1_000, 20, 400), (0.614, 13.6)),
+            ((1_000, 400, 400), (0.606, 329.6)),
+            ((5_000, 20, 2_000), (0.603, 9.8)),
+            ((5_000, 50, 2_000), (0.602, 37.1)),
+            ((5_000, 400, 2_000), (0.598, 335.1)),
+            ((5_000, 50, 4_000), (0.206, 41.2)),
+            ((20_000, 20, 2_000), (0.873, 10.5)),
+            ((20_000, 400, 2_000), (0.885, 304.0)),
+        ];
+        for (case @ (link_kbps, buffer_ms, flow_kbps), (share, wait_ms)) in kernel {
+            let model = beside_a_steady_flow(link_kbps, buffer_ms, flow_kbps);
+            assert!((model.0 - share).abs() < 0.03, "{case:?}: {model:?}");
+            assert!((model.1 - wait_ms).abs() < 3.0 + 0.05 * wait_ms, "{case:?}: {model:?}");
+        }
+    }
 }
