@@ -9,7 +9,6 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytecodec::EncodeExt;
-use dimpl::certificate::generate_self_signed_certificate;
 use dimpl::{Dtls, DtlsCertificate, Output};
 use stun_codec::rfc5389::attributes::{MessageIntegrity, Username};
 use stun_codec::rfc5389::{Attribute, methods};
@@ -25,8 +24,10 @@ const STRANGER: ([u8; 4], u16) = ([64, 0, 0, 1], 1);
 /// The client's flights in a DTLS handshake, and one more to read the server's last.
 const HANDSHAKE_ROUNDS: u8 = 3;
 
-static CERTIFICATE: LazyLock<DtlsCertificate> =
-    LazyLock::new(|| generate_self_signed_certificate().unwrap());
+static CERTIFICATE: LazyLock<DtlsCertificate> = LazyLock::new(|| {
+    let rcgen::CertifiedKey { cert, signing_key } = rcgen::generate_simple_self_signed([]).unwrap();
+    DtlsCertificate { certificate: cert.der().to_vec(), private_key: signing_key.serialize_der() }
+});
 
 #[derive(Default)]
 struct FakeSocket {

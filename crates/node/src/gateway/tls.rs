@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
@@ -22,7 +22,9 @@ impl Tls {
     pub fn load(chain: &Path, key: &Path) -> io::Result<Self> {
         let chain = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
         let key = PrivateKeyDer::from_pem_file(key).map_err(io::Error::other)?;
-        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        #[allow(deprecated, reason = "a post-quantum key share is 1.1 kB of the cap for each join")]
+        let provider = ring::default_provider();
+        let config = ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()
             .map_err(io::Error::other)?
             .with_no_client_auth()

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dimpl::{Config, Dtls, DtlsCertificate, Output};
+use rcgen::{CertificateParams, KeyPair};
+use ring::digest::{SHA256, digest};
 use swarmcast_proto::Instant;
 use swarmcast_proto::webrtc::{Candidate, Description};
 
@@ -36,11 +38,24 @@ impl Identity {
             .flight_start_rto(FLIGHT_TIMEOUT)
             .build()
             .map_err(io::Error::other)?;
-        let certificate =
-            dimpl::certificate::generate_self_signed_certificate().map_err(io::Error::other)?;
-        let fingerprint = certificate.fingerprint().try_into().expect("SHA-256 has 32 bytes");
+        let certificate = self_signed_certificate()?;
+        let fingerprint = digest(&SHA256, &certificate.certificate)
+            .as_ref()
+            .try_into()
+            .expect("SHA-256 has 32 bytes");
         Ok(Self { config: Arc::new(config), certificate, fingerprint, candidates: Vec::new() })
     }
+}
+
+/// A new P-256 key and its certificate. The serial number follows from the key, so it is unique, as
+/// Firefox requires.
+pub(super) fn self_signed_certificate() -> io::Result<DtlsCertificate> {
+    let key = KeyPair::generate().map_err(io::Error::other)?;
+    let certificate = CertificateParams::default().self_signed(&key).map_err(io::Error::other)?;
+    Ok(DtlsCertificate {
+        certificate: certificate.der().to_vec(),
+        private_key: key.serialize_der(),
+    })
 }
 
 pub(super) struct Channel {

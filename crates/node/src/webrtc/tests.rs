@@ -102,7 +102,7 @@ fn check(ufrag: &str, password: &str) -> Vec<u8> {
 }
 
 fn client_hello() -> Vec<u8> {
-    let certificate = dimpl::certificate::generate_self_signed_certificate().unwrap();
+    let certificate = super::channel::self_signed_certificate().unwrap();
     let now = std::time::Instant::now();
     let mut client = dimpl::Dtls::new_12(Arc::default(), certificate, now);
     client.set_active(true);

@@ -148,8 +148,13 @@ impl Swarm {
     }
 
     pub fn join_at(&mut self, local: SocketAddr, origin: SocketAddr) -> SocketAddr {
+        let claims = self.ticket.as_ref().and_then(|it| it.check(&key().stream(), &[], 0).ok());
         let config = ViewerConfig {
-            profile: Profile::Native,
+            profile: if claims.is_some_and(|it| it.relay) {
+                Profile::Relay
+            } else {
+                Profile::Native
+            },
             stream: key().stream(),
             origin,
             trackers: self.trackers.clone(),
