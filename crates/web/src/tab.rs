@@ -82,7 +82,7 @@ fn new_node(config: &mut ViewerConfig, now: Instant) -> Node<Viewer> {
     config.seed = blake3::derive_key("swarmcast tab viewer seed", &config.seed);
     let links =
         NodeConfig { stream: config.stream, seed, cap: None, max_connections: 2 * MAX_CHANNELS };
-    Node::new(Viewer::new(config.clone(), now).unpaced(), links, now)
+    Node::new(Viewer::new(config.clone(), now), links, now)
 }
 
 #[wasm_bindgen]

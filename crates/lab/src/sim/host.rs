@@ -233,6 +233,13 @@ impl<'w> SimHost<'w> {
         if let Some((program, from)) = self.program.as_mut().zip(from) {
             self.timer = program.on_datagram(now, from, datagram, &mut context.outputs);
         }
+        while let Some((from, mut datagram)) =
+            self.webrtc.as_mut().and_then(|it| it.poll_datagram(now))
+            && let Some(program) = &mut self.program
+        {
+            self.timer = program.on_datagram(now, from, &mut datagram, &mut context.outputs);
+            self.transmit(now, Some(from), context);
+        }
         self.transmit(now, from, context);
     }
 

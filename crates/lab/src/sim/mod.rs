@@ -7,6 +7,7 @@
 mod batch;
 mod engine;
 mod host;
+mod https;
 mod lockstep;
 mod port;
 mod program;

@@ -98,6 +98,11 @@ impl WebRtc {
         self.tunnel.receive(now, (from, from_tab), bytes, &mut MeteredPort(&mut self.meter, port))
     }
 
+    /// See [`Tunnel::poll_datagram`].
+    pub fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
+        self.tunnel.poll_datagram(now)
+    }
+
     /// Empties the outbox. Says what has really been sent since the last call, and when to call next.
     pub fn send(
         &mut self,
@@ -116,22 +121,26 @@ impl WebRtc {
     }
 }
 
-impl Wire for MeteredPort<'_> {
-    fn send_by(
-        &mut self,
-        protocol: Protocol,
-        to: SocketAddr,
-        datagram: &[u8],
-        extra: usize,
-    ) -> Option<Instant> {
+impl MeteredPort<'_> {
+    /// `None` if the cap has no room for it.
+    fn send_by(&mut self, protocol: Protocol, transmit: &Transmit<'_>) -> Option<Sent> {
         let Self(meter, port) = self;
-        let (now, transmit) = (port.now, Transmit { to, datagram, omitted: extra });
-        if meter.gate.as_mut().is_some_and(|gate| !gate.take(now, transmit.ip_len())) {
+        if meter.gate.as_mut().is_some_and(|gate| !gate.take(port.now, transmit.ip_len())) {
             return None;
         }
         meter.ip_bytes += transmit.ip_len();
-        let Sent { waited, flight, .. } = port.send_by(protocol, &transmit);
-        let arrives = flight?.arrives;
-        Some(arrives + (arrives - now - waited?))
+        Some(port.send_by(protocol, transmit))
+    }
+}
+
+impl Wire for MeteredPort<'_> {
+    fn send(&mut self, to: SocketAddr, datagram: &[u8], extra: usize) -> Option<Instant> {
+        let sent = self.send_by(Protocol::Udp, &Transmit { to, datagram, omitted: extra })?;
+        let arrives = sent.flight?.arrives;
+        Some(arrives + (arrives - self.1.now - sent.waited?))
+    }
+
+    fn send_segment(&mut self, to: SocketAddr, datagram: &[u8], extra: usize) -> bool {
+        self.send_by(Protocol::Tcp, &Transmit { to, datagram, omitted: extra }).is_some()
     }
 }

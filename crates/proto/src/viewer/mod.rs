@@ -111,12 +111,6 @@ impl Viewer {
         self.flow.upload.set_limit(limit);
     }
 
-    /// Plays each generation as soon as it is verified and next, for a player that keeps time itself.
-    pub fn unpaced(mut self) -> Self {
-        self.flow.playout.stop_pacing();
-        self
-    }
-
     /// Lets go of every neighbour, and of all that is half received.
     fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
         self.mesh.disconnect_all(now, net);

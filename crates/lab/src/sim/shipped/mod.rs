@@ -5,6 +5,7 @@ mod clocked;
 mod disk;
 pub(super) mod event_log;
 mod origin;
+mod page_player;
 mod viewer;
 
 use std::marker::PhantomData;
@@ -115,6 +116,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             viewer,
             session: ViewerSession::new(launch.now, group, launch.ledger),
             bans: &self.bans,
+            page: world.is_tab(host).then(Box::default),
         }
     }
 }

@@ -7,6 +7,7 @@ use swarmcast_proto::{Event, Instant, Rate, ViewerStats};
 
 use super::ban_stats::BanStats;
 use super::clocked::Clocked;
+use super::page_player::PagePlayer;
 use crate::attackers::Actor;
 use crate::metrics::ViewerSession;
 use crate::network::Change;
@@ -17,6 +18,8 @@ pub struct ViewerProgram<'w, C: Cipher> {
     pub viewer: Clocked<Actor, C>,
     pub session: ViewerSession,
     pub bans: &'w BanStats<'w>,
+    /// Only a tab has one.
+    pub page: Option<Box<PagePlayer>>,
 }
 
 impl<C: Cipher> ViewerProgram<'_, C> {
@@ -47,15 +50,25 @@ where
 
     #[inline]
     fn on_timer(&mut self, now: Instant, outputs: &mut Outputs<'_>) -> Instant {
-        self.viewer.settle(now, outputs.outbox, |viewer| {
+        let own_now = self.viewer.clock.read(now);
+        let due = self.viewer.settle(now, outputs.outbox, |viewer| {
             while let Some(event) = viewer.poll_event() {
-                if let Some(seen) = ViewerObservation::of(&event) {
+                let seen = match &mut self.page {
+                    Some(page) => page.take(now, own_now, &event),
+                    None => ViewerObservation::of(&event),
+                };
+                if let Some(seen) = seen {
                     self.session.observe(now, seen, outputs.ledger, outputs.metrics);
                 } else if let Event::Banned(address) = event {
                     self.bans.on_banned(address);
                 }
             }
-        })
+        });
+        let Some(page) = &mut self.page else { return due };
+        while let Some(seen) = page.poll(now) {
+            self.session.observe(now, seen, outputs.ledger, outputs.metrics);
+        }
+        due.min(page.next_timer())
     }
 
     fn on_change(&mut self, now: Instant, change: Change, outputs: &mut Outputs<'_>) {

@@ -6,6 +6,7 @@
 mod channel;
 mod ice;
 pub mod stand_in;
+mod tracker_links;
 mod window;
 
 use std::collections::BTreeMap;
@@ -13,14 +14,15 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::connection::{EgressLimiter, Transmit};
 use swarmcast_proto::webrtc::{
-    CHANNEL_OVERHEAD, Candidate, Description, HTTP_SHARE, STUN_SHARE, Signalling, Step, is_signal,
-    is_tab, may_go_by_http,
+    CHANNEL_OVERHEAD, Candidate, Description, Signalling, Step, is_signal, is_tab, may_go_by_http,
 };
 use swarmcast_proto::{Instant, TimeDelta};
 
 use self::channel::{ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
 use self::ice::Ice;
-use crate::network::{HostId, HostKind, Protocol, World};
+use self::tracker_links::TrackerLinks;
+use super::https::Https;
+use crate::network::{HostId, HostKind, World};
 use crate::scenario::Nat;
 
 const UPKEEP: TimeDelta = TimeDelta::millis(100);
@@ -31,34 +33,25 @@ const STUN_BYTES: usize = 30;
 /// A browser repeats its question after ten seconds, and gives up after this many tries, of this size.
 const REMINDERS: (usize, usize) = (9, 48);
 const FLIGHT_BYTES: usize = 600;
-/// What HTTP and TCP add to a letter on its way to a tracker, and from one.
-const MAIL_BYTES: (usize, usize) = (500, 220);
-/// Setting up and closing a connection, and ending the request that waited for offers.
-const CONNECTION_BYTES: usize = 450;
-const CONNECTION_SESSION: TimeDelta = TimeDelta::millis(1_800);
+/// The share of its cap that the origin's stream leaves for HTTPS and STUN, and that a separate
+/// tracker has for them.
+const STRANGER_SHARE: (f64, f64) = (0.6, 0.9);
 
 /// The way out to a host's link.
 pub trait Wire {
     /// Sends a datagram with `extra` bytes more. Says when a reply could be back, unless it is lost.
-    fn send_by(
-        &mut self,
-        protocol: Protocol,
-        to: SocketAddr,
-        datagram: &[u8],
-        extra: usize,
-    ) -> Option<Instant>;
+    fn send(&mut self, to: SocketAddr, datagram: &[u8], extra: usize) -> Option<Instant>;
 
-    /// The same, by UDP.
-    fn send(&mut self, to: SocketAddr, datagram: &[u8], extra: usize) -> Option<Instant> {
-        self.send_by(Protocol::Udp, to, datagram, extra)
-    }
+    /// Sends a TCP segment likewise, unless the host's cap has no room for it now.
+    fn send_segment(&mut self, to: SocketAddr, segment: &[u8], extra: usize) -> bool;
 }
 
 pub struct Tunnel {
     id: HostId,
     in_tab: bool,
-    /// A tracker's allowances for mail and for STUN.
-    front: Option<(EgressLimiter, EgressLimiter)>,
+    /// A tracker's allowance for HTTPS and STUN.
+    stranger_budget: Option<EgressLimiter>,
+    tracker_links: TrackerLinks,
     origin: SocketAddr,
     ipv6: Option<SocketAddr>,
     agent: Agent,
@@ -66,8 +59,6 @@ pub struct Tunnel {
     channels: BTreeMap<SocketAddr, Channel>,
     /// The peers whose packets come from another address than the one that they are known by.
     aliases: BTreeMap<SocketAddr, SocketAddr>,
-    /// When each tab was last sent mail.
-    mailed: BTreeMap<SocketAddr, Instant>,
     /// Acknowledgements that have yet to be charged to the uplink.
     owed_bytes: usize,
     /// Headers and acknowledgements that the node has yet to be told of.
@@ -94,19 +85,15 @@ impl Tunnel {
     pub fn new(world: &World, id: HostId, ipv6: Option<SocketAddr>, now: Instant) -> Self {
         let in_tab = world.is_tab(id);
         let cap = match world.host(id).kind {
-            HostKind::Origin => Some(world.scenario.origin.cap),
-            HostKind::Tracker => Some(world.host(id).upload),
+            HostKind::Origin => Some(world.scenario.origin.cap.scaled(STRANGER_SHARE.0)),
+            HostKind::Tracker => Some(world.host(id).upload.scaled(STRANGER_SHARE.1)),
             HostKind::Viewer { .. } => None,
         };
         Self {
             id,
             in_tab,
-            front: cap.map(|cap| {
-                (
-                    EgressLimiter::new(cap.scaled(HTTP_SHARE), now),
-                    EgressLimiter::new(cap.scaled(STUN_SHARE), now),
-                )
-            }),
+            stranger_budget: cap.map(|cap| EgressLimiter::new(cap, now)),
+            tracker_links: TrackerLinks::new(cap.is_some()),
             origin: world.server_address(HostId::ORIGIN),
             ipv6,
             agent: Agent {
@@ -119,7 +106,6 @@ impl Tunnel {
             aliases: BTreeMap::new(),
             signalling: Signalling::new(if in_tab { MAX_CALLS.0 } else { MAX_CALLS.1 }),
             channels: BTreeMap::new(),
-            mailed: BTreeMap::new(),
             owed_bytes: 0,
             declared: 0,
             reminders: 0,
@@ -137,6 +123,10 @@ impl Tunnel {
         datagram: &[u8],
         wire: &mut impl Wire,
     ) -> Option<SocketAddr> {
+        if Https::owns(datagram) {
+            self.tracker_links.receive(now, real, datagram);
+            return None;
+        }
         let from = match (self.aliases.get(&real), real) {
             (Some(&peer), _) => peer,
             (None, SocketAddr::V4(real)) if from_tab => stand_in::of(real),
@@ -163,13 +153,25 @@ impl Tunnel {
                 self.on_flight(now, peer, real, flight, wire);
             }
             _ if is_signal(datagram) => self.signalling.on_signal(now, from, datagram, |_| true),
-            _ if is_open || may_go_by_http(datagram) || !(from_tab || self.in_tab) => {
+            _ if is_open || !(from_tab || self.in_tab) => {
                 self.signalling.on_datagram(now, from, datagram);
                 return Some(from);
             }
             _ => {}
         }
         None
+    }
+
+    /// The next datagram for the node that has come by HTTPS, and whom it is from.
+    pub fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
+        loop {
+            match self.tracker_links.poll(now)? {
+                (from, signal) if is_signal(&signal) => {
+                    self.signalling.on_signal(now, from, &signal, |_| true)
+                }
+                datagram => return Some(datagram),
+            }
+        }
     }
 
     /// Sends one of the node's datagrams, which one from `cause` may have led to.
@@ -204,15 +206,8 @@ impl Tunnel {
             self.due = self.due.min(channel.next_timer());
         } else if !may_go_by_http(datagram) {
             self.signalling.connect(now, to, datagram, cause);
-        } else if self.in_tab && !is_tab(to) && real.port() == self.origin.port() {
-            wire.send_by(Protocol::Tcp, real, datagram, MAIL_BYTES.0);
-        } else if let Some((mail, _)) = &mut self.front {
-            let connects =
-                self.mailed.insert(to, now).is_none_or(|it| now - it > CONNECTION_SESSION);
-            let extra = MAIL_BYTES.1 + usize::from(connects) * CONNECTION_BYTES;
-            if mail.take(now, datagram.len() + extra) {
-                wire.send_by(Protocol::Tcp, real, datagram, extra);
-            }
+        } else if !self.in_tab || (!is_tab(to) && real.port() == self.origin.port()) {
+            self.tracker_links.send(now, to, datagram);
         }
     }
 
@@ -227,6 +222,7 @@ impl Tunnel {
         if now >= self.next_tick {
             self.next_tick = now + UPKEEP;
             self.signalling.tick(now);
+            self.tracker_links.tick(now);
             self.owed_bytes += self.reminders.min(1) * REMINDERS.1;
             self.reminders = self.reminders.saturating_sub(1);
         }
@@ -243,7 +239,12 @@ impl Tunnel {
             self.due =
                 self.channels.values().map(Channel::next_timer).fold(Instant::NEVER, Instant::min);
         }
-        self.due
+        let budget = &mut self.stranger_budget;
+        self.due.min(self.tracker_links.https.flush(now, |to, segment, extra| {
+            let ip_len = Transmit { to, datagram: segment, omitted: extra }.ip_len();
+            budget.as_mut().is_none_or(|it| it.take(now, ip_len))
+                && wire.send_segment(to, segment, extra)
+        }))
     }
 
     fn take_step(&mut self, now: Instant, step: Step, wire: &mut impl Wire) {
@@ -278,7 +279,7 @@ impl Tunnel {
     }
 
     fn tell_address(&mut self, now: Instant, to: SocketAddr, wire: &mut impl Wire) {
-        if self.front.as_mut().is_some_and(|(_, stun)| stun.take(now, 2 * STUN_BYTES)) {
+        if self.stranger_budget.as_mut().is_some_and(|it| it.take(now, 2 * STUN_BYTES)) {
             wire.send(to, &[TELL_ADDRESS], STUN_BYTES);
         }
     }
@@ -306,7 +307,7 @@ impl Tunnel {
             candidates: hosts
                 .iter()
                 .map(|&len| Candidate { host: "0".repeat(len), port: 1 })
-                .chain(self.ipv6.filter(|_| self.front.is_none()).map(Candidate::from))
+                .chain(self.ipv6.filter(|_| self.stranger_budget.is_none()).map(Candidate::from))
                 .collect(),
         };
         self.channels.entry(peer).and_modify(|it| it.ice.local_id = Ice::id_of(&ours));

@@ -49,10 +49,6 @@ impl PlayoutController {
         self.playout.has_played()
     }
 
-    pub fn stop_pacing(&mut self) {
-        self.playout.unpaced = true;
-    }
-
     pub fn head(&self) -> Option<u32> {
         self.playout.head()
     }

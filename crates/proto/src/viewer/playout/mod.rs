@@ -18,8 +18,6 @@ use crate::{Generation, GenerationId, Instant, Manifest, TimeDelta};
 const SKIP_LEAD: TimeDelta = TimeDelta::millis(60);
 /// A generation dated this long after the last one played follows an outage, or a standstill.
 const DISCONTINUITY: TimeDelta = TimeDelta::millis(1_500);
-/// A tab hands generations over this much early, which is what its player starts with in hand.
-const TAB_LEAD: TimeDelta = TimeDelta::millis(500);
 
 /// The window, and when its epoch began.
 #[derive(Clone, Copy)]
@@ -68,10 +66,8 @@ pub(super) struct Playout {
     /// The last epoch's verified generations that are still to be played, with their times.
     previous_epoch: VecDeque<(Generation, Instant)>,
     pub delay: JitterBuffer,
-    /// Its connections are too narrow to catch up over, and its player has a buffer to fill.
+    /// Its connections are too narrow to catch up over, and its player keeps time itself.
     pub in_tab: bool,
-    /// Its player keeps time itself, and is given each generation as soon as it can be.
-    pub unpaced: bool,
     /// Too few of its lanes have parents for it to keep up.
     pub underfed: bool,
     /// Something has been skipped since the last keyframe.
@@ -97,7 +93,6 @@ impl Playout {
             previous_epoch: VecDeque::new(),
             delay: JitterBuffer::new(params, limit - SKIP_LEAD * 2, now),
             in_tab: false,
-            unpaced: false,
             underfed: false,
             broken: false,
             limit,
@@ -251,9 +246,8 @@ impl Playout {
         if ingested - self.last_ingested > DISCONTINUITY {
             self.delay.on_discontinuity(now - ingested);
         }
-        let due =
-            ingested + self.delay.current() - if self.in_tab { TAB_LEAD } else { TimeDelta::ZERO };
-        if now < due && !self.unpaced {
+        let due = ingested + self.delay.current();
+        if now < due && !self.in_tab {
             self.wake = due;
             return false;
         }
