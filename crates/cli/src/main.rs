@@ -4,8 +4,8 @@ mod address;
 mod browsers;
 mod config;
 mod joining;
-mod json_log;
 mod link_file;
+mod log;
 mod origin;
 mod output;
 mod quantity;
@@ -71,7 +71,7 @@ fn main() -> ExitCode {
         Err(error) => return fail(&format!("{error:#}"), 2),
     };
     let matches = program().try_get_matches_from(arguments);
-    let format = matches.as_ref().map(json_log::Format::chosen).unwrap_or_default();
+    let format = matches.as_ref().map(log::Format::chosen).unwrap_or_default();
     let command = match matches.and_then(|matches| Command::from_arg_matches(&matches)) {
         Ok(command) => command,
         Err(error) => return bad_usage(&error),
@@ -89,8 +89,8 @@ fn main() -> ExitCode {
     };
     match outcome.map_err(|error| format!("{error:#}")) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(message) if format == json_log::Format::Json => {
-            let line = json_log::line("error", "exit", &message, serde_json::Value::Null);
+        Err(message) if format == log::Format::Json => {
+            let line = log::line("error", "exit", &message, serde_json::Value::Null);
             let _ = writeln!(io::stderr(), "{line}");
             ExitCode::FAILURE
         }

@@ -14,7 +14,7 @@ use crate::quantity::{megabits, megabytes, parse_rate};
 use crate::relocation::Relocation;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
-use crate::{address, joining, json_log, link_file, reporter};
+use crate::{address, joining, link_file, log, reporter};
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -39,7 +39,7 @@ pub struct Args {
     #[command(flatten)]
     reporter: reporter::Args,
     #[command(flatten)]
-    log: json_log::Args,
+    log: log::Args,
 }
 
 fn is_for_relays(ticket: &Ticket, link: &StreamUrl) -> bool {
@@ -76,7 +76,7 @@ pub fn run(args: &Args) -> Result<()> {
                 }
             }
         })?;
-        reporter.update(&mut status, (driver.sent(), args.cap), |_| {
+        reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
             reading(state, &driver.role().stats())
         });
         relocation.follow(driver.role_mut(), &status);

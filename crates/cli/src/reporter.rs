@@ -5,6 +5,7 @@ use std::net::{SocketAddr, TcpListener};
 use anyhow::Result;
 use swarmcast_node::clock;
 use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
+use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::address;
@@ -45,12 +46,14 @@ impl Reporter {
         Self { monitor, alarms: Alarms::default(), sent: Meter::default(), taken: clock::now() }
     }
 
-    /// Takes a reading if one is due, and adds what every server has: bytes `sent`, under a `cap`.
+    /// Takes a reading if one is due, and adds what every server has: bytes `sent` under a `cap`,
+    /// and `drops`.
     /// `read` is told how old the last one is.
     pub fn update(
         &mut self,
         status: &mut Status,
         (sent, cap): (u64, Rate),
+        drops: &DropCounters,
         read: impl FnOnce(TimeDelta) -> Reading,
     ) {
         let now = clock::now();
@@ -59,7 +62,7 @@ impl Reporter {
             return;
         }
         self.taken = now;
-        let mut reading = read(elapsed);
+        let mut reading = Reading { drops: drops.clone(), ..read(elapsed) };
         reading.figures.extend([
             rate(
                 "egress_bytes_per_second",

@@ -11,7 +11,7 @@ use swarmcast_node::clock;
 use swarmcast_node::monitor::{Reading, Warning};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
-use crate::json_log::{self, Format};
+use crate::log::{self, Format};
 
 const TERMINAL_INTERVAL: TimeDelta = TimeDelta::secs(1);
 const LOG_INTERVAL: TimeDelta = TimeDelta::secs(5);
@@ -20,7 +20,7 @@ const FLUSH_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A status line, redrawn on a terminal and repeated in a log, with notes above it.
 pub struct Status {
-    lines: Option<SyncSender<Line>>,
+    lines: SyncSender<Line>,
     /// Disconnects when the thread ends.
     flushed: Receiver<()>,
     interval: TimeDelta,
@@ -33,6 +33,7 @@ pub struct Status {
 enum Line {
     Note(String),
     Status(String),
+    End,
 }
 
 impl Status {
@@ -42,36 +43,30 @@ impl Status {
 
     pub fn start_as(format: Format) -> Self {
         let terminal = format == Format::Text && io::stderr().is_terminal();
-        let (lines, receiver) = mpsc::sync_channel(64);
+        let (lines, receiver) = mpsc::sync_channel(1_024);
         let (running, flushed) = mpsc::channel();
         thread::spawn(move || {
             let _ = print(receiver, terminal);
             drop(running);
         });
+        let notes = lines.clone();
+        log::subscribe(format, move |text| _ = notes.try_send(Line::Note(text)));
         let interval = if terminal { TERMINAL_INTERVAL } else { LOG_INTERVAL };
-        Self {
-            lines: Some(lines),
-            flushed,
-            interval,
-            shown: clock::now(),
-            format,
-            figures: Value::Null,
-        }
+        Self { lines, flushed, interval, shown: clock::now(), format, figures: Value::Null }
     }
 
     /// Says something that stays on the screen.
     pub fn note(&self, text: impl Into<String>) {
-        self.send(Line::Note(self.dress("info", "note", text.into(), Value::Null)));
+        tracing::info!("{}", text.into());
     }
 
     /// Says that a warning has been `raised`, or has passed.
     pub fn warn(&self, Warning { code, text }: &Warning, raised: bool) {
-        let (level, event, text) = match (raised, self.format) {
-            (true, Format::Text) => ("warn", "warning", format!("Warning ({code}): {text}")),
-            (true, Format::Json) => ("warn", "warning", text.clone()),
-            (false, _) => ("info", "cleared", format!("The warning {code} has passed.")),
-        };
-        self.send(Line::Note(self.dress(level, event, text, json!({ "code": code }))));
+        match (raised, self.format) {
+            (true, Format::Text) => tracing::warn!("Warning ({code}): {text}"),
+            (true, Format::Json) => tracing::warn!(event = "warning", code, "{text}"),
+            (false, _) => tracing::info!(event = "cleared", code, "The warning {code} has passed."),
+        }
     }
 
     /// Sets the figures that go with the next status.
@@ -81,31 +76,23 @@ impl Status {
         }
     }
 
-    fn dress(&self, level: &str, event: &str, text: String, details: Value) -> String {
-        match self.format {
-            Format::Text => text,
-            Format::Json => json_log::line(level, event, &text, details),
-        }
-    }
-
     /// Shows a new status line if one is due. `describe` is told how old the last one is.
     pub fn update(&mut self, describe: impl FnOnce(TimeDelta) -> String) {
         let now = clock::now();
         if now - self.shown >= self.interval {
             let (text, figures) = (describe(now - self.shown), self.figures.take());
-            self.send(Line::Status(self.dress("info", "status", text, figures)));
+            let _ = self.lines.try_send(Line::Status(match self.format {
+                Format::Text => text,
+                Format::Json => log::line("info", "status", &text, figures),
+            }));
             self.shown = now;
         }
-    }
-
-    fn send(&self, line: Line) {
-        let _ = self.lines.as_ref().map(|lines| lines.try_send(line));
     }
 }
 
 impl Drop for Status {
     fn drop(&mut self) {
-        self.lines = None;
+        let _ = self.lines.try_send(Line::End);
         let _ = self.flushed.recv_timeout(FLUSH_PATIENCE);
     }
 }
@@ -114,6 +101,7 @@ fn print(lines: Receiver<Line>, terminal: bool) -> io::Result<()> {
     let erase = if terminal { "\r\x1b[K" } else { "" };
     for line in lines {
         let text = match line {
+            Line::End => break,
             // Wrapping is turned off for it, because a wrapped line cannot be redrawn.
             Line::Status(text) if terminal => format!("{erase}\x1b[?7l{text}\x1b[?7h"),
             Line::Status(text) | Line::Note(text) => format!("{erase}{text}\n"),

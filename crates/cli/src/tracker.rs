@@ -11,7 +11,7 @@ use swarmcast_proto::{Instant, Params, Rate, StreamUrl, Tracker, TrackerConfig, 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
-use crate::{address, browsers, json_log, link_file, reporter};
+use crate::{address, browsers, link_file, log, reporter};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,7 +30,7 @@ pub struct Args {
     #[command(flatten)]
     reporter: reporter::Args,
     #[command(flatten)]
-    log: json_log::Args,
+    log: log::Args,
 }
 
 pub fn run(args: &Args) -> Result<()> {
@@ -58,7 +58,9 @@ pub fn run(args: &Args) -> Result<()> {
     let mut sent = Meter::default();
     while !stop.is_asked() {
         driver.turn(Instant::NEVER, |_, _| {})?;
-        reporter.update(&mut status, (driver.sent(), args.cap), |_| reading(driver.role().stats()));
+        reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
+            reading(driver.role().stats())
+        });
         status.update(|elapsed| {
             let (stats, out) = (driver.role().stats(), megabits(sent.read(driver.sent(), elapsed)));
             format!(

@@ -5,6 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox, is_handshake_init};
+use swarmcast_proto::diagnostics::{Diagnostic, DropCounters};
 use swarmcast_proto::{Instant, Role};
 
 use crate::{Socket, clock};
@@ -24,6 +25,19 @@ pub fn fresh_seed() -> io::Result<[u8; 32]> {
     Ok(seed)
 }
 
+/// What a stranger can cause with one datagram goes to the lowest level, so `debug` survives a flood.
+fn trace(event: &Diagnostic) {
+    const TARGET: &str = "swarmcast_proto";
+    match event {
+        Diagnostic::PacketDropped { .. }
+        | Diagnostic::FieldsSkipped { .. }
+        | Diagnostic::ViewerRefused { .. } => {
+            tracing::trace!(target: TARGET, event = event.name(), "{event:?}");
+        }
+        _ => tracing::debug!(target: TARGET, event = event.name(), "{event:?}"),
+    }
+}
+
 /// Runs one role over one socket.
 ///
 /// Call [`Self::turn`] in a loop, on a thread for each driver; or call [`Self::poll`] on many
@@ -31,12 +45,13 @@ pub fn fresh_seed() -> io::Result<[u8; 32]> {
 pub struct Driver<R: Role, S> {
     node: Node<R>,
     socket: S,
+    drops: DropCounters,
 }
 
 impl<R: Role, S: Socket> Driver<R, S> {
     /// Nothing is sent before the first turn.
     pub fn new(role: R, config: NodeConfig, socket: S) -> Self {
-        Self { node: Node::new(role, config, clock::now()), socket }
+        Self { node: Node::new(role, config, clock::now()), socket, drops: DropCounters::default() }
     }
 
     /// Waits for a datagram, the role's timer, a wake-up or `latest`, and then [polls](Self::poll).
@@ -50,7 +65,7 @@ impl<R: Role, S: Socket> Driver<R, S> {
     /// `drain` follows every call into the role, with that call's time, to collect its events.
     /// Each call gets a new reading of the clock, since the process can be paused at any point.
     pub fn poll(&mut self, mut drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
-        let (Self { node, socket }, mut outbox) = (&mut *self, OUTBOX.take());
+        let (Self { node, socket, .. }, mut outbox) = (&mut *self, OUTBOX.take());
         let mut introductions = Vec::new();
         socket.receive(|from, datagram| {
             let (now, queued) = (clock::now(), outbox.iter().len());
@@ -83,6 +98,10 @@ impl<R: Role, S: Socket> Driver<R, S> {
 
     fn flush(&mut self, mut outbox: Outbox) {
         self.socket.send(outbox.iter());
+        for event in outbox.drain_diagnostics() {
+            self.drops.count(&event);
+            trace(&event);
+        }
         outbox.clear();
         OUTBOX.set(outbox);
         self.node.charge(self.socket.take_overhead());
@@ -96,6 +115,11 @@ impl<R: Role, S: Socket> Driver<R, S> {
     /// IP bytes sent so far.
     pub fn sent(&self) -> u64 {
         self.node.sent()
+    }
+
+    /// How often a packet, a peer or a viewer has been dropped, and why.
+    pub fn drops(&self) -> &DropCounters {
+        &self.drops
     }
 
     /// The role.

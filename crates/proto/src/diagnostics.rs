@@ -8,8 +8,11 @@ use std::net::SocketAddr;
 
 use strum::IntoStaticStr;
 
+use crate::wire::{AdmissionDecision, TrackerMessage};
+
 /// A decision of the core.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 #[non_exhaustive]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum Diagnostic {
@@ -105,7 +108,28 @@ pub enum ViewerRefusal {
     Unauthorized,
 }
 
+impl ViewerRefusal {
+    /// What a tracker's `reply` to a proven address amounts to. It sends none only for want of budget.
+    pub(crate) fn of(reply: Option<&TrackerMessage>) -> Option<Self> {
+        match reply {
+            None => Some(Self::TrackerOverloaded),
+            Some(TrackerMessage::Denied(..)) => Some(Self::Unauthorized),
+            Some(TrackerMessage::PeerResponse(response)) => match response.decision {
+                AdmissionDecision::AnnounceAck | AdmissionDecision::Admitted => None,
+                AdmissionDecision::Shed => Some(Self::Shed),
+                _ => Some(Self::NoCapacity),
+            },
+            Some(_) => None,
+        }
+    }
+}
+
 impl Diagnostic {
+    /// Its name in a log, such as `parent_dropped`.
+    pub fn name(&self) -> &'static str {
+        self.into()
+    }
+
     /// What was dropped and why, such as `("parent", "timed_out")`, if anything was.
     pub fn drop_reason(&self) -> Option<(&'static str, &'static str)> {
         match self {

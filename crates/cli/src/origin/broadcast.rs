@@ -59,9 +59,12 @@ impl Broadcast {
             let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
             self.driver.turn(latest, |_, _| {})?;
             self.exchange()?;
-            reporter.update(status, (self.driver.sent(), self.cap), |elapsed| {
-                self.snapshot(input.read(self.read_bytes, elapsed)).reading()
-            });
+            reporter.update(
+                status,
+                (self.driver.sent(), self.cap),
+                self.driver.drops(),
+                |elapsed| self.snapshot(input.read(self.read_bytes, elapsed)).reading(),
+            );
             self.ingest.iter().flat_map(Ingest::notices).for_each(|notice| status.note(notice));
             status.update(|elapsed| self.describe(elapsed));
         }

@@ -107,6 +107,7 @@ impl Snapshot {
     pub fn reading(&self) -> Reading {
         let warnings = [self.flow.warning(), lateness(&self.audience), shortage(&self.audience)];
         Reading {
+            drops: Default::default(),
             state: self.flow.name(),
             ready: self.flow == Flow::Live,
             warnings: warnings.into_iter().flatten().collect(),

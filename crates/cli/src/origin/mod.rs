@@ -18,7 +18,7 @@ use swarmcast_proto::{
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{address, browsers, json_log, link_file, ticket};
+use crate::{address, browsers, link_file, log, ticket};
 use broadcast::Broadcast;
 
 pub const EXAMPLE: &str = "\
@@ -69,7 +69,7 @@ pub struct Args {
     #[command(flatten)]
     dashboard: dashboard::Args,
     #[command(flatten)]
-    log: json_log::Args,
+    log: log::Args,
 }
 
 pub fn run(args: &Args) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{TcpStream, UdpSocket};
 use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
@@ -104,6 +104,26 @@ fn a_json_log_has_nothing_but_objects_with_figures_warnings_and_the_last_error()
     assert_eq!(lines[0]["level"], "error");
     assert!(lines.iter().all(|line| line["time"].is_string() && line["message"].is_string()));
     assert!(lines.iter().any(|line| line["event"] == "warning" && line["code"] == "no_input"));
+}
+
+#[test]
+fn the_log_and_the_metrics_say_why_a_child_and_a_packet_were_dropped() {
+    let rig = Rig::new();
+    let mut command = rig.command(&format!("origin --data data --input - {ORIGIN}"));
+    let mut origin = Process::spawn(command.env("SWARMCAST_LOG", "debug").stdin(Stdio::piped()));
+    let dashboard = address_after(&origin, "Dashboard at");
+    origin.wait_to_say("Watch with");
+    let _encoder = Encoder::start(&mut origin);
+    let viewers = rig.viewers(1);
+    origin.wait_to_say("DEBUG ChildAdded");
+    drop(viewers);
+    origin.wait_to_say("reason: TimedOut");
+    UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[9], rig.address()).unwrap();
+    for labels in [r#"what="child",reason="timed_out""#, r#"what="packet",reason="malformed""#] {
+        let name = format!("dropped_total{{{labels}}}");
+        wait_until(&name, || metric(&dashboard, &name).is_some());
+    }
+    assert!(!origin.said().contains("PacketDropped"), "a stranger must not fill the debug log");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -29,6 +29,11 @@ pub fn write(reading: &Reading) -> String {
         warnings.get_or_create(&[("code", warning.code)]).set(1.0);
     }
     registry.register("warning", "1 for each warning in force", warnings);
+    let drops = Family::<_, Counter>::default();
+    for (what, reason, count) in reading.drops.iter() {
+        drops.get_or_create(&[("what", what), ("reason", reason)]).inc_by(count);
+    }
+    registry.register("dropped", "Packets, peers and viewers' requests dropped, by reason", drops);
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a string cannot fail");
     text

@@ -1,6 +1,7 @@
 //! One second in the life of a server. The dashboard, the metrics and the log all show these.
 
 use serde::ser::{Serialize, SerializeMap, Serializer};
+use swarmcast_proto::diagnostics::DropCounters;
 
 /// How a server stands.
 #[derive(Clone, Debug, Default, serde::Serialize)]
@@ -14,6 +15,9 @@ pub struct Reading {
     /// In JSON, each is a member under its name.
     #[serde(flatten, serialize_with = "by_name")]
     pub figures: Vec<Figure>,
+    /// What it has dropped so far. In JSON, each count is under a name such as `child.timed_out`.
+    #[serde(serialize_with = "by_reason")]
+    pub drops: DropCounters,
 }
 
 /// One number.
@@ -47,6 +51,10 @@ fn by_name<S: Serializer>(figures: &[Figure], serializer: S) -> Result<S::Ok, S:
     let mut map = serializer.serialize_map(None)?;
     figures.iter().try_for_each(|it| map.serialize_entry(it.name, &it.value.map(Tidy)))?;
     map.end()
+}
+
+fn by_reason<S: Serializer>(drops: &DropCounters, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(drops.iter().map(|(what, why, count)| (format!("{what}.{why}"), count)))
 }
 
 /// Written without noise: a whole number as one, and any other to five places.

@@ -19,6 +19,7 @@ use self::publish_queue::{PublishQueue, Released};
 use self::signer::Signer;
 use self::time_server::TimeServer;
 use crate::auth::{CredentialIssuer, CredentialVerifier, PeerAuthorizer};
+use crate::diagnostics::ChildDrop;
 use crate::mesh_timers::MeshTimers;
 use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
@@ -212,7 +213,7 @@ impl Origin {
         while self.sender.heard_children(now) > self.slots() + self.slots() / 8
             && let Some((weakest, _)) = self.sender.weakest(now)
         {
-            self.sender.dismiss(now, weakest, net);
+            self.sender.dismiss(now, weakest, ChildDrop::NoSlot, net);
         }
         let kept = self.cache.bitrate().scaled(KEPT_STREAMS).max(pace.scaled(LEAST_KEPT_SHARE));
         self.tracker.offer(
@@ -267,8 +268,8 @@ impl Role for Origin {
         unreachable!("the origin never dials");
     }
 
-    fn on_closed(&mut self, _: Instant, conn: ConnectionId, _: &mut impl Net) {
-        self.sender.remove(conn);
+    fn on_closed(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.sender.remove(conn, ChildDrop::Closed, net);
     }
 
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {

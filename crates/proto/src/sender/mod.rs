@@ -12,6 +12,7 @@ mod recode;
 mod requests;
 mod scheduler;
 
+use crate::diagnostics::{ChildDrop, Diagnostic};
 use swarmcast_codec::Digest;
 
 use self::allocator::LaneAllocator;
@@ -127,10 +128,16 @@ impl Sender {
         self.scheduler.set_pace(pace);
     }
 
-    pub fn add(&mut self, now: Instant, conn: ConnectionId, net: &impl Net) {
+    pub fn add(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         if !self.authorizer.as_mut().is_some_and(|authorizer| authorizer.holds(now, conn)) {
-            self.children.add(now, conn, IpPrefix::of(net.address(conn)));
+            self.admit(now, conn, net);
         }
+    }
+
+    fn admit(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        let peer = net.address(conn);
+        self.children.add(now, conn, IpPrefix::of(peer));
+        net.log(Diagnostic::ChildAdded { peer });
     }
 
     /// Makes a child of a connection whose pass is good, and closes one whose pass is not.
@@ -147,31 +154,40 @@ impl Sender {
             .as_mut()
             .is_some_and(|authorizer| !authorizer.check(now, conn, shown, net))
         {
-            return self.dismiss(now, conn, net);
+            return self.dismiss(now, conn, ChildDrop::Unauthorized, net);
         }
         if self.children.get_mut(conn).is_none() {
-            self.children.add(now, conn, IpPrefix::of(net.address(conn)));
+            self.admit(now, conn, net);
         }
         if self.authorizer.as_ref().is_some_and(|authorizer| authorizer.is_relay(conn)) {
             self.children.promote(conn);
         }
     }
 
-    /// Forgets a child whose connection has closed.
-    pub fn remove(&mut self, conn: ConnectionId) {
+    /// Forgets a child, whose connection has closed or is about to.
+    pub fn remove(&mut self, conn: ConnectionId, reason: ChildDrop, net: &mut impl Net) {
+        net.log(Diagnostic::ChildDropped { peer: net.address(conn), reason });
         self.children.remove(conn);
         self.authorizer.iter_mut().for_each(|authorizer| authorizer.forget(conn));
         self.trains.forget(conn);
     }
 
-    pub fn dismiss(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+    pub fn dismiss(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        reason: ChildDrop,
+        net: &mut impl Net,
+    ) {
         self.say(now, conn, DownstreamBody::Close(CloseReason::NotNeeded), net);
-        self.remove(conn);
+        self.remove(conn, reason, net);
         net.close(conn);
     }
 
     pub fn dismiss_all(&mut self, now: Instant, net: &mut impl Net) {
-        self.children.select(|_| true).into_iter().for_each(|conn| self.dismiss(now, conn, net));
+        for conn in self.children.select(|_| true) {
+            self.dismiss(now, conn, ChildDrop::Leaving, net);
+        }
     }
 
     /// Drops what belonged to the last epoch, and tells every child of the new one.
@@ -240,7 +256,7 @@ impl Sender {
         let quiet_at = now + if by_channel { timers.of_channel_reports() } else { timers }.quiet();
         let Some(child) = self.children.get_mut(conn) else { return false };
         if child.class == PriorityClass::Excess {
-            self.dismiss(now, conn, net);
+            self.dismiss(now, conn, ChildDrop::PrefixLimit, net);
             return false;
         }
         child.quiet_at = quiet_at;
@@ -264,7 +280,7 @@ impl Sender {
                 }
             }
             Upstream::Close(_) => {
-                self.remove(conn);
+                self.remove(conn, ChildDrop::Closed, net);
                 net.close(conn);
             }
             Upstream::PexRequest(..)
@@ -303,13 +319,18 @@ impl Sender {
         for conn in
             self.children.select(|child| child.class == PriorityClass::Excess || silent(child))
         {
-            self.remove(conn);
+            let is_silent = self.children.get_mut(conn).is_some_and(|child| silent(child));
+            self.remove(
+                conn,
+                if is_silent { ChildDrop::TimedOut } else { ChildDrop::PrefixLimit },
+                net,
+            );
             net.close(conn);
         }
         for conn in
             self.authorizer.as_ref().map(|authorizer| authorizer.unwelcome(now)).unwrap_or_default()
         {
-            self.dismiss(now, conn, net);
+            self.dismiss(now, conn, ChildDrop::Unauthorized, net);
         }
         for conn in self.children.trim(now) {
             self.say(now, conn, DownstreamBody::Keepalive, net);

@@ -31,7 +31,7 @@ use self::load_shedder::{LoadShedder, Priority};
 pub(crate) use self::origin_slots::OriginOffer;
 pub use self::qoe::SwarmStats;
 use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
-use crate::diagnostics::{Diagnostic, PacketDrop};
+use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{CredentialProof, Message, PeerResponse, TrackerMessage, Versions};
@@ -190,9 +190,11 @@ impl Tracker {
             return;
         };
 
+        let overloaded =
+            Diagnostic::ViewerRefused { viewer: from, reason: ViewerRefusal::TrackerOverloaded };
         // Letting in more tabs must not use up what those already let in need to start playing.
         if is_tab(from) && !header.admitted && self.shedder.is_short(now) {
-            return;
+            return net.log(overloaded);
         }
         let proof = self.cookies.check(now, from, header.cookie);
         // TCP has proved a tab's address, so its first request can be answered along with its cookie.
@@ -200,7 +202,9 @@ impl Tracker {
         let is_first_ask = matches!(payload, TrackerMessage::PeerRequest(..)) && shown.is_none();
         let is_proven =
             proof.is_ok() || (is_tab(from) && self.handler.is_audience_small() && is_first_ask);
-        let Some(priority) = self.shedder.admit(now, from, is_proven) else { return };
+        let Some(priority) = self.shedder.admit(now, from, is_proven) else {
+            return net.log(overloaded);
+        };
         if is_proven {
             self.serve(Request { now, from, header, priority }, payload, shown.as_deref(), net);
         }
@@ -241,6 +245,9 @@ impl Tracker {
                 None => None,
             },
         };
+        if let Some(reason) = ViewerRefusal::of(reply.as_ref()) {
+            net.log(Diagnostic::ViewerRefused { viewer: from, reason });
+        }
         reply.inspect(|reply| self.send_unconnected(from, reply, net));
     }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::Viewer;
 use super::discovery::Mesh;
 use super::parents::ParentId;
-use crate::diagnostics::{Diagnostic, ParentDrop};
+use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream, Versions};
 use crate::{ConnectionId, Instant, Net, Profile, Role};
 
@@ -56,7 +56,7 @@ impl Role for Viewer {
                 let reason = if connected { ParentDrop::Closed } else { ParentDrop::Unreachable };
                 net.log(Diagnostic::ParentDropped { peer: net.address(conn), reason });
             }
-            None => self.flow.upload.sender.remove(conn),
+            None => self.flow.upload.sender.remove(conn, ChildDrop::Closed, net),
         }
         self.flush(now, net);
     }

@@ -65,7 +65,7 @@ impl Shop {
 
     pub fn join(&mut self, lanes: u8, newcomer: bool) {
         let (child, lanes) = (self.reports.len() as u16, Lanes::ALL.lowest(lanes));
-        self.sender.add(self.now, ConnectionId(child), &self.net);
+        self.sender.add(self.now, ConnectionId(child), &mut self.net);
         self.reports.push(Some(ReceiverReport {
             epoch: EPOCH.tag(),
             lanes,

@@ -89,7 +89,7 @@ impl Home {
             flying: BTreeMap::new(),
             rng: rng(),
         };
-        home.parent.add(at(0), PARENT, &home.net);
+        home.parent.add(at(0), PARENT, &mut home.net);
         home.run(2);
         home
     }
@@ -104,7 +104,7 @@ impl Home {
             child.on_connected(home.now, HOME);
             child.get_mut(HOME).unwrap().set_lanes(Lanes::ALL);
             home.children.push(child);
-            home.upload.sender.add(home.now, conn, &home.net);
+            home.upload.sender.add(home.now, conn, &mut home.net);
         }
         home.run(10);
         home
