@@ -4,14 +4,18 @@ use std::fs;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+use std::thread;
 use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
 
 use crate::rig::*;
 
 const ORIGIN: &str = "origin --data data --listen 127.0.0.1:0 --cap 12Mbit";
 
 /// An origin that listens for an encoder, and the URL that it gives out, with `KEY` in it.
-fn listening(rig: &Rig, flags: &str) -> (Process, String) {
+pub fn listening(rig: &Rig, flags: &str) -> (Process, String) {
     let origin = rig.spawn(&format!("{ORIGIN} {flags}"));
     origin.wait_to_say("Watch with");
     let said = origin.said();
@@ -24,12 +28,12 @@ fn stored_key(rig: &Rig) -> String {
 }
 
 /// Publishes, and as OBS does, tries again until the origin has taken it.
-fn go_live(origin: &Process, footage: &Footage, url: &str) -> Process {
+pub fn go_live(origin: &Process, publisher: impl Fn() -> Command) -> Process {
     let arrivals = || origin.said().matches("An encoder connected").count();
-    let (before, mut encoder) = (arrivals(), Process::spawn(&mut footage.publisher(url)));
+    let (before, mut encoder) = (arrivals(), Process::spawn(&mut publisher()));
     wait_until("the encoder has connected", || {
         if encoder.child.try_wait().unwrap().is_some() {
-            encoder = Process::spawn(&mut footage.publisher(url));
+            encoder = Process::spawn(&mut publisher());
         }
         arrivals() > before
     });
@@ -45,14 +49,14 @@ fn assert_refused(rig: &Rig, origin: &Process, url: &str) {
 /// One encoder is killed and another takes over, while the same players stay on both outputs.
 fn assert_players_outlast_the_encoder(rig: &Rig, origin: &Process, url: &str) {
     let (takes, viewers) = ([1, 2].map(|take| Footage::shoot(rig, take)), rig.viewers(3));
-    let mut encoder = go_live(origin, &takes[0], url);
+    let mut encoder = go_live(origin, || takes[0].publisher(url));
     watch_on(&viewers, 5);
     let stream = viewers[0].url();
     let screens = [&stream, &stream.replace(".ts", ".m3u8")].map(|url| Screen::playing(url));
     screens.iter().for_each(|screen| screen.wait_to_show(&takes[0]));
 
     drop(encoder);
-    encoder = go_live(origin, &takes[1], url);
+    encoder = go_live(origin, || takes[1].publisher(url));
     screens.iter().for_each(|screen| screen.wait_to_show(&takes[1]));
     watch_on(&viewers, 5);
     assert!(viewers.iter().all(|viewer| !viewer.has_reported("skipped")));
@@ -69,6 +73,20 @@ fn srt_takes_only_its_passphrase_and_players_outlast_the_encoder() {
 
     assert!(!origin.said().contains(&stored_key(&rig)));
     assert_eq!(rig.path("data/input-key").metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn an_srt_encoder_is_not_dropped_for_a_pause_or_for_a_stranger() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (origin, url) = listening(&rig, "--input srt://127.0.0.1:0 --input-key the-passphrase");
+    let (footage, viewers) = (Footage::shoot(&rig, 1), rig.viewers(1));
+    let encoder = go_live(&origin, || footage.publisher(&url.replace("KEY", "the-passphrase")));
+    encoder.signal(Signal::STOP);
+    thread::sleep(Duration::from_millis(1_500));
+    encoder.signal(Signal::CONT);
+    Process::spawn(&mut footage.publisher(&url.replace("KEY", "not-the-passphrase"))).exit();
+    watch_on(&viewers, 20);
+    assert!(!origin.said().contains("The encoder has gone"));
 }
 
 #[test]
@@ -122,7 +140,8 @@ fn strangers_on_the_rtmp_port_keep_no_encoder_out_and_the_broadcast_ends_after_i
 
     let mut viewers = rig.viewers(1);
     let url = url.replace("KEY", &stored_key(&rig));
-    let encoder = go_live(&origin, &Footage::shoot(&rig, 1), &url);
+    let footage = Footage::shoot(&rig, 1);
+    let encoder = go_live(&origin, || footage.publisher(&url));
     watch_on(&viewers, 10);
     drop(encoder);
     origin.succeeds();
@@ -143,9 +162,15 @@ fn a_killed_origin_leaves_its_srt_port_free_and_keeps_its_passphrase() {
     let (origin, url) = listening(&rig, "--input srt://127.0.0.1:0");
     let (address, key) = (url.split(['/', '?']).nth(2).unwrap(), stored_key(&rig));
     assert_refused(&rig, &origin, &url.replace("KEY", "shows-that-it-listens"));
+    // Any user can read these.
+    for process in fs::read_dir("/proc").into_iter().flatten().flatten() {
+        let arguments = fs::read(process.path().join("cmdline")).unwrap_or_default();
+        assert!(!String::from_utf8_lossy(&arguments).contains(&key));
+    }
     drop(origin);
     wait_until("the port is free", || UdpSocket::bind(address).is_ok());
 
     let (origin, url) = listening(&rig, &format!("--input srt://{address}"));
-    go_live(&origin, &Footage::shoot(&rig, 1), &url.replace("KEY", &key));
+    let footage = Footage::shoot(&rig, 1);
+    go_live(&origin, || footage.publisher(&url.replace("KEY", &key)));
 }

@@ -1,12 +1,13 @@
 //! ffmpeg as a helper process, which unwraps and repacks streams and never re-encodes them.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::iter;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::thread::{self, JoinHandle};
 
+use rustix::process::{Pid, Signal, kill_process_group};
 use swarmcast_proto::Instant;
 
 use super::pieces::{Pieces, Tap};
@@ -16,9 +17,13 @@ use crate::clock;
 /// Writes the first picture and sound as MPEG-TS, each packet as soon as it is made.
 pub const REPACK: &str = "-map 0:V:0? -map 0:a:0? -c copy -flush_packets 1 -f mpegts pipe:1";
 
-/// Runs ffmpeg until its own input closes, as it does however we die. An orphan that waited for an
-/// encoder would keep the port from the next origin.
-const LEASH: &str = r#"ffmpeg "$@" </dev/null & exec >&- 2>&-; read -r _; kill -9 $!; wait"#;
+/// Gives ffmpeg the lines of its input up to an empty one, and runs it until that input closes, as
+/// it does however we die. One that waits for an encoder writes nothing, so it would never notice.
+const LEASH: &str = r#"
+    while read -r line && [ -n "$line" ]; do text="$text$line
+"; done
+    printf %s "$text" | ffmpeg "$@" &
+    exec >&- 2>&-; read -r _; kill -9 $!; wait"#;
 
 /// Checks that ffmpeg is installed and can read `protocol`.
 pub fn require(protocol: &str) -> Result<(), IngestError> {
@@ -44,25 +49,26 @@ impl Ffmpeg {
     pub fn filter<'a>(
         arguments: impl IntoIterator<Item = &'a str>,
     ) -> io::Result<(ChildStdin, Self)> {
-        let mut ffmpeg = Self::spawn(Command::new("ffmpeg"), arguments, |_| {})?;
-        Ok((ffmpeg.child.stdin.take().expect("it was piped"), ffmpeg))
+        Self::spawn(Command::new("ffmpeg"), arguments)
     }
 
-    /// One that finds its own input. `hear` is told each of its complaints.
+    /// One that finds its own input, or is told it by a `script` of whole lines. It is killed when
+    /// the pipe returned closes.
     pub fn source<'a>(
         arguments: impl IntoIterator<Item = &'a str>,
-        hear: impl Fn(&str) + Send + 'static,
-    ) -> io::Result<Self> {
+        script: &str,
+    ) -> io::Result<(ChildStdin, Self)> {
         let mut shell = Command::new("/bin/sh");
         shell.args(["-c", LEASH, "swarmcast-input"]);
-        Self::spawn(shell, arguments, hear)
+        let (mut lifeline, ffmpeg) = Self::spawn(shell, arguments)?;
+        writeln!(lifeline, "{script}")?;
+        Ok((lifeline, ffmpeg))
     }
 
     fn spawn<'a>(
         mut command: Command,
         arguments: impl IntoIterator<Item = &'a str>,
-        hear: impl Fn(&str) + Send + 'static,
-    ) -> io::Result<Self> {
+    ) -> io::Result<(ChildStdin, Self)> {
         command.args(["-nostdin", "-loglevel", "error"]).args(arguments);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let spawned = clock::now();
@@ -71,13 +77,10 @@ impl Ffmpeg {
         let output = child.stdout.take().expect("it was piped");
         let lines = BufReader::new(child.stderr.take().expect("it was piped")).split(b'\n');
         let last_words = thread::spawn(move || {
-            let lines = lines.map_while(Result::ok);
-            lines.map(|line| String::from_utf8_lossy(&line).into()).fold(None, |_, line: String| {
-                hear(&line);
-                Some(line)
-            })
+            lines.map_while(Result::ok).last().map(|line| String::from_utf8_lossy(&line).into())
         });
-        Ok(Self { child, output, spawned, last_words: Some(last_words) })
+        let input = child.stdin.take().expect("it was piped");
+        Ok((input, Self { child, output, spawned, last_words: Some(last_words) }))
     }
 
     /// What it writes.
@@ -110,10 +113,8 @@ impl AsFd for Ffmpeg {
 
 impl Drop for Ffmpeg {
     fn drop(&mut self) {
-        // Waiting lets go of the leash, if there is one.
-        if self.child.stdin.is_none() {
-            let _ = self.child.kill();
-        }
+        // The whole group, since the child may be the shell that runs it.
+        let _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
         let _ = self.child.wait();
     }
 }

@@ -28,5 +28,7 @@ pub fn open(path: &Path) -> Result<Box<dyn Pieces>, IngestError> {
     let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;
     let url = format!("file:{name}");
     let arguments = ["-i", &url].into_iter().chain(REPACK.split(' '));
-    Ok(Box::new(Ffmpeg::source(arguments, |_| {})?.started()?))
+    let (lifeline, ffmpeg) = Ffmpeg::source(arguments, "")?;
+    // The closure keeps the lifeline for as long as the stream is read.
+    Ok(Box::new(ffmpeg.started()?.inspect(move |_| _ = &lifeline)))
 }

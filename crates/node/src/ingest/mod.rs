@@ -3,7 +3,6 @@
 mod arrival;
 mod ffmpeg;
 mod file;
-mod flv;
 mod pieces;
 mod rtmp;
 mod schedule;
@@ -22,9 +21,10 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 pub use self::arrival::Arrivals;
 use self::pieces::{DatedReader, Pieces, Tap};
+pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::schedule::Schedule;
 use crate::clock;
-use crate::ts::{Chunk, Damage, TsError};
+use crate::ts::{Chunk, Damage, Restamper, TsError};
 
 /// Small enough to pace a file smoothly.
 const READ_BYTES: usize = 8 << 10;
@@ -32,7 +32,7 @@ const READ_BYTES: usize = 8 << 10;
 const QUEUE: usize = 256;
 /// Notices that may await the operator. A stranger who causes more is not reported in full.
 const NOTICES: usize = 16;
-/// An encoder that sends nothing for this long has gone, and another may take its place.
+/// An encoder that sends nothing for this long has gone.
 const SILENCE: Duration = Duration::from_secs(3);
 
 /// What the input has yielded.
@@ -124,8 +124,13 @@ impl Ingest {
 
     fn new(waker: Waker) -> (Self, Inlet) {
         let (inputs, notices) = (mpsc::sync_channel(QUEUE), mpsc::sync_channel(NOTICES));
-        let inlet =
-            Inlet { inputs: inputs.0, notices: notices.0, waker, damage: Damage::default() };
+        let inlet = Inlet {
+            inputs: inputs.0,
+            notices: notices.0,
+            waker,
+            damage: Damage::default(),
+            restamper: Restamper::default(),
+        };
         (Self { inputs: inputs.1, notices: notices.1, earliest: clock::now() }, inlet)
     }
 
@@ -180,6 +185,7 @@ struct Inlet {
     notices: SyncSender<String>,
     waker: Waker,
     damage: Damage,
+    restamper: Restamper,
 }
 
 impl Inlet {
@@ -199,6 +205,7 @@ impl Inlet {
         let mut patience = Duration::MAX;
         while let Ok(Session { stream, route }) = admitted.recv_timeout(patience) {
             let _ = self.notices.try_send(format!("An encoder connected {route}."));
+            self.restamper.splice();
             let notice = match self.read(stream, None, false) {
                 Ok(()) => "The encoder has gone; viewers wait for it to come back.".into(),
                 Err(error) => format!("Dropped the encoder: {error}"),
@@ -224,14 +231,18 @@ impl Inlet {
             };
             let Damage { places, bytes } = reader.damage();
             self.damage = Damage { places: earlier.places + places, bytes: earlier.bytes + bytes };
-            for (mut came, chunk) in chunks {
+            for (mut came, mut chunk) in chunks {
                 if let Some(schedule) = &mut schedule {
                     came =
                         began + TimeDelta::micros(schedule.due(&chunk.packets).as_micros() as i64);
                     thread::sleep(clock::until(came));
                 }
                 started |= chunk.keyframe;
-                if started && !self.send(Ok(Input::Packets(came, chunk, self.damage))) {
+                if !started {
+                    continue;
+                }
+                self.restamper.apply(&mut chunk.packets);
+                if !self.send(Ok(Input::Packets(came, chunk, self.damage))) {
                     return Ok(());
                 }
             }

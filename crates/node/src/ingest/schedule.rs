@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use crate::ts::Packet;
-
-/// A program clock that moves further than this between readings has been reset.
-const LONGEST_CLOCK_STEP: Duration = Duration::from_secs(2);
+use crate::ts::{Packet, PcrStep, PcrTracker};
 
 /// Follows the first program clock in a file.
 #[derive(Default)]
 pub(super) struct Schedule {
-    last_reading: Option<(u16, Duration)>,
+    pcr: PcrTracker,
     elapsed: Duration,
 }
 
@@ -18,12 +15,8 @@ impl Schedule {
     /// How long after the beginning these packets would have been live.
     pub fn due(&mut self, packets: &[u8]) -> Duration {
         for packet in packets.as_chunks().0.iter().map(Packet) {
-            let Some(reading) = packet.clock() else { continue };
-            let (pid, last) = self.last_reading.get_or_insert((packet.pid(), reading));
-            if *pid == packet.pid() {
-                let step = reading.checked_sub(*last).filter(|&step| step <= LONGEST_CLOCK_STEP);
-                self.elapsed += step.unwrap_or_default();
-                *last = reading;
+            if let Some(PcrStep::Advance(step)) = self.pcr.push(packet) {
+                self.elapsed += step;
             }
         }
         self.elapsed

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 
@@ -13,6 +13,8 @@ use crate::clock;
 
 /// An encoder sends each keyframe in one burst. The kernel may grant less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// Another sender may take over after this much silence, as an encoder does that has been restarted.
+const TAKEOVER_SILENCE: Duration = Duration::from_millis(500);
 
 pub fn listen(address: SocketAddr, door: Door) -> Result<SocketAddr, IngestError> {
     let arrivals = Arrivals::since(clock::now());
@@ -25,7 +27,7 @@ pub fn listen(address: SocketAddr, door: Door) -> Result<SocketAddr, IngestError
     Ok(bound)
 }
 
-fn bind(address: SocketAddr) -> io::Result<(SocketAddr, UdpSocket)> {
+pub fn bind(address: SocketAddr) -> io::Result<(SocketAddr, UdpSocket)> {
     if address.ip().is_multicast() {
         return Err(io::Error::other("multicast groups are not joined"));
     }
@@ -48,6 +50,7 @@ fn receive(socket: &UdpSocket, mut arrivals: Arrivals, door: &Door) -> io::Resul
             Err(error) if matches!(error.kind(), WouldBlock | TimedOut | Interrupted) => continue,
             arrival => arrival?,
         };
+        holder.take_if(|(sender, _)| *sender != from && heard.elapsed() > TAKEOVER_SILENCE);
         if holder.is_none() {
             let (pipe, stream) = mpsc::sync_channel(QUEUE);
             if !door.admit(stream.into_iter().map(Ok), format!("over UDP from {from}")) {

@@ -1,8 +1,10 @@
 //! Reads MPEG-TS just far enough to find its packets and the places where a player can start.
-//! It never alters a byte.
+//! Only the [`Restamper`] alters a byte.
 
 mod framer;
 mod packet;
+mod pcr;
+mod restamp;
 #[cfg(test)]
 pub(crate) mod samples;
 mod starts;
@@ -10,7 +12,9 @@ mod starts;
 mod tests;
 
 use framer::Framer;
-pub use packet::{PACKET_BYTES, Packet};
+pub use packet::{PACKET_BYTES, PAT_PID, Packet};
+pub use pcr::{PcrStep, PcrTracker};
+pub use restamp::Restamper;
 use starts::Starts;
 
 /// Whole packets, in the order in which they came.

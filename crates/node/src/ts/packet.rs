@@ -4,10 +4,13 @@ use std::time::Duration;
 
 /// The length of every transport packet.
 pub const PACKET_BYTES: usize = 188;
+/// Where the program association table is, with which the program tables begin.
+pub const PAT_PID: u16 = 0;
 pub(super) const SYNC: u8 = 0x47;
 
 const HAS_ADAPTATION: u8 = 0x20;
 const HAS_PAYLOAD: u8 = 0x10;
+pub(super) const DISCONTINUITY_INDICATOR: u8 = 0x80;
 const RANDOM_ACCESS: u8 = 0x40;
 const HAS_PCR: u8 = 0x10;
 
@@ -45,6 +48,24 @@ impl<'a> Packet<'a> {
         let &[flags, a, b, c, d, e, ..] = self.adaptation() else { return None };
         let ticks_90khz = u64::from_be_bytes([0, 0, 0, a, b, c, d, e]) >> 7;
         (flags & HAS_PCR != 0).then(|| Duration::from_micros(ticks_90khz * 100 / 9))
+    }
+
+    /// Whether the muxer says that the clock or the stream starts afresh here.
+    pub(super) fn is_discontinuity(self) -> bool {
+        self.adaptation().first().is_some_and(|flags| flags & DISCONTINUITY_INDICATOR != 0)
+    }
+
+    /// Where in the packet the five bytes of its PTS are, and then those of its DTS.
+    pub(super) fn timestamp_offsets(self) -> impl Iterator<Item = usize> + use<> {
+        let pes = self.payload();
+        let count = match *pes {
+            [0, 0, 1, _, _, _, marker, flags, ..] if self.starts_unit() && marker >> 6 == 0b10 => {
+                [0, 0, 1, 2][usize::from(flags >> 6)]
+            }
+            _ => 0,
+        };
+        let first = PACKET_BYTES - pes.len() + 9;
+        (0..count).map(move |nth| first + 5 * nth).filter(|at| at + 5 <= PACKET_BYTES)
     }
 
     /// Whether it looks like a packet. The second test turns away text full of `G`s.

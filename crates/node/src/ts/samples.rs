@@ -45,3 +45,14 @@ pub fn frame(pid: u16, random_access: bool, unit: u8) -> Vec<u8> {
 pub fn clock_reading(ticks_90khz: u64) -> Vec<u8> {
     packet(VIDEO_PID, false, &[&[0x10], &(ticks_90khz << 15).to_be_bytes()[2..]].concat(), &[])
 }
+
+/// The first packet of a frame with these timestamps.
+pub fn timed_frame(pts: u64, dts: u64) -> Vec<u8> {
+    let field = |prefix: u8, ticks: u64| {
+        let [a, b, c, d, e] =
+            [ticks >> 29 & 0x0e, ticks >> 22, ticks >> 14, ticks >> 7, ticks << 1];
+        [prefix | a as u8 | 1, b as u8, c as u8 | 1, d as u8, e as u8 | 1]
+    };
+    let header = [0, 0, 1, 0xe0, 0, 0, 0x80, 0xc0, 10];
+    packet(VIDEO_PID, true, &[], &[&header[..], &field(0x30, pts), &field(0x10, dts)].concat())
+}

@@ -5,9 +5,8 @@
 use std::mem;
 
 use super::Chunk;
-use super::packet::{Packet, Track};
+use super::packet::{PAT_PID, Packet, Track};
 
-const PAT_PID: u16 = 0;
 /// Half a second, the longest gap between tables that DVB allows, at 16 Mbit/s.
 const LONGEST_HOLD_BYTES: usize = 1_000_000;
 /// Keyframes in a row that must come straight after tables before a muxer is trusted again.

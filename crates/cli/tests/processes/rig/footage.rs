@@ -35,10 +35,13 @@ impl Footage {
 
     /// Sends it round and round to `url`, for ten minutes at most.
     pub fn publisher(&self, url: &str) -> Command {
-        let format = if url.starts_with("rtmp:") { "flv" } else { "mpegts" };
-        let path = self.path.display();
-        ffmpeg(&format!("-re -stream_loop 150 -i {path} -c copy -f {format} {url}"))
+        publisher(self.path.to_str().unwrap(), url)
     }
+}
+
+pub fn publisher(path: &str, url: &str) -> Command {
+    let format = if url.starts_with("rtmp:") { "flv" } else { "mpegts" };
+    ffmpeg(&format!("-re -stream_loop 150 -i {path} -t 600 -c copy -f {format} {url}"))
 }
 
 /// ffmpeg, decoding pictures and sound, and noting what it shows.

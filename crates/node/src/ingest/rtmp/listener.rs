@@ -1,0 +1,202 @@
+//! The connections that have not shown the stream key, all served by one thread.
+//!
+//! Anyone can open them, so the two things that they compete for, room in the table and our
+//! handshake replies, are shared fairly among address prefixes. The last publisher's prefix comes
+//! first, so that an encoder can reconnect even during a flood from many prefixes.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::SockRef;
+use swarmcast_proto::IpPrefix;
+
+use super::session::{HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES};
+use super::{Error, Session};
+
+/// They take descriptors, which the log must never lack.
+const MAX_PENDING: usize = 64;
+/// A fraction of the table, so that a connection is read before newer ones can displace it.
+const ACCEPT_BATCH: usize = 16;
+/// A flood that fills the kernel's queue makes the encoder's SYN wait a second or more.
+const BACKLOG: i32 = 4_096;
+/// The least time between handshake replies. Each is 3 kB, so strangers get 250 kbit/s in all.
+const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a client has to show the key.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Listener {
+    socket: TcpListener,
+    key: String,
+    pending: Vec<Connection>,
+    last_publisher: Option<Source>,
+    next_handshake: Instant,
+}
+
+pub struct Connection {
+    pub stream: TcpStream,
+    pub peer: SocketAddr,
+    pub session: Session,
+    accepted: Instant,
+    progress: Progress,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    /// The bytes that it has sent so far, which are too few to answer.
+    Opening(usize),
+    /// It is not read again until its turn for a handshake reply.
+    Waiting,
+    Answered,
+}
+
+/// The unit of fairness: a public prefix, or one host on a private network.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Source {
+    Prefix(IpPrefix),
+    Host(IpAddr),
+}
+
+impl Source {
+    fn of(peer: SocketAddr) -> Self {
+        IpPrefix::of(peer).map_or(Self::Host(peer.ip()), Self::Prefix)
+    }
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr, key: String) -> io::Result<(SocketAddr, Self)> {
+        let socket = TcpListener::bind(address)?;
+        SockRef::from(&socket).listen(BACKLOG)?;
+        socket.set_nonblocking(true)?;
+        let (bound, next_handshake) = (socket.local_addr()?, Instant::now());
+        Ok((bound, Self { socket, key, pending: Vec::new(), last_publisher: None, next_handshake }))
+    }
+
+    /// Waits for a client that shows the key. `on_wrong_key` hears of those that show another.
+    pub fn accept(&mut self, on_wrong_key: impl Fn(SocketAddr)) -> Connection {
+        loop {
+            // Last first, since removing one moves those after it.
+            for index in self.wait_for_readable().into_iter().rev() {
+                let connection = &mut self.pending[index];
+                match connection.read() {
+                    Ok(()) if !connection.session.is_publishing() => {}
+                    Ok(()) => {
+                        self.last_publisher = Some(Source::of(connection.peer));
+                        return self.pending.remove(index);
+                    }
+                    Err(Error::WrongKey) => on_wrong_key(self.pending.remove(index).peer),
+                    Err(_) => _ = self.pending.remove(index),
+                }
+            }
+            self.pending.retain(|it| it.accepted.elapsed() < AUTHENTICATION_TIMEOUT);
+            self.answer_one_handshake();
+            self.accept_batch();
+            self.evict();
+        }
+    }
+
+    /// Returns indices into `pending`, in increasing order.
+    fn wait_for_readable(&self) -> Vec<usize> {
+        let mut fds: Vec<_> = (self.pending.iter())
+            .map(|it| match it.progress {
+                Progress::Waiting => PollFd::new(&it.stream, PollFlags::empty()),
+                _ => PollFd::new(&it.stream, PollFlags::IN),
+            })
+            .chain([PollFd::new(&self.socket, PollFlags::IN)])
+            .collect();
+        let timeout = Timespec::try_from(HANDSHAKE_INTERVAL).ok().filter(|_| fds.len() > 1);
+        // After a signal, nothing is marked as ready.
+        let _ = poll(&mut fds, timeout.as_ref());
+        (0..self.pending.len()).filter(|&index| !fds[index].revents().is_empty()).collect()
+    }
+
+    fn accept_batch(&mut self) {
+        for _ in 0..ACCEPT_BATCH {
+            let (stream, peer) = match self.socket.accept() {
+                Ok(accepted) => accepted,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                // Out of descriptors, most likely; that passes.
+                Err(_) => return thread::sleep(HANDSHAKE_INTERVAL),
+            };
+            if stream.set_nonblocking(true).and_then(|()| stream.set_nodelay(true)).is_ok() {
+                let (session, progress) = (Session::new(&self.key), Progress::Opening(0));
+                let accepted = Instant::now();
+                self.pending.push(Connection { stream, peer, session, accepted, progress });
+            }
+        }
+    }
+
+    /// Keeps each source's best connection, then each one's second best, and so on. The best is the
+    /// one that has got furthest, and among equals the newest.
+    fn evict(&mut self) {
+        if self.pending.len() <= MAX_PENDING {
+            return;
+        }
+        self.pending.sort_by_key(|it| Reverse((it.progress, it.accepted)));
+        let mut counts = HashMap::new();
+        let mut ranked: Vec<_> = (self.pending.drain(..))
+            .map(|connection| {
+                let source = Source::of(connection.peer);
+                let nth = *counts.entry(source).and_modify(|count| *count += 1).or_insert(0);
+                ((nth, Some(source) != self.last_publisher), connection)
+            })
+            .collect();
+        ranked.sort_by_key(|&(rank, _)| rank);
+        self.pending.extend(ranked.into_iter().take(MAX_PENDING).map(|(_, kept)| kept));
+    }
+
+    /// The turn goes to the source with the fewest connections, and then to the longest wait.
+    fn answer_one_handshake(&mut self) {
+        let now = Instant::now();
+        if now < self.next_handshake {
+            return;
+        }
+        let mut counts = HashMap::new();
+        self.pending.iter().for_each(|it| *counts.entry(Source::of(it.peer)).or_insert(0) += 1);
+        let waiting = self.pending.iter_mut().filter(|it| it.progress == Progress::Waiting);
+        let next = waiting.min_by_key(|it| {
+            let source = Source::of(it.peer);
+            (counts[&source], Some(source) != self.last_publisher, it.accepted)
+        });
+        if let Some(connection) = next {
+            (connection.progress, self.next_handshake) =
+                (Progress::Answered, now + HANDSHAKE_INTERVAL);
+            // If this fails, so does the next read.
+            let _ = connection.flush();
+        }
+    }
+}
+
+impl Connection {
+    /// Reads once, and replies unless it must wait for its turn.
+    pub fn read(&mut self) -> Result<(), Error> {
+        let mut buffer = [0; MAX_UNAUTHENTICATED_BYTES];
+        let wanted = match self.progress {
+            Progress::Opening(received) => HELLO_BYTES - received,
+            Progress::Waiting => return Err(Error::Disconnected),
+            Progress::Answered => buffer.len(),
+        };
+        let len = match self.stream.read(&mut buffer[..wanted]) {
+            Ok(len @ 1..) => len,
+            Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
+            _ => return Err(Error::Disconnected),
+        };
+        let outcome = self.session.handle_input(&buffer[..len]);
+        match self.progress {
+            Progress::Opening(_) if len == wanted => self.progress = Progress::Waiting,
+            Progress::Opening(received) => self.progress = Progress::Opening(received + len),
+            _ => return outcome.and(self.flush()),
+        }
+        outcome
+    }
+
+    /// Replies are few and small, so only a client that does not read leaves no room for them.
+    fn flush(&mut self) -> Result<(), Error> {
+        self.stream.write_all(&self.session.take_replies()).map_err(|_| Error::Disconnected)
+    }
+}

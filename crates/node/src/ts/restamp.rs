@@ -1,0 +1,118 @@
+//! Shifts each encoder's timestamps so that they follow on from the last one's.
+//!
+//! An encoder that reconnects starts its clock again, and some players then wait for the new clock
+//! to reach the old one. See journal 73.
+
+use super::packet::{DISCONTINUITY_INDICATOR, PACKET_BYTES, Packet};
+
+/// PCR bases, PTSs and DTSs all count at 90 kHz, in 33 bits.
+const TICKS_MASK: u64 = (1 << 33) - 1;
+/// From one encoder's last timestamp to the next one's first. Audio may start before the video,
+/// and the last audio packet may be long, yet no track must step back.
+const SPLICE_TICKS: u64 = 90 * 300;
+
+/// The first encoder's bytes pass unchanged.
+#[derive(Default)]
+pub struct Restamper {
+    offset: u64,
+    /// The latest PTS or DTS put out on each PID.
+    latest: Vec<(u16, u64)>,
+    /// Where the next encoder's first timestamp goes, until that has been seen.
+    splice_at: Option<u64>,
+    /// The next PCR is flagged, since the codecs or tracks may have changed.
+    needs_indicator: bool,
+}
+
+impl Restamper {
+    /// What follows comes from another encoder.
+    pub fn splice(&mut self) {
+        let latest = self.latest.drain(..).map(|(_, ticks)| ticks);
+        let is_later = |a: u64, b: u64| a.wrapping_sub(b) & TICKS_MASK < TICKS_MASK / 2;
+        let end = latest.reduce(|a, b| if is_later(a, b) { a } else { b });
+        self.splice_at = end.map(|end| end + SPLICE_TICKS).or(self.splice_at);
+        self.needs_indicator = self.splice_at.is_some();
+    }
+
+    /// Rewrites whole packets. The first after a splice should include the start of a frame.
+    pub fn apply(&mut self, packets: &mut [u8]) {
+        let (packets, _) = packets.as_chunks_mut::<PACKET_BYTES>();
+        let first_dts = |packet: &[u8; PACKET_BYTES]| {
+            Packet(packet).timestamp_offsets().last().map(|at| read_timestamp(&packet[at..]))
+        };
+        if let Some(splice_at) = self.splice_at
+            && let Some(first) = packets.iter().find_map(first_dts)
+        {
+            (self.offset, self.splice_at) = (splice_at.wrapping_sub(first) & TICKS_MASK, None);
+        }
+        for packet in packets {
+            self.shift_pcr(packet);
+            for at in Packet(packet).timestamp_offsets() {
+                let ticks = (read_timestamp(&packet[at..]) + self.offset) & TICKS_MASK;
+                write_timestamp(&mut packet[at..], ticks);
+                let pid = Packet(packet).pid();
+                self.latest.retain(|&(other, _)| other != pid);
+                self.latest.push((pid, ticks));
+            }
+        }
+    }
+
+    fn shift_pcr(&mut self, packet: &mut [u8; PACKET_BYTES]) {
+        if Packet(packet).clock().is_none() {
+            return;
+        }
+        // The base is the top 33 bits of bytes 6 to 10.
+        let shifted = (read_40_bits(&packet[6..]) + (self.offset << 7)).to_be_bytes();
+        packet[6..11].copy_from_slice(&shifted[3..]);
+        if std::mem::take(&mut self.needs_indicator) {
+            packet[5] |= DISCONTINUITY_INDICATOR;
+        }
+    }
+}
+
+/// The three groups of a timestamp's bits. Marker bits lie between them.
+const TIMESTAMP_BITS: u64 = 0x0e_fffe_fffe;
+
+fn read_timestamp(field: &[u8]) -> u64 {
+    let bits = read_40_bits(field);
+    (bits >> 33 & 7) << 30 | (bits >> 17 & 0x7fff) << 15 | (bits >> 1 & 0x7fff)
+}
+
+fn write_timestamp(field: &mut [u8], ticks: u64) {
+    let spread = (ticks >> 30) << 33 | (ticks >> 15 & 0x7fff) << 17 | (ticks & 0x7fff) << 1;
+    let bits = read_40_bits(field) & !TIMESTAMP_BITS | spread;
+    field[..5].copy_from_slice(&bits.to_be_bytes()[3..]);
+}
+
+fn read_40_bits(field: &[u8]) -> u64 {
+    field[..5].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ts::samples::{clock_reading, timed_frame};
+
+    fn encoder_from(ticks: u64) -> Vec<u8> {
+        let frame = |ticks: u64| {
+            let [pcr, pts, dts] = [ticks, ticks + 9_000, ticks + 1_800].map(|it| it & TICKS_MASK);
+            [clock_reading(pcr), timed_frame(pts, dts)].concat()
+        };
+        [frame(ticks), frame(ticks + 3_600)].concat()
+    }
+
+    #[test]
+    fn each_encoder_carries_on_where_the_last_stopped_even_across_the_wrap() {
+        for start in [900_000, TICKS_MASK - 20_000] {
+            let (mut restamper, mut expected_at) = (Restamper::default(), start);
+            for (nth, own_start) in [start, 0, 324_000_000].into_iter().enumerate() {
+                let (mut packets, mut expected) =
+                    (encoder_from(own_start), encoder_from(expected_at));
+                restamper.splice();
+                restamper.apply(&mut packets);
+                expected[5] |= if nth > 0 { DISCONTINUITY_INDICATOR } else { 0 };
+                assert!(packets == expected, "encoder {nth}");
+                expected_at += 3_600 + SPLICE_TICKS;
+            }
+        }
+    }
+}
