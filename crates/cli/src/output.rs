@@ -13,7 +13,7 @@ pub fn open(path: &Path) -> Result<File> {
         Some("-") => io::stdout().as_fd().try_clone_to_owned()?.into(),
         _ => create(path, "--output")?,
     };
-    ensure!(!file.is_terminal(), "the output is a terminal; add `| ffplay -` or `> FILE.ts`");
+    ensure!(!file.is_terminal(), "the output is a terminal; add `> FILE.ts`, or use --player");
     Ok(file)
 }
 

@@ -1,10 +1,17 @@
-//! `--player`: opens a media player on the stream.
+//! `--player`: opens a media player on the stream, and keeps it near the live edge.
 
-use std::io::ErrorKind;
-use std::process::{Child, Command, Stdio};
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::os::fd::OwnedFd;
+use std::process::{Child, ChildStdin, Command, Stdio};
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::ValueEnum;
+use swarmcast_node::clock;
+use swarmcast_node::player::{self, CatchUp, CatchUpBy, Cue, Queue};
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Choice {
@@ -15,36 +22,107 @@ pub enum Choice {
     Ffplay,
 }
 
-const VLC_FLAGS: &str = "--play-and-exit --network-caching=500";
+struct Program {
+    choice: Choice,
+    path: &'static str,
+    /// They make it start at once, buffer little, and leave at the end.
+    flags: &'static str,
+    /// What sets its speed, on its standard input. If nothing does, the video goes there instead.
+    speed_command: Option<&'static str>,
+}
 
-/// Programs in order of preference, with the flags that make each start at once and leave at the end.
-const PROGRAMS: [(Choice, &str, &str); 4] = [
-    (Choice::Mpv, "mpv", "--force-window=immediate --keep-open=no --network-timeout=0"),
-    (Choice::Vlc, "vlc", VLC_FLAGS),
-    (Choice::Vlc, "/Applications/VLC.app/Contents/MacOS/VLC", VLC_FLAGS),
-    (Choice::Ffplay, "ffplay", "-autoexit -window_title Swarmcast -analyzeduration 1000000"),
+const VLC: Program = Program {
+    choice: Choice::Vlc,
+    path: "vlc",
+    flags: "--play-and-exit --network-caching=300 --clock-jitter=0 --extraintf=rc",
+    speed_command: Some("rate"),
+};
+
+/// In order of preference.
+const PROGRAMS: [Program; 4] = [
+    Program {
+        choice: Choice::Mpv,
+        path: "mpv",
+        flags: "--force-window=immediate --keep-open=no --network-timeout=0 \
+            --cache-pause=no --demuxer-lavf-analyzeduration=0.5 --input-ipc-client=fd://0",
+        speed_command: Some("no-osd set speed"),
+    },
+    VLC,
+    Program { path: "/Applications/VLC.app/Contents/MacOS/VLC", ..VLC },
+    Program {
+        choice: Choice::Ffplay,
+        path: "ffplay",
+        flags: "-autoexit -window_title Swarmcast -analyzeduration 1M -scan_all_pmts 0 -fpsprobesize 0",
+        speed_command: None,
+    },
 ];
 
 /// A player of ours, which is closed when this is dropped.
 pub struct Launched {
     child: Child,
     program: &'static str,
+    catch_up: CatchUp,
+    input: Input,
+}
+
+/// The way to a thread that writes the player's standard input, which may block.
+enum Input {
+    Speeds(SyncSender<f64>),
+    Video(Queue),
+    Closed,
 }
 
 impl Launched {
     pub fn start(choice: Choice, url: &str) -> Result<Self> {
-        let wanted = PROGRAMS.iter().filter(|it| choice == Choice::Any || choice == it.0);
-        for &(_, program, flags) in wanted {
+        let wanted = PROGRAMS.iter().filter(|it| choice == Choice::Any || choice == it.choice);
+        for &Program { path: program, flags, speed_command, .. } in wanted {
             let mut command = Command::new(program);
+            command.args(flags.split(' ')).arg(if speed_command.is_some() {
+                url
+            } else {
+                "pipe:0"
+            });
             // A proxy would fetch its own 127.0.0.1, and the terminal belongs to the status line.
-            command.args(flags.split(' ')).arg(url).env_remove("http_proxy");
-            match command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).spawn() {
-                Ok(child) => return Ok(Self { child, program }),
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
+            command.env_remove("http_proxy").stdout(Stdio::null()).stderr(Stdio::null());
+            let mut child = match command.stdin(Stdio::piped()).spawn() {
+                Ok(child) => child,
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 Err(error) => bail!("cannot run {program}: {error}; choose another with --player"),
-            }
+            };
+            let stdin = child.stdin.take().expect("it was piped");
+            let (method, input) = match speed_command {
+                Some(command) => (CatchUpBy::Speed, write_speeds(stdin, command)),
+                None => (CatchUpBy::Skipping, write_video(stdin)),
+            };
+            return Ok(Self { child, program, catch_up: CatchUp::new(method), input });
         }
         bail!("found no such player; install mpv, VLC or ffplay, or leave out --player")
+    }
+
+    /// Never blocks.
+    pub fn push(&mut self, cue: &Cue) {
+        let Cue::Play { generation, .. } = cue else { return };
+        let speed = self.catch_up.speed();
+        let is_admitted = self.catch_up.admit(clock::now(), generation);
+        match &mut self.input {
+            Input::Video(queue) if is_admitted => _ = queue.push(cue.clone()),
+            Input::Speeds(speeds) if self.catch_up.speed() != speed => {
+                let _ = speeds.try_send(self.catch_up.speed());
+            }
+            _ => {}
+        }
+    }
+
+    /// About how long it takes to show what it is given.
+    pub fn buffer_level(&self) -> Duration {
+        self.catch_up.level()
+    }
+
+    /// There is no more video. Commands stay open, since a player quits when they end.
+    pub fn end_video(&mut self) {
+        if matches!(self.input, Input::Video(_)) {
+            self.input = Input::Closed;
+        }
     }
 
     pub fn is_running(&mut self) -> bool {
@@ -67,4 +145,16 @@ impl Drop for Launched {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+fn write_speeds(mut stdin: ChildStdin, command: &'static str) -> Input {
+    let (sender, speeds) = mpsc::sync_channel(16);
+    thread::spawn(move || speeds.iter().try_for_each(|speed| writeln!(stdin, "{command} {speed}")));
+    Input::Speeds(sender)
+}
+
+fn write_video(stdin: ChildStdin) -> Input {
+    let (queue, feed) = player::queue();
+    thread::spawn(move || feed.run(&mut File::from(OwnedFd::from(stdin)), |_| {}));
+    Input::Video(queue)
 }

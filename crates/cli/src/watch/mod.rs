@@ -25,7 +25,7 @@ pub const EXAMPLE: &str = "\
 Examples:
   swarmcast watch LINK --player                opens mpv, VLC or ffplay
   swarmcast watch LINK --lan                   prints an address for a phone or TV
-  swarmcast watch LINK --output - | ffplay -";
+  swarmcast watch LINK --output - | ffplay -analyzeduration 1M -";
 
 /// How long players get to take what is queued when a signal cuts the broadcast short.
 const GRACE_AFTER_SIGNAL: TimeDelta = TimeDelta::millis(300);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use swarmcast_node::clock;
-use swarmcast_node::player::{self, Cue, HttpServer, Queue};
+use swarmcast_node::player::{self, Access, Cue, HttpServer, Queue};
 use swarmcast_proto::TimeDelta;
 
 use super::events::{Events, Tally};
@@ -34,6 +34,9 @@ pub struct Args {
     /// Let phones and televisions on the home network fetch the stream too
     #[arg(long, conflicts_with = "http")]
     lan: bool,
+    /// Let the pages of this site, such as https://example.org, read the stream; repeat it for more
+    #[arg(long = "allow-origin", value_name = "SITE", value_parser = parse_origin)]
+    allowed_origins: Vec<String>,
     /// Open the stream in a media player, and leave when that is closed
     #[arg(long, value_name = "NAME", num_args = 0..=1, default_missing_value = "any")]
     player: Option<launch::Choice>,
@@ -63,7 +66,8 @@ impl Players {
         let output_thread =
             thread::spawn(move || feed.run(&mut sink, |outcome| for_output.record(&outcome, None)));
         let admits: fn(IpAddr) -> bool = if args.lan { address::is_private } else { |_| true };
-        let http = HttpServer::start(listener, admits, move |peer, missed| {
+        let access = Access { admits, origins: args.allowed_origins.clone() };
+        let http = HttpServer::start(listener, access, move |peer, missed| {
             for_http.record(&missed, Some(peer));
         });
         // By way of loopback, since this host's other address may not be a private one.
@@ -90,12 +94,18 @@ impl Players {
     /// Never blocks.
     pub fn push(&mut self, cue: Cue) {
         self.http.push(&cue);
+        self.launched.iter_mut().for_each(|player| player.push(&cue));
         self.output.push(cue);
     }
 
     /// Whether `--output` can still be written, and `--player` has not been closed.
     pub fn is_open(&mut self) -> bool {
         !self.output_thread.is_finished() && self.launched.as_mut().is_none_or(Launched::is_running)
+    }
+
+    /// What `--player` adds to the delay.
+    pub fn buffer_level(&self) -> Duration {
+        self.launched.as_ref().map_or(Duration::ZERO, Launched::buffer_level)
     }
 
     pub fn tally(&self) -> Tally {
@@ -106,6 +116,7 @@ impl Players {
     pub fn finish(mut self, grace: TimeDelta, stop: &Stop) -> Result<Tally> {
         drop(self.output);
         self.http.close();
+        self.launched.iter_mut().for_each(Launched::end_video);
         let (give_up, already_asked) = (clock::now() + grace, stop.is_asked());
         while (!self.output_thread.is_finished()
             || self.http.is_busy()
@@ -124,6 +135,15 @@ impl Players {
             Some(Err(panic)) => std::panic::resume_unwind(panic),
             _ => Ok(self.events.tally()),
         }
+    }
+}
+
+/// Browsers name a page's origin by its scheme, host and port alone.
+fn parse_origin(text: &str) -> Result<String, &'static str> {
+    let origin = text.trim_end_matches('/');
+    match origin.split_once("://") {
+        Some((_, host)) if !host.contains(['/', '*']) => Ok(origin.into()),
+        _ => Err("write the site with no path, such as https://example.org"),
     }
 }
 

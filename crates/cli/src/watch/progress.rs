@@ -1,5 +1,7 @@
 //! How a viewer stands, and the status line that says so.
 
+use std::time::Duration;
+
 use swarmcast_node::{Driver, Throttled, Udp, WebRtc, clock};
 use swarmcast_proto::wire::Nat;
 use swarmcast_proto::{Event, Instant, Refusal, State, TimeDelta, Viewer};
@@ -14,6 +16,8 @@ const USUAL_CONNECT: TimeDelta = TimeDelta::secs(10);
 pub struct Progress {
     pub state: State,
     since: Instant,
+    /// Until a tracker has answered, nothing is known of our NAT.
+    was_answered: bool,
     delay: Option<TimeDelta>,
     received: Meter,
     sent: Meter,
@@ -22,7 +26,14 @@ pub struct Progress {
 impl Progress {
     pub fn new() -> Self {
         let (delay, received, sent) = Default::default();
-        Self { state: State::Connecting, since: clock::now(), delay, received, sent }
+        Self {
+            state: State::Connecting,
+            since: clock::now(),
+            was_answered: false,
+            delay,
+            received,
+            sent,
+        }
     }
 
     pub fn is_over(&self) -> bool {
@@ -32,7 +43,10 @@ impl Progress {
     pub fn observe(&mut self, event: &Event, now: Instant, status: &Status) {
         match *event {
             Event::Play { delay, .. } => self.delay = Some(delay),
-            Event::State(state) => (self.state, self.since) = (state, now),
+            Event::State(state) => {
+                (self.state, self.since) = (state, now);
+                self.was_answered |= state != State::Connecting;
+            }
             Event::Banned(address) => status.note(format!("Dropped {address}: it sent bad data.")),
             _ => {}
         }
@@ -47,7 +61,7 @@ impl Progress {
         let stats = driver.role().stats();
         format!(
             "{}: in {} from {}, out {} to {}, {}, sent {}, {}",
-            self.headline(),
+            self.headline(players.buffer_level()),
             megabits(self.received.read(stats.counters.received, elapsed)),
             stats.parents,
             megabits(self.sent.read(driver.sent(), elapsed)),
@@ -55,6 +69,7 @@ impl Progress {
             players.tally(),
             megabytes(driver.sent()),
             match driver.role().nat() {
+                _ if !self.was_answered => "port not yet known",
                 Nat::Open => "port open",
                 Nat::Cone => "port closed",
                 Nat::Symmetric => "strict NAT",
@@ -62,7 +77,7 @@ impl Progress {
         )
     }
 
-    fn headline(&mut self) -> String {
+    fn headline(&mut self, in_player: Duration) -> String {
         match (self.state, self.delay.take()) {
             (State::Connecting, _) if clock::now() - self.since > USUAL_CONNECT => {
                 "still connecting (is the origin up, and UDP let through?)".into()
@@ -76,7 +91,9 @@ impl Progress {
             (State::Refused(Refusal::Shed), _) => "the swarm ran short; asking again".into(),
             (State::Refused(Refusal::Ticket(why)), _) => why.to_string(),
             (State::Refused(Refusal::Version(why)), _) => why.to_string(),
-            (State::Live, Some(delay)) => format!("live, {:.1} s behind", delay.as_secs_f64()),
+            (State::Live, Some(delay)) => {
+                format!("live, {:.1} s behind", delay.as_secs_f64() + in_player.as_secs_f64())
+            }
             (State::Live, None) => "waiting for video".into(),
             (State::Ended, _) => "ended".into(),
         }

@@ -1,5 +1,5 @@
 //! Cuts the stream into HLS segments (RFC 8216), for phones and televisions. Each segment is a run
-//! of generations, byte for byte, and as a rule begins at a keyframe.
+//! of the stream's packets, byte for byte, and as a rule begins at a keyframe.
 
 use std::collections::VecDeque;
 use std::fmt::Write;
@@ -8,14 +8,19 @@ use std::time::Duration;
 
 use swarmcast_proto::{Generation, GenerationId};
 
-use crate::ts::Packet;
+use crate::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
 
+/// A playlist's target duration must never change (section 6.2.1), and we cannot know how far apart
+/// later keyframes will be. So it is fixed, at the usual keyframe interval, and segments are cut to fit.
+const TARGET_DURATION: Duration = Duration::from_secs(2);
 /// A keyframe sooner than this does not begin a segment.
-const SHORTEST: Duration = Duration::from_millis(900);
-/// A segment is cut here even if no keyframe has come.
-const LONGEST: (Duration, usize) = (Duration::from_secs(12), 16 << 20);
-/// A program clock that moves further than this between readings has been reset.
-const LONGEST_CLOCK_STEP: Duration = Duration::from_secs(1);
+const MIN_DURATION: Duration = Duration::from_millis(900);
+/// With no keyframe by now, the next segment begins at the next program tables.
+const OVERDUE: Duration = Duration::from_millis(2_100);
+/// Any longer would round to more than the target, so a segment is cut here at any packet.
+const MAX_DURATION: Duration = Duration::from_millis(2_499);
+/// For a stream with no program clock.
+const MAX_BYTES: usize = 16 << 20;
 /// Segments in the playlist. Twice as many are kept, for players that hold an older playlist.
 const LISTED: usize = 6;
 /// Players give up on a playlist with too little in it.
@@ -36,11 +41,11 @@ pub struct Segmenter {
     done: VecDeque<Segment>,
     open: Vec<u8>,
     open_duration: Duration,
-    /// The generation and the clock reading that the next ones should follow.
+    /// The generation that the next should follow. `None` while a keyframe is awaited.
     last: Option<GenerationId>,
-    clock: Option<(u16, Duration)>,
+    pcr: PcrTracker,
+    /// The open segment follows a discontinuity.
     broken: bool,
-    longest: Duration,
     ended: bool,
 }
 
@@ -50,37 +55,44 @@ impl Segmenter {
     }
 
     fn push_bytes(&mut self, id: GenerationId, keyframe: bool, bytes: &[u8]) {
-        let expected = self.last.map(GenerationId::next);
-        let steps = self.read_clock(bytes);
-        if expected != Some(id) || steps.contains(&None) {
+        let packets = bytes.as_chunks().0.iter().map(Packet);
+        let mut steps: Vec<_> = packets.clone().map(|packet| self.pcr.push(packet)).collect();
+        // The time up to a generation's first PCR is the last frame of the one before.
+        let first_step = steps.iter_mut().find_map(Option::take);
+        let has_jumped =
+            steps.iter().chain([&first_step]).any(|&it| it == Some(PcrStep::Discontinuity));
+        if has_jumped || self.last.map(GenerationId::next) != Some(id) {
             self.cut();
             (self.last, self.broken) = (None, !self.done.is_empty());
             if !keyframe {
                 return;
             }
+        } else {
+            self.advance(first_step);
         }
-        // The time up to a generation's first reading is the last frame of the one before.
-        let mut steps = steps.into_iter().map(Option::unwrap_or_default);
-        self.open_duration += steps.next().filter(|_| self.last.is_some()).unwrap_or_default();
-        let full = self.open_duration >= LONGEST.0 || self.open.len() >= LONGEST.1;
-        if full || (keyframe && self.open_duration >= SHORTEST) {
+        if keyframe && self.open_duration >= MIN_DURATION {
             self.cut();
         }
-        self.open_duration += steps.sum::<Duration>();
-        self.open.extend_from_slice(bytes);
+        for (packet, step) in packets.zip(steps) {
+            // After a discontinuity players have run dry, and should not wait for a whole segment.
+            let enough = if self.broken { MIN_DURATION } else { OVERDUE };
+            if self.open.len() >= MAX_BYTES
+                || (packet.pid() == PAT_PID && self.open_duration >= enough)
+            {
+                self.cut();
+            }
+            self.advance(step);
+            self.open.extend_from_slice(packet.0);
+        }
         self.last = Some(id);
     }
 
-    /// How far each reading of the program clock is from the one before; `None` for a jump.
-    fn read_clock(&mut self, bytes: &[u8]) -> Vec<Option<Duration>> {
-        let packets = bytes.as_chunks().0.iter().map(Packet);
-        let readings = packets.filter_map(|packet| Some((packet.pid(), packet.clock()?)));
-        let mut steps = Vec::new();
-        for (pid, reading) in readings {
-            let (_, before) = self.clock.replace((pid, reading)).unwrap_or((pid, reading));
-            steps.push(reading.checked_sub(before).filter(|&step| step <= LONGEST_CLOCK_STEP));
+    fn advance(&mut self, step: Option<PcrStep>) {
+        let Some(PcrStep::Advance(step)) = step else { return };
+        if self.open_duration + step > MAX_DURATION {
+            self.cut();
         }
-        steps
+        self.open_duration += step;
     }
 
     fn cut(&mut self) {
@@ -90,7 +102,6 @@ impl Segmenter {
         let follows_break = std::mem::take(&mut self.broken);
         let (number, breaks) = self.done.back().map_or((0, 0), |it| (it.number + 1, it.breaks));
         let duration = std::mem::take(&mut self.open_duration);
-        self.longest = self.longest.max(duration);
         if self.done.len() == 2 * LISTED {
             self.done.pop_front();
         }
@@ -118,7 +129,7 @@ impl Segmenter {
         let mut text = format!(
             "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n\
              #EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
-            self.longest.as_secs_f64().round().max(1.0),
+            TARGET_DURATION.as_secs(),
             first.number,
             first.breaks - u64::from(first.follows_break),
         );
@@ -188,7 +199,24 @@ mod tests {
     }
 
     #[test]
-    fn a_stream_without_keyframes_is_still_cut() {
-        assert_eq!(outline(&segmented(&format!("K{}", "p".repeat(50)))), "12.000,12.000,");
+    fn the_target_duration_holds_when_keyframes_stop_coming() {
+        let target =
+            |script: &str| segmented(script).playlist().unwrap().lines().nth(2).unwrap().to_owned();
+        let script = format!("KpKpKp{}", "p".repeat(30));
+        assert_eq!(target(&script), target("KpKpKp"));
+        assert_eq!(outline(&segmented(&script)), "2.000,".repeat(LISTED));
+    }
+
+    #[test]
+    fn a_second_program_on_another_clock_is_no_discontinuity() {
+        let mut segmenter = Segmenter::default();
+        for seq in 0..9 {
+            let mut bytes =
+                [0, 3_600_000].map(|ms| clock_reading((ms + u64::from(seq) * 500) * 90));
+            bytes[1][2] ^= 1;
+            let id = GenerationId { epoch: Epoch::default(), seq };
+            segmenter.push_bytes(id, seq % 4 == 0, &bytes.concat());
+        }
+        assert_eq!(outline(&segmenter), "2.000,2.000,");
     }
 }

@@ -1,7 +1,7 @@
 //! Serves the stream to media players, as one endless HTTP response each, or as HLS.
 
 use std::io::{self, Write};
-use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,27 +13,32 @@ use socket2::SockRef;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::hls::Segmenter;
-use super::request::{self, Request, Resource, refuse};
+use super::request::{Method, Request, Resource, refuse};
 use super::sink::wait_for_room;
-use super::{Cause, Cue, Outcome, Queue, Sink, queue};
+use super::{Access, Cause, Cue, Outcome, Queue, Sink, queue};
 use crate::clock;
 
 const MOST_CONNECTIONS: usize = 32;
-const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Left alone, the kernel would store megabytes of ageing video for a player that has stopped.
 const SEND_BUFFER_BYTES: usize = 128 << 10;
 /// The longest run since a keyframe that is kept for newcomers. It must fit in their queues.
 const MOST_RECENT: usize = 128;
-/// A player that asks for the playlist before there is one is kept waiting this long.
+/// A player that asks for the playlist before there is one, or while the stream has stalled, is kept
+/// waiting this long. It then hears of the next segment at once, and not at its next poll.
 const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
+/// With no video for this long, the stream has stalled.
+const STALL: TimeDelta = TimeDelta::secs(3);
 /// An HLS player that has asked for nothing for this long has gone.
 const HLS_ABSENCE: TimeDelta = TimeDelta::secs(8);
 const MPEG_TS: &str = "video/mp2t";
+const PLAYLIST: &str = "application/vnd.apple.mpegurl";
 
 /// A running server.
 pub struct HttpServer(Arc<Shared>);
 
 struct Shared {
+    access: Access,
     audience: Mutex<Audience>,
     connections: AtomicUsize,
     report: Box<dyn Fn(SocketAddr, Outcome) + Send + Sync>,
@@ -48,30 +53,32 @@ struct Audience {
     segments: Segmenter,
     /// When an HLS player was last heard from.
     hls_heard: Option<Instant>,
+    last_video: Option<Instant>,
 }
 
 impl HttpServer {
-    /// Starts serving those that it `admits`. `report` hears what each player misses through its
-    /// own slowness.
+    /// Starts serving. `report` hears what each player misses through its own slowness.
     pub fn start(
         listener: TcpListener,
-        admits: fn(IpAddr) -> bool,
+        access: Access,
         report: impl Fn(SocketAddr, Outcome) + Send + Sync + 'static,
     ) -> Self {
         let shared = Arc::new(Shared {
+            access,
             audience: Mutex::default(),
             connections: AtomicUsize::new(0),
             report: Box::new(report),
         });
         let server = Self(shared.clone());
-        thread::spawn(move || accept(&listener, admits, &shared));
+        thread::spawn(move || accept(&listener, &shared));
         server
     }
 
     /// Passes a cue to every player, without blocking.
     pub fn push(&self, cue: &Cue) {
         let Cue::Play { generation, .. } = cue else { return };
-        let Audience { players, recent, segments, .. } = &mut *self.0.audience.lock();
+        let Audience { players, recent, segments, last_video, .. } = &mut *self.0.audience.lock();
+        *last_video = Some(clock::now());
         segments.push(generation);
         let keyframe = generation.manifest().keyframe;
         if keyframe || recent.len() == MOST_RECENT {
@@ -97,14 +104,14 @@ impl HttpServer {
     }
 }
 
-fn accept(listener: &TcpListener, admits: fn(IpAddr) -> bool, shared: &Arc<Shared>) {
+fn accept(listener: &TcpListener, shared: &Arc<Shared>) {
     loop {
         let Ok((mut stream, peer)) = listener.accept() else {
             // Out of descriptors, most likely; that passes.
             thread::sleep(Duration::from_millis(100));
             continue;
         };
-        if !admits(peer.ip()) {
+        if !(shared.access.admits)(peer.ip()) {
             let _ = refuse(&mut stream, "403 Forbidden");
             continue;
         }
@@ -123,14 +130,14 @@ fn accept(listener: &TcpListener, admits: fn(IpAddr) -> bool, shared: &Arc<Share
 }
 
 fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result<()> {
-    stream.set_read_timeout(Some(SOCKET_TIMEOUT))?;
-    stream.set_write_timeout(Some(SOCKET_TIMEOUT))?;
+    stream.set_write_timeout(Some(WRITE_TIMEOUT))?;
     stream.set_nodelay(true)?;
-    let request = match Request::read(&mut stream)? {
+    let request = match Request::read(&mut stream, &shared.access)? {
         Ok(request) => request,
         Err(status) => return refuse(&mut stream, status),
     };
     match request.resource {
+        _ if request.method == Method::Options => request.answer_preflight(&mut stream),
         Resource::Stream => serve_stream(stream, &request, peer, shared),
         Resource::Playlist => serve_playlist(stream, &request, shared),
         Resource::Segment(number) => {
@@ -140,7 +147,7 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
             drop(audience);
             match segment {
                 Some(bytes) => request.answer(&mut stream, MPEG_TS, &bytes),
-                None => refuse(&mut stream, "404 Not Found"),
+                None => request.fail(&mut stream, "404 Not Found"),
             }
         }
     }
@@ -148,17 +155,18 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
 
 fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> io::Result<()> {
     let give_up = clock::now() + PLAYLIST_PATIENCE;
-    while clock::now() < give_up {
-        let mut audience = shared.audience.lock();
-        audience.hls_heard = Some(clock::now());
-        let playlist = audience.segments.playlist();
+    loop {
+        let (now, mut audience) = (clock::now(), shared.audience.lock());
+        audience.hls_heard = Some(now);
+        let is_stalled = !audience.closed && audience.last_video.is_some_and(|at| now - at > STALL);
+        let playlist = audience.segments.playlist().filter(|_| !is_stalled || now >= give_up);
         drop(audience);
-        if let Some(text) = playlist {
-            return request.answer(&mut stream, "application/vnd.apple.mpegurl", text.as_bytes());
+        match playlist {
+            Some(text) => return request.answer(&mut stream, PLAYLIST, text.as_bytes()),
+            None if now >= give_up => return request.fail(&mut stream, "503 Service Unavailable"),
+            None => thread::sleep(Duration::from_millis(50)),
         }
-        thread::sleep(Duration::from_millis(50));
     }
-    refuse(&mut stream, "503 Service Unavailable")
 }
 
 fn serve_stream(
@@ -169,8 +177,8 @@ fn serve_stream(
 ) -> io::Result<()> {
     SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
     let mut response = Response { stream, chunked: request.knows_chunks };
-    if !request.wants_body {
-        return response.begin();
+    if request.method == Method::Head {
+        return response.begin(request);
     }
 
     let (mut player, feed) = queue();
@@ -180,7 +188,7 @@ fn serve_stream(
     audience.players.extend(player);
     drop(audience);
 
-    response.begin()?;
+    response.begin(request)?;
     let mut started = false;
     feed.run(&mut response, |outcome| match outcome {
         Outcome::Played { .. } => started = true,
@@ -198,9 +206,9 @@ struct Response {
 }
 
 impl Response {
-    fn begin(&mut self) -> io::Result<()> {
+    fn begin(&mut self, request: &Request) -> io::Result<()> {
         let framing = if self.chunked { "Transfer-Encoding: chunked\r\n" } else { "" };
-        request::begin(&mut self.stream, MPEG_TS, framing)
+        request.begin(&mut self.stream, "200 OK", &format!("Content-Type: {MPEG_TS}\r\n{framing}"))
     }
 
     /// What to send for `bytes`. If there are none, it ends the response.
@@ -232,7 +240,8 @@ mod tests {
     fn start() -> (HttpServer, SocketAddr) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
-        (HttpServer::start(listener, |_| true, |_, _| {}), address)
+        let access = Access { admits: |_| true, origins: vec!["https://club.example".into()] };
+        (HttpServer::start(listener, access, |_, _| {}), address)
     }
 
     /// The connection, and the status code of the answer to `request`.
@@ -247,7 +256,7 @@ mod tests {
     #[test]
     fn only_a_request_for_the_stream_is_served() {
         let (_server, address) = start();
-        let endless = format!("GET /{}", "a".repeat(request::LONGEST_REQUEST_BYTES - 5));
+        let endless = format!("GET /{}", "a".repeat(crate::player::request::MAX_REQUEST_BYTES - 5));
         for (request, status) in [
             ("GET /?from=vlc HTTP/1.1\r\n\r\n", "200"),
             ("HEAD /stream.ts HTTP/1.1\r\n\r\n", "200"),
@@ -257,6 +266,40 @@ mod tests {
             (&endless, "400"),
         ] {
             assert_eq!(ask(address, request).1, status, "{request:.40}");
+        }
+    }
+
+    #[test]
+    fn a_web_page_gets_nothing_by_pointing_its_own_name_here() {
+        let (_server, address) = start();
+        let status = |host| ask(address, &format!("GET / HTTP/1.1\r\nHost: {host}\r\n\r\n")).1;
+        for host in
+            ["evil.test:7380", "127.0.0.1.evil.test", "localhost.evil.test", "tld.", "[a.b]"]
+        {
+            assert_eq!(status(host), "403", "{host}");
+        }
+        for host in ["127.0.0.1:7380", "[::1]:7380", "LOCALHOST", "192.168.1.5", "den.local:7380"] {
+            assert_eq!(status(host), "200", "{host}");
+        }
+    }
+
+    #[test]
+    fn only_the_pages_of_an_allowed_site_may_read_the_stream() {
+        let (_server, address) = start();
+        let head = |line, origin| {
+            let request = format!("{line} HTTP/1.1\r\nOrigin: {origin}\r\n\r\n");
+            let (mut stream, mut text) = ask(address, &request);
+            stream.read_to_string(&mut text).unwrap();
+            text
+        };
+        for (line, status) in
+            [("HEAD /", "200"), ("OPTIONS /stream.m3u8", "204"), ("GET /hls/9.ts", "404")]
+        {
+            let allowed = head(line, "https://club.example");
+            assert!(allowed.starts_with(status));
+            assert!(allowed.contains("Access-Control-Allow-Origin: https://club.example\r\n"));
+            let other = head(line, "https://club.example.evil.test");
+            assert!(other.starts_with("403") && !other.contains("Access-Control"));
         }
     }
 

@@ -3,6 +3,8 @@
 //! Each player has a [`Queue`] and a thread that runs its [`Feed`]. A generation reaches the player
 //! whole and before its deadline, or is reported as skipped.
 
+mod access;
+mod catch_up;
 mod feed;
 mod hls;
 mod http;
@@ -11,8 +13,11 @@ mod sink;
 
 use std::ops::Range;
 
+pub use access::Access;
+pub use catch_up::{CatchUp, CatchUpBy};
 pub use feed::{Feed, Queue, queue};
 pub use http::HttpServer;
+pub use request::Request;
 pub use sink::Sink;
 use swarmcast_proto::{Event, Generation, GenerationId, Instant, SkipReason};
 

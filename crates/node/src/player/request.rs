@@ -1,24 +1,45 @@
 //! The little of HTTP that players need: what they may ask for, and the short replies.
 //!
 //! It is not `hyper`, because a generation must be written whole by its deadline or not at all, and
-//! only whoever holds the socket can know that there is room for it.
+//! only whoever holds the socket can know that there is room for it. See journal 74.
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
-pub const LONGEST_REQUEST_BYTES: usize = 8 << 10;
+use super::Access;
 
+pub const MAX_REQUEST_BYTES: usize = 8 << 10;
+/// For the whole request, so that a trickle of bytes cannot hold a connection.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A request that may be served.
+#[derive(Debug)]
 pub struct Request {
-    pub resource: Resource,
-    pub wants_body: bool,
-    pub knows_chunks: bool,
+    pub(super) resource: Resource,
+    pub(super) method: Method,
+    pub(super) knows_chunks: bool,
+    /// The web origin that asks, which is one of those allowed.
+    pub origin: Option<String>,
 }
 
+#[derive(Debug)]
 pub enum Resource {
     Stream,
     Playlist,
     Segment(u64),
 }
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Method {
+    Get,
+    Head,
+    /// A browser's CORS preflight.
+    Options,
+}
+
+/// The status with which a request is refused.
+type Status = &'static str;
 
 impl Resource {
     fn at(target: &str) -> Option<Self> {
@@ -33,49 +54,96 @@ impl Resource {
 }
 
 impl Request {
-    /// The request, or the status with which to refuse it.
-    pub fn read(stream: &mut TcpStream) -> io::Result<Result<Self, &'static str>> {
-        let (mut bytes, mut len) = (vec![0; LONGEST_REQUEST_BYTES], 0);
+    pub(super) fn read(
+        stream: &mut TcpStream,
+        access: &Access,
+    ) -> io::Result<Result<Self, Status>> {
+        let (mut bytes, mut len, began) = (vec![0; MAX_REQUEST_BYTES], 0, Instant::now());
         loop {
+            // A timeout of zero is an error, which is what we want by then.
+            stream.set_read_timeout(Some(REQUEST_TIMEOUT.saturating_sub(began.elapsed())))?;
             let more = stream.read(&mut bytes[len..])?;
             len += more;
-            let mut headers = [httparse::EMPTY_HEADER; 64];
-            let mut request = httparse::Request::new(&mut headers);
-            match request.parse(&bytes[..len]) {
-                Ok(httparse::Status::Complete(_)) => {}
-                Ok(httparse::Status::Partial) if more > 0 && len < bytes.len() => continue,
-                _ => return Ok(Err("400 Bad Request")),
+            match Self::parse(&bytes[..len], access).transpose() {
+                Some(outcome) => return Ok(outcome),
+                None if more == 0 || len == bytes.len() => return Ok(Err("400 Bad Request")),
+                None => {}
             }
-            return Ok(match (request.method, request.path.and_then(Resource::at)) {
-                (Some(method @ ("GET" | "HEAD")), Some(resource)) => Ok(Self {
-                    resource,
-                    wants_body: method == "GET",
-                    knows_chunks: request.version > Some(0),
-                }),
-                (Some("GET" | "HEAD"), None) => Err("404 Not Found"),
-                _ => Err("501 Not Implemented"),
-            });
         }
     }
 
+    /// The request, `None` if it is incomplete, or the status with which to refuse it.
+    pub fn parse(bytes: &[u8], access: &Access) -> Result<Option<Self>, Status> {
+        let mut headers = [httparse::EMPTY_HEADER; 64];
+        let mut request = httparse::Request::new(&mut headers);
+        if request.parse(bytes).map_err(|_| "400 Bad Request")?.is_partial() {
+            return Ok(None);
+        }
+        let header = |name| {
+            let mut found = request.headers.iter().filter(|it| it.name.eq_ignore_ascii_case(name));
+            match (found.next().map(|it| str::from_utf8(it.value)).transpose(), found.next()) {
+                (Ok(value), None) => Ok(value),
+                _ => Err("400 Bad Request"),
+            }
+        };
+        let origin = header("Origin")?;
+        if !access.allows(header("Host")?, origin) {
+            return Err("403 Forbidden");
+        }
+        let method = match request.method {
+            Some("GET") => Method::Get,
+            Some("HEAD") => Method::Head,
+            Some("OPTIONS") => Method::Options,
+            _ => return Err("501 Not Implemented"),
+        };
+        let resource = request.path.and_then(Resource::at).ok_or("404 Not Found")?;
+        let (knows_chunks, origin) = (request.version > Some(0), origin.map(String::from));
+        Ok(Some(Self { resource, method, knows_chunks, origin }))
+    }
+
     /// Replies with a body that is complete.
-    pub fn answer(&self, stream: &mut TcpStream, media_type: &str, body: &[u8]) -> io::Result<()> {
-        let length = format!("Content-Length: {}\r\n", body.len());
-        begin(stream, media_type, &length)?;
-        stream.write_all(if self.wants_body { body } else { &[] })
+    pub(super) fn answer(
+        &self,
+        stream: &mut TcpStream,
+        media_type: &str,
+        body: &[u8],
+    ) -> io::Result<()> {
+        let headers = format!("Content-Type: {media_type}\r\nContent-Length: {}\r\n", body.len());
+        self.begin(stream, "200 OK", &headers)?;
+        stream.write_all(if self.method == Method::Get { body } else { &[] })
+    }
+
+    /// Lets a public site call this private address, with any headers.
+    pub(super) fn answer_preflight(&self, stream: &mut TcpStream) -> io::Result<()> {
+        let headers = "Access-Control-Allow-Headers: *\r\nAccess-Control-Max-Age: 600\r\n\
+            Access-Control-Allow-Private-Network: true\r\n";
+        self.begin(stream, "204 No Content", headers)
+    }
+
+    /// Unlike [`refuse`], it lets an allowed page see the status.
+    pub(super) fn fail(&self, stream: &mut TcpStream, status: Status) -> io::Result<()> {
+        self.begin(stream, status, "Content-Length: 0\r\n")
+    }
+
+    /// Sends the head of a reply. The resource policy keeps other sites from embedding the video,
+    /// which a browser would ask for with no `Origin`.
+    pub(super) fn begin(
+        &self,
+        stream: &mut TcpStream,
+        status: Status,
+        headers: &str,
+    ) -> io::Result<()> {
+        let cors = self.origin.as_ref().map(|it| format!("Access-Control-Allow-Origin: {it}\r\n"));
+        let head = format!(
+            "HTTP/1.1 {status}\r\n{headers}{}Cross-Origin-Resource-Policy: same-origin\r\n\
+             Cache-Control: no-store\r\nConnection: close\r\n\r\n",
+            cors.unwrap_or_default()
+        );
+        stream.write_all(head.as_bytes())
     }
 }
 
-/// Sends the head of a reply. `framing` is the header, if any, that says where its body ends.
-pub fn begin(stream: &mut TcpStream, media_type: &str, framing: &str) -> io::Result<()> {
-    let head = format!(
-        "HTTP/1.1 200 OK\r\nContent-Type: {media_type}\r\nCache-Control: no-store\r\n\
-         Connection: close\r\n{framing}\r\n"
-    );
-    stream.write_all(head.as_bytes())
-}
-
-pub fn refuse(stream: &mut TcpStream, status: &str) -> io::Result<()> {
+pub fn refuse(stream: &mut TcpStream, status: Status) -> io::Result<()> {
     let response = format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
     stream.write_all(response.as_bytes())
 }
