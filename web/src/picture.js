@@ -1,6 +1,7 @@
 // Verified MPEG-TS in, a steady picture out, by way of mpegts.js and Media Source Extensions.
 
 import mpegts from "mpegts.js";
+import { DiscontinuityDetector } from "./discontinuity.js";
 import { isStale, steer } from "./pace.js";
 
 /** The least in hand is taken over this many steps, which come this often: about three seconds. */
@@ -48,8 +49,9 @@ export class Picture {
   #listener;
   #player;
   #feed;
-  /** Something was skipped, so nothing can be decoded before the next keyframe. */
+  /** After a skip or a discontinuity, nothing can be decoded before the next keyframe. */
   #broken = true;
+  #discontinuities = new DiscontinuityDetector();
   #cushions = [];
   /** When the newest generation, and the frame on screen, left the origin. In seconds. */
   #born = {};
@@ -79,6 +81,7 @@ export class Picture {
   }
 
   play(bytes, keyframe, delay) {
+    if (this.#discontinuities.jumps(bytes)) this.skip();
     if (this.#broken && !keyframe) return;
     if (this.#broken) this.#restart();
     this.#feed.push(bytes);

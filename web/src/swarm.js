@@ -40,7 +40,11 @@ export class Swarm {
 
   static async join(options) {
     preconnect(options.link);
-    loading ??= init({ module_or_path: MODULE });
+    loading ??= init({ module_or_path: MODULE }).catch((error) => {
+      // The next player on the page tries the download again.
+      loading = undefined;
+      throw error;
+    });
     const algorithm = { name: "ECDSA", namedCurve: "P-256" };
     const [certificate] = await Promise.all([
       RTCPeerConnection.generateCertificate(algorithm),

@@ -116,3 +116,14 @@ test("a paid broadcast plays only with a ticket", async (t) => {
   const [ticket] = /ticket=\S+/.exec(origin.run("ticket"));
   await expectMotion(await open(profile, `${url}#${ticket}`));
 });
+
+test("a failed download of the core does not break later players on the page", async (t) => {
+  const stage = new Stage(t);
+  const [origin, profile] = [await stage.origin("--page", DIST), await stage.profile()];
+  await profile.route("**/swarmcast.wasm*", (route) => route.abort());
+  const page = await open(profile, `http://${origin.host.ip}:7350/`);
+  await until(page, ({ state }) => state === "no-core");
+  await profile.unrouteAll();
+  await page.locator("swarmcast-player").evaluate((it) => it.parentNode.append(it));
+  await expectMotion(page);
+});

@@ -37,12 +37,12 @@ export class Origin {
     return origin;
   }
 
-  /** Starts the program. The clip runs on while it is down, as a match would. */
+  /** Starts the program. The clip, if any, runs on while it is down, as a match would. */
   async resume() {
     const flags = this.flags.includes("--cap") ? this.flags : [...this.flags, "--cap", "8Mbit"];
     this.process = await start(this.host, ["origin", "--data", this.data, ...flags]);
     this.began ??= Date.now();
-    playClip(this.frames, this.process.stdin, this.began);
+    if (this.frames) playClip(this.frames, this.process.stdin, this.began);
   }
 
   async crash() {

@@ -27,13 +27,17 @@ function encode(path, seconds, keyframeSeconds) {
   renameSync(`${path}.${process.pid}`, path);
 }
 
-/** The stream, cut after each frame's last packet so that tables go with the frame they precede. */
-export function loadClip(seconds, keyframeSeconds = 2) {
+export function clipPath(seconds, keyframeSeconds = 2) {
   const folder = here("../../../target/clips");
   const path = `${folder}/${seconds}-${keyframeSeconds}.ts`;
   mkdirSync(folder, { recursive: true });
   if (!existsSync(path)) encode(path, seconds, keyframeSeconds);
-  const bytes = readFileSync(path);
+  return path;
+}
+
+/** The stream, cut after each frame's last packet so that tables go with the frame they precede. */
+export function loadClip(seconds, keyframeSeconds) {
+  const bytes = readFileSync(clipPath(seconds, keyframeSeconds));
   const frames = [];
   let [start, end] = [0, 0];
   for (let at = 0; at < bytes.length; at += TS_PACKET) {
