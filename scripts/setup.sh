@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, chromium, ffmpeg, licences, linters, make, namespaces, routers, strace, web.
+# c++, chromium, ffmpeg, licences, linters, make, namespaces, players, routers, strace, web.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -70,6 +70,11 @@ if wants make && ! has make; then packages+=(make); fi
 if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
 if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
+if wants players && [[ $(uname) == Linux ]]; then
+    has mpv || packages+=(mpv)
+    has vlc || packages+=(vlc-bin vlc-plugin-base vlc-plugin-video-output)
+    has Xvfb || packages+=(xvfb)
+fi
 if wants routers && [[ $(uname) == Linux ]]; then
     for tool in tc:iproute2 nft:nftables tcpdump:tcpdump miniupnpd:miniupnpd-nftables; do
         PATH=$PATH:/usr/sbin:/sbin has "${tool%:*}" || packages+=("${tool#*:}")

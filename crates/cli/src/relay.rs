@@ -94,7 +94,7 @@ pub fn run(args: &Args) -> Result<()> {
 fn describe(state: State, driver: &Driver<Viewer, WebRtc>, out: Rate) -> String {
     let stats = driver.role().stats();
     format!(
-        "{}: out {} of {} to {} viewers, sent {}",
+        "{}: out {} of {} to {} directly, sent {}",
         reading(state, &stats).state,
         megabits(out),
         megabits(stats.uplink),

@@ -122,9 +122,12 @@ impl Broadcast {
     fn describe(&mut self, elapsed: TimeDelta) -> String {
         let stats = self.driver.role().stats();
         let read = self.read.read(self.read_bytes, elapsed);
-        let state = self.flow(read).name();
+        let (state, audience) = (self.flow(read).name(), self.driver.role().audience());
         format!(
-            "{state}: in {}, out {} to {} viewers, {} generations, sent {}{}",
+            "{state}: {} watching, {:.0} queued, in {}, out {} to {} directly, {} generations, \
+             sent {}{}",
+            audience.watching,
+            audience.queued,
             megabits(read),
             megabits(self.sent.read(self.driver.sent(), elapsed)),
             stats.children,

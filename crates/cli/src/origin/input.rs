@@ -67,10 +67,12 @@ pub fn watch_stdin() -> Arrivals {
     Arrivals::inherited(io::stdin(), MAX_DELAY)
 }
 
-/// Opens the input, and tells the operator how an encoder can reach it.
+/// Opens the input, and tells the operator how an encoder can reach it: by the `advertised` host,
+/// unless the input listens on one address only.
 pub fn start(
     args: &Args,
     data: &Path,
+    advertised: Option<&str>,
     stdin: Arrivals,
     waker: Waker,
     status: &Status,
@@ -93,7 +95,10 @@ pub fn start(
     };
     let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
     let (ingest, bound) = Ingest::listen(protocol, address, end_after, waker)?;
-    let to = address::reachable(bound);
+    let to = match advertised.filter(|_| bound.ip().is_unspecified()) {
+        Some(host) => format!("{host}:{}", bound.port()),
+        None => address::reachable(bound).to_string(),
+    };
     let key = match args.input_key {
         Some(_) => "KEY is your --input-key".into(),
         None => format!("KEY is in {}", data.join(KEY_FILE).display()),

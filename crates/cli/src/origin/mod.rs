@@ -83,7 +83,8 @@ pub fn run(args: &Args) -> Result<()> {
     let link = make_link(args, stream, socket.local_addr()?)?;
     link_file::write(&args.data, &link)?;
     let status = Status::start_as(args.log.log_format);
-    let ingest = input::start(&args.input, &args.data, stdin, socket.waker(), &status)?;
+    let host = args.advertise.as_ref().and(link.origin.rsplit_once(':')).map(|(host, _port)| host);
+    let ingest = input::start(&args.input, &args.data, host, stdin, socket.waker(), &status)?;
 
     let stop = Stop::on_signals()?;
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.

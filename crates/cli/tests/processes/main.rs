@@ -9,8 +9,11 @@ mod deployment;
 mod homes;
 mod ingest;
 mod match_day;
+mod messages;
 mod origin_faults;
 mod playback;
 mod recording;
 mod rig;
+#[cfg(target_os = "linux")]
+mod screens;
 mod viewer_faults;

@@ -126,7 +126,7 @@ fn what_lay_in_the_pipe_before_the_origin_started_is_recorded_but_not_played() {
 
     let mut command = rig.command("origin --data data --listen 127.0.0.1:0 --cap 12Mbit");
     let mut origin = Process::spawn(command.stdin(reader));
-    origin.wait_to_say("to 3 viewers");
+    origin.wait_to_say("to 3 directly");
     origin.child.stdin = Some(OwnedFd::from(writer).into());
     let encoder = Encoder::start(&mut origin);
     watch_on(&viewers, 20);

@@ -1,5 +1,7 @@
 //! A broadcast made of real processes, all of which end with the test.
 
+#[cfg(target_os = "linux")]
+mod display;
 mod encoder;
 mod footage;
 #[cfg(target_os = "linux")]
@@ -15,6 +17,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+#[cfg(target_os = "linux")]
+pub use display::{Display, FRAMES_PER_S, NumberedClip};
 pub use encoder::{Encoder, assert_decodes, clip};
 pub use footage::{Footage, Screen};
 pub use process::{Process, swarmcast};

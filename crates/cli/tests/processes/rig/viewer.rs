@@ -24,8 +24,7 @@ pub struct Event {
     pub hash: Option<String>,
     pub bytes: Option<usize>,
     pub keyframe: Option<bool>,
-    #[expect(dead_code, reason = "it is printed when a play is late")]
-    delay_ms: Option<u64>,
+    pub delay_ms: Option<u64>,
     pub unix_ms: u64,
     pub reason: Option<String>,
 }

@@ -1,0 +1,33 @@
+//! What the program tells its operator must be true.
+
+use crate::ingest::listening;
+use crate::rig::*;
+
+#[test]
+fn a_viewer_says_nothing_of_its_port_before_anyone_has_answered() {
+    let rig = Rig::new();
+    drop(rig.origin("--listen 127.0.0.1:0 --cap 12Mbit"));
+    let viewer = Viewer::recording(&rig.link(), "");
+    viewer.process.wait_to_say("connecting: ");
+    assert!(!viewer.process.said().contains("port open"));
+}
+
+#[test]
+fn encoders_are_sent_to_the_advertised_host() {
+    for (flags, start) in [
+        ("--input rtmp://0.0.0.0:0 --advertise live.example.org:9", "rtmp://live.example.org:"),
+        ("--input udp://0.0.0.0:0 --advertise 2001:db8::1", "udp://[2001:db8::1]:"),
+        ("--input udp://127.0.0.1:0 --advertise live.example.org", "udp://127.0.0.1:"),
+    ] {
+        let (_origin, url) = listening(&Rig::new(), flags);
+        assert!(url.starts_with(start) && !url.contains(":9/"), "{url}");
+    }
+}
+
+#[test]
+fn the_origin_counts_its_whole_audience_apart_from_those_that_it_feeds() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 4Mbit");
+    let (_encoder, _viewers) = (Encoder::start(&mut origin), rig.viewers(8));
+    origin.wait_to_say("live: 8 watching, 0 queued, in ");
+}
