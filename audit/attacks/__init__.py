@@ -60,6 +60,7 @@ class Attack:
     origin_flags: tuple = ()
     viewer_flags: tuple = ()
     on_viewer: bool = False  # It runs on the first viewer's host, as a web page there would.
+    rtmp_reconnect_s: float = None  # The input is RTMP, and its encoder reconnects this far into the attack.
     spares_joins: bool = True  # A browser from another prefix must still be served promptly.
 
 

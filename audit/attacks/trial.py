@@ -17,7 +17,7 @@ import network
 from actors import Encoder, Viewer, in_background
 from checks import SHARE, within_limit
 
-from . import Broken, Stale, Target, browser, load, understood
+from . import Broken, Stale, Target, browser, load, rtmp, understood
 
 BEGINS_S, ATTACK_S, LENGTH_S = 10, 25, 39
 CAP_KBPS = 12_000
@@ -26,6 +26,7 @@ PORT, DASHBOARD_PORT = 7350, 7390
 # What deploy/kubernetes requests for a server.
 MAX_MEMORY_MB = 256
 MAX_CORES = 0.5
+MAX_RECONNECT_S = 3
 NETWORK = "198.18"
 ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER = 1, 2, 3, 4
 
@@ -78,6 +79,8 @@ def start_origin(program, host, folder, attack):
     flags = ["--data", folder / "data", "--listen", f"{host.address}:{PORT}", "--cap", f"{CAP_KBPS}kbit"]
     flags += ["--page", folder / "page", "--dashboard", f"{host.address}:{DASHBOARD_PORT}"]
     flags += ["--dashboard-token", os.urandom(16).hex(), *["--require-tickets"] * attack.paid, *attack.origin_flags]
+    if attack.rtmp_reconnect_s:
+        flags += ["--input", f"rtmp://{host.address}:{rtmp.RTMP_PORT}", "--end-after", str(MAX_RECONNECT_S)]
     origin = subprocess.Popen(
         [*host.enter, program, "origin", *flags],
         stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), bufsize=0,
@@ -86,6 +89,20 @@ def start_origin(program, host, folder, attack):
         assert origin.poll() is None, "the origin did not start"
         time.sleep(0.02)
     return origin
+
+
+def publish(host, studio, folder, reconnect_s):
+    """Sends the tape by RTMP, with one encoder up to `reconnect_s` and another from there."""
+    url = f"rtmp://{studio.address}:{rtmp.RTMP_PORT}/live/{(folder / 'data/input-key').read_text().strip()}"
+    for part in f"-t {reconnect_s}", f"-ss {reconnect_s}":
+        ffmpeg = f"ffmpeg -nostdin -v error -re {part} -i {folder.parent / 'tape'} -c copy -f flv {url}"
+        subprocess.run([*host.enter, *ffmpeg.split()], stderr=open(folder / "encoder", "a"))
+
+
+def longest_pause(viewers, start, end):
+    """The longest time in which no viewer played anything."""
+    times = sorted([start, end, *(at for viewer in viewers for at, _ in viewer.reads if start < at < end)])
+    return max(later - earlier for earlier, later in zip(times, times[1:]))
 
 
 def processor_seconds(process):
@@ -122,14 +139,18 @@ def main(name, program, folder):
     links = [network.run(*ticket).strip() if attack.paid else link for _ in homes]
 
     encoder.pipe, began = origin.stdin, time.time()
-    camera = in_background(lambda: encoder.roll(began))
+    if attack.rtmp_reconnect_s:
+        camera = in_background(lambda: publish(visitor, studio, folder, BEGINS_S + attack.rtmp_reconnect_s))
+    else:
+        camera = in_background(lambda: encoder.roll(began))
     viewers, flags = [], ["--no-port-mapping", "--listen", f"0.0.0.0:{PORT}", *attack.viewer_flags]
     for home, own_link in zip(homes, links):
         viewers.append(Viewer(program, home, own_link, folder / f"viewer{len(viewers)}", "regular", flags))
         time.sleep(0.2)
     time.sleep(max(0, began + BEGINS_S - time.time()))
 
-    source, attacked_at, used = homes[0] if attack.on_viewer else attacker, encoder.frames[-1][0], processor_seconds(origin)
+    source, used = homes[0] if attack.on_viewer else attacker, processor_seconds(origin)
+    attacked_at = encoder.frames[-1][0] if encoder.frames else None
     target = dataclasses.asdict(Target(
         program, str(folder / "data"), link, (studio.address, PORT), (studio.address, DASHBOARD_PORT),
         [(home.address, PORT) for home in homes], source.address, time.time() + ATTACK_S,
@@ -148,6 +169,10 @@ def main(name, program, folder):
         viewer.player.join(max(0, deadline - time.time()))
     tap.terminate()
     tap.wait()
+    if attack.rtmp_reconnect_s:
+        # It has been remuxed, so what was due is what the origin recorded.
+        tape = subprocess.run([program, "export", folder / "data"], capture_output=True, check=True).stdout
+        attacked_at = len(tape) * BEGINS_S // LENGTH_S
     played = share_played(viewers, tape, attacked_at)
     checks = [
         within_limit(json.loads((folder / "origin.tap").read_text()), CAP_KBPS),
@@ -155,6 +180,9 @@ def main(name, program, folder):
         (cores <= MAX_CORES and memory_mb <= MAX_MEMORY_MB, f"the origin used {cores:.2f} cores and {memory_mb} MB"),
         (joins[0] or not attack.spares_joins, joins[1]),
     ]
+    if attack.rtmp_reconnect_s:
+        pause = longest_pause(viewers, target["ends"] - ATTACK_S, target["ends"])
+        checks.append((pause <= MAX_RECONNECT_S, f"the encoder's reconnection paused the stream for {pause:.1f} s"))
     if not all(held for held, _ in checks):
         verdict = "BROKEN" if verdict == "kept" else verdict
     return verdict, "".join([evidence, *(f"\n         {'' if held else 'NOT HELD: '}{text}" for held, text in checks)])

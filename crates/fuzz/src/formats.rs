@@ -1,6 +1,6 @@
 //! The parsers that read what strangers write.
 
-use swarmcast_node::ts::{PACKET_BYTES, Packet, Reader};
+use swarmcast_node::ts::{PACKET_BYTES, Packet, Reader, Restamper};
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
 use swarmcast_proto::wire::{Downstream, TrackerMessage, Upstream};
 use swarmcast_proto::{Instant, MAX_MESSAGE, Params, StreamUrl, TimeDelta};
@@ -39,7 +39,12 @@ pub fn ts(input: &[u8]) {
     }
     let Ok(last) = reader.finish() else { return };
     let (mut rest, mut passed) = (stream, 0);
+    let mut restamper = Restamper::default();
     for chunk in chunks.into_iter().chain(last) {
+        let mut restamped = chunk.packets.clone();
+        restamper.apply(&mut restamped);
+        assert!(passed > 0 || restamped == chunk.packets, "the first encoder's bytes were changed");
+        restamper.splice();
         let (packets, ragged) = chunk.packets.as_chunks::<PACKET_BYTES>();
         assert!(ragged.is_empty());
         for packet in packets {

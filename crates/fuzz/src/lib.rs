@@ -5,6 +5,7 @@
 mod formats;
 mod http;
 mod log;
+mod media;
 mod neighbour;
 mod port;
 mod script;
@@ -14,6 +15,7 @@ mod time_limit;
 pub use formats::{ts, watch_link, wire};
 pub use http::http;
 pub use log::log;
+pub use media::{player_http, rtmp};
 pub use neighbour::neighbour;
 pub use port::{dtls, sctp, signal, stun};
 use swarmcast_proto::{

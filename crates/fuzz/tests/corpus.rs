@@ -74,3 +74,13 @@ fn no_signalling_message_crashes_or_stalls_a_node() {
 fn no_http_request_crashes_or_stalls_a_node() {
     replay("http", |input| time_limited(swarmcast_fuzz::http, input));
 }
+
+#[test]
+fn no_rtmp_client_publishes_without_the_key_or_stalls_an_origin() {
+    replay("rtmp", |input| time_limited(swarmcast_fuzz::rtmp, input));
+}
+
+#[test]
+fn no_request_to_a_viewers_port_stalls_it_or_names_another_site() {
+    replay("player_http", |input| time_limited(swarmcast_fuzz::player_http, input));
+}
