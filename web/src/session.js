@@ -1,10 +1,10 @@
 // One viewing of one link: the swarm, the picture, and which state to show.
 
-import { isStale } from "./pace.js";
-import { Picture, canPlay } from "./picture.js";
+import { isStale } from "./catch-up.js";
+import { MsePlayer, canPlay } from "./mse-player.js";
 import { Sharing } from "./sharing.js";
 import { BadLink, Swarm } from "./swarm.js";
-import { describeSharing } from "./words.js";
+import { describeSharing } from "./strings.js";
 
 const REFRESH_MS = 500;
 /** How long the picture may stand still, a tracker be silent, and no channel open, unremarked. */
@@ -15,7 +15,7 @@ export class Session {
   #announce;
   #membership = new AbortController();
   #swarm;
-  #picture;
+  #player;
   #sharing;
   #began = performance.now();
   /** What the core last said, and when. */
@@ -28,13 +28,13 @@ export class Session {
   /** Runs until `signal` aborts. `announce(state, detail)` may be called with no change. */
   constructor(view, options, announce, signal) {
     [this.#view, this.#announce] = [view, announce];
-    const pictureListener = {
+    const playerListener = {
       needsTap: () => (this.#needsTap = true),
       undecodable: () => this.#finish("no-video"),
     };
-    this.#picture = new Picture(view.video, view.part("canvas"), pictureListener, signal);
+    this.#player = new MsePlayer(view.video, view.part("canvas"), playerListener, signal);
     this.#sharing = new Sharing(view.part("select"), () => this.#applyLimit(), signal);
-    view.part(".start").addEventListener("click", () => this.#picture.resume(), { signal });
+    view.part(".start").addEventListener("click", () => this.#player.resume(), { signal });
     for (const event of ["loadeddata", "timeupdate"]) {
       view.video.addEventListener(event, () => this.#notePicture(), { signal });
     }
@@ -48,7 +48,7 @@ export class Session {
   }
 
   get stats() {
-    return { ...this.#swarm?.stats, ...this.#generations, delay: this.#picture.delay };
+    return { ...this.#swarm?.stats, ...this.#generations, delay: this.#player.delay };
   }
 
   async #join(options) {
@@ -57,11 +57,11 @@ export class Session {
     const listener = {
       play: (...generation) => {
         this.#generations.played += 1;
-        this.#picture.play(...generation);
+        this.#player.play(...generation);
       },
       skip: (generations) => {
         this.#generations.skipped += generations;
-        this.#picture.skip();
+        this.#player.skip();
       },
       setState: (state, detail) => queueMicrotask(() => this.#onState(state, detail)),
     };
@@ -80,7 +80,7 @@ export class Session {
     if (/^(ticket|version)-/.test(state)) return this.#finish(state);
     // The end of a broadcast is still to be shown when the core has finished with it.
     if (state === "ended")
-      return setTimeout(() => this.#finish(state), 1000 * this.#picture.cushion);
+      return setTimeout(() => this.#finish(state), 1000 * this.#player.bufferLevel);
     this.#standing = { state, detail, since: performance.now() };
     this.#showState();
   }
@@ -132,7 +132,7 @@ export class Session {
     const now = performance.now();
     const reached = this.#swarm?.reached;
     if (this.#needsTap) return "tap";
-    if (isStale(this.#picture.delay)) return "waiting";
+    if (isStale(this.#player.delay)) return "waiting";
     if (this.#moved) return now - this.#moved < PATIENCE_MS.picture ? "live" : "waiting";
     if (!reached) return "connecting";
     if (!reached.tracker)

@@ -1,7 +1,7 @@
 // The protocol core, joined to the browser's connections, requests and clocks.
 
 import init, { Tab } from "../core/core.js";
-import { Alarm } from "./alarm.js";
+import { Timer } from "./timer.js";
 import { Connection } from "./connection.js";
 
 const MODULE = new URL("swarmcast.wasm", document.currentScript?.src || location.href);
@@ -32,7 +32,7 @@ export class Swarm {
   /** Whether a tracker has ever replied, and whether a channel has ever opened. */
   reached = { tracker: false, peer: false };
   #tab;
-  #alarm;
+  #timer;
   #signal;
   #configuration;
   #connections = new Map();
@@ -77,11 +77,11 @@ export class Swarm {
     const urls = stun ?? builtIn.map((authority) => `stun:${authority}`);
     this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };
     this.#signal = signal;
-    this.#alarm = new Alarm(() => this.#call("onTimer"), signal);
+    this.#timer = new Timer(() => this.#call("onTimer"), signal);
     // This says goodbye, and leaves a fresh viewer in case the browser brings the page back.
     addEventListener("pagehide", () => this.#call("restart"), { signal });
     signal.addEventListener("abort", () => queueMicrotask(() => this.#leave()));
-    this.#alarm.ringBy(0);
+    this.#timer.fireBy(0);
   }
 
   /** In kbit/s; `undefined` for whatever the line can spare. */
@@ -104,7 +104,7 @@ export class Swarm {
     if (wall - now - this.#clockGap > SLEEP_MS) this.#tab.restart(now);
     this.#clockGap = wall - before;
     this.#tab[method](now, ...details);
-    this.#alarm.ringBy(this.#tab.nextTimer());
+    this.#timer.fireBy(this.#tab.nextTimer());
   }
 
   #connect(channel, offer, gathers) {

@@ -2,7 +2,7 @@
 
 import style from "./player.css";
 import markup from "./player.html";
-import { describeState } from "./words.js";
+import { describeState } from "./strings.js";
 
 export class View {
   #root;

@@ -50,7 +50,7 @@ pub fn ts(input: &[u8]) {
         for packet in packets {
             let at = rest.windows(PACKET_BYTES).position(|it| it == packet).expect("in the input");
             (rest, passed) = (&rest[at + PACKET_BYTES..], passed + PACKET_BYTES);
-            Packet(packet).clock();
+            Packet(packet).pcr();
         }
     }
     assert_eq!(passed as u64 + reader.damage().bytes, stream.len() as u64);

@@ -29,7 +29,7 @@ mod webrtc;
 
 pub use driver::{Driver, fresh_seed};
 use egress::Egress;
-pub use ingest::{Arrivals, Ingest, IngestError, Input, Protocol, RtmpError, RtmpSession};
+pub use ingest::{Ingest, IngestError, IngestTimestamper, Input, Protocol, RtmpError, RtmpSession};
 pub use port_map::{Forward, PortMap};
 pub use recorder::{Progress, Recorder};
 pub use socket::Socket;

@@ -10,7 +10,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use swarmcast_node::{Arrivals, Ingest, Protocol, fresh_seed};
+use swarmcast_node::{Ingest, IngestTimestamper, Protocol, fresh_seed};
 
 use crate::status::Status;
 use crate::{MAX_DELAY, address};
@@ -63,8 +63,8 @@ fn parse_source(text: &str) -> Result<Source, &'static str> {
 }
 
 /// Begins to watch standard input. The sooner this is done, the likelier that it is still empty.
-pub fn watch_stdin() -> Arrivals {
-    Arrivals::inherited(io::stdin(), MAX_DELAY)
+pub fn watch_stdin() -> IngestTimestamper {
+    IngestTimestamper::inherited(io::stdin(), MAX_DELAY)
 }
 
 /// Opens the input, and tells the operator how an encoder can reach it: by the `advertised` host,
@@ -73,7 +73,7 @@ pub fn start(
     args: &Args,
     data: &Path,
     advertised: Option<&str>,
-    stdin: Arrivals,
+    stdin: IngestTimestamper,
     waker: Waker,
     status: &Status,
 ) -> Result<Ingest> {
@@ -111,7 +111,7 @@ pub fn start(
     Ok(ingest)
 }
 
-fn open(path: &Path, stdin: Arrivals, waker: Waker) -> Result<Ingest> {
+fn open(path: &Path, stdin: IngestTimestamper, waker: Waker) -> Result<Ingest> {
     let input = match path.to_str() {
         Some("-") => io::stdin().as_fd().try_clone_to_owned().map(File::from),
         _ if path.is_file() => return Ok(Ingest::play(path, waker)?),
@@ -120,8 +120,9 @@ fn open(path: &Path, stdin: Arrivals, waker: Waker) -> Result<Ingest> {
     let input =
         input.map_err(|error| anyhow!("cannot open {}: {error}; check --input", path.display()))?;
     ensure!(!input.is_terminal(), "the input is a terminal; pipe MPEG-TS in, as --help shows");
-    let arrivals = if path == "-" { stdin } else { Arrivals::inherited(&input, MAX_DELAY) };
-    Ok(Ingest::start(input, arrivals, waker))
+    let timestamper =
+        if path == "-" { stdin } else { IngestTimestamper::inherited(&input, MAX_DELAY) };
+    Ok(Ingest::start(input, timestamper, waker))
 }
 
 /// There is always a key: an open port would let anyone broadcast under the origin's signature.

@@ -111,8 +111,11 @@ impl fmt::Display for Tally {
 
 fn lines(outcome: &Outcome) -> Vec<Line> {
     match outcome {
-        Outcome::Played { generation, born, written } => {
-            vec![Line { delay_ms: Some((*written - *born).as_millis()), ..describe(generation) }]
+        Outcome::Played { generation, ingest_time, written } => {
+            vec![Line {
+                delay_ms: Some((*written - *ingest_time).as_millis()),
+                ..describe(generation)
+            }]
         }
         Outcome::Dropped(generation) => {
             vec![Line { reason: Some(name(Cause::SlowPlayer)), ..describe(generation) }]
@@ -195,7 +198,8 @@ mod tests {
         let latest_ms = clock::wall().as_millis() as u64 - 59_000;
 
         let file = tempfile::NamedTempFile::new().unwrap();
-        let played = Outcome::Played { generation, born: written - TimeDelta::secs(2), written };
+        let played =
+            Outcome::Played { generation, ingest_time: written - TimeDelta::secs(2), written };
         Events::new(file.reopen().ok()).record(&played, None);
         let line: serde_json::Value = serde_json::from_reader(file).unwrap();
         assert!(line["unix_ms"].as_u64().unwrap() < latest_ms && line["delay_ms"] == 2_000);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use clap::ValueEnum;
 use swarmcast_node::clock;
-use swarmcast_node::player::{self, CatchUp, CatchUpBy, Cue, Queue};
+use swarmcast_node::player::{self, CatchUp, CatchUpBy, PlayerCommand, Queue};
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Choice {
@@ -100,12 +100,12 @@ impl Launched {
     }
 
     /// Never blocks.
-    pub fn push(&mut self, cue: &Cue) {
-        let Cue::Play { generation, .. } = cue else { return };
+    pub fn push(&mut self, command: &PlayerCommand) {
+        let PlayerCommand::Play { generation, .. } = command else { return };
         let speed = self.catch_up.speed();
         let is_admitted = self.catch_up.admit(clock::now(), generation);
         match &mut self.input {
-            Input::Video(queue) if is_admitted => _ = queue.push(cue.clone()),
+            Input::Video(queue) if is_admitted => _ = queue.push(command.clone()),
             Input::Speeds(speeds) if self.catch_up.speed() != speed => {
                 let _ = speeds.try_send(self.catch_up.speed());
             }
@@ -154,7 +154,7 @@ fn write_speeds(mut stdin: ChildStdin, command: &'static str) -> Input {
 }
 
 fn write_video(stdin: ChildStdin) -> Input {
-    let (queue, feed) = player::queue();
-    thread::spawn(move || feed.run(&mut File::from(OwnedFd::from(stdin)), |_| {}));
+    let (queue, writer) = player::queue();
+    thread::spawn(move || writer.run(&mut File::from(OwnedFd::from(stdin)), |_| {}));
     Input::Video(queue)
 }

@@ -8,7 +8,7 @@ mod progress;
 use std::net::SocketAddr;
 
 use anyhow::{Result, bail};
-use swarmcast_node::player::Cue;
+use swarmcast_node::player::PlayerCommand;
 use swarmcast_node::{Driver, Forward, PortMap, Throttled, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
 use swarmcast_proto::{Instant, Rate, State, StreamUrl, TimeDelta, Viewer, ViewerConfig};
@@ -74,7 +74,7 @@ pub fn run(args: &Args) -> Result<()> {
             while let Some(event) = viewer.poll_event() {
                 progress.observe(&event, now, &status);
                 relocation.observe(&event, now);
-                Cue::of(event, now).into_iter().for_each(|cue| players.push(cue));
+                PlayerCommand::of(event, now).into_iter().for_each(|command| players.push(command));
             }
         })?;
         if let Some(forward) = port_map.as_ref().and_then(PortMap::poll) {

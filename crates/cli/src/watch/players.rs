@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use swarmcast_node::clock;
-use swarmcast_node::player::{self, Access, Cue, HttpServer, Queue};
+use swarmcast_node::player::{self, Access, HttpServer, PlayerCommand, Queue};
 use swarmcast_proto::TimeDelta;
 
 use super::events::{Events, Tally};
@@ -62,9 +62,10 @@ impl Players {
         let events = Arc::new(Events::new(file));
 
         let (for_output, for_http) = (events.clone(), events.clone());
-        let (output, feed) = player::queue();
-        let output_thread =
-            thread::spawn(move || feed.run(&mut sink, |outcome| for_output.record(&outcome, None)));
+        let (output, writer) = player::queue();
+        let output_thread = thread::spawn(move || {
+            writer.run(&mut sink, |outcome| for_output.record(&outcome, None))
+        });
         let admits: fn(IpAddr) -> bool = if args.lan { address::is_private } else { |_| true };
         let access = Access { admits, origins: args.allowed_origins.clone() };
         let http = HttpServer::start(listener, access, move |peer, missed| {
@@ -92,10 +93,10 @@ impl Players {
     }
 
     /// Never blocks.
-    pub fn push(&mut self, cue: Cue) {
-        self.http.push(&cue);
-        self.launched.iter_mut().for_each(|player| player.push(&cue));
-        self.output.push(cue);
+    pub fn push(&mut self, command: PlayerCommand) {
+        self.http.push(&command);
+        self.launched.iter_mut().for_each(|player| player.push(&command));
+        self.output.push(command);
     }
 
     /// Whether `--output` can still be written, and `--player` has not been closed.

@@ -10,8 +10,8 @@ use std::thread::{self, JoinHandle};
 use rustix::process::{Pid, Signal, kill_process_group};
 use swarmcast_proto::Instant;
 
-use super::pieces::{Pieces, Tap};
-use super::{Arrivals, IngestError};
+use super::source::{PipeReader, Source};
+use super::{IngestError, IngestTimestamper};
 use crate::clock;
 
 /// Writes the first picture and sound as MPEG-TS, each packet as soon as it is made.
@@ -19,7 +19,7 @@ pub const REPACK: &str = "-map 0:V:0? -map 0:a:0? -c copy -flush_packets 1 -f mp
 
 /// Gives ffmpeg the lines of its input up to an empty one, and runs it until that input closes, as
 /// it does however we die. One that waits for an encoder writes nothing, so it would never notice.
-const LEASH: &str = r#"
+const WATCHDOG_SCRIPT: &str = r#"
     while read -r line && [ -n "$line" ]; do text="$text$line
 "; done
     printf %s "$text" | ffmpeg "$@" &
@@ -41,7 +41,7 @@ pub struct Ffmpeg {
     child: Child,
     output: ChildStdout,
     spawned: Instant,
-    last_words: Option<JoinHandle<Option<String>>>,
+    last_error: Option<JoinHandle<Option<String>>>,
 }
 
 impl Ffmpeg {
@@ -59,10 +59,10 @@ impl Ffmpeg {
         script: &str,
     ) -> io::Result<(ChildStdin, Self)> {
         let mut shell = Command::new("/bin/sh");
-        shell.args(["-c", LEASH, "swarmcast-input"]);
-        let (mut lifeline, ffmpeg) = Self::spawn(shell, arguments)?;
-        writeln!(lifeline, "{script}")?;
-        Ok((lifeline, ffmpeg))
+        shell.args(["-c", WATCHDOG_SCRIPT, "swarmcast-input"]);
+        let (mut watchdog, ffmpeg) = Self::spawn(shell, arguments)?;
+        writeln!(watchdog, "{script}")?;
+        Ok((watchdog, ffmpeg))
     }
 
     fn spawn<'a>(
@@ -76,25 +76,25 @@ impl Ffmpeg {
         let mut child = command.process_group(0).spawn()?;
         let output = child.stdout.take().expect("it was piped");
         let lines = BufReader::new(child.stderr.take().expect("it was piped")).split(b'\n');
-        let last_words = thread::spawn(move || {
+        let last_error = thread::spawn(move || {
             lines.map_while(Result::ok).last().map(|line| String::from_utf8_lossy(&line).into())
         });
         let input = child.stdin.take().expect("it was piped");
-        Ok((input, Self { child, output, spawned, last_words: Some(last_words) }))
+        Ok((input, Self { child, output, spawned, last_error: Some(last_error) }))
     }
 
     /// What it writes.
-    pub fn output(self) -> Tap<Self> {
-        Tap { arrivals: Arrivals::since(self.spawned), input: self }
+    pub fn output(self) -> PipeReader<Self> {
+        PipeReader { timestamper: IngestTimestamper::since(self.spawned), input: self }
     }
 
     /// Waits for the first output. If there is none, the error holds ffmpeg's reason.
-    pub fn started(self) -> io::Result<impl Pieces + use<>> {
+    pub fn started(self) -> io::Result<impl Source + use<>> {
         let mut output = self.output();
         if let Some(Ok(first)) = output.next() {
             return Ok(iter::once(Ok(first)).chain(output));
         }
-        let reason = output.input.last_words.take().and_then(|words| words.join().ok()?);
+        let reason = output.input.last_error.take().and_then(|words| words.join().ok()?);
         Err(io::Error::other(format!("ffmpeg says: {}", reason.as_deref().unwrap_or("nothing"))))
     }
 }

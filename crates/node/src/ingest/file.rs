@@ -5,8 +5,8 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use super::ffmpeg::{self, Ffmpeg, REPACK};
-use super::pieces::{Pieces, Tap};
-use super::{Arrivals, IngestError};
+use super::source::{PipeReader, Source};
+use super::{IngestError, IngestTimestamper};
 use crate::clock;
 use crate::ts::{Reader, TsError};
 
@@ -14,21 +14,21 @@ use crate::ts::{Reader, TsError};
 const SAMPLE_BYTES: u64 = 128 << 10;
 
 /// MPEG-TS is read as it is, and needs no ffmpeg.
-pub fn open(path: &Path) -> Result<Box<dyn Pieces>, IngestError> {
+pub fn open(path: &Path) -> Result<Box<dyn Source>, IngestError> {
     let (mut sample, mut reader) = (Vec::new(), Reader::default());
     File::open(path)?.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
     let verdict = reader.push(&sample).and_then(|_| reader.finish());
     if verdict != Err(TsError::NotTs) {
-        return Ok(Box::new(Tap {
+        return Ok(Box::new(PipeReader {
             input: File::open(path)?,
-            arrivals: Arrivals::since(clock::now()),
+            timestamper: IngestTimestamper::since(clock::now()),
         }));
     }
     ffmpeg::require("file")?;
     let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;
     let url = format!("file:{name}");
     let arguments = ["-i", &url].into_iter().chain(REPACK.split(' '));
-    let (lifeline, ffmpeg) = Ffmpeg::source(arguments, "")?;
-    // The closure keeps the lifeline for as long as the stream is read.
-    Ok(Box::new(ffmpeg.started()?.inspect(move |_| _ = &lifeline)))
+    let (watchdog, ffmpeg) = Ffmpeg::source(arguments, "")?;
+    // The closure keeps the watchdog for as long as the stream is read.
+    Ok(Box::new(ffmpeg.started()?.inspect(move |_| _ = &watchdog)))
 }

@@ -1,12 +1,12 @@
 //! Reads the origin's input on a thread of its own: a pipe, a file, or one encoder after another.
 
-mod arrival;
 mod ffmpeg;
 mod file;
-mod pieces;
 mod rtmp;
 mod schedule;
+mod source;
 mod srt;
+mod timestamper;
 mod udp;
 
 use std::fs::File;
@@ -19,10 +19,10 @@ use std::time::Duration;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
-pub use self::arrival::Arrivals;
-use self::pieces::{DatedReader, Pieces, Tap};
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::schedule::Schedule;
+use self::source::{PipeReader, Source, TimestampedReader};
+pub use self::timestamper::IngestTimestamper;
 use crate::clock;
 use crate::ts::{Chunk, Damage, Restamper, TsError};
 
@@ -81,21 +81,21 @@ pub struct Ingest {
 impl Ingest {
     /// Starts reading. A pipe is paced by its writer, and a file by its own program clock.
     /// `waker` is woken whenever there is something to [poll](Self::poll).
-    pub fn start(input: File, arrivals: Arrivals, waker: Waker) -> Self {
-        let (mut ingest, inlet) = Self::new(waker);
+    pub fn start(input: File, timestamper: IngestTimestamper, waker: Waker) -> Self {
+        let (mut ingest, sender) = Self::new(waker);
         let is_file = input.metadata().is_ok_and(|it| it.is_file());
         if !is_file {
-            ingest.earliest = arrivals.earliest();
+            ingest.earliest = timestamper.earliest();
         }
         let schedule = is_file.then(Schedule::default);
-        inlet.run(|inlet| inlet.read(Tap { input, arrivals }, schedule, true));
+        sender.run(|sender| sender.read(PipeReader { input, timestamper }, schedule, true));
         ingest
     }
 
     /// Plays the file at `path` in real time. What is not MPEG-TS is repacked by ffmpeg.
     pub fn play(path: &std::path::Path, waker: Waker) -> Result<Self, IngestError> {
-        let (input, (ingest, inlet)) = (file::open(path)?, Self::new(waker));
-        inlet.run(|inlet| inlet.read(input, Some(Schedule::default()), true));
+        let (input, (ingest, sender)) = (file::open(path)?, Self::new(waker));
+        sender.run(|sender| sender.read(input, Some(Schedule::default()), true));
         Ok(ingest)
     }
 
@@ -107,31 +107,31 @@ impl Ingest {
         end_after: Option<Duration>,
         waker: Waker,
     ) -> Result<(Self, SocketAddr), IngestError> {
-        let (ingest, inlet) = Self::new(waker);
-        let (sessions, admitted) = mpsc::sync_channel(0);
-        let door = Door { sessions, notices: inlet.notices.clone() };
+        let (ingest, sender) = Self::new(waker);
+        let (handover, admitted) = mpsc::sync_channel(0);
+        let sessions = SessionQueue { sender: handover, notices: sender.notices.clone() };
         let bound = match protocol {
-            Protocol::Srt(passphrase) => srt::listen(address, passphrase, door),
-            Protocol::Rtmp(key) => rtmp::listen(address, key, door),
-            Protocol::Udp => udp::listen(address, door),
+            Protocol::Srt(passphrase) => srt::listen(address, passphrase, sessions),
+            Protocol::Rtmp(key) => rtmp::listen(address, key, sessions),
+            Protocol::Udp => udp::listen(address, sessions),
         }?;
-        inlet.run(move |inlet| {
-            inlet.read_sessions(&admitted, end_after);
+        sender.run(move |sender| {
+            sender.read_sessions(&admitted, end_after);
             Ok(())
         });
         Ok((ingest, bound))
     }
 
-    fn new(waker: Waker) -> (Self, Inlet) {
+    fn new(waker: Waker) -> (Self, IngestSender) {
         let (inputs, notices) = (mpsc::sync_channel(QUEUE), mpsc::sync_channel(NOTICES));
-        let inlet = Inlet {
+        let sender = IngestSender {
             inputs: inputs.0,
             notices: notices.0,
             waker,
             damage: Damage::default(),
             restamper: Restamper::default(),
         };
-        (Self { inputs: inputs.1, notices: notices.1, earliest: clock::now() }, inlet)
+        (Self { inputs: inputs.1, notices: notices.1, earliest: clock::now() }, sender)
     }
 
     /// No input will be dated before this.
@@ -156,22 +156,22 @@ impl Ingest {
 
 /// One encoder's visit.
 struct Session {
-    stream: Box<dyn Pieces>,
+    stream: Box<dyn Source>,
     /// How it came, such as "over RTMP from 192.0.2.1:50000".
     route: String,
 }
 
 /// Where a listener hands over the encoders that it has let in.
 #[derive(Clone)]
-struct Door {
-    sessions: SyncSender<Session>,
+struct SessionQueue {
+    sender: SyncSender<Session>,
     notices: SyncSender<String>,
 }
 
-impl Door {
+impl SessionQueue {
     /// Waits for the encoder before to be finished with. Returns `false` if the input has ended.
-    fn admit(&self, stream: impl Pieces, route: String) -> bool {
-        self.sessions.send(Session { stream: Box::new(stream), route }).is_ok()
+    fn admit(&self, stream: impl Source, route: String) -> bool {
+        self.sender.send(Session { stream: Box::new(stream), route }).is_ok()
     }
 
     fn notify(&self, notice: String) {
@@ -180,7 +180,7 @@ impl Door {
 }
 
 /// The input thread's end.
-struct Inlet {
+struct IngestSender {
     inputs: SyncSender<Result<Input, IngestError>>,
     notices: SyncSender<String>,
     waker: Waker,
@@ -188,7 +188,7 @@ struct Inlet {
     restamper: Restamper,
 }
 
-impl Inlet {
+impl IngestSender {
     fn run(mut self, work: impl FnOnce(&mut Self) -> Result<(), IngestError> + Send + 'static) {
         thread::spawn(move || {
             let outcome = work(&mut self);
@@ -219,11 +219,12 @@ impl Inlet {
     /// first keyframe: a player in mid-stream could make nothing of what comes before.
     fn read(
         &mut self,
-        mut input: impl Pieces,
+        mut input: impl Source,
         mut schedule: Option<Schedule>,
         mut started: bool,
     ) -> Result<(), IngestError> {
-        let (mut reader, began, earlier) = (DatedReader::default(), clock::now(), self.damage);
+        let (mut reader, began, earlier) =
+            (TimestampedReader::default(), clock::now(), self.damage);
         loop {
             let (chunks, has_ended) = match input.next().transpose()? {
                 Some(piece) => (reader.push(piece)?, false),

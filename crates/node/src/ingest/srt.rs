@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::ffmpeg::{self, Ffmpeg};
-use super::{Door, IngestError, SILENCE, udp};
+use super::{IngestError, SILENCE, SessionQueue, udp};
 
 const REMUX: &str = "-protocol_whitelist pipe,srt -analyzeduration 1 -fpsprobesize 0 \
     -f concat -safe 0 -i pipe:0 -map 0:V? -map 0:a? -map 0:s? -c copy -flush_packets 1 -f mpegts pipe:1";
@@ -48,7 +48,7 @@ impl Handshake {
 struct Proxy {
     socket: UdpSocket,
     passphrase: String,
-    door: Door,
+    sessions: SessionQueue,
     publisher: Option<Publisher>,
     standby: Backend,
     /// The address of each recent caller by its socket id, newer ones first.
@@ -66,24 +66,24 @@ struct Backend {
     socket: UdpSocket,
     /// Waits for its first output, and hands that to the input thread.
     starter: JoinHandle<()>,
-    _lifeline: ChildStdin,
+    _watchdog: ChildStdin,
 }
 
 pub fn listen(
     address: SocketAddr,
     passphrase: String,
-    door: Door,
+    sessions: SessionQueue,
 ) -> Result<SocketAddr, IngestError> {
     ffmpeg::require("srt")?;
     let (bound, socket) =
         udp::bind(address).map_err(|error| IngestError::Listen(address, error))?;
     socket.set_nonblocking(true)?;
-    let (standby, callers) = (Backend::start(&passphrase, &door)?, Default::default());
-    let mut proxy = Proxy { socket, passphrase, door, publisher: None, standby, callers };
+    let (standby, callers) = (Backend::start(&passphrase, &sessions)?, Default::default());
+    let mut proxy = Proxy { socket, passphrase, sessions, publisher: None, standby, callers };
     thread::spawn(move || {
         loop {
             if let Err(error) = proxy.turn() {
-                proxy.door.notify(format!("Cannot start ffmpeg for SRT: {error}"));
+                proxy.sessions.notify(format!("Cannot start ffmpeg for SRT: {error}"));
                 thread::sleep(PAUSE_AFTER_FAILURE);
             }
         }
@@ -107,7 +107,7 @@ impl Proxy {
         if let Ok(len) = self.standby.socket.recv(&mut buffer) {
             self.on_standby_reply(&buffer[..len])?;
         } else if self.standby.starter.is_finished() {
-            self.standby = Backend::start(&self.passphrase, &self.door)?;
+            self.standby = Backend::start(&self.passphrase, &self.sessions)?;
         }
         Ok(())
     }
@@ -146,10 +146,10 @@ impl Proxy {
         let _ = self.socket.send_to(datagram, address);
         if kind == CONCLUSION {
             let backend =
-                mem::replace(&mut self.standby, Backend::start(&self.passphrase, &self.door)?);
+                mem::replace(&mut self.standby, Backend::start(&self.passphrase, &self.sessions)?);
             self.publisher = Some(Publisher { address, socket_id, backend });
         } else if matches!(kind, REJECT_BAD_SECRET | REJECT_UNSECURE) {
-            self.door.notify(format!(
+            self.sessions.notify(format!(
                 "Refused an encoder over SRT from {address}: its passphrase is wrong."
             ));
         }
@@ -158,7 +158,7 @@ impl Proxy {
 }
 
 impl Backend {
-    fn start(passphrase: &str, door: &Door) -> io::Result<Self> {
+    fn start(passphrase: &str, sessions: &SessionQueue) -> io::Result<Self> {
         let any_port = (Ipv4Addr::LOCALHOST, 0).into();
         let (_, socket) = udp::bind(any_port)?;
         // ffmpeg would not say which port it took.
@@ -172,15 +172,15 @@ impl Backend {
              option passphrase {passphrase}\noption analyzeduration 2000000\noption fpsprobesize 0\n",
             SILENCE.as_micros()
         );
-        let ((_lifeline, ffmpeg), door) =
-            (Ffmpeg::source(REMUX.split(' '), &script)?, door.clone());
+        let ((_watchdog, ffmpeg), sessions) =
+            (Ffmpeg::source(REMUX.split(' '), &script)?, sessions.clone());
         let starter = thread::spawn(move || match ffmpeg.started() {
-            Ok(stream) => _ = door.admit(stream, "over SRT".into()),
+            Ok(stream) => _ = sessions.admit(stream, "over SRT".into()),
             Err(error) => {
-                door.notify(format!("Listening for SRT again: {error}"));
+                sessions.notify(format!("Listening for SRT again: {error}"));
                 thread::sleep(PAUSE_AFTER_FAILURE);
             }
         });
-        Ok(Self { socket, starter, _lifeline })
+        Ok(Self { socket, starter, _watchdog })
     }
 }

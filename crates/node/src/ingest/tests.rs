@@ -45,8 +45,8 @@ fn release(hold: Sender<()>, ingest: &mut Ingest) {
 #[test]
 fn what_lay_in_the_pipe_while_its_reader_was_starved_is_dated_before_it_was_written() {
     let ((reader, mut writer), (hold, waker)) = (io::pipe().unwrap(), brake());
-    let arrivals = Arrivals::since(clock::now());
-    let mut ingest = Ingest::start(OwnedFd::from(reader).into(), arrivals, waker);
+    let timestamper = IngestTimestamper::since(clock::now());
+    let mut ingest = Ingest::start(OwnedFd::from(reader).into(), timestamper, waker);
     let packets = clock_reading(0).repeat(8);
     writer.write_all(&packets).unwrap();
     next_date(&mut ingest);
@@ -62,7 +62,8 @@ fn a_file_is_dated_by_its_schedule_however_late_it_is_read() {
     let (mut file, (hold, waker)) = (tempfile::NamedTempFile::new().unwrap(), brake());
     file.write_all(&clock_reading(0).repeat(READ_BYTES / 188)).unwrap();
     file.write_all(&clock_reading(90 * 20).repeat(8)).unwrap();
-    let mut ingest = Ingest::start(file.reopen().unwrap(), Arrivals::since(clock::now()), waker);
+    let mut ingest =
+        Ingest::start(file.reopen().unwrap(), IngestTimestamper::since(clock::now()), waker);
     let first = next_date(&mut ingest);
     release(hold, &mut ingest);
     assert_eq!(next_date(&mut ingest) - first, TimeDelta::millis(20));

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 
-use super::{Arrivals, Door, IngestError, QUEUE, SILENCE};
+use super::{IngestError, IngestTimestamper, QUEUE, SILENCE, SessionQueue};
 use crate::clock;
 
 /// An encoder sends each keyframe in one burst. The kernel may grant less.
@@ -16,12 +16,12 @@ const KERNEL_BUFFER_BYTES: usize = 4 << 20;
 /// Another sender may take over after this much silence, as an encoder does that has been restarted.
 const TAKEOVER_SILENCE: Duration = Duration::from_millis(500);
 
-pub fn listen(address: SocketAddr, door: Door) -> Result<SocketAddr, IngestError> {
-    let arrivals = Arrivals::since(clock::now());
+pub fn listen(address: SocketAddr, sessions: SessionQueue) -> Result<SocketAddr, IngestError> {
+    let timestamper = IngestTimestamper::since(clock::now());
     let (bound, socket) = bind(address).map_err(|error| IngestError::Listen(address, error))?;
     thread::spawn(move || {
-        if let Err(error) = receive(&socket, arrivals, &door) {
-            door.notify(format!("The UDP input has failed: {error}"));
+        if let Err(error) = receive(&socket, timestamper, &sessions) {
+            sessions.notify(format!("The UDP input has failed: {error}"));
         }
     });
     Ok(bound)
@@ -37,11 +37,15 @@ pub fn bind(address: SocketAddr) -> io::Result<(SocketAddr, UdpSocket)> {
     Ok((socket.local_addr()?, socket))
 }
 
-fn receive(socket: &UdpSocket, mut arrivals: Arrivals, door: &Door) -> io::Result<()> {
+fn receive(
+    socket: &UdpSocket,
+    mut timestamper: IngestTimestamper,
+    sessions: &SessionQueue,
+) -> io::Result<()> {
     use ErrorKind::{Interrupted, TimedOut, WouldBlock};
     let (mut datagram, mut holder, mut heard) = (vec![0; 1 << 16], None, Instant::now());
     loop {
-        let found = arrivals.look(socket)?;
+        let found = timestamper.look(socket)?;
         holder.take_if(|_| heard.elapsed() > SILENCE);
         if !found {
             continue;
@@ -53,14 +57,14 @@ fn receive(socket: &UdpSocket, mut arrivals: Arrivals, door: &Door) -> io::Resul
         holder.take_if(|(sender, _)| *sender != from && heard.elapsed() > TAKEOVER_SILENCE);
         if holder.is_none() {
             let (pipe, stream) = mpsc::sync_channel(QUEUE);
-            if !door.admit(stream.into_iter().map(Ok), format!("over UDP from {from}")) {
+            if !sessions.admit(stream.into_iter().map(Ok), format!("over UDP from {from}")) {
                 return Ok(());
             }
             holder = Some((from, pipe));
         }
         if let Some((_, pipe)) = holder.as_mut().filter(|(sender, _)| *sender == from) {
             heard = Instant::now();
-            if pipe.send((arrivals.earliest(), datagram[..len].to_vec())).is_err() {
+            if pipe.send((timestamper.earliest(), datagram[..len].to_vec())).is_err() {
                 holder = None;
             }
         }

@@ -15,15 +15,15 @@ use swarmcast_proto::{Instant, TimeDelta};
 use super::hls::Segmenter;
 use super::request::{Method, Request, Resource, refuse};
 use super::sink::wait_for_room;
-use super::{Access, Cause, Cue, Outcome, Queue, Sink, queue};
+use super::{Access, Cause, Outcome, PlayerCommand, Queue, Sink, queue};
 use crate::clock;
 
-const MOST_CONNECTIONS: usize = 32;
+const MAX_CONNECTIONS: usize = 32;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Left alone, the kernel would store megabytes of ageing video for a player that has stopped.
 const SEND_BUFFER_BYTES: usize = 128 << 10;
 /// The longest run since a keyframe that is kept for newcomers. It must fit in their queues.
-const MOST_RECENT: usize = 128;
+const MAX_RECENT: usize = 128;
 /// A player that asks for the playlist before there is one, or while the stream has stalled, is kept
 /// waiting this long. It then hears of the next segment at once, and not at its next poll.
 const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
@@ -48,7 +48,7 @@ struct Shared {
 struct Audience {
     players: Vec<Queue>,
     /// Everything since the last keyframe, so that a newcomer has a picture at once.
-    recent: Vec<Cue>,
+    recent: Vec<PlayerCommand>,
     closed: bool,
     segments: Segmenter,
     /// When an HLS player was last heard from.
@@ -74,20 +74,20 @@ impl HttpServer {
         server
     }
 
-    /// Passes a cue to every player, without blocking.
-    pub fn push(&self, cue: &Cue) {
-        let Cue::Play { generation, .. } = cue else { return };
+    /// Passes a command to every player, without blocking.
+    pub fn push(&self, command: &PlayerCommand) {
+        let PlayerCommand::Play { generation, .. } = command else { return };
         let Audience { players, recent, segments, last_video, .. } = &mut *self.0.audience.lock();
         *last_video = Some(clock::now());
         segments.push(generation);
         let keyframe = generation.manifest().keyframe;
-        if keyframe || recent.len() == MOST_RECENT {
+        if keyframe || recent.len() == MAX_RECENT {
             recent.clear();
         }
         if keyframe || !recent.is_empty() {
-            recent.push(cue.clone());
+            recent.push(command.clone());
         }
-        players.retain_mut(|player| player.push(cue.clone()));
+        players.retain_mut(|player| player.push(command.clone()));
     }
 
     /// Ends each response once its player has had what is queued.
@@ -115,7 +115,7 @@ fn accept(listener: &TcpListener, shared: &Arc<Shared>) {
             let _ = refuse(&mut stream, "403 Forbidden");
             continue;
         }
-        if shared.connections.load(Ordering::Relaxed) >= MOST_CONNECTIONS {
+        if shared.connections.load(Ordering::Relaxed) >= MAX_CONNECTIONS {
             let _ = refuse(&mut stream, "503 Service Unavailable");
             continue;
         }
@@ -181,16 +181,16 @@ fn serve_stream(
         return response.begin(request);
     }
 
-    let (mut player, feed) = queue();
+    let (mut player, writer) = queue();
     let mut audience = shared.audience.lock();
-    audience.recent.iter().for_each(|cue| _ = player.push(cue.clone()));
+    audience.recent.iter().for_each(|command| _ = player.push(command.clone()));
     let player = (!audience.closed).then_some(player);
     audience.players.extend(player);
     drop(audience);
 
     response.begin(request)?;
     let mut started = false;
-    feed.run(&mut response, |outcome| match outcome {
+    writer.run(&mut response, |outcome| match outcome {
         Outcome::Played { .. } => started = true,
         Outcome::Dropped(_) if !started => {}
         Outcome::Skipped(_, Cause::Swarm(_)) => {}
@@ -306,7 +306,7 @@ mod tests {
     #[test]
     fn players_beyond_the_limit_are_turned_away() {
         let (_server, address) = start();
-        let _players = [(); MOST_CONNECTIONS].map(|()| ask(address, "GET / HTTP/1.1\r\n\r\n"));
+        let _players = [(); MAX_CONNECTIONS].map(|()| ask(address, "GET / HTTP/1.1\r\n\r\n"));
         assert_eq!(ask(address, "").1, "503");
     }
 }

@@ -1,35 +1,35 @@
 //! Hands video to players, none of which can hold up the network thread or each other.
 //!
-//! Each player has a [`Queue`] and a thread that runs its [`Feed`]. A generation reaches the player
+//! Each player has a [`Queue`] and a thread that runs its [`PlayerWriter`]. A generation reaches the player
 //! whole and before its deadline, or is reported as skipped.
 
 mod access;
 mod catch_up;
-mod feed;
 mod hls;
 mod http;
 mod request;
 mod sink;
+mod writer;
 
 use std::ops::Range;
 
 pub use access::Access;
 pub use catch_up::{CatchUp, CatchUpBy};
-pub use feed::{Feed, Queue, queue};
 pub use http::HttpServer;
 pub use request::Request;
 pub use sink::Sink;
 use swarmcast_proto::{Event, Generation, GenerationId, Instant, SkipReason};
+pub use writer::{PlayerWriter, Queue, queue};
 
 /// What a viewer wants of its players.
 #[derive(Clone, Debug)]
-pub enum Cue {
+pub enum PlayerCommand {
     /// Play this.
     Play {
         /// The verified bytes.
         generation: Generation,
         /// When its first byte reached the origin, on our clock and erring early.
-        born: Instant,
+        ingest_time: Instant,
         /// After this it must not be played.
         deadline: Instant,
     },
@@ -37,7 +37,7 @@ pub enum Cue {
     Skip(Range<GenerationId>, Cause),
 }
 
-/// What became of a cue.
+/// What became of a command.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
     /// The player has it.
@@ -45,7 +45,7 @@ pub enum Outcome {
         /// What it has.
         generation: Generation,
         /// When the origin had it, erring early.
-        born: Instant,
+        ingest_time: Instant,
         /// When the write returned.
         written: Instant,
     },
@@ -64,12 +64,12 @@ pub enum Cause {
     SlowPlayer,
 }
 
-impl Cue {
-    /// The cue, if any, in an event that happened at `now`.
+impl PlayerCommand {
+    /// The command, if any, in an event that happened at `now`.
     pub fn of(event: Event, now: Instant) -> Option<Self> {
         match event {
             Event::Play { generation, delay, deadline } => {
-                Some(Self::Play { generation, born: now - delay, deadline })
+                Some(Self::Play { generation, ingest_time: now - delay, deadline })
             }
             Event::Skip { from, until, reason } => {
                 Some(Self::Skip(from..until, Cause::Swarm(reason)))

@@ -4,18 +4,18 @@
 mod framer;
 mod packet;
 mod pcr;
+mod random_access;
 mod restamp;
 #[cfg(test)]
 pub(crate) mod samples;
-mod starts;
 #[cfg(test)]
 mod tests;
 
 use framer::Framer;
 pub use packet::{PACKET_BYTES, PAT_PID, Packet};
 pub use pcr::{PcrStep, PcrTracker};
+use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
-use starts::Starts;
 
 /// Whole packets, in the order in which they came.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,25 +56,25 @@ pub enum TsError {
 #[derive(Default)]
 pub struct Reader {
     framer: Framer,
-    starts: Starts,
+    random_access: RandomAccessDetector,
 }
 
 impl Reader {
     /// Takes any number of bytes, and returns the packets that are ready.
     pub fn push(&mut self, bytes: &[u8]) -> Result<Vec<Chunk>, TsError> {
-        self.framer.push(bytes, |packet, place| self.starts.push(packet, place))?;
-        Ok(self.starts.take())
+        self.framer.push(bytes, |packet, place| self.random_access.push(packet, place))?;
+        Ok(self.random_access.take())
     }
 
     /// The input has ended: returns the packets that were still held.
     pub fn finish(&mut self) -> Result<Vec<Chunk>, TsError> {
-        self.framer.finish(|packet, place| self.starts.push(packet, place))?;
-        self.starts.finish().ok_or(TsError::NoStart)
+        self.framer.finish(|packet, place| self.random_access.push(packet, place))?;
+        self.random_access.finish().ok_or(TsError::NoStart)
     }
 
     /// How many bytes into the input the first byte lies that may yet be returned.
     pub fn held_from(&self) -> u64 {
-        self.starts.held_from.unwrap_or(self.framer.passed)
+        self.random_access.held_from.unwrap_or(self.framer.passed)
     }
 
     /// The damage so far.

@@ -44,7 +44,7 @@ impl<'a> Packet<'a> {
     }
 
     /// The program clock, if it carries a reading.
-    pub fn clock(self) -> Option<Duration> {
+    pub fn pcr(self) -> Option<Duration> {
         let &[flags, a, b, c, d, e, ..] = self.adaptation() else { return None };
         let ticks_90khz = u64::from_be_bytes([0, 0, 0, a, b, c, d, e]) >> 7;
         (flags & HAS_PCR != 0).then(|| Duration::from_micros(ticks_90khz * 100 / 9))

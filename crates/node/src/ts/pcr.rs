@@ -28,7 +28,7 @@ pub enum PcrStep {
 impl PcrTracker {
     /// `None` if the packet says nothing of the clock that is followed.
     pub fn push(&mut self, packet: Packet<'_>) -> Option<PcrStep> {
-        let (pid, pcr) = (packet.pid(), packet.clock()?);
+        let (pid, pcr) = (packet.pid(), packet.pcr()?);
         let (last_pid, last_pcr) = self.last.unwrap_or((pid, pcr));
         if pid != last_pid && self.foreign < MAX_FOREIGN {
             self.foreign += 1;

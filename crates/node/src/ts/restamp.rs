@@ -57,7 +57,7 @@ impl Restamper {
     }
 
     fn shift_pcr(&mut self, packet: &mut [u8; PACKET_BYTES]) {
-        if Packet(packet).clock().is_none() {
+        if Packet(packet).pcr().is_none() {
             return;
         }
         // The base is the top 33 bits of bytes 6 to 10.

@@ -119,7 +119,7 @@ fn other_input_is_refused_with_the_reason() {
 
 #[test]
 fn the_program_clock_is_read_to_its_top_bit() {
-    let clock = |bytes: Vec<u8>| Packet(bytes.first_chunk().unwrap()).clock();
+    let clock = |bytes: Vec<u8>| Packet(bytes.first_chunk().unwrap()).pcr();
     assert_eq!(clock(clock_reading(90_000 * 95_000)), Some(Duration::from_secs(95_000)));
     assert_eq!(clock(stream("K")), None);
 }

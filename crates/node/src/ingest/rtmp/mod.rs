@@ -15,7 +15,7 @@ use std::time::Duration;
 use self::listener::{Connection, Listener};
 pub use self::session::Session;
 use super::ffmpeg::{self, Ffmpeg, REPACK};
-use super::{Door, IngestError};
+use super::{IngestError, SessionQueue};
 
 /// TCP may take seconds to get over a loss, and a newcomer with the key need not wait for this.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,7 +42,11 @@ pub enum Error {
     Disconnected,
 }
 
-pub fn listen(address: SocketAddr, key: String, door: Door) -> Result<SocketAddr, IngestError> {
+pub fn listen(
+    address: SocketAddr,
+    key: String,
+    sessions: SessionQueue,
+) -> Result<SocketAddr, IngestError> {
     ffmpeg::require("pipe")?;
     let (bound, mut listener) =
         Listener::bind(address, key).map_err(|error| IngestError::Listen(address, error))?;
@@ -50,7 +54,7 @@ pub fn listen(address: SocketAddr, key: String, door: Door) -> Result<SocketAddr
         let mut publisher: Option<TcpStream> = None;
         loop {
             let connection = listener.accept(|peer| {
-                door.notify(format!(
+                sessions.notify(format!(
                     "Refused an encoder over RTMP from {peer}: {}.",
                     Error::WrongKey
                 ));
@@ -58,28 +62,28 @@ pub fn listen(address: SocketAddr, key: String, door: Door) -> Result<SocketAddr
             // Whoever showed the key last publishes: the one before may be a connection that died.
             let _ = publisher.map(|stream| stream.shutdown(Shutdown::Both));
             publisher = connection.stream.try_clone().ok();
-            let door = door.clone();
-            thread::spawn(move || publish(connection, &door));
+            let sessions = sessions.clone();
+            thread::spawn(move || publish(connection, &sessions));
         }
     });
     Ok(bound)
 }
 
-fn publish(mut connection: Connection, door: &Door) {
-    if let Err(error) = remux(&mut connection, door) {
-        door.notify(format!("Dropped the encoder: {error}"));
+fn publish(mut connection: Connection, sessions: &SessionQueue) {
+    if let Err(error) = remux(&mut connection, sessions) {
+        sessions.notify(format!("Dropped the encoder: {error}"));
     }
     // The listener's thread holds the socket open too.
     let _ = connection.stream.shutdown(Shutdown::Both);
 }
 
 /// Returns when the connection is over. That is reported when its stream ends.
-fn remux(connection: &mut Connection, door: &Door) -> io::Result<()> {
+fn remux(connection: &mut Connection, sessions: &SessionQueue) -> io::Result<()> {
     connection.stream.set_nonblocking(false)?;
     connection.stream.set_read_timeout(Some(TIMEOUT))?;
     connection.stream.set_write_timeout(Some(TIMEOUT))?;
     let (mut input, ffmpeg) = Ffmpeg::filter(READ_FLV.split(' ').chain(REPACK.split(' ')))?;
-    door.admit(ffmpeg.output(), format!("over RTMP from {}", connection.peer));
+    sessions.admit(ffmpeg.output(), format!("over RTMP from {}", connection.peer));
     let mut is_open = true;
     while input.write_all(&connection.session.take_flv()).is_ok() && is_open {
         is_open = connection.read().is_ok();

@@ -7,80 +7,82 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use swarmcast_proto::{GenerationId, Instant, TimeDelta};
 
-use super::{Cause, Cue, Outcome, Sink};
+use super::{Cause, Outcome, PlayerCommand, Sink};
 use crate::clock;
 
-/// Cues that may wait for one player: 10 MB at most, and shared with the other players.
+/// Commands that may wait for one player: 10 MB at most, and shared with the other players.
 const BACKLOG: usize = 256;
 /// A player that has missed something rejoins at a keyframe no older than this, and so at the live
 /// edge. From the head of its queue it would run along the deadline, and soon miss again.
 const REJOIN_WITHIN: TimeDelta = TimeDelta::millis(1_000);
 
 /// A new player's two ends.
-pub fn queue() -> (Queue, Feed) {
+pub fn queue() -> (Queue, PlayerWriter) {
     let (sender, receiver) = mpsc::channel();
-    (Queue { sender, tickets: Arc::default(), overflow: None }, Feed(receiver))
+    (Queue { sender, permits: Arc::default(), overflow: None }, PlayerWriter(receiver))
 }
 
-/// The network thread's end. Dropping it lets the feed finish.
+/// The network thread's end. Dropping it lets the writer finish.
 pub struct Queue {
     sender: Sender<Entry>,
     /// Every waiting entry holds a clone, so the count of references is the queue's length.
-    tickets: Arc<()>,
+    permits: Arc<()>,
     overflow: Option<Range<GenerationId>>,
 }
 
 struct Entry {
-    cue: Cue,
+    command: PlayerCommand,
     queued: Instant,
-    _ticket: Arc<()>,
+    _permit: Arc<()>,
 }
 
 impl Queue {
-    /// Never blocks. Returns `false` once the feed has ended.
-    pub fn push(&mut self, cue: Cue) -> bool {
-        if Arc::strong_count(&self.tickets) > BACKLOG {
-            let missed = cue.generations();
+    /// Never blocks. Returns `false` once the writer has ended.
+    pub fn push(&mut self, command: PlayerCommand) -> bool {
+        if Arc::strong_count(&self.permits) > BACKLOG {
+            let missed = command.generations();
             self.overflow.get_or_insert(missed.clone()).end = missed.end;
             return true;
         }
-        self.own_up();
-        self.send(cue)
+        self.report_overflow();
+        self.send(command)
     }
 
-    fn own_up(&mut self) {
+    fn report_overflow(&mut self) {
         if let Some(missed) = self.overflow.take() {
-            self.send(Cue::Skip(missed, Cause::SlowPlayer));
+            self.send(PlayerCommand::Skip(missed, Cause::SlowPlayer));
         }
     }
 
-    fn send(&self, cue: Cue) -> bool {
-        self.sender.send(Entry { cue, queued: clock::now(), _ticket: self.tickets.clone() }).is_ok()
+    fn send(&self, command: PlayerCommand) -> bool {
+        self.sender
+            .send(Entry { command, queued: clock::now(), _permit: self.permits.clone() })
+            .is_ok()
     }
 }
 
 impl Drop for Queue {
     fn drop(&mut self) {
-        self.own_up();
+        self.report_overflow();
     }
 }
 
 /// The player's end.
-pub struct Feed(Receiver<Entry>);
+pub struct PlayerWriter(Receiver<Entry>);
 
-impl Feed {
+impl PlayerWriter {
     /// Plays from the first keyframe until the queue is dropped or the player goes away.
     pub fn run(self, sink: &mut impl Sink, mut report: impl FnMut(Outcome)) -> io::Result<()> {
         let (mut needs_keyframe, mut fell_behind) = (true, false);
-        for Entry { cue, queued, .. } in self.0 {
-            let outcome = match cue {
-                Cue::Skip(range, cause) => Outcome::Skipped(range, cause),
-                Cue::Play { generation, born, deadline } => {
+        for Entry { command, queued, .. } in self.0 {
+            let outcome = match command {
+                PlayerCommand::Skip(range, cause) => Outcome::Skipped(range, cause),
+                PlayerCommand::Play { generation, ingest_time, deadline } => {
                     let deadline =
                         if fell_behind { deadline.min(queued + REJOIN_WITHIN) } else { deadline };
                     let wanted = !needs_keyframe || generation.manifest().keyframe;
                     if wanted && sink.offer(generation.bytes(), deadline)? {
-                        Outcome::Played { generation, born, written: clock::now() }
+                        Outcome::Played { generation, ingest_time, written: clock::now() }
                     } else {
                         Outcome::Dropped(generation)
                     }
@@ -114,17 +116,20 @@ mod tests {
         }
     }
 
-    fn play(generation: Generation) -> Cue {
-        Cue::Play { generation, born: Instant::ZERO, deadline: Instant::NEVER }
+    fn play(generation: Generation) -> PlayerCommand {
+        PlayerCommand::Play { generation, ingest_time: Instant::ZERO, deadline: Instant::NEVER }
     }
 
-    /// Queues every cue before the player reads any.
-    fn run(cues: impl IntoIterator<Item = Cue>, ready: &[bool]) -> (Vec<Outcome>, Vec<Instant>) {
-        let (mut queue, feed) = queue();
-        cues.into_iter().for_each(|cue| assert!(queue.push(cue)));
+    /// Queues every command before the player reads any.
+    fn run(
+        commands: impl IntoIterator<Item = PlayerCommand>,
+        ready: &[bool],
+    ) -> (Vec<Outcome>, Vec<Instant>) {
+        let (mut queue, writer) = queue();
+        commands.into_iter().for_each(|command| assert!(queue.push(command)));
         drop(queue);
         let (mut sink, mut outcomes) = (Scripted(ready.iter().copied(), Vec::new()), Vec::new());
-        feed.run(&mut sink, |outcome| outcomes.push(outcome)).unwrap();
+        writer.run(&mut sink, |outcome| outcomes.push(outcome)).unwrap();
         (outcomes, sink.1)
     }
 
@@ -137,8 +142,8 @@ mod tests {
 
     #[test]
     fn a_player_that_misses_one_generation_rejoins_only_at_a_fresh_keyframe() {
-        let cues = generations("KppKpKp").into_iter().map(play);
-        let (outcomes, deadlines) = run(cues, &[true, false, false]);
+        let commands = generations("KppKpKp").into_iter().map(play);
+        let (outcomes, deadlines) = run(commands, &[true, false, false]);
         assert_eq!(played(&outcomes), "+----++");
         let hurried = deadlines.iter().map(|&deadline| deadline <= clock::now() + REJOIN_WITHIN);
         assert!(hurried.eq([false, false, true, true, false]));
@@ -146,9 +151,10 @@ mod tests {
 
     #[test]
     fn a_gap_in_the_swarm_costs_the_player_nothing_more() {
-        let mut cues: Vec<_> = generations("Kpp").into_iter().map(play).collect();
-        cues[1] = Cue::Skip(cues[1].generations(), Cause::Swarm(SkipReason::Late));
-        assert_eq!(played(&run(cues, &[]).0), "+-+");
+        let mut commands: Vec<_> = generations("Kpp").into_iter().map(play).collect();
+        commands[1] =
+            PlayerCommand::Skip(commands[1].generations(), Cause::Swarm(SkipReason::Late));
+        assert_eq!(played(&run(commands, &[]).0), "+-+");
     }
 
     #[test]

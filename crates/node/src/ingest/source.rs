@@ -6,42 +6,42 @@ use std::os::fd::AsFd;
 
 use swarmcast_proto::Instant;
 
-use super::{Arrivals, READ_BYTES};
+use super::{IngestTimestamper, READ_BYTES};
 use crate::ts::{Chunk, Damage, Reader, TsError};
 
 /// Beyond this many pieces held, the oldest share a date.
-const MOST_DATES: usize = 1_024;
+const MAX_DATES: usize = 1_024;
 
 /// Some bytes, and the earliest that they can have come.
-pub type Piece = (Instant, Vec<u8>);
+pub type TimestampedBytes = (Instant, Vec<u8>);
 
 /// A whole input.
-pub trait Pieces: Iterator<Item = io::Result<Piece>> + Send + 'static {}
+pub trait Source: Iterator<Item = io::Result<TimestampedBytes>> + Send + 'static {}
 
-impl<T: Iterator<Item = io::Result<Piece>> + Send + 'static> Pieces for T {}
+impl<T: Iterator<Item = io::Result<TimestampedBytes>> + Send + 'static> Source for T {}
 
 /// Reads a pipe or a file.
-pub struct Tap<R> {
+pub struct PipeReader<R> {
     pub input: R,
-    pub arrivals: Arrivals,
+    pub timestamper: IngestTimestamper,
 }
 
-impl<R: Read + AsFd> Tap<R> {
-    fn read(&mut self) -> io::Result<Option<Piece>> {
+impl<R: Read + AsFd> PipeReader<R> {
+    fn read(&mut self) -> io::Result<Option<TimestampedBytes>> {
         let mut bytes = vec![0; READ_BYTES];
         loop {
-            while !self.arrivals.look(&self.input)? {}
+            while !self.timestamper.look(&self.input)? {}
             match self.input.read(&mut bytes) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 len => bytes.truncate(len?),
             }
-            return Ok((!bytes.is_empty()).then(|| (self.arrivals.earliest(), bytes)));
+            return Ok((!bytes.is_empty()).then(|| (self.timestamper.earliest(), bytes)));
         }
     }
 }
 
-impl<R: Read + AsFd> Iterator for Tap<R> {
-    type Item = io::Result<Piece>;
+impl<R: Read + AsFd> Iterator for PipeReader<R> {
+    type Item = io::Result<TimestampedBytes>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.read().transpose()
@@ -50,7 +50,7 @@ impl<R: Read + AsFd> Iterator for Tap<R> {
 
 /// A [`Reader`] that dates each chunk by its first byte, which it may have held for any time.
 #[derive(Default)]
-pub struct DatedReader {
+pub struct TimestampedReader {
     reader: Reader,
     /// The date of each piece that may not all have come out, and where in the input it ends.
     ends: VecDeque<(Instant, u64)>,
@@ -59,8 +59,11 @@ pub struct DatedReader {
     given: u64,
 }
 
-impl DatedReader {
-    pub fn push(&mut self, (came, bytes): Piece) -> Result<Vec<(Instant, Chunk)>, TsError> {
+impl TimestampedReader {
+    pub fn push(
+        &mut self,
+        (came, bytes): TimestampedBytes,
+    ) -> Result<Vec<(Instant, Chunk)>, TsError> {
         self.taken += bytes.len() as u64;
         self.ends.push_back((came, self.taken));
         let chunks = self.reader.push(&bytes)?;
@@ -86,7 +89,7 @@ impl DatedReader {
         }
         self.pass(self.reader.held_from());
         // Endless damage behind a held packet must not grow the list.
-        if self.ends.len() > MOST_DATES {
+        if self.ends.len() > MAX_DATES {
             self.ends[1].0 = self.ends[0].0;
             self.ends.pop_front();
         }
@@ -107,7 +110,7 @@ mod tests {
     use crate::ts::PACKET_BYTES;
     use crate::ts::samples::clock_reading;
 
-    fn dates_s(reader: &mut DatedReader, came_s: i64, bytes: &[u8]) -> Vec<i64> {
+    fn dates_s(reader: &mut TimestampedReader, came_s: i64, bytes: &[u8]) -> Vec<i64> {
         let chunks =
             reader.push((Instant::ZERO + TimeDelta::secs(came_s), bytes.to_vec())).unwrap();
         chunks.iter().map(|(came, _)| (*came - Instant::ZERO).as_millis() / 1_000).collect()
@@ -115,7 +118,7 @@ mod tests {
 
     #[test]
     fn a_packet_that_waited_for_its_last_bytes_is_dated_by_its_first() {
-        let (mut reader, stream) = (DatedReader::default(), clock_reading(0).repeat(8));
+        let (mut reader, stream) = (TimestampedReader::default(), clock_reading(0).repeat(8));
         let (first, rest) = stream.split_at(7 * PACKET_BYTES + 1);
         assert_eq!(dates_s(&mut reader, 1, first), [1]);
         assert_eq!(dates_s(&mut reader, 20, rest), [1]);
@@ -124,7 +127,7 @@ mod tests {
 
     #[test]
     fn damage_does_not_leave_dates_behind_for_good() {
-        let (mut reader, stream) = (DatedReader::default(), clock_reading(0).repeat(8));
+        let (mut reader, stream) = (TimestampedReader::default(), clock_reading(0).repeat(8));
         dates_s(&mut reader, 1, &stream);
         (0..50).for_each(|_| _ = dates_s(&mut reader, 2, &[0; 777]));
         dates_s(&mut reader, 3, &stream);

@@ -13,7 +13,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 use crate::clock;
 
 /// How often an empty input is looked at, and so how early a date is when all is well.
-const GLANCE: Duration = Duration::from_millis(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// While we look away for this long, a pipe may fill and hold its writer up. What that writer
 /// goes on to deliver is old too, even if the pipe is empty for a moment first.
 const STALL: TimeDelta = TimeDelta::millis(200);
@@ -27,7 +27,7 @@ const IDLE: TimeDelta = TimeDelta::secs(3);
 const APART: TimeDelta = TimeDelta::millis(10);
 
 /// Tells the earliest that what is in a pipe or socket can have been put there.
-pub struct Arrivals {
+pub struct IngestTimestamper {
     looked: Instant,
     seen_empty: Instant,
     /// Since when every look has found it empty, with no stall.
@@ -38,7 +38,7 @@ pub struct Arrivals {
     stalls: VecDeque<(Instant, TimeDelta)>,
 }
 
-impl Arrivals {
+impl IngestTimestamper {
     /// For an input that was empty, or did not exist, at `moment`.
     pub fn since(moment: Instant) -> Self {
         let (pauses, stalls) = (TimeDelta::ZERO, VecDeque::new());
@@ -63,7 +63,7 @@ impl Arrivals {
         let before = clock::now();
         let outcome = is_readable(&input, Duration::ZERO).and_then(|found| {
             self.note(before, clock::now(), found);
-            if found { Ok(true) } else { is_readable(&input, GLANCE).map(|_| false) }
+            if found { Ok(true) } else { is_readable(&input, POLL_INTERVAL).map(|_| false) }
         });
         // A look that a signal cut short has seen nothing.
         outcome.or_else(|error| if error == Errno::INTR { Ok(false) } else { Err(error.into()) })
@@ -102,11 +102,11 @@ mod tests {
     use super::*;
 
     /// Looks at an input on virtual time, in milliseconds.
-    struct Watcher(Arrivals, i64);
+    struct Watcher(IngestTimestamper, i64);
 
     impl Watcher {
         fn new() -> Self {
-            Self(Arrivals::since(Instant::ZERO), 0)
+            Self(IngestTimestamper::since(Instant::ZERO), 0)
         }
 
         fn look_after(&mut self, ms: i64, found: bool) -> i64 {
@@ -169,8 +169,10 @@ mod tests {
     fn only_what_was_in_a_pipe_before_we_first_looked_is_too_old() {
         let ((reader, mut writer), before) = (io::pipe().unwrap(), clock::now());
         let too_old = TimeDelta::secs(3_600);
-        assert!(Arrivals::inherited(&reader, too_old).earliest() >= before);
+        assert!(IngestTimestamper::inherited(&reader, too_old).earliest() >= before);
         writer.write_all(b"old").unwrap();
-        assert!(Arrivals::inherited(&reader, too_old).earliest() <= clock::now() - too_old);
+        assert!(
+            IngestTimestamper::inherited(&reader, too_old).earliest() <= clock::now() - too_old
+        );
     }
 }

@@ -13,7 +13,7 @@ const LONGEST_HOLD_BYTES: usize = 1_000_000;
 const KEYFRAMES_TO_REGAIN_TRUST: u8 = 8;
 
 #[derive(Default)]
-pub(super) struct Starts {
+pub(super) struct RandomAccessDetector {
     map_pid: Option<u16>,
     track: Option<Track>,
     hold: Hold,
@@ -37,7 +37,7 @@ enum Hold {
     TablesAndFrames,
 }
 
-impl Starts {
+impl RandomAccessDetector {
     pub fn push(&mut self, packet: Packet<'_>, place: u64) {
         let pid = packet.pid();
         if pid == PAT_PID

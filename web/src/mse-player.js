@@ -2,7 +2,7 @@
 
 import mpegts from "mpegts.js";
 import { DiscontinuityDetector } from "./discontinuity.js";
-import { isStale, steer } from "./pace.js";
+import { isStale, steer } from "./catch-up.js";
 
 /** The least in hand is taken over this many steps, which come this often: about three seconds. */
 const MEMORY = 30;
@@ -43,7 +43,7 @@ function createFeed() {
   return { Loader, push };
 }
 
-export class Picture {
+export class MsePlayer {
   #video;
   #still;
   #listener;
@@ -52,9 +52,9 @@ export class Picture {
   /** After a skip or a discontinuity, nothing can be decoded before the next keyframe. */
   #broken = true;
   #discontinuities = new DiscontinuityDetector();
-  #cushions = [];
+  #bufferLevels = [];
   /** When the newest generation, and the frame on screen, left the origin. In seconds. */
-  #born = {};
+  #ingestTime = {};
 
   /** `still` is a canvas over the video. `listener` has `needsTap()` and `undecodable()`. */
   constructor(video, still, listener, signal) {
@@ -71,11 +71,11 @@ export class Picture {
 
   /** About how many seconds the picture is behind the origin. */
   get delay() {
-    return seconds() - (this.#born.shown ?? seconds());
+    return seconds() - (this.#ingestTime.shown ?? seconds());
   }
 
   /** How many seconds of video are still to be shown. */
-  get cushion() {
+  get bufferLevel() {
     const { buffered, currentTime } = this.#video;
     return buffered.length > 0 ? buffered.end(buffered.length - 1) - currentTime : 0;
   }
@@ -85,7 +85,7 @@ export class Picture {
     if (this.#broken && !keyframe) return;
     if (this.#broken) this.#restart();
     this.#feed.push(bytes);
-    this.#born.newest = seconds() - delay;
+    this.#ingestTime.newest = seconds() - delay;
   }
 
   skip() {
@@ -95,7 +95,7 @@ export class Picture {
   /** A fresh decoder has no timestamps to reconcile. The last frame stays up until it has one. */
   #restart() {
     this.#stop();
-    [this.#feed, this.#broken, this.#cushions] = [createFeed(), false, []];
+    [this.#feed, this.#broken, this.#bufferLevels] = [createFeed(), false, []];
     const options = {
       customLoader: this.#feed.Loader,
       enableStashBuffer: false,
@@ -133,13 +133,13 @@ export class Picture {
       if (video.currentTime < start && video.readyState < video.HAVE_FUTURE_DATA) {
         video.currentTime = start;
       }
-      const { cushion } = this;
-      this.#born.shown = this.#born.newest - cushion;
-      this.#cushions = [cushion, ...this.#cushions.slice(0, MEMORY)];
-      const { jump, rate } = steer(this.delay, cushion, Math.min(...this.#cushions));
+      const { bufferLevel } = this;
+      this.#ingestTime.shown = this.#ingestTime.newest - bufferLevel;
+      this.#bufferLevels = [bufferLevel, ...this.#bufferLevels.slice(0, MEMORY)];
+      const { jump, rate } = steer(this.delay, bufferLevel, Math.min(...this.#bufferLevels));
       if (jump > 0) {
         video.currentTime += jump;
-        [this.#born.shown, this.#cushions] = [this.#born.shown + jump, []];
+        [this.#ingestTime.shown, this.#bufferLevels] = [this.#ingestTime.shown + jump, []];
       }
       if (video.playbackRate !== rate) video.playbackRate = rate;
       // The browser may pause it, and a live picture has nowhere to wait.

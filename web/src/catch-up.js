@@ -1,0 +1,26 @@
+// How fast to play, so as to have video in hand and yet never be far behind. All in seconds.
+
+/** The least in hand is kept within this range, which rides out the loss of a supplier or two. */
+const BUFFER_LEVEL = { least: 1.5, most: 2.5 };
+/** Play starts with next to nothing, and slows to gain it: below each buffer level, to that rate. */
+const SLOWING = [
+  [0.5, 0.8],
+  [1, 0.9],
+  [BUFFER_LEVEL.least, 0.95],
+];
+const HURRYING = 1.05;
+/** A picture this far behind slows no more, jumps ahead if it can, and is taken off the screen. */
+const DELAY = { slow: 6, jump: 7, stale: 7.5 };
+/** A shorter jump is not worth its hiccup. */
+const LEAST_JUMP = 0.2;
+
+export const isStale = (delay) => delay > DELAY.stale;
+
+/** How far to `jump` and at what `rate` to go on, given the `bufferLevel` and its recent `least`. */
+export function steer(delay, bufferLevel, least) {
+  const isBehind = delay > DELAY.jump || bufferLevel > 2 * BUFFER_LEVEL.most;
+  const jump = isBehind ? Math.max(bufferLevel / 2, bufferLevel - BUFFER_LEVEL.most) : 0;
+  const slowed = SLOWING.find(([below], nth) => (nth === 0 ? bufferLevel : least) < below)?.[1];
+  const rate = least > BUFFER_LEVEL.most ? HURRYING : delay < DELAY.slow ? (slowed ?? 1) : 1;
+  return { jump: jump < LEAST_JUMP ? 0 : jump, rate };
+}
