@@ -23,7 +23,7 @@ demo: web
 	@exec scripts/demo.sh
 
 test:
-	@scripts/setup.sh chromium ffmpeg players routers linters
+	@scripts/setup.sh chromium ffmpeg namespaces players routers linters
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) test --workspace --locked --no-fail-fast

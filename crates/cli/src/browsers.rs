@@ -2,6 +2,9 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use swarmcast_node::WebRtc;
@@ -11,13 +14,15 @@ use swarmcast_proto::StreamUrl;
 use crate::address;
 use crate::status::Status;
 
+const CERTIFICATE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
 #[group(id = "browsers")]
 pub struct Args {
     /// Serve the player page from this folder, which `make web` builds. It counts against --cap
     #[arg(long, value_name = "DIR")]
     page: Option<PathBuf>,
-    /// A PEM certificate chain for the host name in the link. Pages on HTTPS sites need it
+    /// A PEM certificate chain for the host name in the link. Pages on HTTPS sites need it. It is read again when it changes
     #[arg(long, value_name = "FILE")]
     tls_cert: Option<PathBuf>,
     /// That certificate's key, unless it is in the same file
@@ -33,14 +38,14 @@ impl Args {
         name: &str,
         link: &StreamUrl,
         status: &Status,
-    ) -> Result<()> {
+    ) -> Result<Renewals> {
         let bound = socket.beneath().local_addr()?;
         let (tls, page) = (self.load_tls()?, self.load_page(link)?);
         let listener = match TcpListener::bind(bound) {
             Ok(listener) => listener,
             Err(error) if tls.is_none() && page.is_none() => {
                 status.note(format!("Browsers cannot join: TCP port {}: {error}.", bound.port()));
-                return Ok(());
+                return Ok(Renewals(None));
             }
             Err(error) => return Err(address::cannot_listen(bound, "--listen", &error)),
         };
@@ -50,7 +55,8 @@ impl Args {
         }
         let is_named = name.parse::<SocketAddr>().is_err();
         let public = is_named.then(|| address::resolve(name, Some(bound)).ok()).flatten();
-        Ok(socket.open_gateway(GatewayConfig { listener, public, tls, page })?)
+        socket.open_gateway(GatewayConfig { listener, public, tls: tls.clone(), page })?;
+        Ok(Renewals(tls.map(watch_certificate)))
     }
 
     fn load_tls(&self) -> Result<Option<Tls>> {
@@ -67,4 +73,34 @@ impl Args {
             anyhow!("cannot read the page in {}: {error}; run make web", folder.display())
         })
     }
+}
+
+/// What has come of changes to the certificate's files.
+pub struct Renewals(Option<Receiver<String>>);
+
+impl Renewals {
+    pub fn report(&self, status: &Status) {
+        self.0.iter().flat_map(Receiver::try_iter).for_each(|note| status.note(note));
+    }
+}
+
+/// Reads on a thread of its own, because a disk can stall.
+fn watch_certificate(tls: Tls) -> Receiver<String> {
+    let (notes, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        loop {
+            thread::sleep(CERTIFICATE_CHECK_INTERVAL);
+            let note = match tls.reload() {
+                None => continue,
+                Some(Ok(())) => "Now using the renewed TLS certificate.".into(),
+                Some(Err(error)) => format!(
+                    "Keeping the old TLS certificate: {error}; check --tls-cert and --tls-key."
+                ),
+            };
+            if notes.send(note).is_err() {
+                return;
+            }
+        }
+    });
+    receiver
 }

@@ -58,13 +58,15 @@ pub fn run(args: &Args) -> Result<()> {
     config.profile = Profile::Relay;
     config.local.set_ip(args.advertise.unwrap_or(config.local.ip()));
     let stop = Stop::on_signals()?;
-    let mut reporter = args.reporter.start(&status)?;
+    let socket = WebRtc::new(socket, RELAY_CONNECTIONS, Some(args.cap))?;
+    // All of a relay's cap is meant for the stream, so strangers get the minimum.
+    socket.egress().set_stranger_budget(Rate::ZERO);
+    let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Relaying on {}", config.local));
 
     let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
     let (stream, cap) = (config.stream, Some(args.cap));
     let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_connections: RELAY_CONNECTIONS };
-    let socket = WebRtc::new(socket, RELAY_CONNECTIONS, cap)?;
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
     let (mut state, mut sent) = (State::Connecting, Meter::default());
     while !stop.is_asked() && state != State::Ended && state.remedy().is_none() {

@@ -3,8 +3,8 @@
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::Result;
-use swarmcast_node::clock;
 use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
+use swarmcast_node::{Egress, clock};
 use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
@@ -25,12 +25,12 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn start(&self, status: &Status) -> Result<Reporter> {
+    pub fn start(&self, egress: &Egress, status: &Status) -> Result<Reporter> {
         let Some(at) = self.metrics else { return Ok(Reporter::new(None)) };
         let listener = TcpListener::bind(at)
             .map_err(|error| address::cannot_listen(at, "--metrics", &error))?;
         status.note(format!("Metrics at http://{}/metrics", listener.local_addr()?));
-        Ok(Reporter::new(Some(Monitor::start(listener, Access::Open, false)?)))
+        Ok(Reporter::new(Some(Monitor::start(listener, egress.clone(), Access::Open, false)?)))
     }
 }
 

@@ -37,11 +37,11 @@ pub fn run(args: &Args) -> Result<()> {
     let socket = address::listen(args.listen)?;
     let stop = Stop::on_signals()?;
     let mut status = Status::start_as(args.log.log_format);
-    let mut reporter = args.reporter.start(&status)?;
     let name = address::reachable(socket.local_addr()?).to_string();
-    status.note(format!("Tracking on {name}"));
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
-    args.browsers.open(&mut socket, &name, &args.link, &status)?;
+    let mut reporter = args.reporter.start(socket.egress(), &status)?;
+    status.note(format!("Tracking on {name}"));
+    let renewals = args.browsers.open(&mut socket, &name, &args.link, &status)?;
 
     let stream = args.link.stream;
     let started = clock::now();
@@ -58,6 +58,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut sent = Meter::default();
     while !stop.is_asked() {
         driver.turn(Instant::NEVER, |_, _| {})?;
+        renewals.report(&status);
         reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
             reading(driver.role().stats())
         });

@@ -22,13 +22,14 @@ mod recorder;
 #[cfg(test)]
 mod samples;
 mod socket;
+mod tcp;
 mod throttle;
 pub mod ts;
 mod udp;
 mod webrtc;
 
 pub use driver::{Driver, fresh_seed};
-use egress::Egress;
+pub use egress::Egress;
 pub use ingest::{Ingest, IngestError, IngestTimestamper, Input, Protocol, RtmpError, RtmpSession};
 pub use port_map::{Forward, PortMap};
 pub use recorder::{Progress, Recorder};

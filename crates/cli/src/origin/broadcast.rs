@@ -6,6 +6,7 @@ use swarmcast_node::{Driver, Ingest, Input, Recorder, WebRtc, clock};
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 
 use super::dashboard::{Flow, Snapshot};
+use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
 use crate::reporter::Reporter;
 use crate::signals::Stop;
@@ -19,6 +20,7 @@ pub struct Broadcast {
     /// `None` once the input has ended.
     ingest: Option<Ingest>,
     recorder: Recorder,
+    renewals: Renewals,
     cap: Rate,
     damage: Damage,
     read_bytes: u64,
@@ -31,10 +33,21 @@ impl Broadcast {
         driver: Driver<Origin, WebRtc>,
         ingest: Ingest,
         recorder: Recorder,
+        renewals: Renewals,
         cap: Rate,
     ) -> Self {
         let (damage, read, sent) = Default::default();
-        Self { driver, ingest: Some(ingest), recorder, cap, damage, read_bytes: 0, read, sent }
+        Self {
+            driver,
+            ingest: Some(ingest),
+            recorder,
+            renewals,
+            cap,
+            damage,
+            read_bytes: 0,
+            read,
+            sent,
+        }
     }
 
     pub fn run(mut self, stop: &Stop, mut status: Status, mut reporter: Reporter) -> Result<()> {
@@ -59,6 +72,9 @@ impl Broadcast {
             let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
             self.driver.turn(latest, |_, _| {})?;
             self.exchange()?;
+            let spare = self.driver.role().spare_egress();
+            self.driver.socket_mut().egress().set_stranger_budget(spare);
+            self.renewals.report(status);
             reporter.update(
                 status,
                 (self.driver.sent(), self.cap),

@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Result, ensure};
+use swarmcast_node::Egress;
 use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
 use swarmcast_node::ts::Damage;
 use swarmcast_proto::{OriginStats, Rate, SwarmStats, TimeDelta};
@@ -29,7 +30,7 @@ pub struct Args {
     dashboard_token: Option<String>,
 }
 
-pub fn start(args: &Args, status: &Status) -> Result<Reporter> {
+pub fn start(args: &Args, egress: &Egress, status: &Status) -> Result<Reporter> {
     let at = args.dashboard.unwrap_or((Ipv4Addr::LOCALHOST, USUAL_PORT).into());
     let token = args.dashboard_token.clone();
     ensure!(
@@ -48,7 +49,8 @@ pub fn start(args: &Args, status: &Status) -> Result<Reporter> {
     };
     let listener = listener.map_err(|error| address::cannot_listen(at, "--dashboard", &error))?;
     status.note(format!("Dashboard at http://{}/", address::reachable(listener.local_addr()?)));
-    let monitor = Monitor::start(listener, token.map_or(Access::Local, Access::Token), true)?;
+    let monitor =
+        Monitor::start(listener, egress.clone(), token.map_or(Access::Local, Access::Token), true)?;
     Ok(Reporter::new(Some(monitor)))
 }
 

@@ -105,7 +105,9 @@ pub fn run(args: &Args) -> Result<()> {
         cap: Some(args.cap),
         max_connections: ORIGIN_CONNECTIONS,
     };
-    let reporter = dashboard::start(&args.dashboard, &status)?;
+    let cap = socket.prepare_for(args.cap)?;
+    let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
+    let reporter = dashboard::start(&args.dashboard, socket.egress(), &status)?;
     if let bytes @ 1.. = log.discarded_bytes() {
         status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));
     }
@@ -113,13 +115,11 @@ pub fn run(args: &Args) -> Result<()> {
     if link.paid {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
-    let recorder = Recorder::start(log, socket.waker());
-    let cap = socket.prepare_for(args.cap)?;
-    let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
-    args.browsers.open(&mut socket, &link.origin, &link, &status)?;
+    let recorder = Recorder::start(log, socket.beneath().waker());
+    let renewals = args.browsers.open(&mut socket, &link.origin, &link, &status)?;
     let origin = Origin::new(config, started).with_input_since(ingest.earliest());
     let driver = Driver::new(origin, node, socket);
-    Broadcast::new(driver, ingest, recorder, args.cap).run(&stop, status, reporter)
+    Broadcast::new(driver, ingest, recorder, renewals, args.cap).run(&stop, status, reporter)
 }
 
 /// A key is made only for a new stream: beside a log, a missing key is a mistake.

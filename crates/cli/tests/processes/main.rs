@@ -4,6 +4,7 @@
 
 mod bad_input;
 mod broadcast;
+mod certificates;
 mod deployment;
 #[cfg(target_os = "linux")]
 mod homes;

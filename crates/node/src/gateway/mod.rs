@@ -1,48 +1,45 @@
 //! Where a tab first reaches a tracker: short HTTP or HTTPS exchanges, on a thread of their own.
 
 mod long_poll;
-mod metered;
 mod page;
-mod places;
 mod tls;
 
 use std::convert::Infallible;
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Waker;
 use std::time::Duration;
-use std::{io, thread};
 
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Bytes, Incoming};
 use hyper::{Method, StatusCode, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use swarmcast_proto::Rate;
-use swarmcast_proto::webrtc::{HTTP_SHARE, Reply, Request, may_go_by_http, tab_address};
+use swarmcast_proto::webrtc::{Reply, Request, may_go_by_http, tab_address};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 pub(crate) use self::long_poll::LongPollServer;
-use self::metered::{Budget, Metered};
 pub use self::page::Page;
-use self::places::Shares;
 pub use self::tls::Tls;
 use crate::Egress;
+use crate::egress::Class;
+use crate::tcp::{self, Connection};
 
-/// The most of a cap that the page's files may take.
-const FILE_SHARE: f64 = 0.15;
-
-const MAX_BODY_BYTES: usize = 16 << 10;
+/// For a request's head, and for its body.
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+/// Encrypted bytes that may wait for the budget. The default of 64 KiB would be most of the
+/// memory that a stalled download holds.
+const TLS_BUFFER_BYTES: usize = 8 << 10;
 /// A connection outlasts a reply just long enough for the next step of a join.
-const IDLE_TIME: Duration = Duration::from_millis(800);
-/// How long a stranger may take over a handshake or a body, and over a whole connection.
-const PATIENCE: Duration = Duration::from_secs(5);
-const MAX_CONNECTION_TIME: Duration = Duration::from_secs(120);
-/// A stalled reader must not have the kernel store what was paid for long ago.
-const SEND_BUFFER_BYTES: usize = 8 << 10;
+const IDLE_TIMEOUT: Duration = Duration::from_millis(800);
+/// For the first byte, a TLS handshake or a request's body.
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least that an honest connection costs, in bytes for each second that it is open. A cap can
+/// pay for only so many, so more would only hold memory.
+const BYTES_PER_CONNECTION: u64 = 300;
+const MIN_CONNECTIONS: u64 = 1 << 11;
+const MAX_CONNECTIONS: u64 = 1 << 15;
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -60,74 +57,49 @@ pub struct GatewayConfig {
 
 pub(crate) struct Gateway {
     long_poll: LongPollServer,
-    budget: Budget,
     tls: Option<Tls>,
     page: Option<Page>,
 }
 
 impl Gateway {
-    /// Serves until the process ends, sending within `egress` and waking the `driver` for mail.
+    /// Serves until the process ends, sending within `egress` and waking the `driver` for datagrams.
     pub fn start(
         GatewayConfig { listener, tls, page, .. }: GatewayConfig,
-        cap: Option<Rate>,
         egress: Egress,
         driver: Waker,
     ) -> io::Result<LongPollServer> {
-        let share = |share| Egress::new(cap.map(|cap| cap.scaled(share)));
-        let budget = Budget { all: egress, mail: share(HTTP_SHARE), files: share(FILE_SHARE) };
         let long_poll = LongPollServer::new(driver);
-        let gateway = Arc::new(Self { long_poll: long_poll.clone(), budget, tls, page });
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        listener.set_nonblocking(true)?;
-        socket2::SockRef::from(&listener).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-        let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
-        thread::Builder::new()
-            .name("gateway".into())
-            .spawn(move || runtime.block_on(gateway.accept(listener)))?;
+        let gateway = Arc::new(Self { long_poll: long_poll.clone(), tls, page });
+        let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
+        let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
+        let max_connections = tcp::affordable_connections(wanted as usize);
+        let handle = move |connection| gateway.clone().accept(connection);
+        tcp::serve("gateway", listener, egress, max_connections, handle)?;
         Ok(long_poll)
     }
 
-    async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let most = places::affordable();
-        let (places, shares) = (Arc::new(Semaphore::new(most)), Shares::of(most));
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let Ok((stream, from)) = listener.accept().await else {
-                // Out of descriptors, most likely; that passes.
-                tokio::time::sleep(Duration::from_millis(50)).await;
-                continue;
-            };
-            let Some(share) = shares.take(from) else { continue };
-            let gateway = self.clone();
-            tokio::spawn(async move {
-                // What goes wrong with one stranger's connection concerns nobody else.
-                let _ = timeout(MAX_CONNECTION_TIME, gateway.greet(stream, from.ip())).await;
-                drop((place, share));
-            });
-        }
-    }
-
-    async fn greet(&self, stream: TcpStream, from: IpAddr) -> io::Result<()> {
-        stream.set_nodelay(true)?;
-        let mut first = [0];
-        timeout(PATIENCE, stream.peek(&mut first)).await??;
-        let sends_file = Arc::new(AtomicBool::new(false));
-        let stream = Metered::new(stream, self.budget.clone(), sends_file.clone());
-        match self.tls.as_ref().filter(|_| first[0] == tls::HANDSHAKE) {
-            Some(tls) => {
-                self.serve(timeout(PATIENCE, tls.0.accept(stream)).await??, from, &sends_file).await
-            }
-            None => self.serve(stream, from, &sends_file).await,
-        }
+    async fn accept(self: Arc<Self>, connection: Arc<Connection>) -> io::Result<()> {
+        let first_byte = timeout(READ_TIMEOUT, connection.peek()).await??;
+        let Some(tls) = self.tls.as_ref().filter(|_| first_byte == tls::HANDSHAKE) else {
+            return self.serve(connection.stream(), &connection).await;
+        };
+        let handshake = (tls.acceptor())
+            .accept_with(connection.stream(), |it| it.set_buffer_limit(Some(TLS_BUFFER_BYTES)));
+        // Boxed, so that a connection without TLS does not hold room for it.
+        let serve =
+            async { self.serve(timeout(READ_TIMEOUT, handshake).await??, &connection).await };
+        Box::pin(serve).await
     }
 
     async fn serve(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        from: IpAddr,
-        sends_file: &AtomicBool,
+        connection: &Connection,
     ) -> io::Result<()> {
+        let from = connection.peer.ip();
         let respond = |request: hyper::Request<Incoming>| async move {
-            sends_file.store(request.method() != Method::POST, Ordering::Relaxed);
+            let is_post = request.method() == Method::POST;
+            connection.set_class(if is_post { Class::Signalling } else { Class::Download });
             let response = match (request.method(), request.uri().path()) {
                 (&Method::POST, "/signal") => self.exchange(request.into_body(), from).await,
                 (&Method::GET | &Method::HEAD, path) => self.file(path),
@@ -144,8 +116,10 @@ impl Gateway {
         };
         hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIME)
-            .max_buf_size(MAX_BODY_BYTES)
+            .header_read_timeout(IDLE_TIMEOUT)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            // Otherwise each connection would hold a copy of the file that it asked for.
+            .writev(true)
             .auto_date_header(false)
             .serve_connection(TokioIo::new(stream), hyper::service::service_fn(respond))
             .await
@@ -153,9 +127,9 @@ impl Gateway {
     }
 
     async fn exchange(&self, body: Incoming, from: IpAddr) -> Result<Response, StatusCode> {
-        let body = timeout(PATIENCE, Limited::new(body, MAX_BODY_BYTES).collect()).await;
+        let body = timeout(READ_TIMEOUT, Limited::new(body, MAX_REQUEST_BYTES).collect()).await;
         let request = body.ok().and_then(|body| Request::parse(&body.ok()?.to_bytes()));
-        let request = request.filter(|it| it.datagrams.iter().all(|letter| may_go_by_http(letter)));
+        let request = request.filter(|it| it.datagrams.iter().all(|it| may_go_by_http(it)));
         let request = request.ok_or(StatusCode::BAD_REQUEST)?;
         let datagrams = self.long_poll.exchange(tab_address(&request.secret, from), request).await;
         Ok(Response::new(Reply { datagrams }.write().into()))

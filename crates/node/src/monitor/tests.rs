@@ -8,7 +8,7 @@ use super::*;
 fn serve(access: Access) -> (Monitor, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
-    (Monitor::start(listener, access, true).unwrap(), address)
+    (Monitor::start(listener, Egress::new(None), access, true).unwrap(), address)
 }
 
 fn get(address: SocketAddr, path: &str, header: &str) -> (u16, String) {
@@ -111,7 +111,7 @@ fn callers_who_say_nothing_are_limited_in_number_and_then_dropped() {
     let (monitor, address) = serve(Access::Open);
     monitor.record(reading(1.0));
     let connect = |_| TcpStream::connect(address).unwrap();
-    let mut idle: Vec<_> = (0..connections::MOST_CONNECTIONS).map(connect).collect();
+    let mut idle: Vec<_> = (0..MAX_CONNECTIONS).map(connect).collect();
     get(address, "/readings", LOCAL);
     // It was answered only because an idle caller had been sent away.
     let is_closed = |stream: &mut TcpStream| {

@@ -20,6 +20,9 @@ const RECORD_LIMIT: usize = 1_400;
 /// A handshake's flights are repeated this soon. The default of a second would be most of a join.
 const FLIGHT_TIMEOUT: Duration = Duration::from_millis(200);
 
+/// Queues a record either as the node's own traffic, or as the channel's.
+type SendFn = fn(&mut SendQueue, Instant, SocketAddr, &[u8]);
+
 /// What all of a node's channels share.
 pub(super) struct Identity {
     config: Arc<Config>,
@@ -95,45 +98,49 @@ impl Channel {
         queue: &mut SendQueue,
         deliver: &mut impl FnMut(&[u8]),
     ) {
+        // A handshake's signatures are the dearest work that a stranger can ask for.
+        if self.sctp.phase == Phase::Listening && !queue.would_send_control(now, from) {
+            return;
+        }
         self.path.get_or_insert(from);
         let time = std::time::Instant::now();
         let dtls = self.dtls.get_or_insert_with(|| {
             Box::new(Dtls::new_12(identity.config.clone(), identity.certificate.clone(), time))
         });
         let outcome = dtls.handle_timeout(time).and_then(|()| dtls.handle_packet(datagram));
-        self.drain(now, outcome.is_ok(), queue, deliver);
+        self.drain(now, outcome.is_ok(), queue, SendQueue::send_control, deliver);
         self.acknowledge(now, queue);
     }
 
     pub fn send(&mut self, now: Instant, datagram: &[u8], queue: &mut SendQueue) {
         if self.sctp.phase == Phase::Open {
             let packet = self.sctp.packet(Some(datagram));
-            self.seal(now, &packet, queue);
+            self.seal(now, &packet, queue, SendQueue::send);
         }
     }
 
     pub fn tick(&mut self, now: Instant, queue: &mut SendQueue) {
         if let Some(dtls) = self.dtls.as_mut().filter(|_| self.sctp.phase == Phase::Listening) {
             let outcome = dtls.handle_timeout(std::time::Instant::now());
-            self.drain(now, outcome.is_ok(), queue, &mut |_| {});
+            self.drain(now, outcome.is_ok(), queue, SendQueue::send_control, &mut |_| {});
         }
         self.acknowledge(now, queue);
     }
 
     pub fn close(mut self, now: Instant, queue: &mut SendQueue) {
         let closing = self.dtls.as_mut().is_some_and(|dtls| dtls.close().is_ok());
-        self.drain(now, closing, queue, &mut |_| {});
+        self.drain(now, closing, queue, SendQueue::send_control, &mut |_| {});
     }
 
     fn acknowledge(&mut self, now: Instant, queue: &mut SendQueue) {
         for packet in self.sctp.poll(now) {
-            self.seal(now, &packet, queue);
+            self.seal(now, &packet, queue, SendQueue::send_control);
         }
     }
 
-    fn seal(&mut self, now: Instant, packet: &[u8], queue: &mut SendQueue) {
+    fn seal(&mut self, now: Instant, packet: &[u8], queue: &mut SendQueue, send: SendFn) {
         let sealed = self.dtls.as_mut().is_some_and(|it| it.send_application_data(packet).is_ok());
-        self.drain(now, sealed, queue, &mut |_| {});
+        self.drain(now, sealed, queue, send, &mut |_| {});
     }
 
     /// Collects what the last call into DTLS produced. An error ends this channel, and no more.
@@ -142,13 +149,14 @@ impl Channel {
         now: Instant,
         succeeded: bool,
         queue: &mut SendQueue,
+        send: SendFn,
         deliver: &mut impl FnMut(&[u8]),
     ) {
         let mut buffer = [0; 2_048];
         while succeeded && let Some((dtls, path)) = self.dtls.as_mut().zip(self.path) {
             match dtls.poll_output(&mut buffer) {
                 Output::Timeout(_) => return,
-                Output::Packet(record) => queue.send(now, path, record),
+                Output::Packet(record) => send(queue, now, path, record),
                 Output::ApplicationData(packet) => self.sctp.receive(now, packet, deliver),
                 Output::Connected => self.sctp.expect_init(now),
                 Output::CloseNotify | Output::BufferTooSmall { .. } => break,

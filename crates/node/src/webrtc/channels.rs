@@ -68,7 +68,7 @@ impl Channels {
             if let Ok(ip) = candidate.host.parse::<IpAddr>()
                 && IpPrefix::of((ip, candidate.port).into()).is_some()
             {
-                (0..2).for_each(|_| queue.send(now, (ip, candidate.port).into(), &[0]));
+                (0..2).for_each(|_| queue.send_control(now, (ip, candidate.port).into(), &[0]));
             }
         }
     }
@@ -83,14 +83,16 @@ impl Channels {
     ) {
         let Some(&tab) = check.ufrag().and_then(|ufrag| self.by_ufrag.get(ufrag)) else { return };
         let Some(channel) = self.all.get_mut(&tab) else { return };
-        if !check.is_signed_with(&channel.ours.password) {
+        if !queue.would_send_control(now, from) || !check.is_signed_with(&channel.ours.password) {
             return;
         }
         if channel.checked.len() < MAX_PATHS && !self.by_path.contains_key(&from) {
             channel.checked.push(from);
             self.by_path.insert(from, tab);
         }
-        check.reply(from, Some(&channel.ours.password)).inspect(|it| queue.send(now, from, it));
+        check
+            .reply(from, Some(&channel.ours.password))
+            .inspect(|it| queue.send_control(now, from, it));
     }
 
     /// Takes in a DTLS datagram, and adds what it carried to `arrivals`.

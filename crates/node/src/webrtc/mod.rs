@@ -18,7 +18,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use swarmcast_proto::connection::Transmit;
+use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::webrtc::{Signalling, Step, is_signal, is_tab, may_go_by_http};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
@@ -27,6 +27,7 @@ use self::recent_peers::RecentPeers;
 use self::send_queue::SendQueue;
 use self::stun::Binding;
 use self::stun_server::StunServer;
+use crate::egress::{Account, Class};
 use crate::gateway::{Gateway, GatewayConfig, LongPollServer};
 use crate::{Egress, Socket, Udp, clock};
 
@@ -43,7 +44,6 @@ const TICK: TimeDelta = TimeDelta::millis(25);
 pub struct WebRtc<S = Udp> {
     socket: S,
     queue: SendQueue,
-    cap: Option<Rate>,
     channels: Channels,
     signalling: Signalling,
     /// What only an origin or a tracker has.
@@ -61,8 +61,8 @@ impl WebRtc<Udp> {
     pub fn open_gateway(&mut self, config: GatewayConfig) -> io::Result<()> {
         self.channels.identity.candidates = config.public.into_iter().map(Into::into).collect();
         let (egress, waker) = (self.queue.egress.clone(), self.socket.waker());
-        let long_poll = Gateway::start(config, self.cap, egress, waker)?;
-        self.gateway = Some((long_poll, StunServer::new(self.cap)));
+        let long_poll = Gateway::start(config, egress.clone(), waker)?;
+        self.gateway = Some((long_poll, StunServer::new(egress)));
         Ok(())
     }
 }
@@ -73,7 +73,6 @@ impl<S: Socket> WebRtc<S> {
         Ok(Self {
             socket,
             queue: SendQueue::new(Egress::new(cap)),
-            cap,
             channels: Channels::new()?,
             signalling: Signalling::new(max_channels),
             gateway: None,
@@ -82,6 +81,11 @@ impl<S: Socket> WebRtc<S> {
             counted: 0,
             next_tick: Instant::ZERO,
         })
+    }
+
+    /// The cap, for whatever else sends on the node's behalf.
+    pub fn egress(&self) -> &Egress {
+        &self.queue.egress
     }
 
     /// The socket beneath.
@@ -119,7 +123,15 @@ impl<S: Socket> WebRtc<S> {
         }
     }
 
-    fn take_steps(&mut self, now: Instant) {
+    fn admit_signal(&self, now: Instant, from: SocketAddr, to: SocketAddr, bytes: usize) -> bool {
+        // What waits for an HTTP request is paid for when the response is written.
+        let goes_by_http = self.gateway.is_some() && is_tab(to) && !self.signalling.is_open(to);
+        let class = if is_tab(from) { Class::Signalling } else { Class::Channel };
+        goes_by_http || self.queue.egress.admit(now, Account::new(class, from), bytes)
+    }
+
+    /// Does what signalling asks. What it sends because of a `stranger` counts against their share.
+    fn take_steps(&mut self, now: Instant, stranger: Option<SocketAddr>) {
         while let Some(step) = self.signalling.poll() {
             match step {
                 Step::Connect(tab, offer) => match self.channels.add(tab) {
@@ -133,7 +145,10 @@ impl<S: Socket> WebRtc<S> {
                 Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.queue),
                 Step::Relay(to, _) if !is_tab(to) && !self.recent_peers.contains(to) => {}
                 Step::Send(to, datagram) | Step::Relay(to, datagram) => {
-                    self.route(now, to, &datagram)
+                    let bytes = Transmit::new(to, &datagram).ip_len();
+                    if stranger.is_none_or(|from| self.admit_signal(now, from, to, bytes)) {
+                        self.route(now, to, &datagram);
+                    }
                 }
             }
         }
@@ -166,12 +181,14 @@ impl<S: Socket> Socket for WebRtc<S> {
                 _ => {}
             }
         }
+        self.take_steps(now, None);
         for (from, mut datagram) in arrivals {
             if is_signal(&datagram) {
                 // The origin is called directly, so nobody can take a tab's place there.
                 let direct_only = self.gateway.is_some();
                 let welcome = |peer| is_tab(peer) && (peer == from || !direct_only);
                 self.signalling.on_signal(now, from, &datagram, welcome);
+                self.take_steps(now, Some(from));
             } else {
                 deliver(from, &mut datagram);
             }
@@ -180,14 +197,20 @@ impl<S: Socket> Socket for WebRtc<S> {
     }
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
-        let now = clock::now();
+        let (now, mut tracker_bytes) = (clock::now(), 0);
         for transmit in datagrams {
             // Neighbours send short messages often, so the long ones need not pay for this.
             if transmit.datagram.len() < 1_000 && !is_tab(transmit.to) {
                 self.recent_peers.add(now, transmit.to);
             }
+            if !is_tab(transmit.to) && unconnected_payload(transmit.datagram).is_some() {
+                tracker_bytes += transmit.ip_len();
+            }
             self.counted += transmit.ip_len() as u64;
             self.route(now, transmit.to, transmit.datagram);
+        }
+        if tracker_bytes > 0 {
+            self.queue.egress.note_tracker_reply(now, tracker_bytes);
         }
         self.introductions.clear();
         if now >= self.next_tick {
@@ -195,7 +218,7 @@ impl<S: Socket> Socket for WebRtc<S> {
             self.channels.tick(now, &mut self.signalling, &mut self.queue);
             self.signalling.tick(now);
         }
-        self.take_steps(now);
+        self.take_steps(now, None);
         self.queue.flush(&mut self.socket);
     }
 

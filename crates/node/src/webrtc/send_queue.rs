@@ -6,6 +6,7 @@ use std::ops::Range;
 use swarmcast_proto::Instant;
 use swarmcast_proto::connection::Transmit;
 
+use crate::egress::{Account, Class};
 use crate::{Egress, Socket};
 
 pub(super) struct SendQueue {
@@ -25,6 +26,19 @@ impl SendQueue {
             self.queued.push((to, self.bytes.len()..self.bytes.len() + datagram.len()));
             self.bytes.extend_from_slice(datagram);
         }
+    }
+
+    /// Queues a packet that sets up or maintains a channel. Anyone can make us send those.
+    pub fn send_control(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
+        let account = Account::new(Class::Channel, to);
+        if self.egress.admit(now, account, Transmit::new(to, datagram).ip_len()) {
+            self.send(now, to, datagram);
+        }
+    }
+
+    /// Whether to spend processor time on a packet from `from` that would need such a reply.
+    pub fn would_send_control(&self, now: Instant, from: SocketAddr) -> bool {
+        self.egress.would_admit(now, Account::new(Class::Channel, from))
     }
 
     pub fn flush(&mut self, socket: &mut impl Socket) {

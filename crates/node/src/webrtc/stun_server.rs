@@ -8,10 +8,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
-use swarmcast_proto::webrtc::{STUN_KEEPALIVE_SHARE, STUN_SHARE};
-use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_proto::webrtc::STUN_KEEPALIVE_SHARE;
+use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::Egress;
+use crate::egress::{Account, Class};
 
 /// Asking again this soon means that our answer was lost.
 const GATHERING: TimeDelta = TimeDelta::secs(5);
@@ -21,7 +22,7 @@ const PERIOD: TimeDelta = TimeDelta::secs(12);
 const MOST: usize = 1 << 21;
 
 pub(super) struct StunServer {
-    first_requests: Egress,
+    egress: Egress,
     /// What looks like a keepalive may be a port in new hands, so those are answered while they are few.
     keepalives: Egress,
     hasher: RandomState,
@@ -32,11 +33,10 @@ pub(super) struct StunServer {
 }
 
 impl StunServer {
-    pub fn new(cap: Option<Rate>) -> Self {
-        let share = |share| Egress::new(cap.map(|cap| cap.scaled(share)));
+    pub fn new(egress: Egress) -> Self {
         Self {
-            first_requests: share(STUN_SHARE),
-            keepalives: share(STUN_KEEPALIVE_SHARE),
+            keepalives: Egress::new(egress.cap().map(|cap| cap.scaled(STUN_KEEPALIVE_SHARE))),
+            egress,
             hasher: RandomState::new(),
             recent: FxHashMap::default(),
             older: FxHashMap::default(),
@@ -50,23 +50,29 @@ impl StunServer {
             (self.older, self.period_ends) = (std::mem::take(&mut self.recent), now + PERIOD);
         }
         let port = self.hasher.hash_one(from);
-        let first =
-            self.recent.entry(port).or_insert_with(|| *self.older.get(&port).unwrap_or(&now));
-        let allowance =
-            if now - *first > GATHERING { &self.keepalives } else { &self.first_requests };
-        allowance.take(now, ip_len)
+        let first = self.recent.get(&port).or(self.older.get(&port)).copied().unwrap_or(now);
+        let is_keepalive = now - first > GATHERING;
+        let answers = (!is_keepalive || self.keepalives.take(now, ip_len))
+            && self.egress.admit(now, Account::new(Class::Stun, from), ip_len);
+        // New ports are remembered only once answered, so the budget bounds the memory too.
+        if answers || is_keepalive {
+            self.recent.insert(port, first);
+        }
+        answers
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use swarmcast_proto::Rate;
+
     use super::*;
     use crate::clock;
 
     #[test]
     fn new_connections_are_answered_however_many_old_ones_keep_asking() {
         const NEW_EACH_MS: u32 = 5;
-        let mut stun_server = StunServer::new(Some(Rate::kbps(25_000)));
+        let mut stun_server = StunServer::new(Egress::new(Some(Rate::kbps(25_000))));
         let (began, mut answered) = (clock::now() + TimeDelta::secs(1), [0; 2]);
         for number in 0..60_000 * NEW_EACH_MS {
             let now = began + TimeDelta::millis((number / NEW_EACH_MS).into());

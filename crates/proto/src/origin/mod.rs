@@ -28,7 +28,7 @@ use crate::tracker::OriginOffer;
 use crate::tuning::{HIGH_FANOUT_STREAMS, STRONG, TICK};
 use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
 use crate::{
-    ConnectionId, Generation, GenerationId, Instant, Lanes, Net, Role, SwarmStats, TimeDelta,
+    ConnectionId, Generation, GenerationId, Instant, Lanes, Net, Rate, Role, SwarmStats, TimeDelta,
     Tracker, TrackerConfig,
 };
 
@@ -150,6 +150,13 @@ impl Origin {
         OriginStats { published: self.published, children: self.sender.children() }
     }
 
+    /// How much of the cap the stream can spare for letting viewers in.
+    pub fn spare_egress(&self) -> Rate {
+        let pace = self.config.cap.scaled(PACED_SHARE);
+        let kept = self.cache.bitrate().scaled(KEPT_STREAMS).max(pace.scaled(LEAST_KEPT_SHARE));
+        pace.less(kept.min(pace.scaled(MOST_KEPT_SHARE)))
+    }
+
     /// How the whole swarm is doing, as far as the origin can tell.
     pub fn audience(&self) -> SwarmStats {
         self.tracker.audience(Lanes::price(self.cache.bitrate()))
@@ -215,11 +222,10 @@ impl Origin {
         {
             self.sender.dismiss(now, weakest, ChildDrop::NoSlot, net);
         }
-        let kept = self.cache.bitrate().scaled(KEPT_STREAMS).max(pace.scaled(LEAST_KEPT_SHARE));
         self.tracker.offer(
             now,
             OriginOffer {
-                afford: pace.less(kept.min(pace.scaled(MOST_KEPT_SHARE))),
+                afford: self.spare_egress(),
                 key: net.key(),
                 capacity: self.sender.capacity() as u32,
                 slots: self.slots(),

@@ -1,0 +1,38 @@
+//! Renewing the TLS certificate of a running origin.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use crate::rig::*;
+
+fn openssl(rig: &Rig, arguments: &str) -> String {
+    let mut command = Command::new("openssl");
+    command.args(arguments.split(' ')).current_dir(rig.path("")).stdin(Stdio::null());
+    String::from_utf8_lossy(&command.output().unwrap().stdout).into_owned()
+}
+
+#[test]
+fn a_renewed_certificate_is_used_without_a_restart_and_a_bad_one_is_not() {
+    let rig = Rig::new();
+    for name in ["first", "second"] {
+        let files = format!("-keyout {name}.key -out {name}.crt");
+        openssl(&rig, &format!("req -x509 -newkey rsa:2048 -nodes -subj /CN={name} {files}"));
+    }
+    let install = |from: &str, to: &str| fs::rename(rig.path(from), rig.path(to)).unwrap();
+    install("first.crt", "crt");
+    install("first.key", "key");
+    let origin = rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --tls-cert crt --tls-key key");
+    let presents = |name: &str| {
+        let said = openssl(&rig, &format!("s_client -connect {}", rig.address()));
+        said.replace(' ', "").contains(&format!("subject=CN={name}"))
+    };
+    wait_until("it takes HTTPS", || presents("first"));
+
+    install("second.crt", "crt");
+    origin.wait_to_say("Keeping the old TLS certificate");
+    assert!(presents("first"));
+
+    install("second.key", "key");
+    origin.wait_to_say("renewed TLS certificate");
+    assert!(presents("second"));
+}

@@ -1,0 +1,158 @@
+//! The one budget for all that strangers can make a node send. See journal 70.
+//!
+//! The more that a kind of traffic or an IP prefix has used lately, the fuller the bucket must be
+//! before it may draw again. So a heavy user gets what the others leave, and competing ones get
+//! equal shares. With no competition, one prefix may use most of the budget, as a carrier's NAT must.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::SocketAddr;
+
+use swarmcast_proto::{Instant, IpPrefix, Rate};
+
+use super::bucket::TokenBucket;
+
+const BURST_S: f64 = 0.04;
+/// Three full packets.
+const MIN_BURST_BYTES: f64 = 4_500.0;
+/// Prefixes are hashed into this many counters. Those that collide share one.
+const COUNTERS: usize = 4_096;
+/// Within a class, a prefix's own use counts this much extra, so light users displace heavy ones.
+const PREFIX_WEIGHT: f64 = 1.0 / 8.0;
+
+/// A kind of traffic that strangers can cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// The player's files.
+    Download,
+    /// All else on a TCP connection, and the offers and answers that it has us relay.
+    Signalling,
+    /// The kernel's SYN-ACKs and resets, to segments that never led to a connection.
+    Unconnected,
+    /// Replies to STUN binding requests.
+    Stun,
+    /// A data channel's own packets: ICE checks, the DTLS handshake and SCTP's control chunks.
+    Channel,
+    /// The tracker's replies over UDP.
+    Tracker,
+}
+
+impl Class {
+    const COUNT: usize = Self::Tracker as usize + 1;
+
+    /// The share of the budget at which the class, or any one prefix, can draw no more for it.
+    /// A prefix that is busy downloading can still signal.
+    fn ceiling(self) -> f64 {
+        match self {
+            Self::Unconnected => 0.3,
+            Self::Tracker => 0.7,
+            Self::Download => 0.8,
+            Self::Signalling | Self::Stun | Self::Channel => 0.9,
+        }
+    }
+
+    /// Forged sources are counted apart, or they could use up a real prefix's share of TCP.
+    fn source_can_be_forged(self) -> bool {
+        !matches!(self, Self::Download | Self::Signalling)
+    }
+}
+
+/// Whose share some bytes count against.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Account {
+    pub class: Class,
+    /// `None` if the source is unknown, or on a private network.
+    pub prefix: Option<IpPrefix>,
+}
+
+impl Account {
+    pub fn new(class: Class, peer: SocketAddr) -> Self {
+        Self { class, prefix: IpPrefix::of(peer) }
+    }
+
+    pub fn anonymous(class: Class) -> Self {
+        Self { class, prefix: None }
+    }
+}
+
+/// An exponentially weighted rate, in bytes a second, with a time constant of one second.
+#[derive(Clone, Copy, Default)]
+struct RateMeter {
+    rate: f64,
+    at: Instant,
+}
+
+impl RateMeter {
+    fn read(&self, now: Instant) -> f64 {
+        self.rate * (self.at - now).as_secs_f64().min(0.0).exp()
+    }
+
+    fn add(&mut self, now: Instant, bytes: usize) {
+        *self = Self { rate: self.read(now) + bytes as f64, at: now };
+    }
+}
+
+pub(super) struct Budget {
+    per_sec: f64,
+    bucket: TokenBucket,
+    classes: [RateMeter; Class::COUNT],
+    prefixes: Vec<RateMeter>,
+    /// Secret, so that nobody can aim at another's counter.
+    hasher: RandomState,
+}
+
+impl Budget {
+    pub fn new(rate: Rate, now: Instant) -> Self {
+        let mut budget = Self {
+            per_sec: 0.0,
+            bucket: TokenBucket::empty(0.0, 0.0, now),
+            classes: Default::default(),
+            prefixes: vec![RateMeter::default(); 2 * COUNTERS],
+            hasher: RandomState::new(),
+        };
+        budget.set_rate(now, rate);
+        budget
+    }
+
+    pub fn rate(&self) -> Rate {
+        Rate::bytes_per_sec(self.per_sec as u64)
+    }
+
+    pub fn set_rate(&mut self, now: Instant, rate: Rate) {
+        self.per_sec = rate.as_bytes_per_sec().max(1) as f64;
+        self.bucket.set_rate(now, self.per_sec, (self.per_sec * BURST_S).max(MIN_BURST_BYTES));
+    }
+
+    fn counter(&self, Account { class, prefix }: Account) -> Option<usize> {
+        let hash = self.hasher.hash_one(prefix?) as usize;
+        Some(hash % COUNTERS * 2 + usize::from(class.source_can_be_forged()))
+    }
+
+    /// The share of the budget that the account's prefix has used lately.
+    pub fn prefix_share(&self, now: Instant, account: Account) -> f64 {
+        self.counter(account).map_or(0.0, |index| self.prefixes[index].read(now) / self.per_sec)
+    }
+
+    /// From 0 for an account that has used nothing lately, to 1 for one at its ceiling.
+    pub fn load(&self, now: Instant, account: Account) -> f64 {
+        let class = self.classes[account.class as usize].read(now) / self.per_sec;
+        let prefix = self.prefix_share(now, account);
+        (class.max(prefix) + prefix * PREFIX_WEIGHT) / account.class.ceiling()
+    }
+
+    /// Whether an account with this [load](Self::load) may draw `bytes`.
+    pub fn allows(&mut self, now: Instant, load: f64, bytes: usize) -> bool {
+        load < 1.0 && self.bucket.has(now, bytes, load * 0.75)
+    }
+
+    pub fn spend(&mut self, now: Instant, account: Account, bytes: usize) {
+        self.bucket.take(now, bytes);
+        self.classes[account.class as usize].add(now, bytes);
+        self.count_against_prefix(now, account, bytes);
+    }
+
+    pub fn count_against_prefix(&mut self, now: Instant, account: Account, bytes: usize) {
+        if let Some(index) = self.counter(account) {
+            self.prefixes[index].add(now, bytes);
+        }
+    }
+}

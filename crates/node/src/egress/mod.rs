@@ -1,0 +1,189 @@
+//! A node's cap, which its threads keep together, and the part of it that strangers may use.
+
+mod bucket;
+mod budget;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use swarmcast_proto::{Instant, Rate};
+
+use self::bucket::TokenBucket;
+use self::budget::Budget;
+pub(crate) use self::budget::{Account, Class};
+use crate::clock;
+
+/// A second's refill plus the burst, as a share of the cap. The rest is slack for the time between
+/// here and the wire.
+const PEAK_SHARE: f64 = 0.98;
+const BURST_SHARE: f64 = 0.02;
+/// Two full IPv6 packets.
+const MIN_BURST_BYTES: f64 = 2_600.0;
+/// Strangers leave this part of the burst to the stream, and heavy users up to half of it more.
+const STREAM_FLOOR: f64 = 0.25;
+/// However little the stream leaves, browsers must be able to join.
+const MIN_BUDGET_SHARE: f64 = 0.22;
+/// A byte received from a stranger counts against its prefix as this fraction of one sent.
+const RECEIVED_WEIGHT: f64 = 0.25;
+/// A prefix with less than this share of the budget is not the cause of any shortage.
+const HEAVY_PREFIX_SHARE: f64 = 0.25;
+
+/// Counts IP bytes, and refuses those that would break a cap. Clones share the count.
+#[derive(Clone)]
+pub struct Egress(Arc<Mutex<State>>);
+
+struct State {
+    limits: Option<Limits>,
+    sent: u64,
+}
+
+struct Limits {
+    cap: Rate,
+    total: TokenBucket,
+    strangers: Budget,
+    /// Bytes a second that are kept free for what the kernel may send unasked.
+    reserved: f64,
+}
+
+impl Limits {
+    fn new(cap: Rate, now: Instant) -> Self {
+        // It starts empty, because a run that has just died may have spent its burst.
+        let total = TokenBucket::empty(0.0, 0.0, now);
+        let mut limits = Self { cap, total, strangers: Budget::new(cap, now), reserved: 0.0 };
+        limits.reserve(now, 0.0);
+        limits
+    }
+
+    fn reserve(&mut self, now: Instant, change: f64) {
+        self.reserved += change;
+        let cap = self.cap.as_bytes_per_sec() as f64;
+        let burst = (cap * BURST_SHARE).max(MIN_BURST_BYTES).min(cap * PEAK_SHARE / 2.0);
+        self.total.set_rate(now, (cap * PEAK_SHARE - burst - self.reserved).max(0.0), burst);
+    }
+
+    fn allows(&mut self, now: Instant, account: Account, bytes: usize) -> bool {
+        let load = self.strangers.load(now, account);
+        self.strangers.allows(now, load, bytes)
+            && self.total.has(now, bytes, STREAM_FLOOR + load / 2.0)
+    }
+}
+
+impl Egress {
+    /// With no cap, it only counts. At first, strangers may use all of a cap.
+    pub fn new(cap: Option<Rate>) -> Self {
+        let limits = cap.map(|cap| Limits::new(cap, clock::now()));
+        Self(Arc::new(Mutex::new(State { limits, sent: 0 })))
+    }
+
+    /// Sets what the stream can `spare` for all that strangers make the node send.
+    pub fn set_stranger_budget(&self, spare: Rate) {
+        self.with_limits(|it| {
+            it.strangers.set_rate(clock::now(), spare.max(it.cap.scaled(MIN_BUDGET_SHARE)));
+        });
+    }
+
+    fn with_limits<T>(&self, action: impl FnOnce(&mut Limits) -> T) -> Option<T> {
+        self.0.lock().limits.as_mut().map(action)
+    }
+
+    pub(crate) fn cap(&self) -> Option<Rate> {
+        self.with_limits(|it| it.cap)
+    }
+
+    pub(crate) fn stranger_budget(&self) -> Option<Rate> {
+        self.with_limits(|it| it.strangers.rate())
+    }
+
+    pub(crate) fn sent(&self) -> u64 {
+        self.0.lock().sent
+    }
+
+    /// Whether the cap lets `bytes` be sent now. If so, they are counted.
+    pub(crate) fn take(&self, now: Instant, bytes: usize) -> bool {
+        let mut state = self.0.lock();
+        if let Some(Limits { total, .. }) = &mut state.limits {
+            if !total.has(now, bytes, 0.0) {
+                return false;
+            }
+            total.take(now, bytes);
+        }
+        state.sent += bytes as u64;
+        true
+    }
+
+    /// Whether a stranger may have `bytes` sent now. If so, they come off the strangers' budget,
+    /// and must still be [taken](Self::take) from the cap.
+    pub(crate) fn admit(&self, now: Instant, account: Account, bytes: usize) -> bool {
+        let admit = |it: &mut Limits| {
+            let allowed = it.allows(now, account, bytes);
+            if allowed {
+                it.strangers.spend(now, account, bytes);
+            }
+            allowed
+        };
+        self.with_limits(admit).unwrap_or(true)
+    }
+
+    /// Whether to do any work for a stranger, before knowing what it will lead to.
+    pub(crate) fn would_admit(&self, now: Instant, account: Account) -> bool {
+        self.with_limits(|it| it.allows(now, account, 0)).unwrap_or(true)
+    }
+
+    /// Counts bytes that the kernel has already sent for a stranger. They may leave a debt.
+    pub(crate) fn charge(&self, now: Instant, account: Account, bytes: usize) {
+        let mut state = self.0.lock();
+        state.sent += bytes as u64;
+        if let Some(limits) = &mut state.limits {
+            limits.total.take(now, bytes);
+            limits.strangers.spend(now, account, bytes);
+        }
+    }
+
+    /// Takes a tracker's reply off the strangers' budget. It is never refused here, because the
+    /// tracker has a limit of its own, and knows which requests matter most.
+    pub(crate) fn note_tracker_reply(&self, now: Instant, bytes: usize) {
+        let account = Account::anonymous(Class::Tracker);
+        self.with_limits(|Limits { strangers, .. }| {
+            if strangers.load(now, account) < 1.0 {
+                strangers.spend(now, account, bytes);
+            }
+        });
+    }
+
+    /// Counts bytes read from a stranger, which cost processor time and memory.
+    pub(crate) fn note_received(&self, now: Instant, account: Account, bytes: usize) {
+        let weighted = (bytes as f64 * RECEIVED_WEIGHT) as usize;
+        self.with_limits(|it| it.strangers.count_against_prefix(now, account, weighted));
+    }
+
+    /// Whether the account's prefix is using much of the budget, and can have no more for now.
+    pub(crate) fn is_over_share(&self, now: Instant, account: Account) -> bool {
+        let is_over = |Limits { strangers, .. }: &mut Limits| {
+            strangers.prefix_share(now, account) > HEAVY_PREFIX_SHARE
+                && !strangers.allows(now, strangers.load(now, account), 0)
+        };
+        self.with_limits(is_over).unwrap_or(false)
+    }
+
+    /// Whether the account is at its ceiling, or the kernel has run the node into debt.
+    pub(crate) fn is_overdrawn(&self, now: Instant, account: Account) -> bool {
+        let is_overdrawn = |it: &mut Limits| {
+            it.strangers.load(now, account) >= 1.0
+                || !it.strangers.allows(now, 0.0, 0)
+                || !it.total.has(now, 0, 0.0)
+        };
+        self.with_limits(is_overdrawn).unwrap_or(false)
+    }
+
+    /// Changes how many bytes of each second are kept free for what the kernel may send unasked.
+    pub(crate) fn reserve(&self, now: Instant, from: usize, to: usize) {
+        self.with_limits(|it| it.reserve(now, to as f64 - from as f64));
+    }
+
+    /// Counts reserved bytes as sent, so that the stream is paced to what is really left.
+    pub(crate) fn count_reserved(&self, bytes: usize) {
+        self.0.lock().sent += bytes as u64;
+    }
+}

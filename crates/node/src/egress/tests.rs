@@ -1,0 +1,63 @@
+use swarmcast_proto::TimeDelta;
+
+use super::*;
+
+const CAP: Rate = Rate::kbps(12_000);
+const BUDGET: Rate = Rate::kbps(5_000);
+const PACKET_BYTES: usize = 500;
+
+fn from(class: Class, prefix: u8) -> Option<Account> {
+    Some(Account::new(class, ([64, 0, prefix, 1], 1).into()))
+}
+
+/// The kbit/s that each gets of the kbit/s that it asks for, once settled. `None` is the stream.
+fn granted<const N: usize>(demands: [(Option<Account>, u64); N]) -> [u64; N] {
+    let (egress, mut bytes) = (Egress::new(Some(CAP)), [0; N]);
+    egress.set_stranger_budget(BUDGET);
+    let began = clock::now();
+    for ms in 0..20_000 {
+        let now = began + TimeDelta::millis(ms as i64);
+        for (&(account, kbps), got) in demands.iter().zip(&mut bytes) {
+            let packets_by = |ms| ms * kbps / 8 / PACKET_BYTES as u64;
+            for _ in packets_by(ms)..packets_by(ms + 1) {
+                let sent = account.is_none_or(|it| egress.admit(now, it, PACKET_BYTES))
+                    && egress.take(now, PACKET_BYTES);
+                *got += if sent && ms >= 10_000 { PACKET_BYTES as u64 } else { 0 };
+            }
+        }
+    }
+    bytes.map(|bytes| bytes * 8 / 10_000)
+}
+
+#[test]
+fn every_kind_of_request_from_every_prefix_draws_on_one_budget() {
+    let classes = [Class::Download, Class::Signalling, Class::Stun, Class::Channel];
+    let got = granted([0, 1, 2, 3].map(|it| (from(classes[it], it as u8), 20_000)));
+    assert!((4_900..=5_010).contains(&got.iter().sum::<u64>()), "{got:?}");
+    assert!(got.iter().all(|&kbps| kbps > 1_000), "{got:?}");
+}
+
+#[test]
+fn the_stream_comes_first() {
+    let got = granted([(from(Class::Download, 1), 20_000), (None, 11_000)]);
+    assert!(got[1] == 11_000 && got[0] + got[1] <= CAP.as_kbps(), "{got:?}");
+}
+
+#[test]
+fn a_prefix_may_use_most_of_the_budget_but_only_what_lighter_ones_leave() {
+    let flood = (from(Class::Signalling, 1), 20_000);
+    assert!(granted([flood])[0] > 3_900);
+    assert_eq!(granted([flood, (from(Class::Signalling, 2), 1_000)])[1], 1_000);
+}
+
+#[test]
+fn a_prefix_that_is_busy_downloading_can_still_signal() {
+    let got = granted([(from(Class::Download, 1), 20_000), (from(Class::Signalling, 1), 1_000)]);
+    assert_eq!(got[1], 1_000);
+}
+
+#[test]
+fn forged_requests_do_not_use_up_a_prefixs_share_of_tcp() {
+    let got = granted([(from(Class::Stun, 1), 20_000), (from(Class::Download, 1), 1_000)]);
+    assert_eq!(got[1], 1_000);
+}

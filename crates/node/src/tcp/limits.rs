@@ -1,0 +1,74 @@
+//! Sharing out what a listener can only have so much of: connections, and unacknowledged bytes.
+
+use std::collections::HashMap;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use swarmcast_proto::IpPrefix;
+
+/// Descriptors that connections may never take. An origin that cannot open its log must stop.
+const RESERVED_DESCRIPTORS: u64 = 128;
+
+/// How many of the `wanted` connections the process can afford, after raising its soft limit.
+pub(crate) fn affordable_connections(wanted: usize) -> usize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let wanted = (wanted as u64 + RESERVED_DESCRIPTORS).min(maximum.unwrap_or(u64::MAX));
+    let allowed = match current {
+        Some(current) if current < wanted => {
+            let raised = setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum });
+            raised.map_or(current, |()| wanted)
+        }
+        _ => wanted,
+    };
+    allowed.saturating_sub(RESERVED_DESCRIPTORS).max(1) as usize
+}
+
+/// How much of a limited resource is held, in all and by each prefix.
+///
+/// A prefix may take more only while it holds less than is free, as a switch's ports share its
+/// buffer. So one prefix can have half, and however many hoard, a newcomer finds some left.
+#[derive(Default)]
+pub(super) struct PrefixLimit {
+    total: usize,
+    by_prefix: HashMap<IpPrefix, usize>,
+}
+
+impl PrefixLimit {
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
+    pub fn held_by(&self, prefix: Option<IpPrefix>) -> usize {
+        prefix.and_then(|it| self.by_prefix.get(&it).copied()).unwrap_or(0)
+    }
+
+    pub fn has_room(&self, prefix: Option<IpPrefix>, limit: usize) -> bool {
+        self.held_by(prefix) + self.total < limit
+    }
+
+    /// Notes that one holder's amount has changed.
+    pub fn update(&mut self, prefix: Option<IpPrefix>, from: usize, to: usize) {
+        self.total = self.total + to - from;
+        let Some(key) = prefix else { return };
+        match self.held_by(prefix) + to - from {
+            0 => self.by_prefix.remove(&key),
+            held => self.by_prefix.insert(key, held),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prefix_at_its_share_keeps_out_only_itself_and_only_until_it_gives_some_back() {
+        let [first, second] = [1, 2].map(|it| IpPrefix::of(([64, 0, it, 1], 1).into()));
+        let mut held = PrefixLimit::default();
+        held.update(first, 0, 4);
+        assert!(!held.has_room(first, 8) && held.has_room(second, 8));
+        held.update(first, 4, 3);
+        assert!(held.has_room(first, 8));
+        held.update(first, 3, 0);
+        assert!(held.by_prefix.is_empty());
+    }
+}

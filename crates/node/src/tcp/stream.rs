@@ -1,0 +1,299 @@
+//! A TCP connection that pays for each segment before writing it, and afterwards for whatever
+//! else the kernel has sent: acknowledgements, retransmissions and window probes.
+
+use std::io::{self, ErrorKind};
+use std::net::{Shutdown, SocketAddr};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use socket2::SockRef;
+use swarmcast_proto::{Instant, IpPrefix};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
+
+use super::{HEADER_BYTES, Shared, os};
+use crate::clock;
+use crate::egress::{Account, Class};
+
+/// One segment is written at a time, so that each can be paid for.
+const SEGMENT_BYTES: usize = 1_200;
+/// The kernel may send this much unasked, plus as much again as we have written. A lossy path
+/// needs far less, so beyond that the peer is provoking it.
+const UNASKED_ALLOWANCE_BYTES: usize = 3_000;
+/// The budget is asked again after this long, doubling up to the maximum, so thousands can wait.
+const FIRST_RETRY: Duration = Duration::from_millis(2);
+const MAX_RETRY: Duration = Duration::from_millis(128);
+/// Once all is acknowledged, the peer has this long to read it and close, before it is reset.
+const LINGER: Duration = Duration::from_millis(250);
+
+/// What the kernel says of a connection. Byte counts are of payload.
+pub(super) struct TcpInfo {
+    pub is_closed: bool,
+    pub mss: usize,
+    pub bytes_acked: usize,
+    /// These two include retransmissions.
+    pub segments_sent: usize,
+    pub bytes_sent: usize,
+}
+
+/// One accepted connection.
+pub(crate) struct Connection {
+    stream: TcpStream,
+    pub peer: SocketAddr,
+    prefix: Option<IpPrefix>,
+    shared: Arc<Shared>,
+    counts: Mutex<Counts>,
+}
+
+/// In IP bytes, but for `written`.
+struct Counts {
+    class: Class,
+    mss: usize,
+    written: usize,
+    prepaid: usize,
+    /// What the kernel has sent beyond `prepaid`.
+    unasked: usize,
+    /// What the kernel holds, and may send or resend at any moment.
+    unacked: usize,
+}
+
+impl Counts {
+    fn ip_bytes(&self, payload: usize) -> usize {
+        payload + payload.div_ceil(self.mss) * HEADER_BYTES
+    }
+}
+
+impl Connection {
+    pub(super) fn new(stream: TcpStream, peer: SocketAddr, shared: Arc<Shared>) -> Self {
+        let (class, prefix) = (Class::Signalling, IpPrefix::of(peer));
+        let mss = os::tcp_info((&stream).into()).map_or(SEGMENT_BYTES, |it| it.mss);
+        let mss = mss.clamp(1, SEGMENT_BYTES);
+        // The SYN-ACK has gone already.
+        shared.egress.charge(clock::now(), Account { class, prefix }, HEADER_BYTES);
+        shared.held.lock().connections.update(prefix, 0, 1);
+        let counts = Counts { class, mss, written: 0, prepaid: 0, unasked: 0, unacked: 0 };
+        Self { stream, peer, prefix, shared, counts: counts.into() }
+    }
+
+    /// Says what is written from now on.
+    pub fn set_class(&self, class: Class) {
+        self.counts.lock().class = class;
+    }
+
+    /// Waits for the first byte, and leaves it unread.
+    pub async fn peek(&self) -> io::Result<u8> {
+        let mut first = [0];
+        self.stream.peek(&mut first).await?;
+        Ok(first[0])
+    }
+
+    /// For reading and writing.
+    pub fn stream(self: &Arc<Self>) -> MeteredStream {
+        MeteredStream { connection: self.clone(), retry: Default::default() }
+    }
+
+    /// Pays for what the kernel has sent unasked. Returns whether that is within the allowance.
+    pub(super) fn settle(&self, now: Instant) -> bool {
+        let (info, mut counts) = (os::tcp_info((&self.stream).into()), self.counts.lock());
+        let mut unacked = 0;
+        if let Some(info) = info {
+            let sent = info.bytes_sent + info.segments_sent * HEADER_BYTES;
+            if let owed @ 1.. = sent.saturating_sub(counts.prepaid + counts.unasked) {
+                let account = Account { class: counts.class, prefix: self.prefix };
+                self.shared.egress.charge(now, account, owed);
+                counts.unasked += owed;
+            }
+            if !info.is_closed {
+                unacked = counts.ip_bytes(counts.written.saturating_sub(info.bytes_acked));
+            }
+        }
+        self.set_unacked(&mut counts, unacked);
+        counts.unasked <= counts.prepaid + UNASKED_ALLOWANCE_BYTES
+    }
+
+    fn set_unacked(&self, counts: &mut Counts, unacked: usize) {
+        if unacked != counts.unacked {
+            self.shared.held.lock().unacked.update(self.prefix, counts.unacked, unacked);
+            counts.unacked = unacked;
+        }
+    }
+
+    /// Keeps the socket until the peer has everything. Once we let go, we could not count resends.
+    pub(super) async fn close(&self) {
+        let _ = SockRef::from(&self.stream).shutdown(Shutdown::Write);
+        loop {
+            self.settle(clock::now());
+            let is_acknowledged = self.counts.lock().unacked == 0;
+            if os::tcp_info((&self.stream).into()).is_some_and(|it| it.is_closed) {
+                return;
+            }
+            sleep(LINGER).await;
+            if is_acknowledged {
+                return;
+            }
+        }
+    }
+
+    /// Writes a segment if the budget and the kernel both allow. `None` means that the budget did not.
+    fn try_write(&self, bytes: &[u8]) -> Option<io::Result<usize>> {
+        let (now, Shared { egress, .. }) = (clock::now(), &*self.shared);
+        let mut counts = self.counts.lock();
+        let segment = &bytes[..bytes.len().min(SEGMENT_BYTES / counts.mss * counts.mss)];
+        let (cost, class) = (counts.ip_bytes(segment.len()), counts.class);
+        let is_paid = self.shared.has_window(self.prefix)
+            && egress.admit(now, Account { class, prefix: self.prefix }, cost)
+            && egress.take(now, cost);
+        if !is_paid {
+            return None;
+        }
+        counts.prepaid += cost;
+        let written = self.stream.try_write(segment);
+        if let Ok(len) = written {
+            counts.written += len;
+            let unacked = counts.unacked + counts.ip_bytes(len);
+            self.set_unacked(&mut counts, unacked);
+        }
+        Some(written)
+    }
+
+    /// Whether the kernel has sent all that it was given. Tokio learns otherwise only from a
+    /// write that fails, and that would have been paid for.
+    fn check_writable(&self) -> io::Result<()> {
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
+        self.stream.try_io(tokio::io::Interest::WRITABLE, || {
+            let mut watched = [PollFd::new(&self.stream, PollFlags::OUT)];
+            match poll(&mut watched, Some(&Timespec::default()))? {
+                0 => Err(ErrorKind::WouldBlock.into()),
+                _ => Ok(()),
+            }
+        })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let now = clock::now();
+        self.settle(now);
+        self.set_unacked(&mut self.counts.lock(), 0);
+        let will_reset = os::tcp_info((&self.stream).into()).is_none_or(|it| !it.is_closed);
+        if will_reset {
+            let account = Account { class: Class::Signalling, prefix: self.prefix };
+            self.shared.egress.charge(now, account, HEADER_BYTES);
+        }
+        let mut held = self.shared.held.lock();
+        held.connections.update(self.prefix, 1, 0);
+        held.resets += usize::from(will_reset);
+    }
+}
+
+/// Exponential back-off while the budget says no.
+#[derive(Default)]
+struct Backoff {
+    delay: Duration,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Backoff {
+    fn start(&mut self) {
+        self.delay = (self.delay * 2).clamp(FIRST_RETRY, MAX_RETRY);
+        self.timer = Some(Box::pin(sleep(self.delay)));
+    }
+
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.timer.as_mut().map_or(Poll::Ready(()), |timer| timer.as_mut().poll(context))
+    }
+}
+
+/// A [`Connection`]'s bytes, read and written no faster than its prefix's share allows.
+pub(crate) struct MeteredStream {
+    connection: Arc<Connection>,
+    /// For reads and for writes.
+    retry: [Backoff; 2],
+}
+
+impl AsyncRead for MeteredStream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { connection, retry: [retry, _] } = self.get_mut();
+        let account = Account { class: Class::Signalling, prefix: connection.prefix };
+        loop {
+            ready!(retry.poll(context));
+            ready!(connection.stream.poll_read_ready(context))?;
+            let (now, egress) = (clock::now(), &connection.shared.egress);
+            if egress.is_over_share(now, account) {
+                retry.start();
+                continue;
+            }
+            match connection.stream.try_read(buffer.initialize_unfilled()) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                read => {
+                    let len = read?;
+                    buffer.advance(len);
+                    egress.note_received(now, account, len);
+                    *retry = Backoff::default();
+                    return Poll::Ready(Ok(()));
+                }
+            }
+        }
+    }
+}
+
+impl AsyncWrite for MeteredStream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let Self { connection, retry: [_, retry] } = self.get_mut();
+        loop {
+            ready!(retry.poll(context));
+            ready!(connection.stream.poll_write_ready(context))?;
+            if connection.check_writable().is_err() {
+                continue;
+            }
+            match connection.try_write(bytes) {
+                None => retry.start(),
+                Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {}
+                Some(written) => {
+                    *retry = Backoff::default();
+                    return Poll::Ready(written);
+                }
+            }
+        }
+    }
+
+    /// A response's head and body go in one segment, and the body is never copied whole.
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        parts: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let (mut segment, mut len) = ([0; SEGMENT_BYTES], 0);
+        for part in parts {
+            let taken = part.len().min(SEGMENT_BYTES - len);
+            segment[len..][..taken].copy_from_slice(&part[..taken]);
+            len += taken;
+        }
+        self.poll_write(context, &segment[..len])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// The listener closes every connection once its handler has returned.
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,62 @@
+//! On loopback. `make audit` has the attacks that need a network, and counts on the wire.
+
+use std::io::Read;
+use std::net::{SocketAddr, TcpStream};
+
+use socket2::{Domain, Socket, Type};
+use swarmcast_proto::Rate;
+use tokio::io::AsyncWriteExt;
+
+use super::*;
+
+const FILE_BYTES: usize = 100_000;
+
+fn file_server(egress: &Egress) -> SocketAddr {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let send =
+        async |connection: Arc<Connection>| connection.stream().write_all(&[7; FILE_BYTES]).await;
+    serve("test", listener, egress.clone(), 64, send).unwrap();
+    address
+}
+
+fn connect(address: SocketAddr, configure: impl Fn(&Socket) -> io::Result<()>) -> TcpStream {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+    configure(&socket).unwrap();
+    socket.connect(&address.into()).unwrap();
+    socket.into()
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_file_arrives_whole_and_the_headers_of_small_segments_are_paid_for() {
+    let egress = Egress::new(Some(Rate::kbps(20_000)));
+    let (mut client, mut file) = (connect(file_server(&egress), |it| it.set_tcp_mss(88)), vec![]);
+    client.read_to_end(&mut file).unwrap();
+    assert_eq!(file, [7; FILE_BYTES]);
+    assert!(egress.sent() as usize > FILE_BYTES + FILE_BYTES / 88 * HEADER_BYTES);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_kernel_is_given_no_backlog_for_a_client_that_does_not_read() {
+    let egress = Egress::new(None);
+    let _client = connect(file_server(&egress), |it| it.set_recv_buffer_size(1_024));
+    thread::sleep(Duration::from_millis(300));
+    assert!(egress.sent() < 5_000, "{}", egress.sent());
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_filter_keeps_out_a_blocked_prefix_and_no_other() {
+    for (ip, near, far) in [("127.0.0.1", "127.0.0.99", "127.0.1.1"), ("::1", "::99", "0:0:1::1")] {
+        let Ok(listener) = std::net::TcpListener::bind((ip, 0)) else { continue };
+        let gets_through = |pass_share, blocked: &str, patience_ms| {
+            os::set_filter((&listener).into(), pass_share, &[blocked.parse().unwrap(); 24]);
+            let patience = Duration::from_millis(patience_ms);
+            TcpStream::connect_timeout(&listener.local_addr().unwrap(), patience).is_ok()
+        };
+        assert!(!gets_through(1.0, near, 100) && !gets_through(0.0, far, 100));
+        assert!(gets_through(1.0, far, 30_000));
+    }
+}
