@@ -1,7 +1,7 @@
 //! A UDP socket that moves datagrams in batches.
 
 mod batch;
-mod bell;
+mod poller;
 mod send_thread;
 
 use std::cell::Cell;
@@ -17,7 +17,7 @@ use swarmcast_proto::Rate;
 use swarmcast_proto::connection::Transmit;
 
 use self::batch::{Batch, FULL_BYTES, Port};
-use self::bell::Bell;
+use self::poller::Poller;
 use self::send_thread::{HELD_BYTES, SendThread};
 use crate::Socket;
 
@@ -41,7 +41,7 @@ pub struct Udp {
     port: Arc<Port>,
     /// An IPv6 socket carries IPv4 too, under mapped addresses that nobody else may see.
     is_ipv6: bool,
-    bell: Arc<Bell>,
+    poller: Poller,
     /// The last read filled every slot, so there is no call to wait.
     maybe_readable: bool,
     send_thread: Option<SendThread>,
@@ -58,9 +58,9 @@ impl Udp {
         #[cfg(target_os = "linux")]
         decline_packet_details(&socket);
         Ok(Self {
+            poller: Poller::new(&socket)?,
             port: Arc::new(Port { socket, state }),
             is_ipv6: address.is_ipv6(),
-            bell: Arc::new(Bell::new()?),
             maybe_readable: false,
             send_thread: None,
         })
@@ -73,7 +73,7 @@ impl Udp {
 
     /// Lets another thread cut a [`Socket::wait`] short.
     pub fn waker(&self) -> Waker {
-        Arc::clone(&self.bell).into()
+        self.poller.waker()
     }
 
     /// Sends from a second thread, if `cap` is high enough to need one. Returns the cap to keep
@@ -144,7 +144,7 @@ impl Socket for Udp {
         if self.maybe_readable || timeout.is_zero() {
             return Ok(());
         }
-        self.bell.wait(&self.port.socket, timeout)
+        self.poller.wait(timeout)
     }
 
     fn receive(&mut self, deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
