@@ -4,11 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Result, anyhow};
-use swarmcast_node::{Udp, local_ip_towards};
-
-/// Documentation addresses, which follow the default route. Nothing is sent to them.
-const FAR_AWAY_V4: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
-const FAR_AWAY_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
+use swarmcast_node::{FAR_AWAY, Udp, local_ip_towards};
 
 /// Reads a flag's `IP:PORT`.
 pub fn parse(text: &str) -> Result<SocketAddr, &'static str> {
@@ -34,8 +30,8 @@ pub fn cannot_listen(address: SocketAddr, flag: &str, error: &io::Error) -> anyh
 pub fn reachable(bound: SocketAddr) -> SocketAddr {
     let (far_away, loopback): (IpAddr, IpAddr) = match bound.ip() {
         ip if !ip.is_unspecified() => return bound,
-        IpAddr::V4(_) => (FAR_AWAY_V4.into(), Ipv4Addr::LOCALHOST.into()),
-        IpAddr::V6(_) => (FAR_AWAY_V6.into(), Ipv6Addr::LOCALHOST.into()),
+        IpAddr::V4(_) => (FAR_AWAY[0], Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(_) => (FAR_AWAY[1], Ipv6Addr::LOCALHOST.into()),
     };
     (local_ip_towards((far_away, bound.port()).into()).unwrap_or(loopback), bound.port()).into()
 }

@@ -34,7 +34,8 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let socket = address::listen(args.listen)?;
+    let mut socket = address::listen(args.listen)?;
+    socket.answer_from_called_address()?;
     let stop = Stop::on_signals()?;
     let mut status = Status::start_as(args.log.log_format);
     let name = address::reachable(socket.local_addr()?).to_string();

@@ -35,5 +35,5 @@ pub use port_map::{Forward, PortMap};
 pub use recorder::{Progress, Recorder};
 pub use socket::Socket;
 pub use throttle::{LEAST_UPLOAD_LIMIT, Throttled};
-pub use udp::{Udp, any_port_like, local_ip_towards};
+pub use udp::{FAR_AWAY, Udp, any_port_like, local_ip_towards};
 pub use webrtc::WebRtc;

@@ -80,6 +80,7 @@ pub fn run(args: &Args) -> Result<()> {
     let stream = key.stream();
     let log = Log::open(folder, &stream, args.retain)?;
     let mut socket = listen(args)?;
+    socket.answer_from_called_address()?;
     let link = make_link(args, stream, socket.local_addr()?)?;
     link_file::write(&args.data, &link)?;
     let status = Status::start_as(args.log.log_format);

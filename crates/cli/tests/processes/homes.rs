@@ -61,6 +61,27 @@ fn two_viewers_on_slow_lossy_lines_punch_through_ipv6_firewalls() {
     Internet::run(5, |internet| assert_two_homes_share(internet, "[::]:7350"));
 }
 
+#[test]
+fn an_origin_on_every_address_answers_from_the_one_that_it_advertises() {
+    Internet::run(0, |internet| {
+        let (server, home) = (internet.server("20mbit"), internet.home("6mbit", "masquerade"));
+        server.sh("ip addr add 11.1.0.3/24 dev wan");
+        // The kernel prefers the newer IPv6 address, and the older IPv4 one.
+        server.sh("ip addr add 2001:db8:1::3/64 dev wan");
+        for (listen, advertised) in
+            [("0.0.0.0", "11.1.0.3"), ("[::]", "11.1.0.3"), ("[::]", "2001:db8:1::2")]
+        {
+            let (rig, flags) =
+                (Rig::new(), format!("--listen {listen}:0 --advertise {advertised}"));
+            let mut origin = origin_on(&server, &rig, &format!("--cap 12Mbit {flags}"));
+            let encoder = Encoder::start(&mut origin);
+            let mut viewers = [home.computer.viewer(&rig.link(), "--no-port-mapping")];
+            watch_on(&viewers, 7);
+            assert_all_ends_well(encoder, &mut viewers);
+        }
+    });
+}
+
 /// Has the router answer requests for ports by `protocol` alone.
 fn offer_ports(home: &Home, rig: &Rig, protocol: &str) -> Process {
     let [upnp, pcp] = if protocol == "UPnP" { ["yes", "no"] } else { ["no", "yes"] };

@@ -1,6 +1,6 @@
 //! Datagrams gathered so that they leave in few system calls.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use quinn_udp::UdpSocketState;
@@ -28,6 +28,8 @@ pub(super) struct Batch {
 /// Datagrams for one address, all as long as the first but perhaps the last. The kernel carries
 /// them as one for most of their way.
 struct Run {
+    /// `None` leaves the source address to the kernel.
+    from: Option<IpAddr>,
     to: SocketAddr,
     stride: usize,
     bytes: Range<usize>,
@@ -51,23 +53,24 @@ impl Batch {
         self.ip_bytes
     }
 
-    pub fn push(&mut self, port: &Port, to: SocketAddr, datagram: &[u8]) {
+    pub fn push(&mut self, port: &Port, from: Option<IpAddr>, to: SocketAddr, datagram: &[u8]) {
         let (start, limit) = (self.bytes.len(), port.state.max_gso_segments().min(MAX_RUN));
         self.bytes.extend_from_slice(datagram);
         self.ip_bytes += Transmit::new(to, datagram).ip_len();
         let (stride, end) = (datagram.len(), self.bytes.len());
         match self.runs.last_mut().filter(|run| run.can_take(to, stride, limit)) {
             Some(run) => run.bytes.end = end,
-            None => self.runs.push(Run { to, stride, bytes: start..end }),
+            None => self.runs.push(Run { from, to, stride, bytes: start..end }),
         }
     }
 
     /// Sends it all, in order, and is empty again. A full buffer or a missing route is packet
     /// loss, which the protocol repairs.
     pub fn send(&mut self, port: &Port) {
-        for runs in self.runs.chunk_by(|one, next| one.is_single() && next.is_single()) {
+        let is_plain = |run: &Run| run.is_single() && run.from.is_none();
+        for runs in self.runs.chunk_by(|one, next| is_plain(one) && is_plain(next)) {
             match runs {
-                [run] if !run.is_single() => self.send_run(port, run),
+                [run] if !is_plain(run) => self.send_run(port, run),
                 [single] => _ = port.socket.send_to(&self.bytes[single.bytes.clone()], single.to),
                 singles => self.send_singles(port, singles),
             }
@@ -83,7 +86,7 @@ impl Batch {
             ecn: None,
             contents: &self.bytes[run.bytes.clone()],
             segment_size: (!run.is_single()).then_some(run.stride),
-            src_ip: None,
+            src_ip: run.from,
         };
         let _ = port.state.try_send((&port.socket).into(), &transmit);
     }

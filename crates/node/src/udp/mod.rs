@@ -3,6 +3,7 @@
 mod batch;
 mod poller;
 mod send_thread;
+mod source;
 
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSliceMut};
@@ -19,7 +20,8 @@ use swarmcast_proto::connection::Transmit;
 use self::batch::{Batch, FULL_BYTES, Port};
 use self::poller::Poller;
 use self::send_thread::{HELD_BYTES, SendThread};
-use crate::Socket;
+use self::source::SourceAddresses;
+use crate::{Socket, clock};
 
 /// Rides out a descheduled thread or a join storm. The kernel may grant less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
@@ -29,6 +31,12 @@ const SLOTS: usize = 32;
 const SLOT_BYTES: usize = 1 << 16;
 /// From this cap up, one slow core cannot both make the datagrams and send them.
 const TWO_THREADS: Rate = Rate::kbps(500_000);
+
+/// Documentation addresses, which follow the default route. Nothing is sent to them.
+pub const FAR_AWAY: [IpAddr; 2] = [
+    IpAddr::V4(Ipv4Addr::new(203, 0, 113, 1)),
+    IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1)),
+];
 
 thread_local! {
     // All of a thread's sockets use the same memory, which so stays in its cache.
@@ -45,6 +53,7 @@ pub struct Udp {
     /// The last read filled every slot, so there is no call to wait.
     maybe_readable: bool,
     send_thread: Option<SendThread>,
+    sources: Option<SourceAddresses>,
 }
 
 impl Udp {
@@ -56,13 +65,14 @@ impl Udp {
         let _ = state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
         let _ = state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
         #[cfg(target_os = "linux")]
-        decline_packet_details(&socket);
+        request_destinations(&socket, false);
         Ok(Self {
             poller: Poller::new(&socket)?,
             port: Arc::new(Port { socket, state }),
             is_ipv6: address.is_ipv6(),
             maybe_readable: false,
             send_thread: None,
+            sources: None,
         })
     }
 
@@ -84,6 +94,18 @@ impl Udp {
         }
         self.send_thread = Some(SendThread::start(Arc::clone(&self.port))?);
         Ok(Rate::bytes_per_sec(cap.as_bytes_per_sec() - HELD_BYTES as u64))
+    }
+
+    /// If it listens on every address, answers each peer from the one that the peer sent to.
+    /// This is for servers. A viewer that changes networks must not cling to its old address.
+    pub fn answer_from_called_address(&mut self) -> io::Result<()> {
+        if self.local_addr()?.ip().is_unspecified() {
+            #[cfg(target_os = "linux")]
+            request_destinations(&self.port.socket, true);
+            let defaults = FAR_AWAY.iter().filter_map(|&ip| local_ip_towards((ip, 1).into()).ok());
+            self.sources = Some(SourceAddresses::new(defaults.collect()));
+        }
+        Ok(())
     }
 
     /// Whether the last [`Socket::receive`] may have left datagrams behind.
@@ -117,9 +139,13 @@ impl Udp {
             Err(error) => return Err(error),
         };
         self.maybe_readable = filled >= SLOTS.min(quinn_udp::BATCH_SIZE);
+        let now = clock::now();
         for (meta, buffer) in metas.iter().zip(&mut buffers).take(filled) {
             let mut from = meta.addr;
             from.set_ip(from.ip().to_canonical());
+            if let Some((sources, local)) = self.sources.as_mut().zip(meta.dst_ip) {
+                sources.on_received(now, from, local.to_canonical());
+            }
             for datagram in buffer[..meta.len].chunks_mut(meta.stride.max(1)) {
                 deliver(from, datagram);
             }
@@ -128,14 +154,14 @@ impl Udp {
     }
 }
 
-/// `quinn-udp` asks for each datagram's destination and congestion mark. We read neither.
+/// `quinn-udp` asks for each datagram's destination and congestion mark. We never read the mark.
 #[cfg(target_os = "linux")]
-fn decline_packet_details(socket: &UdpSocket) {
+fn request_destinations(socket: &UdpSocket, wanted: bool) {
     use nix::sys::socket::{setsockopt, sockopt};
     // Each family refuses some of these.
-    let _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &false);
+    let _ = setsockopt(socket, sockopt::Ipv4PacketInfo, &wanted);
     let _ = setsockopt(socket, sockopt::IpRecvTos, &false);
-    let _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &false);
+    let _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &wanted);
     let _ = setsockopt(socket, sockopt::Ipv6RecvTClass, &false);
 }
 
@@ -161,11 +187,12 @@ impl Socket for Udp {
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
         let mut batch = BATCH.take();
         for Transmit { to, datagram, .. } in datagrams {
+            let from = self.sources.as_ref().and_then(|sources| sources.source_for(to));
             let to = match to {
                 SocketAddr::V4(to) if self.is_ipv6 => (to.ip().to_ipv6_mapped(), to.port()).into(),
                 to => to,
             };
-            batch.push(&self.port, to, datagram);
+            batch.push(&self.port, from, to, datagram);
             if batch.ip_bytes() >= FULL_BYTES {
                 self.flush(&mut batch);
             }
