@@ -347,6 +347,8 @@ impl Role for Origin {
 }
 
 #[cfg(test)]
+mod browser_tests;
+#[cfg(test)]
 mod publish_queue_tests;
 #[cfg(test)]
 mod segmenter_tests;
