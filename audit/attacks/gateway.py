@@ -228,14 +228,13 @@ def flood_with_segments(target, flags):
     return f"{number} segments, {answers()} answers"
 
 
-# Their sources could be forged, so an honest SYN cannot be told from them. See docs/security.md.
-@attack(spares_joins=False)
+@attack()
 def syn_flood(target):
     "SYNs that are never followed up. The kernel answers each by itself."
     return flood_with_segments(target, SYN)
 
 
-@attack(spares_joins=False)
+@attack()
 def ack_flood(target):
     "ACKs for no connection. The kernel answers each with a reset."
     return flood_with_segments(target, ACK)

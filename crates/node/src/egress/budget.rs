@@ -44,7 +44,7 @@ impl Class {
     fn ceiling(self) -> f64 {
         match self {
             Self::Unconnected => 0.3,
-            Self::Tracker => 0.7,
+            Self::Tracker => 0.5,
             Self::Download => 0.8,
             Self::Signalling | Self::Stun | Self::Channel => 0.9,
         }

@@ -7,10 +7,14 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use nix::libc::{self, BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_JEQ, BPF_JGT, BPF_JMP};
-use nix::libc::{BPF_JSET, BPF_LD, BPF_RET, BPF_W, SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF};
+use nix::libc::{
+    self, BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JGT, BPF_JMP,
+    BPF_JSET, BPF_LD, BPF_LSH, BPF_MISC, BPF_MUL, BPF_RET, BPF_RSH, BPF_TAX, BPF_W, BPF_X,
+    SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
+};
 use socket2::{SockFilter, SockRef};
 
+use super::flood::Sampling;
 use super::stream::TcpInfo;
 
 /// A connection ends once its peer has acknowledged nothing, or had no room, for this long.
@@ -49,9 +53,9 @@ pub fn tcp_info(socket: SockRef) -> Option<TcpInfo> {
     })
 }
 
-/// Has the kernel ignore SYNs from the prefixes of the `blocked` addresses, and all but
-/// `pass_share` of any segments that come to the listener.
-pub fn set_filter(listener: SockRef, pass_share: f64, blocked: &[IpAddr]) {
+/// Has the kernel ignore SYNs from the prefixes of the `blocked` addresses, and whatever
+/// `sampling` says of all that comes to the listener.
+pub fn set_filter(listener: SockRef, sampling: Sampling, blocked: &[IpAddr]) {
     const SYN: u32 = 2;
     let op = |code: u32, k: u32| SockFilter::new(code as u16, 0, 0, k);
     let load = |size, offset: i32| op(BPF_LD | size | BPF_ABS, offset as u32);
@@ -59,26 +63,45 @@ pub fn set_filter(listener: SockRef, pass_share: f64, blocked: &[IpAddr]) {
     let skip_if = |test: u32, k, skip| SockFilter::new((BPF_JMP | test) as u16, skip, 0, k);
     let (drop, accept) = (|| op(BPF_RET, 0), || op(BPF_RET, u32::MAX));
 
-    let mut program = vec![
+    // Offsets count from the TCP header, and with `SKF_NET_OFF` from the IP header.
+    let load_ip_version = || [load(BPF_B, SKF_NET_OFF), op(BPF_ALU | BPF_RSH, 4)];
+
+    let mut program = Vec::from(load_ip_version());
+    program.extend([
+        // The source's /24 or /32.
+        skip_unless(BPF_JEQ, 4, 3),
+        load(BPF_W, SKF_NET_OFF + 12),
+        op(BPF_ALU | BPF_RSH, 8),
+        op(BPF_JMP | BPF_JA, 1),
+        load(BPF_W, SKF_NET_OFF + 8),
+        // Its group's bit, by Fibonacci hashing.
+        op(BPF_ALU | BPF_MUL, 0x9e37_79b9),
+        op(BPF_ALU | BPF_RSH, 27),
+        op(BPF_MISC | BPF_TAX, 0),
+        op(BPF_LD | BPF_IMM, 1),
+        op(BPF_ALU | BPF_LSH | BPF_X, 0),
+        // Suspects pass only if sampled.
+        skip_unless(BPF_JSET, sampling.suspects, 4),
+        skip_unless(BPF_JSET, sampling.sampled, 2),
         load(BPF_W, SKF_AD_OFF + SKF_AD_RANDOM),
-        skip_unless(BPF_JGT, (pass_share * f64::from(u32::MAX)) as u32, 1),
+        skip_unless(BPF_JGT, (sampling.pass_share * f64::from(u32::MAX)) as u32, 1),
         drop(),
-        // Offsets count from the TCP header, and with `SKF_NET_OFF` from the IP header.
+        // Handshakes that have begun may finish.
         load(BPF_B, 13),
         skip_if(BPF_JSET, SYN, 1),
         accept(),
-    ];
+    ]);
     for ip in blocked {
-        program.extend([load(BPF_B, SKF_NET_OFF), op(BPF_ALU | BPF_AND, 0xf0)]);
+        program.extend(load_ip_version());
         match ip.to_canonical() {
             IpAddr::V4(ip) => program.extend([
-                skip_unless(BPF_JEQ, 0x40, 4),
+                skip_unless(BPF_JEQ, 4, 4),
                 load(BPF_W, SKF_NET_OFF + 12),
                 op(BPF_ALU | BPF_AND, !0xff),
                 skip_unless(BPF_JEQ, ip.to_bits() & !0xff, 1),
             ]),
             IpAddr::V6(ip) => program.extend([
-                skip_unless(BPF_JEQ, 0x60, 5),
+                skip_unless(BPF_JEQ, 6, 5),
                 load(BPF_W, SKF_NET_OFF + 8),
                 skip_unless(BPF_JEQ, (ip.to_bits() >> 96) as u32, 3),
                 load(BPF_H, SKF_NET_OFF + 12),

@@ -5,6 +5,7 @@
 //! SYNs it gets to answer.
 
 mod filter;
+mod flood;
 mod limits;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use socket2::SockRef;
 
+use super::flood::Sampling;
 use super::stream::TcpInfo;
 
 pub fn tune(_: SockRef) -> io::Result<()> {
@@ -15,7 +16,7 @@ pub fn tcp_info(_: SockRef) -> Option<TcpInfo> {
     None
 }
 
-pub fn set_filter(_: SockRef, _pass_share: f64, _blocked: &[IpAddr]) {}
+pub fn set_filter(_: SockRef, _: Sampling, _blocked: &[IpAddr]) {}
 
 pub fn clear_filter(_: SockRef) {}
 

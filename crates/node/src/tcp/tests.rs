@@ -51,12 +51,13 @@ fn the_kernel_is_given_no_backlog_for_a_client_that_does_not_read() {
 fn the_filter_keeps_out_a_blocked_prefix_and_no_other() {
     for (ip, near, far) in [("127.0.0.1", "127.0.0.99", "127.0.1.1"), ("::1", "::99", "0:0:1::1")] {
         let Ok(listener) = std::net::TcpListener::bind((ip, 0)) else { continue };
-        let gets_through = |pass_share, blocked: &str, patience_ms| {
-            os::set_filter((&listener).into(), pass_share, &[blocked.parse().unwrap(); 24]);
+        let gets_through = |(suspects, sampled), blocked: &str, patience_ms| {
+            let sampling = flood::Sampling { suspects, sampled, pass_share: 1.0 };
+            os::set_filter((&listener).into(), sampling, &[blocked.parse().unwrap(); 24]);
             let patience = Duration::from_millis(patience_ms);
             TcpStream::connect_timeout(&listener.local_addr().unwrap(), patience).is_ok()
         };
-        assert!(!gets_through(1.0, near, 100) && !gets_through(0.0, far, 100));
-        assert!(gets_through(1.0, far, 30_000));
+        assert!(!gets_through((0, 0), near, 100) && !gets_through((!0, 0), far, 100));
+        assert!(gets_through((0, 0), far, 30_000) && gets_through((!0, !0), far, 30_000));
     }
 }

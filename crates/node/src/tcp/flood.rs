@@ -1,0 +1,116 @@
+//! Holding back a flood of SYNs or stray segments, whose sources the kernel does not tell us.
+//!
+//! Source prefixes are hashed into 32 groups. When the kernel's replies overdraw the budget, every
+//! group is a suspect, and only a sample of suspects' segments gets through. Each tick samples a
+//! random half of the suspects, and if the replies stop, that half is cleared (group testing). So a
+//! flood from a few prefixes soon affects only their groups. One from forged sources affects all.
+
+use std::hash::{BuildHasher, RandomState};
+
+/// A set of groups, one in each bit.
+type Groups = u32;
+
+/// Low enough for a flood of 10 Gbit/s.
+const MIN_PASS_SHARE: f64 = 1.0 / 4_096.0;
+/// With each tick in which the budget holds. It halves when the budget is overdrawn.
+const PASS_SHARE_GROWTH: f64 = 1.1;
+/// Replies that fall or rise by this factor in one tick have stopped or begun.
+const STEP_FACTOR: usize = 8;
+
+/// What the socket filter is to do.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Sampling {
+    /// Segments from these groups are dropped, but for `pass_share` of those from the `sampled`.
+    pub suspects: Groups,
+    pub sampled: Groups,
+    pub pass_share: f64,
+}
+
+impl Sampling {
+    pub fn drops_everything(&self) -> bool {
+        self.suspects == Groups::MAX && self.sampled == 0
+    }
+}
+
+pub(super) struct FloodControl {
+    pub sampling: Sampling,
+    /// Replies in the latest tick in which some of the flood got through.
+    flood_replies: usize,
+    random: RandomState,
+    ticks: u64,
+}
+
+impl FloodControl {
+    pub fn new() -> Self {
+        let sampling = Sampling { suspects: 0, sampled: 0, pass_share: 1.0 };
+        Self { sampling, flood_replies: 0, random: RandomState::new(), ticks: 0 }
+    }
+
+    /// Takes in how many `replies` the kernel sent under the last sampling, and sets the next.
+    pub fn tick(&mut self, replies: usize, is_overdrawn: bool) {
+        let Sampling { suspects, sampled, pass_share, .. } = &mut self.sampling;
+        let is_quiet = replies * STEP_FACTOR < self.flood_replies.max(1);
+        let is_from_cleared_groups = match (*suspects, *sampled) {
+            (0, _) => replies > 0,
+            (_, 0) => replies > self.flood_replies.max(STEP_FACTOR) / 2,
+            _ => replies > self.flood_replies.max(1) * STEP_FACTOR,
+        };
+        if is_overdrawn && is_from_cleared_groups {
+            (*suspects, self.flood_replies) = (Groups::MAX, replies);
+            *pass_share = (*pass_share / 2.0).max(MIN_PASS_SHARE);
+        } else if *sampled != 0 {
+            if !is_quiet {
+                self.flood_replies = replies;
+            } else if *sampled != *suspects || *pass_share == 1.0 {
+                *suspects &= !*sampled;
+            }
+            let factor = if is_overdrawn && !is_quiet { 0.5 } else { PASS_SHARE_GROWTH };
+            *pass_share = (*pass_share * factor).clamp(MIN_PASS_SHARE, 1.0);
+        }
+        self.ticks += 1;
+        let half = *suspects & self.random.hash_one(self.ticks) as Groups;
+        *sampled = match half {
+            _ if is_overdrawn => 0,
+            1.. if *pass_share < 1.0 => half,
+            _ => *suspects,
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FLOOD_PER_TICK: f64 = 300.0;
+    const BUDGET_PER_TICK: f64 = 25.0;
+
+    /// Floods from some groups for five seconds. Returns the replies in the last four.
+    fn flood(control: &mut FloodControl, sources: Groups) -> f64 {
+        let (mut debt, mut total) = (0.0, 0.0);
+        for tick in 0..500 {
+            let Sampling { suspects, sampled, pass_share, .. } = control.sampling;
+            let count = |groups: Groups| f64::from((groups & sources).count_ones());
+            let passed = (count(!suspects) + count(sampled) * pass_share) / count(!0).max(1.0);
+            let replies = (FLOOD_PER_TICK * passed).round();
+            debt = (debt + replies - BUDGET_PER_TICK).max(0.0);
+            control.tick(replies as usize, debt > 4.0 * BUDGET_PER_TICK);
+            total += if tick >= 100 { replies } else { 0.0 };
+        }
+        total
+    }
+
+    #[test]
+    fn a_flood_from_few_prefixes_is_held_to_the_budget_and_soon_affects_only_their_groups() {
+        let (mut control, sources) = (FloodControl::new(), 1 << 7 | 1 << 20);
+        assert!(flood(&mut control, sources) < 420.0 * BUDGET_PER_TICK);
+        assert_eq!(control.sampling.suspects, sources);
+    }
+
+    #[test]
+    fn a_flood_from_everywhere_is_held_to_the_budget_and_forgotten_once_it_ends() {
+        let mut control = FloodControl::new();
+        assert!(flood(&mut control, Groups::MAX) < 420.0 * BUDGET_PER_TICK);
+        flood(&mut control, 0);
+        assert_eq!(control.sampling.suspects, 0);
+    }
+}
