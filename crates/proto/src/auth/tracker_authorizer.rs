@@ -65,6 +65,10 @@ impl TrackerAuthorizer {
         Some(Ok(shown.pass.relay))
     }
 
+    pub fn is_authorized(&self, caller: SocketAddr) -> bool {
+        !self.paid || self.authorized.contains_key(&caller)
+    }
+
     /// A pass for a ticket. `None` if we are too busy, or are not the origin.
     pub fn exchange(
         &mut self,

@@ -4,7 +4,7 @@ use super::*;
 use crate::fixtures::*;
 use crate::webrtc::tab_address;
 use crate::wire::RequestHeader;
-use crate::{Fidelity, Params, TicketPolicy};
+use crate::{Params, TicketPolicy};
 
 fn switches(paid: bool, payload: &[u8]) -> bool {
     let config = OriginConfig {
@@ -16,7 +16,6 @@ fn switches(paid: bool, payload: &[u8]) -> bool {
         wall_clock: 0,
         seed: [1; 32],
         params: &Params::DEFAULT,
-        fidelity: Fidelity::REAL,
     };
     let mut origin = Origin::new(config, at(0));
     let tab = tab_address(&[0; 16], address(1).ip());

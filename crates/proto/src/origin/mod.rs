@@ -296,8 +296,6 @@ impl Role for Origin {
         payload: &[u8],
         net: &mut impl Net,
     ) {
-        // Shorter blocks cost 1% more bytes, so they are used only once a browser has come.
-        self.signer.segmenter.small_mtu |= crate::webrtc::is_tab(from);
         if self.tracker.refuse_version(now, from, payload, net) {
             return;
         }
@@ -309,8 +307,11 @@ impl Role for Origin {
                 self.tell_time(now, net);
             }
             Some(payload) => self.tracker.handle(now, from, payload, net),
-            None => {}
+            None => return,
         }
+        // Shorter blocks cost 1% more bytes, so they are used only once a browser has come to watch.
+        self.signer.segmenter.small_mtu |=
+            crate::webrtc::is_tab(from) && self.tracker.is_authorized(from);
     }
 
     fn on_overhead(&mut self, bytes: u64) {

@@ -115,6 +115,11 @@ impl Tracker {
         self.handler.audience(lane)
     }
 
+    /// Whether the stream is free, or the caller has shown a pass.
+    pub(crate) fn is_authorized(&self, caller: SocketAddr) -> bool {
+        self.authorizer.is_authorized(caller)
+    }
+
     /// What it has been sending lately.
     pub(crate) fn egress(&self) -> Rate {
         self.shedder.egress()
