@@ -136,7 +136,10 @@ impl Budget {
     pub fn load(&self, now: Instant, account: Account) -> f64 {
         let class = self.classes[account.class as usize].read(now) / self.per_sec;
         let prefix = self.prefix_share(now, account);
-        (class.max(prefix) + prefix * PREFIX_WEIGHT) / account.class.ceiling()
+        let load = (class.max(prefix) + prefix * PREFIX_WEIGHT) / account.class.ceiling();
+        // Below the ceiling, a prefix that has had little of its class goes well ahead of the rest.
+        let is_light = account.prefix.is_some() && prefix < class * PREFIX_WEIGHT;
+        if is_light && load < 1.0 { load / 2.0 } else { load }
     }
 
     /// Whether an account with this [load](Self::load) may draw `bytes`.

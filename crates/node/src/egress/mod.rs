@@ -7,13 +7,14 @@ mod tests;
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use swarmcast_proto::{Instant, Rate};
 
 use self::bucket::TokenBucket;
 use self::budget::Budget;
 pub(crate) use self::budget::{Account, Class};
 use crate::clock;
+use crate::tcp::ListenerFilters;
 
 /// A second's refill plus the burst, as a share of the cap. The rest is slack for the time between
 /// here and the wire.
@@ -32,7 +33,10 @@ const HEAVY_PREFIX_SHARE: f64 = 0.25;
 
 /// Counts IP bytes, and refuses those that would break a cap. Clones share the count.
 #[derive(Clone)]
-pub struct Egress(Arc<Mutex<State>>);
+pub struct Egress {
+    state: Arc<Mutex<State>>,
+    filters: Arc<Mutex<ListenerFilters>>,
+}
 
 struct State {
     limits: Option<Limits>,
@@ -74,7 +78,12 @@ impl Egress {
     /// With no cap, it only counts. At first, strangers may use all of a cap.
     pub fn new(cap: Option<Rate>) -> Self {
         let limits = cap.map(|cap| Limits::new(cap, clock::now()));
-        Self(Arc::new(Mutex::new(State { limits, sent: 0 })))
+        let state = Arc::new(Mutex::new(State { limits, sent: 0 }));
+        Self { state, filters: Arc::new(Mutex::new(ListenerFilters::new())) }
+    }
+
+    pub(crate) fn filters(&self) -> MutexGuard<'_, ListenerFilters> {
+        self.filters.lock()
     }
 
     /// Sets what the stream can `spare` for all that strangers make the node send.
@@ -85,7 +94,7 @@ impl Egress {
     }
 
     fn with_limits<T>(&self, action: impl FnOnce(&mut Limits) -> T) -> Option<T> {
-        self.0.lock().limits.as_mut().map(action)
+        self.state.lock().limits.as_mut().map(action)
     }
 
     pub(crate) fn cap(&self) -> Option<Rate> {
@@ -97,12 +106,12 @@ impl Egress {
     }
 
     pub(crate) fn sent(&self) -> u64 {
-        self.0.lock().sent
+        self.state.lock().sent
     }
 
     /// Whether the cap lets `bytes` be sent now. If so, they are counted.
     pub(crate) fn take(&self, now: Instant, bytes: usize) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if let Some(Limits { total, .. }) = &mut state.limits {
             if !total.has(now, bytes, 0.0) {
                 return false;
@@ -133,7 +142,7 @@ impl Egress {
 
     /// Counts bytes that the kernel has already sent for a stranger. They may leave a debt.
     pub(crate) fn charge(&self, now: Instant, account: Account, bytes: usize) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.sent += bytes as u64;
         if let Some(limits) = &mut state.limits {
             limits.total.take(now, bytes);
@@ -184,6 +193,6 @@ impl Egress {
 
     /// Counts reserved bytes as sent, so that the stream is paced to what is really left.
     pub(crate) fn count_reserved(&self, bytes: usize) {
-        self.0.lock().sent += bytes as u64;
+        self.state.lock().sent += bytes as u64;
     }
 }

@@ -61,3 +61,19 @@ fn forged_requests_do_not_use_up_a_prefixs_share_of_tcp() {
     let got = granted([(from(Class::Stun, 1), 20_000), (from(Class::Download, 1), 1_000)]);
     assert_eq!(got[1], 1_000);
 }
+
+#[test]
+fn a_light_prefix_gets_through_a_flood_of_its_class_while_the_tracker_replies_in_bursts() {
+    let egress = Egress::new(Some(CAP));
+    egress.set_stranger_budget(BUDGET);
+    let [heavy, light] = [1, 2].map(|prefix| from(Class::Stun, prefix).unwrap());
+    let (began, mut refused) = (clock::now(), 0);
+    for ms in 0..10_000 {
+        let now = began + TimeDelta::millis(ms);
+        while egress.admit(now, heavy, 60) {}
+        while egress.admit(now, from(Class::Signalling, 1).unwrap(), 1_272) {}
+        egress.note_tracker_reply(now, if ms % 10 == 0 { 2_500 } else { 0 });
+        refused += u32::from(ms > 3_000 && ms % 37 == 0 && !egress.admit(now, light, 60));
+    }
+    assert_eq!(refused, 0);
+}

@@ -64,6 +64,7 @@ fn hash(files: &[Vec<u8>; 2]) -> [blake3::Hash; 2] {
 fn parse([chain, key]: &[Vec<u8>; 2]) -> io::Result<TlsAcceptor> {
     let chain: Result<_, _> = CertificateDer::pem_slice_iter(chain).collect();
     let key = PrivateKeyDer::from_pem_slice(key).map_err(io::Error::other)?;
+    #[allow(deprecated, reason = "a post-quantum key share is 1.1 kB of the cap for each join")]
     let config = ServerConfig::builder_with_provider(ring::default_provider().into())
         .with_safe_default_protocol_versions()
         .map_err(io::Error::other)?

@@ -10,12 +10,11 @@ use std::hash::{BuildHasher, RandomState};
 /// A set of groups, one in each bit.
 type Groups = u32;
 
-/// Low enough for a flood of 10 Gbit/s.
-const MIN_PASS_SHARE: f64 = 1.0 / 4_096.0;
-/// With each tick in which the budget holds. It halves when the budget is overdrawn.
-const PASS_SHARE_GROWTH: f64 = 1.1;
-/// Replies that fall or rise by this factor in one tick have stopped or begun.
-const STEP_FACTOR: usize = 8;
+/// Suspects are sampled so that a flood draws about this many replies in a tick. Far fewer could
+/// not be told from none.
+const SAMPLED_REPLIES: f64 = 16.0;
+/// Replies that are this many times more or fewer than expected have begun or stopped.
+const STEP_FACTOR: f64 = 4.0;
 
 /// What the socket filter is to do.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,8 +33,8 @@ impl Sampling {
 
 pub(super) struct FloodControl {
     pub sampling: Sampling,
-    /// Replies in the latest tick in which some of the flood got through.
-    flood_replies: usize,
+    /// The replies that the flood would draw in a tick, with no filter.
+    flood: f64,
     random: RandomState,
     ticks: u64,
 }
@@ -43,36 +42,30 @@ pub(super) struct FloodControl {
 impl FloodControl {
     pub fn new() -> Self {
         let sampling = Sampling { suspects: 0, sampled: 0, pass_share: 1.0 };
-        Self { sampling, flood_replies: 0, random: RandomState::new(), ticks: 0 }
+        Self { sampling, flood: 0.0, random: RandomState::new(), ticks: 0 }
     }
 
     /// Takes in how many `replies` the kernel sent under the last sampling, and sets the next.
     pub fn tick(&mut self, replies: usize, is_overdrawn: bool) {
-        let Sampling { suspects, sampled, pass_share, .. } = &mut self.sampling;
-        let is_quiet = replies * STEP_FACTOR < self.flood_replies.max(1);
-        let is_from_cleared_groups = match (*suspects, *sampled) {
-            (0, _) => replies > 0,
-            (_, 0) => replies > self.flood_replies.max(STEP_FACTOR) / 2,
-            _ => replies > self.flood_replies.max(1) * STEP_FACTOR,
-        };
-        if is_overdrawn && is_from_cleared_groups {
-            (*suspects, self.flood_replies) = (Groups::MAX, replies);
-            *pass_share = (*pass_share / 2.0).max(MIN_PASS_SHARE);
+        let Sampling { suspects, sampled, pass_share } = &mut self.sampling;
+        let (replies, expected) = (replies as f64, self.flood * *pass_share);
+        if is_overdrawn && replies > if *suspects == 0 { 0.0 } else { expected * STEP_FACTOR } {
+            (*suspects, self.flood) = (Groups::MAX, self.flood.max(replies));
         } else if *sampled != 0 {
-            if !is_quiet {
-                self.flood_replies = replies;
-            } else if *sampled != *suspects || *pass_share == 1.0 {
+            if replies * STEP_FACTOR > expected {
+                self.flood += (replies / *pass_share - self.flood) / 4.0;
+            } else if *sampled == *suspects && *pass_share < 1.0 {
+                self.flood /= 2.0;
+            } else {
                 *suspects &= !*sampled;
             }
-            let factor = if is_overdrawn && !is_quiet { 0.5 } else { PASS_SHARE_GROWTH };
-            *pass_share = (*pass_share * factor).clamp(MIN_PASS_SHARE, 1.0);
         }
+        *pass_share = (SAMPLED_REPLIES / self.flood).min(1.0);
         self.ticks += 1;
-        let half = *suspects & self.random.hash_one(self.ticks) as Groups;
-        *sampled = match half {
+        *sampled = match *suspects & self.random.hash_one(self.ticks) as Groups {
             _ if is_overdrawn => 0,
-            1.. if *pass_share < 1.0 => half,
-            _ => *suspects,
+            0 => *suspects,
+            half => half,
         };
     }
 }

@@ -28,7 +28,7 @@ use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use self::filter::ListenerFilter;
+pub(crate) use self::filter::ListenerFilters;
 use self::limits::PrefixLimit;
 pub(crate) use self::limits::affordable_connections;
 pub(crate) use self::stream::Connection;
@@ -109,7 +109,8 @@ pub(crate) fn serve<F: Future + Send + 'static>(
         open: Mutex::default(),
     });
     if listener.shared.egress.cap().is_some() {
-        runtime.spawn(listener.clone().keep_to_cap());
+        let index = listener.shared.egress.filters().add((&listener.socket).into())?;
+        runtime.spawn(listener.clone().keep_to_cap(index));
     }
     let accept = move || runtime.block_on(listener.accept(handle));
     thread::Builder::new().name(name.into()).spawn(accept).map(drop)
@@ -161,15 +162,15 @@ impl Listener {
         }
     }
 
-    async fn keep_to_cap(self: Arc<Self>) {
-        let (Shared { egress, held, .. }, mut filter) = (&*self.shared, ListenerFilter::new());
+    async fn keep_to_cap(self: Arc<Self>, filter_index: usize) {
+        let Shared { egress, held, .. } = &*self.shared;
         let (mut recent_unacked, mut reserved) = (VecDeque::new(), 0);
         let mut last_tick = clock::now();
         loop {
             sleep(TICK).await;
             let now = clock::now();
             self.settle_connections(now);
-            filter.tick(now, (&self.socket).into(), &self.shared);
+            egress.filters().tick(now, filter_index, &self.shared);
 
             // Bytes that left late share a sliding second with those sent up to a second after.
             recent_unacked.retain(|&(at, _)| now - at < TimeDelta::secs(1));
