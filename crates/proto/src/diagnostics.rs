@@ -20,6 +20,8 @@ pub enum Diagnostic {
     PacketDropped { from: SocketAddr, reason: PacketDrop },
     /// A message was used, but for extension fields from a later version.
     FieldsSkipped { from: SocketAddr, count: u16 },
+    /// The viewer has moved on in its join, or back.
+    JoinStateChanged { state: crate::JoinState },
     /// A handshake with a would-be parent has begun.
     ParentConnecting { peer: SocketAddr, is_origin: bool },
     /// That handshake has completed.

@@ -130,6 +130,7 @@ fn simulate(
     let outcome = engine::run(world, factory, ledger, settings, publish);
     run.dashboard = factory.dashboard();
     run.details.insert("shunned".into(), factory.bans());
+    run.details.insert("join_steps_s".into(), factory.join_steps());
     run.details.insert("drops".into(), factory.drops());
     run.details.insert("threads".into(), settings.threads.into());
     run.details.insert("packets".into(), outcome.packets.into());

@@ -94,6 +94,11 @@ pub trait NodeFactory: Sync {
         serde_json::Value::Null
     }
 
+    /// How long viewers took to reach each step of a join, by their own account.
+    fn join_steps(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
+
     /// How often nodes dropped a packet, a peer or a viewer, by reason.
     fn drops(&self) -> serde_json::Value {
         serde_json::Value::Null

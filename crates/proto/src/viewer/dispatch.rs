@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use super::Viewer;
 use super::discovery::Mesh;
+use super::discovery::join::JoinEvent;
 use super::parents::ParentId;
 use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream, Versions};
@@ -19,7 +20,7 @@ impl Role for Viewer {
     }
 
     fn should_accept(&self, _: SocketAddr) -> bool {
-        self.mesh.trackers.is_admitted() && self.flow.upload.has_place_for_a_child()
+        self.mesh.join.is_admitted() && self.flow.upload.has_place_for_a_child()
     }
 
     fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
@@ -84,7 +85,9 @@ impl Role for Viewer {
         self.wake(now, net);
         let trackers = &mut self.mesh.trackers;
         match TrackerMessage::receive(payload, source, net) {
-            Some(TrackerMessage::TimeResponse(time)) => self.flow.on_time(now, &time, &self.mesh),
+            Some(TrackerMessage::TimeResponse(time)) => {
+                self.flow.on_time(now, &time, &mut self.mesh)
+            }
             Some(TrackerMessage::Cookie { token, cookie, reflexive_address }) => {
                 if let Some(from) = trackers.sender(token) {
                     trackers.on_cookie(now, from, cookie, reflexive_address);
@@ -142,6 +145,7 @@ impl Viewer {
         self.flow.upload.note(now, net);
         if self.mesh.is_lost(now) {
             self.disconnect_all(now, net);
+            self.mesh.join.handle(now, JoinEvent::Lost);
             self.mesh.trackers.ask_soon(now);
         }
     }

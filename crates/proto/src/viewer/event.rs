@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use super::JoinStep;
 use crate::wire::{Denial, VersionMismatch};
 use crate::{Generation, GenerationId, Instant, Rate, TimeDelta};
 
@@ -142,6 +143,8 @@ pub struct ViewerStats {
     pub lanes_out: u32,
     /// How old a generation usually is when it has been verified.
     pub lag: TimeDelta,
+    /// How long after asking it first reached each of [`JoinStep::ALL`].
+    pub join_times: [Option<TimeDelta>; JoinStep::ALL.len()],
     /// It fears pollution, and takes only verified data.
     pub verify_first: bool,
 }

@@ -11,14 +11,15 @@ use swarmcast_codec::Digest;
 
 use super::config::ViewerConfig;
 use super::discovery::Mesh;
-use super::event::{Event, Refusal, State};
+use super::discovery::join::{JoinEvent, JoinStep};
+use super::event::{Event, Refusal};
 use super::parents::ParentId;
 use super::playout::controller::PlayoutController;
 use super::receive::requests::PlayoutPosition;
 use super::receive::{Outcome, Receiver};
 use super::upload::Upload;
 use crate::auth::proves_relay;
-use crate::diagnostics::ParentDrop;
+use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::wire::{
     CodedPacket, CredentialProof, ReceiverReport, SignedTime, Status, TrackerMessage, TruncatedSeq,
     Upstream, Versions,
@@ -42,7 +43,6 @@ pub(super) struct Flow {
     pub upload: Upload,
     pub events: VecDeque<Event>,
     pub rng: ChaCha8Rng,
-    state: State,
     stream: StreamKey,
     fidelity: Fidelity,
     pub versions: Versions,
@@ -62,7 +62,6 @@ impl Flow {
             upload: Upload::new(max_upload, fidelity, rng.random(), now),
             events: VecDeque::new(),
             rng,
-            state: State::Connecting,
             stream,
             fidelity,
             versions: config.params.versions,
@@ -83,16 +82,9 @@ impl Flow {
             .min(self.upload.sender.next_timer())
     }
 
-    pub fn set_state(&mut self, state: State) {
-        // A tracker that shares our version may admit us, but the origin's word stands.
-        let is_final = matches!(self.state, State::Refused(Refusal::Version(_)));
-        if !is_final && std::mem::replace(&mut self.state, state) != state {
-            self.events.push_back(Event::State(state));
-        }
-    }
-
     /// Starts to follow the stream from generation `seq`.
     fn start_following(&mut self, now: Instant, seq: u32, mesh: &mut Mesh, net: &mut impl Net) {
+        mesh.join.handle(now, JoinEvent::Reached(JoinStep::Subscribed));
         mesh.parents.push_from(seq);
         self.receiver.follow_from(now, seq, &mesh.parents);
         self.playout.start_following(now, seq);
@@ -120,7 +112,7 @@ impl Flow {
         }
     }
 
-    pub fn on_time(&mut self, now: Instant, time: &SignedTime, mesh: &Mesh) {
+    pub fn on_time(&mut self, now: Instant, time: &SignedTime, mesh: &mut Mesh) {
         if !self.playout.clock.on_time(now, time, &self.stream, self.fidelity) {
             return;
         }
@@ -129,7 +121,7 @@ impl Flow {
         self.receiver.cache.set_keep(self.max_delay);
         match self.versions.negotiate(time.versions) {
             Ok(_) => self.show(now, mesh),
-            Err(why) => self.set_state(State::Refused(Refusal::Version(why))),
+            Err(why) => mesh.join.handle(now, JoinEvent::Refused(Refusal::Version(why))),
         }
     }
 
@@ -230,7 +222,7 @@ impl Flow {
             }
         }
         let end = self.receiver.cache.seqs().end;
-        if !self.receiver.is_following() && mesh.trackers.is_admitted() && end > 0 {
+        if !self.receiver.is_following() && mesh.join.is_admitted() && end > 0 {
             self.start_following(now, end, mesh, net);
         }
         self.show(now, mesh);
@@ -287,7 +279,7 @@ impl Flow {
             if !self.playout.is_falling_behind() {
                 mesh.on_news(now);
             }
-            self.set_state(State::Live);
+            mesh.join.handle(now, JoinEvent::Reached(JoinStep::Receiving));
             self.show(now, mesh);
         } else {
             sender.scheduler.on_progress(now, seq, &self.receiver);
@@ -317,13 +309,21 @@ impl Flow {
             true => {
                 !self.playout.has_played() && self.upload.upload_lanes() < Some(AMPLE_UPLOAD_LANES)
             }
-            false => self.state != State::Live,
+            false => !mesh.join.is_established(),
         }
     }
 
     /// Pulls, reports and forwards whatever has become due.
     #[inline]
     pub fn flush(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
+        if self.playout.is_playing() {
+            mesh.join.handle(now, JoinEvent::Reached(JoinStep::Playing));
+        }
+        if let Some((state, told)) = mesh.join.take_change() {
+            net.log(Diagnostic::JoinStateChanged { state });
+            // Ahead of the plays that it led to, and of the broadcast's end.
+            told.into_iter().for_each(|told| self.events.push_front(Event::State(told)));
+        }
         mesh.parents.take_departed().iter().for_each(|slot| self.receiver.forget(now, slot));
         if now >= self.receiver.next_review() {
             let position = PlayoutPosition {

@@ -22,6 +22,8 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::config::ViewerConfig;
 use self::discovery::Mesh;
+use self::discovery::join::JoinEvent;
+pub use self::discovery::join::{JoinState, JoinStep};
 use self::discovery::tracker_client::TrackerClient;
 pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, ViewerStats};
 use self::flow::Flow;
@@ -101,6 +103,7 @@ impl Viewer {
             lanes_in: self.mesh.parents.granted(),
             lanes_out: sender.leased(),
             lag: self.flow.playout.lag(),
+            join_times: self.mesh.join.times(),
             verify_first: self.flow.receiver.pollution.verifies_first(self.next_tick),
         }
     }
@@ -129,11 +132,11 @@ impl Viewer {
         if answer.decision == AdmissionDecision::Shed && self.mesh.sees_plenty(now) {
             return;
         }
-        if let Some(state) = self.mesh.trackers.on_answer(now, from, answer) {
-            self.flow.set_state(state);
+        if let Some(event) = self.mesh.trackers.on_answer(now, from, answer, &self.mesh.join) {
+            self.mesh.join.handle(now, event);
         }
         let only_waiting =
-            !self.mesh.trackers.is_admitted() && self.flow.upload.upload_lanes().is_some();
+            !self.mesh.join.is_admitted() && self.flow.upload.upload_lanes().is_some();
         if answer.decision == AdmissionDecision::Shed || only_waiting {
             self.disconnect_all(now, net);
         } else {
@@ -157,7 +160,7 @@ impl Viewer {
     fn on_denied(&mut self, now: Instant, from: SocketAddr, why: Denial, net: &mut impl Net) {
         if self.mesh.trackers.on_denied(now, from) {
             self.disconnect_all(now, net);
-            self.flow.set_state(State::Refused(Refusal::Ticket(why)));
+            self.mesh.join.handle(now, JoinEvent::Refused(Refusal::Ticket(why)));
         }
     }
 
@@ -171,7 +174,10 @@ impl Viewer {
         let Some(conn) = self.mesh.parents.get(slot).map(|it| it.conn()) else { return };
         if self.flow.upload.on_measured(now, conn, timing, self.flow.receiver.cache.bitrate(), net)
         {
-            self.mesh.trackers.on_measured(now);
+            // That may move us up the queue.
+            if !self.mesh.join.is_admitted() {
+                self.mesh.trackers.ask_soon(now);
+            }
             self.discover(now, net);
         }
     }
@@ -194,9 +200,7 @@ impl Viewer {
 
     /// Puts a parent to the uses that a new viewer has for one, beyond its lanes.
     fn on_parent_ready(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
-        if self.mesh.trackers.is_admitted()
-            && self.flow.playout.wants_manifests(&self.flow.receiver)
-        {
+        if self.mesh.join.is_admitted() && self.flow.playout.wants_manifests(&self.flow.receiver) {
             self.flow.playout.request_manifests(now, conn, net);
         }
         if self.flow.upload.wants_to_probe(now) {

@@ -4,6 +4,7 @@ mod ban_stats;
 mod clocked;
 mod disk;
 pub(super) mod event_log;
+mod join_stats;
 mod origin;
 mod page_player;
 mod viewer;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use ban_stats::BanStats;
 pub use clocked::{Clock, Clocked};
 use event_log::EventLog;
+use join_stats::JoinStats;
 use origin::{OriginProgram, OriginState};
 use parking_lot::Mutex;
 use swarmcast_proto::connection::Cipher;
@@ -42,6 +44,7 @@ pub struct Shipped<'w, C> {
     configs: Configs<'w>,
     state: Mutex<OriginState>,
     bans: BanStats<'w>,
+    joins: JoinStats,
     drops: Arc<Mutex<DropCounters>>,
     /// The host whose diagnostics are printed.
     story: Option<usize>,
@@ -57,6 +60,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             ))),
             state: Mutex::new(OriginState::new(world)),
             bans: BanStats::new(world),
+            joins: JoinStats::default(),
             drops: Arc::default(),
             story: options.story,
             cipher: PhantomData,
@@ -116,6 +120,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             viewer,
             session: ViewerSession::new(launch.now, group, launch.ledger),
             bans: &self.bans,
+            joins: &self.joins,
             page: world.is_tab(host).then(Box::default),
         }
     }
@@ -145,6 +150,10 @@ where
 
     fn bans(&self) -> serde_json::Value {
         self.bans.record()
+    }
+
+    fn join_steps(&self) -> serde_json::Value {
+        self.joins.summary()
     }
 
     fn drops(&self) -> serde_json::Value {

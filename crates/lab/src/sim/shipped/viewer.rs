@@ -7,6 +7,7 @@ use swarmcast_proto::{Event, Instant, Rate, ViewerStats};
 
 use super::ban_stats::BanStats;
 use super::clocked::Clocked;
+use super::join_stats::JoinStats;
 use super::page_player::PagePlayer;
 use crate::attackers::Actor;
 use crate::metrics::ViewerSession;
@@ -18,6 +19,7 @@ pub struct ViewerProgram<'w, C: Cipher> {
     pub viewer: Clocked<Actor, C>,
     pub session: ViewerSession,
     pub bans: &'w BanStats<'w>,
+    pub joins: &'w JoinStats,
     /// Only a tab has one.
     pub page: Option<Box<PagePlayer>>,
 }
@@ -108,6 +110,7 @@ where
             self.viewer.node.shut_down(self.viewer.clock.read(now), outputs.outbox);
         }
         self.read_intake(now, outputs);
+        self.joins.record(&self.viewer.node.role().stats());
         self.session.close(now, outputs.ledger, outputs.metrics);
     }
 }

@@ -1,5 +1,6 @@
 //! A viewer's place in the mesh: finding parents, keeping them, and letting them go.
 
+pub(super) mod join;
 pub(super) mod nat;
 pub(super) mod pex_cache;
 pub(super) mod pex_client;
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
+use self::join::{Join, JoinEvent, JoinStep};
 use self::pex_cache::PexCache;
 use self::pex_client::PexClient;
 use self::tracker_client::TrackerClient;
@@ -31,10 +33,13 @@ use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Rate, TimeDelta};
 const COOLING_OFF: TimeDelta = TimeDelta::secs(4);
 /// A parent with less than this percentage of its uplink leased is not short of it.
 const IDLE_LOAD: u8 = 70;
+/// By now an admitted viewer has found parents, if there are any.
+const SETTLING: TimeDelta = TimeDelta::secs(3);
 /// With no timely generation for this long, the stream is stale.
 const STALE: TimeDelta = TimeDelta::secs(2);
 
 pub(super) struct Mesh {
+    pub join: Join,
     pub parents: Parents,
     pub trackers: TrackerClient,
     origin: SocketAddr,
@@ -56,6 +61,7 @@ impl Mesh {
         now: Instant,
     ) -> Self {
         Self {
+            join: Join::new(now),
             parents: Parents::new(profile),
             trackers,
             origin,
@@ -119,6 +125,11 @@ impl Mesh {
         self.heard.is_some_and(|heard| now - heard > self.parents.timers.dead())
     }
 
+    /// Whether we have been in for long enough to have found parents, if there are any.
+    pub fn has_settled(&self, now: Instant) -> bool {
+        self.join.is_admitted() && self.join.age(now) > SETTLING
+    }
+
     /// Whether a stranger may have us send to `address`.
     pub fn may_contact(&self, address: SocketAddr) -> bool {
         may_contact(address, self.origin)
@@ -166,7 +177,7 @@ impl Mesh {
             );
             self.parents.connect(now, PeerAddress { address: self.origin, key }, true, net);
         }
-        if self.trackers.is_admitted() || self.parents.iter().count() < 2 {
+        if self.join.is_admitted() || self.parents.iter().count() < 2 {
             self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, net);
         }
         let relays = if from == self.origin { answer.relays } else { 0 };
@@ -190,6 +201,7 @@ impl Mesh {
             return self.release(now, slot, ParentDrop::WrongPrefix, net);
         }
         self.parents.on_connected(now, slot);
+        self.join.handle(now, JoinEvent::Reached(JoinStep::Connected));
         if let Some(parent) = self.parents.get(slot) {
             net.log(Diagnostic::ParentConnected { peer: parent.contact().address });
         }
@@ -200,7 +212,7 @@ impl Mesh {
     }
 
     pub fn assign_lanes(&mut self, now: Instant) {
-        if self.trackers.is_admitted() {
+        if self.join.is_admitted() {
             leases::assign(&mut self.parents, now);
         }
     }
@@ -262,7 +274,7 @@ impl Mesh {
             net,
         );
         if let Some(slot) =
-            leases::dispensable(&self.parents, now).filter(|_| self.trackers.is_admitted())
+            leases::dispensable(&self.parents, now).filter(|_| self.join.is_admitted())
         {
             self.release(now, slot, ParentDrop::Replaced, net);
         }

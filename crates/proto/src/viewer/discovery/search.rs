@@ -38,15 +38,18 @@ impl Mesh {
         }
         let header = RequestHeader {
             fed_by_origin: origin != silent,
-            lagging: header.lagging || (need.urgent && self.trackers.has_settled(now)),
-            ..self.trackers.introduce(now, header)
+            lagging: header.lagging || (need.urgent && self.has_settled(now)),
+            nat: self.trackers.nat(),
+            admitted: self.join.is_admitted(),
+            age_s: (self.join.age(now).as_millis() / 1_000).min(u16::MAX.into()) as u16,
+            ..header
         };
         self.request_peers(now, rng, net);
         // Parents that are as cut off as we are can name nobody better.
         if !self.can_spare_trackers(now) || (self.is_stale(now) && now - self.helped > STALE) {
             self.trackers.ask(now, need, header, net);
         }
-        if !self.trackers.is_admitted() {
+        if !self.join.is_admitted() {
             return;
         }
         if self.heard.is_some() && header.upload_lanes.is_some() {
@@ -75,7 +78,7 @@ impl Mesh {
 
     /// Asks parents for the others that we need, if we lean on them.
     pub fn request_peers(&mut self, now: Instant, rng: &mut impl Rng, net: &mut impl Net) {
-        if self.trackers.is_admitted() && self.leans_on_neighbours(now) {
+        if self.join.is_admitted() && self.leans_on_neighbours(now) {
             let need = leases::need(&self.parents, now);
             if need.parents == 0 && !self.is_stale(now) {
                 self.helped = now;
@@ -87,7 +90,7 @@ impl Mesh {
     /// Whether neighbours are finding us parents, or soon will, so that trackers can be spared.
     fn can_spare_trackers(&self, now: Instant) -> bool {
         let innovative = self.parents.select(|it| it.is_live(now) || leases::is_hopeful(it, now));
-        self.trackers.is_admitted()
+        self.join.is_admitted()
             && self.leans_on_neighbours(now)
             && innovative.len() >= if self.trackers.is_tracker_busy() { 2 } else { MANY_PARENTS }
             && now - self.helped < NEIGHBOURS_TURN

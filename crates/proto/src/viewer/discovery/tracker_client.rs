@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
+use super::join::{Join, JoinEvent, JoinStep};
 use super::nat::NatDetector;
 use super::qoe::QoeStats;
 use super::tracker_session::TrackerSession;
 use crate::auth::Credentials;
 use crate::tuning::{OVERLOAD_RETRY_AFTER, OVERLOAD_TIME};
-use crate::viewer::event::{Refusal, State};
+use crate::viewer::event::Refusal;
 use crate::viewer::parents::leases::Need;
 use crate::wire::{
     AdmissionDecision, Announcement, Nat, PeerResponse, QoeReport, RequestHeader, TrackerMessage,
@@ -22,8 +23,6 @@ const SEPARATE_TRACKERS: usize = 2;
 const URGENT_ASK_PAUSE: TimeDelta = TimeDelta::millis(350);
 /// ...and otherwise.
 const ASK_PAUSE: TimeDelta = TimeDelta::millis(1_500);
-/// By now an admitted viewer has found parents, if there are any.
-const SETTLING: TimeDelta = TimeDelta::secs(3);
 /// How long to wait for a tracker whose round trip is not known...
 const FIRST_REPLY_TIME: TimeDelta = TimeDelta::millis(300);
 /// ...and beyond the round trip for one whose is.
@@ -37,10 +36,6 @@ pub(crate) struct TrackerClient {
     /// The line that is asked next.
     current: usize,
     pub nat_detector: NatDetector,
-    admitted: bool,
-    shed: bool,
-    /// When we were admitted or, if we have not been, when we first asked.
-    since: Instant,
     next_ask: Instant,
     asked: Instant,
     /// Requests in a row that went unanswered, and that were needed again straight after.
@@ -70,9 +65,6 @@ impl TrackerClient {
             sessions: chosen.chain([&origin]).map(session).collect(),
             current: 0,
             nat_detector: NatDetector::new(local),
-            admitted: false,
-            shed: false,
-            since: now,
             next_ask: now,
             asked: Instant::LONG_AGO,
             unanswered: 0,
@@ -82,15 +74,6 @@ impl TrackerClient {
             credentials: None,
             qoe: QoeStats::new(now),
         }
-    }
-
-    pub fn is_admitted(&self) -> bool {
-        self.admitted
-    }
-
-    /// Whether we have been in for long enough to have found parents, if there are any.
-    pub fn has_settled(&self, now: Instant) -> bool {
-        self.admitted && now - self.since > SETTLING
     }
 
     pub fn nat(&self) -> Nat {
@@ -113,19 +96,6 @@ impl TrackerClient {
     /// Whether trackers have stopped answering, or are not finding what we need.
     pub fn is_stuck(&self) -> bool {
         self.unanswered >= 2 || self.repeats >= 3
-    }
-
-    /// Fills in what only this type knows of the [`RequestHeader`].
-    pub fn introduce(&self, now: Instant, header: RequestHeader) -> RequestHeader {
-        let age_s = ((now - self.since).as_millis() / 1_000).min(u16::MAX.into()) as u16;
-        RequestHeader { nat: self.nat(), admitted: self.admitted, age_s, ..header }
-    }
-
-    /// Our uplink has been measured, which may move us up the queue.
-    pub fn on_measured(&mut self, now: Instant) {
-        if !self.admitted {
-            self.ask_soon(now);
-        }
     }
 
     /// Something has changed that a tracker would want to know before our turn comes.
@@ -169,7 +139,7 @@ impl TrackerClient {
     pub fn on_denied(&mut self, now: Instant, from: SocketAddr) -> bool {
         let stands = self.is_origin(from);
         if stands {
-            (self.admitted, self.unanswered, self.next_ask) = (false, 0, now + DENIED_PAUSE);
+            (self.unanswered, self.next_ask) = (0, now + DENIED_PAUSE);
             self.qoe.end_wait(now);
         }
         stands
@@ -188,15 +158,16 @@ impl TrackerClient {
         self.sessions.last_mut().expect("the origin's line is always there").address = origin;
     }
 
-    /// Takes in a tracker's verdict. Returns the state that it puts us in, if it says.
+    /// Takes in a tracker's verdict, and says what it means for our `join`.
     pub fn on_answer(
         &mut self,
         now: Instant,
         from: SocketAddr,
         answer: &PeerResponse,
-    ) -> Option<State> {
+        join: &Join,
+    ) -> Option<JoinEvent> {
         let retry_after = answer.retry_after.clamp(TimeDelta::millis(200), TimeDelta::secs(60));
-        if self.admitted {
+        if join.is_admitted() {
             self.qoe.end_wait(now);
         } else if self.is_origin(from) {
             self.qoe.wait_was_told(self.asked);
@@ -221,37 +192,33 @@ impl TrackerClient {
             self.current = (self.sessions.iter().position(|session| session.address == from)? + 1)
                 % self.sessions.len();
         }
+        if turned_away && !join.is_admitted() {
+            self.next_ask = now + retry_after;
+        }
         match answer.decision {
-            AdmissionDecision::Admitted if !self.admitted => {
-                (self.admitted, self.shed, self.since, self.repeats) = (true, false, now, 0);
-                Some(State::Connecting)
+            AdmissionDecision::Admitted if !join.is_admitted() => {
+                self.repeats = 0;
+                Some(JoinEvent::Reached(JoinStep::Admitted))
             }
-            AdmissionDecision::Shed if self.admitted => {
-                (self.admitted, self.shed, self.since, self.next_ask) =
-                    (false, true, now, now + retry_after);
+            AdmissionDecision::Shed if join.is_admitted() => {
+                self.next_ask = now + retry_after;
                 // Answers still on their way, and places still held, belong to the old tokens.
                 self.sessions
                     .iter_mut()
                     .for_each(|session| session.token = session.token.wrapping_add(1));
-                Some(State::Refused(Refusal::Shed))
+                Some(JoinEvent::Refused(Refusal::Shed))
             }
-            AdmissionDecision::Queued(_) | AdmissionDecision::Full if !self.admitted => {
-                self.next_ask = now + retry_after;
-                Some(match answer.decision {
-                    _ if self.shed => State::Refused(Refusal::Shed),
-                    AdmissionDecision::Queued(wait_s) => State::Queued {
-                        estimate: (wait_s > 0).then(|| TimeDelta::secs(wait_s.into())),
-                    },
-                    _ => State::Refused(Refusal::Full),
-                })
+            AdmissionDecision::Queued(wait_s) => {
+                Some(JoinEvent::Queued((wait_s > 0).then(|| TimeDelta::secs(wait_s.into()))))
             }
+            AdmissionDecision::Full => Some(JoinEvent::Refused(Refusal::Full)),
             _ => None,
         }
     }
 
     /// Asks to be let in, or for the parents that we `need`, if it is time to.
     pub fn ask(&mut self, now: Instant, need: Need, header: RequestHeader, net: &mut impl Net) {
-        let pressing = !self.admitted || need.urgent;
+        let pressing = !header.admitted || need.urgent;
         if !pressing && need.parents < 2 {
             (self.unanswered, self.repeats) = (0, 0);
             return;
@@ -277,7 +244,7 @@ impl TrackerClient {
             self.current = self.sessions.len() - 1;
         }
         let session = &self.sessions[self.current];
-        let queues_at_origin = !self.admitted && self.is_origin(session.address);
+        let queues_at_origin = !header.admitted && self.is_origin(session.address);
         let sample = if queues_at_origin { self.qoe.waiting(now) } else { QoeReport::default() };
         let header =
             RequestHeader { cookie: session.cookie, token: session.token, sample, ..header };

@@ -49,6 +49,10 @@ impl PlayoutController {
         self.playout.has_played()
     }
 
+    pub fn is_playing(&self) -> bool {
+        self.playout.is_playing()
+    }
+
     pub fn head(&self) -> Option<u32> {
         self.playout.head()
     }

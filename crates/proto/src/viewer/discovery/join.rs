@@ -1,0 +1,213 @@
+//! How far a viewer has got in joining. This is the only record of it.
+//!
+//! ```text
+//! Requesting ─▶ Admitted ─▶ Connected ─▶ Subscribed ─▶ Receiving ─▶ Playing
+//!     │          ▲    ▲                                                │
+//!     ▼          │    └──────────────── every parent lost ─────────────┤
+//! Queued, Refused ◀──────────────────── shed, or denied ───────────────┘
+//! ```
+
+use strum::IntoStaticStr;
+
+use crate::viewer::event::{Refusal, State};
+use crate::{Instant, TimeDelta};
+
+/// The steps of an admitted viewer, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum JoinStep {
+    /// A tracker has let it in. It is connecting to the parents that were named.
+    Admitted,
+    /// It has a parent, and is asking for manifests.
+    Connected,
+    /// It knows the newest generation, and parents push from there on.
+    Subscribed,
+    /// It has verified a generation, and is fetching from the keyframe that it will start at.
+    Receiving,
+    /// The player has been given that keyframe.
+    Playing,
+}
+
+impl JoinStep {
+    /// In order.
+    pub const ALL: [Self; 5] =
+        [Self::Admitted, Self::Connected, Self::Subscribed, Self::Receiving, Self::Playing];
+}
+
+/// Where a viewer is in its join.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JoinState {
+    /// No tracker has answered yet.
+    Requesting,
+    /// Waiting for room, for about this long if that is known. It may connect only to measure its uplink.
+    Queued(Option<TimeDelta>),
+    /// Turned away. It goes on asking, slowly.
+    Refused(Refusal),
+    /// A member of the swarm.
+    Member(JoinStep),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum JoinEvent {
+    Reached(JoinStep),
+    Queued(Option<TimeDelta>),
+    Refused(Refusal),
+    /// We were frozen or cut off until every neighbour gave up on us.
+    Lost,
+}
+
+pub(crate) struct Join {
+    state: JoinState,
+    /// It has been receiving since it was last admitted, whatever has happened since.
+    is_established: bool,
+    began: Instant,
+    /// When it was last admitted or, if it is not a member, when it began to wait.
+    since: Instant,
+    times: [Option<TimeDelta>; JoinStep::ALL.len()],
+    has_changed: bool,
+    reported: State,
+}
+
+impl Join {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            state: JoinState::Requesting,
+            is_established: false,
+            began: now,
+            since: now,
+            times: Default::default(),
+            has_changed: false,
+            reported: State::Connecting,
+        }
+    }
+
+    #[inline]
+    pub fn handle(&mut self, now: Instant, event: JoinEvent) {
+        let next = transition(self.state, event);
+        if next == self.state {
+            return;
+        }
+        let was_admitted = self.is_admitted();
+        (self.state, self.has_changed) = (next, true);
+        if self.is_admitted() != was_admitted {
+            (self.since, self.is_established) = (now, false);
+        }
+        if let JoinState::Member(step) = next {
+            self.is_established |= step >= JoinStep::Receiving;
+            for time in &mut self.times[..=step as usize] {
+                time.get_or_insert(now - self.began);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn is_admitted(&self) -> bool {
+        matches!(self.state, JoinState::Member(_))
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.is_established
+    }
+
+    /// How long it has been a member, or has been waiting to be one.
+    pub fn age(&self, now: Instant) -> TimeDelta {
+        now - self.since
+    }
+
+    /// How long after asking each step was first reached.
+    pub fn times(&self) -> [Option<TimeDelta>; JoinStep::ALL.len()] {
+        self.times
+    }
+
+    /// The state, if it has changed since the last call, and what to tell the user, if that has.
+    #[inline]
+    pub fn take_change(&mut self) -> Option<(JoinState, Option<State>)> {
+        if !std::mem::take(&mut self.has_changed) {
+            return None;
+        }
+        let state = match self.state {
+            JoinState::Member(_) if self.is_established => State::Live,
+            JoinState::Requesting | JoinState::Member(_) => State::Connecting,
+            JoinState::Queued(estimate) => State::Queued { estimate },
+            JoinState::Refused(why) => State::Refused(why),
+        };
+        Some((self.state, (std::mem::replace(&mut self.reported, state) != state).then_some(state)))
+    }
+}
+
+#[inline]
+fn transition(state: JoinState, event: JoinEvent) -> JoinState {
+    use JoinState::{Member, Queued, Refused};
+    match (state, event) {
+        // A tracker that shares our version may admit us, but the origin's word stands.
+        (Refused(Refusal::Version(_)), _) => state,
+        (Member(step), JoinEvent::Reached(JoinStep::Playing)) if step < JoinStep::Receiving => {
+            state
+        }
+        (Member(step), JoinEvent::Reached(next)) => Member(step.max(next)),
+        (_, JoinEvent::Reached(JoinStep::Admitted)) | (Member(_), JoinEvent::Lost) => {
+            Member(JoinStep::Admitted)
+        }
+        (_, JoinEvent::Reached(_) | JoinEvent::Lost) => state,
+        // One tracker's queue does not undo another's admission, nor change why we were sent away.
+        (
+            Member(_) | Refused(Refusal::Shed),
+            JoinEvent::Queued(_) | JoinEvent::Refused(Refusal::Full),
+        ) => state,
+        (_, JoinEvent::Queued(estimate)) => Queued(estimate),
+        (Member(_), JoinEvent::Refused(Refusal::Shed)) => Refused(Refusal::Shed),
+        (_, JoinEvent::Refused(Refusal::Shed)) => state,
+        (_, JoinEvent::Refused(why)) => Refused(why),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::JoinEvent::{Lost, Queued, Reached, Refused};
+    use super::JoinStep::*;
+    use super::*;
+    use crate::fixtures::at;
+    use crate::wire::VersionMismatch;
+
+    /// What the user is told when `events` happen a second apart.
+    fn run(events: &[JoinEvent]) -> (Join, Vec<State>) {
+        let (mut join, mut told) = (Join::new(at(0)), Vec::new());
+        for (second, &event) in (1..).zip(events) {
+            join.handle(at(1_000 * second), event);
+            told.extend(join.take_change().and_then(|(_, state)| state));
+        }
+        (join, told)
+    }
+
+    #[test]
+    fn connecting_to_measure_an_uplink_does_not_leave_the_queue() {
+        let (join, told) = run(&[Queued(None), Reached(Connected), Lost]);
+        assert_eq!((join.is_admitted(), told), (false, vec![State::Queued { estimate: None }]));
+    }
+
+    #[test]
+    fn a_viewer_that_was_cut_off_starts_again_but_keeps_its_place_and_its_first_times() {
+        let (join, told) = run(&[Reached(Admitted), Reached(Receiving), Lost, Reached(Playing)]);
+        assert_eq!((join.state, told), (JoinState::Member(Admitted), vec![State::Live]));
+        assert_eq!(join.age(at(9_000)), TimeDelta::secs(8));
+        assert_eq!(
+            join.times().map(|it| it.map_or(0, |it| it.as_millis() / 1_000)),
+            [1, 2, 2, 2, 0]
+        );
+    }
+
+    #[test]
+    fn only_a_member_is_shed_and_it_hears_nothing_else_until_it_is_back() {
+        let shed = Refused(Refusal::Shed);
+        let (_, told) =
+            run(&[shed, Reached(Admitted), Queued(None), shed, Queued(None), Reached(Admitted)]);
+        assert_eq!(told, [State::Refused(Refusal::Shed), State::Connecting]);
+    }
+
+    #[test]
+    fn no_tracker_can_admit_a_viewer_that_the_origin_has_told_to_upgrade() {
+        let (join, _) =
+            run(&[Refused(Refusal::Version(VersionMismatch::TooOld)), Reached(Admitted)]);
+        assert!(!join.is_admitted());
+    }
+}
