@@ -25,9 +25,16 @@ demo: web
 test:
 	@scripts/setup.sh chromium ffmpeg namespaces players routers linters
 	$(CARGO) fmt --all --check
+	scripts/spec.py --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) test --workspace --locked --no-fail-fast
 	$(MAKE) licences browser-test
+
+# Brings the specification's message tables and test vectors up to date with the code.
+.PHONY: spec
+spec:
+	scripts/spec.py
+	export UPDATE_VECTORS=1 && $(CARGO) test --quiet --locked --package swarmcast-proto --lib -- as_its_vector as_their_vector
 
 .PHONY: licences
 licences: web

@@ -95,7 +95,7 @@ def syncs_of(folder):
 
 
 def records_in(segment):
-    """Each whole record's number, manifest, bytes and end. The manifest is as docs/protocol.md says."""
+    """Each whole record's number, manifest, bytes and end. The manifest is as docs/spec/messages.md says."""
     log, at = segment.read_bytes(), 0
     while at + RECORD_HEADER + MANIFEST <= len(log):
         start = at + RECORD_HEADER + MANIFEST

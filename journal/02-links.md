@@ -5,7 +5,7 @@
 A viewer may ban a neighbour only if nobody else could have sent the bad packet, so links must be
 authenticated. Three things constrain how. A newcomer dials a dozen suppliers before it can upload,
 so round trips matter. Every header byte is paid on each packet. And the simulator must run the same
-link code for 400,000 nodes. The format is in [docs/protocol-links.md](../docs/protocol-links.md).
+link code for 400,000 nodes. The format is in [docs/spec/connections.md](../docs/spec/connections.md).
 
 ## Choices
 

@@ -112,3 +112,25 @@ impl Net for Notepad {
         self.payloads.extend(wire::TrackerMessage::parse(payload));
     }
 }
+
+fn vectors_path(name: &str) -> String {
+    format!("{}/../../docs/spec/vectors/{name}.json", env!("CARGO_MANIFEST_DIR"))
+}
+
+/// One file of the specification's test vectors, or null if it cannot be read.
+pub fn read_vectors(name: &str) -> serde_json::Value {
+    let text = std::fs::read(vectors_path(name)).unwrap_or_default();
+    serde_json::from_slice(&text).unwrap_or_default()
+}
+
+/// Fails unless that file says what the code has `found`. Under `make spec`, it writes the file.
+#[track_caller]
+pub fn assert_vectors(name: &str, found: serde_json::Value) {
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(vectors_path(name), format!("{found:#}\n")).unwrap();
+    }
+    assert!(
+        read_vectors(name) == found,
+        "the code departs from docs/spec/vectors/{name}.json; if it is meant to, run `make spec`"
+    );
+}

@@ -1,4 +1,4 @@
-//! Authenticated, encrypted connections over UDP, with no I/O. `docs/protocol-links.md` has the format.
+//! Authenticated, encrypted connections over UDP, with no I/O. `docs/spec/connections.md` has the format.
 //!
 //! A [`Node`] wraps a [`Role`](crate::Role). Its driver hands it datagrams and the time, and sends
 //! what it leaves in an [`Outbox`].

@@ -74,7 +74,7 @@ pub enum Denial {
     Shared,
 }
 
-/// Its length, then its text.
+/// A length, then the text of a JWT.
 impl Field<'_> for Ticket {
     fn read(from: &mut Reader) -> Option<Self> {
         str::from_utf8(from.sized()?).ok()?.parse().ok()
@@ -107,6 +107,7 @@ impl Challenge {
     }
 }
 
+/// One byte: 0 missing, 1 invalid, 2 expired, 3 shared. Any other is read as invalid.
 impl Field<'_> for Denial {
     fn read(from: &mut Reader) -> Option<Self> {
         let all = [Self::Missing, Self::Invalid, Self::Expired, Self::Shared];

@@ -71,6 +71,7 @@ pub struct CodedPacket<'a> {
     pub payload: &'a [u8],
 }
 
+/// A [`PacketHeader`], a coefficient of one byte for each block, then the payload to the end.
 impl<'a> Field<'a> for CodedPacket<'a> {
     #[inline(always)]
     fn read(from: &mut Reader<'a>) -> Option<Self> {
@@ -89,6 +90,7 @@ impl<'a> Field<'a> for CodedPacket<'a> {
     }
 }
 
+/// The 256 bytes of a linear checksum.
 impl Field<'_> for Digest {
     fn read(from: &mut Reader) -> Option<Self> {
         from.array().map(Self)
@@ -113,7 +115,7 @@ wire_struct! {
 }
 
 wire_enum! {
-    /// What follows the [`Status`]. Kinds run from 0 to 31, and 31 is `CODED_EXTENDED`.
+    /// What follows the [`Status`]. Kinds run from 0 to 31, and 31 is a coded packet with extension fields.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub enum DownstreamBody<'a> {
         /// Nothing.

@@ -19,6 +19,7 @@ impl TruncatedSeq {
     }
 }
 
+/// The low 16 bits of a sequence number. It stands for the nearest such to the reader's newest.
 impl Field<'_> for TruncatedSeq {
     #[inline]
     fn read(from: &mut Reader) -> Option<Self> {
@@ -94,6 +95,7 @@ impl Timestamp {
     }
 }
 
+/// The low 16 bits of the sender's monotonic clock, in ticks of 256 µs.
 impl Field<'_> for Timestamp {
     #[inline]
     fn read(from: &mut Reader) -> Option<Self> {
@@ -128,7 +130,7 @@ impl Nat {
     }
 }
 
-/// Two bits.
+/// Two bits: 0 open, 1 cone, 2 symmetric. 3 is read as symmetric.
 impl Field<'_> for Nat {
     #[inline(always)]
     fn read(from: &mut Reader) -> Option<Self> {
@@ -151,6 +153,7 @@ pub enum CloseReason {
     Banned,
 }
 
+/// One byte: 0 not needed, 1 banned. Any other is read as not needed.
 impl Field<'_> for CloseReason {
     fn read(from: &mut Reader) -> Option<Self> {
         // The connection closes whatever the reason, so an unknown one is the mildest.

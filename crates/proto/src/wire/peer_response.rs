@@ -42,7 +42,8 @@ impl PeerResponse {
     pub const MAX_PARENTS: usize = 16;
 }
 
-/// One byte, and another for the wait if the viewer is queued.
+/// One byte: 0 announcement noted, 1 admitted, 2 queued, 3 full, 4 shed. After 2 comes one more,
+/// the expected wait in seconds, or 0 if it is unknown.
 impl Field<'_> for AdmissionDecision {
     fn read(from: &mut Reader) -> Option<Self> {
         Some(match from.u8()? {

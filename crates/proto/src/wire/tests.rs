@@ -11,6 +11,8 @@ use crate::fixtures::{EPOCH, generation, key};
 use crate::stream::generation::{Layout, MAX_GENERATION_LEN, blocks_for};
 use crate::*;
 
+mod vectors;
+
 fn address() -> impl Strategy<Value = SocketAddr> {
     let ip = prop_oneof![
         any::<[u8; 4]>().prop_map(IpAddr::from),
@@ -28,7 +30,7 @@ fn nat() -> impl Strategy<Value = Nat> {
     select(&Nat::ALL[..])
 }
 
-fn farewell() -> impl Strategy<Value = CloseReason> {
+fn close_reason() -> impl Strategy<Value = CloseReason> {
     select(&[CloseReason::NotNeeded, CloseReason::Banned][..])
 }
 
@@ -136,7 +138,7 @@ fn control() -> impl Strategy<Value = DownstreamBody<'static>> {
             Box::new(Digest(digest))
         )),
         contacts().prop_map(DownstreamBody::PexResponse),
-        farewell().prop_map(DownstreamBody::Close),
+        close_reason().prop_map(DownstreamBody::Close),
     ]
 }
 
@@ -154,7 +156,7 @@ fn up() -> impl Strategy<Value = Upstream> {
         }),
         address().prop_map(Upstream::PunchRequest),
         manifest().prop_map(|manifest| Upstream::StaleEpoch(Box::new(manifest))),
-        farewell().prop_map(Upstream::Close),
+        close_reason().prop_map(Upstream::Close),
     ]
 }
 
@@ -185,6 +187,17 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
         (any::<u64>(), shown())
             .prop_map(|(token, it)| TrackerMessage::Credential(token, Box::new(it.pass))),
         (any::<u64>(), denial).prop_map(|(token, why)| TrackerMessage::Denied(token, why)),
+        any::<(u64, u8, u8)>().prop_map(|(token, oldest, newest)| {
+            TrackerMessage::UnsupportedVersion { token, versions: Versions { oldest, newest } }
+        }),
+        (header(), any::<[u8; 32]>()).prop_map(|(header, holder)| {
+            let claims = Claims { expires_s: 2_000_000_000, subject: None, relay: false };
+            let ticket = Ticket::mint(&claims, &key().stream(), &key()).unwrap();
+            TrackerMessage::CredentialRequest(
+                header,
+                Box::new(CredentialRequest { holder, ticket }),
+            )
+        }),
         (shown(), call())
             .prop_map(|(shown, call)| TrackerMessage::WithCredential(shown, Box::new(call))),
     ]
@@ -225,12 +238,12 @@ proptest! {
     }
 
     #[test]
-    fn postcards_read_back_as_written(payload in payload()) {
+    fn tracker_messages_read_back_as_written(payload in payload()) {
         prop_assert_eq!(TrackerMessage::parse(&payload.write()), Some(payload));
     }
 
     #[test]
-    fn a_short_place_widens_to_the_true_one_across_the_wrap(
+    fn a_truncated_sequence_number_widens_to_the_true_one_across_the_wrap(
         near in 1u32 << 15..1 << 31,
         offset in any::<i16>(),
     ) {
@@ -288,7 +301,7 @@ fn a_new_epoch_never_has_the_tag_of_the_one_before() {
     assert!((0..5_000).all(|_| crate::Epoch::draw(1, [EPOCH], &mut rng).tag() != EPOCH.tag()));
 }
 
-/// Spelt out from `docs/protocol.md`, since a round trip cannot notice both ends changing.
+/// Spelt out from `docs/spec/messages.md`, since a round trip cannot notice both ends changing.
 #[test]
 fn a_manifest_is_laid_out_and_signed_as_specified() {
     let generation = generation(EPOCH, 20, 2_001);

@@ -87,6 +87,7 @@ pub struct Probe {
     pub filler: usize,
 }
 
+/// The number of the train and how many packets follow, in one byte each. Padding gives it its size.
 impl<'a> Field<'a> for Probe {
     fn read(from: &mut Reader) -> Option<Self> {
         Some(Self { train: from.u8()?, left: from.u8()?, filler: 0 })

@@ -1,13 +1,15 @@
-//! An initiator written from `docs/protocol-links.md`, which keeps that page and the code in step.
+//! An initiator written from `docs/spec/connections.md`, which keeps that page and the code in step.
 
 use chacha20poly1305::{AeadInOut, ChaCha20Poly1305, KeyInit};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use super::world::*;
 use crate::ConnectionId;
 use crate::connection::noise::SeededResolver;
 
 #[test]
-fn a_dialler_that_follows_the_document_is_understood() {
+fn an_initiator_that_follows_the_document_is_understood() {
     let (mut world, from) = (World::new(), elsewhere(1));
     let (prologue, key) =
         ([&b"swarmcast link 1"[..], &[1; 32]].concat(), world.contact(PARENT).key);
@@ -37,4 +39,41 @@ fn a_dialler_that_follows_the_document_is_understood() {
     );
     world.send(PARENT, ConnectionId(0), b"ho");
     assert_eq!(world.intercept(), seal(down, [9, 1, 2, 0, 0, 0], *b"ho"));
+}
+
+#[test]
+fn a_handshake_and_its_first_packets_are_as_their_vector_says() {
+    use crate::connection::{Cipher, Noise};
+
+    let (stream, entropies) = (crate::fixtures::key().stream(), [[3; 32], [4; 32]]);
+    let (initiator, responder) = (Noise::new([1; 32], stream), Noise::new([2; 32], stream));
+    let said = ([1, 1, 0, 5], *b"\x01\x01\0\x06\0\0\0\0\0\0\0\0\0\0\xff\xff\xc0\0\x02\x01\x13\x88");
+    let (mut attempt, init) = initiator.connect(entropies[0], responder.key(), said.0).unwrap();
+    let (down, _, response) = responder.answer(entropies[1], &init, said.1).unwrap();
+    let (up, _) = Noise::finish(&mut attempt, &response).unwrap();
+    let seal = |keys, id| {
+        let (header, mut body, mut tag) = ([9, 0, id, 0, 0, 1], *b"hello", [0; 16]);
+        Noise::seal(keys, 1, &header, &mut body, &mut tag);
+        hex::encode([&header[..], &body, &tag].concat())
+    };
+    let [initiator_secret, responder_secret] = entropies.map(|seed| {
+        hex::encode(
+            ChaCha20Rng::from_seed(seed).random::<[u32; 8]>().map(u32::to_le_bytes).concat(),
+        )
+    });
+    let vector = serde_json::json!({
+        "stream_key": hex::encode(stream.0),
+        "responder_static_secret": hex::encode([2; 32]),
+        "responder_peer_key": hex::encode(responder.key().0),
+        "initiator_ephemeral_secret": initiator_secret,
+        "responder_ephemeral_secret": responder_secret,
+        "noise_1_plaintext": hex::encode(said.0),
+        "noise_1": hex::encode(init),
+        "noise_2_plaintext": hex::encode(said.1),
+        "noise_2": hex::encode(response),
+        "plaintext": hex::encode("hello"),
+        "sealed_by_initiator": seal(&up, 6),
+        "sealed_by_responder": seal(&down, 5),
+    });
+    crate::fixtures::assert_vectors("connection", vector);
 }

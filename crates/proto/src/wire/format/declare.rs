@@ -105,7 +105,7 @@ macro_rules! wire_enum {
                 }
 
                 #[inline]
-                fn is_known(kind: u8) -> bool {
+                pub(crate) fn is_known(kind: u8) -> bool {
                     [$($kind),*].contains(&kind)
                 }
 
