@@ -56,7 +56,8 @@ impl Bench {
             request_id: 0,
             left: 0,
         };
-        let coded = CodedPacket { header, coefficients: &coefficients, payload: &payload };
+        let coded =
+            CodedPacket { header, coefficients: coefficients[..].into(), payload: &payload };
         self.decoder.absorb(&coded, sender, has_verified_data);
     }
 

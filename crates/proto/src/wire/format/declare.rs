@@ -64,7 +64,7 @@ macro_rules! wire_struct {
 
 /// Declares the kinds of a message, as `Name = kind`, `Name(field, ..) = kind` or
 /// `Name { field, .. } = kind`. Fields take the forms of [`wire_struct`], and are named even in a
-/// tuple variant. The variants after the `;` are not read or written here.
+/// tuple variant. The variants after the `;` are read and written by hand.
 macro_rules! wire_enum {
     (
         $(#[$attribute:meta])*
@@ -79,7 +79,7 @@ macro_rules! wire_enum {
                 )*})?
                 = $kind:literal,
             )*
-            $(; $(#[$unknown_attribute:meta])* $unknown:ident(u8),)?
+            $(; $($(#[$other_attribute:meta])* $other:ident($other_type:ty),)*)?
         }
     ) => {
         $(#[$attribute])*
@@ -88,7 +88,7 @@ macro_rules! wire_enum {
                 $(#[$variant_attribute])*
                 $variant $(($($item_type),*))? $({$($(#[$field_attribute])* $field: $type,)*})?,
             )*
-            $($(#[$unknown_attribute])* $unknown(u8),)?
+            $($($(#[$other_attribute])* $other($other_type),)*)?
         }
 
         #[allow(unused_variables, clippy::extra_unused_lifetimes)]
@@ -100,7 +100,7 @@ macro_rules! wire_enum {
                 fn kind(&self) -> u8 {
                     match self {
                         $(Self::$variant { .. } => $kind,)*
-                        $(Self::$unknown(kind) => *kind,)?
+                        $($(Self::$other(_) => unreachable!("it is written by hand"),)*)?
                     }
                 }
 
@@ -135,7 +135,7 @@ macro_rules! wire_enum {
                                 write $field, to, $type $(as $encoding)? $(= $tag)?
                             );)*)?
                         })*
-                        $(Self::$unknown(_) => {})?
+                        $($(Self::$other(_) => {})*)?
                     }
                 }
 
@@ -151,7 +151,7 @@ macro_rules! wire_enum {
                                 $type $(as $encoding)? $(= $tag)?
                             );)*)?
                         })*
-                        $(Self::$unknown(_) => {})?
+                        $($(Self::$other(_) => {})*)?
                     }
                     Some(false)
                 }
@@ -167,7 +167,7 @@ macro_rules! wire_enum {
                                 write_extension $field, to, $type $(as $encoding)? $(= $tag)?
                             );)*)?
                         })*
-                        $(Self::$unknown(_) => {})?
+                        $($(Self::$other(_) => {})*)?
                     }
                 }
             }
