@@ -3,7 +3,6 @@
 mod swarm;
 mod wires;
 
-use swarmcast_proto::wire::carries_stream;
 use swarmcast_proto::{Instant, Net, TimeDelta};
 
 use self::swarm::{LIAR, ORIGIN, STEP, Swarm};
@@ -109,11 +108,7 @@ impl Adversary {
 /// A message's kind in four bits. On a connection, the highest says that it goes to a parent.
 fn short_kind(packet: &Packet) -> Option<u8> {
     let first = *packet.bytes.first()?;
-    Some(match packet.kind {
-        Kind::Message if carries_stream(&packet.bytes) => 1,
-        Kind::Message => first >> 7 << 3 | first >> 2 & 7,
-        _ => first & 15,
-    })
+    Some(if packet.kind == Kind::Message { first >> 7 << 3 | first >> 2 & 7 } else { first & 15 })
 }
 
 /// The liar sends a message on one of its links.

@@ -23,11 +23,7 @@ fn recoded_packet() -> Vec<u8> {
         request_id: 0,
         left: 0,
     };
-    let body = DownstreamBody::Coded(CodedPacket {
-        header,
-        coefficients: [1][..].into(),
-        payload: &PAYLOAD,
-    });
+    let body = DownstreamBody::Coded(CodedPacket { header, coefficients: &[1], payload: &PAYLOAD });
     Downstream { status: Status::default(), body }.write().to_vec()
 }
 
@@ -51,7 +47,7 @@ fn a_polluter_corrupts_the_payload_alone_and_vouches_for_it() {
     let forgery = sent(&mut Polluter::new(rng()), 0, &recoded_packet()).unwrap();
     let DownstreamBody::Coded(coded) = Downstream::parse(&forgery).unwrap().body else { panic!() };
     assert!(coded.header.verified);
-    assert_eq!((&*coded.coefficients, coded.payload.len()), (&[1][..], PAYLOAD.len()));
+    assert_eq!((coded.coefficients, coded.payload.len()), (&[1][..], PAYLOAD.len()));
     assert!(coded.payload.iter().all(|byte| *byte != 7));
 }
 

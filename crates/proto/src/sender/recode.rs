@@ -6,7 +6,7 @@ use swarmcast_codec::{Decoder, MAX_BLOCKS, encode};
 use super::push::Due;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::Layout;
-use crate::wire::{CodedPacket, Coefficients, Message, PacketHeader, Status, TruncatedSeq};
+use crate::wire::{Message, PacketHeader, Status, TruncatedSeq};
 
 /// A partly received generation.
 pub(crate) struct PartialGeneration<'a> {
@@ -44,6 +44,11 @@ pub(super) fn code(
     rng: &mut impl RngCore,
     to: &mut Message,
 ) -> Option<(Layout, bool)> {
+    let mut weights = [0; MAX_BLOCKS];
+    rng.fill_bytes(&mut weights);
+    // With one row, a zero weight would make an empty packet.
+    weights = weights.map(|weight| weight.max(1));
+
     let header = |layout: Layout, verified| PacketHeader {
         seq: TruncatedSeq::of(due.seq),
         len: layout.len,
@@ -54,24 +59,24 @@ pub(super) fn code(
     };
     if let Some(generation) = source.cache().generation(due.seq) {
         let (layout, blocks) = generation.blocks()?;
-        let coefficients = Coefficients::from_seed(rng.next_u32(), layout.shape.blocks());
-        let (header, len) = (header(layout, true), layout.shape.block_len());
-        let payload = CodedPacket::write_in_place(status, &header, &coefficients, len, to);
-        encode(layout.shape, blocks, &coefficients, payload);
+        let coefficients = &weights[..layout.shape.blocks()];
+        let payload = status
+            .write_coded(&header(layout, true), to)
+            .bytes(coefficients)
+            .extend(layout.shape.block_len());
+        encode(layout.shape, blocks, coefficients, payload);
         return Some((layout, true));
     }
 
     let PartialGeneration { layout, decoder, rows } =
         source.partial(due.seq).filter(|mix| mix.rows != 0)?;
-    let mut weights = [0; MAX_BLOCKS];
-    rng.fill_bytes(&mut weights);
     for (row, weight) in weights.iter_mut().enumerate() {
-        // With one row, a zero weight would make an empty packet.
-        *weight = (*weight).max(1) * (rows >> row & 1) as u8;
+        *weight *= (rows >> row & 1) as u8;
     }
-    let (header, len) = (header(layout, false), layout.shape.block_len());
-    let (coefficients, payload) =
-        CodedPacket::write_listed(status, &header, layout.shape.blocks(), len, to);
+    let packet = status
+        .write_coded(&header(layout, false), to)
+        .extend(layout.shape.blocks() + layout.shape.block_len());
+    let (coefficients, payload) = packet.split_at_mut(layout.shape.blocks());
     decoder.recode(&weights[..decoder.rank()], coefficients, payload);
     Some((layout, false))
 }

@@ -2,13 +2,13 @@
 
 use swarmcast_codec::Digest;
 
-use super::coded::{CodedPacket, is_coded};
 use super::credential::CredentialProof;
 use super::fields::{CloseReason, Have, Nat, Timestamp, TruncatedSeq};
 use super::format::{
     Bits, Field, Message, Reader, Skipped, read_extensions, wire_enum, wire_struct,
 };
 use super::{FIRST_UPSTREAM_KIND, KIND_BITS};
+use crate::stream::generation::{MAX_BLOCK_LEN, blocks_for, max_block_len};
 use crate::{MAX_MESSAGE, Manifest, PeerAddress};
 
 wire_struct! {
@@ -41,6 +41,55 @@ wire_struct! {
     }
 }
 
+wire_struct! {
+    /// What a coded packet says of itself.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct PacketHeader {
+        /// Its generation.
+        pub seq: TruncatedSeq,
+        /// That generation's length, which fixes the number and size of its blocks.
+        pub len: u16,
+        /// The pull that it answers, or 0 for a push.
+        pub request_id: u8,
+        /// [`Manifest::small_mtu`].
+        pub small_mtu: bool,
+        /// The sender verified the generation, and so answers for this packet.
+        pub verified: bool,
+        /// How many more packets of this push or pull will follow.
+        pub left: u8 as Bits<6>,
+    }
+}
+
+/// A random linear combination of one generation's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CodedPacket<'a> {
+    /// What it is.
+    pub header: PacketHeader,
+    /// One for each block.
+    pub coefficients: &'a [u8],
+    /// The combination.
+    pub payload: &'a [u8],
+}
+
+/// A [`PacketHeader`], a coefficient of one byte for each block, then the payload to the end.
+impl<'a> Field<'a> for CodedPacket<'a> {
+    #[inline(always)]
+    fn read(from: &mut Reader<'a>) -> Option<Self> {
+        let header = PacketHeader::read(from)?;
+        let coefficients = from.bytes(blocks_for(header.len, header.small_mtu))?;
+        Some(Self { header, coefficients, payload: from.rest() })
+    }
+
+    fn write(&self, to: &mut Message) {
+        self.header.write(to);
+        to.bytes(self.coefficients).bytes(self.payload);
+    }
+
+    fn read_extension(&mut self, tag: u8, value: &'a [u8]) -> Option<bool> {
+        self.header.read_extension(tag, value)
+    }
+}
+
 /// The 256 bytes of a linear checksum.
 impl Field<'_> for Digest {
     fn read(from: &mut Reader) -> Option<Self> {
@@ -66,13 +115,15 @@ wire_struct! {
 }
 
 wire_enum! {
-    /// What follows the [`Status`]. Kinds run from 0 to 27, and coded packets take 28 to 31.
+    /// What follows the [`Status`]. Kinds run from 0 to 31, and 31 is a coded packet with extension fields.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub enum DownstreamBody<'a> {
         /// Nothing.
         Keepalive = 0,
         /// The parent is one of the broadcaster's relays, and here is its pass.
-        Relay(proof: Box<CredentialProof>) = 1,
+        Relay(proof: Box<CredentialProof>) = 8,
+        /// Stream data.
+        Coded(packet: CodedPacket<'a>) = 1,
         /// As many manifests as [`Downstream::manifests_per_message`] allows.
         Manifests(manifests: Vec<Manifest>) = 2,
         /// The pull with this request id will not be served.
@@ -86,8 +137,6 @@ wire_enum! {
         /// The connection is about to close.
         Close(reason: CloseReason) = 7,
         ;
-        /// Stream data.
-        Coded(CodedPacket<'a>),
         /// A kind from a later version. Its status still counts, or the message would seem lost.
         Unknown(u8),
     }
@@ -101,6 +150,11 @@ pub struct Downstream<'a> {
     /// What it has to say.
     pub body: DownstreamBody<'a>,
 }
+
+const CODED: u8 = 1;
+/// A coded packet's payload runs to the end of the message. If it has extension fields, it takes
+/// this kind, and they come between the status and the packet's header, after their length.
+const CODED_EXTENDED: u8 = 31;
 
 impl<'a> Downstream<'a> {
     /// The most manifests that fit in one message.
@@ -126,9 +180,9 @@ impl<'a> Downstream<'a> {
         let from = &mut Reader::new(message);
         let kind = Some(from.bits(KIND_BITS)? as u8).filter(|&it| it < FIRST_UPSTREAM_KIND)?;
         let mut status = Status::read(from)?;
-        let (mut body, extensions) = if is_coded(kind) {
-            let (packet, extensions) = CodedPacket::read(kind, from)?;
-            (DownstreamBody::Coded(packet), extensions)
+        let (mut body, extensions) = if kind == CODED_EXTENDED {
+            let extensions = from.sized()?;
+            (DownstreamBody::Coded(CodedPacket::read(from)?), extensions)
         } else if DownstreamBody::is_known(kind) {
             (DownstreamBody::read_fixed(kind, from)?, from.rest())
         } else {
@@ -136,11 +190,7 @@ impl<'a> Downstream<'a> {
             (DownstreamBody::Unknown(kind), &[][..])
         };
         read_extensions(extensions, skipped, |tag, value| {
-            let body_knows = match &mut body {
-                DownstreamBody::Coded(packet) => packet.header.read_extension(tag, value)?,
-                other => other.read_extension(tag, value)?,
-            };
-            Some(body_knows || status.read_extension(tag, value)?)
+            Some(status.read_extension(tag, value)? || body.read_extension(tag, value)?)
         })?;
         Some(Self { status, body })
     }
@@ -148,23 +198,18 @@ impl<'a> Downstream<'a> {
     /// Writes the message.
     pub fn write(&self) -> Message {
         let mut to = Message::default();
-        match &self.body {
-            DownstreamBody::Coded(CodedPacket { header, coefficients, payload }) => {
-                CodedPacket::write_in_place(
-                    &self.status,
-                    header,
-                    coefficients,
-                    payload.len(),
-                    &mut to,
-                )
-                .copy_from_slice(payload)
-            }
-            DownstreamBody::Unknown(kind) => self.status.write(to.bits((*kind).into(), KIND_BITS)),
-            body => {
-                body.write_fixed(to.bits(body.kind().into(), KIND_BITS).field(&self.status));
-                body.write_extensions(&mut to);
-                self.status.write_extensions(&mut to);
-            }
+        if let DownstreamBody::Coded(packet) = &self.body {
+            let packet_len = packet.coefficients.len() + packet.payload.len();
+            let room = MAX_MESSAGE - packet_len;
+            self.status
+                .write_coded_within(room, &packet.header, &mut to)
+                .bytes(packet.coefficients)
+                .bytes(packet.payload);
+        } else {
+            self.status.write(to.bits(self.body.kind().into(), KIND_BITS));
+            self.body.write_fixed(&mut to);
+            self.body.write_extensions(&mut to);
+            self.status.write_extensions(&mut to);
         }
         to
     }
@@ -173,6 +218,57 @@ impl<'a> Downstream<'a> {
 impl Status {
     /// The highest [`Self::verify_first`].
     pub const MAX_ALERT: u8 = 15;
+
+    /// Writes all that comes before a coded packet's coefficients, so that it can be coded in place.
+    #[inline]
+    pub(crate) fn write_coded<'m>(
+        &self,
+        header: &PacketHeader,
+        to: &'m mut Message,
+    ) -> &'m mut Message {
+        let blocks = blocks_for(header.len, header.small_mtu);
+        let packet_len = blocks + usize::from(header.len).div_ceil(blocks.max(1));
+        self.write_coded_within(max_coded_len(header.small_mtu) - packet_len, header, to)
+    }
+
+    /// Extension fields are left out if they would make this part longer than `room`.
+    #[inline]
+    fn write_coded_within<'m>(
+        &self,
+        room: usize,
+        header: &PacketHeader,
+        to: &'m mut Message,
+    ) -> &'m mut Message {
+        let write_extensions = |to: &mut Message| {
+            header.write_extensions(to);
+            self.write_extensions(to);
+        };
+        write_extensions(to);
+        if !to.is_empty() {
+            to.truncate(0);
+            self.write(to.bits(CODED_EXTENDED.into(), KIND_BITS));
+            header.write(to.sized(write_extensions));
+            if to.len() <= room {
+                return to;
+            }
+            to.truncate(0);
+        }
+        self.write(to.bits(CODED.into(), KIND_BITS));
+        header.write(to);
+        to
+    }
+}
+
+/// The longest message that holds a coded packet. A browser's must fit in one SCTP packet.
+#[inline]
+fn max_coded_len(small_mtu: bool) -> usize {
+    MAX_MESSAGE - (MAX_BLOCK_LEN - max_block_len(small_mtu))
+}
+
+/// Whether a connection message holds coded payload.
+pub fn carries_stream(message: &[u8]) -> bool {
+    let kind = Reader::new(message).bits(KIND_BITS);
+    kind.is_some_and(|kind| matches!(kind as u8, CODED | CODED_EXTENDED))
 }
 
 /// The epoch tag and truncated sequence number of the newest generation whose data or manifest a connection message holds.

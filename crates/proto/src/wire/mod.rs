@@ -6,7 +6,6 @@
 //! it has its default value. To add a message, add a variant with an unused kind, and a strategy
 //! for it in `tests.rs`. Then `make spec` updates the specification and its test vectors.
 
-mod coded;
 mod credential;
 mod downstream;
 mod fields;
@@ -19,9 +18,11 @@ mod tracker;
 mod upstream;
 mod version;
 
-pub use coded::{CodedPacket, Coefficients, PacketHeader, carries_stream};
 pub use credential::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
-pub use downstream::{Downstream, DownstreamBody, ProbeResult, Status, generation_of};
+pub use downstream::{
+    CodedPacket, Downstream, DownstreamBody, PacketHeader, ProbeResult, Status, carries_stream,
+    generation_of,
+};
 pub use fields::{CloseReason, Have, Nat, Timestamp, TruncatedSeq, Wants};
 pub(crate) use format::Reader;
 pub use format::{Message, SignedExtensions, Skipped};

@@ -217,15 +217,12 @@ proptest! {
         status in status(),
         len in prop_oneof![1..=MAX_GENERATION_LEN, Just(MAX_GENERATION_LEN)],
         bytes in vec(any::<u8>(), MAX_MESSAGE),
-        seed in any::<Option<u32>>(),
         (seq, small_mtu, verified, request_id, left) in any::<(u16, bool, bool, u8, u8)>(),
     ) {
         let small_mtu = small_mtu && blocks_for(len as u16, true) <= MAX_BLOCKS;
         let shape = Layout::of(len as u16, small_mtu, Fidelity::REAL).unwrap().shape;
         let header = PacketHeader { seq: TruncatedSeq(seq), len: len as u16, small_mtu, verified, request_id, left: left % 64 };
         let (coefficients, rest) = bytes.split_at(shape.blocks());
-        let seeded = seed.map(|seed| Coefficients::from_seed(seed, shape.blocks()));
-        let coefficients = seeded.unwrap_or(coefficients.into());
         let coded = CodedPacket { header, coefficients, payload: &rest[..shape.block_len()] };
         let down = Downstream { status, body: DownstreamBody::Coded(coded) };
         let message = down.write();
@@ -262,20 +259,6 @@ proptest! {
         let stamp = |micros| Timestamp::at(Instant::from_micros(micros));
         prop_assert!((stamp(start + micros).since(stamp(start)).as_micros() - micros).abs() < 256);
     }
-}
-
-#[test]
-fn seeded_packets_are_innovative_as_often_as_random_ones() {
-    let shape = swarmcast_codec::Shape::new(MAX_BLOCKS, 1).unwrap();
-    let mut seeds = 0..;
-    for _ in 0..2_000 {
-        let mut decoder = swarmcast_codec::Decoder::new(shape);
-        while decoder.rank() < MAX_BLOCKS {
-            decoder.absorb(&Coefficients::from_seed(seeds.next().unwrap(), MAX_BLOCKS), &[0]);
-        }
-    }
-    // Random coefficients waste one packet in 255 generations.
-    assert!(seeds.start - 2_000 * MAX_BLOCKS as u32 <= 20, "{} were needed", seeds.start);
 }
 
 #[test]

@@ -27,7 +27,7 @@ fn a_partly_received_generation_is_recoded_but_no_child_gets_more_than_is_held()
     for (_, down) in shop.heard() {
         let DownstreamBody::Coded(coded) = down.body else { continue };
         let mut payload = vec![0; layout.block_len()];
-        encode(layout.shape, blocks, &coded.coefficients, &mut payload);
+        encode(layout.shape, blocks, coded.coefficients, &mut payload);
         assert!(!coded.header.verified && coded.payload == payload);
         assert_eq!(coded.coefficients.iter().filter(|&&it| it != 0).count(), 2);
     }

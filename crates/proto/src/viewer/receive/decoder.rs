@@ -104,7 +104,7 @@ impl GenerationDecoder {
         has_verified_data: bool,
     ) -> bool {
         let row = self.decoder.rank();
-        let raised = self.decoder.absorb(&coded.coefficients, coded.payload);
+        let raised = self.decoder.absorb(coded.coefficients, coded.payload);
         if raised {
             self.senders[row] = Some(sender);
             self.claimed_verified |= u32::from(coded.header.verified) << row;

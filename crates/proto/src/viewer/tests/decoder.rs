@@ -56,8 +56,7 @@ impl Bench {
             request_id: 0,
             left: 0,
         };
-        let coded =
-            CodedPacket { header, coefficients: coefficients[..].into(), payload: &payload };
+        let coded = CodedPacket { header, coefficients: &coefficients, payload: &payload };
         self.decoder.absorb(&coded, sender, has_verified_data);
     }
 

@@ -78,8 +78,7 @@ impl Bench {
         let (seq, len) = (TruncatedSeq::of(seq), layout.len);
         let header =
             PacketHeader { seq, len, small_mtu: false, verified: false, request_id: 0, left };
-        let coded =
-            CodedPacket { header, coefficients: coefficients[..].into(), payload: &payload };
+        let coded = CodedPacket { header, coefficients: &coefficients, payload: &payload };
         self.receiver.on_coded(self.now, PUSHER, &coded, true, &mut self.parents, &mut self.rng);
     }
 

@@ -64,7 +64,7 @@ macro_rules! wire_struct {
 
 /// Declares the kinds of a message, as `Name = kind`, `Name(field, ..) = kind` or
 /// `Name { field, .. } = kind`. Fields take the forms of [`wire_struct`], and are named even in a
-/// tuple variant. The variants after the `;` are read and written by hand.
+/// tuple variant. The variants after the `;` are not read or written here.
 macro_rules! wire_enum {
     (
         $(#[$attribute:meta])*
@@ -79,7 +79,7 @@ macro_rules! wire_enum {
                 )*})?
                 = $kind:literal,
             )*
-            $(; $($(#[$other_attribute:meta])* $other:ident($other_type:ty),)*)?
+            $(; $(#[$unknown_attribute:meta])* $unknown:ident(u8),)?
         }
     ) => {
         $(#[$attribute])*
@@ -88,7 +88,7 @@ macro_rules! wire_enum {
                 $(#[$variant_attribute])*
                 $variant $(($($item_type),*))? $({$($(#[$field_attribute])* $field: $type,)*})?,
             )*
-            $($($(#[$other_attribute])* $other($other_type),)*)?
+            $($(#[$unknown_attribute])* $unknown(u8),)?
         }
 
         #[allow(unused_variables, clippy::extra_unused_lifetimes)]
@@ -100,7 +100,7 @@ macro_rules! wire_enum {
                 fn kind(&self) -> u8 {
                     match self {
                         $(Self::$variant { .. } => $kind,)*
-                        $($(Self::$other(_) => unreachable!("it is written by hand"),)*)?
+                        $(Self::$unknown(kind) => *kind,)?
                     }
                 }
 
@@ -135,7 +135,7 @@ macro_rules! wire_enum {
                                 write $field, to, $type $(as $encoding)? $(= $tag)?
                             );)*)?
                         })*
-                        $($(Self::$other(_) => {})*)?
+                        $(Self::$unknown(_) => {})?
                     }
                 }
 
@@ -151,7 +151,7 @@ macro_rules! wire_enum {
                                 $type $(as $encoding)? $(= $tag)?
                             );)*)?
                         })*
-                        $($(Self::$other(_) => {})*)?
+                        $(Self::$unknown(_) => {})?
                     }
                     Some(false)
                 }
@@ -167,7 +167,7 @@ macro_rules! wire_enum {
                                 write_extension $field, to, $type $(as $encoding)? $(= $tag)?
                             );)*)?
                         })*
-                        $($(Self::$other(_) => {})*)?
+                        $(Self::$unknown(_) => {})?
                     }
                 }
             }
