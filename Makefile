@@ -41,6 +41,18 @@ licences: web
 	@scripts/setup.sh licences
 	scripts/licences.sh
 
+# These two need the internet, so `make test` leaves them to the workflows.
+.PHONY: advisories minimum-rust
+advisories:
+	@scripts/setup.sh licences web
+	$(CARGO) deny --locked check advisories
+	cd web && npm audit --omit=dev
+
+MINIMUM_RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+minimum-rust:
+	rustup toolchain install $(MINIMUM_RUST) --profile minimal
+	$(CARGO) +$(MINIMUM_RUST) check --workspace --all-targets --locked
+
 .PHONY: browser-rig browser-test
 browser-rig: web
 	@scripts/setup.sh chromium ffmpeg namespaces

@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
 
-cargo deny --locked check licenses
+cargo deny --locked check licenses bans
 
 allowed=$(sed -n '/^allow = \[$/,/^]/s/^ *"\(.*\)",/:not([license="\1"])/p' deny.toml | tr -d '\n')
 cd web

@@ -55,7 +55,7 @@ fn vectors(family: &str, published: &Value) -> BTreeMap<u8, Value> {
     drawn.sort_by_cached_key(|(_, vector)| {
         let value = vector["value"].as_str().unwrap();
         std::cmp::Reverse((
-            value.matches("None").count() + value.matches("[]").count(),
+            value.matches(": None").count() + value.matches("[]").count(),
             value.len(),
         ))
     });
