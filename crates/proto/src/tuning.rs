@@ -40,21 +40,6 @@ pub const MAX_LANES: u8 = 38;
 pub const THIN_LEASE: u8 = 4;
 /// How many parents a viewer keeps.
 pub const PARENTS: usize = 12;
-/// The share of an uplink that newcomers may lease up to.
-pub const NEWCOMER_LOAD: f32 = 0.92;
-/// The same among tabs, which take seconds to replace a parent (journal/43-neighbours-as-trackers.md).
-pub const TAB_NEWCOMER_LOAD: f32 = 0.84;
-/// The share that current viewers may lease up to. The rest is for repairs.
-pub const VIEWER_LOAD: f32 = 0.95;
-/// Above this share, leases are taken back.
-pub const OVERLOAD: f32 = 1.00;
-/// A parent of viewers behind symmetric NATs leases to others only below this share...
-pub const YIELD_LOAD: f32 = 0.55;
-/// ...and above this one takes back all but a lane from them (journal/15-nat.md).
-pub const EVICTION_LOAD: f32 = 0.8;
-/// The origin keeps this share out of leases. It alone can rescue a generation that nobody has
-/// completed, and a keyframe must not queue there for long.
-pub const ORIGIN_RESERVE: f32 = 0.25;
 /// The origin ranks viewers by uplink only up to this many lanes, so that boasting wins nothing.
 pub const STRONG: u16 = 100;
 /// A parent that delivers less than this share of what it should is replaced.
@@ -81,21 +66,9 @@ pub const MIX_STEP: u8 = 2;
 
 /// A pull of at most this many packets is a repair, and goes ahead of pushes.
 pub const REPAIR: u8 = 4;
-/// A parent accepts the repairs that it can send in this time.
-pub const REPAIR_HORIZON: TimeDelta = TimeDelta::millis(75);
 
-/// A parent accepts the larger pulls that it can send in this time...
-pub const PULL_HORIZON: TimeDelta = TimeDelta::millis(250);
-/// ...and forgets what it has not sent in this time.
+/// A parent forgets a pull that it has not served in this time.
 pub const PULL_LIFE: TimeDelta = TimeDelta::millis(400);
-/// The most packets that a child may pull from one parent in a burst.
-pub const PULL_BURST: f32 = 96.0;
-/// In the long run it may pull this many lanes' worth, plus this share of its lease...
-pub const PULL_LANES: f32 = 1.5;
-/// See [`PULL_LANES`].
-pub const PULL_SHARE: f32 = 0.5;
-/// ...or this share, if nothing is pushed on that lease or the parent is the origin.
-pub const PULL_ONLY_SHARE: f32 = 4.0;
 /// With this few packets missing, a repair may come from a parent's part (journal 24).
 pub const NEARLY_WHOLE: usize = 8;
 /// Once a pull has failed, a repair of up to this many packets is asked of two parents...
@@ -110,14 +83,8 @@ pub const STALL: TimeDelta = TimeDelta::millis(150);
 pub const EMPTY_STALLS: u8 = 3;
 /// ...and gleans only this many of the generations that it is to play next.
 pub const NEXT_UP: usize = 2;
-/// A child that pulls a generation this much older than the newest is in arrears (journal 19). Its
-/// pulls go ahead of pushes...
+/// A pull of a generation this much older than the newest is late (journal 19).
 pub const OVERDUE_AGE: TimeDelta = TimeDelta::millis(1_300);
-/// ...this many packets at a time...
-pub const LATE_REPAIR: u8 = 12;
-/// ...and such children may have this share of an uplink. With much more, pushes fail, and then
-/// everyone is in arrears.
-pub const LATE_REPAIR_SHARE: f32 = 0.3;
 /// A viewer pulls no faster than this many times the stream's rate, to spare its downlink.
 pub const CATCH_UP: f64 = 3.5;
 

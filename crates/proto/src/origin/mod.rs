@@ -77,7 +77,9 @@ impl Origin {
         let budget = config.cap.scaled(TRACKER_SHARE);
         let (wall_clock, fidelity) = (config.wall_clock, config.params.fidelity);
         let (stream, paid) = (config.key.stream(), config.tickets.required);
-        let mut sender = Sender::new(LANES_PER_PREFIX_CHILD, rng.random(), now).of_origin();
+        let mut sender =
+            Sender::new(&config.params.sender, LANES_PER_PREFIX_CHILD, rng.random(), now)
+                .of_origin();
         let verifier = CredentialVerifier { stream, fidelity, calendar: (wall_clock, now) };
         sender.authorizer = Some(Box::new(PeerAuthorizer::new(verifier, paid)));
         let tracker = TrackerConfig {

@@ -28,8 +28,10 @@ macro_rules! params {
 }
 
 mod playout;
+mod sender;
 
 pub use self::playout::PlayoutParams;
+pub use self::sender::SenderParams;
 
 params! {
     /// Every tunable. Products run with [`Self::DEFAULT`]; the lab overrides values to compare them.
@@ -43,6 +45,8 @@ params! {
         versions: Versions = Versions::SUPPORTED,
         /// When to start playing, and how far behind the origin.
         playout: PlayoutParams = PlayoutParams::DEFAULT,
+        /// How a parent shares its uplink among its children.
+        sender: SenderParams = SenderParams::DEFAULT,
     }
 }
 

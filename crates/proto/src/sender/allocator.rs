@@ -1,90 +1,123 @@
-//! How much of an uplink is leased, and the most that each child may hold of it.
+//! How many lanes each child may lease: weighted fair shares within priority classes.
+//!
+//! Each class may lease until the uplink's load reaches that class's limit, which is trunk
+//! reservation. When the load is pushed above it, the class gives lanes back, largest lease first.
 
-use super::children::{Child, PriorityClass};
+use super::children::{Child, Standing};
 use crate::Lanes;
 use crate::mesh_timers::MeshTimers;
-use crate::tuning::{
-    EVICTION_LOAD, MAX_LANES, NEWCOMER_LOAD, TAB_NEWCOMER_LOAD, VIEWER_LOAD, YIELD_LOAD,
-};
+use crate::params::SenderParams;
+use crate::tuning::MAX_LANES;
 
-/// Extra children may lease up to this share of the uplink...
-const EXTRA_LOAD: f32 = NEWCOMER_LOAD - 0.08;
-/// ...and lose their lanes above this. Both leave room for newcomers.
-pub(super) const EXTRA_OVERLOAD: f32 = NEWCOMER_LOAD - 0.04;
-/// Among tabs, current viewers may claim newcomers' lanes until they hold this share of the uplink.
-const CLAIM_LOAD: f32 = 0.88;
-/// Newcomers give way above this share.
-pub(super) const GIVE_WAY_LOAD: f32 = 0.92;
+/// Who gives way to whom, lowest first.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PriorityClass {
+    /// It could find other parents, and some of our children could not.
+    Flexible,
+    /// Its IP prefix already has its fair share of our children.
+    Extra,
+    Newcomer,
+    Viewer,
+}
 
-#[derive(Clone, Copy, Default)]
+impl PriorityClass {
+    pub const ALL: [Self; 4] = [Self::Flexible, Self::Extra, Self::Newcomer, Self::Viewer];
+}
+
+#[derive(Clone, Copy)]
 pub(super) struct LaneAllocator {
+    pub params: &'static SenderParams,
     /// The uplink, in lanes.
     pub capacity: f32,
     pub leased: u32,
     pub children: u32,
     /// The sum of their [`Child::weight`]s at the last tick.
     pub weight: u32,
-    /// Some children can reach few other parents, so the rest must make way for them.
+    /// Some children can reach few other parents.
     pub any_symmetric_nat: bool,
     pub timers: MeshTimers,
     /// The uplink is the origin's.
     pub of_origin: bool,
     pub among_tabs: bool,
-    /// Among tabs, the lanes that newcomers held at the last tick. Current viewers may claim them.
-    pub claimable: u32,
 }
 
 impl LaneAllocator {
-    /// Lanes left below `load`.
-    #[inline]
-    pub fn room(&self, load: f32) -> u32 {
-        ((self.capacity * load) as u32).saturating_sub(self.leased)
+    pub fn new(params: &'static SenderParams) -> Self {
+        Self {
+            params,
+            capacity: 0.0,
+            leased: 0,
+            children: 0,
+            weight: 0,
+            any_symmetric_nat: false,
+            timers: MeshTimers::default(),
+            of_origin: false,
+            among_tabs: false,
+        }
     }
 
     #[inline]
-    pub fn newcomer_load(&self) -> f32 {
-        if self.among_tabs { TAB_NEWCOMER_LOAD } else { NEWCOMER_LOAD }
+    pub fn class_of(&self, child: &Child) -> PriorityClass {
+        match child.standing {
+            Standing::Relay => PriorityClass::Viewer,
+            _ if self.any_symmetric_nat && !child.symmetric_nat => PriorityClass::Flexible,
+            Standing::Extra | Standing::Excess => PriorityClass::Extra,
+            Standing::Fair if child.newcomer => PriorityClass::Newcomer,
+            Standing::Fair => PriorityClass::Viewer,
+        }
+    }
+
+    /// The load up to which `class` may lease.
+    #[inline]
+    fn load_limit(&self, class: PriorityClass) -> f32 {
+        let params = self.params;
+        match class {
+            PriorityClass::Flexible => params.flexible_load,
+            PriorityClass::Extra => params.extra_load,
+            PriorityClass::Newcomer if self.among_tabs => params.tab_newcomer_load,
+            PriorityClass::Newcomer => params.newcomer_load,
+            PriorityClass::Viewer => params.viewer_load,
+        }
+    }
+
+    /// The same in lanes.
+    #[inline]
+    pub fn lane_limit(&self, class: PriorityClass) -> u32 {
+        (self.capacity * self.load_limit(class)) as u32
+    }
+
+    /// The lanes that `class` could still lease.
+    #[inline]
+    pub fn room(&self, class: PriorityClass) -> u32 {
+        self.lane_limit(class).saturating_sub(self.leased)
     }
 
     pub fn load(&self) -> f32 {
         self.leased as f32 / self.capacity.max(1.0)
     }
 
-    #[inline]
-    fn must_yield(&self, child: &Child) -> bool {
-        self.any_symmetric_nat && !child.symmetric_nat
+    /// Whether `class` must give lanes back.
+    pub fn preempts(&self, class: PriorityClass) -> bool {
+        let hysteresis = if class == PriorityClass::Flexible {
+            self.params.flexible_hysteresis
+        } else {
+            self.params.hysteresis
+        };
+        self.load() > self.load_limit(class) + hysteresis
     }
 
-    /// No child keeps more than its share, unless that is thin anyway. The origin favours the strong: in a
-    /// small swarm they must have all of a generation before they can carry the rest.
+    /// No child keeps more than its weighted share, unless that is a thin lease anyway.
     #[inline]
     pub fn fair_share(&self, child: &Child) -> u8 {
-        let share = self.capacity * VIEWER_LOAD * child.weight(self.of_origin) as f32
-            / self.weight.max(1) as f32;
-        if child.is_over_quota() || (self.must_yield(child) && self.load() > EVICTION_LOAD) {
-            1
-        } else {
-            (share as u8).clamp(self.timers.thin, MAX_LANES)
-        }
+        let weight = child.weight(self.of_origin) as f32 / self.weight.max(1) as f32;
+        let share = self.capacity * self.params.viewer_load * weight;
+        if child.is_over_quota() { 1 } else { (share as u8).clamp(self.timers.thin, MAX_LANES) }
     }
 
     /// The most lanes that `child` may hold.
     #[inline]
     pub fn limit(&self, child: &Child) -> u8 {
-        let room = self.room(match child.class {
-            PriorityClass::Fair if self.must_yield(child) => YIELD_LOAD,
-            PriorityClass::Fair if child.newcomer => self.newcomer_load(),
-            PriorityClass::Fair | PriorityClass::Relay => VIEWER_LOAD,
-            PriorityClass::Extra | PriorityClass::Excess => EXTRA_LOAD,
-        });
-        let claims =
-            child.class == PriorityClass::Fair && !child.newcomer && !self.must_yield(child);
-        let room = if claims && self.claimable > 0 {
-            let ceiling = (self.capacity * CLAIM_LOAD) as u32 + self.claimable;
-            room.max(ceiling.saturating_sub(self.leased))
-        } else {
-            room
-        };
+        let room = self.room(self.class_of(child));
         (u32::from(child.lanes.count()) + room).min(self.fair_share(child).into()) as u8
     }
 

@@ -1,11 +1,11 @@
 //! The viewers that a node supplies, and the lanes that it has leased to them.
 
-use super::allocator::{EXTRA_OVERLOAD, GIVE_WAY_LOAD, LaneAllocator};
+use super::allocator::{LaneAllocator, PriorityClass};
+use super::pulls::WHOLE;
+use crate::params::SenderParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{
-    MAX_LANES, OVERLOAD, PULL_BURST, PULL_LANES, PULL_ONLY_SHARE, PULL_SHARE, STRONG, VIEWER_LOAD,
-};
+use crate::tuning::STRONG;
 use crate::wire::{ReceiverReport, Wants};
 use crate::{ConnectionId, Instant, Lanes};
 
@@ -16,7 +16,7 @@ const RELAY_WEIGHT: u32 = 6;
 
 /// How a child stands, given how many of its IP prefix came before it.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum PriorityClass {
+pub(super) enum Standing {
     Fair,
     /// It is one of the broadcaster's relays, on which thousands may depend.
     Relay,
@@ -31,7 +31,7 @@ pub(super) struct Child {
     pub conn: ConnectionId,
     /// Where it dialled from. Moving does not free a place there.
     pub prefix: Option<IpPrefix>,
-    pub class: PriorityClass,
+    pub standing: Standing,
     /// The lanes granted.
     pub lanes: Lanes,
     pub epoch: u8,
@@ -45,8 +45,7 @@ pub(super) struct Child {
     pub quiet_at: Instant,
     /// When it was last sent anything.
     pub spoke: Instant,
-    /// Until then it is taken to be in arrears, for having pulled something overdue.
-    pub overdue_until: Instant,
+    pub late_share: f32,
     /// Messages sent to it.
     pub counter: u8,
     /// Those of them that its feedback has yet to account for.
@@ -61,12 +60,12 @@ impl Child {
     /// What its share of the uplink is in proportion to.
     pub fn weight(&self, of_origin: bool) -> u32 {
         (if of_origin { u32::from(self.upload_lanes) + 8 } else { u32::from(STRONG) })
-            * if self.class == PriorityClass::Relay { RELAY_WEIGHT } else { 1 }
+            * if self.standing == Standing::Relay { RELAY_WEIGHT } else { 1 }
     }
 
     /// It goes on asking when it has been told that it can have no more.
     pub fn is_over_quota(&self) -> bool {
-        self.pull_tokens.level() < -PULL_BURST
+        self.pull_tokens.level() < -3.0 * WHOLE
     }
 
     /// Whether it wants to hear of a generation unasked.
@@ -85,8 +84,8 @@ pub(super) struct Children {
 }
 
 impl Children {
-    pub fn new(lanes_per_prefix_child: usize) -> Self {
-        Self { slots: Vec::new(), allocator: LaneAllocator::default(), lanes_per_prefix_child }
+    pub fn new(params: &'static SenderParams, lanes_per_prefix_child: usize) -> Self {
+        Self { slots: Vec::new(), allocator: LaneAllocator::new(params), lanes_per_prefix_child }
     }
 
     #[inline]
@@ -110,19 +109,19 @@ impl Children {
         }
         // The origin keeps silent connections for longer, but not their places in a prefix.
         let grace = self.allocator.timers.grace(false);
-        let counts = |it: &Child| it.class != PriorityClass::Excess && now <= it.quiet_at + grace;
+        let counts = |it: &Child| it.standing != Standing::Excess && now <= it.quiet_at + grace;
         let same_prefix = |it: &&Child| prefix.is_some() && it.prefix == prefix && counts(it);
         let share = |lanes| LEAST_SHARE.max(self.allocator.capacity as usize / lanes);
-        let class = match self.iter().filter(same_prefix).count() {
-            same_prefix if same_prefix < share(LANES_A_FAIR_CHILD) => PriorityClass::Fair,
-            same_prefix if same_prefix < share(self.lanes_per_prefix_child) => PriorityClass::Extra,
-            _ => PriorityClass::Excess,
+        let standing = match self.iter().filter(same_prefix).count() {
+            same_prefix if same_prefix < share(LANES_A_FAIR_CHILD) => Standing::Fair,
+            same_prefix if same_prefix < share(self.lanes_per_prefix_child) => Standing::Extra,
+            _ => Standing::Excess,
         };
         self.allocator.children += 1;
         self.slots[index] = Some(Child {
             conn,
             prefix,
-            class,
+            standing,
             lanes: Lanes::NONE,
             epoch: 0,
             wants: Wants::default(),
@@ -132,18 +131,18 @@ impl Children {
             upload_lanes: STRONG,
             quiet_at: now + self.allocator.timers.quiet(),
             spoke: now,
-            overdue_until: now,
+            late_share: 0.0,
             counter: 0,
             unreported: 0,
             replies: 0,
-            pull_tokens: TokenBucket::new(PULL_BURST, now),
+            pull_tokens: TokenBucket::new(self.allocator.params.pull_burst, now),
         });
     }
 
     /// A child has shown a relay's pass. The broadcaster's relays may well share a prefix.
     pub fn promote(&mut self, conn: ConnectionId) {
         if let Some(child) = self.get_mut(conn) {
-            (child.class, child.prefix) = (PriorityClass::Relay, None);
+            (child.standing, child.prefix) = (Standing::Relay, None);
         }
     }
 
@@ -175,72 +174,60 @@ impl Children {
     /// Tops up what each child may pull, more so where nothing is pushed, as when we are `verify_first`.
     /// Returns how many lanes are pushed on.
     pub fn refill(&mut self, now: Instant, stream_pps: f32, verify_first: bool) -> f32 {
-        let (of_origin, mut pushed) = (self.allocator.of_origin, 0.0);
+        let (LaneAllocator { params, of_origin, .. }, mut pushed) = (self.allocator, 0.0);
         for child in self.slots.iter_mut().flatten() {
             let lanes = f32::from(child.lanes.count());
             let pulls_only = verify_first || (child.verify_first && !of_origin);
-            let share = if pulls_only || of_origin { PULL_ONLY_SHARE } else { PULL_SHARE };
+            let share =
+                if pulls_only || of_origin { params.pull_only_share } else { params.pull_share };
             child.pull_tokens.fill(
                 now,
-                stream_pps * (PULL_LANES + lanes * share) / 32.0,
-                PULL_BURST,
+                stream_pps * (params.pull_lanes + lanes * share) / 32.0,
+                params.pull_burst,
             );
             child.replies = 0;
+            child.late_share = (child.late_share - 0.03).max(0.0);
             pushed += if pulls_only { 0.0 } else { lanes };
         }
         pushed
     }
 
-    /// Takes from newcomers what current viewers have claimed. Returns those that lost some.
-    fn settle_claims(&mut self) -> Vec<ConnectionId> {
-        let (allocator, mut trimmed) = (&mut self.allocator, Vec::new());
-        let (among_tabs, ceiling) =
-            (allocator.among_tabs, (allocator.capacity * GIVE_WAY_LOAD) as u32);
-        allocator.claimable = 0;
-        for child in self.slots.iter_mut().flatten().filter(|it| among_tabs && it.newcomer) {
-            let held = u32::from(child.lanes.count());
-            let kept = held.saturating_sub(allocator.leased.saturating_sub(ceiling));
-            if kept < held {
-                allocator.lease(child, child.lanes.lowest(kept as u8));
-                trimmed.push(child.conn);
-            }
-            allocator.claimable += kept;
-        }
-        trimmed
-    }
-
-    /// Takes lanes back from the silent, and then the largest leases first, until the uplink can carry the rest.
-    /// Returns the children that lost some.
+    /// Takes lanes back from the silent, from those above their share, and from each class that
+    /// must give way. Returns the children that lost some.
     pub fn trim(&mut self, now: Instant) -> Vec<ConnectionId> {
-        self.allocator.any_symmetric_nat =
-            !self.allocator.of_origin && self.iter().any(|child| child.symmetric_nat);
+        let of_origin = self.allocator.of_origin;
+        self.allocator.any_symmetric_nat = !of_origin && self.iter().any(|it| it.symmetric_nat);
         let heard = self.iter().filter(|child| now < child.quiet_at);
-        self.allocator.weight = heard.map(|child| child.weight(self.allocator.of_origin)).sum();
-        let mut trimmed = self.settle_claims();
-        let allocator = &mut self.allocator;
-        for child in self.slots.iter_mut().flatten().filter(|it| it.lanes != Lanes::NONE) {
-            let extra = child.class == PriorityClass::Extra && allocator.load() > EXTRA_OVERLOAD;
-            if extra || now >= child.quiet_at {
-                allocator.lease(child, Lanes::NONE);
+        self.allocator.weight = heard.map(|child| child.weight(of_origin)).sum();
+
+        let (allocator, mut trimmed) = (&mut self.allocator, Vec::new());
+        let mut cut = |allocator: &mut LaneAllocator, child: &mut Child, kept: u8| {
+            if child.lanes.count() > kept {
+                allocator.lease(child, child.lanes.lowest(kept));
                 trimmed.push(child.conn);
             }
-        }
-        let allowed = if allocator.load() > OVERLOAD {
-            (allocator.capacity * VIEWER_LOAD) as u32
-        } else {
-            u32::MAX
         };
-        for ceiling in (0..=MAX_LANES).rev() {
-            for child in self.slots.iter_mut().flatten() {
-                let fair = allocator.fair_share(child);
-                let kept = if allocator.leased > allowed { fair.min(ceiling) } else { fair };
-                if child.lanes.count() > kept {
-                    allocator.lease(child, child.lanes.lowest(kept));
-                    trimmed.push(child.conn);
-                }
+        for child in self.slots.iter_mut().flatten() {
+            let kept = if now < child.quiet_at { allocator.fair_share(child) } else { 0 };
+            cut(allocator, child, kept);
+        }
+        for class in PriorityClass::ALL {
+            if !allocator.preempts(class) {
+                continue;
             }
-            if allocator.leased <= allowed {
-                break;
+            let mut members: Vec<_> = self
+                .slots
+                .iter_mut()
+                .flatten()
+                .filter(|it| allocator.class_of(it) == class)
+                .collect();
+            let largest = members.iter().map(|it| it.lanes.count()).max().unwrap_or(0);
+            for level in (0..largest).rev() {
+                for child in &mut members {
+                    if allocator.leased > allocator.lane_limit(class) {
+                        cut(allocator, child, level);
+                    }
+                }
             }
         }
         trimmed.sort_unstable();

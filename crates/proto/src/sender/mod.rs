@@ -15,18 +15,19 @@ mod scheduler;
 use crate::diagnostics::{ChildDrop, Diagnostic};
 use swarmcast_codec::Digest;
 
-use self::allocator::LaneAllocator;
-use self::children::{Child, Children, PriorityClass};
+use self::allocator::{LaneAllocator, PriorityClass};
+use self::children::{Child, Children, Standing};
 pub(crate) use self::recode::{GenerationSource, PartialGeneration};
 use self::scheduler::SendScheduler;
 use crate::auth::PeerAuthorizer;
 use crate::congestion::probe_receiver::Trains;
 use crate::congestion::votes::Voter;
 use crate::mesh_timers::MeshTimers;
+use crate::params::SenderParams;
 use crate::prefix::IpPrefix;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::MAX_BLOCK_LEN;
-use crate::tuning::{HIGH_FANOUT_HOLD, ORIGIN_RESERVE, VIEWER_LOAD};
+use crate::tuning::HIGH_FANOUT_HOLD;
 use crate::webrtc::is_tab;
 use crate::wire::{
     CloseReason, CredentialProof, Downstream, DownstreamBody, Feedback, ReceiverReport, Status,
@@ -45,10 +46,15 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(lanes_per_prefix_child: usize, seed: [u8; 32], now: Instant) -> Self {
+    pub fn new(
+        params: &'static SenderParams,
+        lanes_per_prefix_child: usize,
+        seed: [u8; 32],
+        now: Instant,
+    ) -> Self {
         Self {
-            children: Children::new(lanes_per_prefix_child),
-            scheduler: SendScheduler::new(seed, now),
+            children: Children::new(params, lanes_per_prefix_child),
+            scheduler: SendScheduler::new(params, seed, now),
             trains: Trains::default(),
             stream_pps: 0.0,
             authorizer: None,
@@ -77,12 +83,16 @@ impl Sender {
 
     /// The share of the uplink that leases are reckoned against.
     fn leasable(&self) -> f32 {
-        if self.children.allocator.of_origin { 1.0 - ORIGIN_RESERVE } else { 1.0 }
+        if self.children.allocator.of_origin {
+            1.0 - self.children.allocator.params.origin_reserve
+        } else {
+            1.0
+        }
     }
 
     /// The most lanes that it will lease.
     pub fn lanes(&self) -> u32 {
-        (self.children.allocator.capacity * VIEWER_LOAD) as u32
+        self.children.allocator.lane_limit(PriorityClass::Viewer)
     }
 
     pub fn leased(&self) -> u32 {
@@ -98,7 +108,7 @@ impl Sender {
 
     /// Lanes that a newcomer could lease.
     pub fn room(&self) -> u32 {
-        self.children.allocator.room(self.children.allocator.newcomer_load())
+        self.children.allocator.room(PriorityClass::Newcomer)
     }
 
     /// Among tabs, more of the uplink is kept from newcomers.
@@ -110,7 +120,7 @@ impl Sender {
     pub fn weakest(&self, now: Instant) -> Option<(ConnectionId, u16)> {
         self.children
             .iter()
-            .filter(|child| child.class != PriorityClass::Relay && now < child.quiet_at)
+            .filter(|child| child.standing != Standing::Relay && now < child.quiet_at)
             .map(|child| (child.conn, child.upload_lanes))
             .min_by_key(|&(_, upload_lanes)| upload_lanes)
     }
@@ -192,7 +202,7 @@ impl Sender {
 
     /// Drops what belonged to the last epoch, and tells every child of the new one.
     pub fn begin_epoch(&mut self, now: Instant, first: &Manifest, net: &mut impl Net) {
-        self.scheduler.begin_epoch(now, first.id.epoch);
+        self.scheduler.begin_epoch(first.id.epoch);
         self.pass_on(now, first, Lanes::ALL, net);
     }
 
@@ -255,7 +265,7 @@ impl Sender {
         let by_channel = !of_origin && (among_tabs || is_tab(net.address(conn)));
         let quiet_at = now + if by_channel { timers.of_channel_reports() } else { timers }.quiet();
         let Some(child) = self.children.get_mut(conn) else { return false };
-        if child.class == PriorityClass::Excess {
+        if child.standing == Standing::Excess {
             self.dismiss(now, conn, ChildDrop::PrefixLimit, net);
             return false;
         }
@@ -317,7 +327,7 @@ impl Sender {
         let grace = timers.grace(self.children.allocator.of_origin);
         let silent = |child: &Child| now > child.quiet_at + grace;
         for conn in
-            self.children.select(|child| child.class == PriorityClass::Excess || silent(child))
+            self.children.select(|child| child.standing == Standing::Excess || silent(child))
         {
             let is_silent = self.children.get_mut(conn).is_some_and(|child| silent(child));
             self.remove(

@@ -1,200 +1,163 @@
-//! Which pulls a parent takes on, and the order in which it serves them.
+//! Which pulls a parent accepts, and the order in which it serves them. See journal 92.
 //!
-//! Pulls get what leases leave over. One is taken whole or not at all, and finished before the
-//! next: a whole generation can be passed on, while two halves cannot.
-//!
-//! A child in arrears need not wait for leftovers. The others have seconds in hand, so a shortage
-//! that is shared among them all costs nobody a picture. See `journal/19-arrears.md`.
+//! A repair is served earliest deadline first, which is oldest generation first, and so ahead of
+//! pushes. Unchecked, that order would starve pushes in a shortage, so repairs have a weighted share
+//! of the uplink: what leases leave idle, and more the later they are. Other pulls are best effort.
 
 use std::collections::VecDeque;
 
-use super::children::Child;
 use super::push::Due;
+use crate::params::SenderParams;
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{
-    LATE_REPAIR, LATE_REPAIR_SHARE, PULL_BURST, PULL_HORIZON, PULL_LIFE, REPAIR, REPAIR_HORIZON,
-};
-use crate::wire::Pull;
-use crate::{ConnectionId, Instant, TimeDelta};
+use crate::tuning::{PULL_LIFE, REPAIR};
+use crate::{ConnectionId, Instant};
 
-/// A child with any allowance left may overdraw it by one generation and its losses.
-const WHOLE: f32 = 36.0;
-/// What asking beyond that costs, in packets.
-const OVERDRAFT_PENALTY: f32 = 6.0;
-/// How many recent generations' promises are remembered.
-const REMEMBERED: usize = 32;
-/// A child is taken to be in arrears for this long after an overdue pull.
-const OVERDUE_MEMORY: TimeDelta = TimeDelta::secs(1);
+/// A generation and its losses, in packets. It is served whole if at all, since a whole generation
+/// can be passed on and two halves cannot.
+pub(super) const WHOLE: f32 = 36.0;
 
 /// A pull of something that we hold.
 #[derive(Clone, Copy)]
-pub(super) struct Claim<'a> {
-    pub pull: &'a Pull,
+pub(super) struct Request {
+    pub conn: ConnectionId,
     pub seq: u32,
-    /// The child should have had this generation long ago.
-    pub is_overdue: bool,
-}
-
-struct Credit {
-    conn: ConnectionId,
-    seq: u32,
-    request_id: u8,
-    left: u8,
-    expires: Instant,
+    pub id: u8,
+    pub count: u8,
 }
 
 #[derive(Default)]
 struct Queue {
-    credits: VecDeque<Credit>,
+    /// Each with its place in the order of service, and when it expires.
+    requests: VecDeque<(Request, u32, Instant)>,
     packets: u32,
 }
 
 impl Queue {
+    fn insert(&mut self, now: Instant, request: Request, order: u32) {
+        let index = self.requests.partition_point(|it| it.1 <= order);
+        self.requests.insert(index, (request, order, now + PULL_LIFE));
+        self.packets += u32::from(request.count);
+    }
+
     #[inline]
     fn next(&mut self, now: Instant) -> Option<Due> {
         loop {
-            let credit = self.credits.front_mut()?;
-            if credit.left > 0 && credit.expires > now {
-                credit.left -= 1;
+            let (request, _, expires) = self.requests.front_mut()?;
+            if request.count > 0 && now < *expires {
+                request.count -= 1;
                 self.packets -= 1;
-                return Some(Due {
-                    conn: credit.conn,
-                    seq: credit.seq,
-                    request_id: credit.request_id,
-                    left: credit.left,
-                });
+                let Request { conn, seq, id, count } = *request;
+                return Some(Due { conn, seq, request_id: id, left: count });
             }
-            self.packets -= u32::from(credit.left);
-            self.credits.pop_front();
+            self.packets -= u32::from(request.count);
+            self.requests.pop_front();
         }
     }
 }
 
 pub(super) struct Pulls {
-    /// What goes ahead of pushes: small pulls, and overdue ones.
+    params: &'static SenderParams,
     repairs: Queue,
-    /// How many more packets of small pulls may join that queue...
-    express: TokenBucket,
-    /// ...and how many of overdue ones, when they are large or that is spent.
-    rescues: TokenBucket,
+    /// Packets of timely repairs that may still overtake pushes. A late one costs less.
+    repair_tokens: TokenBucket,
     bulk: Queue,
-    /// How many packets of large pulls may wait.
-    depth: f32,
-    /// How many packets of one generation the uplink could carry if it carried all alike.
-    share: f32,
-    /// Packets promised of each recent generation, by the low bits of its place.
-    promised: [(u16, u16); REMEMBERED],
+    /// The uplink, and what pushes leave of it, in packets a second.
+    capacity: f32,
+    idle: f32,
+    idle_lanes: f32,
+    promised: [(u16, u16); 32],
 }
 
 impl Pulls {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(params: &'static SenderParams, now: Instant) -> Self {
         let (repairs, bulk) = Default::default();
         Self {
+            params,
             repairs,
-            express: TokenBucket::new(0.0, now),
-            rescues: TokenBucket::new(0.0, now),
+            repair_tokens: TokenBucket::new(0.0, now),
             bulk,
-            depth: 0.0,
-            share: 0.0,
+            capacity: 0.0,
+            idle: 0.0,
+            idle_lanes: 0.0,
             promised: Default::default(),
         }
     }
 
-    /// Sets the uplink in lanes, and the lanes that pushes leave of it.
-    pub fn set_room(&mut self, now: Instant, capacity: f32, idle: f32, stream_pps: f32) {
-        let idle_pps = idle * stream_pps / 32.0;
-        self.express.fill(
-            now,
-            idle_pps,
-            capacity * stream_pps / 32.0 * REPAIR_HORIZON.as_secs_f64() as f32
-                + f32::from(2 * REPAIR),
-        );
-        self.depth = (idle_pps * PULL_HORIZON.as_secs_f64() as f32).max(1.0);
-        self.share = idle;
-        let rescue_pps = capacity * LATE_REPAIR_SHARE * stream_pps / 32.0;
-        self.rescues.fill(now, rescue_pps, rescue_pps * PULL_HORIZON.as_secs_f64() as f32);
+    /// Sets the uplink and what is `pushed` on it, in packets a second.
+    pub fn set_rates(&mut self, now: Instant, capacity: f32, pushed: f32, lane_pps: f32) {
+        // Leases above the limit are about to be taken back.
+        let idle = capacity - pushed.min(capacity * self.params.viewer_load);
+        (self.capacity, self.idle) = (capacity, idle);
+        self.idle_lanes = idle / lane_pps;
+        let burst = capacity * self.params.repair_burst.as_secs_f64() as f32;
+        self.repair_tokens.fill(now, idle, burst + f32::from(2 * REPAIR));
+    }
+
+    pub fn clear(&mut self) {
+        (self.repairs, self.bulk) = Default::default();
     }
 
     pub fn is_empty(&self) -> bool {
         self.repairs.packets + self.bulk.packets == 0
     }
 
-    /// The packets of large pulls that can be taken on, if `depth` may be waiting already.
+    /// The largest best-effort pull that would be sent before it expired.
     #[inline]
-    fn room(&self, depth: f32) -> f32 {
+    fn bulk_room(&self, depth: f32) -> f32 {
         let queued = self.bulk.packets as f32;
-        // What waits longer than this is forgotten before it is sent.
-        let in_time =
-            self.depth * (PULL_LIFE.as_secs_f64() / PULL_HORIZON.as_secs_f64()) as f32 - queued;
-        if queued < depth { (depth - queued).max(WHOLE.min(in_time)) } else { 0.0 }
+        let room = depth * self.idle * self.params.bulk_horizon.as_secs_f64() as f32 - queued;
+        let in_time = self.idle * PULL_LIFE.as_secs_f64() as f32 - queued;
+        if room > 0.0 { room.max(WHOLE.min(in_time)) } else { 0.0 }
     }
 
-    /// What a child is told that it can pull.
+    /// The largest pull that would be accepted now.
     #[inline]
-    pub fn pull_credit(&self, now: Instant, child: &Child) -> u8 {
-        let pull_tokens = child.pull_tokens.level();
-        let repairs = if now < child.overdue_until && self.rescues.level() > 0.0 {
-            f32::from(LATE_REPAIR)
-        } else if self.express.level() > 0.0 {
-            f32::from(REPAIR)
+    pub fn room(&self, share: f32) -> f32 {
+        self.bulk_room(1.0).max(self.repair_room(share).into())
+    }
+
+    #[inline]
+    fn repair_room(&self, share: f32) -> u8 {
+        let lateness = share / self.params.late_share;
+        let depth = self.capacity * self.params.repair_burst.as_secs_f64() as f32 + 8.0;
+        let quantum = f32::from(REPAIR) + f32::from(self.params.late_quantum - REPAIR) * lateness;
+        if self.repair_tokens.level() > -depth * lateness * self.params.late_depth {
+            quantum as u8
         } else {
-            0.0
-        };
-        if pull_tokens < 1.0 {
             0
-        } else {
-            self.room(self.depth).min(pull_tokens + WHOLE).max(repairs) as u8
         }
     }
 
-    /// Queues a pull if it can go soon. A child that asks for more than it was offered runs up a debt, which
-    /// a hog never pays off.
-    pub fn accept(&mut self, now: Instant, child: &mut Child, claim: Claim) -> bool {
-        let (Claim { pull, seq, is_overdue }, pull_tokens) = (claim, &mut child.pull_tokens);
-        let is_overdue = is_overdue && !child.verify_first && !child.newcomer;
-        if is_overdue {
-            child.overdue_until = now + OVERDUE_MEMORY;
+    /// Queues as much of a pull as can go soon, and returns how much that is. As a repair it may
+    /// take this `share` of the uplink from pushes.
+    pub fn accept(&mut self, now: Instant, request: Request, share: f32, backlog: bool) -> u8 {
+        let room = self.repair_room(share);
+        let is_repair = request.count <= room
+            || share >= self.params.late_share
+            || (self.params.split && self.bulk_room(1.0) < REPAIR.into());
+        if is_repair && room > 0 {
+            let count = request.count.min(room);
+            let cost = self.idle / (self.idle + share * self.capacity).max(1e-3);
+            self.repair_tokens.take(f32::from(count) * cost);
+            self.repairs.insert(now, Request { count, ..request }, request.seq);
+            return count;
         }
-        if pull_tokens.level() + WHOLE < f32::from(pull.count.min(REPAIR)) {
-            pull_tokens.take(if pull_tokens.level() > -2.0 * PULL_BURST {
-                OVERDRAFT_PENALTY
+        let (known, promised) = self.promised[request.seq as usize % 32];
+        let promised = if known == request.seq as u16 { promised } else { 0 };
+        let depth =
+            if !backlog && f32::from(promised) > self.idle_lanes * self.params.generation_share {
+                0.25
             } else {
-                0.0
-            });
-            return false;
-        }
-        let (queue, count) = if pull.count <= REPAIR && self.express.level() > 0.0 {
-            self.express.take(pull.count.into());
-            (&mut self.repairs, pull.count)
-        } else if is_overdue && self.rescues.level() > 0.0 {
-            let count = pull.count.min(LATE_REPAIR);
-            self.rescues.take(count.into());
-            (&mut self.repairs, count)
-        } else {
-            // A generation that has had its share must leave room for the next.
-            let (known, promised) = self.promised[seq as usize % REMEMBERED];
-            let promised = if known == seq as u16 { promised } else { 0 };
-            let depth =
-                if !pull.backlog && f32::from(promised) > self.share * 0.7 { 0.25 } else { 1.0 };
-            let count = pull
-                .count
-                .min(self.room(self.depth * depth).min(pull_tokens.level() + WHOLE) as u8);
-            self.promised[seq as usize % REMEMBERED] =
-                (seq as u16, promised.saturating_add(count.into()));
-            (&mut self.bulk, count)
-        };
+                1.0
+            };
+        let count = request.count.min(self.bulk_room(depth) as u8);
+        self.promised[request.seq as usize % 32] =
+            (request.seq as u16, promised.saturating_add(count.into()));
         if count > 0 {
-            pull_tokens.take(count.into());
-            queue.packets += u32::from(count);
-            queue.credits.push_back(Credit {
-                conn: child.conn,
-                seq,
-                request_id: pull.request_id,
-                left: count,
-                expires: now + PULL_LIFE,
-            });
+            let order = [0, request.seq, !request.seq][usize::from(self.params.bulk_order)];
+            self.bulk.insert(now, Request { count, ..request }, order);
         }
-        count > 0
+        count
     }
 
     #[inline]

@@ -1,6 +1,7 @@
 //! Answering what a child asks for: lanes, pulls and manifests.
 
-use super::pulls::Claim;
+use super::allocator::LaneAllocator;
+use super::pulls::{Request, WHOLE};
 use super::{GenerationSource, Sender};
 use crate::stream::cache::GenerationCache;
 use crate::tuning::REPAIR;
@@ -12,12 +13,24 @@ const REQUEST_COST: f32 = 2.0;
 /// The most replies to one child's reports between ticks. They go ahead of the stream, and one
 /// small report can earn dozens.
 const MAX_REPLIES: u8 = 8;
-/// What it costs to be declined again and again.
-const REJECT_PENALTY: f32 = 16.0;
 /// The most messages of manifests that one child is sent on tuning in.
 const MAX_TUNING_MESSAGES: usize = 16;
-/// An origin with this many lanes, some fifteen streams, seeds a generation well enough with two thirds of them.
-const AMPLE_ORIGIN_LANES: f32 = 500.0;
+
+/// Whether we hold generation `seq`, or enough of it for a repair of `count` packets.
+fn can_serve(source: &impl GenerationSource, seq: u32, count: u8) -> bool {
+    let holds_part = || source.partial(seq).is_some_and(|it| it.rows.count_ones() >= REPAIR.into());
+    count > 0 && (source.cache().generation(seq).is_some() || (count <= REPAIR && holds_part()))
+}
+
+/// The share of the uplink that repairs of generation `seq` may take from pushes.
+fn late_share(allocator: &LaneAllocator, cache: &GenerationCache, seq: u32) -> f32 {
+    let Some((newest, pulled)) = cache.newest().zip(cache.generation(seq)) else { return 0.0 };
+    let age = (newest.time - pulled.manifest().time).as_secs_f64();
+    let lateness = (age / allocator.timers.overdue_age.as_secs_f64()).min(1.0) as f32;
+    let params = allocator.params;
+    lateness.powf(params.late_power)
+        * if allocator.of_origin { params.origin_late_share } else { params.late_share }
+}
 
 impl Sender {
     /// Charges a child for a small service, if it can pay.
@@ -69,41 +82,34 @@ impl Sender {
         source: &impl GenerationSource,
         net: &mut impl Net,
     ) {
-        let claim = self.claim(pull, source);
+        let allocator = self.children.allocator;
         let Some(child) = self.children.get_mut(conn) else { return };
-        if !claim.is_some_and(|claim| self.scheduler.accept(now, child, claim))
-            && !child.is_over_quota()
-        {
-            // An honest child backs off when it is declined.
-            child.pull_tokens.take(if child.replies >= MAX_REPLIES / 2 {
-                REJECT_PENALTY
-            } else {
-                0.0
-            });
+        let cache = source.cache();
+        let count = pull.count.min((child.pull_tokens.level() + WHOLE) as u8);
+        let accepted = match cache.widen(pull.seq).filter(|&seq| can_serve(source, seq, count)) {
+            Some(seq) => {
+                // Where new generations travel by pulls too, they cannot afford to wait for old ones.
+                let pushes = self.scheduler.status().verify_first == 0 && !child.verify_first;
+                let is_watching = pushes && !child.newcomer && !pull.backlog;
+                let share = if is_watching { late_share(&allocator, cache, seq) } else { 0.0 };
+                child.late_share = child.late_share.max(share);
+                self.scheduler.accept(
+                    now,
+                    Request { conn, seq, id: pull.request_id, count },
+                    share,
+                    pull.backlog,
+                )
+            }
+            None => 0,
+        };
+        // A rejected pull is charged too, so a child that asks beyond its credit runs up a debt.
+        let charge = if accepted > 0 { accepted } else { pull.count.min(REPAIR) };
+        if child.pull_tokens.level() > -6.0 * WHOLE {
+            child.pull_tokens.take(charge.into());
+        }
+        if accepted == 0 && !child.is_over_quota() {
             self.reply(now, conn, DownstreamBody::Reject(pull.request_id), net);
         }
-    }
-
-    /// `None` unless we hold the generation, or enough of it for a repair.
-    fn claim<'p>(&self, pull: &'p Pull, source: &impl GenerationSource) -> Option<Claim<'p>> {
-        let cache = source.cache();
-        let seq = cache.widen(pull.seq)?;
-        let Some(generation) = cache.generation(seq) else {
-            let rank = source.partial(seq)?.rows.count_ones();
-            let claim = Claim { pull, seq, is_overdue: false };
-            return (pull.count <= REPAIR && rank >= REPAIR.into()).then_some(claim);
-        };
-        let age = cache.newest()?.time - generation.manifest().time;
-        let is_overdue =
-            age > self.children.allocator.timers.overdue_age && !pull.backlog && self.rescues();
-        Some(Claim { pull, seq, is_overdue })
-    }
-
-    /// Whether the new can afford to wait for the overdue. It cannot where it travels by pulls as
-    /// well, or at a small origin, whose pushes nobody else can make up for.
-    fn rescues(&self) -> bool {
-        self.scheduler.status().verify_first == 0
-            && (!self.children.allocator.of_origin || self.capacity() > AMPLE_ORIGIN_LANES)
     }
 
     fn reply(

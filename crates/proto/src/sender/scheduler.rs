@@ -3,11 +3,12 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::children::{Child, Children};
-use super::pulls::{Claim, Pulls};
+use super::children::Children;
+use super::pulls::{Pulls, Request, WHOLE};
 use super::push::{Due, PushQueue};
 use super::recode::{self, GenerationSource};
 use crate::congestion::pacer::Pacer;
+use crate::params::SenderParams;
 use crate::stream::cache::GenerationCache;
 use crate::wire::{Message, Nat, Status, Timestamp};
 use crate::{ConnectionId, Epoch, Instant, Net, Rate, TimeDelta};
@@ -29,10 +30,10 @@ pub(crate) struct SendScheduler {
 }
 
 impl SendScheduler {
-    pub(super) fn new(seed: [u8; 32], now: Instant) -> Self {
+    pub(super) fn new(params: &'static SenderParams, seed: [u8; 32], now: Instant) -> Self {
         Self {
             pushes: PushQueue::default(),
-            pulls: Pulls::new(now),
+            pulls: Pulls::new(params, now),
             pacer: Pacer::new(now),
             wake: Instant::NEVER,
             status: Status::default(),
@@ -62,8 +63,9 @@ impl SendScheduler {
         self.status.verify_first = verify_first;
     }
 
-    pub(super) fn begin_epoch(&mut self, now: Instant, epoch: Epoch) {
-        (self.pushes, self.pulls) = (PushQueue::default(), Pulls::new(now));
+    pub(super) fn begin_epoch(&mut self, epoch: Epoch) {
+        self.pushes = PushQueue::default();
+        self.pulls.clear();
         (self.status.epoch, self.status.have) = (epoch.tag(), Default::default());
     }
 
@@ -95,10 +97,16 @@ impl SendScheduler {
         }
     }
 
-    /// Takes on a pull, if it can go soon and the child's allowance covers it.
-    pub(super) fn accept(&mut self, now: Instant, child: &mut Child, claim: Claim) -> bool {
-        let accepted = self.pulls.accept(now, child, claim);
-        if accepted {
+    /// See [`Pulls::accept`].
+    pub(super) fn accept(
+        &mut self,
+        now: Instant,
+        request: Request,
+        share: f32,
+        backlog: bool,
+    ) -> u8 {
+        let accepted = self.pulls.accept(now, request, share, backlog);
+        if accepted > 0 {
             self.wake = self.wake.min(now);
         }
         accepted
@@ -106,7 +114,8 @@ impl SendScheduler {
 
     /// Of an uplink of `capacity` lanes, pulls get what the `pushed` ones leave.
     pub(super) fn tick(&mut self, now: Instant, capacity: f32, pushed: f32, stream_pps: f32) {
-        self.pulls.set_room(now, capacity, (capacity - pushed).max(0.0), stream_pps);
+        let lane_pps = stream_pps / 32.0;
+        self.pulls.set_rates(now, capacity * lane_pps, pushed * lane_pps, lane_pps);
         self.pushes.expire(now);
     }
 
@@ -174,13 +183,18 @@ impl SendScheduler {
         child.spoke = now;
         child.counter = child.counter.wrapping_add(1);
         child.unreported = child.unreported.saturating_add(1);
+        let tokens = child.pull_tokens.level();
         Some(Status {
             stamp: Timestamp::at(now),
             counter: child.counter,
             granted: child.lanes.count(),
             limit: allocator.limit(child),
             load: (allocator.load() * 100.0) as u8,
-            pull_credit: self.pulls.pull_credit(now, child),
+            pull_credit: if tokens < 1.0 {
+                0
+            } else {
+                self.pulls.room(child.late_share).min(tokens + WHOLE) as u8
+            },
             ..self.status
         })
     }

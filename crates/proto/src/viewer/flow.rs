@@ -59,7 +59,7 @@ impl Flow {
         let mut flow = Self {
             receiver: Receiver::new(max_delay, fidelity, now),
             playout: PlayoutController::new(&config.params.playout, max_delay, now),
-            upload: Upload::new(max_upload, fidelity, rng.random(), now),
+            upload: Upload::new(config.params, max_upload, fidelity, rng.random(), now),
             events: VecDeque::new(),
             rng,
             stream,

@@ -10,7 +10,7 @@ use crate::mesh_timers::MeshTimers;
 use crate::sender::Sender;
 use crate::tuning::LANES;
 use crate::wire::{Feedback, ProbeResult};
-use crate::{ConnectionId, Fidelity, Instant, Net, Rate};
+use crate::{ConnectionId, Fidelity, Instant, Net, Params, Rate};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
@@ -42,9 +42,15 @@ fn planned(limit: Option<Rate>) -> Rate {
 }
 
 impl Upload {
-    pub fn new(limit: Option<Rate>, fidelity: Fidelity, seed: [u8; 32], now: Instant) -> Self {
+    pub fn new(
+        params: &'static Params,
+        limit: Option<Rate>,
+        fidelity: Fidelity,
+        seed: [u8; 32],
+        now: Instant,
+    ) -> Self {
         Self {
-            sender: Sender::new(LANES_PER_PREFIX_CHILD, seed, now),
+            sender: Sender::new(&params.sender, LANES_PER_PREFIX_CHILD, seed, now),
             uplink: BandwidthEstimator::new(now),
             prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
             reprobe: ReprobeTimer::new(now),

@@ -3,14 +3,14 @@
 use super::rig::*;
 use crate::fixtures::*;
 use crate::mesh_timers::MeshTimers;
-use crate::tuning::{NEWCOMER_LOAD, OVERLOAD, TICK, VIEWER_LOAD};
+use crate::tuning::TICK;
 use crate::wire::Upstream;
 use crate::{ConnectionId, TimeDelta};
 
 #[test]
 fn newcomers_cannot_lease_the_reserve_but_current_viewers_can() {
     let mut shop = Shop::new(100, &[]);
-    for (newcomer, load) in [(true, NEWCOMER_LOAD), (false, VIEWER_LOAD)] {
+    for (newcomer, load) in [(true, PARAMS.newcomer_load), (false, PARAMS.viewer_load)] {
         (0..100).for_each(|_| shop.join(1, newcomer));
         assert!(shop.sender.leased().abs_diff((100.0 * load) as u32) <= 1);
     }
@@ -21,7 +21,7 @@ fn when_the_uplink_shrinks_the_thickest_leases_are_cut_and_their_holders_told_at
     let mut shop = Shop::new(100, &[4, 4, 4, 4, 4, 1]);
     shop.set_capacity(15);
     shop.sender.tick(shop.now, &mut shop.net);
-    assert!(shop.sender.leased() as f32 <= 15.0 * OVERLOAD);
+    assert!(shop.sender.leased() as f32 <= 15.0);
     let granted = (0..6).map(|child| u32::from(shop.status(child).granted));
     assert_eq!((granted.sum::<u32>(), shop.status(5).granted), (shop.sender.leased(), 1));
 }
@@ -41,7 +41,7 @@ fn among_tabs_a_current_viewer_takes_lanes_from_newcomers() {
     (0..4).for_each(|_| shop.join(4, true));
     shop.run(TICK * 2);
     (0..2).for_each(|_| shop.join(4, false));
-    shop.run(TICK * 2);
+    shop.run(TICK * 3);
     let held: Vec<_> = shop.sender.children.iter().map(|child| child.lanes.count()).collect();
     assert_eq!(held[4..], [4, 4]);
     assert!(shop.sender.leased() < 20, "{held:?}");

@@ -3,6 +3,7 @@
 use swarmcast_codec::{Decoder, MAX_BLOCKS};
 
 use crate::fixtures::*;
+use crate::params::SenderParams;
 use crate::sender::{GenerationSource, PartialGeneration, Sender};
 use crate::stream::cache::GenerationCache;
 use crate::tuning::TICK;
@@ -11,6 +12,7 @@ use crate::wire::{
 };
 use crate::{ConnectionId, Instant, Lanes, TimeDelta};
 
+pub const PARAMS: &SenderParams = &SenderParams::DEFAULT;
 pub const SECOND: TimeDelta = TimeDelta::secs(1);
 
 /// Generation 0 is verified. Generation 1 is there as far as a test has had it arrive.
@@ -45,7 +47,7 @@ pub struct Shop {
 impl Shop {
     /// An uplink of `capacity` lanes, and children that ask for so many each, in turn.
     pub fn new(capacity: u16, leases: &[u8]) -> Self {
-        let (mut sender, mut net) = (Sender::new(1, [1; 32], at(0)), Notepad::default());
+        let (mut sender, mut net) = (Sender::new(PARAMS, 1, [1; 32], at(0)), Notepad::default());
         let (mut cache, first) = (GenerationCache::new(MAX_DELAY), full_generation(0));
         sender.begin_epoch(at(0), first.manifest(), &mut net);
         verify(&mut cache, first);

@@ -5,7 +5,7 @@
 
 use rand::Rng;
 
-use crate::tuning::NEWCOMER_LOAD;
+use crate::params::SenderParams;
 use crate::viewer::parents::Parents;
 use crate::webrtc::is_tab;
 use crate::wire::{Nat, PexAnnounce, Upstream};
@@ -82,7 +82,9 @@ impl PexCache {
                 conn: it.conn(),
                 contact: it.contact(),
                 nat: status.nat,
-                room: (NEWCOMER_LOAD - f32::from(status.load) / 100.0).max(0.01) * USUAL_UPLINK,
+                room: (SenderParams::DEFAULT.newcomer_load - f32::from(status.load) / 100.0)
+                    .max(0.01)
+                    * USUAL_UPLINK,
                 rtt: it.min_rtt(),
                 is_child: false,
             })

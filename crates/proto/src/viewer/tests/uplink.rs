@@ -76,7 +76,7 @@ impl Home {
     fn probed(kbps: u64, loss: f64) -> Self {
         let mut home = Self {
             now: at(0),
-            upload: Upload::new(None, Fidelity::REAL, [1; 32], at(0)),
+            upload: Upload::new(&crate::Params::DEFAULT, None, Fidelity::REAL, [1; 32], at(0)),
             cache: GenerationCache::new(MAX_DELAY),
             net: Notepad::default(),
             uplink: Bottleneck::of(kbps),
@@ -84,7 +84,7 @@ impl Home {
             loss,
             liars: 0,
             hiccup_ends: Instant::LONG_AGO,
-            parent: Sender::new(1, [2; 32], at(0)),
+            parent: Sender::new(&crate::Params::DEFAULT.sender, 1, [2; 32], at(0)),
             children: Vec::new(),
             flying: BTreeMap::new(),
             rng: rng(),
