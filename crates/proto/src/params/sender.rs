@@ -17,8 +17,6 @@ params! {
         flexible_load: f32 = 0.55,
         /// A class gives lanes back once the load is this far above its limit.
         hysteresis: f32 = 0.05,
-        /// Trial.
-        flexible_hysteresis: f32 = 0.05,
         /// The origin keeps this share out of leases. It alone can repair a generation that nobody
         /// has completed, and a keyframe must not queue there for long.
         origin_reserve: f32 = 0.25,
@@ -27,22 +25,16 @@ params! {
         /// The share of the uplink that late repairs may take from pushes. With much more, pushes
         /// fail, and then everyone is late.
         late_share: f32 = 0.3,
-        /// Trial.
-        late_power: f32 = 4.0,
-        /// Trial.
-        late_quantum: u8 = 4,
-        /// Trial.
-        origin_late_share: f32 = 0.0,
-        /// Trial.
-        bulk_order: u8 = 0,
-        /// Trial.
-        late_depth: f32 = 1.0,
-        /// Trial.
-        generation_share: f32 = 0.7,
-        /// Trial.
-        split: bool = false,
+        /// The most packets of one late repair. With no more than a timely one, a child that has
+        /// fallen behind spends its time on round trips.
+        late_repair: u8 = 12,
         /// Larger pulls are accepted while those already waiting can be sent in this time.
         bulk_horizon: TimeDelta = TimeDelta::millis(250),
+        /// One generation's fair share of larger pulls, in packets for each idle lane. Where
+        /// generations travel by pulls alone, the oldest would otherwise starve the newest.
+        generation_share: f32 = 0.7,
+        /// Beyond that share its horizon is only this.
+        excess_horizon: TimeDelta = TimeDelta::millis(60),
         /// The most packets that a child may pull in a burst.
         pull_burst: f32 = 96.0,
         /// In the long run a child may pull this many lanes' worth, and a share of its lease.

@@ -98,12 +98,7 @@ impl LaneAllocator {
 
     /// Whether `class` must give lanes back.
     pub fn preempts(&self, class: PriorityClass) -> bool {
-        let hysteresis = if class == PriorityClass::Flexible {
-            self.params.flexible_hysteresis
-        } else {
-            self.params.hysteresis
-        };
-        self.load() > self.load_limit(class) + hysteresis
+        self.load() > self.load_limit(class) + self.params.hysteresis
     }
 
     /// No child keeps more than its weighted share, unless that is a thin lease anyway.

@@ -45,7 +45,8 @@ pub(super) struct Child {
     pub quiet_at: Instant,
     /// When it was last sent anything.
     pub spoke: Instant,
-    pub late_share: f32,
+    /// Until then it is offered the credit for late pulls, having made one.
+    pub late_until: Instant,
     /// Messages sent to it.
     pub counter: u8,
     /// Those of them that its feedback has yet to account for.
@@ -131,7 +132,7 @@ impl Children {
             upload_lanes: STRONG,
             quiet_at: now + self.allocator.timers.quiet(),
             spoke: now,
-            late_share: 0.0,
+            late_until: now,
             counter: 0,
             unreported: 0,
             replies: 0,
@@ -186,7 +187,6 @@ impl Children {
                 params.pull_burst,
             );
             child.replies = 0;
-            child.late_share = (child.late_share - 0.03).max(0.0);
             pushed += if pulls_only { 0.0 } else { lanes };
         }
         pushed

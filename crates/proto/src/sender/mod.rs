@@ -1,7 +1,7 @@
 //! The sending half of a node, the same for the origin and for viewers.
 //!
 //! Children lease lanes, on which each generation is pushed as it comes in, and pull what they
-//! still lack once it is verified. Repairs and rescues go first, then pushes, then large pulls.
+//! still lack once it is verified. Repairs go first, then pushes, then large pulls.
 
 mod allocator;
 mod children;

@@ -1,8 +1,9 @@
 //! Which pulls a parent accepts, and the order in which it serves them. See journal 92.
 //!
-//! A repair is served earliest deadline first, which is oldest generation first, and so ahead of
-//! pushes. Unchecked, that order would starve pushes in a shortage, so repairs have a weighted share
-//! of the uplink: what leases leave idle, and more the later they are. Other pulls are best effort.
+//! Repairs are served earliest deadline first, which is oldest generation first, and so ahead of
+//! pushes. Unchecked, that order would starve pushes in a shortage, so they are policed at two rates:
+//! small ones may use what leases leave idle, and late ones a share of the uplink on top.
+//! Other pulls are best effort: first come first served, with a fair share for each generation.
 
 use std::collections::VecDeque;
 
@@ -10,11 +11,21 @@ use super::push::Due;
 use crate::params::SenderParams;
 use crate::token_bucket::TokenBucket;
 use crate::tuning::{PULL_LIFE, REPAIR};
-use crate::{ConnectionId, Instant};
+use crate::{ConnectionId, Instant, TimeDelta};
 
 /// A generation and its losses, in packets. It is served whole if at all, since a whole generation
 /// can be passed on and two halves cannot.
 pub(super) const WHOLE: f32 = 36.0;
+
+/// How near a pull's deadline is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// It is for the time before the child joined.
+    Backlog,
+    Timely,
+    /// The child should have had this generation long ago.
+    Late,
+}
 
 /// A pull of something that we hold.
 #[derive(Clone, Copy)]
@@ -27,22 +38,21 @@ pub(super) struct Request {
 
 #[derive(Default)]
 struct Queue {
-    /// Each with its place in the order of service, and when it expires.
-    requests: VecDeque<(Request, u32, Instant)>,
+    /// Each with when it expires.
+    requests: VecDeque<(Request, Instant)>,
     packets: u32,
 }
 
 impl Queue {
-    fn insert(&mut self, now: Instant, request: Request, order: u32) {
-        let index = self.requests.partition_point(|it| it.1 <= order);
-        self.requests.insert(index, (request, order, now + PULL_LIFE));
+    fn insert(&mut self, now: Instant, index: usize, request: Request) {
+        self.requests.insert(index, (request, now + PULL_LIFE));
         self.packets += u32::from(request.count);
     }
 
     #[inline]
     fn next(&mut self, now: Instant) -> Option<Due> {
         loop {
-            let (request, _, expires) = self.requests.front_mut()?;
+            let (request, expires) = self.requests.front_mut()?;
             if request.count > 0 && now < *expires {
                 request.count -= 1;
                 self.packets -= 1;
@@ -58,39 +68,42 @@ impl Queue {
 pub(super) struct Pulls {
     params: &'static SenderParams,
     repairs: Queue,
-    /// Packets of timely repairs that may still overtake pushes. A late one costs less.
-    repair_tokens: TokenBucket,
+    /// The packets of small repairs that may still overtake pushes.
+    idle_tokens: TokenBucket,
+    /// The same for late repairs that those do not cover.
+    late_tokens: TokenBucket,
     bulk: Queue,
-    /// The uplink, and what pushes leave of it, in packets a second.
-    capacity: f32,
+    /// What pushes leave of the uplink, in packets a second.
     idle: f32,
-    idle_lanes: f32,
-    promised: [(u16, u16); 32],
+    /// The packets of one generation that are its fair share of `bulk`.
+    generation_share: f32,
+    /// The packets accepted into `bulk` for each recent generation, by the low bits of its number.
+    accepted: [(u16, u16); 32],
 }
 
 impl Pulls {
     pub fn new(params: &'static SenderParams, now: Instant) -> Self {
-        let (repairs, bulk) = Default::default();
         Self {
             params,
-            repairs,
-            repair_tokens: TokenBucket::new(0.0, now),
-            bulk,
-            capacity: 0.0,
+            repairs: Queue::default(),
+            idle_tokens: TokenBucket::new(0.0, now),
+            late_tokens: TokenBucket::new(0.0, now),
+            bulk: Queue::default(),
             idle: 0.0,
-            idle_lanes: 0.0,
-            promised: Default::default(),
+            generation_share: 0.0,
+            accepted: Default::default(),
         }
     }
 
-    /// Sets the uplink and what is `pushed` on it, in packets a second.
+    /// Sets the uplink and what is `pushed` on it, in lanes of `lane_pps` packets a second.
     pub fn set_rates(&mut self, now: Instant, capacity: f32, pushed: f32, lane_pps: f32) {
         // Leases above the limit are about to be taken back.
         let idle = capacity - pushed.min(capacity * self.params.viewer_load);
-        (self.capacity, self.idle) = (capacity, idle);
-        self.idle_lanes = idle / lane_pps;
-        let burst = capacity * self.params.repair_burst.as_secs_f64() as f32;
-        self.repair_tokens.fill(now, idle, burst + f32::from(2 * REPAIR));
+        self.idle = idle * lane_pps;
+        self.generation_share = idle * self.params.generation_share;
+        let burst = capacity * lane_pps * self.params.repair_burst.as_secs_f64() as f32;
+        self.idle_tokens.fill(now, self.idle, burst + f32::from(2 * REPAIR));
+        self.late_tokens.fill(now, capacity * lane_pps * self.params.late_share, burst);
     }
 
     pub fn clear(&mut self) {
@@ -101,61 +114,49 @@ impl Pulls {
         self.repairs.packets + self.bulk.packets == 0
     }
 
-    /// The largest best-effort pull that would be sent before it expired.
-    #[inline]
-    fn bulk_room(&self, depth: f32) -> f32 {
-        let queued = self.bulk.packets as f32;
-        let room = depth * self.idle * self.params.bulk_horizon.as_secs_f64() as f32 - queued;
-        let in_time = self.idle * PULL_LIFE.as_secs_f64() as f32 - queued;
-        if room > 0.0 { room.max(WHOLE.min(in_time)) } else { 0.0 }
-    }
-
     /// The largest pull that would be accepted now.
     #[inline]
-    pub fn room(&self, share: f32) -> f32 {
-        self.bulk_room(1.0).max(self.repair_room(share).into())
+    pub fn room(&self, is_late: bool) -> f32 {
+        let repair = match (self.idle_tokens.level() > 0.0, self.late_tokens.level() > 0.0) {
+            (_, true) if is_late => self.params.late_repair,
+            (true, _) => REPAIR,
+            _ => 0,
+        };
+        self.bulk_room(self.params.bulk_horizon).max(repair.into())
     }
 
+    /// The largest best-effort pull that can begin within `horizon`, and end before it expires.
     #[inline]
-    fn repair_room(&self, share: f32) -> u8 {
-        let lateness = share / self.params.late_share;
-        let depth = self.capacity * self.params.repair_burst.as_secs_f64() as f32 + 8.0;
-        let quantum = f32::from(REPAIR) + f32::from(self.params.late_quantum - REPAIR) * lateness;
-        if self.repair_tokens.level() > -depth * lateness * self.params.late_depth {
-            quantum as u8
-        } else {
-            0
-        }
+    fn bulk_room(&self, horizon: TimeDelta) -> f32 {
+        let room =
+            |time: TimeDelta| self.idle * time.as_secs_f64() as f32 - self.bulk.packets as f32;
+        if room(horizon) > 0.0 { room(horizon).max(WHOLE.min(room(PULL_LIFE))) } else { 0.0 }
     }
 
-    /// Queues as much of a pull as can go soon, and returns how much that is. As a repair it may
-    /// take this `share` of the uplink from pushes.
-    pub fn accept(&mut self, now: Instant, request: Request, share: f32, backlog: bool) -> u8 {
-        let room = self.repair_room(share);
-        let is_repair = request.count <= room
-            || share >= self.params.late_share
-            || (self.params.split && self.bulk_room(1.0) < REPAIR.into());
-        if is_repair && room > 0 {
-            let count = request.count.min(room);
-            let cost = self.idle / (self.idle + share * self.capacity).max(1e-3);
-            self.repair_tokens.take(f32::from(count) * cost);
-            self.repairs.insert(now, Request { count, ..request }, request.seq);
-            return count;
-        }
-        let (known, promised) = self.promised[request.seq as usize % 32];
-        let promised = if known == request.seq as u16 { promised } else { 0 };
-        let depth =
-            if !backlog && f32::from(promised) > self.idle_lanes * self.params.generation_share {
-                0.25
-            } else {
-                1.0
-            };
-        let count = request.count.min(self.bulk_room(depth) as u8);
-        self.promised[request.seq as usize % 32] =
-            (request.seq as u16, promised.saturating_add(count.into()));
+    /// Queues as much of a pull as can go soon, and returns how much that is.
+    pub fn accept(&mut self, now: Instant, request: Request, urgency: Urgency) -> u8 {
+        let (tokens, count) = if request.count <= REPAIR && self.idle_tokens.level() > 0.0 {
+            (&mut self.idle_tokens, request.count)
+        } else if urgency == Urgency::Late && self.late_tokens.level() > 0.0 {
+            (&mut self.late_tokens, request.count.min(self.params.late_repair))
+        } else {
+            return self.accept_bulk(now, request, urgency);
+        };
+        tokens.take(count.into());
+        let index = self.repairs.requests.partition_point(|(it, _)| it.seq <= request.seq);
+        self.repairs.insert(now, index, Request { count, ..request });
+        count
+    }
+
+    fn accept_bulk(&mut self, now: Instant, request: Request, urgency: Urgency) -> u8 {
+        let (slot, seq) = (request.seq as usize % self.accepted.len(), request.seq as u16);
+        let accepted = if self.accepted[slot].0 == seq { self.accepted[slot].1 } else { 0 };
+        let in_excess = urgency != Urgency::Backlog && f32::from(accepted) > self.generation_share;
+        let horizon = if in_excess { self.params.excess_horizon } else { self.params.bulk_horizon };
+        let count = request.count.min(self.bulk_room(horizon) as u8);
+        self.accepted[slot] = (seq, accepted.saturating_add(count.into()));
         if count > 0 {
-            let order = [0, request.seq, !request.seq][usize::from(self.params.bulk_order)];
-            self.bulk.insert(now, Request { count, ..request }, order);
+            self.bulk.insert(now, self.bulk.requests.len(), Request { count, ..request });
         }
         count
     }

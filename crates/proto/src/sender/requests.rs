@@ -1,20 +1,19 @@
 //! Answering what a child asks for: lanes, pulls and manifests.
 
-use super::allocator::LaneAllocator;
-use super::pulls::{Request, WHOLE};
+use super::pulls::{Request, Urgency, WHOLE};
 use super::{GenerationSource, Sender};
 use crate::stream::cache::GenerationCache;
 use crate::tuning::REPAIR;
 use crate::wire::{Downstream, DownstreamBody, Pull, ReceiverReport};
 use crate::{ConnectionId, Instant, Net, TimeDelta};
 
-/// What a digest or a list of referrals costs a child's allowance, in packets.
+/// What a checksum or a list of peers costs a child, in packets of its quota.
 const REQUEST_COST: f32 = 2.0;
 /// The most replies to one child's reports between ticks. They go ahead of the stream, and one
 /// small report can earn dozens.
 const MAX_REPLIES: u8 = 8;
-/// The most messages of manifests that one child is sent on tuning in.
-const MAX_TUNING_MESSAGES: usize = 16;
+/// The most messages in answer to one request for manifests.
+const MAX_MANIFEST_MESSAGES: usize = 16;
 
 /// Whether we hold generation `seq`, or enough of it for a repair of `count` packets.
 fn can_serve(source: &impl GenerationSource, seq: u32, count: u8) -> bool {
@@ -22,14 +21,9 @@ fn can_serve(source: &impl GenerationSource, seq: u32, count: u8) -> bool {
     count > 0 && (source.cache().generation(seq).is_some() || (count <= REPAIR && holds_part()))
 }
 
-/// The share of the uplink that repairs of generation `seq` may take from pushes.
-fn late_share(allocator: &LaneAllocator, cache: &GenerationCache, seq: u32) -> f32 {
-    let Some((newest, pulled)) = cache.newest().zip(cache.generation(seq)) else { return 0.0 };
-    let age = (newest.time - pulled.manifest().time).as_secs_f64();
-    let lateness = (age / allocator.timers.overdue_age.as_secs_f64()).min(1.0) as f32;
-    let params = allocator.params;
-    lateness.powf(params.late_power)
-        * if allocator.of_origin { params.origin_late_share } else { params.late_share }
+/// How much older than the newest generation `seq` is, if it is verified.
+fn age(cache: &GenerationCache, seq: u32) -> Option<TimeDelta> {
+    Some(cache.newest()?.time - cache.generation(seq)?.manifest().time)
 }
 
 impl Sender {
@@ -88,16 +82,24 @@ impl Sender {
         let count = pull.count.min((child.pull_tokens.level() + WHOLE) as u8);
         let accepted = match cache.widen(pull.seq).filter(|&seq| can_serve(source, seq, count)) {
             Some(seq) => {
-                // Where new generations travel by pulls too, they cannot afford to wait for old ones.
-                let pushes = self.scheduler.status().verify_first == 0 && !child.verify_first;
-                let is_watching = pushes && !child.newcomer && !pull.backlog;
-                let share = if is_watching { late_share(&allocator, cache, seq) } else { 0.0 };
-                child.late_share = child.late_share.max(share);
+                // New generations cannot wait for old ones where they travel by pulls too, nor at
+                // the origin, whose pushes nobody else can make up for.
+                let can_wait = self.scheduler.status().verify_first == 0
+                    && !child.verify_first
+                    && !allocator.of_origin;
+                let overdue_age = allocator.timers.overdue_age;
+                let urgency = if pull.backlog {
+                    Urgency::Backlog
+                } else if can_wait && !child.newcomer && age(cache, seq) > Some(overdue_age) {
+                    child.late_until = now + overdue_age;
+                    Urgency::Late
+                } else {
+                    Urgency::Timely
+                };
                 self.scheduler.accept(
                     now,
                     Request { conn, seq, id: pull.request_id, count },
-                    share,
-                    pull.backlog,
+                    urgency,
                 )
             }
             None => 0,
@@ -141,7 +143,7 @@ impl Sender {
             .cloned()
             .collect();
         for manifests in
-            recent.chunks(Downstream::manifests_per_message(&recent)).take(MAX_TUNING_MESSAGES)
+            recent.chunks(Downstream::manifests_per_message(&recent)).take(MAX_MANIFEST_MESSAGES)
         {
             if self.charge_request(conn) {
                 self.say(now, conn, DownstreamBody::Manifests(manifests.to_vec()), net);

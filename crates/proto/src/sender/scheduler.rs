@@ -4,7 +4,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::children::Children;
-use super::pulls::{Pulls, Request, WHOLE};
+use super::pulls::{Pulls, Request, Urgency, WHOLE};
 use super::push::{Due, PushQueue};
 use super::recode::{self, GenerationSource};
 use crate::congestion::pacer::Pacer;
@@ -98,14 +98,8 @@ impl SendScheduler {
     }
 
     /// See [`Pulls::accept`].
-    pub(super) fn accept(
-        &mut self,
-        now: Instant,
-        request: Request,
-        share: f32,
-        backlog: bool,
-    ) -> u8 {
-        let accepted = self.pulls.accept(now, request, share, backlog);
+    pub(super) fn accept(&mut self, now: Instant, request: Request, urgency: Urgency) -> u8 {
+        let accepted = self.pulls.accept(now, request, urgency);
         if accepted > 0 {
             self.wake = self.wake.min(now);
         }
@@ -114,8 +108,7 @@ impl SendScheduler {
 
     /// Of an uplink of `capacity` lanes, pulls get what the `pushed` ones leave.
     pub(super) fn tick(&mut self, now: Instant, capacity: f32, pushed: f32, stream_pps: f32) {
-        let lane_pps = stream_pps / 32.0;
-        self.pulls.set_rates(now, capacity * lane_pps, pushed * lane_pps, lane_pps);
+        self.pulls.set_rates(now, capacity, pushed, stream_pps / 32.0);
         self.pushes.expire(now);
     }
 
@@ -193,7 +186,7 @@ impl SendScheduler {
             pull_credit: if tokens < 1.0 {
                 0
             } else {
-                self.pulls.room(child.late_share).min(tokens + WHOLE) as u8
+                self.pulls.room(now < child.late_until).min(tokens + WHOLE) as u8
             },
             ..self.status
         })

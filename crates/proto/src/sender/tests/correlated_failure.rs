@@ -5,12 +5,12 @@ use crate::TimeDelta;
 
 /// The lanes still leased half a second after the first `silent` of these children last spoke.
 fn leased_after(leases: &[u8], silent: usize) -> u32 {
-    let mut shop = Shop::new(200, leases);
-    shop.reports[..silent].fill(None);
-    shop.run(TimeDelta::millis(500));
-    shop.sender.detect_correlated_failure(shop.now);
-    shop.sender.tick(shop.now, &mut shop.net);
-    shop.sender.leased()
+    let mut rig = Rig::new(200, leases);
+    rig.reports[..silent].fill(None);
+    rig.run(TimeDelta::millis(500));
+    rig.sender.detect_correlated_failure(rig.now);
+    rig.sender.tick(rig.now, &mut rig.net);
+    rig.sender.leased()
 }
 
 #[test]

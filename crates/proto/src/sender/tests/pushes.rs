@@ -9,55 +9,55 @@ use crate::wire::{DownstreamBody, TruncatedSeq, Wants};
 
 #[test]
 fn a_wave_gives_each_child_its_lanes_worth_one_packet_a_round_and_says_how_many_are_left() {
-    let mut shop = Shop::new(100, &[3, 0, 1, 2]);
-    shop.publish(1);
-    shop.run(SECOND);
-    let sent: Vec<_> = shop.packets().iter().map(|(to, header)| (*to, header.left)).collect();
+    let mut rig = Rig::new(100, &[3, 0, 1, 2]);
+    rig.publish(1);
+    rig.run(SECOND);
+    let sent: Vec<_> = rig.packets().iter().map(|(to, header)| (*to, header.left)).collect();
     assert_eq!(sent, [(0, 2), (2, 0), (3, 1), (0, 1), (3, 0), (0, 0)]);
 }
 
 #[test]
 fn a_partly_received_generation_is_recoded_but_no_child_gets_more_than_is_held() {
-    let mut shop = Shop::new(100, &[4]);
-    shop.receive(2);
-    shop.run(SECOND);
-    assert!((1..=2).contains(&shop.count(0)));
+    let mut rig = Rig::new(100, &[4]);
+    rig.receive(2);
+    rig.run(SECOND);
+    assert!((1..=2).contains(&rig.count(0)));
     let truth = full_generation(1);
     let (layout, blocks) = truth.blocks().unwrap();
-    for (_, down) in shop.heard() {
+    for (_, down) in rig.heard() {
         let DownstreamBody::Coded(coded) = down.body else { continue };
         let mut payload = vec![0; layout.block_len()];
         encode(layout.shape, blocks, coded.coefficients, &mut payload);
         assert!(!coded.header.verified && coded.payload == payload);
         assert_eq!(coded.coefficients.iter().filter(|&&it| it != 0).count(), 2);
     }
-    shop.publish(1);
-    shop.run(SECOND);
-    assert_eq!((shop.count(0), shop.packets()[3].1.verified), (4, true));
+    rig.publish(1);
+    rig.run(SECOND);
+    assert_eq!((rig.count(0), rig.packets()[3].1.verified), (4, true));
 }
 
 #[test]
 fn nothing_is_pushed_to_a_child_that_is_wary_silent_sated_or_in_another_epoch() {
-    let mut shop = Shop::new(100, &[1; 5]);
-    shop.report(0, |report| report.verify_first = true);
-    shop.reports[1] = None;
-    shop.report(2, |report| report.wants = Wants { from: TruncatedSeq(2), except: 0 });
-    shop.report(3, |report| report.epoch = NEXT_EPOCH.tag());
-    shop.run(MeshTimers::of(BITRATE).quiet());
-    shop.publish(1);
-    shop.run(SECOND);
-    assert_eq!(shop.recipients(), [4]);
+    let mut rig = Rig::new(100, &[1; 5]);
+    rig.report(0, |report| report.verify_first = true);
+    rig.reports[1] = None;
+    rig.report(2, |report| report.wants = Wants { from: TruncatedSeq(2), except: 0 });
+    rig.report(3, |report| report.epoch = NEXT_EPOCH.tag());
+    rig.run(MeshTimers::of(BITRATE).quiet());
+    rig.publish(1);
+    rig.run(SECOND);
+    assert_eq!(rig.recipients(), [4]);
 }
 
 #[test]
 fn a_generation_is_offered_for_pulls_only_once_no_more_of_it_will_be_pushed() {
-    let mut shop = Shop::new(100, &[3, 3]);
-    shop.publish(1);
-    shop.run(SECOND);
-    let mut pushes = shop.heard().filter(|(_, it)| matches!(it.body, DownstreamBody::Coded(_)));
+    let mut rig = Rig::new(100, &[3, 3]);
+    rig.publish(1);
+    rig.run(SECOND);
+    let mut pushes = rig.heard().filter(|(_, it)| matches!(it.body, DownstreamBody::Coded(_)));
     assert!(pushes.all(|(_, it)| {
         !it.status.have.contains(1)
             || matches!(it.body, DownstreamBody::Coded(it) if it.header.left == 0)
     }));
-    assert!(shop.status(0).have.contains(1));
+    assert!(rig.status(0).have.contains(1));
 }

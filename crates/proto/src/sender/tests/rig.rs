@@ -33,7 +33,7 @@ impl GenerationSource for Store {
     }
 }
 
-pub struct Shop {
+pub struct Rig {
     pub now: Instant,
     pub sender: Sender,
     store: Store,
@@ -44,7 +44,7 @@ pub struct Shop {
     pub pulls_backlog: bool,
 }
 
-impl Shop {
+impl Rig {
     /// An uplink of `capacity` lanes, and children that ask for so many each, in turn.
     pub fn new(capacity: u16, leases: &[u8]) -> Self {
         let (mut sender, mut net) = (Sender::new(PARAMS, 1, [1; 32], at(0)), Notepad::default());
@@ -52,12 +52,12 @@ impl Shop {
         sender.begin_epoch(at(0), first.manifest(), &mut net);
         verify(&mut cache, first);
         let store = Store { cache, arriving: None };
-        let mut shop =
+        let mut rig =
             Self { now: at(0), sender, store, net, reports: Vec::new(), pulls_backlog: false };
-        shop.set_capacity(capacity);
-        leases.iter().for_each(|&lanes| shop.join(lanes, false));
-        shop.run(TICK * 2);
-        shop
+        rig.set_capacity(capacity);
+        leases.iter().for_each(|&lanes| rig.join(lanes, false));
+        rig.run(TICK * 2);
+        rig
     }
 
     pub fn set_capacity(&mut self, lanes: u16) {
