@@ -1,9 +1,7 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
 mod config;
-mod coverage;
 mod publish_queue;
-mod reseed;
 mod segmenter;
 mod signer;
 mod time_server;
@@ -14,7 +12,6 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::config::OriginConfig;
-use self::coverage::SeedCoverage;
 use self::publish_queue::{PublishQueue, Released};
 use self::signer::Signer;
 use self::time_server::TimeServer;
@@ -61,7 +58,10 @@ pub struct Origin {
     config: OriginConfig,
     signer: Signer,
     queue: PublishQueue,
-    coverage: SeedCoverage,
+    /// Trial.
+    regrouped: Instant,
+    /// The oldest generation that has yet to get out, at the last tick.
+    unseeded: Option<u32>,
     cache: GenerationCache,
     sender: Sender,
     tracker: Tracker,
@@ -93,8 +93,9 @@ impl Origin {
         let issuer = CredentialIssuer::new(config.key.clone(), config.tickets.clone());
         Self {
             signer: Signer::new(&config, rng, now),
-            queue: PublishQueue::new(config.last_epoch.is_some(), config.max_delay),
-            coverage: SeedCoverage::new(now),
+            queue: PublishQueue::new(&config.params.seeding, config.max_delay),
+            regrouped: Instant::NEVER,
+            unseeded: None,
             cache: GenerationCache::new(config.max_delay),
             sender,
             tracker: Tracker::new(tracker, now).with_issuer(issuer),
@@ -164,12 +165,36 @@ impl Origin {
         self.tracker.audience(Lanes::price(self.cache.bitrate()))
     }
 
-    /// Viewers ask for no pushes in an epoch that they have not heard of, so the news goes ahead.
-    fn announce_epoch(&mut self, now: Instant, net: &mut impl Net) {
-        if let Some(first) = self.queue.upcoming().filter(|it| it.id.epoch != self.cache.epoch()) {
-            self.sender.begin_epoch(now, first, net);
-            self.cache.add_manifest(first.clone());
+    /// Goes back to the oldest generation that did not get out, and sends again from there.
+    fn retransmit(&mut self, now: Instant) {
+        let (cache, began) = (&self.cache, self.signer.clock_began);
+        let next = self.queue.upcoming().map_or(self.signer.next, |it| it.id);
+        let sent = || cache.manifests().filter(|it| it.id.epoch == next.epoch && it.id < next);
+        let in_time = sent().filter(|it| !self.queue.is_stale(now, began + it.time));
+        let lost = in_time
+            .map(|it| it.id.seq)
+            .find(|&seq| !self.sender.is_seeded(now, seq, self.config.params.seeding.enough));
+        self.unseeded = lost;
+        let Some(lost) = lost.filter(|_| self.sender.leased() > 0) else {
+            self.regrouped = Instant::NEVER;
+            return;
+        };
+        self.regrouped = self.regrouped.min(now + self.config.params.seeding.regrouping);
+        if now < self.regrouped {
+            return;
         }
+        for manifest in sent().rev().take_while(|it| it.id.seq >= lost) {
+            if let Some(generation) = cache.generation(manifest.id.seq) {
+                self.queue.put_back(began + manifest.time, generation.clone());
+            }
+        }
+        self.unseeded = None;
+    }
+
+    /// Keeps children from pulling what is about to be pushed again, which would send it twice.
+    fn withhold(&mut self) {
+        let next = self.queue.upcoming().filter(|it| it.id.epoch == self.cache.epoch());
+        self.sender.scheduler.withhold(self.unseeded.or(next.map(|it| it.id.seq)), &self.cache);
     }
 
     fn publish(&mut self, now: Instant, released: Released, net: &mut impl Net) {
@@ -182,6 +207,7 @@ impl Origin {
         }
         let seq = manifest.id.seq;
         if !is_stale {
+            self.sender.note_seeded(now, seq);
             self.sender.start_push(
                 now,
                 seq,
@@ -217,7 +243,7 @@ impl Origin {
         let capacity = pace.scaled(1.0 - self.tracker.egress().ratio(pace));
         self.sender.set_uplink(capacity, pace, self.cache.bitrate());
         self.sender.tick(now, net);
-        self.mend_gap(now);
+        self.retransmit(now);
         // Slots come and go with the tracker's traffic; a little slack saves evictions.
         while self.sender.heard_children(now) > self.slots() + self.slots() / 8
             && let Some((weakest, _)) = self.sender.weakest(now)
@@ -325,12 +351,10 @@ impl Role for Origin {
         if now >= self.next_tick {
             self.tick(now, net);
         }
-        self.queue.note_children(now, self.sender.leased() > 0);
         while let Some(released) = self.queue.pop(now) {
             self.publish(now, released, net);
         }
-        self.announce_epoch(now, net);
-        self.withhold_gap();
+        self.withhold();
         self.tracker.on_timer(now, net);
         self.tell_time(now, net);
         self.sender.pump(now, &self.cache, net);

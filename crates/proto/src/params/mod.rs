@@ -28,9 +28,11 @@ macro_rules! params {
 }
 
 mod playout;
+mod seeding;
 mod sender;
 
 pub use self::playout::PlayoutParams;
+pub use self::seeding::SeedingParams;
 pub use self::sender::SenderParams;
 
 params! {
@@ -47,6 +49,8 @@ params! {
         playout: PlayoutParams = PlayoutParams::DEFAULT,
         /// How a parent shares its uplink among its children.
         sender: SenderParams = SenderParams::DEFAULT,
+        /// How the origin gets each generation into the swarm.
+        seeding: SeedingParams = SeedingParams::DEFAULT,
     }
 }
 

@@ -1,5 +1,7 @@
 //! The viewers that a node supplies, and the lanes that it has leased to them.
 
+use std::ops::Range;
+
 use super::allocator::{LaneAllocator, PriorityClass};
 use super::pulls::WHOLE;
 use crate::params::SenderParams;
@@ -36,6 +38,8 @@ pub(super) struct Child {
     pub lanes: Lanes,
     pub epoch: u8,
     pub wants: Wants,
+    /// The latest run of generations that the origin has pushed to it.
+    pub seeded: Range<u32>,
     pub verify_first: bool,
     pub newcomer: bool,
     /// It can reach few other parents.
@@ -126,6 +130,7 @@ impl Children {
             lanes: Lanes::NONE,
             epoch: 0,
             wants: Wants::default(),
+            seeded: 0..0,
             verify_first: false,
             newcomer: true,
             symmetric_nat: false,

@@ -5,12 +5,12 @@
 
 mod allocator;
 mod children;
-mod correlated_failure;
 mod pulls;
 mod push;
 mod recode;
 mod requests;
 mod scheduler;
+mod seeding;
 
 use crate::diagnostics::{ChildDrop, Diagnostic};
 use swarmcast_codec::Digest;
@@ -97,13 +97,6 @@ impl Sender {
 
     pub fn leased(&self) -> u32 {
         self.children.allocator.leased
-    }
-
-    /// Whether generation `seq` would go out on at least half of the leased lanes.
-    pub fn is_wanted(&self, now: Instant, seq: u32) -> bool {
-        let epoch = self.scheduler.status().epoch;
-        let waiting = self.children.iter().filter(|child| child.awaits(now, epoch, seq));
-        2 * waiting.map(|child| u32::from(child.lanes.count())).sum::<u32>() >= self.leased()
     }
 
     /// Lanes that a newcomer could lease.
@@ -203,6 +196,7 @@ impl Sender {
     /// Drops what belonged to the last epoch, and tells every child of the new one.
     pub fn begin_epoch(&mut self, now: Instant, first: &Manifest, net: &mut impl Net) {
         self.scheduler.begin_epoch(first.id.epoch);
+        self.children.slots.iter_mut().flatten().for_each(|child| child.seeded = 0..0);
         self.pass_on(now, first, Lanes::ALL, net);
     }
 

@@ -1,0 +1,52 @@
+//! Whether what the origin pushed got out, by its children's acknowledgements. See journal 94.
+//!
+//! A child acknowledges a generation by no longer wanting it. Until then it is in flight with the
+//! children that it was pushed to, and it is lost when too few of those are left.
+
+use super::Sender;
+use super::children::Child;
+use crate::{Instant, Lanes};
+
+/// Fewer children than this may well be late together by chance.
+const FEW: usize = 3;
+
+impl Sender {
+    /// Notes which children a push of generation `seq` goes to.
+    pub fn note_seeded(&mut self, now: Instant, seq: u32) {
+        let epoch = self.scheduler.status().epoch;
+        for child in self.children.slots.iter_mut().flatten() {
+            let listens =
+                child.epoch == epoch && child.lanes != Lanes::NONE && now < child.quiet_at;
+            if listens && child.seeded.end == seq {
+                child.seeded.end += 1;
+            } else if listens && !child.seeded.contains(&seq) && child.wants.contains(seq) {
+                child.seeded = seq..seq + 1;
+            }
+        }
+    }
+
+    /// Whether generation `seq` is in flight on enough lanes to be decoded, or acknowledged on most.
+    pub fn is_seeded(&self, now: Instant, seq: u32, enough: u32) -> bool {
+        let (epoch, leased) = (self.scheduler.status().epoch, self.leased());
+        let lanes = |test: &dyn Fn(&Child) -> bool| -> u32 {
+            self.children.iter().filter(|it| test(it)).map(|it| u32::from(it.lanes.count())).sum()
+        };
+        lanes(&|child| child.seeded.contains(&seq)) > enough.min(leased / 2)
+            || 2 * lanes(&|child| child.awaits(now, epoch, seq)) < leased
+    }
+
+    /// Takes the children that are late for quiet, if they hold two thirds of the leased lanes.
+    pub fn detect_correlated_failure(&mut self, now: Instant) {
+        let timers = self.children.allocator.timers;
+        let is_late = |child: &Child| {
+            child.lanes != Lanes::NONE && now - (child.quiet_at - timers.quiet()) >= timers.late()
+        };
+        let late = || self.children.iter().filter(|child| is_late(child));
+        let lanes: u32 = late().map(|child| u32::from(child.lanes.count())).sum();
+        if late().count() >= FEW && 3 * lanes >= 2 * self.leased() {
+            for child in self.children.slots.iter_mut().flatten().filter(|child| is_late(child)) {
+                child.quiet_at = child.quiet_at.min(now);
+            }
+        }
+    }
+}
