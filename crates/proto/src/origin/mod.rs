@@ -58,9 +58,7 @@ pub struct Origin {
     config: OriginConfig,
     signer: Signer,
     queue: PublishQueue,
-    /// Trial.
-    regrouped: Instant,
-    /// The oldest generation that has yet to get out, at the last tick.
+    /// The oldest generation that did not get out, while there is no child to send it to.
     unseeded: Option<u32>,
     cache: GenerationCache,
     sender: Sender,
@@ -93,8 +91,11 @@ impl Origin {
         let issuer = CredentialIssuer::new(config.key.clone(), config.tickets.clone());
         Self {
             signer: Signer::new(&config, rng, now),
-            queue: PublishQueue::new(&config.params.seeding, config.max_delay),
-            regrouped: Instant::NEVER,
+            queue: PublishQueue::new(
+                &config.params.seeding,
+                config.last_epoch.is_some(),
+                config.max_delay,
+            ),
             unseeded: None,
             cache: GenerationCache::new(config.max_delay),
             sender,
@@ -165,30 +166,31 @@ impl Origin {
         self.tracker.audience(Lanes::price(self.cache.bitrate()))
     }
 
+    /// Viewers ask for no pushes in an epoch that they have not heard of, so the news goes ahead.
+    fn announce_epoch(&mut self, now: Instant, net: &mut impl Net) {
+        if let Some(first) = self
+            .queue
+            .upcoming()
+            .filter(|it| it.id.epoch != self.cache.epoch() && self.sender.leased() > 0)
+        {
+            self.sender.begin_epoch(now, first, net);
+            self.cache.add_manifest(first.clone());
+        }
+    }
+
     /// Goes back to the oldest generation that did not get out, and sends again from there.
     fn retransmit(&mut self, now: Instant) {
         let (cache, began) = (&self.cache, self.signer.clock_began);
         let next = self.queue.upcoming().map_or(self.signer.next, |it| it.id);
         let sent = || cache.manifests().filter(|it| it.id.epoch == next.epoch && it.id < next);
         let in_time = sent().filter(|it| !self.queue.is_stale(now, began + it.time));
-        let lost = in_time
-            .map(|it| it.id.seq)
-            .find(|&seq| !self.sender.is_seeded(now, seq, self.config.params.seeding.enough));
-        self.unseeded = lost;
-        let Some(lost) = lost.filter(|_| self.sender.leased() > 0) else {
-            self.regrouped = Instant::NEVER;
-            return;
-        };
-        self.regrouped = self.regrouped.min(now + self.config.params.seeding.regrouping);
-        if now < self.regrouped {
-            return;
-        }
+        self.unseeded = in_time.map(|it| it.id.seq).find(|&seq| !self.sender.is_seeded(now, seq));
+        let Some(lost) = self.unseeded.take_if(|_| self.sender.leased() > 0) else { return };
         for manifest in sent().rev().take_while(|it| it.id.seq >= lost) {
             if let Some(generation) = cache.generation(manifest.id.seq) {
                 self.queue.put_back(began + manifest.time, generation.clone());
             }
         }
-        self.unseeded = None;
     }
 
     /// Keeps children from pulling what is about to be pushed again, which would send it twice.
@@ -351,9 +353,11 @@ impl Role for Origin {
         if now >= self.next_tick {
             self.tick(now, net);
         }
+        self.queue.note_children(now, self.sender.leased() > 0);
         while let Some(released) = self.queue.pop(now) {
             self.publish(now, released, net);
         }
+        self.announce_epoch(now, net);
         self.withhold();
         self.tracker.on_timer(now, net);
         self.tell_time(now, net);

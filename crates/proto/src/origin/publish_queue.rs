@@ -1,7 +1,8 @@
 //! When durable generations go out: oldest first, through a token bucket.
 //!
 //! A steady stream never waits. What piled up during a pause, a burst from the encoder and what
-//! must be sent again all drain at a pace that viewers can forward. See journal 94.
+//! must be sent again all drain at a pace that viewers can forward. After an outage a keyframe
+//! waits for the children to return, since only they can ask for it to be pushed. See journal 94.
 
 use std::collections::VecDeque;
 
@@ -16,6 +17,8 @@ pub(super) struct PublishQueue {
     waiting: VecDeque<(Instant, Generation)>,
     /// When the bucket will be full again.
     refilled: Instant,
+    /// When the children will be back: never while there are none, and `None` before the first.
+    reconnected: Option<Instant>,
 }
 
 /// A generation whose turn has come.
@@ -26,9 +29,15 @@ pub(super) struct Released {
 }
 
 impl PublishQueue {
-    pub fn new(params: &'static SeedingParams, max_delay: TimeDelta) -> Self {
+    pub fn new(params: &'static SeedingParams, had_audience: bool, max_delay: TimeDelta) -> Self {
         let stale_age = max_delay.scaled(params.stale_age);
-        Self { params, stale_age, waiting: VecDeque::new(), refilled: Instant::LONG_AGO }
+        Self {
+            params,
+            stale_age,
+            waiting: VecDeque::new(),
+            refilled: Instant::LONG_AGO,
+            reconnected: had_audience.then_some(Instant::NEVER),
+        }
     }
 
     pub fn push(&mut self, came: Instant, generation: Generation) {
@@ -38,6 +47,14 @@ impl PublishQueue {
     /// Has a generation that went out already go again, ahead of the rest.
     pub fn put_back(&mut self, came: Instant, generation: Generation) {
         self.waiting.push_front((came, generation));
+    }
+
+    pub fn note_children(&mut self, now: Instant, any: bool) {
+        self.reconnected = match self.reconnected {
+            None => any.then_some(now),
+            Some(at) if any => Some(at.min(now + self.params.reconnect_grace)),
+            Some(_) => Some(Instant::NEVER),
+        };
     }
 
     /// The next to go.
@@ -52,9 +69,11 @@ impl PublishQueue {
     /// When the next may go.
     pub fn due(&self) -> Instant {
         let burst = self.params.burst.scaled(1.0 / self.params.pace);
-        self.waiting.front().map_or(Instant::NEVER, |&(came, _)| {
-            (self.refilled - burst).clamp(came, came + self.stale_age)
-        })
+        let Some(&(came, ref generation)) = self.waiting.front() else { return Instant::NEVER };
+        let held = self.reconnected.filter(|_| generation.manifest().keyframe).map_or(came, |at| {
+            if at == Instant::NEVER { came + self.params.keyframe_hold } else { at }
+        });
+        held.max(self.refilled - burst).clamp(came, came + self.stale_age)
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Released> {

@@ -2,7 +2,9 @@ use std::ops::Range;
 
 use super::publish_queue::PublishQueue;
 use crate::fixtures::{MAX_DELAY, at, full_generation};
+use crate::params::SeedingParams;
 
+const PARAMS: &SeedingParams = &SeedingParams::DEFAULT;
 const STEP_MS: i64 = 150;
 
 /// When a generation became durable, and when it was pushed if it was, in ms.
@@ -17,7 +19,7 @@ fn fates(still: &[Range<i64>], alone: Range<i64>) -> Vec<Fate> {
     };
     let input: Vec<_> = (0..200).map(|seq| dates(seq * STEP_MS)).collect();
     let mut fates: Vec<Fate> = input.iter().map(|&(durable, _)| (durable, None)).collect();
-    let mut queue = PublishQueue::new(false, MAX_DELAY);
+    let mut queue = PublishQueue::new(PARAMS, false, MAX_DELAY);
     for millis in (0..40_000).filter(|millis| !still.iter().any(|it| it.contains(millis))) {
         queue.note_children(at(millis), !alone.contains(&millis));
         for (seq, &(_, date)) in input.iter().enumerate().filter(|(_, it)| it.0 == millis) {
@@ -36,16 +38,16 @@ fn first_push_from(fates: &[Fate], millis: i64) -> i64 {
     fates.iter().filter_map(|fate| fate.1).find(|&went| went >= millis).unwrap()
 }
 
-/// Nothing is pushed at much over twice the stream's rate, and from this time on nothing waits.
+/// Beyond one burst, nothing is pushed at over twice the stream's rate, and from this time on nothing waits.
 #[track_caller]
 fn assert_steady_and_caught_up_by(fates: &[Fate], millis: i64) {
-    // Only the first that need not wait may follow closely, on the last that did.
-    let pushed: Vec<_> =
-        fates.iter().filter_map(|&(durable, went)| Some((durable, went?))).collect();
-    let is_steady = |pair: &[(i64, i64)]| {
-        pair[1].1 - pair[0].1 > 70 || (pair[0].1 > pair[0].0 && pair[1].1 == pair[1].0)
-    };
-    assert!(pushed.windows(2).all(is_steady), "{fates:?}");
+    let pushed: Vec<_> = fates.iter().filter_map(|fate| fate.1).collect();
+    for (first, began) in pushed.iter().enumerate() {
+        for (count, went) in pushed[first..].iter().enumerate() {
+            let allowed = 2 * (went - began) + PARAMS.burst.as_millis();
+            assert!(count as i64 * (STEP_MS - 10) <= allowed, "{fates:?}");
+        }
+    }
     let mut later = fates.iter().filter(|(durable, _)| *durable >= millis);
     assert!(later.all(|&(durable, went)| went == Some(durable)), "{fates:?}");
 }
@@ -63,23 +65,17 @@ fn a_backlog_drains_whole_and_steadily_in_a_few_seconds() {
 }
 
 #[test]
-fn a_backlog_waits_for_children_to_return_but_not_for_ever() {
-    let began =
-        |alone| first_push_from(&fates(std::slice::from_ref(&(9_000..12_000)), alone), 12_000);
-    assert_eq!([0..0, 12_000..12_700, 12_000..40_000].map(began), [12_400, 13_100, 14_000]);
-}
-
-#[test]
 fn a_second_standstill_while_it_drains_causes_no_burst() {
     assert_steady_and_caught_up_by(&fates(&[9_000..12_000, 13_000..14_500], 0..0), 20_000);
 }
 
 #[test]
-fn what_is_too_old_to_arrive_in_time_is_not_pushed_and_new_input_waits_only_for_the_children() {
+fn what_is_too_old_to_arrive_in_time_is_not_pushed_and_new_input_does_not_wait_for_it() {
     for (woke, backlog) in [(15_000, 40), (15_600, 44)] {
         let fates = fates(std::slice::from_ref(&(9_000..woke)), 0..0);
-        assert_eq!(fates.iter().filter(|fate| fate.1.is_none()).count(), backlog);
-        assert_eq!(first_push_from(&fates, woke), woke + 400);
+        let mut backlog = fates.iter().filter(|fate| fate.0 == woke).take(backlog);
+        assert!(backlog.all(|fate| fate.1.is_none_or(|went| went < 9_000 + 6_400)), "{fates:?}");
+        assert!(first_push_from(&fates, woke) <= woke + STEP_MS);
         assert_steady_and_caught_up_by(&fates, woke + 1_050);
     }
 }

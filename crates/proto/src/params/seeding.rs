@@ -9,12 +9,13 @@ params! {
         /// and pushes would expire in viewers' queues.
         pace: f64 = 2.0,
         /// This much of the stream may go at once, so that keyframes and busy scenes do not wait.
-        burst: TimeDelta = TimeDelta::millis(600),
+        burst: TimeDelta = TimeDelta::millis(500),
         /// A generation older than this share of the delay bound would not cross the swarm in time.
         stale_age: f64 = 0.8,
-        /// Trial.
-        regrouping: TimeDelta = TimeDelta::millis(0),
-        /// Trial.
-        enough: u32 = 32,
+        /// The longest that a keyframe waits for the origin to have a child again. It is longer than a
+        /// viewer looks back for one, so that none will choose a keyframe that went out to nobody.
+        keyframe_hold: TimeDelta = TimeDelta::secs(2),
+        /// From the first child's return, about this long until enough others are back.
+        reconnect_grace: TimeDelta = TimeDelta::millis(400),
     }
 }

@@ -3,6 +3,8 @@
 //! A child acknowledges a generation by no longer wanting it. Until then it is in flight with the
 //! children that it was pushed to, and it is lost when too few of those are left.
 
+use swarmcast_codec::MAX_BLOCKS;
+
 use super::Sender;
 use super::children::Child;
 use crate::{Instant, Lanes};
@@ -26,16 +28,17 @@ impl Sender {
     }
 
     /// Whether generation `seq` is in flight on enough lanes to be decoded, or acknowledged on most.
-    pub fn is_seeded(&self, now: Instant, seq: u32, enough: u32) -> bool {
+    pub fn is_seeded(&self, now: Instant, seq: u32) -> bool {
         let (epoch, leased) = (self.scheduler.status().epoch, self.leased());
         let lanes = |test: &dyn Fn(&Child) -> bool| -> u32 {
             self.children.iter().filter(|it| test(it)).map(|it| u32::from(it.lanes.count())).sum()
         };
-        lanes(&|child| child.seeded.contains(&seq)) > enough.min(leased / 2)
+        lanes(&|child| child.seeded.contains(&seq)) > (leased / 2).min(MAX_BLOCKS as u32)
             || 2 * lanes(&|child| child.awaits(now, epoch, seq)) < leased
     }
 
-    /// Takes the children that are late for quiet, if they hold two thirds of the leased lanes.
+    /// One child is given three reports' time, since losses are common. That most of them miss the
+    /// same report is no chance, so if those hold two thirds of the lanes they are given up at once.
     pub fn detect_correlated_failure(&mut self, now: Instant) {
         let timers = self.children.allocator.timers;
         let is_late = |child: &Child| {

@@ -114,7 +114,7 @@ impl Receiver {
         let push_from = parent.push_from_or(next);
         let announces =
             verify_first || parent.status().is_some_and(|status| status.verify_first > 0);
-        let wants = self.window.wants(if announces || parent.is_origin() { 0 } else { push_from });
+        let wants = self.window.wants(if announces { 0 } else { push_from });
         ReceiverReport { epoch: self.cache.epoch().tag(), wants, verify_first, ..report }
     }
 
