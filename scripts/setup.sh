@@ -76,7 +76,7 @@ if wants players && [[ $(uname) == Linux ]]; then
     has Xvfb || packages+=(xvfb)
 fi
 if wants routers && [[ $(uname) == Linux ]]; then
-    for tool in tc:iproute2 nft:nftables tcpdump:tcpdump miniupnpd:miniupnpd-nftables; do
+    for tool in tc:iproute2 nft:nftables tcpdump:tcpdump iperf3:iperf3 miniupnpd:miniupnpd-nftables; do
         PATH=$PATH:/usr/sbin:/sbin has "${tool%:*}" || packages+=("${tool#*:}")
     done
 fi

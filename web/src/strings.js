@@ -21,6 +21,12 @@ const STATES = {
     "The broadcast has run out of room",
     "Keep this page open, and it will carry on when a place comes free.",
   ],
+  "too-slow": [
+    "stopped",
+    "Too slow",
+    "Your connection is too slow for this broadcast",
+    "Keep this page open, and it will start when the connection can keep up.",
+  ],
   ended: ["ended", "Ended", "The broadcast has ended", "Thank you for watching."],
   unreachable: [
     "busy",

@@ -71,6 +71,17 @@ fn viewers_carry_the_stream_mostly_by_recoding_generations_that_they_cannot_yet_
 }
 
 #[test]
+fn lines_too_slow_for_the_stream_are_not_flooded_and_cost_the_others_little() {
+    let slow = "upload_kbps = [200, 600]\ndownload_kbps = [800, 1900]";
+    let report = simulate(&[audience(), group("slow", 20, [10, 20], slow)], None);
+    assert_watched_undisturbed(&report);
+    for (key, most) in [("groups.slow.overrun.p90", 1.1), ("wire_cost", 1.35)] {
+        let figure = report.figure(key).flatten().unwrap();
+        assert!(figure <= most, "{key} is {figure}");
+    }
+}
+
+#[test]
 fn polluters_are_shunned_and_cost_no_playback() {
     assert!(assert_harmless("pollute") > 0);
 }

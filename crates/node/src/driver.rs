@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox, is_handshake_init};
 use swarmcast_proto::diagnostics::{Diagnostic, DropCounters};
-use swarmcast_proto::{Instant, Role};
+use swarmcast_proto::{Instant, Role, TimeDelta};
 
 use crate::{Socket, clock};
 
 /// Timeouts stand still while the machine sleeps, so the clock is looked at this often regardless.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
+/// A host with a processor free wakes a thread sooner than this.
+const LATE_WAKE: TimeDelta = TimeDelta::millis(10);
 
 thread_local! {
     /// It is empty between calls, so a thread's drivers share one, which stays in its cache.
@@ -46,17 +48,30 @@ pub struct Driver<R: Role, S> {
     node: Node<R>,
     socket: S,
     drops: DropCounters,
+    /// When the last turn stopped waiting.
+    woke: Instant,
 }
 
 impl<R: Role, S: Socket> Driver<R, S> {
     /// Nothing is sent before the first turn.
     pub fn new(role: R, config: NodeConfig, socket: S) -> Self {
-        Self { node: Node::new(role, config, clock::now()), socket, drops: DropCounters::default() }
+        Self {
+            node: Node::new(role, config, clock::now()),
+            socket,
+            drops: DropCounters::default(),
+            woke: clock::now(),
+        }
     }
 
     /// Waits for a datagram, the role's timer, a wake-up or `latest`, and then [polls](Self::poll).
     pub fn turn(&mut self, latest: Instant, drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
-        self.socket.wait(clock::until(self.next_timer().min(latest)).min(LONGEST_WAIT))?;
+        let (began, due) = (clock::now(), self.next_timer().min(latest));
+        self.socket.wait(clock::until(due).min(LONGEST_WAIT))?;
+        let now = clock::now();
+        // A wait that overran was a wait for a processor.
+        let idle = if now - due.max(began) > LATE_WAKE { TimeDelta::ZERO } else { now - began };
+        let busy = now - std::mem::replace(&mut self.woke, now) - idle;
+        self.node.role_mut().on_busy(busy);
         self.poll(drain)
     }
 

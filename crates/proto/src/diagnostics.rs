@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use strum::IntoStaticStr;
 
 use crate::wire::{AdmissionDecision, TrackerMessage};
+use crate::{Rate, TimeDelta};
 
 /// A decision of the core.
 #[derive(Clone, Copy, Debug, PartialEq, IntoStaticStr)]
@@ -32,6 +33,12 @@ pub enum Diagnostic {
     ChildAdded { peer: SocketAddr },
     /// A child was given up.
     ChildDropped { peer: SocketAddr, reason: ChildDrop },
+    /// Parents sent more than the downlink carried, so the receive budget was lowered.
+    DownlinkSaturated { capacity: Rate },
+    /// The processor cannot keep up, so upload was limited.
+    ProcessorOverloaded { limit: Rate },
+    /// The downlink cannot carry the stream, so the viewer has left the swarm for a while.
+    CircuitBreakerOpened { retry_after: TimeDelta },
     /// A tracker turned a viewer away, or left its request unanswered.
     ViewerRefused { viewer: SocketAddr, reason: ViewerRefusal },
 }
@@ -140,6 +147,7 @@ impl Diagnostic {
             Self::ParentDropped { reason, .. } => Some(("parent", reason.into())),
             Self::ChildDropped { reason, .. } => Some(("child", reason.into())),
             Self::ViewerRefused { reason, .. } => Some(("viewer", reason.into())),
+            Self::CircuitBreakerOpened { .. } => Some(("viewer", "downlink_too_slow")),
             _ => None,
         }
     }

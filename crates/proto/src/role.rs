@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use crate::diagnostics::Diagnostic;
 use crate::wire::Versions;
 use crate::wire::format::wire_struct;
-use crate::{Instant, Profile};
+use crate::{Instant, Profile, TimeDelta};
 
 /// The bytes that IPv4 and UDP add to a datagram.
 pub const UDP_OVERHEAD: usize = 28;
@@ -119,6 +119,9 @@ pub trait Role {
 
     /// The driver has sent this many bytes on top of the role's own.
     fn on_overhead(&mut self, _bytes: u64) {}
+
+    /// The driver has had work waiting for this long: it was running, or waiting for a processor.
+    fn on_busy(&mut self, _time: TimeDelta) {}
 
     /// The time named by [`Self::next_timer`] has come. Calling it early or late is harmless.
     fn on_timer(&mut self, now: Instant, net: &mut impl Net);

@@ -40,6 +40,7 @@ fn name(state: State) -> &'static str {
     match state {
         State::Connecting => "connecting",
         State::Queued { .. } => "queued",
+        State::Refused(Refusal::DownlinkTooSlow) => "too-slow",
         State::Live => "live",
         State::Ended => "ended",
         State::Refused(Refusal::Full) => "full",

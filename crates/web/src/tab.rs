@@ -7,7 +7,9 @@ use swarmcast_proto::webrtc::{
     ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Signalling, Step, TabSecret, is_signal,
     may_go_by_http,
 };
-use swarmcast_proto::{Instant, Params, Profile, Rate, StreamUrl, Viewer, ViewerConfig};
+use swarmcast_proto::{
+    Instant, Params, Profile, Rate, Role, StreamUrl, TimeDelta, Viewer, ViewerConfig,
+};
 use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
@@ -19,6 +21,9 @@ use crate::{Host, sdp};
 const MAX_CHANNELS: usize = 96;
 /// Of the owner's limit, what is left after WebRTC's handshakes and checks.
 const PAYLOAD_SHARE: f64 = 0.95;
+
+/// Even an idle page may run a timer this late.
+const TIMER_GRANULARITY: TimeDelta = TimeDelta::millis(4);
 
 struct Tracker {
     authority: String,
@@ -146,6 +151,9 @@ impl Tab {
     #[wasm_bindgen(js_name = onTimer)]
     pub fn on_timer(&mut self, now: f64) {
         let now = instant(now);
+        // A page cannot see its processor's load, but its timers are late while it is busy.
+        let late = now - self.node.next_timer() - TIMER_GRANULARITY;
+        self.node.role_mut().on_busy(late.max(TimeDelta::ZERO));
         self.node.handle_timer(now, &mut self.outbox);
         self.signalling.tick(now);
         self.settle(now, None);

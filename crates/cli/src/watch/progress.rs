@@ -91,6 +91,9 @@ impl Progress {
             (State::Refused(Refusal::Shed), _) => "the swarm ran short; asking again".into(),
             (State::Refused(Refusal::Ticket(why)), _) => why.to_string(),
             (State::Refused(Refusal::Version(why)), _) => why.to_string(),
+            (State::Refused(Refusal::DownlinkTooSlow), _) => {
+                "your connection is too slow for this stream; trying again shortly".into()
+            }
             (State::Live, Some(delay)) => {
                 format!("live, {:.1} s behind", delay.as_secs_f64() + in_player.as_secs_f64())
             }

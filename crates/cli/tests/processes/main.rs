@@ -9,6 +9,8 @@ mod deployment;
 #[cfg(target_os = "linux")]
 mod homes;
 mod ingest;
+#[cfg(target_os = "linux")]
+mod lines;
 mod match_day;
 mod messages;
 mod origin_faults;

@@ -8,6 +8,9 @@ const DRIFT_PERIOD: TimeDelta = TimeDelta::secs(1);
 /// All connections share one measure of jitter, so one parent's wild stamps must not inflate it far.
 const MAX_STEP: TimeDelta = TimeDelta::millis(50);
 
+/// Over a shorter time than this, jitter would pass for a growing queue.
+const MIN_SPAN: TimeDelta = TimeDelta::millis(50);
+
 /// How much packets' delays vary by chance. It is much the same on all of a viewer's connections.
 #[derive(Clone, Copy)]
 pub(crate) struct Jitter {
@@ -36,6 +39,16 @@ pub(crate) struct ReceiveStats {
     received: u8,
     expected: u8,
     surplus: u8,
+    /// Since the delivery ratio was last taken.
+    interval: Interval,
+}
+
+#[derive(Default)]
+struct Interval {
+    received: u32,
+    expected: u32,
+    /// The stamp and queuing delay of the latest message before it.
+    start: Option<(Timestamp, TimeDelta)>,
 }
 
 impl ReceiveStats {
@@ -61,10 +74,13 @@ impl ReceiveStats {
         }
 
         self.received = self.received.saturating_add(1);
+        self.interval.received += 1;
         let ahead = status.counter.wrapping_sub(self.counter);
         let latest = first || gap > TimeDelta::ZERO || (gap == TimeDelta::ZERO && ahead < 128);
         if latest {
             self.expected = self.expected.saturating_add(ahead);
+            self.interval.expected += u32::from(ahead);
+            self.interval.start.get_or_insert((status.stamp, TimeDelta::ZERO));
             (self.counter, self.latest, self.queuing_delay) =
                 (status.counter, status.stamp, queuing_delay.max(TimeDelta::ZERO));
         }
@@ -74,6 +90,22 @@ impl ReceiveStats {
     /// The queue that the latest message met.
     pub fn queue(&self, jitter: Jitter) -> TimeDelta {
         (self.queuing_delay - jitter.step).max(TimeDelta::ZERO)
+    }
+
+    /// The path's delivery rate over its sending rate since the last call, if anything came. Both
+    /// loss and a growing queue lower it.
+    pub fn take_delivery_ratio(&mut self) -> Option<f64> {
+        let (stamp, queue) = self.interval.start?;
+        let sending = self.latest.since(stamp);
+        if (TimeDelta::ZERO..MIN_SPAN).contains(&sending) {
+            return None;
+        }
+        let next =
+            Interval { start: Some((self.latest, self.queuing_delay)), ..Default::default() };
+        let Interval { received, expected, .. } = std::mem::replace(&mut self.interval, next);
+        let arriving = (sending + self.queuing_delay - queue).max(MIN_SPAN);
+        let share = f64::from(received) / f64::from(expected.max(received).max(1));
+        Some(share * sending.max(MIN_SPAN).as_secs_f64() / arriving.as_secs_f64())
     }
 
     /// What has been seen since the last call.

@@ -27,10 +27,12 @@ macro_rules! params {
     };
 }
 
+mod congestion;
 mod playout;
 mod seeding;
 mod sender;
 
+pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
 pub use self::playout::PlayoutParams;
 pub use self::seeding::SeedingParams;
 pub use self::sender::SenderParams;
@@ -45,6 +47,8 @@ params! {
         fidelity: Fidelity = Fidelity::REAL,
         /// The protocol versions to claim. Tests change it to stand for another release.
         versions: Versions = Versions::SUPPORTED,
+        /// Measuring a line in both directions, and staying within it.
+        congestion: CongestionParams = CongestionParams::DEFAULT,
         /// When to start playing, and how far behind the origin.
         playout: PlayoutParams = PlayoutParams::DEFAULT,
         /// How a parent shares its uplink among its children.

@@ -8,7 +8,7 @@ use super::discovery::join::JoinEvent;
 use super::parents::ParentId;
 use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream, Versions};
-use crate::{ConnectionId, Instant, Net, Profile, Role};
+use crate::{ConnectionId, Instant, Net, Profile, Role, TimeDelta};
 
 impl Role for Viewer {
     fn profile(&self) -> Profile {
@@ -121,6 +121,10 @@ impl Role for Viewer {
             _ => {}
         }
         self.flush(now, net);
+    }
+
+    fn on_busy(&mut self, time: TimeDelta) {
+        self.flow.upload.on_busy(time);
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {

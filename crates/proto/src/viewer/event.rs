@@ -90,6 +90,8 @@ pub enum Refusal {
     Ticket(Denial),
     /// The origin has signed that it speaks none of this viewer's protocol versions.
     Version(VersionMismatch),
+    /// Its own line cannot carry the stream, so it has left the swarm. It tries again by itself.
+    DownlinkTooSlow,
 }
 
 impl State {
@@ -137,6 +139,8 @@ pub struct ViewerStats {
     pub children: usize,
     /// What it believes its uplink can carry.
     pub uplink: Rate,
+    /// The most stream payload that its downlink carries, if it has lately been found full.
+    pub downlink: Option<Rate>,
     /// Lanes leased from its parents.
     pub lanes_in: u8,
     /// Lanes leased to its children.

@@ -12,6 +12,7 @@ use swarmcast_codec::Digest;
 use super::config::ViewerConfig;
 use super::discovery::Mesh;
 use super::discovery::join::{JoinEvent, JoinStep};
+use super::download::Download;
 use super::event::{Event, Refusal};
 use super::parents::ParentId;
 use super::playout::controller::PlayoutController;
@@ -41,6 +42,7 @@ pub(super) struct Flow {
     pub receiver: Receiver,
     pub playout: PlayoutController,
     pub upload: Upload,
+    pub download: Download,
     pub events: VecDeque<Event>,
     pub rng: ChaCha8Rng,
     stream: StreamKey,
@@ -60,6 +62,7 @@ impl Flow {
             receiver: Receiver::new(max_delay, fidelity, now),
             playout: PlayoutController::new(&config.params.playout, max_delay, now),
             upload: Upload::new(config.params, max_upload, fidelity, rng.random(), now),
+            download: Download::new(&config.params.congestion.downlink, now),
             events: VecDeque::new(),
             rng,
             stream,
@@ -180,7 +183,9 @@ impl Flow {
         net: &mut impl Net,
     ) {
         let (parents, rng) = (&mut mesh.parents, &mut self.rng);
-        if let Some(outcome) = self.receiver.on_coded(now, slot, coded, same_epoch, parents, rng) {
+        let outcome = self.receiver.on_coded(now, slot, coded, same_epoch, parents, rng);
+        self.download.on_packet(now, self.receiver.counters.received);
+        if let Some(outcome) = outcome {
             self.on_outcome(now, outcome, mesh, net);
         }
     }

@@ -6,6 +6,7 @@
 mod config;
 mod discovery;
 mod dispatch;
+mod download;
 mod event;
 mod flow;
 mod low_bandwidth;
@@ -29,6 +30,7 @@ pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, Viewer
 use self::flow::Flow;
 use self::parents::ParentId;
 use crate::auth::Credentials;
+use crate::congestion::circuit_breaker::BreakerState;
 use crate::tuning::TICK;
 use crate::wire::{
     AdmissionDecision, Credential, Denial, DownstreamBody, Nat, PeerResponse, ProbeResult,
@@ -100,6 +102,7 @@ impl Viewer {
             relays: self.mesh.parents.select(|it| it.is_relay()).len(),
             children: sender.children(),
             uplink: self.flow.upload.estimate(),
+            downlink: self.flow.download.capacity(),
             lanes_in: self.mesh.parents.granted(),
             lanes_out: sender.leased(),
             lag: self.flow.playout.lag(),
@@ -188,14 +191,17 @@ impl Viewer {
             true => overheads::worth(upload_lanes, parents.loss()),
             false => upload_lanes,
         };
+        // A slow line of our own is no sign of shortage in the swarm, and makes us a poor parent.
+        let keeps_up = !self.flow.download.is_bottleneck(self.flow.receiver.cache.bitrate());
+        let room = if keeps_up { self.flow.upload.sender.room() } else { 0 };
         let header = RequestHeader {
             versions: self.flow.versions,
             distance: (self.flow.playout.clock.rtt().as_millis() / 4).min(255) as u8,
             upload_lanes: self.flow.upload.upload_lanes().map(worth),
-            lagging: self.flow.playout.is_falling_behind(),
+            lagging: keeps_up && self.flow.playout.is_falling_behind(),
             ..RequestHeader::default()
         };
-        self.mesh.discover(now, header, self.flow.upload.sender.room(), &mut self.flow.rng, net);
+        self.mesh.discover(now, header, room, &mut self.flow.rng, net);
     }
 
     /// Puts a parent to the uses that a new viewer has for one, beyond its lanes.
@@ -205,6 +211,20 @@ impl Viewer {
         }
         if self.flow.upload.wants_to_probe(now) {
             self.flow.upload.probe(now, conn, net);
+        }
+    }
+
+    /// Follows the downlink's capacity, and leaves the swarm while that is below the stream's rate.
+    fn check_downlink(&mut self, now: Instant, net: &mut impl Net) {
+        let bitrate = self.flow.receiver.cache.bitrate();
+        match self.flow.download.tick(now, bitrate, &mut self.mesh.parents, net) {
+            Some(BreakerState::Open { until }) => {
+                self.mesh.trackers.leave(until);
+                self.disconnect_all(now, net);
+                self.mesh.join.handle(now, JoinEvent::Refused(Refusal::DownlinkTooSlow));
+            }
+            Some(BreakerState::Closed) => self.mesh.join.on_downlink_recovered(),
+            Some(BreakerState::HalfOpen) | None => {}
         }
     }
 
@@ -225,6 +245,7 @@ impl Viewer {
         {
             self.flow.upload.sender.tell_all(now, &DownstreamBody::Relay(shown), net);
         }
+        self.check_downlink(now, net);
         self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth();
         self.mesh.tick(now, self.flow.receiver.cache.bitrate(), net);
         self.mesh.seek_news(now, &self.flow.receiver.cache, net);

@@ -4,13 +4,15 @@ use super::low_bandwidth;
 use super::overheads;
 use crate::congestion::estimator::BandwidthEstimator;
 use crate::congestion::probe::Prober;
+use crate::congestion::processor::ProcessorLimit;
 use crate::congestion::relay::RelayRateController;
 use crate::congestion::reprobe::ReprobeTimer;
+use crate::diagnostics::Diagnostic;
 use crate::mesh_timers::MeshTimers;
 use crate::sender::Sender;
 use crate::tuning::LANES;
 use crate::wire::{Feedback, ProbeResult};
-use crate::{ConnectionId, Fidelity, Instant, Net, Params, Rate};
+use crate::{ConnectionId, Fidelity, Instant, Net, Params, Rate, TimeDelta};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
@@ -25,6 +27,7 @@ const SPARE_CHILDREN: usize = 6;
 pub(super) struct Upload {
     pub sender: Sender,
     uplink: BandwidthEstimator,
+    processor: ProcessorLimit,
     prober: Prober,
     reprobe: ReprobeTimer,
     /// The probe under way is not the first, so the estimate holds meanwhile and can only rise.
@@ -52,6 +55,7 @@ impl Upload {
         Self {
             sender: Sender::new(&params.sender, LANES_PER_PREFIX_CHILD, seed, now),
             uplink: BandwidthEstimator::new(now),
+            processor: ProcessorLimit::new(&params.congestion.processor, now),
             prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
             reprobe: ReprobeTimer::new(now),
             is_reprobing: false,
@@ -174,6 +178,10 @@ impl Upload {
         self.apply();
     }
 
+    pub fn on_busy(&mut self, time: TimeDelta) {
+        self.processor.on_busy(time);
+    }
+
     /// Lanes are priced by `bitrate`. The `loss` on the way in stands for the usual on the way out.
     pub fn tick(&mut self, now: Instant, bitrate: Rate, loss: f32, net: &mut impl Net) {
         self.bitrate = bitrate;
@@ -183,6 +191,9 @@ impl Upload {
         }
         if self.sender.leased() == 0 {
             self.uplink.idle();
+        }
+        if let Some(limit) = self.processor.tick(now, net.sent(), self.uplink.estimate()) {
+            net.log(Diagnostic::ProcessorOverloaded { limit });
         }
         self.consider_reprobe(now);
         if self.limit == Rate::ZERO {
@@ -211,6 +222,7 @@ impl Upload {
         let is_slim = self.needs_low_bandwidth() && self.prober.is_done();
         let capacity =
             if is_slim { Rate::ZERO } else { self.uplink.estimate().less(kept).min(self.limit) };
+        let capacity = self.processor.limit().map_or(capacity, |limit| limit.min(capacity));
         let capacity = if self.among_tabs {
             overheads::leasable(capacity, self.bitrate, self.in_tab)
         } else {

@@ -132,6 +132,32 @@ impl Internet {
     }
 }
 
+impl Home {
+    /// Sets its line's rates, and the length of the queue in each direction.
+    pub fn shape(&self, down: &str, up: &str, queue: &str) {
+        self.router.sh(&format!(
+            "tc qdisc replace dev lan root tbf rate {down} burst 4kb latency {queue}
+            tc qdisc replace dev wan root tbf rate {up} burst 4kb latency {queue}"
+        ));
+    }
+
+    /// The bytes that have reached its line from outside, whether or not they fitted in its queue.
+    pub fn offered(&self) -> u64 {
+        self.line_bytes("rx")
+    }
+
+    /// The bytes that have gone up its line.
+    pub fn sent(&self) -> u64 {
+        self.line_bytes("tx")
+    }
+
+    fn line_bytes(&self, direction: &str) -> u64 {
+        let links = self.router.sh("ip -json -stats link show wan");
+        let links: serde_json::Value = serde_json::from_str(&links).unwrap();
+        links[0]["stats64"][direction]["bytes"].as_u64().unwrap()
+    }
+}
+
 impl Host {
     fn new(name: String, site: u8) -> Self {
         backbone(&format!("ip netns add {name}"));

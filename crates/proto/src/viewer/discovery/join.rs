@@ -60,6 +60,8 @@ pub(crate) struct Join {
     state: JoinState,
     /// It has been receiving since it was last admitted, whatever has happened since.
     is_established: bool,
+    /// It left because of its downlink, and any membership since is only a trial.
+    is_too_slow: bool,
     began: Instant,
     /// When it was last admitted or, if it is not a member, when it began to wait.
     since: Instant,
@@ -73,6 +75,7 @@ impl Join {
         Self {
             state: JoinState::Requesting,
             is_established: false,
+            is_too_slow: false,
             began: now,
             since: now,
             times: Default::default(),
@@ -89,6 +92,7 @@ impl Join {
         }
         let was_admitted = self.is_admitted();
         (self.state, self.has_changed) = (next, true);
+        self.is_too_slow |= next == JoinState::Refused(Refusal::DownlinkTooSlow);
         if self.is_admitted() != was_admitted {
             (self.since, self.is_established) = (now, false);
         }
@@ -98,6 +102,10 @@ impl Join {
                 time.get_or_insert(now - self.began);
             }
         }
+    }
+
+    pub fn on_downlink_recovered(&mut self) {
+        (self.is_too_slow, self.has_changed) = (false, true);
     }
 
     #[inline]
@@ -126,6 +134,7 @@ impl Join {
             return None;
         }
         let state = match self.state {
+            JoinState::Member(_) if self.is_too_slow => State::Refused(Refusal::DownlinkTooSlow),
             JoinState::Member(_) if self.is_established => State::Live,
             JoinState::Requesting | JoinState::Member(_) => State::Connecting,
             JoinState::Queued(estimate) => State::Queued { estimate },
@@ -202,6 +211,15 @@ mod tests {
         let (_, told) =
             run(&[shed, Reached(Admitted), Queued(None), shed, Queued(None), Reached(Admitted)]);
         assert_eq!(told, [State::Refused(Refusal::Shed), State::Connecting]);
+    }
+
+    #[test]
+    fn a_line_is_called_too_slow_until_it_has_passed_a_trial() {
+        let too_slow = Refusal::DownlinkTooSlow;
+        let (mut join, told) = run(&[Refused(too_slow), Reached(Admitted), Reached(Receiving)]);
+        assert_eq!(told, [State::Refused(too_slow)]);
+        join.on_downlink_recovered();
+        assert_eq!(join.take_change().unwrap().1, Some(State::Live));
     }
 
     #[test]

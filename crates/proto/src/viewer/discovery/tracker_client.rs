@@ -145,6 +145,13 @@ impl TrackerClient {
         stands
     }
 
+    /// Lets our place lapse at every tracker, and does not ask for one again before `until`.
+    pub fn leave(&mut self, until: Instant) {
+        (self.next_ask, self.unanswered) = (until, 0);
+        // Answers still on their way, and places still held, belong to the old tokens.
+        self.sessions.iter_mut().for_each(|session| session.token = session.token.wrapping_add(1));
+    }
+
     /// Zero until the origin has given us one.
     pub fn origin_cookie(&self) -> u64 {
         self.sessions.last().map_or(0, |origin| origin.cookie)
@@ -201,11 +208,7 @@ impl TrackerClient {
                 Some(JoinEvent::Reached(JoinStep::Admitted))
             }
             AdmissionDecision::Shed if join.is_admitted() => {
-                self.next_ask = now + retry_after;
-                // Answers still on their way, and places still held, belong to the old tokens.
-                self.sessions
-                    .iter_mut()
-                    .for_each(|session| session.token = session.token.wrapping_add(1));
+                self.leave(now + retry_after);
                 Some(JoinEvent::Refused(Refusal::Shed))
             }
             AdmissionDecision::Queued(wait_s) => {

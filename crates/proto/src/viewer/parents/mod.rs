@@ -27,6 +27,8 @@ const MAX_DENYLIST: usize = 64;
 const CALLS_PER_SEC: f32 = 2.0;
 /// It may save up this many.
 const CALL_BURST: f32 = 30.0;
+/// The share of a receive budget that leases may take.
+const LEASED_SHARE: f64 = 0.95;
 /// Loss is averaged over about this many packets.
 const LOSS_MEMORY: f32 = 3_000.0;
 
@@ -50,6 +52,8 @@ pub(super) struct Parents {
     lost: f32,
     /// How many lanes to lease.
     demand: u8,
+    /// The most payload to ask for, if the downlink limits it, and the most lanes of that.
+    budget: Option<(Rate, u8)>,
     denylist: VecDeque<(PeerKey, Instant)>,
 }
 
@@ -66,6 +70,7 @@ impl Parents {
             sent: 100.0,
             lost: 5.0,
             demand: crate::tuning::LANES,
+            budget: None,
             departed: ParentSet::EMPTY,
             jitter: Jitter::new(),
             denylist: VecDeque::new(),
@@ -243,7 +248,35 @@ impl Parents {
 
     /// The lanes to lease: a generation's worth, after loss.
     pub fn demand(&self) -> Lanes {
-        Lanes::ALL.lowest(self.demand)
+        Lanes::ALL.lowest(self.budget.map_or(self.demand, |(_, lanes)| lanes.min(self.demand)))
+    }
+
+    /// Each path's delivery rate over its sending rate since the last call, weighted by its lanes.
+    pub fn delivery_ratios(&mut self) -> Vec<(f64, f64)> {
+        let vote =
+            |it: &mut Parent| Some((it.take_delivery_ratio()?, f64::from(it.lanes().count() + 1)));
+        self.iter_mut().filter_map(|(_, it)| vote(it)).collect()
+    }
+
+    /// Limits leases and pulls together to `budget`. Leases leave some of it for repairs.
+    pub fn set_downlink(&mut self, budget: Option<Rate>, bitrate: Rate) {
+        let lanes = |budget: Rate| (32.0 * LEASED_SHARE * budget.ratio(bitrate)) as u8;
+        self.budget = budget.map(|budget| (budget, lanes(budget).max(1)));
+    }
+
+    /// Whether the downlink limits what may be asked for.
+    pub fn has_budget(&self) -> bool {
+        self.budget.is_some()
+    }
+
+    /// What pushes leave of the receive budget, if there is one. None come if we `verify_first`.
+    pub fn pull_budget(&self, bitrate: Rate, verify_first: bool) -> Option<Rate> {
+        let (budget, _) = self.budget?;
+        let pushes =
+            |it: &Parent| !verify_first && it.status().is_some_and(|it| it.verify_first == 0);
+        let lanes: u8 =
+            self.iter().filter(|(_, it)| pushes(it)).map(|(_, it)| it.granted().count()).sum();
+        Some(budget.less(bitrate.scaled(f64::from(lanes) / 32.0)))
     }
 
     /// Those that pass `test`.

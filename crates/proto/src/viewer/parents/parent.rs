@@ -263,6 +263,11 @@ impl Parent {
         self.stats.queue(jitter)
     }
 
+    /// See [`ReceiveStats::take_delivery_ratio`].
+    pub fn take_delivery_ratio(&mut self) -> Option<f64> {
+        self.stats.take_delivery_ratio()
+    }
+
     /// Adds the lease, the feedback and the queued pulls to `report`, which is about to be sent.
     pub(super) fn fill_report(
         &mut self,

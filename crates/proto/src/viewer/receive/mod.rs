@@ -333,10 +333,11 @@ impl Receiver {
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
-        let packets_per_sec =
-            self.cache.bitrate().scaled(CATCH_UP).as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
+        let (verify_first, bitrate) = (self.pollution.verifies_first(now), self.cache.bitrate());
+        let most = bitrate.scaled(CATCH_UP);
+        let rate = parents.pull_budget(bitrate, verify_first).map_or(most, |left| left.min(most));
+        let packets_per_sec = rate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
-        let verify_first = self.pollution.verifies_first(now);
         let PlayoutPosition { urgent_before, live_from, in_order, .. } = position;
         let head = position.head.unwrap_or(u32::MAX);
         let next_up =

@@ -309,7 +309,10 @@ impl PendingGeneration {
     ) {
         let mut count = context.size(self.seq, deficit);
         let our_turn = self.progress + context.deferral(holders);
-        if count > REPAIR && (now < our_turn || context.counters.level() <= 0.0) {
+        let is_spent = context.counters.level() <= 0.0;
+        if (count > REPAIR && (now < our_turn || is_spent))
+            || (is_spent && context.parents.has_budget())
+        {
             self.is_wanting = true;
             return self.wake_by(our_turn.max(now + RETRY));
         }

@@ -1,5 +1,6 @@
 mod clock_sync;
 mod decoder;
+mod downlink;
 mod jitter_buffer;
 mod leases;
 mod pex;

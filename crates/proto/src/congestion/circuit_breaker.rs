@@ -1,0 +1,77 @@
+//! The circuit breaker of RFC 8085, section 3.1.10, for a downlink that cannot carry the stream.
+//!
+//! Part of a stream is of no use to a viewer, and costs its parents as much as the whole. So such a
+//! viewer leaves the swarm, and tries again with exponential back-off. See journal 89.
+
+use super::downlink::DownlinkSample;
+use crate::params::DownlinkParams;
+use crate::{Instant, Rate, TimeDelta};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum BreakerState {
+    /// The viewer watches as usual.
+    Closed,
+    /// It stays out of the swarm.
+    Open { until: Instant },
+    /// It receives on trial, and offers nothing to others.
+    HalfOpen,
+}
+
+pub(crate) struct CircuitBreaker {
+    params: &'static DownlinkParams,
+    state: BreakerState,
+    /// How far behind the stream the downlink's capacity alone has put us.
+    backlog: TimeDelta,
+    /// How long it will stay open next time.
+    wait: TimeDelta,
+}
+
+impl CircuitBreaker {
+    pub fn new(params: &'static DownlinkParams) -> Self {
+        // A newcomer has no video in hand to ride out a shortfall with.
+        let (backlog, wait) = (params.breaker_backlog, params.breaker_min_wait);
+        Self { params, state: BreakerState::Closed, backlog, wait }
+    }
+
+    pub fn state(&self) -> BreakerState {
+        self.state
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        if matches!(self.state, BreakerState::Open { until } if now >= until) {
+            self.state = BreakerState::HalfOpen;
+        }
+    }
+
+    /// Returns the new state, if the sample changes it.
+    pub fn on_sample(
+        &mut self,
+        now: Instant,
+        sample: DownlinkSample,
+        bitrate: Rate,
+    ) -> Option<BreakerState> {
+        let limit = self.params.breaker_backlog;
+        // Data that parents fail to send adds no backlog, and only data that arrives removes any.
+        let change = match sample.capacity.map(|capacity| 1.0 - capacity.ratio(bitrate)) {
+            Some(shortfall) => shortfall,
+            None => -sample.delivered.ratio(bitrate),
+        };
+        self.backlog =
+            (self.backlog + sample.duration.scaled(change)).clamp(TimeDelta::ZERO, limit);
+
+        self.state = match self.state {
+            BreakerState::Open { .. } => return None,
+            _ if sample.is_saturated && self.backlog == limit => {
+                let until = now + self.wait;
+                self.wait = (self.wait * 2).min(self.params.breaker_max_wait);
+                BreakerState::Open { until }
+            }
+            BreakerState::HalfOpen if self.backlog == TimeDelta::ZERO => {
+                self.wait = self.params.breaker_min_wait;
+                BreakerState::Closed
+            }
+            _ => return None,
+        };
+        Some(self.state)
+    }
+}

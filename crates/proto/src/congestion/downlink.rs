@@ -1,0 +1,160 @@
+//! The downlink's capacity, and the receive budget that follows from it. See journal 89.
+//!
+//! A viewer normally asks for far less than its line can carry, so there is no budget until the line
+//! saturates. A standing queue does not show that, since any TCP download causes one, and nor does
+//! loss, which may be random or on the parents' uplinks. Two signs together do: most parents' packets
+//! arrive slower than they were sent, and they arrive evenly spaced, as they leave a link that is
+//! never idle. The capacity is then a windowed maximum of the delivery rate, as in BBR.
+
+use super::quantile::weighted_quantile;
+use crate::params::DownlinkParams;
+use crate::{Instant, Rate, TimeDelta};
+
+/// The intervals in the maximum's window. They span a keyframe, whose burst tests the line.
+const WINDOW: usize = 7;
+/// The budget is lifted after this many intervals without saturation.
+const MEMORY: u32 = 32;
+/// An interval lasts until it has this many packets. Fewer can be evenly spaced by chance.
+const MIN_PACKETS: u32 = 24;
+/// A longer interval was mostly idle, and counts as this long.
+const MAX_INTERVAL: TimeDelta = TimeDelta::secs(1);
+/// A lower delivery ratio rests on too few packets to be believed.
+const MIN_RATIO: f64 = 0.2;
+/// The peak arrival rate is taken over runs of this many packets.
+const RUN: usize = 5;
+
+/// What the downlink did in one interval. Rates count stream payload, as the stream's bitrate does.
+#[derive(Clone, Copy)]
+pub(crate) struct DownlinkSample {
+    pub duration: TimeDelta,
+    pub delivered: Rate,
+    pub is_saturated: bool,
+    /// The most that it has been seen to carry, if it has saturated within the window.
+    pub capacity: Option<Rate>,
+}
+
+/// A moment, and the payload bytes received until then.
+#[derive(Clone, Copy)]
+struct Mark {
+    at: Instant,
+    received: u64,
+}
+
+impl Mark {
+    fn rate_since(self, earlier: Self) -> Rate {
+        Rate::of(self.received - earlier.received, self.at - earlier.at)
+    }
+}
+
+/// What is known of a line that has lately been saturated.
+#[derive(Clone, Copy)]
+struct Limit {
+    /// The capacity found then, or any higher rate delivered since.
+    capacity: Rate,
+    /// Intervals since.
+    age: u32,
+    /// How long the line would take to carry all that was sent beyond its capacity. Packets that it
+    /// dropped count too, so this is the virtual queue of a line with an endless buffer.
+    excess: TimeDelta,
+}
+
+pub(crate) struct DownlinkEstimator {
+    params: &'static DownlinkParams,
+    /// The latest arrivals, newest first.
+    arrivals: [Mark; RUN],
+    interval_began: Mark,
+    packets: u32,
+    /// The highest rate of any run in this interval, and in the last.
+    peaks: [Rate; 2],
+    /// The latest intervals' delivery rates, newest first.
+    delivered: [Rate; WINDOW],
+    /// The last interval's delivery rate over the parents' sending rate.
+    last_ratio: f64,
+    limit: Option<Limit>,
+}
+
+impl DownlinkEstimator {
+    pub fn new(params: &'static DownlinkParams, now: Instant) -> Self {
+        let start = Mark { at: now, received: 0 };
+        Self {
+            params,
+            arrivals: [start; RUN],
+            interval_began: start,
+            packets: 0,
+            peaks: [Rate::ZERO; 2],
+            delivered: [Rate::ZERO; WINDOW],
+            last_ratio: 1.0,
+            limit: None,
+        }
+    }
+
+    /// The most payload that the line is known to carry. `None` if it has carried all that was asked.
+    pub fn capacity(&self) -> Option<Rate> {
+        self.limit.map(|limit| limit.capacity)
+    }
+
+    /// The most payload to ask of all parents together, by lease and by pull.
+    pub fn budget(&self) -> Option<Rate> {
+        let (params, Limit { capacity, age, excess }) = (self.params, self.limit?);
+        // Probing upwards is slow at first and then exponential, as in BBRv2.
+        let probe =
+            (1.0 + params.probe_step * (f64::from(age).exp2() - 1.0)).min(params.probe_gain);
+        let drain = excess.as_secs_f64() / params.drain_time.as_secs_f64();
+        Some(capacity.scaled((probe - drain).max(0.5)))
+    }
+
+    /// A packet has brought the running total of payload bytes to `received`.
+    #[inline]
+    pub fn on_packet(&mut self, now: Instant, received: u64) {
+        let arrival = Mark { at: now, received };
+        // The silence before the first packet must not pass for spare capacity.
+        if self.arrivals[0].received == 0 || now - self.arrivals[0].at > MAX_INTERVAL {
+            (self.interval_began, self.packets) = (arrival, 0);
+        }
+        self.packets += 1;
+        self.peaks[0] = self.peaks[0].max(arrival.rate_since(self.arrivals[RUN - 1]));
+        self.arrivals.copy_within(..RUN - 1, 1);
+        self.arrivals[0] = arrival;
+    }
+
+    /// Whether the current interval is over.
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.packets >= MIN_PACKETS && now - self.interval_began.at >= self.params.interval
+    }
+
+    /// Ends the interval. `paths` has each parent's delivery rate over its sending rate, and the
+    /// weight of its vote.
+    pub fn sample(&mut self, now: Instant, paths: &mut [(f64, f64)]) -> DownlinkSample {
+        let end = Mark { at: now, ..self.arrivals[0] };
+        let began = std::mem::replace(&mut self.interval_began, end);
+        let (delivered, duration) = (end.rate_since(began), (now - began.at).min(MAX_INTERVAL));
+        self.delivered.rotate_right(1);
+        self.delivered[0] = delivered;
+
+        let ratio = weighted_quantile(paths, 0.5).unwrap_or(1.0);
+        let utilisation = delivered.ratio(self.peaks[0].max(self.peaks[1]));
+        let is_saturated = ratio.max(self.last_ratio) < self.params.flooded_below
+            || (ratio < self.params.saturated_below && utilisation > self.params.min_utilisation);
+        (self.packets, self.peaks, self.last_ratio) = (0, [Rate::ZERO, self.peaks[0]], ratio);
+
+        self.limit = if is_saturated {
+            let capacity = self.delivered.into_iter().fold(Rate::ZERO, Rate::max);
+            Some(Limit {
+                capacity,
+                age: 0,
+                excess: self.limit.map_or(TimeDelta::ZERO, |it| it.excess),
+            })
+        } else {
+            let raise =
+                |it: Limit| Limit { capacity: it.capacity.max(delivered), age: it.age + 1, ..it };
+            self.limit.filter(|it| it.age < MEMORY).map(raise)
+        };
+        if let Some(limit) = &mut self.limit {
+            let sent = delivered.ratio(limit.capacity) / ratio.max(MIN_RATIO);
+            limit.excess = (limit.excess + duration.scaled(sent - 1.0))
+                .clamp(TimeDelta::ZERO, self.params.drain_time);
+        }
+        let capacity = self.limit.filter(|it| it.age as usize <= WINDOW).map(|it| it.capacity);
+        DownlinkSample { duration, delivered, is_saturated, capacity }
+    }
+}
