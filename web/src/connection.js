@@ -2,8 +2,6 @@
 
 /** Both ends make the channel alike, which saves a round trip. Coding repairs what is lost. */
 const CHANNEL = { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 };
-/** If no STUN server has answered by now, we make do with local addresses. */
-const GATHERING_MS = 1000;
 /** While its oldest datagram has waited this long, a channel takes no more: they would be late. */
 const LONGEST_WAIT_MS = 250;
 
@@ -11,36 +9,40 @@ export class Connection {
   #peer;
   #channel;
   #listener;
+  #ice;
   /** The datagrams that the browser may still hold, oldest first, and their total length. */
   #waiting = [];
   #waitingBytes = 0;
 
   /** `listener` has `described(sdp)`, `open()`, `datagram(bytes)` and `closed()`. */
-  constructor(configuration, offer, listener) {
+  constructor(configuration, offer, observer, listener) {
     this.#listener = listener;
-    this.#open(configuration, offer).catch(() => listener.closed());
+    this.#open(configuration, offer, observer).catch(() => listener.closed());
   }
 
-  async #open(configuration, offer) {
+  async #open(configuration, offer, observer) {
     const peer = (this.#peer = new RTCPeerConnection(configuration));
     const channel = (this.#channel = peer.createDataChannel("", CHANNEL));
     channel.binaryType = "arraybuffer";
-    channel.onopen = this.#listener.open;
+    const ice = (this.#ice = observer.watch(peer));
+    channel.onopen = () => {
+      ice.opened();
+      this.#listener.open();
+    };
     channel.onclose = this.#listener.closed;
     channel.onmessage = ({ data }) => this.#listener.datagram(new Uint8Array(data));
 
-    const gathered = new Promise((resolve) => {
-      peer.onicecandidate = ({ candidate }) => candidate?.type !== "host" && resolve();
-      setTimeout(resolve, GATHERING_MS);
-    });
     if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await peer.setLocalDescription();
-    if (configuration.iceServers.length > 0) await gathered;
+    if (configuration.iceServers.length > 0) await ice.gathered;
     this.#listener.described(peer.localDescription.sdp);
   }
 
   accept(answer) {
-    this.#peer?.setRemoteDescription({ type: "answer", sdp: answer }).catch(this.#listener.closed);
+    this.#ice
+      ?.beforeAnswer()
+      .then(() => this.#peer.setRemoteDescription({ type: "answer", sdp: answer }))
+      .catch(this.#listener.closed);
   }
 
   send(datagram) {
@@ -60,6 +62,7 @@ export class Connection {
   }
 
   close() {
+    this.#ice?.closing();
     this.#peer?.close();
   }
 }

@@ -27,6 +27,12 @@ const STATES = {
     "Your connection is too slow for this broadcast",
     "Keep this page open, and it will start when the connection can keep up.",
   ],
+  "no-path": [
+    "stopped",
+    "No route",
+    "Your network can’t reach enough other viewers",
+    "Mobile and office networks often block them. Try Wi-Fi, or keep this page open to wait for a place.",
+  ],
   ended: ["ended", "Ended", "The broadcast has ended", "Thank you for watching."],
   unreachable: [
     "busy",

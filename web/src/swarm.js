@@ -3,6 +3,7 @@
 import init, { Tab } from "../core/core.js";
 import { Timer } from "./timer.js";
 import { Connection } from "./connection.js";
+import { IceObserver } from "./ice.js";
 
 const MODULE = new URL("swarmcast.wasm", document.currentScript?.src || location.href);
 const REQUEST_TIMEOUT_MS = 3000;
@@ -36,6 +37,8 @@ export class Swarm {
   #signal;
   #configuration;
   #connections = new Map();
+  // The core may be in the middle of a call of its own.
+  #ice = new IceObserver((event) => queueMicrotask(() => this.#call("onPathEvent", event)));
   #clockGap = Infinity;
 
   static async join(options) {
@@ -118,7 +121,7 @@ export class Swarm {
         this.#call("onOpen", channel);
       },
     };
-    this.#connections.set(channel, new Connection(configuration, offer, listener));
+    this.#connections.set(channel, new Connection(configuration, offer, this.#ice, listener));
   }
 
   async #post(request, authority, body) {

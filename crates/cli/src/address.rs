@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use swarmcast_node::{FAR_AWAY, Udp, local_ip_towards};
 
 /// Reads a flag's `IP:PORT`.
@@ -36,16 +36,25 @@ pub fn reachable(bound: SocketAddr) -> SocketAddr {
     (local_ip_towards((far_away, bound.port()).into()).unwrap_or(loopback), bound.port()).into()
 }
 
-/// Looks up `host:port`, in the family of `like` if given, and else preferring one that this
-/// host has a route to, and then IPv4.
-pub fn resolve(name: &str, like: Option<SocketAddr>) -> Result<SocketAddr> {
+/// Looks up `host:port`, and keeps the addresses that a socket `bound` there could send to. Those
+/// that this host has a route to come first, and among them IPv4. There is at least one.
+pub fn resolve(name: &str, bound: Option<SocketAddr>) -> Result<Vec<SocketAddr>> {
     let found = name
         .to_socket_addrs()
         .map_err(|error| anyhow!("cannot find {name}: {error}; check the link and the network"))?;
-    found
-        .filter(|address| like.is_none_or(|like| like.is_ipv4() == address.is_ipv4()))
-        .min_by_key(|&address| (local_ip_towards(address).is_err(), address.is_ipv6()))
-        .ok_or_else(|| anyhow!("{name} uses another version of IP; check the link and --listen"))
+    let is_usable = |address: &SocketAddr| {
+        bound.is_none_or(|it| it.is_ipv4() == address.is_ipv4() || it.ip() == Ipv6Addr::UNSPECIFIED)
+    };
+    let mut usable: Vec<_> = found.filter(is_usable).collect();
+    usable.sort_by_cached_key(|&address| (local_ip_towards(address).is_err(), address.is_ipv6()));
+    ensure!(!usable.is_empty(), "{name} uses another version of IP; check the link and --listen");
+    Ok(usable)
+}
+
+/// One of a server's `addresses` that this host can reach by IPv6, if it calls `server` by IPv4.
+pub fn second_route(server: SocketAddr, addresses: &[SocketAddr]) -> Option<SocketAddr> {
+    let is_second = |it: &SocketAddr| server.is_ipv4() && it.is_ipv6();
+    addresses.iter().copied().filter(is_second).find(|&it| local_ip_towards(it).is_ok())
 }
 
 /// Whether `ip` is on this host or a private network, and so not out on the internet.

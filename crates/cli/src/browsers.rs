@@ -54,7 +54,10 @@ impl Args {
             status.note(format!("Watch in a browser: {scheme}://{name}/"));
         }
         let is_named = name.parse::<SocketAddr>().is_err();
-        let public = is_named.then(|| address::resolve(name, Some(bound)).ok()).flatten();
+        let mut public = address::resolve(name, Some(bound)).unwrap_or_default();
+        public.retain(|_| is_named);
+        public.sort_by_key(SocketAddr::is_ipv6);
+        public.dedup_by_key(|address| address.is_ipv6());
         socket.open_gateway(GatewayConfig { listener, public, tls: tls.clone(), page })?;
         Ok(Renewals(tls.map(watch_certificate)))
     }

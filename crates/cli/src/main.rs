@@ -3,6 +3,7 @@
 mod address;
 mod browsers;
 mod config;
+mod dual_stack;
 mod joining;
 mod link_file;
 mod log;

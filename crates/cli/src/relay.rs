@@ -49,7 +49,7 @@ fn is_for_relays(ticket: &Ticket, link: &StreamUrl) -> bool {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start_as(args.log.log_format);
-    let (mut config, socket) =
+    let (mut config, socket, ipv6) =
         joining::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
     ensure!(
         args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link)),
@@ -65,9 +65,10 @@ pub fn run(args: &Args) -> Result<()> {
     status.note(format!("Relaying on {}", config.local));
 
     let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
-    let (stream, cap) = (config.stream, Some(args.cap));
+    let (stream, cap, port) = (config.stream, Some(args.cap), config.local.port());
     let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_connections: RELAY_CONNECTIONS };
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
+    ipv6.apply(&mut driver, port);
     let (mut state, mut sent) = (State::Connecting, Meter::default());
     while !stop.is_asked() && state != State::Ended && state.remedy().is_none() {
         driver.turn(Instant::NEVER, |relay, now| {

@@ -19,7 +19,8 @@ fn start_gateway() -> (WebRtc, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let mut node = WebRtc::new(Udp::bind((address.ip(), 0).into()).unwrap(), 0, None).unwrap();
-    node.open_gateway(GatewayConfig { listener, public: None, tls: None, page: None }).unwrap();
+    node.open_gateway(GatewayConfig { listener, public: Vec::new(), tls: None, page: None })
+        .unwrap();
     (node, address)
 }
 

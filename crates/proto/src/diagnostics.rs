@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use strum::IntoStaticStr;
 
-use crate::wire::{AdmissionDecision, TrackerMessage};
+use crate::wire::{AdmissionDecision, Reach, TrackerMessage};
 use crate::{Rate, TimeDelta};
 
 /// A decision of the core.
@@ -29,6 +29,8 @@ pub enum Diagnostic {
     ParentConnected { peer: SocketAddr },
     /// A parent, or a handshake with one, was given up.
     ParentDropped { peer: SocketAddr, reason: ParentDrop },
+    /// We have learned more about whom we can connect to.
+    ReachChanged { reach: Reach },
     /// A viewer has become our child.
     ChildAdded { peer: SocketAddr },
     /// A child was given up.
@@ -111,6 +113,8 @@ pub enum ViewerRefusal {
     TrackerOverloaded,
     /// The swarm has no upload to spare.
     NoCapacity,
+    /// Too few of those that it can reach have upload to spare.
+    NoPath,
     /// Upload ran short after the viewer had been admitted.
     Shed,
     /// It has no valid ticket.
@@ -126,6 +130,7 @@ impl ViewerRefusal {
             Some(TrackerMessage::PeerResponse(response)) => match response.decision {
                 AdmissionDecision::AnnounceAck | AdmissionDecision::Admitted => None,
                 AdmissionDecision::Shed => Some(Self::Shed),
+                AdmissionDecision::NoPath => Some(Self::NoPath),
                 _ => Some(Self::NoCapacity),
             },
             Some(_) => None,

@@ -59,6 +59,14 @@ impl IpPrefix {
     }
 }
 
+/// Whether `address` is in the same private /24 as our own, `local`.
+pub(crate) fn is_on_link(address: SocketAddr, local: SocketAddr) -> bool {
+    let (SocketAddr::V4(address), SocketAddr::V4(local)) = (address, local) else { return false };
+    let [a, b, c, host] = address.ip().octets();
+    let is_unicast = host != 0 && host != u8::MAX && address.port() != 0;
+    is_unicast && local.ip().is_private() && local.ip().octets().starts_with(&[a, b, c])
+}
+
 /// Whether a stranger may have us send to `address`: never anywhere more private than the origin.
 pub(crate) fn may_contact(address: SocketAddr, origin: SocketAddr) -> bool {
     address.port() != 0 && scope(address.ip()) >= scope(origin.ip()).max(Scope::Machine)

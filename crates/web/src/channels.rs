@@ -7,6 +7,7 @@ use swarmcast_proto::webrtc::{Description, is_tab};
 
 use crate::Host;
 use crate::sdp::{self, Kind};
+use crate::tab::UNRESOLVED_PORT;
 
 /// Numbers are never reused, so that late news of a closed connection is harmless.
 #[derive(Default)]
@@ -18,7 +19,7 @@ pub struct Channels {
 
 fn sdp_of(peer: SocketAddr, mut description: Description, is_offer: bool) -> String {
     let is_native = !is_tab(peer);
-    if is_native && description.candidates.is_empty() {
+    if is_native && peer.port() != UNRESOLVED_PORT {
         description.candidates.push(peer.into());
     }
     sdp::write(&description, Kind { is_offer, is_native })

@@ -7,6 +7,7 @@
 mod channels;
 mod host;
 mod mailbox;
+mod path_event;
 mod screen;
 mod sdp;
 mod tab;

@@ -44,6 +44,7 @@ fn name(state: State) -> &'static str {
         State::Live => "live",
         State::Ended => "ended",
         State::Refused(Refusal::Full) => "full",
+        State::Refused(Refusal::NoPath) => "no-path",
         State::Refused(Refusal::Shed) => "shed",
         State::Refused(Refusal::Version(VersionMismatch::TooOld)) => "version-too-old",
         State::Refused(Refusal::Version(VersionMismatch::TooNew)) => "version-too-new",

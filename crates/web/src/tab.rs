@@ -14,6 +14,7 @@ use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
 use crate::mailbox::Mailbox;
+use crate::path_event::PathEvent;
 use crate::screen::Screen;
 use crate::{Host, sdp};
 
@@ -24,6 +25,8 @@ const PAYLOAD_SHARE: f64 = 0.95;
 
 /// Even an idle page may run a timer this late.
 const TIMER_GRANULARITY: TimeDelta = TimeDelta::millis(4);
+/// The port in the address that stands for a named tracker.
+pub(crate) const UNRESOLVED_PORT: u16 = 1;
 
 struct Tracker {
     authority: String,
@@ -77,7 +80,7 @@ fn upload_limit(kbps: Option<u32>) -> Option<Rate> {
 
 /// A page cannot look a name up, so the node knows a named tracker by a documentation address.
 fn tracker_address(index: usize, authority: &str) -> SocketAddr {
-    let unresolved = || (Ipv4Addr::new(198, 51, 100, index as u8), 1).into();
+    let unresolved = || (Ipv4Addr::new(198, 51, 100, index as u8), UNRESOLVED_PORT).into();
     authority.replace("localhost:", "127.0.0.1:").parse().unwrap_or_else(|_| unresolved())
 }
 
@@ -202,6 +205,12 @@ impl Tab {
     #[wasm_bindgen(js_name = onClosed)]
     pub fn on_closed(&mut self, now: f64, channel: u32) {
         self.tell_switchboard(now, channel, |board, _, peer| board.hang_up(peer));
+    }
+
+    /// ICE has shown something of our NAT.
+    #[wasm_bindgen(js_name = onPathEvent)]
+    pub fn on_path_event(&mut self, _now: f64, event: PathEvent) {
+        self.node.role_mut().on_path_event(event.into());
     }
 
     /// Limits upload, WebRTC's headers included. With 0 it forwards nothing.

@@ -55,7 +55,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start();
     let nothing = args.no_upload.then_some(Rate::ZERO);
-    let (mut config, socket) = joining::prepare(&args.link, args.listen, nothing, &status)?;
+    let (mut config, socket, ipv6) = joining::prepare(&args.link, args.listen, nothing, &status)?;
     let socket = Throttled::new(socket, args.max_upload);
     config.max_upload = config.max_upload.or(socket.rate());
     let mut players = Players::start(&args.players)?;
@@ -68,6 +68,7 @@ pub fn run(args: &Args) -> Result<()> {
     let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
     let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
+    ipv6.apply(&mut driver, local.port());
     let mut progress = Progress::new();
     while !stop.is_asked() && !progress.is_over() && players.is_open() {
         driver.turn(Instant::NEVER, |viewer, now| {

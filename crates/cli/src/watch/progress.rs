@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use swarmcast_node::{Driver, Throttled, Udp, WebRtc, clock};
-use swarmcast_proto::wire::Nat;
+use swarmcast_proto::wire::{Nat, Reach};
 use swarmcast_proto::{Event, Instant, Refusal, State, TimeDelta, Viewer};
 
 use super::players::Players;
@@ -16,8 +16,6 @@ const USUAL_CONNECT: TimeDelta = TimeDelta::secs(10);
 pub struct Progress {
     pub state: State,
     since: Instant,
-    /// Until a tracker has answered, nothing is known of our NAT.
-    was_answered: bool,
     delay: Option<TimeDelta>,
     received: Meter,
     sent: Meter,
@@ -26,14 +24,7 @@ pub struct Progress {
 impl Progress {
     pub fn new() -> Self {
         let (delay, received, sent) = Default::default();
-        Self {
-            state: State::Connecting,
-            since: clock::now(),
-            was_answered: false,
-            delay,
-            received,
-            sent,
-        }
+        Self { state: State::Connecting, since: clock::now(), delay, received, sent }
     }
 
     pub fn is_over(&self) -> bool {
@@ -45,7 +36,6 @@ impl Progress {
             Event::Play { delay, .. } => self.delay = Some(delay),
             Event::State(state) => {
                 (self.state, self.since) = (state, now);
-                self.was_answered |= state != State::Connecting;
             }
             Event::Banned(address) => status.note(format!("Dropped {address}: it sent bad data.")),
             _ => {}
@@ -68,12 +58,7 @@ impl Progress {
             stats.children,
             players.tally(),
             megabytes(driver.sent()),
-            match driver.role().nat() {
-                _ if !self.was_answered => "port not yet known",
-                Nat::Open => "port open",
-                Nat::Cone => "port closed",
-                Nat::Symmetric => "strict NAT",
-            },
+            describe_reach(driver.role().reach()),
         )
     }
 
@@ -89,6 +74,11 @@ impl Progress {
             (State::Queued { estimate: None }, _) => "queued".into(),
             (State::Refused(Refusal::Full), _) => "the swarm is full; asking again".into(),
             (State::Refused(Refusal::Shed), _) => "the swarm ran short; asking again".into(),
+            (State::Refused(Refusal::NoPath), _) => {
+                "too few viewers can be reached from this network (IPv6, UPnP or a forwarded port \
+                 would help); asking again"
+                    .into()
+            }
             (State::Refused(Refusal::Ticket(why)), _) => why.to_string(),
             (State::Refused(Refusal::Version(why)), _) => why.to_string(),
             (State::Refused(Refusal::DownlinkTooSlow), _) => {
@@ -101,4 +91,15 @@ impl Progress {
             (State::Ended, _) => "ended".into(),
         }
     }
+}
+
+fn describe_reach(reach: Option<Reach>) -> String {
+    let Some(Reach { nat, ipv6 }) = reach else { return "port not yet known".into() };
+    let ipv4 = match nat {
+        Nat::Open => "port open",
+        Nat::Cone => "port closed",
+        Nat::Symmetric => "strict NAT",
+        Nat::Blocked => return "port closed, IPv6 only".into(),
+    };
+    format!("{ipv4}{}", if ipv6 { ", IPv6 too" } else { "" })
 }

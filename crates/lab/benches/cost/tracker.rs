@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use swarmcast_node::clock;
-use swarmcast_proto::wire::{AdmissionDecision, Announcement, Nat, RequestHeader, TrackerMessage};
+use swarmcast_proto::wire::{
+    AdmissionDecision, Announcement, Nat, Reach, RequestHeader, TrackerMessage,
+};
 use swarmcast_proto::{Instant, PeerKey, TimeDelta};
 
 use crate::Fallible;
@@ -139,7 +141,7 @@ impl Crowd {
         let header = RequestHeader {
             cookie: viewer.cookie,
             token: index.into(),
-            nat: if index.is_multiple_of(4) { Nat::Open } else { Nat::Cone },
+            reach: Reach::ipv4(if index.is_multiple_of(4) { Nat::Open } else { Nat::Cone }),
             distance: (index % 70) as u8,
             upload_lanes: Some(60 + (index % 100) as u16),
             // The first few were let in by the origin.

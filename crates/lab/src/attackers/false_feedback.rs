@@ -34,7 +34,7 @@ impl Parent {
         let report = ReceiverReport {
             lanes: Lanes::ALL,
             newcomer: false,
-            symmetric_nat: true,
+            restricted: true,
             upload_lanes: u16::MAX,
             feedback,
             ..honest

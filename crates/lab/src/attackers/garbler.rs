@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::wire::{
     Announcement, CodedPacket, Downstream, DownstreamBody, Feedback, Have, Nat, PacketHeader,
-    PexAnnounce, Probe, ProbeResult, Pull, QoeReport, ReceiverReport, RequestHeader, Status,
+    PexAnnounce, Probe, ProbeResult, Pull, QoeReport, Reach, ReceiverReport, RequestHeader, Status,
     Timestamp, TrackerMessage, TruncatedSeq, Upstream, Wants,
 };
 use swarmcast_proto::{ConnectionId, Instant, Lanes, PeerAddress};
@@ -87,15 +87,17 @@ garble_fields! {
     PacketHeader { seq, len, small_mtu, verified, request_id, left }
     ProbeResult { train, gap_us, error_us }
     PeerAddress { address; except key }
-    ReceiverReport { epoch, lanes, wants, verify_first, newcomer, symmetric_nat, upload_lanes, feedback, pulls; except pass }
+    ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pulls; except pass }
     Wants { from, except }
     Feedback { stamp, queuing_delay, received, lost }
     Pull { seq, count, manifest, backlog, request_id }
     Probe { train, left; except filler }
-    PexAnnounce { nat, room, distance; except key }
+    Reach { nat, ipv6 }
+    PexAnnounce { reach, room, distance; except key }
     RequestHeader {
-        cookie, token, nat, distance, upload_lanes, age_s, admitted, fed_by_origin, lagging, sample;
-        except versions
+        cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional,
+        fed_by_origin, lagging, sample, private_address;
+        except versions, ipv6_address
     }
     QoeReport { played, missed, delay, waited_cs }
     Announcement { room; except key }
@@ -125,8 +127,8 @@ impl Garble for Upstream {
             Self::Probe(probe) => probe.garble(rng),
             Self::ManifestRequest(tenths) => tenths.garble(rng),
             Self::ChecksumRequest(seq, _seed) => seq.garble(rng),
-            Self::PexRequest(nat, count) => {
-                nat.garble(rng);
+            Self::PexRequest(reach, count) => {
+                reach.garble(rng);
                 count.garble(rng);
             }
             Self::PexAnnounce(notice) => notice.garble(rng),

@@ -65,6 +65,11 @@ impl Actor {
         Self { tactic, viewer: Viewer::new(config, now) }
     }
 
+    /// The viewer inside, for its driver to inform.
+    pub fn viewer_mut(&mut self) -> &mut Viewer {
+        &mut self.viewer
+    }
+
     /// See [`Viewer::poll_event`].
     #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {

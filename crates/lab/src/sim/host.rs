@@ -278,7 +278,10 @@ impl<'w> SimHost<'w> {
         let (port, outbox) = context.port(now, &mut self.link, self.class);
         let (sent_bytes, due) = webrtc.send(outbox, cause, port);
         self.timer = self.timer.min(due);
-        self.program.iter_mut().for_each(|program| program.on_sent_bytes(now, sent_bytes));
+        if let Some(program) = &mut self.program {
+            program.on_sent_bytes(now, sent_bytes);
+            webrtc.path_events().for_each(|event| program.on_path_event(event));
+        }
     }
 }
 

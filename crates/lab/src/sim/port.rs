@@ -2,8 +2,8 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_proto::Instant;
 use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
+use swarmcast_proto::{Instant, PathEvent};
 
 use super::program::SentBytes;
 use super::routing::Outgoing;
@@ -101,6 +101,11 @@ impl WebRtc {
     /// See [`Tunnel::poll_datagram`].
     pub fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
         self.tunnel.poll_datagram(now)
+    }
+
+    /// What ICE has found since the last call.
+    pub fn path_events(&mut self) -> impl Iterator<Item = PathEvent> {
+        self.tunnel.observer.drain()
     }
 
     /// Empties the outbox. Says what has really been sent since the last call, and when to call next.

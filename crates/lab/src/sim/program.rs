@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Outbox;
-use swarmcast_proto::{Instant, Rate, SwarmStats, ViewerStats};
+use swarmcast_proto::{Instant, PathEvent, Rate, SwarmStats, ViewerStats};
 
 use crate::metrics::{Ledger, Metrics};
 use crate::network::{Change, HostId, Rng};
@@ -42,6 +42,9 @@ pub trait Program: Send {
 
     /// In a world with tabs, this is what leaves the host, rather than what was in the outbox.
     fn on_sent_bytes(&mut self, _now: Instant, _sent_bytes: SentBytes) {}
+
+    /// Its browser has found out something about its NAT.
+    fn on_path_event(&mut self, _event: PathEvent) {}
 
     /// Takes the readings that are due once a second.
     fn sample(&mut self, _now: Instant, _uplink: Rate, _outputs: &mut Outputs<'_>) {}

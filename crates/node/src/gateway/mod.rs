@@ -47,8 +47,8 @@ type Response = hyper::Response<Full<Bytes>>;
 pub struct GatewayConfig {
     /// Tabs look for it on the same port number as the UDP socket.
     pub listener: std::net::TcpListener,
-    /// The UDP socket's address as viewers see it, for tabs, which cannot look up names.
-    pub public: Option<SocketAddr>,
+    /// The UDP socket's address in each version of IP, for tabs, which cannot look up names.
+    pub public: Vec<SocketAddr>,
     /// With this, the port takes HTTPS as well as HTTP.
     pub tls: Option<Tls>,
     /// With this, it serves the player too.

@@ -14,6 +14,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use quinn_udp::{RecvMeta, UdpSocketState};
+use socket2::{Domain, Type};
 use swarmcast_proto::Rate;
 use swarmcast_proto::connection::Transmit;
 
@@ -59,7 +60,11 @@ pub struct Udp {
 impl Udp {
     /// Listens on `address`.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        // Systems differ in whether an IPv6 socket carries IPv4 too, and a few cannot.
+        let _ = address.is_ipv6().then(|| socket.set_only_v6(false));
+        socket.bind(&address.into())?;
+        let socket = UdpSocket::from(socket);
         let state = UdpSocketState::new((&socket).into())?;
         // Some systems refuse a size that Linux would trim. Their default will do.
         let _ = state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);

@@ -59,7 +59,7 @@ pub struct WebRtc<S = Udp> {
 impl WebRtc<Udp> {
     /// Lets tabs make first contact here, by HTTP and STUN.
     pub fn open_gateway(&mut self, config: GatewayConfig) -> io::Result<()> {
-        self.channels.identity.candidates = config.public.into_iter().map(Into::into).collect();
+        self.set_candidates(config.public.clone());
         let (egress, waker) = (self.queue.egress.clone(), self.socket.waker());
         let long_poll = Gateway::start(config, egress.clone(), waker)?;
         self.gateway = Some((long_poll, StunServer::new(egress)));
@@ -86,6 +86,11 @@ impl<S: Socket> WebRtc<S> {
     /// The cap, for whatever else sends on the node's behalf.
     pub fn egress(&self) -> &Egress {
         &self.queue.egress
+    }
+
+    /// Offers tabs these addresses, besides the one that they know this node by.
+    pub fn set_candidates(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
+        self.channels.identity.candidates = addresses.into_iter().map(Into::into).collect();
     }
 
     /// The socket beneath.

@@ -34,7 +34,7 @@ pub(super) struct LaneAllocator {
     /// The sum of their [`Child::weight`]s at the last tick.
     pub weight: u32,
     /// Some children can reach few other parents.
-    pub any_symmetric_nat: bool,
+    pub any_restricted: bool,
     pub timers: MeshTimers,
     /// The uplink is the origin's.
     pub of_origin: bool,
@@ -49,7 +49,7 @@ impl LaneAllocator {
             leased: 0,
             children: 0,
             weight: 0,
-            any_symmetric_nat: false,
+            any_restricted: false,
             timers: MeshTimers::default(),
             of_origin: false,
             among_tabs: false,
@@ -60,7 +60,7 @@ impl LaneAllocator {
     pub fn class_of(&self, child: &Child) -> PriorityClass {
         match child.standing {
             Standing::Relay => PriorityClass::Viewer,
-            _ if self.any_symmetric_nat && !child.symmetric_nat => PriorityClass::Flexible,
+            _ if self.any_restricted && !child.restricted => PriorityClass::Flexible,
             Standing::Extra | Standing::Excess => PriorityClass::Extra,
             Standing::Fair if child.newcomer => PriorityClass::Newcomer,
             Standing::Fair => PriorityClass::Viewer,

@@ -43,7 +43,7 @@ pub(super) struct Child {
     pub verify_first: bool,
     pub newcomer: bool,
     /// It can reach few other parents.
-    pub symmetric_nat: bool,
+    pub restricted: bool,
     pub upload_lanes: u16,
     /// When it will have been silent for too long to be pushed to.
     pub quiet_at: Instant,
@@ -133,7 +133,7 @@ impl Children {
             seeded: 0..0,
             verify_first: false,
             newcomer: true,
-            symmetric_nat: false,
+            restricted: false,
             upload_lanes: STRONG,
             quiet_at: now + self.allocator.timers.quiet(),
             spoke: now,
@@ -166,7 +166,7 @@ impl Children {
         child.wants = report.wants;
         child.verify_first = report.verify_first;
         child.newcomer = report.newcomer;
-        child.symmetric_nat = report.symmetric_nat;
+        child.restricted = report.restricted;
         child.upload_lanes =
             if child.is_over_quota() { 0 } else { report.upload_lanes.min(STRONG) };
         let changed = child.lanes != report.lanes;
@@ -201,7 +201,7 @@ impl Children {
     /// must give way. Returns the children that lost some.
     pub fn trim(&mut self, now: Instant) -> Vec<ConnectionId> {
         let of_origin = self.allocator.of_origin;
-        self.allocator.any_symmetric_nat = !of_origin && self.iter().any(|it| it.symmetric_nat);
+        self.allocator.any_restricted = !of_origin && self.iter().any(|it| it.restricted);
         let heard = self.iter().filter(|child| now < child.quiet_at);
         self.allocator.weight = heard.map(|child| child.weight(of_origin)).sum();
 

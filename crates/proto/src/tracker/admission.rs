@@ -80,8 +80,8 @@ impl Admission {
         };
         let load = self.load(totals.viewers + totals.expected + 1, joined);
         let reachable = SwarmTotals { capacity: totals.open_capacity, ..totals };
-        let stranded =
-            header.nat == Nat::Symmetric && self.load(totals.symmetric + 1, reachable) > ADMIT_LOAD;
+        let stranded = header.reach.nat == Nat::Symmetric
+            && self.load(totals.symmetric + 1, reachable) > ADMIT_LOAD;
         if header.admitted || alone || (load <= limit && !stranded) {
             self.drained += f64::from(!header.admitted && header.upload_lanes.is_some());
             return AdmissionDecision::Admitted;

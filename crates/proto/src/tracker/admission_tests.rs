@@ -1,7 +1,7 @@
 use super::admission::Admission;
 use super::totals::SwarmTotals;
 use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, TICK};
-use crate::wire::{AdmissionDecision, Nat, RequestHeader};
+use crate::wire::{AdmissionDecision, Nat, Reach, RequestHeader};
 
 const VIEWERS: usize = 10_000;
 const STREAM: u16 = LANES as u16;
@@ -68,7 +68,7 @@ fn a_current_viewer_gets_new_parents_however_full_the_swarm_is() {
 
 #[test]
 fn a_viewer_behind_a_symmetric_nat_waits_if_the_open_viewers_are_spoken_for() {
-    let symmetric_nat = RequestHeader { nat: Nat::Symmetric, ..header(0, 0) };
+    let symmetric_nat = RequestHeader { reach: Reach::ipv4(Nat::Symmetric), ..header(0, 0) };
     let totals =
         |symmetric| SwarmTotals { symmetric, open_capacity: 100 * u64::from(LANES), ..loaded(0.1) };
     assert!(admits(symmetric_nat, totals(10)));

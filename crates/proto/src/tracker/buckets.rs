@@ -60,7 +60,7 @@ pub(super) struct Weights {
 pub(super) struct Buckets([Vec<Candidate>; BUCKETS]);
 
 pub(super) fn bucket_of(header: &RequestHeader) -> u8 {
-    header.nat as u8 * BANDS as u8 + band_of(header)
+    header.reach.nat as u8 * BANDS as u8 + band_of(header)
 }
 
 fn band_of(header: &RequestHeader) -> u8 {
@@ -72,7 +72,7 @@ fn band_of(header: &RequestHeader) -> u8 {
 fn affinity(header: &RequestHeader, bucket: usize, totals: SwarmTotals, in_tab: bool) -> f32 {
     let spoken_for =
         (totals.symmetric * usize::from(LANES)) as f32 / totals.open_capacity.max(1) as f32;
-    let reach = match (header.nat, Nat::ALL[bucket / BANDS]) {
+    let reach = match (header.reach.nat, Nat::ALL[bucket / BANDS]) {
         (ours, theirs) if !ours.can_reach(theirs) => 0.0,
         (Nat::Open, Nat::Symmetric) => 4.0,
         (Nat::Open | Nat::Cone, Nat::Open) => (0.5 - spoken_for).max(0.03),
@@ -105,7 +105,7 @@ impl Buckets {
         });
         let mut open_only = usual;
         open_only[BANDS..].fill(0.0);
-        let must_learn = !header.admitted && header.nat == Nat::Cone;
+        let must_learn = !header.admitted && header.reach.nat == Nat::Cone;
         let can_learn = open_only.iter().any(|&weight| weight != 0.0);
         for weights in [&mut usual, &mut open_only] {
             (1..BUCKETS).for_each(|bucket| weights[bucket] += weights[bucket - 1]);

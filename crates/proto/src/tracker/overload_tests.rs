@@ -5,7 +5,7 @@ use super::{Tracker, TrackerConfig};
 use crate::fixtures::{Notepad, address, at, key};
 use crate::prefix::IpPrefix;
 use crate::tuning::{OVERLOAD_RETRY_AFTER, PARENTS};
-use crate::wire::{Announcement, Nat, PeerResponse, RequestHeader, TrackerMessage};
+use crate::wire::{Announcement, Nat, PeerResponse, Reach, RequestHeader, TrackerMessage};
 use crate::{Instant, Params, PeerKey, Rate, Role, TimeDelta};
 
 /// Parents are the hosts below this, and each one's token is its number.
@@ -37,7 +37,7 @@ impl Office {
             let upload_lanes = Some(if room == 60 { 170 } else { 60 });
             let header = RequestHeader {
                 token: host.into(),
-                nat: Nat::Cone,
+                reach: Reach::ipv4(Nat::Cone),
                 upload_lanes,
                 ..RequestHeader::default()
             };
@@ -70,7 +70,7 @@ impl Office {
             let header = RequestHeader {
                 cookie,
                 token,
-                nat: Nat::Cone,
+                reach: Reach::ipv4(Nat::Cone),
                 admitted: true,
                 ..RequestHeader::default()
             };

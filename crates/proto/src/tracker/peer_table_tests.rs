@@ -6,7 +6,7 @@ use rand::Rng;
 use super::peer_table::{Entry, PeerTable};
 use crate::fixtures::{address, at, rng};
 use crate::webrtc::tab_address;
-use crate::wire::{Announcement, Nat, RequestHeader};
+use crate::wire::{Announcement, Nat, Reach, RequestHeader};
 use crate::{Instant, PeerKey, TimeDelta};
 
 const INTERVAL: TimeDelta = TimeDelta::secs(2);
@@ -59,11 +59,13 @@ fn a_crowd_cannot_pile_onto_one_advert() {
 
 #[test]
 fn nobody_is_given_a_parent_that_its_nat_cannot_reach() {
-    let mut table =
-        pool_of(|host| (RequestHeader { nat: Nat::ALL[usize::from(host % 3)], ..member() }, 30));
-    for nat in Nat::ALL {
+    let mut table = pool_of(|host| {
+        (RequestHeader { reach: Reach::ipv4(Nat::ALL[usize::from(host % 3)]), ..member() }, 30)
+    });
+    for nat in [Nat::Open, Nat::Cone, Nat::Symmetric] {
         assert_eq!(
-            share(&mut table, RequestHeader { nat, ..member() }, |it| nat.can_reach(it.nat)),
+            share(&mut table, RequestHeader { reach: Reach::ipv4(nat), ..member() }, |it| nat
+                .can_reach(it.nat)),
             1.0
         );
     }

@@ -54,6 +54,9 @@ impl Role for Viewer {
             Some(slot) => {
                 let connected =
                     self.mesh.parents.remove(slot, now).is_some_and(|it| it.is_connected());
+                if !connected {
+                    self.mesh.on_unreachable();
+                }
                 let reason = if connected { ParentDrop::Closed } else { ParentDrop::Unreachable };
                 net.log(Diagnostic::ParentDropped { peer: net.address(conn), reason });
             }
@@ -195,10 +198,10 @@ impl Viewer {
                 self.flow.upload.on_feedback(now, conn, report.feedback)
             }
             Upstream::PexAnnounce(notice) => self.mesh.pex_cache.pin(now, conn, notice, net),
-            Upstream::PexRequest(nat, count) if sender.charge_request(conn) => {
+            Upstream::PexRequest(reach, count) if sender.charge_request(conn) => {
                 let Mesh { pex_cache, parents, .. } = &mut self.mesh;
                 let contacts =
-                    pex_cache.refer(now, (conn, nat, count), parents, &mut self.flow.rng, net);
+                    pex_cache.refer(now, (conn, reach, count), parents, &mut self.flow.rng, net);
                 sender.say(now, conn, DownstreamBody::PexResponse(contacts), net);
             }
             Upstream::PunchRequest(viewer)

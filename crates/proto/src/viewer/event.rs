@@ -86,6 +86,8 @@ pub enum Refusal {
     Full,
     /// Upload ran short, and this viewer was among the newest.
     Shed,
+    /// Its network lets it reach too few other viewers, and the origin cannot feed it alone.
+    NoPath,
     /// Something is wrong with its ticket. Waiting is unlikely to help.
     Ticket(Denial),
     /// The origin has signed that it speaks none of this viewer's protocol versions.

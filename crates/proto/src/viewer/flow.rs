@@ -101,6 +101,7 @@ impl Flow {
     }
 
     pub fn show(&mut self, now: Instant, mesh: &Mesh) {
+        self.playout.hold_start(|| mesh.join.is_admitted() && !mesh.has_path());
         self.playout.update(now, &mut self.receiver, &mesh.parents, &mut self.events);
     }
 
@@ -298,7 +299,7 @@ impl Flow {
         pollution
             .follow(now, mesh.parents.iter().filter_map(|(_, it)| Some(it.status()?.verify_first)));
         self.upload.sender.scheduler.describe(
-            mesh.trackers.nat(),
+            mesh.trackers.reach().nat,
             self.playout.lag(),
             pollution.level(now),
         );

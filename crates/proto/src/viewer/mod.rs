@@ -25,6 +25,7 @@ pub use self::config::ViewerConfig;
 use self::discovery::Mesh;
 use self::discovery::join::JoinEvent;
 pub use self::discovery::join::{JoinState, JoinStep};
+pub use self::discovery::nat::PathEvent;
 use self::discovery::tracker_client::TrackerClient;
 pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, ViewerStats};
 use self::flow::Flow;
@@ -33,7 +34,7 @@ use crate::auth::Credentials;
 use crate::congestion::circuit_breaker::BreakerState;
 use crate::tuning::TICK;
 use crate::wire::{
-    AdmissionDecision, Credential, Denial, DownstreamBody, Nat, PeerResponse, ProbeResult,
+    AdmissionDecision, Credential, Denial, DownstreamBody, PeerResponse, ProbeResult, Reach,
     RequestHeader,
 };
 use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
@@ -81,9 +82,20 @@ impl Viewer {
         self.mesh.set_origin(origin);
     }
 
-    /// What stands between it and other viewers, as far as it can tell.
-    pub fn nat(&self) -> Nat {
-        self.mesh.trackers.nat()
+    /// Says that the origin or tracker at `server` is also at `ipv6`, and that we have a route there.
+    pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
+        self.mesh.trackers.set_ipv6_route(server, ipv6);
+    }
+
+    /// Takes in what a browser's ICE agent has found.
+    pub fn on_path_event(&mut self, event: PathEvent) {
+        self.mesh.trackers.nat_detector.on_event(event);
+    }
+
+    /// Whom it can connect to, as far as it can tell. `None` until a server has seen it.
+    pub fn reach(&self) -> Option<Reach> {
+        let detector = &self.mesh.trackers.nat_detector;
+        detector.has_public_address().then(|| detector.reach())
     }
 
     /// How far behind the origin a generation may be handed to the player.
@@ -135,12 +147,25 @@ impl Viewer {
         if answer.decision == AdmissionDecision::Shed && self.mesh.sees_plenty(now) {
             return;
         }
+        let has_no_path = answer.decision == AdmissionDecision::NoPath;
+        let was_admitted = self.mesh.join.is_admitted();
+        let is_fed = was_admitted && self.flow.playout.has_played() && !self.mesh.lacks_lanes(now);
+        if has_no_path && is_fed {
+            return;
+        }
         if let Some(event) = self.mesh.trackers.on_answer(now, from, answer, &self.mesh.join) {
             self.mesh.join.handle(now, event);
         }
         let only_waiting =
             !self.mesh.join.is_admitted() && self.flow.upload.upload_lanes().is_some();
-        if answer.decision == AdmissionDecision::Shed || only_waiting {
+        if has_no_path {
+            if was_admitted {
+                self.disconnect_all(now, net);
+            } else if self.flow.upload.upload_lanes().is_some() {
+                self.mesh.release_connected(now, net);
+            }
+            self.mesh.follow(now, from, answer, net);
+        } else if answer.decision == AdmissionDecision::Shed || only_waiting {
             self.disconnect_all(now, net);
         } else {
             self.mesh.follow(now, from, answer, net);
@@ -199,6 +224,7 @@ impl Viewer {
             distance: (self.flow.playout.clock.rtt().as_millis() / 4).min(255) as u8,
             upload_lanes: self.flow.upload.upload_lanes().map(worth),
             lagging: keeps_up && self.flow.playout.is_falling_behind(),
+            provisional: !self.flow.playout.has_played(),
             ..RequestHeader::default()
         };
         self.mesh.discover(now, header, room, &mut self.flow.rng, net);

@@ -31,7 +31,7 @@ pub struct Description {
     pub password: String,
     /// The SHA-256 of its DTLS certificate.
     pub fingerprint: [u8; 32],
-    /// At most [`Description::MAX_CANDIDATES`]. A native node may give none: its address is known.
+    /// At most [`Description::MAX_CANDIDATES`]. A native node may leave out the address that it is known by.
     pub candidates: Vec<Candidate>,
 }
 

@@ -3,10 +3,11 @@
 use swarmcast_codec::Digest;
 
 use super::credential::CredentialProof;
-use super::fields::{CloseReason, Have, Nat, Timestamp, TruncatedSeq};
+use super::fields::{CloseReason, Have, Timestamp, TruncatedSeq};
 use super::format::{
     Bits, Field, Message, Reader, Skipped, read_extensions, wire_enum, wire_struct,
 };
+use super::reach::Nat;
 use super::{FIRST_UPSTREAM_KIND, KIND_BITS};
 use crate::stream::generation::{MAX_BLOCK_LEN, blocks_for, max_block_len};
 use crate::{MAX_MESSAGE, Manifest, PeerAddress};
@@ -16,7 +17,7 @@ wire_struct! {
     /// fields take tags from 128, to stay clear of those of the body.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Status {
-        /// Its NAT.
+        /// Its NAT, for IPv4.
         pub nat: Nat,
         /// [`Epoch::tag`](crate::Epoch::tag) of the generations that the message speaks of.
         pub epoch: u8,

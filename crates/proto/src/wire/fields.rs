@@ -108,42 +108,6 @@ impl Field<'_> for Timestamp {
     }
 }
 
-/// What stands between a viewer and the internet, as far as it can tell.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Nat {
-    /// Nothing: anyone can connect to it.
-    #[default]
-    Open,
-    /// One public address for everyone, open only to those it has sent to.
-    Cone,
-    /// A different public address for each destination.
-    Symmetric,
-}
-
-impl Nat {
-    /// Every kind, in wire order.
-    pub const ALL: [Self; 3] = [Self::Open, Self::Cone, Self::Symmetric];
-
-    /// Whether hole punching can connect the two.
-    pub fn can_reach(self, other: Self) -> bool {
-        self == Self::Open || other == Self::Open || (self, other) == (Self::Cone, Self::Cone)
-    }
-}
-
-/// Two bits: 0 open, 1 cone, 2 symmetric. 3 is read as symmetric.
-impl Field<'_> for Nat {
-    #[inline(always)]
-    fn read(from: &mut Reader) -> Option<Self> {
-        // A kind that we do not know is taken for the hardest to reach.
-        Some(Self::ALL.get(from.bits(2)? as usize).copied().unwrap_or(Self::Symmetric))
-    }
-
-    #[inline(always)]
-    fn write(&self, to: &mut Message) {
-        to.bits(*self as u64, 2);
-    }
-}
-
 /// Why a connection is being closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CloseReason {

@@ -12,6 +12,7 @@ mod fields;
 pub(crate) mod format;
 mod peer_response;
 mod qoe;
+mod reach;
 mod receive;
 mod request_header;
 mod tracker;
@@ -23,11 +24,12 @@ pub use downstream::{
     CodedPacket, Downstream, DownstreamBody, PacketHeader, ProbeResult, Status, carries_stream,
     generation_of,
 };
-pub use fields::{CloseReason, Have, Nat, Timestamp, TruncatedSeq, Wants};
+pub use fields::{CloseReason, Have, Timestamp, TruncatedSeq, Wants};
 pub(crate) use format::Reader;
 pub use format::{Message, SignedExtensions, Skipped};
 pub use peer_response::{AdmissionDecision, PeerResponse};
 pub use qoe::QoeReport;
+pub use reach::{Nat, ProvenAddress, Reach};
 pub use request_header::RequestHeader;
 pub use tracker::{Announcement, SignedTime, TrackerMessage};
 pub use upstream::{Feedback, PexAnnounce, Probe, Pull, ReceiverReport, Upstream};

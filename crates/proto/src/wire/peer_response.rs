@@ -16,6 +16,8 @@ pub enum AdmissionDecision {
     Full,
     /// Upload has run short: stop watching, and queue again.
     Shed,
+    /// Too few of those that it can reach have upload to spare. A parent named is only to test its NAT.
+    NoPath,
 }
 
 wire_struct! {
@@ -42,8 +44,8 @@ impl PeerResponse {
     pub const MAX_PARENTS: usize = 16;
 }
 
-/// One byte: 0 announcement noted, 1 admitted, 2 queued, 3 full, 4 shed. After 2 comes one more,
-/// the expected wait in seconds, or 0 if it is unknown.
+/// One byte: 0 announcement noted, 1 admitted, 2 queued, 3 full, 4 shed, 5 no path. After 2 comes one
+/// more, the expected wait in seconds, or 0 if it is unknown.
 impl Field<'_> for AdmissionDecision {
     fn read(from: &mut Reader) -> Option<Self> {
         Some(match from.u8()? {
@@ -52,6 +54,7 @@ impl Field<'_> for AdmissionDecision {
             2 => Self::Queued(from.u8()?),
             3 => Self::Full,
             4 => Self::Shed,
+            5 => Self::NoPath,
             _ => return None,
         })
     }
@@ -63,6 +66,7 @@ impl Field<'_> for AdmissionDecision {
             Self::Queued(seconds) => to.u8(2).u8(seconds),
             Self::Full => to.u8(3),
             Self::Shed => to.u8(4),
+            Self::NoPath => to.u8(5),
         };
     }
 }

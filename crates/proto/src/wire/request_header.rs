@@ -1,8 +1,10 @@
 //! The head of every tracker message from a viewer to a tracker.
 
-use super::fields::Nat;
+use std::net::SocketAddr;
+
 use super::format::wire_struct;
 use super::qoe::QoeReport;
+use super::reach::{ProvenAddress, Reach};
 use super::version::Versions;
 
 wire_struct! {
@@ -21,15 +23,23 @@ wire_struct! {
         pub age_s: u16,
         /// For the dashboard. Only the origin is told anything.
         pub sample: QoeReport,
-        /// Its NAT.
-        pub nat: Nat,
+        /// Whom it can connect to.
+        pub reach: Reach,
+        /// No peer has yet shown it what kind of NAT it has.
+        pub nat_untested: bool,
         /// It has been admitted.
         pub admitted: bool,
+        /// That was before it found out how few it can reach, and it has played nothing yet.
+        pub provisional: bool,
         /// The origin already supplies it.
         pub fed_by_origin: bool,
         /// It is falling behind the stream.
         pub lagging: bool,
         /// Its uplink in lanes, if it has been measured.
         pub upload_lanes: Option<u16>,
+        /// A native viewer's IPv6 address, if it is calling by IPv4.
+        pub ipv6_address: Option<ProvenAddress> = 8,
+        /// A native viewer's address behind its NAT, for others behind the same.
+        pub private_address: Option<SocketAddr> = 9,
     }
 }

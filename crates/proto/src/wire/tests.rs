@@ -30,6 +30,10 @@ fn nat() -> impl Strategy<Value = Nat> {
     select(&Nat::ALL[..])
 }
 
+fn reach() -> impl Strategy<Value = Reach> {
+    (nat(), any::<bool>()).prop_map(|(nat, ipv6)| Reach { nat, ipv6 })
+}
+
 fn close_reason() -> impl Strategy<Value = CloseReason> {
     select(&[CloseReason::NotNeeded, CloseReason::Banned][..])
 }
@@ -84,32 +88,34 @@ prop_compose! {
     fn report()(
         pulls in vec(pull(), 0..=ReceiverReport::MAX_PULLS), pass in maybe(shown()),
         [epoch, queuing_delay, received, lost] in any::<[u8; 4]>(), [from, upload_lanes, stamp] in any::<[u16; 3]>(),
-        (lanes, except, verify_first, newcomer, symmetric_nat) in any::<(u64, u32, bool, bool, bool)>(),
+        (lanes, except, verify_first, newcomer, restricted) in any::<(u64, u32, bool, bool, bool)>(),
     ) -> ReceiverReport {
         let (lanes, wants) = (Lanes::from_bits(lanes), Wants { from: TruncatedSeq(from), except });
         let feedback = Feedback { stamp: Timestamp(stamp), queuing_delay, received, lost };
-        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, symmetric_nat, upload_lanes, feedback, pass, pulls }
+        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pass, pulls }
     }
 }
 
 prop_compose! {
     fn header()(
-        nat in nat(), [admitted, fed_by_origin, lagging] in any::<[bool; 3]>(),
+        reach in reach(), [nat_untested, admitted, provisional, fed_by_origin, lagging] in any::<[bool; 5]>(),
+        (ipv6, private_address) in (proptest::option::of(address()), proptest::option::of(address())),
         (cookie, token, distance, upload_lanes, delay) in any::<(u64, u64, u8, Option<u16>, u8)>(),
         [age_s, played, missed, waited_cs] in any::<[u16; 4]>(),
     ) -> RequestHeader {
         let sample = QoeReport { played, missed, delay, waited_cs };
-        RequestHeader { versions: Versions { oldest: distance, newest: delay }, cookie, token, nat, distance, upload_lanes, age_s, admitted, fed_by_origin, lagging, sample }
+        let ipv6_address = ipv6.map(|address| ProvenAddress { address, cookie: !cookie });
+        RequestHeader { versions: Versions { oldest: distance, newest: delay }, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
     }
 }
 
 prop_compose! {
     fn answer()(
-        parents in contacts(), kind in 0..5usize,
+        parents in contacts(), kind in 0..6usize,
         (token, wait_s, again_ms, origin) in any::<(u64, u8, u16, Option<[u8; 32]>)>(),
     ) -> PeerResponse {
         use AdmissionDecision::*;
-        let decision = [AnnounceAck, Admitted, Queued(wait_s), Full, Shed][kind];
+        let decision = [AnnounceAck, Admitted, Queued(wait_s), Full, Shed, NoPath][kind];
         let (retry_after, origin) = (TimeDelta::millis(again_ms.into()), origin.map(PeerKey));
         PeerResponse { token, decision, retry_after, origin, relays: (token % 16) as u8, parents }
     }
@@ -150,9 +156,9 @@ fn up() -> impl Strategy<Value = Upstream> {
         any::<u8>().prop_map(Upstream::ManifestRequest),
         any::<(u16, [u8; 16])>()
             .prop_map(|(seq, seed)| Upstream::ChecksumRequest(TruncatedSeq(seq), seed)),
-        (nat(), any::<u8>()).prop_map(|(nat, count)| Upstream::PexRequest(nat, count)),
-        (nat(), any::<([u8; 32], u8, u8)>()).prop_map(|(nat, (key, room, distance))| {
-            Upstream::PexAnnounce(PexAnnounce { key: PeerKey(key), nat, room, distance })
+        (reach(), any::<u8>()).prop_map(|(reach, count)| Upstream::PexRequest(reach, count)),
+        (reach(), any::<([u8; 32], u8, u8)>()).prop_map(|(reach, (key, room, distance))| {
+            Upstream::PexAnnounce(PexAnnounce { key: PeerKey(key), reach, room, distance })
         }),
         address().prop_map(Upstream::PunchRequest),
         manifest().prop_map(|manifest| Upstream::StaleEpoch(Box::new(manifest))),

@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 
 use super::credential::CredentialProof;
-use super::fields::{CloseReason, Nat, Timestamp, TruncatedSeq, Wants};
+use super::fields::{CloseReason, Timestamp, TruncatedSeq, Wants};
 use super::format::{
     Aligned, Bits, Field, Message, PADDING, Reader, Skipped, read_extensions, wire_enum,
     wire_struct,
 };
+use super::reach::Reach;
 use super::{FIRST_UPSTREAM_KIND, KIND_BITS};
 use crate::{Lanes, Manifest, PeerKey};
 
@@ -54,8 +55,8 @@ wire_struct! {
         pub verify_first: bool,
         /// It is not watching yet, so it may not use the reserve.
         pub newcomer: bool,
-        /// It is behind a symmetric NAT, and can reach only open parents.
-        pub symmetric_nat: bool,
+        /// It can reach only open parents.
+        pub restricted: bool,
         /// [`Epoch::tag`](crate::Epoch::tag) of the generations that it speaks of.
         pub epoch: u8,
         /// The generations to push.
@@ -113,8 +114,8 @@ wire_struct! {
     /// A child's word that it has room for children of its own.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct PexAnnounce {
-        /// What stands between it and other viewers.
-        pub nat: Nat,
+        /// Whom it can connect to.
+        pub reach: Reach,
         /// The key that it accepts connections with.
         pub key: PeerKey,
         /// The lanes that this parent may find takers for.
@@ -136,8 +137,8 @@ wire_enum! {
         ManifestRequest(tenths: u8) = 34,
         /// Send this generation's digest under this secret seed, so that I can find my bad packets.
         ChecksumRequest(seq: TruncatedSeq, seed: [u8; 16]) = 35,
-        /// Name this many other parents that a viewer behind this NAT can reach.
-        PexRequest(nat: Nat, count: u8) = 36,
+        /// Name this many other parents that a viewer of this class can reach.
+        PexRequest(reach: Reach, count: u8) = 36,
         /// Name me to those who ask.
         PexAnnounce(announcement: PexAnnounce) = 40,
         /// A viewer at this address is about to connect to you.

@@ -74,7 +74,7 @@ fn neither_the_origin_nor_a_viewer_says_a_word_to_a_caller_without_a_pass_of_its
         for message in [
             greedy_report(&swarm, None),
             greedy_report(&swarm, Some(stolen.clone())),
-            Upstream::PexRequest(Nat::Open, 3).write(),
+            Upstream::PexRequest(Reach::default(), 3).write(),
             Upstream::ManifestRequest(80).write(),
         ] {
             assert_eq!(

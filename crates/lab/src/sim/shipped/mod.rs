@@ -113,9 +113,16 @@ impl<'w, C: Cipher> Shipped<'w, C> {
     fn viewer(&self, mut launch: Launch<'_>, group: usize) -> ViewerProgram<'_, C> {
         let (world, host, local) = (self.world, launch.host, launch.local);
         let behaviour = world.scenario.groups[group].behaviour;
-        let viewer = self.node(&mut launch, |seed, now| {
+        let mut viewer = self.node(&mut launch, |seed, now| {
             Actor::new(behaviour, self.configs.viewer(host, local, seed), now)
         });
+        if world.ipv6_of(host).is_some() && !world.is_tab(host) {
+            for server in world.trackers().chain([HostId::ORIGIN]) {
+                let (ipv4, ipv6) =
+                    (world.server_address(server), world.server_address_ipv6(server));
+                viewer.node.role_mut().viewer_mut().set_ipv6_route(ipv4, ipv6);
+            }
+        }
         ViewerProgram {
             viewer,
             session: ViewerSession::new(launch.now, group, launch.ledger),

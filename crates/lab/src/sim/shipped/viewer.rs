@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Cipher;
-use swarmcast_proto::{Event, Instant, Rate, ViewerStats};
+use swarmcast_proto::{Event, Instant, PathEvent, Rate, ViewerStats};
 
 use super::ban_stats::BanStats;
 use super::clocked::Clocked;
@@ -85,6 +85,10 @@ where
 
     fn on_sent_bytes(&mut self, _: Instant, sent_bytes: SentBytes) {
         self.viewer.node.charge(sent_bytes.overhead);
+    }
+
+    fn on_path_event(&mut self, event: PathEvent) {
+        self.viewer.node.role_mut().viewer_mut().on_path_event(event);
     }
 
     fn sample(&mut self, now: Instant, uplink: Rate, outputs: &mut Outputs<'_>) {

@@ -6,8 +6,13 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::webrtc::Description;
+use swarmcast_proto::{Instant, PathEvent, TimeDelta};
 
 use super::stand_in;
+use crate::scenario::Nat;
+
+/// As in the page: checks that have gone unanswered for this long have failed.
+const CHECK_TIME: TimeDelta = TimeDelta::secs(2);
 
 /// One connection's remote candidates.
 pub struct Ice {
@@ -19,12 +24,14 @@ pub struct Ice {
     /// that its checks have come from. Once one has worked, it is the only one.
     candidates: Vec<SocketAddr>,
     is_selected: bool,
+    /// When the answer to our offer came.
+    answered: Instant,
 }
 
 impl Ice {
     pub fn new(peer: SocketAddr) -> Self {
         let candidates = vec![stand_in::real(peer)];
-        Self { local_id: 0, remote_id: 0, candidates, is_selected: false }
+        Self { local_id: 0, remote_id: 0, candidates, is_selected: false, answered: Instant::NEVER }
     }
 
     /// The part of a description's password that tells it from its maker's others.
@@ -40,6 +47,11 @@ impl Ice {
                 self.add_candidate(SocketAddr::new(ip, candidate.port));
             }
         }
+    }
+
+    pub fn on_answer(&mut self, now: Instant, answer: &Description) {
+        self.answered = now;
+        self.on_remote_description(answer);
     }
 
     /// Returns whether it is new, and could still be used.
@@ -66,5 +78,47 @@ impl Ice {
     /// Where data goes.
     pub fn path(&self) -> SocketAddr {
         self.candidates[0]
+    }
+}
+
+/// What a page reads from its connections' statistics. With a socket for each connection, those
+/// show exactly what the NAT did to that connection, so here the NAT's kind stands in for them.
+pub struct PathObserver {
+    /// `None` for a native node, which has no such statistics.
+    nat: Option<Nat>,
+    events: Vec<PathEvent>,
+}
+
+impl PathObserver {
+    pub fn new(nat: Option<Nat>) -> Self {
+        Self { nat, events: Vec::new() }
+    }
+
+    pub fn drain(&mut self) -> impl Iterator<Item = PathEvent> {
+        self.events.drain(..)
+    }
+
+    pub fn on_public_address(&mut self, server: SocketAddr) {
+        self.events.push(PathEvent::PublicAddress { ipv6: server.is_ipv6() });
+    }
+
+    /// A peer's check has come before its answer.
+    pub fn on_early_check(&mut self, source: SocketAddr) {
+        if source.is_ipv4() && matches!(self.nat, Some(Nat::None | Nat::FullCone)) {
+            self.events.push(PathEvent::Unsolicited);
+        }
+    }
+
+    pub fn on_open(&mut self, path: SocketAddr) {
+        self.events.extend(self.nat.filter(|_| path.is_ipv4()).map(|nat| match nat {
+            Nat::Symmetric => PathEvent::DifferentMapping,
+            _ => PathEvent::SameMapping,
+        }));
+    }
+
+    pub fn on_closed(&mut self, now: Instant, ice: &Ice) {
+        if self.nat.is_some() && !ice.is_selected && ice.answered < now - CHECK_TIME {
+            self.events.push(PathEvent::Failed);
+        }
     }
 }

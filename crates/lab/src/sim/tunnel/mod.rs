@@ -19,7 +19,7 @@ use swarmcast_proto::webrtc::{
 use swarmcast_proto::{Instant, TimeDelta};
 
 use self::channel::{ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
-use self::ice::Ice;
+use self::ice::{Ice, PathObserver};
 use self::tracker_links::TrackerLinks;
 use super::https::Https;
 use crate::network::{HostId, HostKind, World};
@@ -55,6 +55,7 @@ pub struct Tunnel {
     origin: SocketAddr,
     ipv6: Option<SocketAddr>,
     agent: Agent,
+    pub observer: PathObserver,
     signalling: Signalling,
     channels: BTreeMap<SocketAddr, Channel>,
     /// The peers whose packets come from another address than the one that they are known by.
@@ -103,6 +104,7 @@ impl Tunnel {
                 ],
                 repeats_checks: in_tab && world.host(id).nat == Nat::Symmetric,
             },
+            observer: PathObserver::new(in_tab.then_some(world.host(id).nat)),
             aliases: BTreeMap::new(),
             signalling: Signalling::new(if in_tab { MAX_CALLS.0 } else { MAX_CALLS.1 }),
             channels: BTreeMap::new(),
@@ -138,8 +140,12 @@ impl Tunnel {
         self.declared += ack;
         match *datagram {
             [ASK_ADDRESS] => self.tell_address(now, real, wire),
-            [TELL_ADDRESS] if real.is_ipv4() => self.on_address(now),
-            [TELL_ADDRESS] => {}
+            [TELL_ADDRESS] => {
+                self.observer.on_public_address(real);
+                if real.is_ipv4() {
+                    self.on_address(now);
+                }
+            }
             [FLIGHT, flight, a, b, c, d] => {
                 let id = u32::from_be_bytes([a, b, c, d]);
                 let by_id = || self.channels.iter().find(|(_, it)| it.ice.local_id == id);
@@ -261,12 +267,13 @@ impl Tunnel {
                 }
             }
             Step::Answered(peer, answer) => {
-                self.channels.entry(peer).and_modify(|it| it.ice.on_remote_description(&answer));
+                self.channels.entry(peer).and_modify(|it| it.ice.on_answer(now, &answer));
                 (peer, Stage::Calling(0))
             }
             Step::HangUp(peer) => {
                 self.aliases.retain(|_, known_as| *known_as != peer);
-                return drop(self.channels.remove(&peer));
+                let closed = self.channels.remove(&peer);
+                return closed.iter().for_each(|it| self.observer.on_closed(now, &it.ice));
             }
             Step::Send(to, datagram) | Step::Relay(to, datagram) => {
                 return self.send(now, Transmit::new(to, &datagram), None, wire);
@@ -324,6 +331,9 @@ impl Tunnel {
     ) {
         let Some(channel) = self.channels.get_mut(&peer) else { return };
         let stage = channel.stage;
+        if flight == CHECK && is_tab(peer) && channel.is_caller && stage == Stage::Described {
+            self.observer.on_early_check(source);
+        }
         // A native node's packet of this kind only opens its NAT: it is no check.
         if flight == CHECK && is_tab(peer) && channel.ice.add_candidate(source) {
             if stage == Stage::Calling(0) {
@@ -336,6 +346,9 @@ impl Tunnel {
         self.due = self.due.min(channel.next_timer());
         if channel.stage == Stage::Open && !self.signalling.is_open(peer) {
             self.signalling.on_open(now, peer);
+            if peer != self.origin {
+                self.observer.on_open(source);
+            }
         }
     }
 }

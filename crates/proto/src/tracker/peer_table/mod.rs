@@ -107,7 +107,7 @@ impl PeerTable {
             self.insert(Entry {
                 contact: PeerAddress { address, key: PeerKey([0; 32]) },
                 token: header.token,
-                nat: header.nat,
+                nat: header.reach.nat,
                 address_hash: self.index.address_hash(address),
                 bucket: bucket_of(header),
                 announced: false,
@@ -135,7 +135,7 @@ impl PeerTable {
         self.insert(Entry {
             contact: PeerAddress { address, key: announcement.key },
             token: header.token,
-            nat: header.nat,
+            nat: header.reach.nat,
             address_hash: self.index.address_hash(address),
             bucket: bucket_of(header),
             announced: true,

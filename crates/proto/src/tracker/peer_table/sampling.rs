@@ -80,7 +80,7 @@ impl PeerTable {
         rng: &mut impl Rng,
     ) -> Vec<Entry> {
         let fits = |it: &Entry| {
-            now < it.stale && it.contact.address != address && header.nat.can_reach(it.nat)
+            now < it.stale && it.contact.address != address && header.reach.nat.can_reach(it.nat)
         };
         let mut candidates = self.buckets.all();
         candidates.retain(|candidate| fits(&self.entries[candidate.id as usize]));

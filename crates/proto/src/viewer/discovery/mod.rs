@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 use rand::Rng;
 
 use self::join::{Join, JoinEvent, JoinStep};
+use self::nat::PathEvent;
 use self::pex_cache::PexCache;
 use self::pex_client::PexClient;
 use self::tracker_client::TrackerClient;
@@ -24,9 +25,9 @@ use super::parents::{ParentId, Parents};
 use crate::auth::Credentials;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
-use crate::prefix::{IpPrefix, may_contact};
+use crate::prefix::{IpPrefix, is_on_link, may_contact};
 use crate::stream::cache::GenerationCache;
-use crate::wire::{Nat, PeerResponse, ReceiverReport, Upstream};
+use crate::wire::{Nat, PeerResponse, Reach, ReceiverReport, Upstream};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
@@ -37,6 +38,8 @@ const IDLE_LOAD: u8 = 70;
 const SETTLING: TimeDelta = TimeDelta::secs(3);
 /// With no timely generation for this long, the stream is stale.
 const STALE: TimeDelta = TimeDelta::secs(2);
+/// This many lanes carry a stream, with what can be pulled besides.
+const WHOLE_STREAM: u8 = 28;
 
 pub(super) struct Mesh {
     pub join: Join,
@@ -51,6 +54,8 @@ pub(super) struct Mesh {
     pex: PexClient,
     /// When we last dialled someone, or needed nobody.
     helped: Instant,
+    /// Our reach, when we last acted on it.
+    reach: Reach,
 }
 
 impl Mesh {
@@ -63,6 +68,7 @@ impl Mesh {
         Self {
             join: Join::new(now),
             parents: Parents::new(profile),
+            reach: trackers.reach(),
             trackers,
             origin,
             heard: None,
@@ -132,7 +138,8 @@ impl Mesh {
 
     /// Whether a stranger may have us send to `address`.
     pub fn may_contact(&self, address: SocketAddr) -> bool {
-        may_contact(address, self.origin)
+        let ours = self.trackers.nat_detector.private_address();
+        may_contact(address, self.origin) || ours.is_some_and(|ours| is_on_link(address, ours))
     }
 
     /// Punches towards `viewers`, but once into each prefix, so that a list multiplies no flood.
@@ -205,10 +212,46 @@ impl Mesh {
         if let Some(parent) = self.parents.get(slot) {
             net.log(Diagnostic::ParentConnected { peer: parent.contact().address });
         }
-        if self.parents.get(slot).is_some_and(|parent| !parent.is_origin()) {
-            self.trackers.nat_detector.on_seen(reflexive_address);
+        let detector = &mut self.trackers.nat_detector;
+        let has_ipv6 = detector.reach().ipv6;
+        detector.on_connected();
+        // A tab repeats the address that it was given, whichever version of IP its channel uses.
+        let is_witness = |it: &Parent| !(it.is_origin() || (it.by_channel() && has_ipv6));
+        if !self.parents.in_tab && self.parents.get(slot).is_some_and(is_witness) {
+            detector.on_seen_by_peer(reflexive_address);
         }
         self.assign_lanes(now);
+    }
+
+    /// A handshake has gone unanswered.
+    pub fn on_unreachable(&mut self) {
+        // A tab's offer may just have been lost, so its driver says when ICE has failed.
+        let detector = &mut self.trackers.nat_detector;
+        if !self.parents.in_tab || !detector.has_public_address() {
+            detector.on_event(PathEvent::Failed);
+        }
+    }
+
+    /// Whether we can count on being fed. One who may depend on the origin, or on a few open
+    /// viewers, must first have been granted a whole stream.
+    pub fn has_path(&self) -> bool {
+        let reach = self.trackers.reach();
+        let has_peer = || self.parents.iter().any(|(_, it)| it.is_connected() && !it.is_origin());
+        let is_in_mesh = !reach.is_restricted() && (reach.nat == Nat::Open || has_peer());
+        !self.trackers.is_provisional() && (is_in_mesh || self.parents.granted() >= WHOLE_STREAM)
+    }
+
+    /// Acts on news of our reach: handshakes that can no longer succeed make way for others.
+    fn follow_reach(&mut self, now: Instant, net: &mut impl Net) {
+        let reach = self.trackers.reach();
+        let before = std::mem::replace(&mut self.reach, reach);
+        if reach != before {
+            net.log(Diagnostic::ReachChanged { reach });
+        }
+        if reach.is_restricted() && !before.is_restricted() {
+            let is_doomed = |it: &Parent| !it.is_connected() && !it.is_origin();
+            self.release_all(now, is_doomed, ParentDrop::Unreachable, net);
+        }
     }
 
     pub fn assign_lanes(&mut self, now: Instant) {
@@ -240,9 +283,19 @@ impl Mesh {
         self.parents.select(test).iter().for_each(|slot| self.release(now, slot, reason, net));
     }
 
+    /// Lets parents go, but not handshakes, which may yet show that our NAT is a cone.
+    pub fn release_connected(&mut self, now: Instant, net: &mut impl Net) {
+        self.release_all(now, Parent::is_connected, ParentDrop::Leaving, net);
+    }
+
     pub fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
         self.release_all(now, |_| true, ParentDrop::Leaving, net);
         self.heard = None;
+    }
+
+    /// Whether some of our lanes have no parent, although there has been time to find one.
+    pub fn lacks_lanes(&self, now: Instant) -> bool {
+        leases::need(&self.parents, now).urgent && self.has_settled(now)
     }
 
     /// Whether most of our parents say that they have upload to spare.
@@ -289,14 +342,14 @@ impl Mesh {
         begin: impl Fn(&mut Parent) -> ReceiverReport,
         net: &mut impl Net,
     ) {
-        let (credentials, nat) = (self.trackers.credentials.as_deref(), self.trackers.nat());
+        let (credentials, reach) = (self.trackers.credentials.as_deref(), self.trackers.reach());
         let begin = |it: &mut Parent| {
             let show = |credentials: &Credentials| {
                 credentials.show_parent(it.contact().key, it.is_origin(), it.status().is_some())
             };
             ReceiverReport {
                 pass: credentials.and_then(show),
-                symmetric_nat: nat == Nat::Symmetric,
+                restricted: reach.is_restricted(),
                 ..begin(it)
             }
         };

@@ -1,47 +1,159 @@
-//! Working out what kind of NAT a viewer is behind, from where others see it.
+//! Works out a viewer's [`Reach`] from what becomes of its packets. See `journal/78-reachability.md`.
+//!
+//! Until there is evidence, a NAT is taken for a cone, as most are.
 
 use std::net::SocketAddr;
 
-use crate::wire::Nat;
+use crate::wire::{Nat, Reach};
+
+/// Agreeing peers count up to this many, so that a liar or a stale address cannot outvote them.
+const MAX_VOTES: i8 = 3;
+
+/// Something that a connection attempt has shown. A browser's driver reports these, since only it
+/// can see ICE; a native viewer sees them for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PathEvent {
+    /// A server has told us of a public address of ours.
+    PublicAddress {
+        /// It is an IPv6 address.
+        ipv6: bool,
+    },
+    /// A peer saw us at the IPv4 address that servers see.
+    SameMapping,
+    /// A peer saw us at another.
+    DifferentMapping,
+    /// A peer's packet got through our NAT before we had sent it anything.
+    Unsolicited,
+    /// We and a peer had each other's addresses, and nothing got through.
+    Failed,
+}
 
 pub(crate) struct NatDetector {
     local: SocketAddr,
-    /// Our public address, as a tracker sees it.
+    /// Our IPv4 address, as a tracker sees it.
     public: Option<SocketAddr>,
-    nat: Nat,
+    has_ipv4: bool,
+    has_ipv6: bool,
+    admits_strangers: bool,
+    /// Peers who saw the same mapping, less those who saw another.
+    votes: i8,
+    has_failed: bool,
+    has_connected: bool,
 }
 
 impl NatDetector {
     pub fn new(local: SocketAddr) -> Self {
-        Self { local, public: None, nat: Nat::Open }
+        Self {
+            local,
+            public: None,
+            has_ipv4: false,
+            has_ipv6: false,
+            admits_strangers: false,
+            votes: 0,
+            has_failed: false,
+            has_connected: false,
+        }
     }
 
-    pub fn nat(&self) -> Nat {
-        self.nat
+    pub fn reach(&self) -> Reach {
+        let nat = match self.votes {
+            _ if self.is_open() => Nat::Open,
+            _ if self.local.is_ipv6() => Nat::Blocked,
+            ..0 => Nat::Symmetric,
+            0 if self.has_failed && self.has_ipv4 => Nat::Symmetric,
+            0 if self.has_failed && (self.has_ipv6 || !self.has_connected) => Nat::Blocked,
+            _ => Nat::Cone,
+        };
+        Reach { nat, ipv6: self.has_ipv6 }
+    }
+
+    fn is_open(&self) -> bool {
+        self.admits_strangers || self.public == Some(self.local)
+    }
+
+    /// Whether the NAT's kind is more than a guess.
+    pub fn is_tested(&self) -> bool {
+        self.votes != 0 || self.is_open() || self.local.is_ipv6()
+    }
+
+    pub fn has_public_address(&self) -> bool {
+        self.has_ipv4 || self.has_ipv6
+    }
+
+    /// Where viewers behind the same NAT can reach us.
+    pub fn private_address(&self) -> Option<SocketAddr> {
+        self.public.is_some_and(|public| public.ip() != self.local.ip()).then_some(self.local)
+    }
+
+    pub fn on_event(&mut self, event: PathEvent) {
+        match event {
+            PathEvent::PublicAddress { ipv6: true } => self.has_ipv6 = true,
+            PathEvent::PublicAddress { ipv6: false } => self.has_ipv4 = true,
+            PathEvent::SameMapping => self.votes = (self.votes + 1).min(MAX_VOTES),
+            PathEvent::DifferentMapping => self.votes = (self.votes - 1).max(-1),
+            PathEvent::Unsolicited => self.admits_strangers = true,
+            PathEvent::Failed => self.has_failed = true,
+        }
     }
 
     pub fn on_seen_by_tracker(&mut self, reflexive_address: SocketAddr) {
-        if self.public.replace(reflexive_address).is_none() {
-            self.set_local(self.local);
+        self.on_event(PathEvent::PublicAddress { ipv6: reflexive_address.is_ipv6() });
+        if reflexive_address.is_ipv4() {
+            self.public = Some(reflexive_address);
         }
     }
 
-    /// A parent other than the origin saw us at `reflexive_address`.
-    pub fn on_seen(&mut self, reflexive_address: SocketAddr) {
-        if self.nat != Nat::Open {
-            self.nat =
-                if self.public == Some(reflexive_address) { Nat::Cone } else { Nat::Symmetric };
+    /// A peer saw us at `reflexive_address`.
+    pub fn on_seen_by_peer(&mut self, reflexive_address: SocketAddr) {
+        if self.public == Some(reflexive_address) {
+            self.on_event(PathEvent::SameMapping);
+        } else if reflexive_address.is_ipv4() && reflexive_address != self.local {
+            self.on_event(PathEvent::DifferentMapping);
         }
     }
 
-    /// Anyone can dial us if trackers see us at `local`. IPv6 homes have no NAT to give them away,
-    /// but they have firewalls, which need the same punching.
+    /// Some connection has been made, if only to the origin.
+    pub fn on_connected(&mut self) {
+        self.has_connected = true;
+    }
+
     pub fn set_local(&mut self, local: SocketAddr) {
         self.local = local;
-        if self.public.is_none_or(|public| public == local && local.is_ipv4()) {
-            self.nat = Nat::Open;
-        } else if self.nat == Nat::Open {
-            self.nat = Nat::Cone;
-        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::PathEvent::*;
+    use super::*;
+
+    const IPV4: PathEvent = PublicAddress { ipv6: false };
+    const IPV6: PathEvent = PublicAddress { ipv6: true };
+
+    fn after(events: &[PathEvent]) -> Reach {
+        let mut detector = NatDetector::new(([192, 168, 1, 2], 7).into());
+        events.iter().for_each(|&event| detector.on_event(event));
+        detector.reach()
+    }
+
+    #[test]
+    fn failure_means_a_symmetric_nat_only_until_a_peer_shows_otherwise() {
+        assert_eq!(after(&[IPV4]).nat, Nat::Cone);
+        assert_eq!(after(&[IPV4, Failed]).nat, Nat::Symmetric);
+        assert_eq!(after(&[IPV4, Failed, SameMapping, Failed]).nat, Nat::Cone);
+    }
+
+    #[test]
+    fn a_lie_about_our_address_is_outvoted() {
+        assert_eq!(after(&[IPV4, DifferentMapping]).nat, Nat::Symmetric);
+        assert_eq!(after(&[IPV4, SameMapping, SameMapping, DifferentMapping]).nat, Nat::Cone);
+        assert_eq!(after(&[IPV4, DifferentMapping, DifferentMapping, SameMapping]).nat, Nat::Cone);
+    }
+
+    #[test]
+    fn each_version_of_ip_is_judged_alone() {
+        assert_eq!(after(&[Failed]), Reach::ipv4(Nat::Blocked));
+        assert_eq!(after(&[IPV6, Failed]), Reach { nat: Nat::Blocked, ipv6: true });
+        assert_eq!(after(&[IPV4, IPV6, Unsolicited]), Reach { nat: Nat::Open, ipv6: true });
     }
 }

@@ -3,12 +3,14 @@
 //! A tracker can reach a tab only just after it announces, and pays dearly for every call that it
 //! puts through. A neighbour can reach it at any time, knows its room as it is now, and is near it.
 
+use std::net::SocketAddr;
+
 use rand::Rng;
 
 use crate::params::SenderParams;
 use crate::viewer::parents::Parents;
 use crate::webrtc::is_tab;
-use crate::wire::{Nat, PexAnnounce, Upstream};
+use crate::wire::{Nat, PexAnnounce, Reach, Upstream};
 use crate::{ConnectionId, Instant, Net, PeerAddress, TimeDelta};
 
 /// The most contacts in one referral.
@@ -30,7 +32,7 @@ const NEAR: TimeDelta = TimeDelta::millis(70);
 struct PexEntry {
     conn: ConnectionId,
     contact: PeerAddress,
-    nat: Nat,
+    reach: Reach,
     room: f32,
     rtt: TimeDelta,
     is_child: bool,
@@ -57,7 +59,7 @@ impl PexCache {
         let entry = PexEntry {
             conn,
             contact: PeerAddress { address: net.address(conn), key: notice.key },
-            nat: notice.nat,
+            reach: notice.reach,
             room: f32::from(notice.room).min(MOST_ROOM),
             rtt: TimeDelta::millis(4) * i64::from(notice.distance),
             is_child: true,
@@ -65,12 +67,12 @@ impl PexCache {
         self.0.push((now + NOTICE_LIFE, entry));
     }
 
-    /// Up to `count` of our parents and children that have room for a `child` behind `nat`, drawn
+    /// Up to `count` of our parents and children that have room for a `child` of class `reach`, drawn
     /// by their appeal. Those that must punch are told to expect it.
     pub fn refer(
         &mut self,
         now: Instant,
-        (child, nat, count): (ConnectionId, Nat, u8),
+        (child, reach, count): (ConnectionId, Reach, u8),
         parents: &Parents,
         rng: &mut impl Rng,
         net: &mut impl Net,
@@ -81,7 +83,7 @@ impl PexCache {
             (it.is_live(now) && it.has_verified_data() && !it.is_origin()).then(|| PexEntry {
                 conn: it.conn(),
                 contact: it.contact(),
-                nat: status.nat,
+                reach: Reach::ipv4(status.nat),
                 room: (SenderParams::DEFAULT.newcomer_load - f32::from(status.load) / 100.0)
                     .max(0.01)
                     * USUAL_UPLINK,
@@ -91,11 +93,19 @@ impl PexCache {
         });
         // Only a parent can be told to punch. Setting up a data channel does that by itself.
         let by_channel = |it: &PexEntry| [address, it.contact.address].into_iter().any(is_tab);
-        let pinned = self.0.iter().filter(|(lapses, it)| {
-            now < *lapses && it.room > 0.0 && (it.nat == Nat::Open || by_channel(it))
-        });
+        // Between native viewers, we can pass on only the addresses that they use with us.
+        let connects = |it: &PexEntry| match (address, it.contact.address) {
+            _ if by_channel(it) => reach.can_reach(it.reach),
+            (SocketAddr::V4(_), SocketAddr::V4(_)) => reach.nat.can_reach(it.reach.nat),
+            (ours, theirs) => ours.is_ipv6() && theirs.is_ipv6(),
+        };
+        let needs_punch = |it: &PexEntry| {
+            !by_channel(it) && (it.reach.nat != Nat::Open || it.contact.address.is_ipv6())
+        };
+        let pinned =
+            self.0.iter().filter(|(lapses, it)| now < *lapses && it.room > 0.0 && !needs_punch(it));
         let mut candidates: Vec<(f32, PexEntry)> = (ours.chain(pinned.map(|&(_, it)| it)))
-            .filter(|it| it.contact.address != address && nat.can_reach(it.nat))
+            .filter(|it| it.contact.address != address && connects(it))
             .map(|it| (-(1.0 - rng.random::<f32>()).ln() / it.score(), it))
             .collect();
         candidates.sort_by(|a, b| a.0.total_cmp(&b.0));
@@ -104,7 +114,7 @@ impl PexCache {
             if drawn.is_child {
                 let same = self.0.iter_mut().filter(|(_, it)| it.conn == drawn.conn);
                 same.for_each(|(_, it)| it.room -= DEBIT);
-            } else if drawn.nat != Nat::Open && !by_channel(drawn) {
+            } else if needs_punch(drawn) {
                 net.send(drawn.conn, &Upstream::PunchRequest(address).write());
             }
         }

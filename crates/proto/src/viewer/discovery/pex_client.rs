@@ -6,7 +6,7 @@ use super::pex_cache::MAX_PEX_ENTRIES;
 use crate::viewer::parents::Parents;
 use crate::viewer::parents::leases::Need;
 use crate::viewer::parents::parent::Parent;
-use crate::wire::{Nat, PexAnnounce, Upstream};
+use crate::wire::{PexAnnounce, Reach, Upstream};
 use crate::{ConnectionId, Instant, Net, TimeDelta};
 
 /// How many parents are followed from one referral, when trackers are merely no help.
@@ -61,10 +61,17 @@ impl PexClient {
         Self { recent: Vec::new(), next_fallback: now, next_notice: now }
     }
 
-    fn send(&mut self, now: Instant, conn: ConnectionId, nat: Nat, wanted: u8, net: &mut impl Net) {
+    fn send(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        reach: Reach,
+        wanted: u8,
+        net: &mut impl Net,
+    ) {
         self.recent.retain(|it| it.conn != conn && now - it.sent < PARENT_PAUSE);
         self.recent.push(PendingRequest { conn, sent: now, wanted });
-        net.send(conn, &Upstream::PexRequest(nat, (wanted + EXTRA).min(MAX_PEX_ENTRIES)).write());
+        net.send(conn, &Upstream::PexRequest(reach, (wanted + EXTRA).min(MAX_PEX_ENTRIES)).write());
     }
 
     pub fn may_fall_back(&self, now: Instant) -> bool {
@@ -76,12 +83,12 @@ impl PexClient {
         &mut self,
         now: Instant,
         conn: ConnectionId,
-        nat: Nat,
+        reach: Reach,
         need: Need,
         net: &mut impl Net,
     ) {
         self.next_fallback = now + if need.urgent { URGENT_PAUSE } else { PAUSE };
-        self.send(now, conn, nat, FEW, net);
+        self.send(now, conn, reach, FEW, net);
     }
 
     /// Asks a parent for what we `need`, less what others have just been asked for.
@@ -89,7 +96,7 @@ impl PexClient {
         &mut self,
         now: Instant,
         parents: &Parents,
-        (nat, need): (Nat, Need),
+        (reach, need): (Reach, Need),
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
@@ -103,7 +110,7 @@ impl PexClient {
         if wanted > 0
             && let Some(parent) = near_parent(parents, rested, rng)
         {
-            self.send(now, parent.conn(), nat, wanted.min(MANY) as u8, net);
+            self.send(now, parent.conn(), reach, wanted.min(MANY) as u8, net);
         }
     }
 
@@ -119,7 +126,7 @@ impl PexClient {
         &mut self,
         now: Instant,
         parents: &Parents,
-        (nat, room): (Nat, u32),
+        (reach, room): (Reach, u32),
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
@@ -132,7 +139,7 @@ impl PexClient {
             self.next_notice = now + pause;
             let notice = PexAnnounce {
                 key: net.key(),
-                nat,
+                reach,
                 room: room.div_ceil(NOTICE_SHARE).min(255) as u8,
                 distance: (parent.min_rtt().as_millis() / 4).min(255) as u8,
             };

@@ -26,6 +26,8 @@ impl Mesh {
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
+        self.follow_reach(now, net);
+        self.trackers.probe_ipv6(now, header, net);
         let mut need = leases::need(&self.parents, now);
         if self.is_stale(now) {
             need.parents = need.parents.max(FRESH_PARENTS);
@@ -39,17 +41,23 @@ impl Mesh {
         let header = RequestHeader {
             fed_by_origin: origin != silent,
             lagging: header.lagging || (need.urgent && self.has_settled(now)),
-            nat: self.trackers.nat(),
+            reach: self.trackers.reach(),
+            nat_untested: !self.trackers.nat_detector.is_tested(),
+            private_address: self.trackers.nat_detector.private_address(),
+            provisional: header.provisional
+                && self.join.is_admitted()
+                && self.trackers.is_provisional(),
             admitted: self.join.is_admitted(),
             age_s: (self.join.age(now).as_millis() / 1_000).min(u16::MAX.into()) as u16,
             ..header
         };
         self.request_peers(now, rng, net);
         // Parents that are as cut off as we are can name nobody better.
-        if !self.can_spare_trackers(now) || (self.is_stale(now) && now - self.helped > STALE) {
+        let is_isolated = self.is_stale(now) && now - self.helped > STALE;
+        if header.provisional || is_isolated || !self.can_spare_trackers(now) {
             self.trackers.ask(now, need, header, net);
         }
-        if !self.join.is_admitted() {
+        if !self.join.is_admitted() || header.provisional {
             return;
         }
         if self.heard.is_some() && header.upload_lanes.is_some() {
@@ -58,7 +66,7 @@ impl Mesh {
             let room = if self.parents.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
             self.trackers.announce(now, header, room as u16, net);
             if self.leans_on_neighbours(now) {
-                let offer = (self.trackers.nat(), room);
+                let offer = (self.trackers.reach(), room);
                 self.pex.give_notice(now, &self.parents, offer, rng, net);
             }
         }
@@ -67,7 +75,7 @@ impl Mesh {
             && self.pex.may_fall_back(now)
             && let Some(conn) = self.any_parent(now, rng)
         {
-            self.pex.fall_back(now, conn, self.trackers.nat(), need, net);
+            self.pex.fall_back(now, conn, self.trackers.reach(), need, net);
         }
     }
 
@@ -83,7 +91,7 @@ impl Mesh {
             if need.parents == 0 && !self.is_stale(now) {
                 self.helped = now;
             }
-            self.pex.ask(now, &self.parents, (self.trackers.nat(), need), rng, net);
+            self.pex.ask(now, &self.parents, (self.trackers.reach(), need), rng, net);
         }
     }
 

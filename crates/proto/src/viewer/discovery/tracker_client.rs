@@ -12,8 +12,10 @@ use crate::auth::Credentials;
 use crate::tuning::{OVERLOAD_RETRY_AFTER, OVERLOAD_TIME};
 use crate::viewer::event::Refusal;
 use crate::viewer::parents::leases::Need;
+use crate::webrtc::is_tab;
 use crate::wire::{
-    AdmissionDecision, Announcement, Nat, PeerResponse, QoeReport, RequestHeader, TrackerMessage,
+    AdmissionDecision, Announcement, Nat, PeerResponse, ProvenAddress, QoeReport, Reach,
+    RequestHeader, TrackerMessage,
 };
 use crate::{Instant, Net, TimeDelta};
 
@@ -36,6 +38,9 @@ pub(crate) struct TrackerClient {
     /// The line that is asked next.
     current: usize,
     pub nat_detector: NatDetector,
+    /// Our NAT as we described it in our last request, and in the last that was granted.
+    asked_as: Nat,
+    admitted_as: Nat,
     next_ask: Instant,
     asked: Instant,
     /// Requests in a row that went unanswered, and that were needed again straight after.
@@ -65,6 +70,8 @@ impl TrackerClient {
             sessions: chosen.chain([&origin]).map(session).collect(),
             current: 0,
             nat_detector: NatDetector::new(local),
+            asked_as: Nat::Cone,
+            admitted_as: Nat::Cone,
             next_ask: now,
             asked: Instant::LONG_AGO,
             unanswered: 0,
@@ -76,8 +83,22 @@ impl TrackerClient {
         }
     }
 
-    pub fn nat(&self) -> Nat {
-        self.nat_detector.nat()
+    pub fn reach(&self) -> Reach {
+        self.nat_detector.reach()
+    }
+
+    /// Whether we were admitted for a cone, and have since found that we can reach fewer.
+    pub fn is_provisional(&self) -> bool {
+        self.reach().nat > self.admitted_as.max(Nat::Cone)
+    }
+
+    pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
+        let sessions = self.sessions.iter_mut().filter(|session| session.address == server);
+        sessions.for_each(|session| session.set_ipv6_route(ipv6));
+    }
+
+    pub fn probe_ipv6(&mut self, now: Instant, header: RequestHeader, net: &mut impl Net) {
+        self.sessions.iter_mut().for_each(|session| session.probe_ipv6(now, header, net));
     }
 
     /// The tracker that a tracker message with `token` comes from, whatever its source says.
@@ -120,13 +141,19 @@ impl TrackerClient {
         let Some(index) = self.sessions.iter().position(|session| session.address == from) else {
             return;
         };
+        let proof = ProvenAddress { address: reflexive_address, cookie };
+        if self.sessions[index].take_ipv6_cookie(now, proof) {
+            return self.nat_detector.on_seen_by_tracker(reflexive_address);
+        }
         if !self.sessions[index].take_cookie(now, cookie) {
             return;
         }
         if self.unanswered > 0 {
             (self.current, self.next_ask, self.unanswered) = (index, now, 0);
         }
-        self.nat_detector.on_seen_by_tracker(reflexive_address);
+        if !is_tab(reflexive_address) {
+            self.nat_detector.on_seen_by_tracker(reflexive_address);
+        }
     }
 
     /// We have a pass, and can now ask to be let in.
@@ -192,8 +219,13 @@ impl TrackerClient {
             self.next_ask =
                 now + retry_after.max(URGENT_ASK_PAUSE * (1 + i64::from(self.repeats) / 4));
         }
-        let turned_away =
-            matches!(answer.decision, AdmissionDecision::Queued(_) | AdmissionDecision::Full);
+        if answer.decision == AdmissionDecision::Admitted {
+            self.admitted_as = self.asked_as;
+        }
+        let turned_away = matches!(
+            answer.decision,
+            AdmissionDecision::Queued(_) | AdmissionDecision::Full | AdmissionDecision::NoPath
+        );
         let no_help = answer.parents.len() < 2 || self.is_stuck();
         if turned_away || (answer.decision != AdmissionDecision::AnnounceAck && no_help) {
             self.current = (self.sessions.iter().position(|session| session.address == from)? + 1)
@@ -211,6 +243,12 @@ impl TrackerClient {
                 self.leave(now + retry_after);
                 Some(JoinEvent::Refused(Refusal::Shed))
             }
+            AdmissionDecision::NoPath => {
+                if join.is_admitted() {
+                    self.leave(now + retry_after);
+                }
+                Some(JoinEvent::Refused(Refusal::NoPath))
+            }
             AdmissionDecision::Queued(wait_s) => {
                 Some(JoinEvent::Queued((wait_s > 0).then(|| TimeDelta::secs(wait_s.into()))))
             }
@@ -221,7 +259,11 @@ impl TrackerClient {
 
     /// Asks to be let in, or for the parents that we `need`, if it is time to.
     pub fn ask(&mut self, now: Instant, need: Need, header: RequestHeader, net: &mut impl Net) {
-        let pressing = !header.admitted || need.urgent;
+        let awaits_verdict = !header.admitted || header.provisional;
+        if awaits_verdict && header.reach.nat != self.asked_as {
+            self.next_ask = now;
+        }
+        let pressing = awaits_verdict || need.urgent;
         if !pressing && need.parents < 2 {
             (self.unanswered, self.repeats) = (0, 0);
             return;
@@ -249,8 +291,8 @@ impl TrackerClient {
         let session = &self.sessions[self.current];
         let queues_at_origin = !header.admitted && self.is_origin(session.address);
         let sample = if queues_at_origin { self.qoe.waiting(now) } else { QoeReport::default() };
-        let header =
-            RequestHeader { cookie: session.cookie, token: session.token, sample, ..header };
+        let header = session.sign(RequestHeader { sample, ..header });
+        self.asked_as = header.reach.nat;
         // Some will be gone, full or out of reach.
         let count = (need.parents + need.parents / 6 + usize::from(need.urgent)) as u8;
         let payload = match credential_request {
@@ -270,12 +312,7 @@ impl TrackerClient {
                 session.on_announced(now, room);
                 let sample =
                     if index == origin { self.qoe.take_playback() } else { QoeReport::default() };
-                let header = RequestHeader {
-                    cookie: session.cookie,
-                    token: session.token,
-                    sample,
-                    ..header
-                };
+                let header = session.sign(RequestHeader { sample, ..header });
                 let payload =
                     TrackerMessage::Announce(header, Announcement { key: net.key(), room });
                 session.send_unconnected(payload, self.credentials.as_deref(), net);

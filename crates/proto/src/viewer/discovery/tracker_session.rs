@@ -3,11 +3,24 @@
 use std::net::SocketAddr;
 
 use crate::auth::Credentials;
-use crate::wire::TrackerMessage;
+use crate::wire::{ProvenAddress, RequestHeader, TrackerMessage};
 use crate::{Instant, Net, TimeDelta};
 
 /// The least time between announcements, however much has changed.
 const ANNOUNCE_PAUSE: TimeDelta = TimeDelta::millis(500);
+
+/// A cookie for our IPv6 address is renewed this often, well within its life...
+const IPV6_REFRESH: TimeDelta = TimeDelta::secs(120);
+/// ...and a request for one is first repeated after this, and then after twice as long each time.
+const IPV6_RETRY: TimeDelta = TimeDelta::millis(400);
+
+/// A tracker's second address, where it sees our IPv6 one.
+struct Ipv6Route {
+    server: SocketAddr,
+    proof: Option<ProvenAddress>,
+    next_probe: Instant,
+    retry: TimeDelta,
+}
 
 pub(crate) struct TrackerSession {
     pub address: SocketAddr,
@@ -20,6 +33,7 @@ pub(crate) struct TrackerSession {
     interval: TimeDelta,
     /// The room last announced there.
     room: u16,
+    ipv6: Option<Ipv6Route>,
 }
 
 impl TrackerSession {
@@ -32,12 +46,48 @@ impl TrackerSession {
             announced: Instant::LONG_AGO,
             interval: TimeDelta::secs(2),
             room: 0,
+            ipv6: None,
         }
+    }
+
+    pub fn set_ipv6_route(&mut self, server: SocketAddr) {
+        let next_probe = Instant::LONG_AGO;
+        self.ipv6 = Some(Ipv6Route { server, proof: None, next_probe, retry: IPV6_RETRY });
+    }
+
+    /// Asks for a cookie by IPv6, if it is time to. That shows both that IPv6 works, and that the
+    /// address which others will be sent to is ours.
+    pub fn probe_ipv6(&mut self, now: Instant, header: RequestHeader, net: &mut impl Net) {
+        let Some(route) = self.ipv6.as_mut().filter(|it| now >= it.next_probe) else { return };
+        (route.next_probe, route.retry) = (now + route.retry, (route.retry * 2).min(IPV6_REFRESH));
+        let header = RequestHeader { token: self.token, cookie: 0, ..header };
+        net.send_unconnected(route.server, &TrackerMessage::PeerRequest(header, 0).write());
+    }
+
+    /// Returns whether `proof` is the answer to [`Self::probe_ipv6`].
+    pub fn take_ipv6_cookie(&mut self, now: Instant, proof: ProvenAddress) -> bool {
+        let Some(route) = self.ipv6.as_mut().filter(|_| proof.address.is_ipv6()) else {
+            return false;
+        };
+        (route.proof, route.next_probe, route.retry) =
+            (Some(proof), now + IPV6_REFRESH, IPV6_RETRY);
+        true
+    }
+
+    /// Fills in what is between us and this tracker alone.
+    pub fn sign(&self, header: RequestHeader) -> RequestHeader {
+        let ipv6_address = self.ipv6.as_ref().and_then(|route| route.proof);
+        RequestHeader { cookie: self.cookie, token: self.token, ipv6_address, ..header }
     }
 
     /// Returns whether the cookie is new. If so, the tracker has ignored us, and an announcement is due.
     pub fn take_cookie(&mut self, now: Instant, cookie: u64) -> bool {
-        let is_new = std::mem::replace(&mut self.cookie, cookie) != cookie;
+        let old = std::mem::replace(&mut self.cookie, cookie);
+        let is_new = old != cookie;
+        // The tracker may have restarted, which voids the other cookie too.
+        if let Some(route) = self.ipv6.as_mut().filter(|_| is_new && old != 0) {
+            route.next_probe = now;
+        }
         if is_new {
             (self.next_announce, self.announced) = (now, Instant::LONG_AGO);
         }

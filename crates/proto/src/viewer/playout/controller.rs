@@ -45,6 +45,11 @@ impl PlayoutController {
         self.playout.in_tab = true;
     }
 
+    /// Keeps a viewer that has yet to play from starting, if it `must_wait`.
+    pub fn hold_start(&mut self, must_wait: impl FnOnce() -> bool) {
+        self.playout.is_held = !self.has_played() && must_wait();
+    }
+
     pub fn has_played(&self) -> bool {
         self.playout.has_played()
     }

@@ -70,6 +70,8 @@ pub(super) struct Playout {
     pub in_tab: bool,
     /// Too few of its lanes have parents for it to keep up.
     pub underfed: bool,
+    /// It is not to start yet, since nobody may be able to go on feeding it.
+    pub is_held: bool,
     /// Something has been skipped since the last keyframe.
     broken: bool,
     /// The most that a generation's age may be when it is handed over.
@@ -94,6 +96,7 @@ impl Playout {
             delay: JitterBuffer::new(params, limit - SKIP_LEAD * 2, now),
             in_tab: false,
             underfed: false,
+            is_held: false,
             broken: false,
             limit,
             wake: Instant::NEVER,

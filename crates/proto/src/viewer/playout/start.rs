@@ -99,8 +99,9 @@ impl Playout {
                 false if hurry => 1,
                 _ => PREROLL,
             };
+        let is_held = self.is_held;
         let ready = |seqs: std::ops::Range<u32>| {
-            seqs.into_iter().all(|seq| cache.generation(seq).is_some())
+            !is_held && seqs.into_iter().all(|seq| cache.generation(seq).is_some())
         };
         if age >= self.limit - SKIP_LEAD {
             self.phase = Phase::Tuning { asked };

@@ -1,14 +1,15 @@
 use crate::fixtures::{Notepad, at, rng};
 use crate::viewer::discovery::pex_cache::PexCache;
 use crate::viewer::parents::Parents;
-use crate::wire::{Nat, PexAnnounce};
+use crate::wire::{PexAnnounce, Reach};
 use crate::{ConnectionId, PeerKey};
 
 /// Each child's room and distance. Its connection and its key are its place among them.
 fn pex_cache(children: &[(u8, u8)]) -> PexCache {
     let mut pex_cache = PexCache::default();
     for (place, &(room, distance)) in (0..).zip(children) {
-        let notice = PexAnnounce { key: PeerKey([place; 32]), nat: Nat::Open, room, distance };
+        let notice =
+            PexAnnounce { key: PeerKey([place; 32]), reach: Reach::default(), room, distance };
         pex_cache.pin(at(0), ConnectionId(place.into()), notice, &Notepad::default());
     }
     pex_cache
@@ -18,7 +19,7 @@ fn pex_cache(children: &[(u8, u8)]) -> PexCache {
 fn named(pex_cache: &mut PexCache, millis: i64, child: u16, times: usize) -> Vec<u8> {
     let (parents, mut rng, mut net) =
         (Parents::new(crate::Profile::Native), rng(), Notepad::default());
-    let request = (ConnectionId(child), Nat::Open, 1);
+    let request = (ConnectionId(child), Reach::default(), 1);
     let contacts =
         (0..times).flat_map(|_| pex_cache.refer(at(millis), request, &parents, &mut rng, &mut net));
     contacts.map(|contact| contact.key.0[0]).collect()

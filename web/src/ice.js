@@ -1,0 +1,87 @@
+// What ICE shows of this tab's network, for the core to choose parents that it can reach.
+
+import { PathEvent } from "../core/core.js";
+
+/** If no STUN server has answered by now, we make do with local addresses. */
+const GATHERING_MS = 1000;
+/** After one public address, one in the other version of IP is given this long if it might come. */
+const OTHER_VERSION_MS = 100;
+/** Checks that have gone unanswered for this long have failed. */
+const CHECK_MS = 2000;
+/** Statistics are dear to read, and this many connections are enough to tell. */
+const INSPECTED_CONNECTIONS = 16;
+
+const isIpv6 = (candidate) => candidate.address?.includes(":") ?? false;
+
+/** Each candidate pair, with its local candidate in place of that one's id. */
+async function candidatePairs(peer) {
+  const stats = await peer.getStats();
+  const pairs = [...stats.values()].filter(({ type }) => type === "candidate-pair");
+  return pairs.map((pair) => ({ ...pair, local: stats.get(pair.localCandidateId) }));
+}
+
+/** One for a page. `report` takes a `PathEvent`. */
+export class IceObserver {
+  #report;
+  /** For each version of IP in which we have had a public address, whether it is IPv6. */
+  #versions = new Set();
+  #inspected = 0;
+
+  constructor(report) {
+    this.#report = report;
+  }
+
+  /** Returns what a connection is to call as it goes through its steps. */
+  watch(peer) {
+    const versions = new Set();
+    /** The pairs that the peer's checks made before we could have sent it anything. */
+    let unsolicited = [];
+    let answered = Infinity;
+    // Without an address from a server, there is nothing to compare a peer's with.
+    const isInspected = () => versions.has(false) && this.#inspected < INSPECTED_CONNECTIONS;
+    return {
+      gathered: this.#gather(peer, versions),
+      beforeAnswer: async () => {
+        if (isInspected()) unsolicited = (await candidatePairs(peer)).map(({ id }) => id);
+        answered = performance.now();
+      },
+      opened: () => {
+        answered = Infinity;
+        if (isInspected()) this.#inspect(peer, unsolicited).catch(() => {});
+      },
+      closing: () => {
+        const isChecking = ["new", "checking", "failed"].includes(peer.iceConnectionState);
+        if (isChecking && performance.now() - answered > CHECK_MS) this.#report(PathEvent.Failed);
+      },
+    };
+  }
+
+  /** Resolves once `peer` has a public address in each version of IP that it is likely to. */
+  #gather(peer, versions) {
+    return new Promise((resolve) => {
+      setTimeout(resolve, GATHERING_MS);
+      let interfaces = 0;
+      peer.onicecandidate = ({ candidate }) => {
+        if (!candidate?.candidate) return resolve();
+        if (candidate.type === "host") interfaces += candidate.protocol === "udp";
+        if (candidate.type !== "srflx") return;
+        versions.add(isIpv6(candidate));
+        this.#versions.add(isIpv6(candidate));
+        this.#report(isIpv6(candidate) ? PathEvent.PublicIpv6 : PathEvent.PublicIpv4);
+        if (versions.size === 2 || interfaces < 2) resolve();
+        else if (this.#versions.size < 2) setTimeout(resolve, OTHER_VERSION_MS);
+      };
+    });
+  }
+
+  /** A pair's local candidate is peer-reflexive if the peer saw an address that no server did. */
+  async #inspect(peer, unsolicited) {
+    const pairs = (await candidatePairs(peer)).filter(({ state }) => state === "succeeded");
+    const mapped = pairs.filter(({ local }) => local?.candidateType === "srflx" && !isIpv6(local));
+    const remapped = pairs.some(({ local }) => local?.candidateType === "prflx" && !isIpv6(local));
+    if (mapped.length === 0 && !remapped) return;
+    this.#inspected += 1;
+    this.#report(mapped.length > 0 ? PathEvent.SameMapping : PathEvent.DifferentMapping);
+    if (mapped.some(({ id }) => unsolicited.includes(id))) this.#report(PathEvent.Unsolicited);
+  }
+}
