@@ -43,6 +43,7 @@ pub fn prepare(
         found.map_err(|error| status.note(format!("Doing without a tracker: {error}"))).ok()
     });
     let config = ViewerConfig {
+        http: Default::default(),
         profile: Profile::Native,
         stream: link.stream,
         origin,

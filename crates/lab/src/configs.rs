@@ -108,6 +108,7 @@ impl<'w> Configs<'w> {
             None => Profile::Native,
         };
         ViewerConfig {
+            http: Default::default(),
             profile,
             stream: self.stream(),
             origin: world.server_address(HostId::ORIGIN),

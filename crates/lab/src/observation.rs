@@ -108,7 +108,7 @@ impl ViewerObservation {
             }
             Event::State(State::Refused(_)) => Self::Told(AdmissionState::Refused),
             Event::State(State::Live | State::Ended) => Self::Told(AdmissionState::Admitted),
-            Event::Banned(_) => return None,
+            Event::Banned(_) | Event::Fetch(_) => return None,
         })
     }
 }

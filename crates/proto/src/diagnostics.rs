@@ -43,6 +43,8 @@ pub enum Diagnostic {
     CircuitBreakerOpened { retry_after: TimeDelta },
     /// A tracker turned a viewer away, or left its request unanswered.
     ViewerRefused { viewer: SocketAddr, reason: ViewerRefusal },
+    /// An HTTP fetch, of generations from this one on, brought nothing.
+    FetchFailed { seq: u32, reason: FetchFailure },
 }
 
 /// Why a packet was discarded.
@@ -138,6 +140,23 @@ impl ViewerRefusal {
     }
 }
 
+/// Why an HTTP fetch brought nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[non_exhaustive]
+pub enum FetchFailure {
+    /// The request failed or timed out.
+    NoResponse,
+    /// The body was not what the origin signed, or not what was asked for.
+    Corrupt,
+    /// The object has not been made.
+    NotYet,
+    /// The origin no longer has it.
+    Gone,
+    /// The server answered with another error.
+    Refused,
+}
+
 impl Diagnostic {
     /// Its name in a log, such as `parent_dropped`.
     pub fn name(&self) -> &'static str {
@@ -151,6 +170,7 @@ impl Diagnostic {
             Self::FieldsSkipped { .. } => Some(("field", "unknown_tag")),
             Self::ParentDropped { reason, .. } => Some(("parent", reason.into())),
             Self::ChildDropped { reason, .. } => Some(("child", reason.into())),
+            Self::FetchFailed { reason, .. } => Some(("fetch", reason.into())),
             Self::ViewerRefused { reason, .. } => Some(("viewer", reason.into())),
             Self::CircuitBreakerOpened { .. } => Some(("viewer", "downlink_too_slow")),
             _ => None,

@@ -8,6 +8,7 @@ mod auth;
 mod congestion;
 pub mod connection;
 pub mod diagnostics;
+pub mod edge;
 #[cfg(test)]
 mod fixtures;
 mod mesh_timers;

@@ -113,6 +113,7 @@ impl Tab {
             })
             .collect();
         let mut config = ViewerConfig {
+            http: Default::default(),
             profile: Profile::Browser,
             stream: link.stream,
             origin: trackers[0].address,

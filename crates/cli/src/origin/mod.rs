@@ -169,6 +169,6 @@ fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<Stream
         Some((host, _)) => format!("{host}:{}", bound.port()),
     };
     let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
-    let text = StreamUrl { stream, origin, trackers, paid, ticket: None }.to_string();
+    let text = StreamUrl { stream, origin, trackers, paid, edge: None, ticket: None }.to_string();
     text.parse().map_err(|error| anyhow!("check --advertise and --tracker: {error}"))
 }

@@ -50,6 +50,7 @@ pub struct Swarm {
 
 fn viewer(node: usize, start: u8, now: Instant) -> Viewer {
     let config = ViewerConfig {
+        http: Default::default(),
         profile: Profile::Native,
         stream: crate::key().stream(),
         origin: address(ORIGIN),

@@ -153,12 +153,18 @@ impl Garble for TrackerMessage {
                 header.garble(rng);
                 announcement.garble(rng);
             }
+            Self::EdgeRequest(header, request) => {
+                header.garble(rng);
+                request.drawn.garble(rng);
+                request.whole_stream.garble(rng);
+            }
             Self::CredentialRequest(header, _request) => header.garble(rng),
             Self::WithCredential(_proof, inner) => inner.garble(rng),
             // Only the origin and trackers send these.
             Self::TimeResponse(_)
             | Self::Cookie { .. }
             | Self::PeerResponse(_)
+            | Self::EdgeResponse(_)
             | Self::PunchRequest { .. }
             | Self::Credential(..)
             | Self::UnsupportedVersion { .. }

@@ -17,6 +17,7 @@ use self::signer::Signer;
 use self::time_server::TimeServer;
 use crate::auth::{CredentialIssuer, CredentialVerifier, PeerAuthorizer};
 use crate::diagnostics::ChildDrop;
+use crate::edge::{EdgeServer, EdgeStats, ObjectStore, OriginRoom, Server};
 use crate::mesh_timers::MeshTimers;
 use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
@@ -64,6 +65,7 @@ pub struct Origin {
     sender: Sender,
     tracker: Tracker,
     time_server: TimeServer,
+    edge: EdgeServer,
     published: u64,
     next_tick: Instant,
 }
@@ -101,6 +103,7 @@ impl Origin {
             sender,
             tracker: Tracker::new(tracker, now).with_issuer(issuer),
             time_server: TimeServer::new(),
+            edge: EdgeServer::new(&config, now),
             published: 0,
             next_tick: now,
             config,
@@ -132,7 +135,8 @@ impl Origin {
 
     /// Whether the broadcast has ended and viewers have had time to fetch all of it.
     pub fn is_done(&self, now: Instant) -> bool {
-        let linger = if self.sender.children() == 0 { LINGER } else { self.config.max_delay };
+        let is_alone = self.sender.children() == 0 && !self.edge.has_viewers();
+        let linger = if is_alone { LINGER } else { self.config.max_delay };
         self.signer.finished().is_some_and(|ended| now - ended >= linger)
     }
 
@@ -145,6 +149,7 @@ impl Origin {
     pub fn recorded(&mut self, id: GenerationId) {
         let began = self.signer.clock_began;
         for generation in self.signer.recorded(id) {
+            self.edge.push(&generation);
             self.queue.push(began + generation.manifest().time, generation);
         }
     }
@@ -159,6 +164,21 @@ impl Origin {
         let pace = self.config.cap.scaled(PACED_SHARE);
         let kept = self.cache.bitrate().scaled(KEPT_STREAMS).max(pace.scaled(LEAST_KEPT_SHARE));
         pace.less(kept.min(pace.scaled(MOST_KEPT_SHARE)))
+    }
+
+    /// Names an edge's budget, or says that there is no edge. Leases that are running stand.
+    pub fn set_edge_budget(&mut self, budget: Option<Rate>) {
+        self.edge.budget = budget;
+    }
+
+    /// What to serve over HTTP. It changes only in [`Self::recorded`].
+    pub fn objects(&self) -> &ObjectStore {
+        &self.edge.store
+    }
+
+    /// A snapshot of the leases on a server.
+    pub fn edge_stats(&self, server: Server) -> EdgeStats {
+        self.edge.stats(server)
     }
 
     /// How the whole swarm is doing, as far as the origin can tell.
@@ -252,6 +272,8 @@ impl Origin {
         {
             self.sender.dismiss(now, weakest, ChildDrop::NoSlot, net);
         }
+        let room = OriginRoom { spare: self.spare_egress(), pace, other: self.tracker.egress() };
+        self.edge.tick(now, room, net.sent());
         self.tracker.offer(
             now,
             OriginOffer {
@@ -336,7 +358,21 @@ impl Role for Origin {
                 self.time_server.ask(now, from, nonce);
                 self.tell_time(now, net);
             }
-            Some(payload) => self.tracker.handle(now, from, payload, net),
+            Some(payload) => match payload.as_edge_request() {
+                Some((header, request, shown)) => {
+                    if self.tracker.admit_to_edge(now, from, header, shown, net)
+                        && let Some(reply) =
+                            self.edge.on_request(now, (from, header.token), request)
+                    {
+                        self.tracker.send_unconnected(
+                            from,
+                            &TrackerMessage::EdgeResponse(reply),
+                            net,
+                        );
+                    }
+                }
+                None => self.tracker.handle(now, from, payload, net),
+            },
             None => return,
         }
         // Shorter blocks cost 1% more bytes, so they are used only once a browser has come to watch.

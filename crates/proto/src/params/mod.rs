@@ -28,11 +28,13 @@ macro_rules! params {
 }
 
 mod congestion;
+mod edge;
 mod playout;
 mod seeding;
 mod sender;
 
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
+pub use self::edge::EdgeParams;
 pub use self::playout::PlayoutParams;
 pub use self::seeding::SeedingParams;
 pub use self::sender::SenderParams;
@@ -51,6 +53,8 @@ params! {
         congestion: CongestionParams = CongestionParams::DEFAULT,
         /// When to start playing, and how far behind the origin.
         playout: PlayoutParams = PlayoutParams::DEFAULT,
+        /// When viewers fetch over HTTP, and what the origin lets them.
+        edge: EdgeParams = EdgeParams::DEFAULT,
         /// How a parent shares its uplink among its children.
         sender: SenderParams = SenderParams::DEFAULT,
         /// How the origin gets each generation into the swarm.

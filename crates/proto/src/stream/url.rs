@@ -1,4 +1,4 @@
-//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?paid&ticket=TICKET`.
+//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?paid&edge=URL&ticket=TICKET`.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -20,6 +20,8 @@ pub struct StreamUrl {
     pub trackers: Vec<String>,
     /// The stream needs tickets. This is how separate trackers know.
     pub paid: bool,
+    /// An HTTP cache in front of the origin. An object's path is appended to it.
+    pub edge: Option<String>,
     /// The ticket of whoever the link was made for.
     pub ticket: Option<Ticket>,
 }
@@ -39,6 +41,11 @@ pub enum StreamUrlError {
     /// It lists more trackers than a viewer will ask.
     #[error("the link lists more than {MAX_TRACKERS} trackers; remove some")]
     TooManyTrackers,
+    /// Its edge is damaged.
+    #[error(
+        "{0:?} is not an edge's URL, such as https://cdn.example.org or http://192.0.2.1:8080/live"
+    )]
+    Edge(String),
     /// Its ticket is damaged.
     #[error(transparent)]
     Ticket(#[from] MalformedTicket),
@@ -48,11 +55,11 @@ impl fmt::Display for StreamUrl {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{SCHEME}{}@{}", hex::encode(self.stream.0), self.origin)?;
         self.trackers.iter().try_for_each(|tracker| write!(f, ",{tracker}"))?;
-        if self.paid {
-            f.write_str("?paid")?;
-        }
-        let separator = if self.paid { '&' } else { '?' };
-        self.ticket.iter().try_for_each(|ticket| write!(f, "{separator}ticket={}", ticket.as_str()))
+        let edge = self.edge.iter().map(|edge| format!("edge={edge}"));
+        let ticket = self.ticket.iter().map(|ticket| format!("ticket={}", ticket.as_str()));
+        let options = self.paid.then(|| "paid".to_owned()).into_iter().chain(edge).chain(ticket);
+        let separators = std::iter::once('?').chain(std::iter::repeat('&'));
+        separators.zip(options).try_for_each(|(separator, option)| write!(f, "{separator}{option}"))
     }
 }
 
@@ -71,16 +78,30 @@ impl FromStr for StreamUrl {
         if trackers.len() > MAX_TRACKERS {
             return Err(StreamUrlError::TooManyTrackers);
         }
-        let mut url = Self { stream, origin, trackers, paid: false, ticket: None };
+        let mut url = Self { stream, origin, trackers, paid: false, edge: None, ticket: None };
         for option in options.split_terminator('&') {
             match option.strip_prefix("ticket=") {
                 Some(ticket) => url.ticket = Some(ticket.parse()?),
                 None if option == "paid" => url.paid = true,
+                None if option.starts_with("edge=") => {
+                    url.edge = Some(Self::parse_edge(&option[5..])?)
+                }
                 // An option from a later version, which this one can do without.
                 None => {}
             }
         }
         Ok(url)
+    }
+}
+
+impl StreamUrl {
+    /// Checks an edge's URL, which must need no escaping in a link, and drops a trailing slash.
+    pub fn parse_edge(text: &str) -> Result<String, StreamUrlError> {
+        let rest = text.strip_prefix("https://").or(text.strip_prefix("http://")).unwrap_or("");
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || "-._~:/[]".contains(c);
+        let valid = !rest.is_empty() && !rest.starts_with('/') && rest.chars().all(is_plain);
+        let url = valid.then(|| text.trim_end_matches('/').to_owned());
+        url.ok_or_else(|| StreamUrlError::Edge(text.to_owned()))
     }
 }
 
@@ -126,7 +147,19 @@ mod tests {
             assert!(!format!("{url:?}").contains("a.b.c"));
         }
         assert_eq!(parse("a:1?ticket=a.b"), Err(MalformedTicket.into()));
-        assert_eq!(parse("a:1?edge=https://a.example/b&paid&new"), parse("a:1?paid"));
+        assert_eq!(parse("a:1?old=https://a.example/b&paid&new"), parse("a:1?paid"));
+    }
+
+    #[test]
+    fn a_link_names_an_edge_by_a_plain_http_url() {
+        let url = parse("a:1?ticket=a.b.c&edge=https://a.example/b/").unwrap();
+        assert_eq!(url.edge.as_deref(), Some("https://a.example/b"));
+        assert!(url.to_string().ends_with("a:1?edge=https://a.example/b&ticket=a.b.c"));
+        for bad in
+            ["", "a.example", "file:///etc", "http://", "http:///", "http://a b", "http://u@a"]
+        {
+            assert_eq!(parse(&format!("a:1?edge={bad}")), Err(StreamUrlError::Edge(bad.into())));
+        }
     }
 
     #[test]

@@ -34,7 +34,9 @@ use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
-use crate::wire::{CredentialProof, Message, PeerResponse, TrackerMessage, Versions};
+use crate::wire::{
+    CredentialProof, Message, PeerResponse, RequestHeader, TrackerMessage, Versions,
+};
 use crate::{ConnectionId, Instant, Net, Params, Rate, Role, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
@@ -220,6 +222,32 @@ impl Tracker {
                 net,
             );
         }
+    }
+
+    /// Whether a request for a lease on the edge is to be served. If not, the caller is sent the
+    /// cookie or the denial that it is due.
+    pub(crate) fn admit_to_edge(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        header: &RequestHeader,
+        shown: Option<&CredentialProof>,
+        net: &mut impl Net,
+    ) -> bool {
+        let (token, proof) = (header.token, self.cookies.check(now, from, header.cookie));
+        // TCP has proved a tab's address, but a pass is tied to a cookie.
+        let proof = if is_tab(from) && shown.is_none() { Ok(()) } else { proof.map(drop) };
+        if self.shedder.admit(now, from, proof.is_ok()).is_none() {
+            return false;
+        }
+        let reply = match proof.map(|()| self.authorizer.admit(now, from, header.cookie, shown)) {
+            Ok(Some(Ok(_))) => return true,
+            Ok(None) => return false,
+            Ok(Some(Err(why))) => TrackerMessage::Denied(token, why),
+            Err(cookie) => TrackerMessage::Cookie { token, cookie, reflexive_address: from },
+        };
+        self.send_unconnected(from, &reply, net);
+        false
     }
 
     /// For a caller that has proved its address.

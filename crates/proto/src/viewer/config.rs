@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use crate::edge::HttpSources;
 use crate::{Params, Profile, Rate, StreamKey, Ticket, TimeDelta};
 
 /// All that a viewer knows at the start. Its upload rate, its NAT and the time are not among it.
@@ -25,6 +26,8 @@ pub struct ViewerConfig {
     pub max_upload: Option<Rate>,
     /// For a paid stream, or a relay.
     pub ticket: Option<Ticket>,
+    /// Where its driver can make an [`Event::Fetch`](crate::Event::Fetch).
+    pub http: HttpSources,
     /// Fresh randomness.
     pub seed: [u8; 32],
     /// [`Params::DEFAULT`], outside the lab.

@@ -102,6 +102,14 @@ impl Role for Viewer {
                     self.on_answer(now, from, &answer, net);
                 }
             }
+            Some(TrackerMessage::EdgeResponse(response))
+                if trackers.sender(response.token).is_some_and(|from| trackers.is_origin(from)) =>
+            {
+                if let Some(edge) = &mut self.edge {
+                    edge.on_response(now, &response, &mut self.flow.rng);
+                }
+                self.update_edge(now, net);
+            }
             Some(TrackerMessage::Credential(token, pass)) if trackers.sender(token).is_some() => {
                 self.on_credential(now, *pass, net);
             }
@@ -137,15 +145,27 @@ impl Role for Viewer {
         } else if now >= self.flow.playout.next_timer() {
             self.flow.show(now, &self.mesh);
         }
+        if self.has_fetched() {
+            self.update_edge(now, net);
+        }
         self.flush(now, net);
     }
 
     fn next_timer(&self) -> Instant {
-        self.flow.next_timer().min(self.next_tick)
+        if self.has_fetched() {
+            Instant::LONG_AGO
+        } else {
+            self.flow.next_timer().min(self.next_tick)
+        }
     }
 }
 
 impl Viewer {
+    #[inline]
+    fn has_fetched(&self) -> bool {
+        self.edge.as_ref().is_some_and(|edge| edge.has_responses())
+    }
+
     /// Comes first in every call. After a long freeze, whatever is waiting in the socket is stale.
     #[inline]
     fn wake(&mut self, now: Instant, net: &mut impl Net) {

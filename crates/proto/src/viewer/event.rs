@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::JoinStep;
+use crate::edge::Fetch;
 use crate::wire::{Denial, VersionMismatch};
 use crate::{Generation, GenerationId, Instant, Rate, TimeDelta};
 
@@ -42,6 +43,8 @@ pub enum Event {
         /// Payload bytes that had raised its rank.
         held: u32,
     },
+    /// Make this request. Only a viewer with [`ViewerConfig::http`](crate::ViewerConfig::http) asks.
+    Fetch(Fetch),
     /// The viewer's state changed.
     State(State),
     /// A parent was proved to have sent corrupt data, and will not be used again.
@@ -129,6 +132,8 @@ pub struct ReceiveCounters {
 pub struct ViewerStats {
     /// Payload received so far.
     pub counters: ReceiveCounters,
+    /// Bytes fetched over HTTP so far.
+    pub fetched: u64,
     /// Payload bytes forwarded so far.
     pub forwarded: u64,
     /// Those of them that were recoded from a partly received generation.

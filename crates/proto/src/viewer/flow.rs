@@ -25,7 +25,9 @@ use crate::wire::{
     CodedPacket, CredentialProof, ReceiverReport, SignedTime, Status, TrackerMessage, TruncatedSeq,
     Upstream, Versions,
 };
-use crate::{Fidelity, GenerationId, Instant, Lanes, Manifest, Net, StreamKey, TimeDelta};
+use crate::{
+    Fidelity, Generation, GenerationId, Instant, Lanes, Manifest, Net, StreamKey, TimeDelta,
+};
 
 /// A manifest from before we tuned in, and this much older than the newest, is no news to children.
 const NEWS: TimeDelta = TimeDelta::secs(1);
@@ -232,6 +234,32 @@ impl Flow {
             self.start_following(now, end, mesh, net);
         }
         self.show(now, mesh);
+    }
+
+    /// Takes in a generation that `bytes` fetched over HTTP have completed. `live` is about the
+    /// origin's newest.
+    pub fn on_fetched(
+        &mut self,
+        now: Instant,
+        generation: Generation,
+        (bytes, live): (usize, u32),
+        mesh: &mut Mesh,
+        net: &mut impl Net,
+    ) {
+        let manifest = generation.manifest().clone();
+        if self.receiver.cache.lacks(&manifest) {
+            self.adopt(now, manifest.clone(), mesh, net);
+        }
+        if self.receiver.cache.manifest(manifest.id.seq) != Some(&manifest) {
+            return;
+        }
+        if !self.receiver.is_following() {
+            self.start_following(now, self.receiver.cache.seqs().end.max(live), mesh, net);
+        }
+        self.playout.on_fetched(&manifest);
+        if let Some(outcome) = self.receiver.on_fetched(generation, bytes) {
+            self.on_outcome(now, outcome, mesh, net);
+        }
     }
 
     /// Takes in a new and genuine manifest, and passes it on.

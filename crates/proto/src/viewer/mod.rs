@@ -7,6 +7,7 @@ mod config;
 mod discovery;
 mod dispatch;
 mod download;
+mod edge;
 mod event;
 mod flow;
 mod low_bandwidth;
@@ -27,11 +28,13 @@ use self::discovery::join::JoinEvent;
 pub use self::discovery::join::{JoinState, JoinStep};
 pub use self::discovery::nat::PathEvent;
 use self::discovery::tracker_client::TrackerClient;
+use self::edge::EdgeClient;
 pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, ViewerStats};
 use self::flow::Flow;
 use self::parents::ParentId;
 use crate::auth::Credentials;
 use crate::congestion::circuit_breaker::BreakerState;
+use crate::edge::Response;
 use crate::tuning::TICK;
 use crate::wire::{
     AdmissionDecision, Credential, Denial, DownstreamBody, PeerResponse, ProbeResult, Reach,
@@ -44,6 +47,7 @@ pub struct Viewer {
     profile: Profile,
     mesh: Mesh,
     flow: Flow,
+    edge: Option<Box<EdgeClient>>,
     /// What its owner said that it may upload, which is all that a relay has to go by.
     max_upload: Option<Rate>,
     next_tick: Instant,
@@ -62,6 +66,7 @@ impl Viewer {
             profile: config.profile,
             mesh: Mesh::new(trackers, config.origin, config.profile, now),
             flow: Flow::new(&config, rng, now),
+            edge: EdgeClient::new(&config, now).map(Box::new),
             max_upload: config.max_upload,
             next_tick: now,
         }
@@ -70,6 +75,13 @@ impl Viewer {
     /// The next thing that happened. Drain it after every [`Role`](crate::Role) call.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.flow.events.pop_front().inspect(|event| self.mesh.trackers.qoe.note(event))
+    }
+
+    /// Ends the [`Event::Fetch`] with this `id`. Every one must be ended. The timer is then due.
+    pub fn on_fetched(&mut self, id: u32, response: Response) {
+        if let Some(edge) = &mut self.edge {
+            edge.on_fetched(id, response);
+        }
     }
 
     /// Replaces [`ViewerConfig::local`]. While a router forwards a port to us, that is our address.
@@ -108,6 +120,7 @@ impl Viewer {
         let sender = &self.flow.upload.sender;
         ViewerStats {
             counters: self.flow.receiver.counters,
+            fetched: self.edge.as_ref().map_or(0, |edge| edge.drawn()),
             forwarded: sender.scheduler.forwarded,
             recoded: sender.scheduler.recoded,
             parents: self.mesh.parents.select(|it| it.is_connected()).len(),
@@ -133,7 +146,15 @@ impl Viewer {
     fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
         self.mesh.disconnect_all(now, net);
         self.flow.upload.sender.dismiss_all(now, net);
-        self.flow.stop_following();
+        if !self.edge.as_ref().is_some_and(|edge| edge.carries_stream(now)) {
+            self.flow.stop_following();
+        }
+    }
+
+    fn update_edge(&mut self, now: Instant, net: &mut impl Net) {
+        if let Some(edge) = &mut self.edge {
+            edge.update(now, &mut self.flow, &mut self.mesh, net);
+        }
     }
 
     fn on_answer(
@@ -284,6 +305,7 @@ impl Viewer {
         self.flow.tick(now, &self.mesh, net);
         self.discover(now, net);
         self.flow.show(now, &self.mesh);
+        self.update_edge(now, net);
     }
 }
 

@@ -8,6 +8,7 @@
 
 mod credential;
 mod downstream;
+mod edge;
 mod fields;
 pub(crate) mod format;
 mod peer_response;
@@ -23,6 +24,9 @@ pub use credential::{Challenge, Credential, CredentialProof, CredentialRequest, 
 pub use downstream::{
     CodedPacket, Downstream, DownstreamBody, PacketHeader, ProbeResult, Status, carries_stream,
     generation_of,
+};
+pub use edge::{
+    EdgeDecision, EdgeRequest, EdgeResponse, Grant, LeaseTerms, ObjectKeys, Purpose, Server,
 };
 pub use fields::{CloseReason, Have, Timestamp, TruncatedSeq, Wants};
 pub(crate) use format::Reader;

@@ -177,6 +177,29 @@ fn call() -> impl Strategy<Value = TrackerMessage> {
     ]
 }
 
+prop_compose! {
+    fn edge_request()(
+        header in header(), purpose in maybe(select(&Purpose::ALL[..])), drawn in 0..1u64 << 48,
+        server in select(&[Server::Edge, Server::Origin][..]), whole_stream in any::<bool>(),
+    ) -> TrackerMessage {
+        TrackerMessage::EdgeRequest(header, EdgeRequest { server, drawn, whole_stream, purpose })
+    }
+}
+
+prop_compose! {
+    fn edge_response()(
+        epoch in epoch(), kind in 0..3usize, [token, current, next] in any::<[u64; 3]>(),
+        [rate, burst, period, seq, start] in any::<[u32; 5]>(), (millis, rendition) in any::<(u16, u8)>(),
+    ) -> TrackerMessage {
+        let (duration, interval) = (TimeDelta::millis(millis.into()), TimeDelta::micros(millis.into()));
+        let terms = LeaseTerms { rate: Rate::bytes_per_sec(rate.into()), burst, duration };
+        let (keys, newest) = (ObjectKeys { period, current, next }, GenerationId { epoch, seq });
+        let grant = Grant { server: Server::Edge, terms, rendition, keys, newest, start, interval };
+        let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
+        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision })
+    }
+}
+
 fn payload() -> impl Strategy<Value = TrackerMessage> {
     let denial = select(&[Denial::Missing, Denial::Invalid, Denial::Expired, Denial::Shared][..]);
     prop_oneof![
@@ -184,6 +207,8 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
             .prop_map(|(nonce, cookie)| TrackerMessage::TimeRequest { nonce, cookie }),
         signed_time().prop_map(TrackerMessage::TimeResponse),
         call(),
+        edge_request(),
+        edge_response(),
         (any::<[u64; 2]>(), address()).prop_map(|([token, cookie], reflexive_address)| {
             TrackerMessage::Cookie { token, cookie, reflexive_address }
         }),
@@ -204,7 +229,7 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
                 Box::new(CredentialRequest { holder, ticket }),
             )
         }),
-        (shown(), call())
+        (shown(), prop_oneof![call(), edge_request()])
             .prop_map(|(shown, call)| TrackerMessage::WithCredential(shown, Box::new(call))),
     ]
 }

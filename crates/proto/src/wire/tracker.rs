@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use super::credential::{Credential, CredentialProof, CredentialRequest, Denial};
+use super::edge::{EdgeRequest, EdgeResponse};
 use super::format::{
     AtMost, Field, Message, Micros, Reader, SignedExtensions, Skipped, read_extensions,
     signed_bytes, wire_enum, wire_struct,
@@ -98,13 +99,17 @@ wire_enum! {
             /// The tracker's versions.
             versions: Versions,
         } = 7,
+        /// Viewer to origin: let me fetch over HTTP.
+        EdgeRequest(header: RequestHeader, request: EdgeRequest) = 12,
+        /// The reply.
+        EdgeResponse(response: EdgeResponse) = 13,
         /// Viewer to origin: give me a pass for this ticket.
         CredentialRequest(header: RequestHeader, request: Box<CredentialRequest>) = 16,
         /// The reply, after the viewer's token.
         Credential(token: u64, credential: Box<Credential>) = 17,
         /// Tracker to viewer, after the viewer's token: you get nothing, and this is why.
         Denied(token: u64, denial: Denial) = 18,
-        /// Viewer to tracker: here is my pass, with a [`Self::PeerRequest`] or a [`Self::Announce`].
+        /// Viewer to tracker: here is my pass, with a request that needs it.
         WithCredential(proof: Box<CredentialProof>, request: Box<TrackerMessage>) = 19,
     }
 }
@@ -112,6 +117,7 @@ wire_enum! {
 // The kinds of request, for the code below.
 const PEER_REQUEST: u8 = 2;
 const ANNOUNCE: u8 = 3;
+const EDGE_REQUEST: u8 = 12;
 const CREDENTIAL_REQUEST: u8 = 16;
 const WITH_CREDENTIAL: u8 = 19;
 
@@ -145,8 +151,21 @@ impl TrackerMessage {
         if kind == WITH_CREDENTIAL {
             kind = CredentialProof::read(from).and(from.u8())?;
         }
-        matches!(kind, PEER_REQUEST | ANNOUNCE | CREDENTIAL_REQUEST)
+        matches!(kind, PEER_REQUEST | ANNOUNCE | EDGE_REQUEST | CREDENTIAL_REQUEST)
             .then(|| from.field().zip(from.field()))?
+    }
+
+    /// The parts of an [`Self::EdgeRequest`], and the pass that came with it.
+    pub(crate) fn as_edge_request(
+        &self,
+    ) -> Option<(&RequestHeader, EdgeRequest, Option<&CredentialProof>)> {
+        match self {
+            Self::EdgeRequest(header, request) => Some((header, *request, None)),
+            Self::WithCredential(shown, inner) => inner
+                .as_edge_request()
+                .map(|(header, request, _)| (header, request, Some(&**shown))),
+            _ => None,
+        }
     }
 
     /// Writes the message.
@@ -172,7 +191,8 @@ impl TrackerMessage {
 impl<'a> Field<'a> for TrackerMessage {
     fn read(from: &mut Reader<'a>) -> Option<Self> {
         // Allowing any kind would let the message nest without end.
-        let kind = from.u8().filter(|&kind| matches!(kind, PEER_REQUEST | ANNOUNCE))?;
+        let kind =
+            from.u8().filter(|&kind| matches!(kind, PEER_REQUEST | ANNOUNCE | EDGE_REQUEST))?;
         Self::read_fixed(kind, from)
     }
 

@@ -56,6 +56,15 @@ pub(crate) enum JoinEvent {
     Lost,
 }
 
+/// What the edge is doing for a viewer, whatever its place in the swarm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum EdgeUse {
+    None,
+    Feeding,
+    /// It has no other path, and the budget is spent.
+    Refused,
+}
+
 pub(crate) struct Join {
     state: JoinState,
     /// It has been receiving since it was last admitted, whatever has happened since.
@@ -67,6 +76,7 @@ pub(crate) struct Join {
     since: Instant,
     times: [Option<TimeDelta>; JoinStep::ALL.len()],
     has_changed: bool,
+    edge_use: EdgeUse,
     reported: State,
 }
 
@@ -80,6 +90,7 @@ impl Join {
             since: now,
             times: Default::default(),
             has_changed: false,
+            edge_use: EdgeUse::None,
             reported: State::Connecting,
         }
     }
@@ -106,6 +117,15 @@ impl Join {
 
     pub fn on_downlink_recovered(&mut self) {
         (self.is_too_slow, self.has_changed) = (false, true);
+    }
+
+    /// Whether it has been turned away for a reason that holds on every path.
+    pub fn is_barred(&self) -> bool {
+        matches!(self.state, JoinState::Refused(Refusal::Ticket(_) | Refusal::Version(_)))
+    }
+
+    pub fn set_edge_use(&mut self, edge_use: EdgeUse) {
+        self.has_changed |= std::mem::replace(&mut self.edge_use, edge_use) != edge_use;
     }
 
     #[inline]
@@ -139,6 +159,14 @@ impl Join {
             JoinState::Requesting | JoinState::Member(_) => State::Connecting,
             JoinState::Queued(estimate) => State::Queued { estimate },
             JoinState::Refused(why) => State::Refused(why),
+        };
+        let state = match (state, self.edge_use) {
+            _ if self.is_barred() => state,
+            (_, EdgeUse::Feeding) => State::Live,
+            (State::Connecting | State::Refused(_), EdgeUse::Refused) => {
+                State::Queued { estimate: None }
+            }
+            _ => state,
         };
         Some((self.state, (std::mem::replace(&mut self.reported, state) != state).then_some(state)))
     }

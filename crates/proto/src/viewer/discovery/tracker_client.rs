@@ -14,8 +14,8 @@ use crate::viewer::event::Refusal;
 use crate::viewer::parents::leases::Need;
 use crate::webrtc::is_tab;
 use crate::wire::{
-    AdmissionDecision, Announcement, Nat, PeerResponse, ProvenAddress, QoeReport, Reach,
-    RequestHeader, TrackerMessage,
+    AdmissionDecision, Announcement, EdgeRequest, Nat, PeerResponse, ProvenAddress, QoeReport,
+    Reach, RequestHeader, TrackerMessage, Versions,
 };
 use crate::{Instant, Net, TimeDelta};
 
@@ -177,6 +177,19 @@ impl TrackerClient {
         (self.next_ask, self.unanswered) = (until, 0);
         // Answers still on their way, and places still held, belong to the old tokens.
         self.sessions.iter_mut().for_each(|session| session.token = session.token.wrapping_add(1));
+    }
+
+    /// Whether the origin would listen: a viewer with a ticket must first have its pass.
+    pub fn may_call_origin(&self) -> bool {
+        self.credentials.as_ref().is_none_or(|it| it.credential_request().is_none())
+    }
+
+    pub fn send_edge_request(&self, request: EdgeRequest, versions: Versions, net: &mut impl Net) {
+        let origin = self.sessions.last().expect("the origin's session is always there");
+        let (cookie, token) = (origin.cookie, origin.token);
+        let header = RequestHeader { versions, cookie, token, ..RequestHeader::default() };
+        let payload = TrackerMessage::EdgeRequest(header, request);
+        origin.send_unconnected(payload, self.credentials.as_deref(), net);
     }
 
     /// Zero until the origin has given us one.

@@ -58,6 +58,17 @@ impl PlayoutController {
         self.playout.is_playing()
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.playout.phase == super::Phase::Ended
+    }
+
+    /// A generation has come over HTTP.
+    pub fn on_fetched(&mut self, manifest: &Manifest) {
+        if manifest.keyframe && self.playout.tuning_since().is_some() {
+            self.playout.fetched_keyframe = Some(manifest.id);
+        }
+    }
+
     pub fn head(&self) -> Option<u32> {
         self.playout.head()
     }

@@ -72,6 +72,8 @@ pub(super) struct Playout {
     pub underfed: bool,
     /// It is not to start yet, since nobody may be able to go on feeding it.
     pub is_held: bool,
+    /// A keyframe that was fetched to start at. What follows it is on its way too.
+    fetched_keyframe: Option<GenerationId>,
     /// Something has been skipped since the last keyframe.
     broken: bool,
     /// The most that a generation's age may be when it is handed over.
@@ -97,6 +99,7 @@ impl Playout {
             in_tab: false,
             underfed: false,
             is_held: false,
+            fetched_keyframe: None,
             broken: false,
             limit,
             wake: Instant::NEVER,

@@ -54,6 +54,15 @@ impl Playout {
             return Some(head);
         }
 
+        let fetched = self
+            .fetched_keyframe
+            .filter(|&id| id.epoch == cache.epoch() && Some(id) >= self.expected);
+        if let Some(start) = fetched.and_then(|id| cache.manifest(id.seq)).filter(fetchable) {
+            self.phase = Phase::Starting { asked, head: start.id.seq };
+            self.delay.restart(now);
+            return Some(start.id.seq);
+        }
+
         let (mut wanted, mut earlier, mut complete) = (None, None, true);
         for seq in (resume.unwrap_or(0)..cache.seqs().end).rev() {
             let Some(manifest) = cache.manifest(seq) else {
@@ -93,13 +102,14 @@ impl Playout {
             cache.manifest(head).map_or(self.limit, |manifest| now - timeline.ingested(manifest));
         let hurry =
             age > (self.delay.current() + TimeDelta::secs(1)).min(self.limit - TimeDelta::secs(1));
+        let is_fetched = self.fetched_keyframe == Some(timeline.id(head));
         let needed = head..head
             + match self.in_tab {
-                true if self.underfed => LONG_PREROLL,
+                true if self.underfed && !is_fetched => LONG_PREROLL,
                 false if hurry => 1,
                 _ => PREROLL,
             };
-        let is_held = self.is_held;
+        let is_held = self.is_held && !is_fetched;
         let ready = |seqs: std::ops::Range<u32>| {
             !is_held && seqs.into_iter().all(|seq| cache.generation(seq).is_some())
         };

@@ -2,6 +2,7 @@
 
 pub(super) mod checksum_request;
 pub(super) mod decoder;
+mod fetched;
 pub(super) mod partial_repair;
 pub(super) mod pending;
 pub(super) mod pollution_alert;

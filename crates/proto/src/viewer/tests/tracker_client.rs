@@ -7,6 +7,7 @@ const ORIGIN: u16 = 1;
 
 fn viewer() -> Viewer {
     let config = ViewerConfig {
+        http: Default::default(),
         profile: Profile::Native,
         stream: key().stream(),
         origin: address(ORIGIN),

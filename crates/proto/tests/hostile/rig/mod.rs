@@ -150,6 +150,7 @@ impl Swarm {
     pub fn join_at(&mut self, local: SocketAddr, origin: SocketAddr) -> SocketAddr {
         let claims = self.ticket.as_ref().and_then(|it| it.check(&key().stream(), &[], 0).ok());
         let config = ViewerConfig {
+            http: Default::default(),
             profile: if claims.is_some_and(|it| it.relay) {
                 Profile::Relay
             } else {

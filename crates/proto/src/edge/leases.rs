@@ -1,0 +1,178 @@
+//! Who holds which part of one server's budget. See journal 101.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use super::FETCH_TIMEOUT;
+use super::budget::{Allowance, Commitments};
+use crate::params::EdgeParams;
+use crate::wire::{LeaseTerms, Purpose};
+use crate::{Instant, IpPrefix, Rate, TimeDelta};
+
+/// A prefix may take more only while this many times what it holds is free: a third at most.
+const PREFIX_WEIGHT: f64 = 2.0;
+
+/// A viewer's address and token.
+pub(super) type Holder = (SocketAddr, u64);
+
+/// A snapshot of one server's leases. Rates and bytes include what HTTP adds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EdgeStats {
+    /// The most that viewers may draw.
+    pub budget: Rate,
+    /// The most that they can have drawn in the last ten seconds, by their leases.
+    pub granted: Rate,
+    /// The bytes that they say they have drawn so far, by [`Purpose`]. Nobody is believed beyond its lease.
+    pub drawn: [u64; Purpose::ALL.len()],
+    /// Leases that are running, by [`Purpose`].
+    pub leases: [u32; Purpose::ALL.len()],
+    /// Requests refused so far for lack of budget, by [`Purpose`].
+    pub refused: [u64; Purpose::ALL.len()],
+}
+
+/// What a viewer asks for, and would be given.
+#[derive(Clone, Copy)]
+pub(super) struct Application {
+    pub holder: Holder,
+    pub purpose: Purpose,
+    /// Its running count of bytes fetched.
+    pub drawn: u64,
+    pub rate: Rate,
+    pub burst: u64,
+}
+
+struct Lease {
+    purpose: Purpose,
+    /// In bytes of bodies, as the viewer counts.
+    allowance: Allowance,
+    /// The viewer's count when it began to hold a lease, and when it last asked.
+    drawn: (u64, u64),
+}
+
+pub(super) struct Leases {
+    params: &'static EdgeParams,
+    leases: BTreeMap<Holder, Lease>,
+    commitments: Commitments,
+    /// The running leases' peak rates, in all and by prefix.
+    held: Rate,
+    held_by: BTreeMap<[u8; 6], Rate>,
+    stats: EdgeStats,
+}
+
+impl Leases {
+    pub fn new(params: &'static EdgeParams, now: Instant) -> Self {
+        let (leases, held, held_by, stats) = Default::default();
+        Self { params, leases, commitments: Commitments::new(now), held, held_by, stats }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.leases.is_empty()
+    }
+
+    pub fn is_held_by(&self, holder: &Holder) -> bool {
+        self.leases.contains_key(holder)
+    }
+
+    pub fn stats(&self, budget: Rate) -> EdgeStats {
+        let (overhead, mut leases) = (self.params.overhead, [0; Purpose::ALL.len()]);
+        self.leases.values().for_each(|lease| leases[lease.purpose as usize] += 1);
+        let drawn = self.stats.drawn.map(|bytes| (bytes as f64 * overhead) as u64);
+        let granted = self.commitments.current().scaled(overhead);
+        EdgeStats { budget, granted, drawn, leases, ..self.stats }
+    }
+
+    /// Forgets the leases that have run out. What they allowed still counts until its windows end.
+    pub fn expire(&mut self, now: Instant) {
+        self.commitments.advance(now);
+        let expired = self.leases.iter().filter(|(_, lease)| lease.allowance.active.1 < now);
+        let expired = expired.map(|(&holder, lease)| (holder, lease.allowance.peak_rate()));
+        for (holder, peak_rate) in expired.collect::<Vec<_>>() {
+            self.leases.remove(&holder);
+            self.hold(holder, peak_rate, Rate::ZERO);
+        }
+    }
+
+    /// Grants or renews a lease, if `budget` has room for it.
+    pub fn grant(&mut self, now: Instant, asked: Application, budget: Rate) -> Option<LeaseTerms> {
+        let Application { holder, purpose, drawn, rate, burst } = asked;
+        self.commitments.advance(now);
+        self.count_drawn(now, holder, drawn);
+        let old = self.leases.get(&holder).map(|lease| lease.allowance);
+        let since = old.map_or(now, |old| old.active.0);
+        let duration = (now - since).clamp(self.params.min_lease, self.params.max_lease);
+        let ends = (now + duration).max(old.map_or(now, |old| old.refills.1));
+        // The viewer has one bucket, so a renewal adds no second burst.
+        let burst = burst.max(old.map_or(0, |old| old.burst));
+        let (active, refills) = ((since, ends + FETCH_TIMEOUT), (now, ends));
+        let new = Allowance { active, refills, rate, burst, total: None };
+        let past = old.map(|old| Allowance { burst: 0, refills: (old.refills.0, now), ..old });
+
+        old.inspect(|&old| self.commitments.remove(old));
+        past.inspect(|&past| self.commitments.add(past));
+        if !self.has_room(asked, old, new, budget.scaled(self.params.overhead.recip())) {
+            past.inspect(|&past| self.commitments.remove(past));
+            old.inspect(|&old| self.commitments.add(old));
+            self.stats.refused[purpose as usize] += 1;
+            return None;
+        }
+        self.commitments.add(new);
+        self.hold(holder, old.map_or(Rate::ZERO, |old| old.peak_rate()), new.peak_rate());
+        let drawn = self.leases.get(&holder).map_or((drawn, drawn), |lease| lease.drawn);
+        self.leases.insert(holder, Lease { purpose, allowance: new, drawn });
+        Some(LeaseTerms { rate, burst: burst as u32, duration: ends - now })
+    }
+
+    fn has_room(
+        &self,
+        asked: Application,
+        old: Option<Allowance>,
+        new: Allowance,
+        budget: Rate,
+    ) -> bool {
+        let share = match asked.purpose {
+            Purpose::Start => self.params.start_share,
+            Purpose::NoPath if old.is_none() => self.params.no_path_share,
+            Purpose::NoPath | Purpose::Repair => 1.0,
+        };
+        // A viewer that is let in must be able to stay, should the swarm never take it over.
+        let own = IpPrefix::of(asked.holder.0).and_then(|prefix| self.held_by.get(&prefix.0));
+        let held = self.held + own.map_or(Rate::ZERO, |own| own.scaled(PREFIX_WEIGHT));
+        let stays = old.is_some_and(|old| new.rate < old.rate.scaled(2.0))
+            || held + new.peak_rate() <= budget.scaled(share);
+        stays && self.commitments.has_room(new, budget.scaled(share))
+    }
+
+    /// Ends a lease early, and frees all of it that was not drawn.
+    pub fn release(&mut self, now: Instant, holder: Holder, drawn: u64) {
+        self.commitments.advance(now);
+        self.count_drawn(now, holder, drawn);
+        let Some(Lease { allowance: old, drawn, .. }) = self.leases.remove(&holder) else { return };
+        self.hold(holder, old.peak_rate(), Rate::ZERO);
+        self.commitments.remove(old);
+        self.commitments.add(Allowance {
+            active: (old.active.0, now),
+            refills: (old.refills.0, now.min(old.refills.1)),
+            total: Some(drawn.1 - drawn.0),
+            ..old
+        });
+    }
+
+    fn count_drawn(&mut self, now: Instant, holder: Holder, drawn: u64) {
+        let Some(lease) = self.leases.get_mut(&holder) else { return };
+        let Allowance { active: (since, _), rate, burst, .. } = lease.allowance;
+        // The rate was reckoned afresh at each renewal, so this bound is only near.
+        let most = lease.drawn.0 + burst + rate.bytes_in((now - since).max(TimeDelta::ZERO) * 2);
+        let drawn = drawn.min(most).max(lease.drawn.1);
+        self.stats.drawn[lease.purpose as usize] += drawn - lease.drawn.1;
+        lease.drawn.1 = drawn;
+    }
+
+    fn hold(&mut self, (address, _): Holder, from: Rate, to: Rate) {
+        self.held = (self.held + to).less(from);
+        let Some(IpPrefix(prefix)) = IpPrefix::of(address) else { return };
+        match (self.held_by.get(&prefix).copied().unwrap_or_default() + to).less(from) {
+            Rate::ZERO => self.held_by.remove(&prefix),
+            held => self.held_by.insert(prefix, held),
+        };
+    }
+}

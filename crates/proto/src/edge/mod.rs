@@ -1,0 +1,71 @@
+//! The stream as immutable HTTP objects, for viewers whom the swarm does not reach in time.
+//!
+//! The origin keeps the latest objects in an [`ObjectStore`], and any HTTP cache may stand in front
+//! of it. A viewer gets a lease on part of the budget from the origin, and then has its driver make
+//! each [`Fetch`]. What comes back is checked like anything else. See `docs/edge.md`.
+
+mod budget;
+mod leases;
+pub(crate) mod object;
+mod server;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+pub use self::leases::EdgeStats;
+pub use self::object::ObjectName;
+pub(crate) use self::server::{EdgeServer, OriginRoom};
+pub use self::store::{Lookup, ObjectStore};
+use crate::TimeDelta;
+pub use crate::wire::{Purpose, Server};
+
+/// A driver must abort a fetch that has not ended by then.
+pub const FETCH_TIMEOUT: TimeDelta = TimeDelta::secs(3);
+/// A server holds a request for an object that is still being made for this long.
+pub const HOLD_TIME: TimeDelta = TimeDelta::millis(1_500);
+
+/// Where a viewer's driver can fetch objects from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum HttpSources {
+    /// Nowhere: it has no HTTP client.
+    #[default]
+    None,
+    /// The link names no edge, so only the origin, and only if there is no other path.
+    Origin,
+    /// The edge that the link names, and the origin.
+    Edge,
+}
+
+/// An HTTP GET, whose outcome goes to [`Viewer::on_fetched`](crate::Viewer::on_fetched).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fetch {
+    /// Names this request.
+    pub id: u32,
+    /// Whom to ask.
+    pub server: Server,
+    /// Prints as the path, which follows the server's URL.
+    pub name: ObjectName,
+    /// The bytes to ask for in a `Range` header, if not all. It may reach beyond the object's end.
+    pub range: Option<Range<usize>>,
+}
+
+impl Fetch {
+    /// No response to any fetch has a longer body, so a driver need read no more.
+    pub const MAX_BODY_LEN: usize = object::MAX_OBJECT_LEN;
+
+    /// The value of the `Range` header, if one is needed.
+    pub fn range_header(&self) -> Option<String> {
+        self.range.as_ref().map(|range| format!("bytes={}-{}", range.start, range.end - 1))
+    }
+}
+
+/// What a server answered.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Response {
+    /// The HTTP status, or 0 if the request failed or timed out.
+    pub status: u16,
+    /// The whole body.
+    pub body: Vec<u8>,
+}

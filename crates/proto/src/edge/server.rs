@@ -1,0 +1,202 @@
+//! The origin's part: it makes the objects, and answers requests for leases.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use super::leases::{Application, EdgeStats, Leases};
+use super::object::{GENERATIONS, MAX_OBJECT_LEN, object_of};
+use super::store::ObjectStore;
+use crate::params::EdgeParams;
+use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Purpose, Server};
+use crate::{Generation, Instant, Manifest, OriginConfig, Rate, TimeDelta};
+
+/// With no new object for this long, the stream has stopped, and a lease would be of no use.
+const STALE: TimeDelta = TimeDelta::secs(3);
+/// The stream's mean rate is taken over this many generations: about a minute.
+const MEAN_GENERATIONS: u64 = 400;
+/// Refused viewers are spaced so that about this many ask in a second...
+const REFUSALS_PER_SEC: u32 = 50;
+/// ...but each waits between these times.
+const RETRY_AFTER: (TimeDelta, TimeDelta) = (TimeDelta::secs(2), TimeDelta::secs(60));
+
+/// Of what the stream can spare, objects may take this share, and the rest is for joins.
+const SPARE_SHARE: f64 = 0.8;
+/// A new lease on the origin's own port must leave it below this share of its pace.
+const BUSY_SHARE: f64 = 0.75;
+
+/// How the origin's cap is being used.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct OriginRoom {
+    pub pace: Rate,
+    /// What the stream can spare if it must.
+    pub spare: Rate,
+    /// What goes to the tracker and to HTTP.
+    pub other: Rate,
+}
+
+pub(crate) struct EdgeServer {
+    params: &'static EdgeParams,
+    pub store: ObjectStore,
+    /// Those that are young enough to start from.
+    manifests: VecDeque<Manifest>,
+    start_age: TimeDelta,
+    /// When the origin's clock last saw a new object, and whether one has come since.
+    published: (Instant, bool),
+    /// The mean of the rates that manifests have stated, and how many it is of.
+    mean_rate: (f64, u64),
+    /// `None` while no edge is named.
+    pub budget: Option<Rate>,
+    room: OriginRoom,
+    /// The bytes sent by the last sweep, and the smoothed rate.
+    sent: (u64, Rate),
+    /// On the edge, and on the origin's own port.
+    leases: [Leases; 2],
+    refusals: u32,
+    retry_after: TimeDelta,
+    next_sweep: Instant,
+}
+
+impl EdgeServer {
+    pub fn new(config: &OriginConfig, now: Instant) -> Self {
+        // A signature is deterministic and secret, so a standby names its objects alike.
+        let secret = blake3::derive_key("swarmcast object keys", &config.key.sign(b"object keys"));
+        let params = &config.params.edge;
+        Self {
+            params,
+            store: ObjectStore::new(secret, 0, config.max_delay),
+            manifests: VecDeque::new(),
+            start_age: config.max_delay / 2,
+            published: (Instant::LONG_AGO, false),
+            mean_rate: (0.0, 0),
+            budget: None,
+            room: OriginRoom::default(),
+            sent: (0, Rate::ZERO),
+            leases: [Leases::new(params, now), Leases::new(params, now)],
+            refusals: 0,
+            retry_after: RETRY_AFTER.0,
+            next_sweep: now,
+        }
+    }
+
+    /// Takes the next generation, which is durable.
+    pub fn push(&mut self, generation: &Generation) {
+        let newest = generation.manifest();
+        self.manifests
+            .retain(|it| it.id.epoch == newest.id.epoch && newest.time - it.time <= self.start_age);
+        self.manifests.push_back(newest.clone());
+        let (mean, count) = &mut self.mean_rate;
+        *count = MEAN_GENERATIONS.min(*count + 1);
+        *mean += (newest.bitrate.as_bytes_per_sec() as f64 - *mean) / *count as f64;
+        self.published.1 |= self.store.push(generation.clone());
+    }
+
+    pub fn has_viewers(&self) -> bool {
+        self.leases.iter().any(|leases| !leases.is_empty())
+    }
+
+    pub fn stats(&self, server: Server) -> EdgeStats {
+        let budget = [self.budget.unwrap_or_default(), self.own_budget()][server as usize];
+        self.leases[server as usize].stats(budget)
+    }
+
+    /// The most for objects from the origin's own port. Those who hold a lease keep it, whatever
+    /// the swarm comes to want.
+    fn own_budget(&self) -> Rate {
+        self.room.spare.scaled(SPARE_SHARE)
+    }
+
+    /// What the swarm leaves of the origin's cap.
+    fn unused(&self) -> Rate {
+        self.room.pace.scaled(BUSY_SHARE).less(self.sent.1.less(self.room.other))
+    }
+
+    pub fn tick(&mut self, now: Instant, room: OriginRoom, sent: u64) {
+        self.room = room;
+        if self.published.1 {
+            self.published = (now, false);
+        }
+        if now >= self.next_sweep {
+            let latest = Rate::of(sent - self.sent.0, now - self.next_sweep + TimeDelta::secs(1));
+            self.sent = (sent, (self.sent.1 + latest).scaled(0.5));
+            self.next_sweep = now + TimeDelta::secs(1);
+            self.leases.iter_mut().for_each(|leases| leases.expire(now));
+            let is_busy = std::mem::take(&mut self.refusals) > REFUSALS_PER_SEC;
+            let next = self.retry_after.scaled(if is_busy { 1.3 } else { 0.9 });
+            self.retry_after = next.clamp(RETRY_AFTER.0, RETRY_AFTER.1);
+        }
+    }
+
+    /// Answers a viewer that has proved its address and its right to watch.
+    pub fn on_request(
+        &mut self,
+        now: Instant,
+        holder: (SocketAddr, u64),
+        request: EdgeRequest,
+    ) -> Option<EdgeResponse> {
+        let Some(purpose) = request.purpose else {
+            self.leases.iter_mut().for_each(|leases| leases.release(now, holder, request.drawn));
+            return None;
+        };
+        let decision = match self.published.1 || now - self.published.0 < STALE {
+            true => self.grant(now, holder, purpose, request),
+            false => EdgeDecision::NoStream,
+        };
+        // A quick start is not asked for twice.
+        let will_retry = !matches!(decision, EdgeDecision::Granted(_)) && purpose != Purpose::Start;
+        self.refusals += u32::from(will_retry);
+        Some(EdgeResponse { token: holder.1, retry_after: self.retry_after, decision })
+    }
+
+    fn grant(
+        &mut self,
+        now: Instant,
+        holder: (SocketAddr, u64),
+        purpose: Purpose,
+        EdgeRequest { whole_stream, server, drawn, .. }: EdgeRequest,
+    ) -> EdgeDecision {
+        let (Some(oldest), Some(newest)) = (self.manifests.front(), self.manifests.back()) else {
+            return EdgeDecision::NoStream;
+        };
+        let (server, budget) = match self.budget.filter(|_| server == Server::Edge) {
+            Some(budget) => (Server::Edge, budget),
+            None if purpose == Purpose::Start => return EdgeDecision::Full,
+            None if self.leases[1].is_held_by(&holder) => (Server::Origin, self.own_budget()),
+            None => (Server::Origin, self.own_budget().min(self.unused())),
+        };
+        let start = self.start();
+        let bitrate = newest.bitrate.max(Rate::bytes_per_sec(self.mean_rate.0 as u64));
+        let backlog = self.manifests.iter().filter(|it| it.id.seq >= object_of(start).start);
+        let backlog = backlog.map(|it| u64::from(it.len)).sum::<u64>() + MAX_OBJECT_LEN as u64;
+        let (gain, burst) = match (whole_stream, purpose) {
+            (false, _) => (self.params.repair_gain, 0),
+            (true, Purpose::Start) => (self.params.stream_gain, backlog),
+            (true, _) => (self.params.stream_gain, bitrate.bytes_in(self.params.stream_burst)),
+        };
+        let (rate, burst) = (bitrate.scaled(gain), burst.max(2 * MAX_OBJECT_LEN as u64));
+        let asked = Application { holder, purpose, drawn, rate, burst };
+        let Some(terms) = self.leases[server as usize].grant(now, asked, budget) else {
+            return EdgeDecision::Full;
+        };
+        let generations = i64::from(newest.id.seq - oldest.id.seq).max(1);
+        EdgeDecision::Granted(Grant {
+            server,
+            terms,
+            rendition: self.store.rendition(),
+            keys: self.store.keys(),
+            newest: newest.id,
+            start,
+            interval: (newest.time - oldest.time) / generations,
+        })
+    }
+
+    /// The latest keyframe that can be fetched with a buffer's worth after it. Failing that, the
+    /// earliest that can be fetched, or else the latest object.
+    fn start(&self) -> u32 {
+        let end = self.store.end() * GENERATIONS;
+        let ready = self.manifests.iter().filter(|it| it.id.seq < end);
+        let latest = ready.clone().next_back().map_or(TimeDelta::ZERO, |it| it.time);
+        let mut keyframes = ready.filter(|it| it.keyframe);
+        let buffered = keyframes.clone().rfind(|it| latest - it.time >= self.params.start_buffer);
+        buffered.or(keyframes.next()).map_or(end.saturating_sub(GENERATIONS), |it| it.id.seq)
+    }
+}

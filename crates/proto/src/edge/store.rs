@@ -1,0 +1,125 @@
+//! The objects that can be served now.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::object::{GENERATIONS, OBJECTS_PER_KEY, ObjectName};
+use crate::wire::ObjectKeys;
+use crate::{Epoch, Generation, Manifest, TimeDelta};
+
+/// The answer to a request for an object.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    /// A cache may keep this for ever.
+    Found(Arc<[u8]>),
+    /// It is among the next to be made. Look again when the store changes, until
+    /// [`HOLD_TIME`](super::HOLD_TIME) is over.
+    Soon,
+    /// It is further ahead.
+    NotYet,
+    /// It is too old to play, or of another run of the origin, or its key is wrong.
+    Gone,
+}
+
+impl Lookup {
+    /// The HTTP status to answer with. A cache must keep nothing but a 200.
+    pub fn status(&self) -> u16 {
+        match self {
+            Self::Found(_) => 200,
+            Self::Soon | Self::NotYet => 404,
+            Self::Gone => 410,
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Object {
+    bytes: Arc<[u8]>,
+    /// When its last generation began.
+    time: TimeDelta,
+}
+
+/// The last few seconds of one rendition. Clones are cheap, so a server's thread can be given one
+/// whenever [`Self::version`] changes.
+#[derive(Clone)]
+pub struct ObjectStore {
+    secret: [u8; 32],
+    rendition: u8,
+    keep: TimeDelta,
+    epoch: Epoch,
+    /// The number of the first of `objects`.
+    first: u32,
+    objects: VecDeque<Object>,
+    /// The generations of the next object, so far.
+    open: Vec<Generation>,
+}
+
+impl ObjectStore {
+    pub(crate) fn new(secret: [u8; 32], rendition: u8, keep: TimeDelta) -> Self {
+        let (epoch, first, objects, open) = Default::default();
+        Self { secret, rendition, keep, epoch, first, objects, open }
+    }
+
+    /// Takes the next durable generation, and says whether that has completed an object.
+    pub(crate) fn push(&mut self, generation: Generation) -> bool {
+        let &Manifest { id, time, last, .. } = generation.manifest();
+        if id.epoch != self.epoch {
+            *self = Self { epoch: id.epoch, ..Self::new(self.secret, self.rendition, self.keep) };
+        }
+        assert_eq!(id.seq, self.end() * GENERATIONS + self.open.len() as u32, "no gaps");
+        self.open.push(generation);
+        if self.open.len() < GENERATIONS as usize && !last {
+            return false;
+        }
+        let bytes = self.open.drain(..).flat_map(|it| it.to_record()).collect();
+        self.objects.push_back(Object { bytes, time });
+        while self.objects.front().is_some_and(|it| time - it.time > self.keep) {
+            self.objects.pop_front();
+            self.first += 1;
+        }
+        true
+    }
+
+    /// The number of the next object.
+    pub(crate) fn end(&self) -> u32 {
+        self.first + self.objects.len() as u32
+    }
+
+    pub(crate) fn rendition(&self) -> u8 {
+        self.rendition
+    }
+
+    /// Changes whenever an answer to [`Self::get`] may have.
+    pub fn version(&self) -> (Epoch, u32) {
+        (self.epoch, self.end())
+    }
+
+    /// The keys of every object that it holds, and of at least as many more as share a key.
+    pub(crate) fn keys(&self) -> ObjectKeys {
+        let period = self.first / OBJECTS_PER_KEY;
+        ObjectKeys { period, current: self.key(period), next: self.key(period + 1) }
+    }
+
+    fn key(&self, period: u32) -> u64 {
+        let words = [self.epoch.count, self.epoch.nonce, self.rendition.into(), period.into()];
+        let hash = blake3::keyed_hash(&self.secret, words.map(u64::to_be_bytes).as_flattened());
+        u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+
+    /// The name of object `number` of this run, for those who may fetch it.
+    pub fn name(&self, number: u32) -> ObjectName {
+        let (epoch, rendition) = (self.epoch, self.rendition);
+        ObjectName { epoch, rendition, number, key: self.key(number / OBJECTS_PER_KEY) }
+    }
+
+    /// Answers a request.
+    pub fn get(&self, name: &ObjectName) -> Lookup {
+        let index = name.number.checked_sub(self.first).filter(|_| *name == self.name(name.number));
+        match index.map(|index| self.objects.get(index as usize)) {
+            None => Lookup::Gone,
+            Some(Some(object)) => Lookup::Found(object.bytes.clone()),
+            Some(None) if name.number - self.end() < 8 => Lookup::Soon,
+            Some(None) => Lookup::NotYet,
+        }
+    }
+}

@@ -1,0 +1,168 @@
+use proptest::prelude::*;
+use rand::Rng;
+
+use super::budget::WINDOW;
+use super::leases::{Application, Leases};
+use super::object::{GENERATIONS, MAX_OBJECT_LEN, OBJECTS_PER_KEY, records};
+use super::*;
+use crate::fixtures::*;
+use crate::params::EdgeParams;
+use crate::{Epoch, Fidelity, Instant, Rate};
+
+const BUDGET: Rate = Rate::kbps(300_000);
+
+fn store_of(epoch: Epoch, generations: u32) -> ObjectStore {
+    let mut store = ObjectStore::new([1; 32], 0, MAX_DELAY);
+    (0..generations).for_each(|seq| _ = store.push(generation(epoch, seq, 100)));
+    store
+}
+
+#[test]
+fn an_object_is_served_only_once_it_is_whole_and_holds_its_four_generations() {
+    let mut store = store_of(EPOCH, 7);
+    let name = store.name(1);
+    assert_eq!((store.get(&name), store.get(&store.name(99))), (Lookup::Soon, Lookup::NotYet));
+    store.push(full_generation(7));
+    let Lookup::Found(object) = store.get(&name) else { panic!("it is whole") };
+    assert!(records(&object, Fidelity::REAL).map(|(it, _)| it.id.seq).eq(4..8));
+}
+
+#[test]
+fn the_end_of_a_broadcast_closes_its_object() {
+    let mut store = store_of(EPOCH, 5);
+    assert!(store.push(generation(EPOCH, 5, 0)));
+    assert!(matches!(store.get(&store.name(1)), Lookup::Found(_)));
+}
+
+#[test]
+fn no_object_is_longer_than_a_driver_will_read() {
+    let mut store = store_of(EPOCH, 0);
+    (0..GENERATIONS).for_each(|seq| _ = store.push(full_generation(seq)));
+    let Lookup::Found(object) = store.get(&store.name(0)) else { panic!("it is whole") };
+    assert!(object.len() + 4 * crate::wire::SignedExtensions::MAX_LEN <= MAX_OBJECT_LEN);
+}
+
+#[test]
+fn a_restart_never_gives_one_name_two_contents() {
+    let (before, after) = (store_of(EPOCH, 8), store_of(NEXT_EPOCH, 8));
+    assert_eq!(after.get(&before.name(1)), Lookup::Gone);
+}
+
+#[test]
+fn a_key_opens_only_the_objects_of_its_period() {
+    let store = store_of(EPOCH, (OBJECTS_PER_KEY + 1) * GENERATIONS);
+    let [old, new] = [OBJECTS_PER_KEY - 1, OBJECTS_PER_KEY].map(|number| store.name(number));
+    assert_eq!([old, new].map(|it| store.keys().of(it.number)), [Some(old.key), Some(new.key)]);
+    assert_eq!([old, new].map(|it| store.get(&it).status()), [200, 200]);
+    assert_eq!(store.get(&ObjectName { key: old.key, ..new }), Lookup::Gone);
+}
+
+proptest! {
+    #[test]
+    fn a_name_has_exactly_one_spelling(
+        (count, nonce, rendition, number, key) in any::<(u64, u64, u8, u32, u64)>(),
+        (at, extra) in (any::<prop::sample::Index>(), "[0+./?A-]"),
+    ) {
+        let name = ObjectName { epoch: Epoch { count, nonce }, rendition, number, key };
+        let mut path = name.to_string();
+        prop_assert_eq!(path.parse(), Ok(name));
+        path.insert_str(at.index(path.len() + 1), &extra);
+        prop_assert_ne!(path.parse(), Ok(name));
+    }
+}
+
+fn application(viewer: u16, purpose: Purpose) -> Application {
+    let (holder, burst) = ((address(viewer), viewer.into()), BITRATE.bytes_in(TimeDelta::secs(2)));
+    Application { holder, purpose, drawn: 0, rate: BITRATE, burst }
+}
+
+fn leases() -> Leases {
+    Leases::new(&EdgeParams::DEFAULT, at(0))
+}
+
+/// How many of `viewers` are granted a lease at `now`.
+fn granted(leases: &mut Leases, now: Instant, viewers: Range<u16>, purpose: Purpose) -> usize {
+    viewers.filter_map(|viewer| leases.grant(now, application(viewer, purpose), BUDGET)).count()
+}
+
+/// Each viewer hoards its tokens and spends them all at a random moment, renews or not, and may give
+/// its lease back. No sliding window may hold more than the budget.
+#[test]
+fn viewers_that_keep_to_their_leases_keep_the_budget_however_they_time_their_fetches() {
+    const STEP: TimeDelta = TimeDelta::millis(100);
+    let (mut leases, mut rng) = (leases(), rng());
+    // When each one's lease ends, its tokens, and what it has drawn.
+    let mut viewers = [(Instant::LONG_AGO, 0, 0); 600];
+    let mut drawn_by_step = Vec::new();
+    for step in 0..1_200 {
+        let (now, mut drawn_now) = (at(0) + STEP * step, 0);
+        leases.expire(now);
+        for (viewer, (ends, tokens, drawn)) in (0..).zip(&mut viewers) {
+            let asked = application(viewer, Purpose::ALL[usize::from(viewer % 3)]);
+            let asked = Application { drawn: *drawn, ..asked };
+            if now < *ends {
+                *tokens = asked.burst.min(*tokens + asked.rate.bytes_in(STEP));
+                if step % 97 == 0 || rng.random_ratio(1, 4) && viewer % 9 != 0 {
+                    (drawn_now, *drawn) = (drawn_now + *tokens, *drawn + *tokens);
+                    *tokens = 0;
+                }
+                if viewer % 7 == 0 && rng.random_ratio(1, 50) {
+                    leases.release(now, asked.holder, *drawn);
+                    *ends = now;
+                }
+            }
+            let is_new = !leases.is_held_by(&asked.holder);
+            if rng.random_ratio(1, 30)
+                && let Some(terms) =
+                    leases.grant(now, Application { drawn: *drawn, ..asked }, BUDGET)
+            {
+                (*ends, *tokens) =
+                    (now + terms.duration, if is_new { asked.burst } else { *tokens });
+            }
+        }
+        drawn_by_step.push(drawn_now);
+    }
+    let peak = drawn_by_step.windows(100).map(|it| it.iter().sum::<u64>()).max().unwrap();
+    let share = Rate::of(peak, WINDOW).scaled(EdgeParams::DEFAULT.overhead).ratio(BUDGET);
+    assert!((0.7..=1.0).contains(&share), "{share}");
+}
+
+#[test]
+fn quick_starts_leave_room_for_viewers_with_no_path_who_leave_room_for_repairs() {
+    let mut leases = leases();
+    for (first, purpose) in [(0, Purpose::Start), (500, Purpose::NoPath), (1_000, Purpose::Repair)]
+    {
+        assert!((5..200).contains(&granted(&mut leases, at(0), first..first + 500, purpose)));
+    }
+}
+
+#[test]
+fn whoever_was_let_in_can_renew_for_ever_however_many_newcomers_wait() {
+    let mut leases = leases();
+    let inside = granted(&mut leases, at(0), 0..500, Purpose::Start) as u16;
+    for now in (1..30).map(|round| at(round * 4_000)) {
+        leases.expire(now);
+        granted(&mut leases, now, 500..1_000, Purpose::NoPath);
+        assert_eq!(granted(&mut leases, now, 0..inside, Purpose::NoPath), usize::from(inside));
+    }
+}
+
+#[test]
+fn one_prefix_gets_a_third_of_the_budget_whatever_it_claims() {
+    let all = granted(&mut leases(), at(0), 0..500, Purpose::Repair);
+    let mut leases = leases();
+    let sybil =
+        |token| Application { holder: (address(0), token), ..application(0, Purpose::Repair) };
+    let held = (0..500).filter_map(|token| leases.grant(at(0), sybil(token), BUDGET)).count();
+    assert!((all / 4..=all / 3 + 1).contains(&held), "{held} of {all}");
+}
+
+#[test]
+fn a_lease_that_is_given_back_frees_what_was_not_drawn_and_a_boast_is_not_counted() {
+    let mut leases = leases();
+    let inside = granted(&mut leases, at(0), 0..500, Purpose::Start) as u16;
+    (1..inside).for_each(|viewer| leases.release(at(1_000), (address(viewer), viewer.into()), 9));
+    leases.release(at(1_000), (address(0), 0), u64::MAX);
+    assert!(granted(&mut leases, at(1_000), 500..1_000, Purpose::Start) + 2 >= inside.into());
+    assert!(leases.stats(BUDGET).drawn[Purpose::Start as usize] < 2_000_000);
+}

@@ -1,0 +1,39 @@
+//! Chosen in journals 101 and 102.
+
+use crate::TimeDelta;
+
+params! {
+    /// When viewers fetch over HTTP, and what the origin lets them.
+    pub struct EdgeParams {
+        /// A browser asks for a quick start. A native viewer starts from the swarm as fast.
+        quick_start: bool = true,
+        /// A quick start begins at a keyframe with this much stream after it, for the player's buffer.
+        start_buffer: TimeDelta = TimeDelta::millis(800),
+        /// A viewer that the swarm has not started by now asks for the stream over HTTP.
+        start_patience: TimeDelta = TimeDelta::millis(2_500),
+        /// A generation is overdue once it is this much older than parents' usually are...
+        overdue_margin: TimeDelta = TimeDelta::millis(700),
+        /// ...and at least this old, so that parents who fetch do not drive their children to.
+        overdue_age: TimeDelta = TimeDelta::millis(2_000),
+        /// A viewer with no lease gives the swarm this much longer, since asking costs the origin.
+        repair_patience: TimeDelta = TimeDelta::millis(500),
+        /// A lease that has not been used for this long is given back.
+        idle_time: TimeDelta = TimeDelta::millis(1_500),
+        /// A first lease lasts this long. Each renewal lasts as long as the viewer has held one...
+        min_lease: TimeDelta = TimeDelta::secs(5),
+        /// ...up to this, which is how long a crashed viewer's share of the budget lies idle.
+        max_lease: TimeDelta = TimeDelta::secs(30),
+        /// A lease for the whole stream refills at this many times the stream's rate...
+        stream_gain: f64 = 1.1,
+        /// ...and holds this much of the stream, for busy scenes and for catching up.
+        stream_burst: TimeDelta = TimeDelta::secs(2),
+        /// A lease for repairs refills at this many times the stream's rate.
+        repair_gain: f64 = 0.15,
+        /// What the edge sends for each byte of a body: headers, TLS, TCP and its retransmissions.
+        overhead: f64 = 1.12,
+        /// Quick starts are granted up to this share of the budget...
+        start_share: f64 = 0.8,
+        /// ...and viewers with no other path are let in up to this. The rest is for those watching.
+        no_path_share: f64 = 0.9,
+    }
+}

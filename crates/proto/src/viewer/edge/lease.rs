@@ -1,0 +1,117 @@
+//! A viewer's lease: asking for one, and keeping to its terms.
+
+use crate::edge::{FETCH_TIMEOUT, Purpose, Server};
+use crate::token_bucket::TokenBucket;
+use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant};
+use crate::{Instant, TimeDelta};
+
+/// An unanswered request is repeated after this long, and then twice and four times as long.
+const RETRY: TimeDelta = TimeDelta::secs(1);
+/// A lease is renewed when this much of it is left: time for a TLS handshake from far away.
+const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
+
+pub(super) struct Lease {
+    /// The latest, and when it was asked for. It stays when it has run out, as the bucket's terms.
+    grant: Option<(Grant, Instant)>,
+    ends: Instant,
+    pub is_whole_stream: bool,
+    bucket: TokenBucket,
+    /// Bytes of bodies fetched so far.
+    pub drawn: u64,
+    /// The requests since the last response: how many, when the first left, and what the last wanted.
+    unanswered: Option<(u32, Instant, (Purpose, bool))>,
+    next_request: Instant,
+    /// It asked for want of another path, and the budget is spent.
+    pub is_refused: bool,
+}
+
+impl Lease {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            grant: None,
+            ends: Instant::LONG_AGO,
+            is_whole_stream: false,
+            bucket: TokenBucket::new(0.0, now),
+            drawn: 0,
+            unanswered: None,
+            next_request: now,
+            is_refused: false,
+        }
+    }
+
+    /// The grant and when it was asked for, while it lasts.
+    pub fn current(&self, now: Instant) -> Option<(Grant, Instant)> {
+        self.grant.filter(|_| now < self.ends)
+    }
+
+    /// The bytes that may be fetched now, those under way included.
+    pub fn tokens(&mut self, now: Instant) -> usize {
+        let Some((Grant { terms, .. }, _)) = self.grant else { return 0 };
+        // Once it has ended, what is under way must not make room for more.
+        let is_trailing = now > self.ends && now < self.ends + FETCH_TIMEOUT;
+        let rate = if is_trailing { 0 } else { terms.rate.as_bytes_per_sec() };
+        self.bucket.fill(now, rate as f32, terms.burst as f32) as usize
+    }
+
+    /// Bytes are paid for once they have come, so the bound holds however long they took.
+    pub fn pay(&mut self, now: Instant, bytes: usize) {
+        self.tokens(now);
+        self.bucket.take(bytes as f32);
+        self.drawn += bytes as u64;
+    }
+
+    pub fn needs_renewal(&self, now: Instant) -> bool {
+        now + RENEWAL_LEAD >= self.ends
+    }
+
+    /// Stops using a grant that has turned out to be out of date.
+    pub fn invalidate(&mut self, now: Instant) {
+        self.ends = self.ends.min(now);
+    }
+
+    /// The request to send, if it is time for one.
+    pub fn request(
+        &mut self,
+        now: Instant,
+        (purpose, whole_stream): (Purpose, bool),
+        server: Server,
+    ) -> Option<EdgeRequest> {
+        if now < self.next_request {
+            return None;
+        }
+        let (count, first, _) = self.unanswered.unwrap_or((0, now, (purpose, whole_stream)));
+        // A response to so old a request is not coming, and the lease would be counted from it.
+        let first = if now - first > RETRY * 2 { now } else { first };
+        self.unanswered = Some((count + 1, first, (purpose, whole_stream)));
+        self.next_request = now + RETRY * (1 << count.min(2));
+        Some(EdgeRequest { server, drawn: self.drawn, whole_stream, purpose: Some(purpose) })
+    }
+
+    /// Gives the lease back, unless a renewal is under way.
+    pub fn release(&mut self, now: Instant) -> Option<EdgeRequest> {
+        let (Grant { server, .. }, _) = self.grant.filter(|_| self.ends > Instant::LONG_AGO)?;
+        if self.unanswered.is_some() && now < self.next_request {
+            return None;
+        }
+        (self.ends, self.unanswered) = (Instant::LONG_AGO, None);
+        Some(EdgeRequest { server, drawn: self.drawn, whole_stream: false, purpose: None })
+    }
+
+    /// Returns whether it has been granted. `jitter` is a factor of about one.
+    pub fn on_response(&mut self, now: Instant, response: &EdgeResponse, jitter: f64) -> bool {
+        let Some((_, asked, (purpose, whole_stream))) = self.unanswered.take() else {
+            return false;
+        };
+        self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
+        let EdgeDecision::Granted(grant) = response.decision else {
+            self.next_request = now + response.retry_after.max(RETRY).scaled(jitter);
+            return false;
+        };
+        self.tokens(now);
+        let old_burst = self.grant.map_or(0, |(old, _)| old.terms.burst);
+        self.bucket.take(-(grant.terms.burst.saturating_sub(old_burst) as f32));
+        (self.grant, self.ends) = (Some((grant, asked)), asked + grant.terms.duration);
+        (self.is_whole_stream, self.next_request) = (whole_stream, now + RETRY);
+        true
+    }
+}

@@ -1,0 +1,86 @@
+//! The part of an object that one fetch is for: choosing it, and verifying what comes.
+
+use std::ops::Range;
+
+use crate::edge::Response;
+use crate::edge::object::{MAX_OBJECT_LEN, MAX_RECORD_LEN, object_of, record_len, records};
+use crate::viewer::receive::Receiver;
+use crate::{Epoch, Fidelity, Generation, GenerationId, Manifest, StreamKey};
+
+pub(super) struct Part {
+    pub epoch: Epoch,
+    pub seqs: Range<u32>,
+    /// `None` is the whole object.
+    pub range: Option<Range<usize>>,
+    /// It is only the last blocks of one generation, to complete what the swarm has brought.
+    pub is_blocks: bool,
+    /// The most bytes that it can be.
+    pub cost: usize,
+}
+
+impl Part {
+    /// What to fetch to get generations `seqs`, which lie in one object. With `may_complete`, one
+    /// generation that is partly here is completed with as many source blocks as it lacks.
+    pub fn covering(
+        epoch: Epoch,
+        seqs: Range<u32>,
+        may_complete: bool,
+        receiver: &Receiver,
+        fidelity: Fidelity,
+    ) -> Self {
+        let (object, cache) = (object_of(seqs.start), &receiver.cache);
+        let manifest = |seq| cache.manifest(seq).filter(|_| cache.epoch() == epoch);
+        let offset = |end: u32| -> Option<usize> {
+            (object.start..end).map(|seq| Some(record_len(manifest(seq)?, fidelity))).sum()
+        };
+        let cost = |seq| manifest(seq).map_or(MAX_RECORD_LEN, |it| record_len(it, Fidelity::REAL));
+
+        let lacking = receiver.lacking(seqs.start).filter(|_| may_complete && seqs.len() == 1);
+        if let Some(((layout, blocks), end)) = lacking.zip(offset(seqs.end)) {
+            let range = Some(end - blocks * layout.shape.block_len()..end);
+            return Self { epoch, seqs, range, is_blocks: true, cost: blocks * layout.block_len() };
+        }
+        let start = if offset(seqs.start).is_some() { seqs.start } else { object.start };
+        let end = if offset(seqs.end).is_some() { seqs.end } else { object.end };
+        let range = offset(start).unwrap_or(0)..offset(end).unwrap_or(MAX_OBJECT_LEN);
+        let range = Some(range).filter(|_| (start..end) != object);
+        let cost = (start..end).map(cost).sum();
+        Self { epoch, seqs: start..end, range, is_blocks: false, cost }
+    }
+
+    /// The bytes that were asked for. A server may ignore the range, and send all.
+    pub fn body<'a>(&self, response: &'a Response) -> Option<&'a [u8]> {
+        match (response.status, &self.range) {
+            (200, None) | (206, Some(_)) => Some(&response.body),
+            (200, Some(range)) => {
+                response.body.get(range.start..range.end.min(response.body.len()))
+            }
+            _ => None,
+        }
+    }
+
+    /// The generations in `body`, if every one is the origin's and is the one asked for.
+    pub fn verify(
+        &self,
+        body: &[u8],
+        receiver: &Receiver,
+        stream: &StreamKey,
+        fidelity: Fidelity,
+    ) -> Option<Vec<Generation>> {
+        if self.is_blocks {
+            // Either the blocks or a parent's packets may be at fault, so a mismatch blames nobody.
+            return Some(receiver.complete_with(self.seqs.start, body).into_iter().collect());
+        }
+        let is_genuine = |manifest: &Manifest| {
+            receiver.cache.manifest(manifest.id.seq) == Some(manifest)
+                || manifest.verify(stream, fidelity)
+        };
+        let check = |(seq, (manifest, blocks)): (u32, (Manifest, &[u8]))| {
+            (manifest.id == GenerationId { epoch: self.epoch, seq } && is_genuine(&manifest))
+                .then(|| Generation::check(&manifest, blocks.to_vec(), fidelity))?
+        };
+        let all: Vec<_> =
+            self.seqs.clone().zip(records(body, fidelity)).map(check).collect::<Option<_>>()?;
+        (all.len() == self.seqs.len() || all.last()?.manifest().last).then_some(all)
+    }
+}
