@@ -183,6 +183,7 @@ impl OriginObservation {
 struct EpochFields {
     count: u64,
     nonce: u64,
+    rendition: u8,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -32,14 +32,19 @@ pub struct Source {
 }
 
 impl Source {
-    /// The stream that `scenario` describes.
+    /// The stream that `scenario` describes, in its first rendition.
     pub fn new(scenario: &Scenario) -> Self {
+        Self::of_rendition(scenario, 0)
+    }
+
+    /// The same frames at the rate of another rendition, and in other bytes.
+    pub fn of_rendition(scenario: &Scenario, rendition: usize) -> Self {
         let frames = Self::frame_from(scenario.end());
         let Pattern { period, keyframes, progress } = match &scenario.stream.frames {
             Some(trace) => Pattern::replayed(trace, frames),
             None => Pattern::synthetic(scenario, frames),
         };
-        let packets_per_period = scenario.stream.bitrate.as_bytes_per_sec() as f64
+        let packets_per_period = scenario.stream.renditions[rendition].as_bytes_per_sec() as f64
             * f64::from(period)
             / f64::from(FRAME_RATE)
             / PACKET_LEN as f64;
@@ -49,7 +54,7 @@ impl Source {
             let start = (periods * packets_per_period).round() as u64;
             starts.push(start.max(starts[starts.len() - 1] + 1));
         }
-        Self { seed: scenario.seed, period, keyframes, starts }
+        Self { seed: scenario.seed ^ (rendition as u64) << 56, period, keyframes, starts }
     }
 
     /// How many frames the run has.

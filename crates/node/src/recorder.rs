@@ -51,7 +51,8 @@ impl Recorder {
         mut observe: impl FnMut(Progress<'_>),
     ) -> Result<(), LogError> {
         while let Some(id) = self.poll_durable()? {
-            let durable = self.unconfirmed.partition_point(|generation| generation.id() <= id);
+            let durable =
+                self.unconfirmed.iter().position(|it| it.id() == id).map_or(0, |last| last + 1);
             for generation in self.unconfirmed.drain(..durable) {
                 observe(Progress::Durable(&generation));
             }

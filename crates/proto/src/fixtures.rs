@@ -9,8 +9,8 @@ use crate::stream::cache::GenerationCache;
 use crate::stream::generation::MAX_GENERATION_LEN;
 use crate::*;
 
-pub const EPOCH: Epoch = Epoch { count: 1_000, nonce: 11 };
-pub const NEXT_EPOCH: Epoch = Epoch { count: 1_001, nonce: 12 };
+pub const EPOCH: Epoch = Epoch { count: 1_000, nonce: 11, rendition: 0 };
+pub const NEXT_EPOCH: Epoch = Epoch { count: 1_001, nonce: 12, rendition: 0 };
 pub const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 pub const BITRATE: Rate = Rate::kbps(2_000);
 /// The stream has a generation this often...

@@ -39,7 +39,7 @@ pub use role::{
 };
 use stream::fidelity::Fidelity;
 pub use stream::generation::{Generation, Manifest};
-pub use stream::id::{Epoch, GenerationId};
+pub use stream::id::{Epoch, GenerationId, MAX_RENDITIONS};
 pub use stream::keys::{Signature, SigningKey, StreamKey};
 pub use stream::lanes::Lanes;
 pub use stream::url::{StreamUrl, StreamUrlError};

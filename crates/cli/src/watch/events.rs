@@ -167,7 +167,7 @@ mod tests {
     use super::*;
 
     fn id(count: u64, seq: u32) -> GenerationId {
-        GenerationId { epoch: Epoch { count, nonce: 0 }, seq }
+        GenerationId { epoch: Epoch { count, nonce: 0, rendition: 0 }, seq }
     }
 
     fn listed(gap: std::ops::Range<GenerationId>) -> Vec<(String, Option<String>)> {

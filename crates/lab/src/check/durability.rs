@@ -28,9 +28,9 @@ impl Durability {
         self.sendable.extend(self.unsynced.drain(..count).map(|id| (wire_name(id), true)));
     }
 
-    /// The origin died. Returns how many of its latest generations were lost with it.
-    pub fn crashed(&mut self) -> usize {
-        std::mem::take(&mut self.unsynced).len()
+    /// The origin died. Returns the generations that were lost with it.
+    pub fn crashed(&mut self) -> Vec<GenerationId> {
+        std::mem::take(&mut self.unsynced)
     }
 
     /// Whether sending this generation keeps the promise. Each is held against it only once.

@@ -25,7 +25,12 @@ impl Skips {
         passed: impl Iterator<Item = GenerationId>,
         id: GenerationId,
     ) -> u64 {
-        let quiet = passed.filter(|id| !self.reported.iter().any(|skip| skip.contains(id))).count();
+        // One that ends in another rendition covers the rest of its own.
+        let covers = |skip: &Range<GenerationId>, id: &GenerationId| {
+            let is_switch = skip.start.epoch.rendition != skip.end.epoch.rendition;
+            skip.contains(id) || (is_switch && *id >= skip.start)
+        };
+        let quiet = passed.filter(|id| !self.reported.iter().any(|skip| covers(skip, id))).count();
         self.reported.retain(|skip| skip.end > id);
         quiet as u64
     }

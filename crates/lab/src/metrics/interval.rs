@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
+use super::rendition::split;
 use super::steps::Steps;
 use super::sums::Fraction;
 use super::{Ledger, Metrics};
@@ -20,6 +21,10 @@ struct Run {
 }
 
 impl Run {
+    fn rendition(&self) -> usize {
+        split(self.generations.start).0
+    }
+
     /// The frames that lie wholly within it.
     fn frames(&self, ledger: &Ledger) -> Range<u32> {
         let first = ledger.entry(self.generations.start);
@@ -33,6 +38,7 @@ impl Run {
 pub struct ViewerTotals {
     pub served: Fraction,
     pub on_time: Fraction,
+    pub quality: Fraction,
     /// The frames that its owed generations hold.
     pub owed_frames: u64,
 }
@@ -83,28 +89,44 @@ impl ConnectedInterval {
         }
     }
 
-    /// The interval ends at `at`. `first_played` is the first generation of the viewer's session.
+    /// The interval ends at `at`. `played` is the first and the latest generation of the viewer's session.
     pub fn settle(
         self,
         at: Instant,
-        first_played: Option<u32>,
+        played: Option<(u32, u32)>,
         totals: &mut ViewerTotals,
         ledger: &Ledger,
         metrics: &mut Metrics,
     ) {
         let not_yet_due = at - ledger.max_delay + TimeDelta::micros(1);
-        totals.served.merge(self.settle_frames(not_yet_due, ledger, metrics));
-        if let Some(first_played) = first_played {
-            self.settle_generations(first_played, not_yet_due, totals, ledger, metrics);
+        self.settle_frames(not_yet_due, totals, ledger, metrics);
+        let Some((first, latest)) = played else { return };
+        // It is due to play a rendition from its first generation of that until its first of another.
+        let same_rendition = |a: &Run, b: &Run| a.rendition() == b.rendition();
+        let mut by_rendition = self.runs.chunk_by(same_rendition).peekable();
+        let mut since = self.owed_since.max(ledger.entry(first).time);
+        loop {
+            let runs = by_rendition.next().unwrap_or_default();
+            let rendition =
+                ledger.rendition_of(runs.first().map_or(latest, |it| it.generations.start));
+            let next = by_rendition.peek().map(|runs| ledger.entry(runs[0].generations.start).time);
+            let until = next.unwrap_or(Instant::NEVER).min(ledger.horizon());
+            let [start, due_end, end] =
+                [since, not_yet_due, until].map(|at| rendition.generation_from(at));
+            let start = if split(first).0 == split(start).0 { start.max(first) } else { start };
+            settle_generations(runs, start..end, due_end.max(start), totals, ledger, metrics);
+            let Some(next) = next else { return };
+            since = since.max(next);
         }
     }
 
     fn settle_frames(
         &self,
         not_yet_due: Instant,
+        totals: &mut ViewerTotals,
         ledger: &Ledger,
         metrics: &mut Metrics,
-    ) -> Fraction {
+    ) {
         let first = self.first_wanted_frame;
         let due = first..Source::frame_from(not_yet_due).max(first);
         let timeline = &mut metrics.timeline;
@@ -117,7 +139,11 @@ impl ConnectedInterval {
             wanted += count(early, &mut timeline.wanted_by_frame);
             if run.watchable && frames.end > first {
                 let seen = ledger.wantable(frames.start.max(first)..frames.end);
-                watchable += count(seen, &mut timeline.watchable_by_frame);
+                let seen = count(seen, &mut timeline.watchable_by_frame);
+                let [part, whole] = [run.rendition(), 0]
+                    .map(|it| seen * ledger.renditions[it].bitrate.as_bytes_per_sec());
+                totals.quality.merge(Fraction { part, whole });
+                watchable += seen;
                 first_picture = first_picture.min(frames.start);
             }
         }
@@ -126,32 +152,35 @@ impl ConnectedInterval {
         *if self.resumed { &mut unserved.after_return } else { &mut unserved.before_first_play } +=
             waited;
         unserved.mid_stream += wanted - watchable - waited;
-        Fraction { part: watchable, whole: wanted }
+        totals.served.merge(Fraction { part: watchable, whole: wanted });
     }
+}
 
-    fn settle_generations(
-        &self,
-        first_played: u32,
-        not_yet_due: Instant,
-        totals: &mut ViewerTotals,
-        ledger: &Ledger,
-        metrics: &mut Metrics,
-    ) {
-        let first = ledger.generation_from(self.owed_since).max(first_played);
-        let horizon = ledger.generation_from(ledger.horizon());
-        let due_end = ledger.generation_from(not_yet_due).max(first);
-        let within = |run: &Run, start: u32| run.generations.start.max(start)..run.generations.end;
-        let counted = |range: Range<u32>| ledger.owable(range.start..range.end.min(horizon));
-        let early = self.runs.iter().map(|run| within(run, due_end));
-        let owed = early.chain(std::iter::once(first..due_end)).flat_map(counted).inspect(|part| {
-            let frames = ledger.entries[part.start as usize..part.end as usize].iter();
-            totals.owed_frames += frames.map(|entry| entry.frames.len() as u64).sum::<u64>();
-        });
-        let whole = count(owed, &mut metrics.timeline.owed_by_generation);
-        let played = self.runs.iter().map(|run| within(run, first)).flat_map(counted);
-        let part = count(played, &mut metrics.timeline.played_by_generation);
-        totals.on_time.merge(Fraction { part, whole });
-    }
+/// Settles the `runs` of one rendition, in which these `generations` could be owed. Those from
+/// `due_end` on were not yet due, and count only if they were played.
+fn settle_generations(
+    runs: &[Run],
+    generations: Range<u32>,
+    due_end: u32,
+    totals: &mut ViewerTotals,
+    ledger: &Ledger,
+    metrics: &mut Metrics,
+) {
+    let (rendition, _) = split(generations.start);
+    let within = |run: &Run, start: u32| run.generations.start.max(start)..run.generations.end;
+    let counted = |range: Range<u32>| ledger.owable(range.start..range.end.min(generations.end));
+    let positions = |part: Range<u32>| split(part.start).1..split(part.end).1;
+    let early = runs.iter().map(|run| within(run, due_end));
+    let owed = early.chain(std::iter::once(generations.start..due_end)).flat_map(counted).inspect(
+        |part| {
+            totals.owed_frames +=
+                part.clone().map(|it| ledger.entry(it).frames.len() as u64).sum::<u64>();
+        },
+    );
+    let whole = count(owed.map(positions), &mut metrics.timeline.owed_by_generation[rendition]);
+    let played = runs.iter().map(|run| within(run, generations.start)).flat_map(counted);
+    let part = count(played.map(positions), &mut metrics.timeline.played_by_generation[rendition]);
+    totals.on_time.merge(Fraction { part, whole });
 }
 
 /// Marks one more viewer along `stretches`, and returns their length.

@@ -10,6 +10,7 @@ mod ledger;
 mod overrun;
 mod presence;
 mod received_data;
+mod rendition;
 mod session;
 mod stalls;
 mod steps;

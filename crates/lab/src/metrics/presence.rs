@@ -3,7 +3,7 @@
 use swarmcast_proto::Instant;
 
 use super::Metrics;
-use super::ledger::Entry;
+use super::rendition::Entry;
 use crate::observation::AdmissionState;
 
 /// Call [`Self::advance`] before changing any field.

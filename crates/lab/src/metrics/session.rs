@@ -6,6 +6,7 @@ use super::interval::{ConnectedInterval, ViewerTotals};
 use super::join_timer::JoinTimer;
 use super::presence::Presence;
 use super::received_data::{Held, ReceivedData};
+use super::rendition::split;
 use super::stalls::Stalls;
 use super::{Ledger, Metrics};
 use crate::check::deadline::Deadline;
@@ -118,10 +119,11 @@ impl ViewerSession {
             return;
         }
         self.disconnect(at.min(ledger.end), ledger, metrics);
-        let ViewerTotals { served, on_time, owed_frames } = self.totals;
+        let ViewerTotals { served, on_time, quality, owed_frames } = self.totals;
         let audience = metrics.group(self.group);
         audience.served.merge(served);
         audience.on_time.merge(on_time);
+        audience.quality.merge(quality);
         audience.served_each.extend((served.whole >= RANKED_FRAMES).then_some(served));
         audience.on_time_each.extend((owed_frames >= RANKED_FRAMES).then_some(on_time));
         self.join_timer.close(audience);
@@ -151,12 +153,19 @@ impl ViewerSession {
         };
         violations.wrong_bytes += u64::from(bytes != entry.bytes);
         violations.too_late += u64::from(!self.deadline.admits(at, entry.due, interrupted));
-        if !self.order.admits(id, index) {
+        if !self.order.admits(id, index, entry.frames.clone()) {
             violations.out_of_order += 1;
             return None;
         }
-        let (first, passed) =
-            self.played.map_or((index, 0..0), |(first, latest)| (first, latest + 1..index));
+        let (first, latest) = self.played.unwrap_or((index, index));
+        let is_switch = split(latest).0 != split(index).0;
+        metrics.group(self.group).switches += u64::from(is_switch);
+        let passed = latest + 1..if is_switch {
+            ledger.rendition_of(latest).generation_from(entry.time)
+        } else {
+            index
+        };
+        let violations = &mut metrics.violations;
         let passed = ledger.published(passed).flatten().map(|index| ledger.entry(index).id);
         violations.unreported_skip += self.skips.unreported(passed, id);
         self.played = Some((first, index));
@@ -179,8 +188,13 @@ impl ViewerSession {
         let unbroken = self.picture_needs == Some(index) && entry.follows_on;
         let watchable = unbroken || entry.starts_keyframe;
         if watchable {
-            self.picture_needs = Some(index + 1);
-            self.join_timer.watched(at, entry.frames.len() as u32, unbroken);
+            // A switch of rendition at a keyframe does not break the picture.
+            let previous = self.picture_needs.replace(index + 1).map(|it| ledger.entry(it - 1));
+            let is_switch = previous.is_some_and(|it| {
+                it.frames.end == entry.frames.start
+                    && it.id.epoch.rendition != entry.id.epoch.rendition
+            });
+            self.join_timer.watched(at, entry.frames.len() as u32, unbroken || is_switch);
         }
         let verified = self.received_data.played(index).unwrap_or(at);
         self.count_ready(index, verified, ledger, metrics);
@@ -194,7 +208,7 @@ impl ViewerSession {
     fn count_ready(&self, index: u32, verified: Instant, ledger: &Ledger, metrics: &mut Metrics) {
         let time = ledger.entry(index).time;
         if let (Some((interval, _)), Some((first, _))) = (&self.connected, self.played)
-            && index >= first
+            && (index >= first || split(index).0 != split(first).0)
             && interval.owed_times(ledger).contains(&time)
             && ledger.owable(index..index + 1).next().is_some()
         {
@@ -244,8 +258,7 @@ impl ViewerSession {
         self.presence.hit(at, metrics);
         self.join_timer.stopped(at);
         if let Some((interval, stalls)) = self.connected.take() {
-            let first_played = self.played.map(|(first, _)| first);
-            interval.settle(at, first_played, &mut self.totals, ledger, metrics);
+            interval.settle(at, self.played, &mut self.totals, ledger, metrics);
             stalls.settle(at, self.group, metrics);
         }
     }

@@ -1,6 +1,6 @@
 //! The sums that sessions are added to. Nothing here rounds, so the order of adding cannot matter.
 
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 
 use super::Traffic;
 use super::steps::{Steps, second_of};
@@ -97,6 +97,9 @@ pub struct Audience {
     pub served: Fraction,
     /// Generations.
     pub on_time: Fraction,
+    /// Watchable frames, by their rendition's rate and by the first rendition's.
+    pub quality: Fraction,
+    pub switches: u64,
     /// One entry for each viewer that wanted enough to be ranked.
     pub served_each: Vec<Fraction>,
     /// One entry for each viewer that was owed enough to be ranked.
@@ -119,6 +122,8 @@ impl Audience {
     pub fn merge(&mut self, other: &Self) {
         self.served.merge(other.served);
         self.on_time.merge(other.on_time);
+        self.quality.merge(other.quality);
+        self.switches += other.switches;
         self.served_each.extend(&other.served_each);
         self.on_time_each.extend(&other.on_time_each);
         self.join.merge(&other.join);
@@ -203,8 +208,8 @@ impl Unserved {
 pub struct Timeline {
     pub wanted_by_frame: Steps,
     pub watchable_by_frame: Steps,
-    pub owed_by_generation: Steps,
-    pub played_by_generation: Steps,
+    pub owed_by_generation: [Steps; MAX_RENDITIONS],
+    pub played_by_generation: [Steps; MAX_RENDITIONS],
     pub connected_by_tick: Steps,
     pub queued_by_tick: Steps,
     pub received_by_second: Steps,
@@ -215,8 +220,10 @@ impl Timeline {
     fn merge(&mut self, other: &Self) {
         self.wanted_by_frame.merge(&other.wanted_by_frame);
         self.watchable_by_frame.merge(&other.watchable_by_frame);
-        self.owed_by_generation.merge(&other.owed_by_generation);
-        self.played_by_generation.merge(&other.played_by_generation);
+        for rendition in 0..MAX_RENDITIONS {
+            self.owed_by_generation[rendition].merge(&other.owed_by_generation[rendition]);
+            self.played_by_generation[rendition].merge(&other.played_by_generation[rendition]);
+        }
         self.connected_by_tick.merge(&other.connected_by_tick);
         self.queued_by_tick.merge(&other.queued_by_tick);
         self.received_by_second.merge(&other.received_by_second);

@@ -5,6 +5,7 @@ use swarmcast_proto::TimeDelta;
 
 use super::Percentiles;
 use crate::metrics::{Audience, Fraction};
+use crate::source::FRAME_RATE;
 
 /// How some viewers fared.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -17,6 +18,10 @@ pub struct AudienceFigures {
     pub on_time: Option<f64>,
     /// The first percentile of the viewers' own `on_time`.
     pub on_time_p1: Option<f64>,
+    /// The mean rate of the watchable frames' renditions, over that of the first.
+    pub quality: Option<f64>,
+    /// Changes of rendition for each minute of watchable frames.
+    pub switches_per_min: Option<f64>,
     /// From asking until a steady picture began.
     pub join_s: Percentiles,
     /// The share of watching time in which the picture was frozen.
@@ -54,6 +59,12 @@ impl AudienceFigures {
             served_p1: first_percentile(&audience.served_each),
             on_time: audience.on_time.value(),
             on_time_p1: first_percentile(&audience.on_time_each),
+            quality: audience.quality.value(),
+            switches_per_min: Fraction {
+                part: audience.switches * 60 * u64::from(FRAME_RATE),
+                whole: audience.served.part,
+            }
+            .value(),
             join_s: Percentiles::of(&audience.join, TimeDelta::secs(1)),
             stalled: audience.stalled.value(),
             overrun: Percentiles::of_values(&audience.overrun_each),

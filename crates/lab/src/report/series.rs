@@ -109,13 +109,15 @@ pub(super) fn worst_on_time(ledger: &Ledger, metrics: &Metrics) -> Option<f64> {
 
 /// Played and owed generations, by the frame in which they start.
 fn on_time_by_frame(ledger: &Ledger, metrics: &Metrics) -> Vec<Fraction> {
-    let by_generation = fractions(
-        metrics.timeline.played_by_generation.values(ledger.entries.len()),
-        metrics.timeline.owed_by_generation.values(ledger.entries.len()),
-    );
     let mut by_frame = vec![Fraction::default(); ledger.source().frames() as usize + 1];
-    for (entry, on_time) in ledger.entries.iter().zip(by_generation) {
-        by_frame[entry.frames.start as usize].merge(on_time);
+    for (rendition, entries) in ledger.renditions.iter().map(|it| &it.entries).enumerate() {
+        let by_generation = fractions(
+            metrics.timeline.played_by_generation[rendition].values(entries.len()),
+            metrics.timeline.owed_by_generation[rendition].values(entries.len()),
+        );
+        for (entry, on_time) in entries.iter().zip(by_generation) {
+            by_frame[entry.frames.start as usize].merge(on_time);
+        }
     }
     by_frame
 }

@@ -59,6 +59,7 @@ impl Table<'_> {
             ("unserved", shares(all.served.map(|served| 1.0 - served), &causes)),
             ("on_time", shares(all.on_time, &worst)),
             ("stalled", shown(all.stalled, 4)),
+            ("quality", shares(all.quality, &[("switches a minute", all.switches_per_min)])),
             ("join_s", spread(&all.join_s, 2)),
             ("ready_s", spread(&report.ready_s, 2)),
             ("delay_s", spread(&report.delay_s, 2)),
@@ -85,7 +86,8 @@ impl Table<'_> {
             let (stalled, overrun) = (shown(group.stalled, 4), pair(&group.overrun));
             let figures = format!(
                 "served {served}  on_time {on_time}  join_s {join}  stalled {stalled}  \
-                 overrun {overrun}  shed {}",
+                 overrun {overrun}  quality {}  shed {}",
+                shown(group.quality, 3),
                 group.viewers.shed
             );
             (format!("group {name}"), figures)

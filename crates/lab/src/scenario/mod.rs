@@ -63,6 +63,8 @@ pub struct Between<T> {
 pub struct Stream {
     /// The mean rate of the bytes that are played.
     pub bitrate: Rate,
+    /// The rate of each rendition. The first is `bitrate`.
+    pub renditions: Vec<Rate>,
     /// The time between keyframes.
     pub keyframe_every: TimeDelta,
     /// The share of the bytes that arrives with the keyframes.

@@ -49,7 +49,7 @@ pub fn ms(millis: i64) -> Instant {
 }
 
 pub fn id(epoch: u64, seq: u32) -> GenerationId {
-    GenerationId { epoch: Epoch { count: epoch, nonce: epoch }, seq }
+    GenerationId { epoch: Epoch { count: epoch, nonce: epoch, rendition: 0 }, seq }
 }
 
 pub struct Broadcast {

@@ -4,7 +4,7 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use swarmcast_proto::{Generation, GenerationId, StreamKey};
+use swarmcast_proto::{Generation, GenerationId, MAX_RENDITIONS, StreamKey};
 
 use super::disk::{Disk, Folder};
 use super::frame::{Piece, pieces};
@@ -13,7 +13,7 @@ use super::{LogError, segments_in};
 /// The next thing in a log.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Finding {
-    /// A generation that the origin signed, numbered above all before it.
+    /// A generation that the origin signed, numbered above all before it in its rendition.
     Intact(Generation),
     /// Something that should not be.
     Flawed {
@@ -61,7 +61,7 @@ pub fn replay<E: From<LogError>>(
     let unusable = |error: io::Error| LogError::Unusable(data.to_owned(), error);
     let disk = Folder::new(&segments_in(data));
     let segments = disk.list().map_err(unusable)?;
-    let mut previous = None;
+    let mut previous = [None; MAX_RENDITIONS];
     for (index, &(number, _)) in segments.iter().enumerate() {
         let bytes = match disk.read(number) {
             // Retention has overtaken us.
@@ -74,10 +74,11 @@ pub fn replay<E: From<LogError>>(
             match piece {
                 Piece::Torn(_) if index + 1 == segments.len() => visit(Finding::Unfinished)?,
                 Piece::Torn(len) | Piece::Damaged(len) => visit(flawed(Flaw::Damaged(len)))?,
-                Piece::Record(record) => match check(record, stream, previous) {
+                Piece::Record(record) => match check(record, stream, &previous) {
                     Err(flaw) => visit(flawed(flaw))?,
                     Ok(generation) => {
                         let id = generation.id();
+                        let previous = &mut previous[usize::from(id.epoch.rendition)];
                         if previous.replace(id).is_some_and(|previous| !follows(previous, id)) {
                             visit(flawed(Flaw::Gap(id)))?;
                         }
@@ -94,10 +95,10 @@ pub fn replay<E: From<LogError>>(
 fn check(
     record: &[u8],
     stream: &StreamKey,
-    previous: Option<GenerationId>,
+    previous: &[Option<GenerationId>],
 ) -> Result<Generation, Flaw> {
     let generation = Generation::from_record(record, stream).ok_or(Flaw::Unsigned)?;
-    if previous >= Some(generation.id()) {
+    if previous[usize::from(generation.id().epoch.rendition)] >= Some(generation.id()) {
         return Err(Flaw::OutOfOrder(generation.id()));
     }
     Ok(generation)

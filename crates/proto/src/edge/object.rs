@@ -29,10 +29,8 @@ pub(crate) fn object_of(seq: u32) -> Range<u32> {
 /// An object's address. The epoch makes it unique, so it never has two contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ObjectName {
-    /// The run of the origin that made it.
+    /// The run of the origin that made it, and its rendition.
     pub epoch: Epoch,
-    /// Which encoding of the stream it is from.
-    pub rendition: u8,
     /// Its place in that rendition, from 0.
     pub number: u32,
     /// A secret that comes with a lease. A cache holds the object under no other name, so it keeps
@@ -47,7 +45,7 @@ impl ObjectName {
 
 impl fmt::Display for ObjectName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { epoch: Epoch { count, nonce }, rendition, number, key } = self;
+        let Self { epoch: Epoch { count, nonce, rendition }, number, key } = self;
         write!(f, "{}{count}-{nonce:016x}/{rendition}/{number}-{key:016x}.bin", Self::PREFIX)
     }
 }
@@ -64,9 +62,9 @@ impl FromStr for ObjectName {
         let parse = || {
             let mut parts = path.strip_prefix(Self::PREFIX)?.split(['-', '/', '.']);
             let mut next = |radix| u64::from_str_radix(parts.next()?, radix).ok();
-            let epoch = Epoch { count: next(10)?, nonce: next(16)? };
-            let (rendition, number) = (next(10)?.try_into().ok()?, next(10)?.try_into().ok()?);
-            Some(Self { epoch, rendition, number, key: next(16)? })
+            let epoch =
+                Epoch { count: next(10)?, nonce: next(16)?, rendition: next(10)?.try_into().ok()? };
+            Some(Self { epoch, number: next(10)?.try_into().ok()?, key: next(16)? })
         };
         parse().filter(|name| name.to_string() == path).ok_or(NotAnObject)
     }

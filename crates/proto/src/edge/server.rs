@@ -63,7 +63,7 @@ impl EdgeServer {
         let params = &config.params.edge;
         Self {
             params,
-            store: ObjectStore::new(secret, 0, config.max_delay),
+            store: ObjectStore::new(secret, config.max_delay),
             manifests: VecDeque::new(),
             start_age: config.max_delay / 2,
             published: (Instant::LONG_AGO, false),
@@ -181,7 +181,6 @@ impl EdgeServer {
         EdgeDecision::Granted(Grant {
             server,
             terms,
-            rendition: self.store.rendition(),
             keys: self.store.keys(),
             newest: newest.id,
             start,

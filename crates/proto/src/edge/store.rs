@@ -44,7 +44,6 @@ struct Object {
 #[derive(Clone)]
 pub struct ObjectStore {
     secret: [u8; 32],
-    rendition: u8,
     keep: TimeDelta,
     epoch: Epoch,
     /// The number of the first of `objects`.
@@ -55,16 +54,16 @@ pub struct ObjectStore {
 }
 
 impl ObjectStore {
-    pub(crate) fn new(secret: [u8; 32], rendition: u8, keep: TimeDelta) -> Self {
+    pub(crate) fn new(secret: [u8; 32], keep: TimeDelta) -> Self {
         let (epoch, first, objects, open) = Default::default();
-        Self { secret, rendition, keep, epoch, first, objects, open }
+        Self { secret, keep, epoch, first, objects, open }
     }
 
     /// Takes the next durable generation, and says whether that has completed an object.
     pub(crate) fn push(&mut self, generation: Generation) -> bool {
         let &Manifest { id, time, last, .. } = generation.manifest();
         if id.epoch != self.epoch {
-            *self = Self { epoch: id.epoch, ..Self::new(self.secret, self.rendition, self.keep) };
+            *self = Self { epoch: id.epoch, ..Self::new(self.secret, self.keep) };
         }
         assert_eq!(id.seq, self.end() * GENERATIONS + self.open.len() as u32, "no gaps");
         self.open.push(generation);
@@ -85,10 +84,6 @@ impl ObjectStore {
         self.first + self.objects.len() as u32
     }
 
-    pub(crate) fn rendition(&self) -> u8 {
-        self.rendition
-    }
-
     /// Changes whenever an answer to [`Self::get`] may have.
     pub fn version(&self) -> (Epoch, u32) {
         (self.epoch, self.end())
@@ -101,15 +96,15 @@ impl ObjectStore {
     }
 
     fn key(&self, period: u32) -> u64 {
-        let words = [self.epoch.count, self.epoch.nonce, self.rendition.into(), period.into()];
+        let words =
+            [self.epoch.count, self.epoch.nonce, self.epoch.rendition.into(), period.into()];
         let hash = blake3::keyed_hash(&self.secret, words.map(u64::to_be_bytes).as_flattened());
         u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
     /// The name of object `number` of this run, for those who may fetch it.
     pub fn name(&self, number: u32) -> ObjectName {
-        let (epoch, rendition) = (self.epoch, self.rendition);
-        ObjectName { epoch, rendition, number, key: self.key(number / OBJECTS_PER_KEY) }
+        ObjectName { epoch: self.epoch, number, key: self.key(number / OBJECTS_PER_KEY) }
     }
 
     /// Answers a request.

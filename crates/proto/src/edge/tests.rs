@@ -12,7 +12,7 @@ use crate::{Epoch, Fidelity, Instant, Rate};
 const BUDGET: Rate = Rate::kbps(300_000);
 
 fn store_of(epoch: Epoch, generations: u32) -> ObjectStore {
-    let mut store = ObjectStore::new([1; 32], 0, MAX_DELAY);
+    let mut store = ObjectStore::new([1; 32], MAX_DELAY);
     (0..generations).for_each(|seq| _ = store.push(generation(epoch, seq, 100)));
     store
 }
@@ -63,7 +63,7 @@ proptest! {
         (count, nonce, rendition, number, key) in any::<(u64, u64, u8, u32, u64)>(),
         (at, extra) in (any::<prop::sample::Index>(), "[0+./?A-]"),
     ) {
-        let name = ObjectName { epoch: Epoch { count, nonce }, rendition, number, key };
+        let name = ObjectName { epoch: Epoch { count, nonce, rendition }, number, key };
         let mut path = name.to_string();
         prop_assert_eq!(path.parse(), Ok(name));
         path.insert_str(at.index(path.len() + 1), &extra);

@@ -125,7 +125,7 @@ impl Origin {
     /// The same for packets that may have waited since they `came`. Any that are too early to be
     /// given their true date are dropped.
     pub fn ingest_dated(&mut self, now: Instant, came: Instant, packets: &[u8], keyframe: bool) {
-        self.signer.ingest(now, came, packets, keyframe);
+        self.signer.ingest(now, 0, came, packets, keyframe);
     }
 
     /// The input has ended: tells viewers so.
@@ -201,7 +201,7 @@ impl Origin {
     /// Goes back to the oldest generation that did not get out, and sends again from there.
     fn retransmit(&mut self, now: Instant) {
         let (cache, began) = (&self.cache, self.signer.clock_began);
-        let next = self.queue.upcoming().map_or(self.signer.next, |it| it.id);
+        let next = self.queue.upcoming().map_or(self.signer.next(0), |it| it.id);
         let sent = || cache.manifests().filter(|it| it.id.epoch == next.epoch && it.id < next);
         let in_time = sent().filter(|it| !self.queue.is_stale(now, began + it.time));
         self.unseeded = in_time.map(|it| it.id.seq).find(|&seq| !self.sender.is_seeded(now, seq));
@@ -300,7 +300,7 @@ impl Origin {
     fn tell_time(&mut self, now: Instant, net: &mut impl Net) {
         if now >= self.time_server.due() {
             let (time, askers) = self.time_server.answer(
-                self.signer.next.epoch,
+                self.signer.epoch,
                 now - self.signer.clock_began,
                 &self.config,
             );
@@ -376,8 +376,7 @@ impl Role for Origin {
             None => return,
         }
         // Shorter blocks cost 1% more bytes, so they are used only once a browser has come to watch.
-        self.signer.segmenter.small_mtu |=
-            crate::webrtc::is_tab(from) && self.tracker.is_authorized(from);
+        self.signer.small_mtu |= crate::webrtc::is_tab(from) && self.tracker.is_authorized(from);
     }
 
     fn on_overhead(&mut self, bytes: u64) {
@@ -403,7 +402,7 @@ impl Role for Origin {
     fn next_timer(&self) -> Instant {
         [
             self.queue.due(),
-            self.signer.segmenter.deadline(),
+            self.signer.next_timer(),
             self.sender.next_timer(),
             self.tracker.next_timer(),
             self.time_server.due(),

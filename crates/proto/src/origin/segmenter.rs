@@ -88,11 +88,6 @@ impl Segmenter {
         self.started = false;
     }
 
-    /// Drops what is not yet signed, and waits for a keyframe again.
-    pub fn restart(&mut self) {
-        *self = Self { small_mtu: self.small_mtu, ..Self::default() };
-    }
-
     pub fn pop(&mut self) -> Option<Segment> {
         self.closed.pop_front()
     }

@@ -15,6 +15,13 @@ use crate::{Epoch, Fidelity, Generation, GenerationId, Instant, Manifest, Signin
 const MAX_CATCH_UPS: u8 = 8;
 /// Input is dropped while this many generations await the disk. Drivers stop reading long before.
 const MAX_BACKLOG: usize = 1_024;
+
+#[derive(Default)]
+struct Input {
+    segmenter: Segmenter,
+    next_seq: u32,
+}
+
 pub(super) struct Signer {
     pub extensions: SignedExtensions,
     key: SigningKey,
@@ -22,11 +29,14 @@ pub(super) struct Signer {
     /// What manifests are to say of the origin's size.
     pub high_fanout: bool,
     catch_ups: u8,
-    /// The number of the next generation.
-    pub next: GenerationId,
+    /// That of rendition 0.
+    pub epoch: Epoch,
     /// What signed times count from. It stays when the epoch changes, for input that is on its way.
     pub clock_began: Instant,
-    pub segmenter: Segmenter,
+    /// See [`Manifest::small_mtu`].
+    pub small_mtu: bool,
+    /// One for each rendition.
+    inputs: Vec<Input>,
     /// Signed, but not yet handed to the log.
     unrecorded: VecDeque<Generation>,
     /// Handed to the log. Only [`Self::recorded`] moves them on.
@@ -45,9 +55,10 @@ impl Signer {
             fidelity: config.params.fidelity,
             high_fanout: config.cap.ratio(ASSUMED_BITRATE) >= HIGH_FANOUT_STREAMS,
             catch_ups: 0,
-            next: GenerationId { epoch: Epoch::draw(count, config.last_epoch, &mut rng), seq: 0 },
+            epoch: Epoch::draw(count, config.last_epoch, &mut rng),
             clock_began: now,
-            segmenter: Segmenter::default(),
+            small_mtu: false,
+            inputs: vec![Input::default()],
             unrecorded: VecDeque::new(),
             recording: VecDeque::new(),
             ended: None,
@@ -55,31 +66,56 @@ impl Signer {
         }
     }
 
-    pub fn ingest(&mut self, now: Instant, came: Instant, packets: &[u8], keyframe: bool) {
-        if came < self.clock_began || self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
-            self.segmenter.await_keyframe();
-        } else if self.ended.is_none() {
-            self.segmenter.push(now, came, packets, keyframe);
-            self.sign_cuts(now);
+    /// The number of a rendition's next generation.
+    pub fn next(&self, rendition: u8) -> GenerationId {
+        let seq = self.inputs.get(usize::from(rendition)).map_or(0, |it| it.next_seq);
+        GenerationId { epoch: Epoch { rendition, ..self.epoch }, seq }
+    }
+
+    pub fn ingest(
+        &mut self,
+        now: Instant,
+        rendition: u8,
+        came: Instant,
+        packets: &[u8],
+        keyframe: bool,
+    ) {
+        let index = usize::from(rendition);
+        if self.ended.is_some() {
+            return;
         }
+        self.inputs.resize_with(self.inputs.len().max(index + 1), Input::default);
+        let segmenter = &mut self.inputs[index].segmenter;
+        if came < self.clock_began || self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
+            segmenter.await_keyframe();
+        } else {
+            segmenter.small_mtu = self.small_mtu;
+            segmenter.push(now, came, packets, keyframe);
+        }
+        self.sign_segments(now);
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.inputs.iter().map(|it| it.segmenter.deadline()).fold(Instant::NEVER, Instant::min)
     }
 
     pub fn on_timer(&mut self, now: Instant) {
-        if now >= self.segmenter.deadline() {
-            self.segmenter.close();
-            self.sign_cuts(now);
+        for input in self.inputs.iter_mut().filter(|it| now >= it.segmenter.deadline()) {
+            input.segmenter.close();
         }
+        self.sign_segments(now);
     }
 
     pub fn finish(&mut self, now: Instant) {
         if self.ended.is_none() {
             self.ended = Some(now);
-            self.segmenter.close();
-            self.sign_cuts(now);
-            self.sign(
-                now,
-                Segment { began: now, keyframe: false, small_mtu: false, bytes: Vec::new() },
-            );
+            self.inputs.iter_mut().for_each(|it| it.segmenter.close());
+            self.sign_segments(now);
+            for rendition in 0..self.inputs.len() as u8 {
+                let end =
+                    Segment { began: now, keyframe: false, small_mtu: false, bytes: Vec::new() };
+                self.sign(now, rendition, end);
+            }
         }
     }
 
@@ -96,21 +132,24 @@ impl Signer {
 
     /// Gives up the generations up to `id`, which are durable. There is no other way to get at them.
     pub fn recorded(&mut self, id: GenerationId) -> impl Iterator<Item = Generation> {
-        let count = self.recording.iter().take_while(|generation| generation.id() <= id).count();
+        let count = self.recording.iter().position(|it| it.id() == id).map_or(0, |last| last + 1);
         self.recording.drain(..count)
     }
 
-    fn sign_cuts(&mut self, now: Instant) {
-        while let Some(cut) = self.segmenter.pop() {
-            self.sign(now, cut);
+    fn sign_segments(&mut self, now: Instant) {
+        for index in 0..self.inputs.len() {
+            while let Some(segment) = self.inputs[index].segmenter.pop() {
+                self.sign(now, index as u8, segment);
+            }
         }
     }
 
-    fn sign(&mut self, now: Instant, cut: Segment) {
+    fn sign(&mut self, now: Instant, rendition: u8, cut: Segment) {
+        let (id, input) = (self.next(rendition), &mut self.inputs[usize::from(rendition)]);
         let manifest = Manifest {
-            id: self.next,
+            id,
             time: cut.began - self.clock_began,
-            bitrate: self.segmenter.bitrate(now).min(Manifest::MAX_BITRATE),
+            bitrate: input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE),
             keyframe: cut.keyframe,
             small_mtu: cut.small_mtu,
             high_fanout: self.high_fanout,
@@ -120,23 +159,22 @@ impl Signer {
             extensions: self.extensions.clone(),
             signature: [0; 64],
         };
-        self.next.seq += 1;
+        input.next_seq += 1;
         self.unrecorded.push_back(Generation::sign(manifest, cut.bytes, &self.key, self.fidelity));
     }
 
     /// A viewer holds a later epoch than ours, so our disk and clock were both behind. Viewers
     /// would ignore us for ever unless we step past it.
     pub fn catch_up(&mut self, later: &Manifest) {
-        if later.id.epoch > self.next.epoch
+        if later.id.epoch.run() > self.epoch
             && self.catch_ups < MAX_CATCH_UPS
             && self.ended.is_none()
             && later.verify(&self.key.stream(), self.fidelity)
         {
             let later = later.id.epoch;
-            let epoch = Epoch::draw(later.count + 1, [later, self.next.epoch], &mut self.rng);
+            self.epoch = Epoch::draw(later.count + 1, [later, self.epoch], &mut self.rng);
             self.catch_ups += 1;
-            self.next = GenerationId { epoch, seq: 0 };
-            self.segmenter.restart();
+            self.inputs.fill_with(Input::default);
         }
     }
 }

@@ -6,15 +6,20 @@ use rand::Rng;
 
 use crate::wire::format::{Bits, wire_struct};
 
+/// The most renditions of one broadcast.
+pub const MAX_RENDITIONS: usize = 8;
+
 wire_struct! {
-    /// One unbroken run of an origin.
+    /// One unbroken run of an origin, in one rendition.
     ///
     /// The random `nonce` makes it unique whatever the origin's disk and clock say, so no number can
     /// ever be issued twice. `count` only puts epochs in order.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
     pub struct Epoch {
         /// Unix seconds at the start, or one more than the highest count known, if that is higher.
-        pub count: u64 as Bits<40>,
+        pub count: u64 as Bits<37>,
+        /// Which rendition of the run, below [`MAX_RENDITIONS`]. Each numbers its own generations.
+        pub rendition: u8 as Bits<3>,
         /// Drawn afresh at every start.
         pub nonce: u64,
     }
@@ -28,21 +33,26 @@ impl Epoch {
         rng: &mut impl Rng,
     ) -> Self {
         loop {
-            let epoch = Self { count, nonce: rng.random() };
-            if around.into_iter().all(|other| other.tag() != epoch.tag()) {
+            let epoch = Self { count, nonce: rng.random(), rendition: 0 };
+            if around.into_iter().all(|other| other.run().tag() != epoch.tag()) {
                 return epoch;
             }
         }
     }
 
-    /// One byte that tells it from the epochs around it, all but always. 0 stands for none yet.
+    /// The same run in rendition 0, which stands for all of them. They share one clock.
+    pub fn run(self) -> Self {
+        Self { rendition: 0, ..self }
+    }
+
+    /// One byte that tells it from other renditions and the epochs around it, all but always. 0 stands for none yet.
     pub fn tag(&self) -> u8 {
-        (self.nonce as u8).max(u8::from(self.count > 0))
+        (self.nonce as u8 ^ self.rendition << 5).max(u8::from(self.count > 0))
     }
 }
 
 wire_struct! {
-    /// A generation's number. Numbers print at a fixed width, so they sort as text too.
+    /// A generation's number. Numbers print at a fixed width, so those of one rendition sort as text too.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
     pub struct GenerationId {
         /// The run of the origin that made it.
@@ -61,6 +71,8 @@ impl GenerationId {
 
 impl fmt::Display for GenerationId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:012}-{:016x}-{:010}", self.epoch.count, self.epoch.nonce, self.seq)
+        let Epoch { count, nonce, rendition } = self.epoch;
+        write!(f, "{count:012}-{nonce:016x}-{:010}", self.seq)?;
+        if rendition > 0 { write!(f, "-r{rendition}") } else { Ok(()) }
     }
 }

@@ -100,8 +100,6 @@ wire_struct! {
         pub server: Server,
         /// How much.
         pub terms: LeaseTerms,
-        /// Which encoding of the stream.
-        pub rendition: u8,
         /// What its objects are called.
         pub keys: ObjectKeys,
         /// Its latest durable generation.

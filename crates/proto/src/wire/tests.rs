@@ -39,7 +39,11 @@ fn close_reason() -> impl Strategy<Value = CloseReason> {
 }
 
 fn epoch() -> impl Strategy<Value = Epoch> {
-    (0..1u64 << 40, any::<u64>()).prop_map(|(count, nonce)| Epoch { count, nonce })
+    (0..1u64 << 37, any::<u64>(), 0..8u8).prop_map(|(count, nonce, rendition)| Epoch {
+        count,
+        nonce,
+        rendition,
+    })
 }
 
 fn time() -> impl Strategy<Value = TimeDelta> {
@@ -189,12 +193,12 @@ prop_compose! {
 prop_compose! {
     fn edge_response()(
         epoch in epoch(), kind in 0..3usize, [token, current, next] in any::<[u64; 3]>(),
-        [rate, burst, period, seq, start] in any::<[u32; 5]>(), (millis, rendition) in any::<(u16, u8)>(),
+        [rate, burst, period, seq, start] in any::<[u32; 5]>(), millis in any::<u16>(),
     ) -> TrackerMessage {
         let (duration, interval) = (TimeDelta::millis(millis.into()), TimeDelta::micros(millis.into()));
         let terms = LeaseTerms { rate: Rate::bytes_per_sec(rate.into()), burst, duration };
         let (keys, newest) = (ObjectKeys { period, current, next }, GenerationId { epoch, seq });
-        let grant = Grant { server: Server::Edge, terms, rendition, keys, newest, start, interval };
+        let grant = Grant { server: Server::Edge, terms, keys, newest, start, interval };
         let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
         TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision })
     }
@@ -338,7 +342,7 @@ fn a_manifest_is_laid_out_and_signed_as_specified() {
     let generation = generation(EPOCH, 20, 2_001);
     let (manifest, stream) = (generation.manifest(), key().stream());
     let fields =
-        "80 00000003e8 000000000000000b 00000014 0000001e8480 07d1 03d090".replace(' ', "");
+        "80 0000001f40 000000000000000b 00000014 0000001e8480 07d1 03d090".replace(' ', "");
     let hash = blake3::hash(generation.bytes());
     let fields = [&hex::decode(fields).unwrap()[..], hash.as_bytes()].concat();
     let signed = [b"swarmcast manifest", &stream.0[..], &fields].concat();

@@ -42,7 +42,7 @@ fn killed_at_any_step_from_input_to_sending_the_origin_is_followed_again_within_
 
 #[test]
 fn so_it_is_with_an_old_or_empty_disk_and_a_clock_set_back_an_hour() {
-    let old_disk = Some(Epoch { count: WALL_CLOCK - 2 * HOUR_S, nonce: 1 });
+    let old_disk = Some(Epoch { count: WALL_CLOCK - 2 * HOUR_S, nonce: 1, rendition: 0 });
     for disk in [old_disk, None] {
         for clock in [WALL_CLOCK + 10, WALL_CLOCK, WALL_CLOCK - HOUR_S] {
             let mut swarm = Swarm::playing(8);

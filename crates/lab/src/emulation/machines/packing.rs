@@ -141,7 +141,7 @@ mod tests {
     use super::*;
 
     fn observation((kind, seq, bytes): (u8, u32, u8)) -> ViewerObservation {
-        let id = GenerationId { epoch: Epoch { count: 1, nonce: 2 }, seq };
+        let id = GenerationId { epoch: Epoch { count: 1, nonce: 2, rendition: 0 }, seq };
         match kind {
             0 => ViewerObservation::Verified { id },
             1 => ViewerObservation::Skipped { from: id, until: id },

@@ -17,7 +17,7 @@ use faults::FaultTable;
 use groups::{RelaysTable, ViewersTable};
 use number::{Kbps, Millis, Number, Range, Seconds, Share, Whole};
 use serde::Deserialize;
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 use toml::Spanned;
 
 use super::{Between, Network, OriginHost, Scenario, Stream, TraceError};
@@ -89,6 +89,7 @@ impl File {
 struct StreamTable {
     /// A frame is at least one transport packet, which makes 37.6 kbit/s.
     bitrate_kbps: Number<40, 1_000_000>,
+    renditions_kbps: Option<Spanned<Vec<Number<40, 1_000_000>>>>,
     keyframe_every_s: Option<Interval>,
     keyframe_share: Option<Share>,
     swing: Option<Number<0, 3>>,
@@ -101,8 +102,17 @@ impl StreamTable {
         if let (Some(frames), Some(_)) = (&self.frames, self.swing) {
             return reject(frames, "cannot go with `swing`");
         }
+        let bitrate = self.bitrate_kbps.kbps();
+        let mut renditions = vec![bitrate];
+        if let Some(listed) = &self.renditions_kbps {
+            renditions = listed.get_ref().iter().map(|it| it.kbps()).collect();
+            if renditions.first() != Some(&bitrate) || renditions.len() > MAX_RENDITIONS {
+                return reject(listed, "must begin with `bitrate_kbps`, and have at most 8 rates");
+            }
+        }
         Ok(Stream {
-            bitrate: self.bitrate_kbps.kbps(),
+            bitrate,
+            renditions,
             keyframe_every: self.keyframe_every_s.map_or(TimeDelta::secs(2), Number::secs),
             keyframe_share: self.keyframe_share.map_or(0.15, |share| share.0),
             swing: self.swing.unwrap_or_default().0,

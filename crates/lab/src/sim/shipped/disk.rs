@@ -74,7 +74,7 @@ mod tests {
     use crate::network::RngStream;
 
     fn id(count: u64) -> GenerationId {
-        GenerationId { epoch: Epoch { count, nonce: 0 }, seq: 0 }
+        GenerationId { epoch: Epoch { count, nonce: 0, rendition: 0 }, seq: 0 }
     }
 
     #[test]

@@ -269,7 +269,7 @@ impl EdgeClient {
             self.lease.invalidate(now);
             return false;
         };
-        let name = ObjectName { epoch, rendition: grant.rendition, number, key };
+        let name = ObjectName { epoch, number, key };
         let (id, range) = (self.next_id, part.range.clone());
         flow.events.push_back(Event::Fetch(Fetch { id, server: grant.server, name, range }));
         let next = GenerationId { epoch, seq: object_of(part.seqs.start).end };

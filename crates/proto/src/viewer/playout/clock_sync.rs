@@ -43,7 +43,7 @@ pub(crate) struct ClockSync {
 impl ClockSync {
     /// When `epoch` began, at the earliest, if that is known.
     pub fn began(&self, epoch: Epoch, now: Instant) -> Option<Instant> {
-        let reading = self.reading.filter(|reading| reading.epoch == epoch)?;
+        let reading = self.reading.filter(|reading| reading.epoch == epoch.run())?;
         Some(reading.began - (now - reading.taken) / DRIFT)
     }
 
@@ -54,7 +54,7 @@ impl ClockSync {
 
     /// A nonce to send to the origin, if the time of `epoch` is unknown or stale.
     pub fn poll(&mut self, now: Instant, epoch: Epoch, rng: &mut impl Rng) -> Option<u64> {
-        let fits = |reading: &Reading| reading.epoch == epoch || epoch == Epoch::default();
+        let fits = |reading: &Reading| reading.epoch == epoch.run() || epoch == Epoch::default();
         let good = self.reading.filter(fits).is_some_and(|reading| now < reading.stale);
         if good || self.next_request.is_some_and(|next| now < next) {
             return None;

@@ -1,0 +1,152 @@
+//! The generations that the origin issued in one rendition.
+
+use std::ops::Range;
+
+use swarmcast_proto::{GenerationId, Instant, Rate, TimeDelta};
+
+use crate::check;
+use crate::observation::Fingerprint;
+use crate::scenario::Scenario;
+use crate::source::Source;
+
+/// A generation's index is its rendition, shifted by this much, plus its position in the order of issue.
+const RENDITION_SHIFT: u32 = 24;
+
+/// The rendition and the position that make up an index.
+pub(super) fn split(index: u32) -> (usize, u32) {
+    ((index >> RENDITION_SHIFT) as usize, index % (1 << RENDITION_SHIFT))
+}
+
+/// One generation, placed in the source by the lab and not by the origin's word.
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    pub id: GenerationId,
+    pub time: Instant,
+    pub due: Instant,
+    pub len: u32,
+    /// What the source says that it holds.
+    pub bytes: Fingerprint,
+    /// The frames that end in it. The first may have begun in an earlier generation.
+    pub frames: Range<u32>,
+    pub starts_frame: bool,
+    pub starts_keyframe: bool,
+    /// No byte of the source lies between the previous generation and this one.
+    pub follows_on: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Rendition {
+    pub source: Source,
+    pub bitrate: Rate,
+    pub entries: Vec<Entry>,
+    first_index: u32,
+    block_limit: usize,
+    max_delay: TimeDelta,
+    /// The index at which each unbroken run of numbers starts.
+    runs: Vec<u32>,
+    /// Where in the source the latest generation ended.
+    offset: u64,
+    crashed_since_issue: bool,
+    /// The origin missed some frames, though it may have earlier ones yet to issue.
+    pub expects_gap: bool,
+    /// Generations that a crash caught unsynced, which were never part of the broadcast.
+    pub lost_generations: Vec<Range<u32>>,
+    /// Generations of lost frames, which an origin that is cut off goes on issuing. Nobody is owed
+    /// them.
+    pub unowed_generations: Vec<Range<u32>>,
+}
+
+impl Rendition {
+    pub fn new(scenario: &Scenario, rendition: usize, block_limit: usize) -> Self {
+        Self {
+            source: Source::of_rendition(scenario, rendition),
+            bitrate: scenario.stream.renditions[rendition],
+            entries: Vec::new(),
+            first_index: (rendition as u32) << RENDITION_SHIFT,
+            block_limit,
+            max_delay: scenario.stream.max_delay,
+            runs: Vec::new(),
+            offset: 0,
+            crashed_since_issue: false,
+            expects_gap: false,
+            lost_generations: Vec::new(),
+            unowed_generations: Vec::new(),
+        }
+    }
+
+    /// The index of the next generation to be issued.
+    fn end(&self) -> u32 {
+        self.first_index + self.entries.len() as u32
+    }
+
+    /// The origin died with this many of its latest generations `unsynced`.
+    pub fn crashed(&mut self, unsynced: u32) {
+        self.lost_generations.push(self.end() - unsynced..self.end());
+        self.crashed_since_issue = true;
+    }
+
+    /// Places a generation in the source. Returns whether the source has what was `issued`.
+    pub fn enter(
+        &mut self,
+        at: Instant,
+        id: GenerationId,
+        len: u32,
+        issued: Fingerprint,
+        lost_frames: &[Range<u32>],
+    ) -> bool {
+        let expected =
+            |offset| check::bytes::expected(&self.source, offset, len, self.block_limit, issued);
+        let next = self.entries.last().map(|last| (last.id.epoch, last.id.seq.wrapping_add(1)));
+        let is_next = next == Some((id.epoch, id.seq)) && !self.crashed_since_issue;
+        let offset = if is_next && (!self.expects_gap || expected(self.offset) == issued) {
+            self.offset
+        } else {
+            self.expects_gap = false;
+            // A new run starts at some keyframe that has been produced and not yet issued.
+            self.runs.push(self.end());
+            let mut keyframes = (self.source.frame_at(self.offset)..=Source::frame_from(at))
+                .filter(|&frame| self.source.is_keyframe(frame))
+                .map(|frame| self.source.offset_of(frame))
+                .filter(|&offset| offset >= self.offset);
+            let latest = keyframes.clone().next_back().unwrap_or(self.offset);
+            keyframes.find(|&offset| expected(offset) == issued).unwrap_or(latest)
+        };
+        let bytes = expected(offset);
+        let end = offset + u64::from(len);
+        let frames = self.source.frame_at(offset)..self.source.frame_at(end);
+        let time = Source::time_of(frames.start);
+        let starts_frame = self.source.offset_of(frames.start) == offset;
+        if lost_frames.iter().any(|lost| lost.contains(&frames.start)) {
+            let index = self.end();
+            let earlier = self.unowed_generations.pop_if(|run| run.end == index);
+            self.unowed_generations.push(earlier.map_or(index, |run| run.start)..index + 1);
+        }
+        self.entries.push(Entry {
+            id,
+            time,
+            due: time + self.max_delay,
+            len,
+            bytes,
+            starts_frame,
+            starts_keyframe: starts_frame && self.source.is_keyframe(frames.start),
+            follows_on: offset == self.offset,
+            frames,
+        });
+        (self.offset, self.crashed_since_issue) = (end, false);
+        bytes == issued
+    }
+
+    /// The index and entry of the latest generation issued as `id`.
+    pub fn find(&self, id: GenerationId) -> Option<(u32, &Entry)> {
+        let entry = |index: u32| self.entries.get((index - self.first_index) as usize);
+        self.runs.iter().rev().find_map(|&start| {
+            let index = start.checked_add(id.seq.checked_sub(entry(start)?.id.seq)?)?;
+            entry(index).filter(|entry| entry.id == id).map(|entry| (index, entry))
+        })
+    }
+
+    /// The first generation whose time is `at` or later.
+    pub fn generation_from(&self, at: Instant) -> u32 {
+        self.first_index + self.entries.partition_point(|entry| entry.time < at) as u32
+    }
+}
