@@ -2,7 +2,7 @@
 
 use crate::tuning::{
     ASSUMED_BITRATE, HOLD, KEEPALIVE, ORIGIN_PATIENCE, OVERDUE_AGE, PARENTS, SEED_LEASE,
-    SLOW_STREAM, STALL, THIN_LEASE,
+    SLOW_STREAM, THIN_LEASE,
 };
 use crate::{Rate, TimeDelta};
 
@@ -17,8 +17,8 @@ pub(crate) struct MeshTimers {
     pub keepalive: TimeDelta,
     /// How long the first packets of a generation wait for others to mix with.
     pub hold: TimeDelta,
-    /// How long a generation may make no progress before parents' parts are pulled from.
-    pub stall: TimeDelta,
+    /// How much longer than usual packets take to gather: from 1 to 2.
+    pub slowness: f64,
     /// How far behind the newest a generation is when a pull of it is overdue.
     pub overdue_age: TimeDelta,
     /// The lanes that the origin gives to each of its children, when it has many.
@@ -33,7 +33,7 @@ impl MeshTimers {
             thin: (f64::from(THIN_LEASE) * slowness.sqrt()).round() as u8,
             keepalive: KEEPALIVE.scaled(slowness),
             hold: HOLD.scaled(slowness),
-            stall: STALL.scaled(slowness * slowness),
+            slowness,
             overdue_age: OVERDUE_AGE.scaled(slowness),
             seed: (f64::from(SEED_LEASE) * slowness).round() as u8,
         }

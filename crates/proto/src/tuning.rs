@@ -69,24 +69,8 @@ pub const REPAIR: u8 = 4;
 
 /// A parent forgets a pull that it has not served in this time.
 pub const PULL_LIFE: TimeDelta = TimeDelta::millis(400);
-/// With this few packets missing, a repair may come from a parent's part (journal 24).
-pub const NEARLY_WHOLE: usize = 8;
-/// Once a pull has failed, a repair of up to this many packets is asked of two parents...
-pub const HEDGE: u8 = 2;
-/// ...if the second has leased less than this percentage of its uplink.
-pub const HEDGE_LOAD: u8 = 88;
-/// Pushes that are still missing this long after the last one are written off.
-pub const PUSH_PATIENCE: TimeDelta = TimeDelta::millis(200);
-/// With no holder in sight and no progress for this long, a viewer gleans from parents' parts.
-pub const STALL: TimeDelta = TimeDelta::millis(150);
-/// If it has under half of the generation, or holders that do not help, it waits this many stalls...
-pub const EMPTY_STALLS: u8 = 3;
-/// ...and gleans only this many of the generations that it is to play next.
-pub const NEXT_UP: usize = 2;
 /// A pull of a generation this much older than the newest is late (journal 19).
 pub const OVERDUE_AGE: TimeDelta = TimeDelta::millis(1_300);
-/// A viewer pulls no faster than this many times the stream's rate, to spare its downlink.
-pub const CATCH_UP: f64 = 3.5;
 
 // Uplink (journal/11-uplink.md)
 

@@ -39,7 +39,7 @@ impl Parent {
             feedback,
             ..honest
         };
-        self.last_report = Some(ReceiverReport { pulls: Vec::new(), pass: None, ..report });
+        self.last_report = Some(ReceiverReport { pulls: Vec::new(), pass: None, ..report.clone() });
         Upstream::Report(report).write()
     }
 }

@@ -7,8 +7,8 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::wire::{
     Announcement, CodedPacket, Downstream, DownstreamBody, Feedback, Have, Nat, PacketHeader,
-    PexAnnounce, Probe, ProbeResult, Pull, QoeReport, Reach, ReceiverReport, RequestHeader, Status,
-    Timestamp, TrackerMessage, TruncatedSeq, Upstream, Wants,
+    PexAnnounce, Probe, ProbeResult, Pull, QoeReport, Ranks, Reach, ReceiverReport, RequestHeader,
+    Status, Timestamp, TrackerMessage, TruncatedSeq, Upstream, Wants,
 };
 use swarmcast_proto::{ConnectionId, Instant, Lanes, PeerAddress};
 
@@ -84,10 +84,11 @@ garble_fields! {
     Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat }
     Have { newest, recent, run }
     CodedPacket<'_> { header; except coefficients, payload }
-    PacketHeader { seq, len, small_mtu, verified, request_id, left }
+    PacketHeader { seq, len, small_mtu, verified, request_id, half_rank, left }
     ProbeResult { train, gap_us, error_us }
     PeerAddress { address; except key }
-    ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pulls; except pass }
+    ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pulls, ranks; except pass }
+    Ranks { first, ranks }
     Wants { from, except }
     Feedback { stamp, queuing_delay, received, lost }
     Pull { seq, count, manifest, backlog, request_id }
@@ -108,6 +109,7 @@ impl Garble for DownstreamBody<'_> {
         match self {
             Self::Coded(coded) => coded.garble(rng),
             Self::Reject(request_id) => request_id.garble(rng),
+            Self::Ranks(ranks) => ranks.garble(rng),
             Self::ProbeResult(timing) => timing.garble(rng),
             Self::Digest(seq, _digest) => seq.garble(rng),
             Self::PexResponse(contacts) => contacts.garble(rng),

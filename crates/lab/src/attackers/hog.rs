@@ -49,7 +49,7 @@ impl Parent {
             pulls: Vec::new(),
             feedback: Feedback::default(),
             pass: None,
-            ..greedy
+            ..greedy.clone()
         };
         self.last_report = Some(repeat);
         Upstream::Report(greedy).write()

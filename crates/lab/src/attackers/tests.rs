@@ -16,6 +16,7 @@ fn rng() -> Rng {
 
 fn recoded_packet() -> Vec<u8> {
     let header = PacketHeader {
+        half_rank: 0,
         seq: TruncatedSeq(9),
         len: 100,
         small_mtu: false,

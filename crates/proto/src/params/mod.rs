@@ -30,12 +30,14 @@ macro_rules! params {
 mod congestion;
 mod edge;
 mod playout;
+mod repair;
 mod seeding;
 mod sender;
 
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
 pub use self::edge::EdgeParams;
 pub use self::playout::PlayoutParams;
+pub use self::repair::RepairParams;
 pub use self::seeding::SeedingParams;
 pub use self::sender::SenderParams;
 
@@ -55,6 +57,8 @@ params! {
         playout: PlayoutParams = PlayoutParams::DEFAULT,
         /// When viewers fetch over HTTP, and what the origin lets them.
         edge: EdgeParams = EdgeParams::DEFAULT,
+        /// When a packet counts as lost, and how much is pulled to replace it.
+        repair: RepairParams = RepairParams::DEFAULT,
         /// How a parent shares its uplink among its children.
         sender: SenderParams = SenderParams::DEFAULT,
         /// How the origin gets each generation into the swarm.

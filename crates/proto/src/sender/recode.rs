@@ -6,7 +6,7 @@ use swarmcast_codec::{Decoder, MAX_BLOCKS, encode};
 use super::push::Due;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::Layout;
-use crate::wire::{Message, PacketHeader, Status, TruncatedSeq};
+use crate::wire::{Message, PacketHeader, Pull, Ranks, Status, TruncatedSeq};
 
 /// A partly received generation.
 pub(crate) struct PartialGeneration<'a> {
@@ -34,6 +34,19 @@ impl GenerationSource for GenerationCache {
     }
 }
 
+/// What `source` holds of the unverified generations that a child has listed, if anything.
+pub(super) fn partial_ranks(wanted: &Ranks, source: &impl GenerationSource) -> Option<Ranks> {
+    let seqs = (source.cache().widen(wanted.first)?..).take(wanted.ranks.len().min(Ranks::MAX_LEN));
+    let rank = |seq| source.partial(seq).map_or(0, |it| it.rows.count_ones() as u8);
+    let mut ranks: Vec<u8> = seqs.map(rank).collect();
+    let last = ranks
+        .iter()
+        .zip(&wanted.ranks)
+        .rposition(|(&ours, &theirs)| ours > 0 && usize::from(theirs) < MAX_BLOCKS)?;
+    ranks.truncate(last + 1);
+    Some(Ranks { first: wanted.first, ranks })
+}
+
 /// Writes a fresh random combination of all that `source` holds of the generation that is `due`.
 /// Returns its layout and whether it was verified, or `None` if nothing is held.
 #[inline]
@@ -49,19 +62,20 @@ pub(super) fn code(
     // With one row, a zero weight would make an empty packet.
     weights = weights.map(|weight| weight.max(1));
 
-    let header = |layout: Layout, verified| PacketHeader {
+    let header = |layout: Layout, verified, rank: usize| PacketHeader {
         seq: TruncatedSeq::of(due.seq),
         len: layout.len,
         small_mtu: layout.small_mtu,
         verified,
-        request_id: due.request_id,
+        request_id: due.request_id & Pull::MAX_REQUEST_ID,
+        half_rank: (rank / 2).min(15) as u8,
         left: due.left,
     };
     if let Some(generation) = source.cache().generation(due.seq) {
         let (layout, blocks) = generation.blocks()?;
         let coefficients = &weights[..layout.shape.blocks()];
         let payload = status
-            .write_coded(&header(layout, true), to)
+            .write_coded(&header(layout, true, coefficients.len()), to)
             .bytes(coefficients)
             .extend(layout.shape.block_len());
         encode(layout.shape, blocks, coefficients, payload);
@@ -74,7 +88,7 @@ pub(super) fn code(
         *weight *= (rows >> row & 1) as u8;
     }
     let packet = status
-        .write_coded(&header(layout, false), to)
+        .write_coded(&header(layout, false, rows.count_ones() as usize), to)
         .extend(layout.shape.blocks() + layout.shape.block_len());
     let (coefficients, payload) = packet.split_at_mut(layout.shape.blocks());
     decoder.recode(&weights[..decoder.rank()], coefficients, payload);

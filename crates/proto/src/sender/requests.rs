@@ -1,6 +1,7 @@
 //! Answering what a child asks for: lanes, pulls and manifests.
 
 use super::pulls::{Request, Urgency, WHOLE};
+use super::recode::partial_ranks;
 use super::{GenerationSource, Sender};
 use crate::stream::cache::GenerationCache;
 use crate::tuning::REPAIR;
@@ -17,7 +18,7 @@ const MAX_MANIFEST_MESSAGES: usize = 16;
 
 /// Whether we hold generation `seq`, or enough of it for a repair of `count` packets.
 fn can_serve(source: &impl GenerationSource, seq: u32, count: u8) -> bool {
-    let holds_part = || source.partial(seq).is_some_and(|it| it.rows.count_ones() >= REPAIR.into());
+    let holds_part = || source.partial(seq).is_some_and(|it| it.rows.count_ones() >= count.into());
     count > 0 && (source.cache().generation(seq).is_some() || (count <= REPAIR && holds_part()))
 }
 
@@ -51,6 +52,9 @@ impl Sender {
         }
         if renegotiated {
             self.reply(now, conn, DownstreamBody::Keepalive, net);
+        }
+        if let Some(ranks) = report.ranks.as_ref().and_then(|it| partial_ranks(it, source)) {
+            self.reply(now, conn, DownstreamBody::Ranks(ranks), net);
         }
         let mut manifests = Vec::new();
         for pull in report.pulls.iter().take(ReceiverReport::MAX_PULLS) {

@@ -188,7 +188,6 @@ impl Viewer {
         let same_epoch = self.flow.on_status(now, slot, &down.status, &mut self.mesh);
         let (flow, mesh) = (&mut self.flow, &mut self.mesh);
         match down.body {
-            DownstreamBody::Keepalive | DownstreamBody::Unknown(_) => {}
             DownstreamBody::Relay(shown) => flow.on_relay_proof(slot, &shown, mesh, net),
             DownstreamBody::Coded(coded) => flow.on_coded(now, slot, &coded, same_epoch, mesh, net),
             DownstreamBody::Digest(seq, digest) => {
@@ -200,11 +199,13 @@ impl Viewer {
             DownstreamBody::Reject(request_id) => {
                 flow.receiver.on_reject(now, slot, request_id, &mut mesh.parents)
             }
+            DownstreamBody::Ranks(ranks) if same_epoch => flow.receiver.on_ranks(slot, &ranks),
             DownstreamBody::ProbeResult(timing) => self.on_measured(now, slot, timing, net),
             DownstreamBody::PexResponse(contacts) => {
                 mesh.on_pex_response(now, slot, &contacts, net)
             }
             DownstreamBody::Close(_) => mesh.release(now, slot, ParentDrop::Closed, net),
+            DownstreamBody::Keepalive | DownstreamBody::Ranks(_) | DownstreamBody::Unknown(_) => {}
         }
     }
 

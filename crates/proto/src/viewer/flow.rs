@@ -16,7 +16,7 @@ use super::download::Download;
 use super::event::{Event, Refusal};
 use super::parents::ParentId;
 use super::playout::controller::PlayoutController;
-use super::receive::requests::PlayoutPosition;
+use super::receive::PlayoutPosition;
 use super::receive::{Outcome, Receiver};
 use super::upload::Upload;
 use crate::auth::proves_relay;
@@ -61,7 +61,7 @@ impl Flow {
         let fidelity = config.params.fidelity;
         let max_delay = ASSUMED_MAX_DELAY - player_buffer;
         let mut flow = Self {
-            receiver: Receiver::new(max_delay, fidelity, now),
+            receiver: Receiver::new(&config.params.repair, max_delay, fidelity, now),
             playout: PlayoutController::new(&config.params.playout, max_delay, now),
             upload: Upload::new(config.params, max_upload, fidelity, rng.random(), now),
             download: Download::new(&config.params.congestion.downlink, now),
@@ -83,7 +83,7 @@ impl Flow {
     pub fn next_timer(&self) -> Instant {
         self.playout
             .next_timer()
-            .min(self.receiver.next_review())
+            .min(self.receiver.poll_timeout())
             .min(self.upload.sender.next_timer())
     }
 
@@ -358,16 +358,15 @@ impl Flow {
             // Ahead of the plays that it led to, and of the broadcast's end.
             told.into_iter().for_each(|told| self.events.push_front(Event::State(told)));
         }
-        mesh.parents.take_departed().iter().for_each(|slot| self.receiver.forget(now, slot));
-        if now >= self.receiver.next_review() {
+        mesh.parents.take_departed().iter().for_each(|slot| self.receiver.forget(slot));
+        if now >= self.receiver.poll_timeout() {
             let position = PlayoutPosition {
                 head: self.playout.head(),
-                urgent_before: self.playout.urgent_before(now, &self.receiver.cache),
+                time_base: self.playout.time_base(now, &self.receiver.cache),
                 live_from: self.playout.live_from(),
-                in_order: mesh.parents.in_tab,
                 upload_lanes: self.upload.presumed_upload_lanes(),
             };
-            self.receiver.review(now, position, &mut mesh.parents, &mut self.rng, net);
+            self.receiver.repair(now, position, &mut mesh.parents, &mut self.rng, net);
         }
         if !mesh.parents.due().is_empty() {
             let report = ReceiverReport {

@@ -3,7 +3,7 @@
 use swarmcast_codec::Digest;
 
 use super::credential::CredentialProof;
-use super::fields::{CloseReason, Have, Timestamp, TruncatedSeq};
+use super::fields::{CloseReason, Have, Ranks, Timestamp, TruncatedSeq};
 use super::format::{
     Bits, Field, Message, Reader, Skipped, read_extensions, wire_enum, wire_struct,
 };
@@ -51,13 +51,23 @@ wire_struct! {
         /// That generation's length, which fixes the number and size of its blocks.
         pub len: u16,
         /// The pull that it answers, or 0 for a push.
-        pub request_id: u8,
+        pub request_id: u8 as Bits<4>,
+        /// Half the number of packets that it was coded from, rounded down, and at most 15.
+        pub half_rank: u8 as Bits<4>,
         /// [`Manifest::small_mtu`].
         pub small_mtu: bool,
         /// The sender verified the generation, and so answers for this packet.
         pub verified: bool,
         /// How many more packets of this push or pull will follow.
         pub left: u8 as Bits<6>,
+    }
+}
+
+impl PacketHeader {
+    /// The sender holds at least this many independent packets of the generation.
+    #[inline]
+    pub fn rank(&self) -> u8 {
+        2 * self.half_rank
     }
 }
 
@@ -129,6 +139,8 @@ wire_enum! {
         Manifests(manifests: Vec<Manifest>) = 2,
         /// The pull with this request id will not be served.
         Reject(request_id: u8) = 3,
+        /// The response to [`ReceiverReport::ranks`](super::ReceiverReport::ranks).
+        Ranks(ranks: Ranks) = 9,
         /// How a probe train arrived.
         ProbeResult(result: ProbeResult) = 4,
         /// The response to [`Upstream::ChecksumRequest`](super::Upstream::ChecksumRequest).

@@ -79,6 +79,29 @@ impl Wants {
     }
 }
 
+wire_struct! {
+    /// How many independent packets a node holds of each of a run of generations.
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
+    pub struct Ranks {
+        /// The first of them.
+        pub first: TruncatedSeq,
+        /// At most [`Ranks::MAX_LEN`] are read. A child gives 32 for a generation that it no longer
+        /// needs, and a parent 0 for one that it has verified.
+        pub ranks: Vec<u8>,
+    }
+}
+
+impl Ranks {
+    /// The most generations that one message speaks of.
+    pub const MAX_LEN: usize = 64;
+
+    /// The rank of generation `seq`, or 0 if it is not listed. `first` is [`Self::first`] in full.
+    pub fn get(&self, first: u32, seq: u32) -> u8 {
+        let index = seq.checked_sub(first).map(|it| it as usize).filter(|&it| it < Self::MAX_LEN);
+        index.and_then(|index| self.ranks.get(index)).copied().unwrap_or(0)
+    }
+}
+
 /// A sender's clock in ticks of 256 µs. It wraps every 16.8 s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Timestamp(pub u16);

@@ -28,7 +28,7 @@ pub use downstream::{
 pub use edge::{
     EdgeDecision, EdgeRequest, EdgeResponse, Grant, LeaseTerms, ObjectKeys, Purpose, Server,
 };
-pub use fields::{CloseReason, Have, Timestamp, TruncatedSeq, Wants};
+pub use fields::{CloseReason, Have, Ranks, Timestamp, TruncatedSeq, Wants};
 pub(crate) use format::Reader;
 pub use format::{Message, SignedExtensions, Skipped};
 pub use peer_response::{AdmissionDecision, PeerResponse};

@@ -81,6 +81,12 @@ prop_compose! {
 }
 
 prop_compose! {
+    fn ranks()(first in any::<u16>(), ranks in vec(0..=32u8, 0..=Ranks::MAX_LEN)) -> Ranks {
+        Ranks { first: TruncatedSeq(first), ranks }
+    }
+}
+
+prop_compose! {
     fn pull()(
         count in 0..64u8, (seq, manifest, backlog, request_id) in any::<(u16, bool, bool, u8)>(),
     ) -> Pull {
@@ -90,13 +96,13 @@ prop_compose! {
 
 prop_compose! {
     fn report()(
-        pulls in vec(pull(), 0..=ReceiverReport::MAX_PULLS), pass in maybe(shown()),
+        pulls in vec(pull(), 0..=ReceiverReport::MAX_PULLS), pass in maybe(shown()), ranks in maybe(ranks()),
         [epoch, queuing_delay, received, lost] in any::<[u8; 4]>(), [from, upload_lanes, stamp] in any::<[u16; 3]>(),
         (lanes, except, verify_first, newcomer, restricted) in any::<(u64, u32, bool, bool, bool)>(),
     ) -> ReceiverReport {
         let (lanes, wants) = (Lanes::from_bits(lanes), Wants { from: TruncatedSeq(from), except });
         let feedback = Feedback { stamp: Timestamp(stamp), queuing_delay, received, lost };
-        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pass, pulls }
+        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pass, pulls, ranks }
     }
 }
 
@@ -140,6 +146,7 @@ fn control() -> impl Strategy<Value = DownstreamBody<'static>> {
         shown().prop_map(DownstreamBody::Relay),
         vec(manifest(), 0..=Downstream::MAX_MANIFESTS).prop_map(DownstreamBody::Manifests),
         any::<u8>().prop_map(DownstreamBody::Reject),
+        ranks().prop_map(DownstreamBody::Ranks),
         any::<(u8, u32, u32)>().prop_map(|(train, gap_us, error_us)| DownstreamBody::ProbeResult(
             ProbeResult { train, gap_us, error_us }
         )),
@@ -256,7 +263,7 @@ proptest! {
     ) {
         let small_mtu = small_mtu && blocks_for(len as u16, true) <= MAX_BLOCKS;
         let shape = Layout::of(len as u16, small_mtu, Fidelity::REAL).unwrap().shape;
-        let header = PacketHeader { seq: TruncatedSeq(seq), len: len as u16, small_mtu, verified, request_id, left: left % 64 };
+        let header = PacketHeader { seq: TruncatedSeq(seq), len: len as u16, small_mtu, verified, request_id: request_id % 16, half_rank: request_id / 16, left: left % 64 };
         let (coefficients, rest) = bytes.split_at(shape.blocks());
         let coded = CodedPacket { header, coefficients, payload: &rest[..shape.block_len()] };
         let down = Downstream { status, body: DownstreamBody::Coded(coded) };

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::credential::CredentialProof;
-use super::fields::{CloseReason, Timestamp, TruncatedSeq, Wants};
+use super::fields::{CloseReason, Ranks, Timestamp, TruncatedSeq, Wants};
 use super::format::{
     Aligned, Bits, Field, Message, PADDING, Reader, Skipped, read_extensions, wire_enum,
     wire_struct,
@@ -28,7 +28,7 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// A request for packets of a generation that the parent has verified. It is served at once or
+    /// A request for packets of a generation that the parent holds, whole or in part. It is served at once or
     /// not at all, so a lost or stale one does no harm.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct Pull {
@@ -40,9 +40,14 @@ wire_struct! {
         pub backlog: bool,
         /// How many packets, below 64.
         pub count: u8 as Bits<6>,
-        /// Names the pull in the packets sent for it. Never 0.
+        /// Names the pull in the packets sent for it. From 1 to [`Pull::MAX_REQUEST_ID`].
         pub request_id: u8,
     }
+}
+
+impl Pull {
+    /// A coded packet has four bits for the id.
+    pub const MAX_REQUEST_ID: u8 = 15;
 }
 
 wire_struct! {
@@ -69,6 +74,9 @@ wire_struct! {
         pub pulls: Vec<Pull> = 1,
         /// Its pass, until the parent has spoken, if the parent has a reason to look.
         pub pass: Option<Box<CredentialProof>> = 2,
+        /// Its ranks, from the oldest generation that it lacks, while it lacks packets that no parent
+        /// is known to have. A parent that holds part of any of those responds with its own.
+        pub ranks: Option<Ranks> = 3,
     }
 }
 

@@ -5,7 +5,7 @@ use swarmcast_codec::MAX_BLOCKS;
 use super::rig::*;
 use crate::TimeDelta;
 use crate::tuning::{PULL_LIFE, REPAIR};
-use crate::wire::DownstreamBody;
+use crate::wire::{DownstreamBody, Ranks, TruncatedSeq};
 
 #[test]
 fn large_pulls_are_served_whole_one_child_after_another() {
@@ -37,13 +37,15 @@ fn repairs_go_earliest_deadline_first() {
 }
 
 #[test]
-fn a_pull_of_what_is_not_verified_is_declined() {
-    let mut rig = Rig::new(100, &[0]);
-    rig.receive(20);
-    rig.pull(0, 1, 2);
-    rig.run(SECOND);
-    assert!(rig.heard().any(|(_, down)| down.body == DownstreamBody::Reject(7)));
-    assert_eq!(rig.count(0), 0);
+fn what_is_not_verified_serves_only_a_repair_within_its_rank() {
+    for (rank, count, served) in [(3, 3, 3), (3, 4, 0), (20, REPAIR + 1, 0)] {
+        let mut rig = Rig::new(100, &[0]);
+        rig.receive(rank);
+        rig.pull(0, 1, count);
+        rig.run(SECOND);
+        assert_eq!(rig.count(0), served);
+        assert_eq!(rig.heard().any(|(_, it)| it.body == DownstreamBody::Reject(7)), served == 0);
+    }
 }
 
 #[test]
@@ -83,4 +85,20 @@ fn a_child_that_keeps_asking_past_its_allowance_loses_its_lease_and_is_not_even_
     rig.net.messages.clear();
     rig.pull(0, 0, REPAIR);
     assert!(rig.heard().all(|(_, down)| down.body == DownstreamBody::Keepalive));
+}
+
+#[test]
+fn a_child_that_lists_its_ranks_is_told_ours_if_we_hold_part_of_what_it_lacks() {
+    let told = |theirs: Vec<u8>| {
+        let mut rig = Rig::new(100, &[0]);
+        rig.receive(9);
+        let ranks = Ranks { first: TruncatedSeq::of(1), ranks: theirs };
+        rig.report(0, |report| report.ranks = Some(ranks));
+        rig.heard().find_map(|(_, down)| match down.body {
+            DownstreamBody::Ranks(ours) => Some(ours.ranks),
+            _ => None,
+        })
+    };
+    assert_eq!(told(vec![30, 0]), Some(vec![9]));
+    assert_eq!(told(vec![MAX_BLOCKS as u8, 0]), None);
 }

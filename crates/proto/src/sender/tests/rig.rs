@@ -78,7 +78,7 @@ impl Rig {
     }
 
     pub fn hear(&mut self, child: u16, up: &Upstream) {
-        self.sender.on_message(self.now, ConnectionId(child), up, &self.store.cache, &mut self.net);
+        self.sender.on_message(self.now, ConnectionId(child), up, &self.store, &mut self.net);
     }
 
     pub fn report(&mut self, child: u16, change: impl FnOnce(&mut ReceiverReport)) {

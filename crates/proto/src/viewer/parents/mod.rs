@@ -2,6 +2,7 @@
 
 pub(super) mod leases;
 pub(super) mod parent;
+mod rtt;
 mod set;
 
 use std::collections::VecDeque;
@@ -104,6 +105,13 @@ impl Parents {
             .iter_mut()
             .enumerate()
             .filter_map(|(slot, it)| Some((ParentId::new(slot), it.as_mut()?)))
+    }
+
+    /// Those whose packets can be counted on: they have not missed their turn to speak. A data
+    /// channel stalls at every loss, so it has until it is quiet.
+    pub fn responsive(&self, now: Instant) -> ParentSet {
+        let sooner = self.timers.quiet() - self.timers.late();
+        self.select(|it| it.is_live(if it.by_channel() { now } else { now + sooner }))
     }
 
     /// Whether we are a tab, or many of our parents are.

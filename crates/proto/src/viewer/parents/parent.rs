@@ -1,7 +1,9 @@
 //! What a viewer has learnt of one neighbour that it receives from.
 
+use super::rtt::RttEstimator;
 use crate::congestion::receive_stats::{Jitter, ReceiveStats};
 use crate::congestion::sctp_model::SctpModel;
+use crate::tuning::REPAIR;
 use crate::webrtc::is_tab;
 use crate::wire::{Pull, ReceiverReport, Status, TruncatedSeq};
 use crate::{ConnectionId, Instant, Lanes, PeerAddress, Rate, TimeDelta};
@@ -27,7 +29,10 @@ pub(crate) struct Parent {
     push_from: Option<u32>,
     /// The generation of its latest push.
     pushing: u32,
-    rtt: TimeDelta,
+    rtt: RttEstimator,
+    /// The latest small pulls that are yet to be answered, and when they were sent. Large ones
+    /// queue at the parent, and say little of the path.
+    timed: [Option<(u8, Instant)>; 2],
     /// The share of what it should have sent lately that came, in time and of use.
     delivery: f32,
     /// Pulls in a row that it has ignored.
@@ -73,7 +78,8 @@ impl Parent {
             lanes: Lanes::NONE,
             push_from: None,
             pushing: 0,
-            rtt: TimeDelta::ZERO,
+            rtt: RttEstimator::default(),
+            timed: [None; 2],
             delivery: 0.9,
             consecutive_timeouts: 0,
             unsettled: (0, now),
@@ -128,12 +134,13 @@ impl Parent {
         self.lanes
     }
 
-    pub fn pushing(&self) -> u32 {
-        self.pushing
+    pub fn rtt(&self) -> TimeDelta {
+        self.rtt.smoothed()
     }
 
-    pub fn rtt(&self) -> TimeDelta {
-        self.rtt
+    /// Few round trips take longer than this.
+    pub fn max_rtt(&self) -> TimeDelta {
+        self.rtt.upper_bound()
     }
 
     pub fn delivery(&self) -> f32 {
@@ -162,33 +169,31 @@ impl Parent {
         self.status.is_some() && now < self.quiet_at
     }
 
-    /// The round trip without queues, where that is known.
+    /// The round trip without queues.
     pub fn min_rtt(&self) -> TimeDelta {
-        self.sctp.as_ref().map_or(self.rtt, |it| it.rtt.min(self.rtt))
+        self.rtt.min()
     }
 
     /// How many more packets can be pulled from it. Asking for more would mark us as a hog.
-    pub fn spare(&self, now: Instant) -> u8 {
+    pub fn pull_credit(&self, now: Instant) -> u8 {
         let offered =
             self.status.filter(|_| now >= self.busy_until).map_or(0, |status| status.pull_credit);
-        offered.saturating_sub(self.in_flight(now))
+        let has_room = self.sctp.as_ref().is_none_or(|sctp| sctp.has_room());
+        if has_room { offered.saturating_sub(self.in_flight(now)) } else { 0 }
     }
 
     fn in_flight(&self, now: Instant) -> u8 {
         if now < self.unsettled.1 { self.unsettled.0 } else { 0 }
     }
 
-    /// Whether its connection has room for a pull.
-    pub fn has_room(&self) -> bool {
-        self.sctp.as_ref().is_none_or(|sctp| sctp.has_room())
-    }
-
     /// Queues a pull for as many of `count` packets as it can spare.
     pub(super) fn pull(&mut self, now: Instant, seq: u32, count: u8, backlog: bool) -> Pull {
-        let count = count.min(self.spare(now));
+        let count = count.min(self.pull_credit(now));
         let count = self.sctp.as_mut().map_or(count, |sctp| sctp.allow(count));
-        self.unsettled = (self.in_flight(now).saturating_add(count), now + self.rtt);
-        self.request_id = self.request_id % u8::MAX + 1;
+        self.unsettled = (self.in_flight(now).saturating_add(count), now + self.rtt());
+        self.request_id = self.request_id % Pull::MAX_REQUEST_ID + 1;
+        self.timed[usize::from(self.request_id) % 2] =
+            (count <= REPAIR).then_some((self.request_id, now));
         let (seq, request_id) = (TruncatedSeq::of(seq), self.request_id);
         let pull = Pull { seq, count, manifest: false, backlog, request_id };
         self.pulls.push(pull);
@@ -205,13 +210,7 @@ impl Parent {
         self.busy_until = time;
     }
 
-    /// The first packet of a pull has come, `taken` after it was asked for.
-    pub fn on_answer(&mut self, taken: TimeDelta, innovative: bool) {
-        self.rtt += (taken - self.rtt) / if taken < self.rtt { 2 } else { 16 };
-        self.consecutive_timeouts = 0;
-        self.judge(if innovative { 1.0 } else { 0.0 });
-    }
-
+    /// A pull has gone unanswered.
     pub fn on_timeout(&mut self) {
         self.consecutive_timeouts = self.consecutive_timeouts.saturating_add(1);
         self.judge(0.0);
@@ -233,7 +232,7 @@ impl Parent {
     }
 
     pub(super) fn on_connected(&mut self, now: Instant, quiet: TimeDelta) {
-        self.rtt = (now - self.since).min(TimeDelta::millis(400));
+        self.rtt = RttEstimator::new((now - self.since).min(TimeDelta::millis(400)));
         (self.is_connected, self.since, self.quiet_at) = (true, now, now + quiet);
     }
 
@@ -252,7 +251,7 @@ impl Parent {
         }
         if self.status.is_none() && self.by_channel {
             // Connecting took many round trips, but this answers our first report.
-            self.rtt = self.rtt.min(now - self.since);
+            self.rtt = RttEstimator::new(self.rtt().min(now - self.since));
         }
         Some(self.status.replace(*status))
     }
@@ -290,7 +289,7 @@ impl Parent {
         if let Some((sctp, status)) = self.sctp.as_mut().zip(self.status) {
             // A parent that verifies first pushes nothing, which leaves the whole connection to pulls.
             let pushed = if status.verify_first > 0 { 0 } else { self.lanes.count() };
-            sctp.review(now, self.rtt, loss, pushed, bitrate);
+            sctp.review(now, self.rtt.min(), loss, pushed, bitrate);
         }
     }
 
@@ -329,18 +328,18 @@ impl Parent {
         if pushes { (self.granted() & carrying).count() } else { 0 }
     }
 
+    /// A coded packet has come. It counts as an answer even if its pull was given up on.
     #[inline]
-    pub fn on_data(&mut self, now: Instant) {
+    pub fn on_data(&mut self, now: Instant, request_id: u8) {
         if !self.has_sent_data {
             (self.has_sent_data, self.busy_until) = (true, now);
         }
-    }
-
-    /// A pull that was given up on has been answered after all, so the next is given longer.
-    pub fn on_late_answer(&mut self) {
-        if std::mem::take(&mut self.consecutive_timeouts) > 0 {
-            self.rtt = self.rtt.scaled(1.15).min(TimeDelta::millis(600));
-            self.judge(1.0);
+        if request_id != 0 {
+            self.consecutive_timeouts = 0;
+            let timed = &mut self.timed[usize::from(request_id) % 2];
+            if let Some((_, sent)) = timed.take_if(|(id, _)| *id == request_id) {
+                self.rtt.update(now - sent);
+            }
         }
     }
 

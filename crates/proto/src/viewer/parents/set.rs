@@ -121,13 +121,6 @@ impl SubAssign for ParentSet {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PerParent<T>([T; MAX_PARENTS]);
 
-impl<T> PerParent<T> {
-    /// The slots whose values pass `test`.
-    pub fn select(&self, test: impl Fn(&T) -> bool) -> ParentSet {
-        ParentSet::ALL.iter().filter(|&id| test(&self[id])).collect()
-    }
-}
-
 impl<T> Index<ParentId> for PerParent<T> {
     type Output = T;
 

@@ -96,9 +96,10 @@ impl PlayoutController {
         Some(Timeline { cache, began, uncertainty: self.clock.rtt() })
     }
 
-    /// The first generation that will not be due for a while.
-    pub fn urgent_before(&self, now: Instant, cache: &GenerationCache) -> u32 {
-        self.timeline(now, cache).map_or(0, |timeline| self.playout.urgent_before(now, timeline))
+    /// When a generation whose manifest's time is zero would be played, once a start has been chosen.
+    pub fn time_base(&self, now: Instant, cache: &GenerationCache) -> Option<Instant> {
+        self.head()?;
+        Some(self.clock.began(cache.epoch(), now)? + self.playout.delay.current())
     }
 
     /// The window is about to move on to a later epoch.

@@ -139,17 +139,6 @@ impl Playout {
         }
     }
 
-    /// The first generation that will not be due for a while.
-    pub fn urgent_before(&self, now: Instant, timeline: Timeline) -> u32 {
-        let Some(head) = self.head() else { return 0 };
-        let due = |manifest: &Manifest| {
-            timeline.ingested(manifest) + self.delay.current() < now + TimeDelta::millis(300)
-        };
-        (head..timeline.cache.seqs().end)
-            .find(|&seq| !timeline.cache.manifest(seq).is_none_or(due))
-            .unwrap_or(head)
-    }
-
     /// Looks for a new place to start, since the viewer has been away until `back`.
     pub fn retune(&mut self, back: Instant) {
         if self.phase != Phase::Ended {

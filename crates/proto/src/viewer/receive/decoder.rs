@@ -70,6 +70,10 @@ impl GenerationDecoder {
         self.layout
     }
 
+    pub fn rank(&self) -> u8 {
+        self.decoder.rank() as u8
+    }
+
     /// How many more packets it takes.
     #[inline]
     pub fn missing(&self) -> usize {

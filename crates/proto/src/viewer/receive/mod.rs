@@ -1,37 +1,37 @@
 //! The receiving half of a viewer: packets in, verified generations out.
+//!
+//! Each `on_*` method only records what has arrived. [`Receiver::repair`] alone decides what to pull,
+//! and [`Receiver::poll_timeout`] says when it next has something to decide.
 
-pub(super) mod checksum_request;
 pub(super) mod decoder;
 mod fetched;
-pub(super) mod partial_repair;
-pub(super) mod pending;
-pub(super) mod pollution_alert;
-pub(super) mod pushes;
-pub(super) mod requests;
-mod verification;
-pub(super) mod window;
+mod in_flight;
+mod pending;
+pub(super) mod pollution;
+mod ranks;
+mod repair;
+mod window;
 
 use rand::Rng;
+use swarmcast_codec::{Digest, MAX_BLOCKS};
 
 use self::decoder::GenerationDecoder;
-use self::pollution_alert::PollutionAlert;
-use self::requests::{PlayoutPosition, RepairContext};
+use self::pending::PendingGeneration;
+use self::pollution::PollutionAlert;
+pub(super) use self::repair::PlayoutPosition;
+use self::repair::Repair;
 use self::window::{MAX_PENDING, ReceiveWindow};
 use super::event::{Event, ReceiveCounters};
 use super::parents::parent::Parent;
 use super::parents::{ParentId, ParentSet, Parents};
+use crate::params::RepairParams;
 use crate::sender::{GenerationSource, PartialGeneration};
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::{Layout, MAX_BLOCK_LEN};
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{CATCH_UP, EMPTY_STALLS, NEXT_UP};
-use crate::wire::{CodedPacket, Have, ReceiverReport};
+use crate::tuning::REPAIR;
+use crate::wire::{CodedPacket, Have, Ranks, ReceiverReport, TruncatedSeq};
 use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, TimeDelta};
-
-/// The most packets pulled in one burst.
-const INTAKE_BURST: f32 = 40.0;
-/// How long a parent that has declined a pull is left alone.
-const BACK_OFF: TimeDelta = TimeDelta::millis(50);
 
 /// What came of a packet, a manifest or a digest.
 #[derive(Default)]
@@ -47,11 +47,13 @@ pub(super) struct Outcome {
 pub(super) struct Receiver {
     pub cache: GenerationCache,
     window: ReceiveWindow,
-    /// The last finished assembly, whose memory the next one reuses.
+    /// The last finished decoder, whose memory the next one reuses.
     spare: Option<GenerationDecoder>,
-    /// When a chase next needs a review, at the earliest.
-    next_review: Instant,
-    bulk_intake: TokenBucket,
+    /// The packets that may be pulled now.
+    budget: TokenBucket,
+    /// When parents were last asked for their ranks.
+    ranks_requested: Instant,
+    params: &'static RepairParams,
     pub pollution: PollutionAlert,
     pub counters: ReceiveCounters,
     fidelity: Fidelity,
@@ -69,13 +71,19 @@ impl GenerationSource for Receiver {
 }
 
 impl Receiver {
-    pub fn new(keep: TimeDelta, fidelity: Fidelity, now: Instant) -> Self {
+    pub fn new(
+        params: &'static RepairParams,
+        keep: TimeDelta,
+        fidelity: Fidelity,
+        now: Instant,
+    ) -> Self {
         Self {
             cache: GenerationCache::new(keep),
             window: ReceiveWindow::default(),
             spare: None,
-            next_review: Instant::NEVER,
-            bulk_intake: TokenBucket::new(INTAKE_BURST, now),
+            ranks_requested: Instant::LONG_AGO,
+            params,
+            budget: TokenBucket::new(params.burst, now),
             pollution: PollutionAlert::new(now),
             counters: ReceiveCounters::default(),
             fidelity,
@@ -86,16 +94,15 @@ impl Receiver {
         self.window.opened.is_some()
     }
 
-    pub fn next_review(&self) -> Instant {
-        self.next_review
+    /// When [`Self::repair`] next has something to do.
+    #[inline]
+    pub fn poll_timeout(&self) -> Instant {
+        self.window.poll_timeout()
     }
 
     /// Whether a generation has failed its hash and not been mended.
     pub fn is_corrupt(&self, seq: u32) -> bool {
-        self.window
-            .get(seq)
-            .and_then(|pending| pending.decoder.as_ref())
-            .is_some_and(GenerationDecoder::has_failed)
+        self.window.get(seq).is_some_and(PendingGeneration::has_failed)
     }
 
     /// Fills in what a report to `parent` says about the stream.
@@ -116,10 +123,19 @@ impl Receiver {
         let announces =
             verify_first || parent.status().is_some_and(|status| status.verify_first > 0);
         let wants = self.window.wants(if announces { 0 } else { push_from });
-        ReceiverReport { epoch: self.cache.epoch().tag(), wants, verify_first, ..report }
+        let ranks = self.window.needs_ranks().then(|| self.ranks()).flatten();
+        ReceiverReport { epoch: self.cache.epoch().tag(), wants, verify_first, ranks, ..report }
     }
 
-    /// Starts to chase whichever of `seqs` are missing.
+    /// Our ranks, from the oldest generation that is pending.
+    fn ranks(&self) -> Option<Ranks> {
+        let first = self.window.seqs().next()?;
+        let rank = |seq| self.window.get(seq).map_or(MAX_BLOCKS as u8, PendingGeneration::rank);
+        let ranks = (first..self.window.opened?).take(Ranks::MAX_LEN).map(rank).collect();
+        Some(Ranks { first: TruncatedSeq::of(first), ranks })
+    }
+
+    /// Adds whichever of `seqs` are missing to the window.
     fn open(&mut self, now: Instant, seqs: std::ops::Range<u32>, parents: &Parents) {
         for seq in seqs.start.max(seqs.end.saturating_sub(MAX_PENDING as u32))..seqs.end {
             let missing = self.cache.generation(seq).is_none();
@@ -128,20 +144,18 @@ impl Receiver {
             };
             let pending = &mut self.window[index];
             let epoch = self.cache.epoch().tag();
-            pending.holders = parents.select(|it| {
-                it.status().is_some_and(|it| it.epoch == epoch && it.have.contains(seq))
-            });
-            pending.next_review = now
-                + parents.timers.stall
-                    * if pending.holders.is_empty() { EMPTY_STALLS.into() } else { 0 };
-            self.next_review = self.next_review.min(pending.next_review);
+            for (id, parent) in parents.iter() {
+                if parent.status().is_some_and(|it| it.epoch == epoch && it.have.contains(seq)) {
+                    pending.add_holder(now, id, parent);
+                }
+            }
             if let Some(manifest) = self.cache.manifest(seq) {
                 self.set_layout(index, manifest.layout(self.fidelity));
             }
         }
     }
 
-    /// Chases everything up to and including `seq`.
+    /// Wants everything up to and including `seq`.
     #[inline]
     fn open_through(&mut self, now: Instant, seq: u32, parents: &Parents) {
         if let Some(opened) = self.window.opened.filter(|&opened| opened <= seq) {
@@ -150,12 +164,12 @@ impl Receiver {
         }
     }
 
-    /// Chases everything from `seq` on, older or newer than what is chased now.
+    /// Wants everything from `seq` on, older or newer than what is wanted now.
     pub fn follow_from(&mut self, now: Instant, seq: u32, parents: &Parents) {
         let opened = *self.window.opened.get_or_insert(seq);
         self.open(now, seq..opened, parents);
         self.open_through(now, self.cache.seqs().end.saturating_sub(1), parents);
-        // If the end was signed before we tuned in, no packet will ever come to conclude it.
+        // If the end was signed before we joined, no packet will ever come to complete it.
         let end = self.cache.newest().filter(|newest| newest.last);
         if let Some(end) = end.and_then(|end| Generation::check(end, Vec::new(), self.fidelity)) {
             self.window.find(end.id().seq).map(|index| self.window.remove(index));
@@ -166,7 +180,7 @@ impl Receiver {
     /// Gives up the generations before `seq`.
     pub fn abandon_before(&mut self, seq: u32, events: &mut impl Extend<Event>) {
         for pending in self.window.drain_before(seq) {
-            let held = pending.decoder.map_or(0, |decoder| decoder.held()) as u32;
+            let held = pending.held() as u32;
             let id = GenerationId { epoch: self.cache.epoch(), seq: pending.seq };
             events.extend((held > 0).then_some(Event::Abandoned { id, held }));
         }
@@ -178,19 +192,17 @@ impl Receiver {
         self.window.opened = None;
     }
 
-    pub fn forget(&mut self, now: Instant, slot: ParentId) {
-        for pending in self.window.iter_mut() {
-            pending.forget(now, slot);
-            self.next_review = self.next_review.min(pending.next_review);
-        }
+    /// A parent has gone, and another may take its id.
+    pub fn forget(&mut self, id: ParentId) {
+        self.window.select_mut(|_| true).for_each(|pending| pending.forget(id));
     }
 
     /// Fixes a generation's layout. Packets that gave another were lies.
     fn set_layout(&mut self, index: usize, layout: Option<Layout>) {
         let pending = &mut self.window[index];
         if pending.decoder.as_ref().is_none_or(|decoder| Some(decoder.layout()) != layout) {
-            self.counters.polluted += pending.decoder.as_ref().map_or(0, GenerationDecoder::held);
-            pending.pushes.carrying =
+            self.counters.polluted += pending.held();
+            pending.in_flight.carrying =
                 Lanes::carrying(pending.seq, layout.map_or(0, |layout| layout.shape.blocks()));
             pending.decoder =
                 layout.map(|layout| GenerationDecoder::new(layout, self.spare.take()));
@@ -203,22 +215,22 @@ impl Receiver {
             self.open_through(now, newest, parents);
         }
         let Some(parent) = parents.get(slot) else { return };
-        // Its last pushes may have been overtaken by this news.
-        let review =
-            if self.pollution.verifies_first(now) { now } else { now + parents.jitter.grace() };
-        for pending in self.window.among(|seq| have.contains(seq)) {
-            if !pending.holders.contains(slot) {
-                if parent.has_verified_data() && pending.holders.is_empty() {
-                    pending.progress = now;
-                }
-                pending.holders.insert(slot);
-                pending.next_review = pending.next_review.min(review);
-                self.next_review = self.next_review.min(review);
-            }
+        for pending in
+            self.window.select_mut(|it| have.contains(it.seq) && !it.holders.contains(slot))
+        {
+            pending.add_holder(now, slot, parent);
         }
     }
 
-    /// The window has a new manifest for `seq`.
+    /// A parent has said how much it holds of the generations that it has not verified.
+    pub fn on_ranks(&mut self, id: ParentId, ranks: &Ranks) {
+        let Some(first) = self.cache.widen(ranks.first) else { return };
+        for pending in self.window.select_mut(|it| ranks.get(first, it.seq) > 0) {
+            pending.ranks.on_rank(id, ranks.get(first, pending.seq));
+        }
+    }
+
+    /// The cache has a new manifest for `seq`.
     pub fn on_manifest(
         &mut self,
         now: Instant,
@@ -229,25 +241,7 @@ impl Receiver {
         self.open_through(now, seq, parents);
         let index = self.window.find(seq)?;
         self.set_layout(index, self.cache.manifest(seq)?.layout(self.fidelity));
-        if !self.window[index].holders.is_empty() {
-            (self.window[index].next_review, self.next_review) = (now, now);
-        }
-        Some(self.conclude(now, index, parents, rng))
-    }
-
-    /// A parent's pushes have gone past `seqs`, so what it owes of them can be pulled at `review`.
-    #[inline]
-    fn on_moved_on(&mut self, review: Instant, seqs: std::ops::Range<u32>) {
-        if seqs.is_empty() {
-            return;
-        }
-        let passed = self.window.among(|seq| seqs.contains(&seq));
-        for pending in
-            passed.filter(|pending| !pending.holders.is_empty() || pending.is_nearly_whole())
-        {
-            pending.next_review = pending.next_review.min(review);
-            self.next_review = self.next_review.min(review);
-        }
+        Some(self.verify(now, index, parents, rng))
     }
 
     /// Takes in a packet. `None` if it was of no use.
@@ -265,13 +259,19 @@ impl Receiver {
             .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
         self.counters.received += size;
-        parents.get_mut(slot)?.on_data(now);
+        let slowness = parents.timers.slowness;
+        let within = parents.jitter.grace() + self.params.response_delay + self.params.retry;
+        parents.get_mut(slot)?.on_data(now, coded.header.request_id);
         let seq = self.cache.widen(coded.header.seq).filter(|_| same_epoch);
         if let Some(seq) = seq {
             self.open_through(now, seq, parents);
             if coded.header.request_id == 0 {
-                let before = parents.get_mut(slot)?.on_push(seq);
-                self.on_moved_on(now + parents.jitter.grace(), before..seq);
+                let parent = parents.get_mut(slot)?;
+                let passed = parent.on_push(seq)..seq;
+                if !passed.is_empty() {
+                    let ended = self.window.select_mut(|it| passed.contains(&it.seq));
+                    ended.for_each(|pending| pending.in_flight.on_push_ended(now, slot, parent));
+                }
             }
         }
         let Some((seq, index)) = seq.and_then(|seq| Some((seq, self.window.find(seq)?))) else {
@@ -295,22 +295,84 @@ impl Receiver {
             return None;
         };
         let (first, full) = (decoder.held() == 0 && !decoder.has_failed(), decoder.missing() == 0);
-        let innovative = !full
-            && decoder.absorb(
-                coded,
-                slot,
-                !self.pollution.has_seen_corruption() || parents.get(slot)?.has_verified_data(),
-            );
-        let revived = innovative && pending.on_growth(now, &coded.header, parents.timers.stall);
-        pending.on_packet(now, slot, &coded.header, innovative, parents);
-        self.next_review = self.next_review.min(pending.next_review);
+        let parent = parents.get_mut(slot)?;
+        let innovative = !full && decoder.absorb(coded, slot, self.pollution.may_forward(parent));
+        let resumed = coded.header.request_id == 0
+            && now - pending.in_flight.last_push > self.params.repush_after.scaled(slowness)
+            && decoder.missing() >= REPAIR.into();
+        pending.in_flight.on_packet(now, slot, parent, &coded.header, innovative, within);
+        pending.ranks.on_packet(slot, coded.header.rank(), innovative);
         if !innovative {
             *(if full { &mut self.counters.overshoot } else { &mut self.counters.dependent }) +=
                 size;
             return None;
         }
-        let outcome = self.conclude(now, index, parents, rng);
-        Some(Outcome { began: (first || revived).then_some(layout.shape.blocks()), ..outcome })
+        let outcome = self.verify(now, index, parents, rng);
+        Some(Outcome { began: (first || resumed).then_some(layout.shape.blocks()), ..outcome })
+    }
+
+    /// Checks a generation against its hash, if it is complete and its manifest is here.
+    #[inline]
+    fn verify(
+        &mut self,
+        now: Instant,
+        index: usize,
+        parents: &mut Parents,
+        rng: &mut impl Rng,
+    ) -> Outcome {
+        let pending = &mut self.window[index];
+        let mut outcome = Outcome { seq: pending.seq, ..Outcome::default() };
+        let is_complete = pending.decoder.as_ref().is_none_or(|decoder| decoder.missing() == 0);
+        let Some(manifest) = is_complete.then(|| self.cache.manifest(pending.seq)).flatten() else {
+            return outcome;
+        };
+        let Some(decoder) = &mut pending.decoder else {
+            outcome.verified = Generation::check(manifest, Vec::new(), self.fidelity);
+            outcome.verified.iter().for_each(|generation| self.finish(index, generation));
+            return outcome;
+        };
+        let held = decoder.held();
+        outcome.verified = decoder.verify(manifest, self.fidelity);
+        let Some(generation) = &outcome.verified else {
+            self.pollution.on_bad_hash();
+            outcome.convicted = pending.recovery.on_bad_hash(decoder, rng).into_iter().collect();
+            self.counters.polluted += held - decoder.held();
+            return outcome;
+        };
+        outcome.convicted = decoder.convict(generation);
+        self.counters.padding += held - u64::from(manifest.len);
+        for id in decoder.senders().iter().filter(|_| !decoder.has_failed()) {
+            parents.get_mut(id).into_iter().for_each(Parent::on_verified_data);
+        }
+        if !self.pollution.verifies_first(now) {
+            pending.in_flight.judge(parents);
+        }
+        self.finish(index, generation);
+        outcome
+    }
+
+    fn finish(&mut self, index: usize, generation: &Generation) {
+        self.spare = self.window.remove(index).decoder;
+        self.cache.add_generation(generation.clone());
+    }
+
+    /// A parent has sent the digest of a generation that failed its hash.
+    pub fn on_digest(
+        &mut self,
+        now: Instant,
+        id: ParentId,
+        seq: TruncatedSeq,
+        digest: &Digest,
+        rng: &mut impl Rng,
+    ) -> Option<Outcome> {
+        let seq = self.cache.widen(seq)?;
+        let index = self.window.find(seq)?;
+        let PendingGeneration { decoder, recovery, .. } = &mut self.window[index];
+        let decoder = decoder.as_mut()?;
+        let held = decoder.held();
+        let culprit = recovery.on_digest(now, (id, digest), decoder, &mut self.pollution, rng);
+        self.counters.polluted += held - decoder.held();
+        Some(Outcome { seq, convicted: culprit?.into(), ..Outcome::default() })
     }
 
     pub fn on_reject(
@@ -320,13 +382,17 @@ impl Receiver {
         request_id: u8,
         parents: &mut Parents,
     ) {
-        parents.get_mut(slot).into_iter().for_each(|parent| parent.back_off_until(now + BACK_OFF));
-        self.window.iter_mut().for_each(|pending| pending.on_reject(now, slot, request_id));
-        self.next_review = now;
+        parents
+            .get_mut(slot)
+            .into_iter()
+            .for_each(|parent| parent.back_off_until(now + self.params.retry));
+        let asked =
+            self.window.select_mut(|it| it.in_flight.requests().any(|it| it.parent == slot));
+        asked.for_each(|pending| pending.in_flight.on_reject(slot, request_id));
     }
 
-    /// Pulls what the generations that are due for a review lack.
-    pub fn review(
+    /// Pulls what is missing and not on its way, of the generations that have changed or timed out.
+    pub fn repair(
         &mut self,
         now: Instant,
         position: PlayoutPosition,
@@ -334,32 +400,29 @@ impl Receiver {
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
-        let (verify_first, bitrate) = (self.pollution.verifies_first(now), self.cache.bitrate());
-        let most = bitrate.scaled(CATCH_UP);
-        let rate = parents.pull_budget(bitrate, verify_first).map_or(most, |left| left.min(most));
-        let packets_per_sec = rate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
-        self.bulk_intake.fill(now, packets_per_sec, INTAKE_BURST);
-        let PlayoutPosition { urgent_before, live_from, in_order, .. } = position;
+        let Self { params, cache, window, budget, pollution: alert, .. } = self;
+        let most = cache.bitrate().scaled(params.catch_up);
+        let left = parents.pull_budget(cache.bitrate(), alert.verifies_first(now));
+        let rate = left.map_or(most, |left| left.min(most));
+        budget.fill(now, rate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32, params.burst);
         let head = position.head.unwrap_or(u32::MAX);
-        let next_up =
-            head..self.window.seqs_from(head).take(NEXT_UP).last().map_or(0, |seq| seq + 1);
-        let mut context = RepairContext {
-            now,
-            next_up,
-            parents,
-            counters: &mut self.bulk_intake,
-            verify_first,
-            position,
-            rng,
-        };
-        self.next_review = Instant::NEVER;
-        let (backlog, urgent) = if in_order { (0, u32::MAX) } else { (live_from, urgent_before) };
-        for pending in self.window.by_urgency(backlog, urgent) {
-            // What little room there is would otherwise go to whichever's turn came first.
-            if pending.next_review <= now || (in_order && pending.is_wanting) {
-                pending.review(now, self.cache.manifest(pending.seq).is_some(), &mut context, net);
-            }
-            self.next_review = self.next_review.min(pending.next_review);
+        let next_up = head..window
+            .seqs()
+            .filter(|&seq| seq >= head)
+            .take(params.partial_window)
+            .last()
+            .map_or(0, |seq| seq + 1);
+        // A browser's connections are so narrow that each generation must have all it lacks before the next.
+        let strict = parents.in_tab;
+        let newest_from = if params.newest_first && !strict { next_up.end } else { u32::MAX };
+        let order = (if strict { 0 } else { position.live_from }, newest_from);
+        let mut repair =
+            Repair { now, params, position, next_up, alert, budget, parents, rng, net };
+        window
+            .repair(now, order, strict, |pending| repair.run(pending, cache.manifest(pending.seq)));
+        if now - self.ranks_requested >= parents.timers.keepalive && window.needs_ranks() {
+            self.ranks_requested = now;
+            parents.report_to(parents.select(|it| it.is_live(now)));
         }
     }
 }

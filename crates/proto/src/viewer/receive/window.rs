@@ -1,19 +1,41 @@
-//! The generations that a viewer wants and has not yet verified.
+//! The generations that a viewer wants and has not yet verified, and when each next needs attention.
 
 use std::ops::{Index, IndexMut};
 
 use super::pending::PendingGeneration;
+use super::repair::Wait;
 use crate::Instant;
 use crate::wire::{TruncatedSeq, Wants};
 
-/// The most generations chased at once.
-pub(crate) const MAX_PENDING: usize = 512;
+/// The most generations that are pending at once.
+pub(super) const MAX_PENDING: usize = 512;
+
+struct Entry {
+    seq: u32,
+    /// What its repair is waiting for, or `None` if it has changed since that was worked out.
+    wait: Option<Wait>,
+    pending: Box<PendingGeneration>,
+}
+
+impl Entry {
+    /// The only way to change a generation, so no change can leave its timer stale.
+    #[inline]
+    fn change(&mut self) -> &mut PendingGeneration {
+        self.wait = None;
+        &mut self.pending
+    }
+
+    #[inline]
+    fn timeout(&self) -> Instant {
+        self.wait.map_or(Instant::LONG_AGO, Wait::until)
+    }
+}
 
 #[derive(Default)]
-pub(crate) struct ReceiveWindow {
-    /// Oldest first. Their places in the stream are kept beside them for searching.
-    window: Vec<(u32, Box<PendingGeneration>)>,
-    /// Everything wanted before this one is chased or verified. `None` until we are tuned in.
+pub(super) struct ReceiveWindow {
+    /// Oldest first.
+    entries: Vec<Entry>,
+    /// Everything wanted before this one is pending or verified. `None` until we follow the stream.
     pub opened: Option<u32>,
 }
 
@@ -21,7 +43,7 @@ impl ReceiveWindow {
     /// The index of generation `seq`, which holds until one is added or removed.
     #[inline]
     pub fn find(&self, seq: u32) -> Option<usize> {
-        self.window.iter().rposition(|(it, _)| *it == seq)
+        self.entries.iter().rposition(|it| it.seq == seq)
     }
 
     #[inline]
@@ -29,63 +51,80 @@ impl ReceiveWindow {
         Some(&self[self.find(seq)?])
     }
 
-    /// Their places, from `seq` on.
-    pub fn seqs_from(&self, seq: u32) -> impl Iterator<Item = u32> {
-        self.window.iter().map(|(it, _)| *it).filter(move |&it| it >= seq)
+    /// Their sequence numbers, oldest first.
+    pub fn seqs(&self) -> impl Iterator<Item = u32> {
+        self.entries.iter().map(|it| it.seq)
     }
 
-    /// Returns the index of a new chase, unless there is one already or no room.
+    /// Returns the index of a new entry, unless there is one already or no room.
     pub fn add(&mut self, seq: u32, now: Instant) -> Option<usize> {
-        let index = self.window.binary_search_by_key(&seq, |(seq, _)| *seq).err()?;
-        (self.window.len() < MAX_PENDING).then(|| {
-            self.window.insert(index, (seq, Box::new(PendingGeneration::new(seq, now))));
+        let index = self.entries.binary_search_by_key(&seq, |it| it.seq).err()?;
+        (self.entries.len() < MAX_PENDING).then(|| {
+            let pending = Box::new(PendingGeneration::new(seq, now));
+            self.entries.insert(index, Entry { seq, wait: None, pending });
             index
         })
     }
 
     pub fn remove(&mut self, index: usize) -> Box<PendingGeneration> {
-        self.window.remove(index).1
+        self.entries.remove(index).pending
     }
 
     pub fn drain_before(&mut self, seq: u32) -> impl Iterator<Item = Box<PendingGeneration>> {
-        let count = self.window.iter().take_while(|(it, _)| *it < seq).count();
-        self.window.drain(..count).map(|(_, pending)| pending)
+        let count = self.entries.iter().take_while(|it| it.seq < seq).count();
+        self.entries.drain(..count).map(|it| it.pending)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut PendingGeneration> {
-        self.among(|_| true)
-    }
-
-    /// Those whose places pass `test`.
-    pub fn among(
+    /// Those that pass `test`, to be changed.
+    pub fn select_mut(
         &mut self,
-        test: impl Fn(u32) -> bool,
+        test: impl Fn(&PendingGeneration) -> bool,
     ) -> impl Iterator<Item = &mut PendingGeneration> {
-        self.window.iter_mut().filter(move |(seq, _)| test(*seq)).map(|(_, pending)| &mut **pending)
+        self.entries.iter_mut().filter(move |it| test(&it.pending)).map(Entry::change)
     }
 
-    /// Those about to be played, then the newest, which children are waiting for too, and last the
-    /// backlog from before `live_from`.
-    pub fn by_urgency(
+    /// When [`Self::repair`] next has something to do.
+    #[inline]
+    pub fn poll_timeout(&self) -> Instant {
+        self.entries.iter().map(Entry::timeout).fold(Instant::NEVER, Instant::min)
+    }
+
+    /// Whether some generation lacks packets that no parent is known to have.
+    pub fn needs_ranks(&self) -> bool {
+        self.entries.iter().any(|it| matches!(it.wait, Some(Wait::Ranks(_))))
+    }
+
+    /// Runs `repair` on those that have changed or timed out: earliest deadline first, but the
+    /// backlog from before `live_from` last. If `strict`, none overtakes one that waits for room.
+    pub fn repair(
         &mut self,
-        live_from: u32,
-        urgent_before: u32,
-    ) -> impl Iterator<Item = &mut PendingGeneration> {
-        let split = self.window.partition_point(|(seq, _)| *seq < live_from);
-        let (backlog, live) = self.window.split_at_mut(split);
-        let split = live.partition_point(|(seq, _)| *seq < urgent_before);
-        let (urgent, fresh) = live.split_at_mut(split);
-        urgent.iter_mut().chain(fresh.iter_mut().rev()).chain(backlog).map(|(_, it)| &mut **it)
+        now: Instant,
+        (live_from, newest_from): (u32, u32),
+        strict: bool,
+        mut repair: impl FnMut(&mut PendingGeneration) -> Wait,
+    ) {
+        let split = self.entries.partition_point(|it| it.seq < live_from);
+        let (backlog, live) = self.entries.split_at_mut(split);
+        let split = live.partition_point(|it| it.seq < newest_from);
+        let (live, newest) = live.split_at_mut(split);
+        let mut blocked = None;
+        for entry in live.iter_mut().chain(newest.iter_mut().rev()).chain(backlog) {
+            if entry.timeout() <= now {
+                entry.wait = Some(blocked.unwrap_or_else(|| repair(&mut entry.pending)));
+            } else if strict && matches!(entry.wait, Some(Wait::Room(_))) {
+                blocked = blocked.or(entry.wait);
+            }
+        }
     }
 
     /// The generations from `from` on that we want pushed, or announced.
     pub fn wants(&self, from: u32) -> Wants {
         let opened = self.opened.unwrap_or(from);
         let wanted = self
-            .window
+            .entries
             .iter()
-            .filter(|(seq, pending)| *seq >= from && !pending.push_timed_out)
-            .map(|(seq, _)| *seq);
+            .filter(|it| it.seq >= from && it.pending.wants_pushes())
+            .map(|it| it.seq);
         let from = wanted.clone().next().unwrap_or(opened.max(from));
         let settled = 1u32.checked_shl(opened.saturating_sub(from)).map_or(u32::MAX, |bit| bit - 1);
         let except = wanted
@@ -100,13 +139,13 @@ impl Index<usize> for ReceiveWindow {
 
     #[inline]
     fn index(&self, index: usize) -> &PendingGeneration {
-        &self.window[index].1
+        &self.entries[index].pending
     }
 }
 
 impl IndexMut<usize> for ReceiveWindow {
     #[inline]
     fn index_mut(&mut self, index: usize) -> &mut PendingGeneration {
-        &mut self.window[index].1
+        self.entries[index].change()
     }
 }

@@ -54,6 +54,7 @@ impl Bench {
             small_mtu: false,
             verified,
             request_id: 0,
+            half_rank: 0,
             left: 0,
         };
         let coded = CodedPacket { header, coefficients: &coefficients, payload: &payload };

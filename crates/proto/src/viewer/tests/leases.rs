@@ -14,7 +14,7 @@ const FIRST: ParentId = ParentId::new(0);
 /// Parents that would each lease up to so many lanes, with the lanes shared out among them.
 fn leased(limits: &[u8]) -> Parents {
     let mut parents = connected(limits);
-    parents.iter_mut().for_each(|(_, it)| it.on_data(NOW));
+    parents.iter_mut().for_each(|(_, it)| it.on_data(NOW, 0));
     settle(&mut parents);
     parents.report(NOW, |_| ReceiverReport::default(), &mut Notepad::default());
     parents

@@ -2,7 +2,7 @@ use std::iter::{once, repeat_n};
 
 use crate::fixtures::at;
 use crate::tuning::{ALERT_STEP, TICK};
-use crate::viewer::receive::pollution_alert::PollutionAlert;
+use crate::viewer::receive::pollution::PollutionAlert;
 use crate::wire::Status;
 use crate::{Instant, TimeDelta};
 

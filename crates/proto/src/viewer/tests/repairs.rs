@@ -7,15 +7,15 @@ use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::{MAX_BLOCKS, encode};
 
 use crate::fixtures::*;
-use crate::tuning::{HEDGE, HEDGE_LOAD, NEARLY_WHOLE, PUSH_PATIENCE, STALL};
+use crate::params::RepairParams;
 use crate::viewer::parents::{ParentId, Parents};
-use crate::viewer::receive::Receiver;
-use crate::viewer::receive::requests::{PlayoutPosition, SERVICE};
+use crate::viewer::receive::{PlayoutPosition, Receiver};
 use crate::wire::{
-    CodedPacket, Have, PacketHeader, ReceiverReport, Status, TruncatedSeq, Upstream,
+    CodedPacket, Have, PacketHeader, Ranks, ReceiverReport, Status, TruncatedSeq, Upstream,
 };
 use crate::*;
 
+const PARAMS: &RepairParams = &RepairParams::DEFAULT;
 /// The generation that is to be repaired.
 const SEQ: u32 = 1;
 const PUSHER: ParentId = ParentId::new(0);
@@ -30,6 +30,7 @@ struct Bench {
     receiver: Receiver,
     parents: Parents,
     rng: ChaCha8Rng,
+    position: PlayoutPosition,
 }
 
 impl Bench {
@@ -44,13 +45,16 @@ impl Bench {
             parents.connect(at(0), contact, false, &mut net);
             parents.on_connected(now, slot);
             parents.on_status(now, slot, &status(0));
-            parents.get_mut(slot).unwrap().on_data(now);
+            parents.get_mut(slot).unwrap().on_data(now, 0);
         }
-        let mut receiver = Receiver::new(MAX_DELAY, Fidelity::REAL, now);
+        let mut receiver = Receiver::new(PARAMS, MAX_DELAY, Fidelity::REAL, now);
         receiver.cache.add_manifest(full_generation(SEQ).manifest().clone());
         receiver.follow_from(now, SEQ, &parents);
-        let mut bench = Self { now, receiver, parents, rng: rng() };
+        let position =
+            PlayoutPosition { head: Some(SEQ), time_base: None, live_from: 0, upload_lanes: 0 };
+        let mut bench = Self { now, receiver, parents, rng: rng(), position };
         (0..MAX_BLOCKS as u8 - missing).rev().for_each(|left| bench.push(SEQ, left + owed));
+        bench.reports();
         bench
     }
 
@@ -58,54 +62,85 @@ impl Bench {
     fn with_holders(mut self, load: u8) -> Self {
         let have = Have { newest: TruncatedSeq::of(SEQ), recent: 1, run: 0 };
         for slot in HOLDERS {
-            self.trust(slot);
+            self.parents.get_mut(slot).unwrap().on_verified_data();
             self.parents.on_status(self.now, slot, &Status { have, ..status(load) });
             self.receiver.on_have(self.now, slot, &have, &self.parents);
         }
         self
     }
 
-    fn trust(&mut self, slot: ParentId) {
-        self.parents.get_mut(slot).unwrap().on_verified_data();
+    /// It is to be played this soon.
+    fn due_in(mut self, time: TimeDelta) -> Self {
+        self.position.time_base = Some(self.now + time - full_generation(SEQ).manifest().time);
+        self
+    }
+
+    fn on_rank(&mut self, id: ParentId, rank: u8) {
+        self.receiver.on_ranks(id, &Ranks { first: TruncatedSeq::of(SEQ), ranks: vec![rank] });
     }
 
     fn push(&mut self, seq: u32, left: u8) {
+        let coefficients = self.rng.random();
+        self.receive(PUSHER, seq, (0, left), coefficients);
+    }
+
+    fn receive(
+        &mut self,
+        from: ParentId,
+        seq: u32,
+        (request_id, left): (u8, u8),
+        coefficients: [u8; MAX_BLOCKS],
+    ) {
         let generation = full_generation(seq);
         let (layout, blocks) = generation.blocks().unwrap();
-        let coefficients: [u8; MAX_BLOCKS] = self.rng.random();
         let mut payload = vec![0; layout.block_len()];
         encode(layout.shape, blocks, &coefficients, &mut payload);
         let (seq, len) = (TruncatedSeq::of(seq), layout.len);
-        let header =
-            PacketHeader { seq, len, small_mtu: false, verified: false, request_id: 0, left };
+        let header = PacketHeader {
+            seq,
+            len,
+            small_mtu: false,
+            verified: false,
+            request_id,
+            half_rank: 0,
+            left,
+        };
         let coded = CodedPacket { header, coefficients: &coefficients, payload: &payload };
-        self.receiver.on_coded(self.now, PUSHER, &coded, true, &mut self.parents, &mut self.rng);
+        self.receiver.on_coded(self.now, from, &coded, true, &mut self.parents, &mut self.rng);
     }
 
-    /// Runs on for `span`. Returns who was asked for the generation, and for how many packets.
-    fn pulls_within(&mut self, span: TimeDelta) -> Vec<(ParentId, u8)> {
-        let Self { now, receiver, parents, rng } = self;
-        let position = PlayoutPosition {
-            head: Some(SEQ),
-            urgent_before: 0,
-            live_from: 0,
-            in_order: false,
-            upload_lanes: 0,
-        };
-        for _ in 0..span.as_millis() {
-            *now += TimeDelta::millis(1);
-            if receiver.next_review() <= *now {
-                receiver.review(*now, position, parents, rng, &mut Notepad::default());
-            }
-        }
+    /// The reports that are due.
+    fn reports(&mut self) -> Vec<(ParentId, ReceiverReport)> {
+        let Self { now, receiver, parents, .. } = self;
         let mut net = Notepad::default();
-        parents.report(*now, |_| ReceiverReport::default(), &mut net);
-        let pulls = net.messages.iter().flat_map(|(conn, message)| {
+        parents.report(*now, |it| receiver.complete(*now, it, ReceiverReport::default()), &mut net);
+        let reports = net.messages.iter().map(|(conn, message)| {
             let Some(Upstream::Report(report)) = Upstream::parse(message) else { panic!() };
-            report.pulls.into_iter().map(|pull| (ParentId::new(conn.0.into()), pull))
+            (ParentId::new(conn.0.into()), report)
         });
+        reports.collect()
+    }
+
+    /// Runs on for `span`, waking the receiver only when it asks to be.
+    fn reports_within(&mut self, span: TimeDelta) -> Vec<(ParentId, ReceiverReport)> {
+        let Self { now, receiver, parents, rng, position } = self;
+        let end = *now + span;
+        while receiver.poll_timeout() <= end {
+            *now = receiver.poll_timeout().max(*now);
+            receiver.repair(*now, *position, parents, rng, &mut Notepad::default());
+            assert!(receiver.poll_timeout() > *now);
+        }
+        *now = end;
+        self.reports()
+    }
+
+    /// Who is asked for the generation within `span`, and for how many packets.
+    fn pulls_within(&mut self, span: TimeDelta) -> Vec<(ParentId, u8)> {
+        let reports = self.reports_within(span).into_iter();
+        let pulls =
+            reports.flat_map(|(id, report)| report.pulls.into_iter().map(move |pull| (id, pull)));
         let ours = pulls.filter(|(_, pull)| pull.seq == TruncatedSeq::of(SEQ));
-        ours.map(|(slot, pull)| (slot, pull.count)).collect()
+        ours.map(|(id, pull)| (id, pull.count)).collect()
     }
 }
 
@@ -116,13 +151,13 @@ fn status(load: u8) -> Status {
 #[test]
 fn what_a_parent_still_owes_is_waited_for_before_it_is_pulled() {
     let mut bench = Bench::lacking(2, 2).with_holders(0);
-    assert_eq!(bench.pulls_within(PUSH_PATIENCE - MOMENT), []);
-    assert!(matches!(bench.pulls_within(MOMENT * 2)[..], [(_, 2)]));
+    assert_eq!(bench.pulls_within(PARAMS.push_timeout), []);
+    assert!(matches!(bench.pulls_within(MOMENT)[..], [(_, 2)]));
 }
 
 #[test]
 fn a_push_of_a_later_generation_has_what_its_sender_still_owed_pulled_without_that_wait() {
-    for owed in [2, NEARLY_WHOLE as u8 + 1] {
+    for owed in [2, 9] {
         let mut bench = Bench::lacking(owed, owed).with_holders(0);
         assert_eq!(bench.pulls_within(MOMENT), []);
         bench.push(SEQ + 1, 0);
@@ -132,40 +167,89 @@ fn a_push_of_a_later_generation_has_what_its_sender_still_owed_pulled_without_th
 }
 
 #[test]
-fn a_nearly_whole_generation_that_nobody_has_verified_is_repaired_from_a_trusted_part() {
-    let mut bench = Bench::lacking(2, 0);
-    bench.trust(PUSHER);
-    assert_eq!(bench.pulls_within(MOMENT), [(PUSHER, 2)]);
+fn a_packet_that_was_only_overtaken_is_not_pulled() {
+    let mut bench = Bench::lacking(2, 2).with_holders(0);
+    bench.push(SEQ, 0);
+    assert_eq!(bench.pulls_within(TimeDelta::millis(5)), []);
+    assert!(matches!(bench.pulls_within(MOMENT)[..], [(_, 1)]));
 }
 
 #[test]
-fn an_untrusted_part_is_left_alone_until_the_generation_has_stalled() {
-    assert_eq!(Bench::lacking(2, 0).pulls_within(STALL - MOMENT), []);
+fn a_parent_that_pushes_nothing_new_cannot_put_the_repair_off() {
+    let mut bench = Bench::lacking(2, 2).with_holders(0);
+    assert_eq!(bench.pulls_within(PARAMS.push_timeout), []);
+    bench.receive(PUSHER, SEQ, (0, 2), [0; MAX_BLOCKS]);
+    assert!(matches!(bench.pulls_within(MOMENT)[..], [(_, 2)]));
 }
 
 #[test]
-fn a_wary_viewer_repairs_from_no_part_however_trusted() {
+fn a_viewer_that_is_stuck_asks_for_ranks_and_pulls_no_more_than_each_parent_holds() {
+    let mut bench = Bench::lacking(4, 0);
+    let reports = bench.reports_within(MOMENT);
+    let ours = Some(Ranks { first: TruncatedSeq::of(SEQ), ranks: vec![28] });
+    assert_eq!(reports.len(), 3);
+    assert!(reports.iter().all(|(_, it)| it.ranks == ours && it.pulls.is_empty()));
+
+    bench.on_rank(HOLDERS[0], 1);
+    bench.on_rank(HOLDERS[1], 2);
+    assert_eq!(bench.pulls_within(MOMENT), [(HOLDERS[0], 1), (HOLDERS[1], 2)]);
+}
+
+#[test]
+fn a_parent_that_sends_nothing_new_is_not_asked_again_until_its_rank_has_risen() {
+    let mut bench = Bench::lacking(1, 0);
+    bench.on_rank(HOLDERS[0], 20);
+    assert_eq!(bench.pulls_within(MOMENT), [(HOLDERS[0], 1)]);
+    bench.receive(HOLDERS[0], SEQ, (1, 0), [0; MAX_BLOCKS]);
+    assert_eq!(bench.pulls_within(MOMENT * 5), []);
+    bench.on_rank(HOLDERS[0], 21);
+    assert_eq!(bench.pulls_within(MOMENT), [(HOLDERS[0], 1)]);
+}
+
+#[test]
+fn much_is_pulled_from_parts_only_of_what_is_next_to_be_played() {
+    for (head, expected) in [(Some(SEQ), 1), (None, 0)] {
+        let mut bench = Bench::lacking(20, 0);
+        bench.position.head = head;
+        bench.on_rank(HOLDERS[0], 20);
+        assert_eq!(bench.pulls_within(MOMENT).len(), expected);
+    }
+}
+
+#[test]
+fn a_viewer_that_fears_pollution_pulls_from_no_part() {
     let mut bench = Bench::lacking(2, 0);
-    bench.trust(PUSHER);
+    bench.on_rank(HOLDERS[0], 20);
     bench.receiver.pollution.follow(bench.now, repeat_n(Status::MAX_ALERT, 3));
-    assert_eq!(bench.pulls_within(STALL * 2), []);
-}
-
-/// The pulls for a small repair from holders with this `load`: at first, and once those have lapsed.
-fn repair_and_retry(load: u8) -> [Vec<(ParentId, u8)>; 2] {
-    let mut bench = Bench::lacking(HEDGE, 0).with_holders(load);
-    [MOMENT, ROUND_TRIP + SERVICE + MOMENT].map(|span| bench.pulls_within(span))
+    assert_eq!(bench.pulls_within(MOMENT * 10), []);
 }
 
 #[test]
-fn a_small_repair_is_asked_of_one_parent_and_once_unanswered_of_two() {
-    let [first, retry] = repair_and_retry(HEDGE_LOAD - 1);
-    assert!(matches!(first[..], [(_, HEDGE)]), "{first:?}");
-    assert_eq!(retry, HOLDERS.map(|slot| (slot, HEDGE)));
+fn an_unanswered_pull_is_repeated_of_another_parent_once_it_has_timed_out() {
+    let mut bench = Bench::lacking(2, 0).with_holders(0);
+    let [first, meanwhile, retry] =
+        [MOMENT, MOMENT, MOMENT * 2].map(|span| bench.pulls_within(span));
+    assert!(
+        matches!((&first[..], &meanwhile[..], &retry[..]), ([(a, 2)], [], [(b, 2)]) if a != b),
+        "{first:?}, {retry:?}"
+    );
 }
 
 #[test]
-fn an_unanswered_repair_is_not_also_asked_of_a_second_parent_that_is_heavily_loaded() {
-    let [first, retry] = repair_and_retry(HEDGE_LOAD);
-    assert!(matches!(retry[..], [(_, HEDGE)]) && retry != first, "{first:?}, then {retry:?}");
+fn an_answer_that_comes_after_its_timeout_still_lengthens_the_next() {
+    let mut bench = Bench::lacking(2, 0).with_holders(0);
+    let [(asked, _)] = bench.pulls_within(MOMENT)[..] else { panic!() };
+    bench.pulls_within(MOMENT * 3);
+    bench.receive(asked, SEQ, (1, 1), [0; MAX_BLOCKS]);
+    assert!(bench.parents.get(asked).unwrap().max_rtt() >= MOMENT * 4);
+}
+
+#[test]
+fn a_small_pull_is_hedged_only_near_its_deadline_and_where_there_is_upload_to_spare() {
+    let asked = |due_in, load| {
+        Bench::lacking(PARAMS.hedge, 0).with_holders(load).due_in(due_in).pulls_within(MOMENT).len()
+    };
+    assert_eq!(asked(PARAMS.slack, PARAMS.hedge_load - 1), 2);
+    assert_eq!(asked(PARAMS.slack * 2, PARAMS.hedge_load - 1), 1);
+    assert_eq!(asked(PARAMS.slack, PARAMS.hedge_load), 1);
 }

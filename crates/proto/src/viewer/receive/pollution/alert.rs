@@ -3,10 +3,14 @@
 //! A mesh that is half wary serves both halves badly, so the alarm spreads from parent to child.
 //! It loses a step at every hop, and so dies out unless fresh proof keeps it up.
 
-use crate::Instant;
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{ALERT_STEP, LONE_ALARM, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST};
+use crate::tuning::{
+    ALERT_STEP, LONE_ALARM, REQUEST_DEFERRAL, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST,
+    UPLOAD_STEPS,
+};
+use crate::viewer::parents::parent::Parent;
 use crate::wire::Status;
+use crate::{Instant, TimeDelta};
 
 pub(crate) struct PollutionAlert {
     until: Instant,
@@ -41,11 +45,11 @@ impl PollutionAlert {
         if self.verifies_first(now) { steps.clamp(1, Status::MAX_ALERT.into()) as u8 } else { 0 }
     }
 
-    /// Whether any generation has failed its hash. Until one has, even new parents' packets are
-    /// passed on, which is what lets a newcomer upload at once.
+    /// Whether a parent's packets may be passed on before they are verified. Until some generation
+    /// has failed its hash even a new parent's may, which is what lets a newcomer upload at once.
     #[inline]
-    pub fn has_seen_corruption(&self) -> bool {
-        self.seen_corruption
+    pub fn may_forward(&self, parent: &Parent) -> bool {
+        !self.seen_corruption || parent.has_verified_data()
     }
 
     /// Whole generations cross browsers' connections so slowly that being wary would cost more than any
@@ -55,6 +59,14 @@ impl PollutionAlert {
         if exempt {
             self.until = self.until.min(now);
         }
+    }
+
+    /// How long to leave a generation that only this many `holders` have to viewers with better
+    /// uplinks. While nothing is pushed, the first copies should go to those who pass them on fastest.
+    pub fn deferral(&self, now: Instant, holders: usize, upload_lanes: u16) -> TimeDelta {
+        let steps = UPLOAD_STEPS.iter().filter(|&&step| upload_lanes < step).count();
+        let defers = self.verifies_first(now) && holders <= steps;
+        REQUEST_DEFERRAL * if defers { steps as i64 } else { 0 }
     }
 
     fn raise(&mut self, now: Instant, level: u8) {
