@@ -2,14 +2,27 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::webrtc::{TAB_PREFIX, is_private_tab};
+use crate::webrtc::{TAB_PREFIX, is_tab, prefix_of_tab};
 
 /// However small a table, one prefix may have this many places in it.
 pub(crate) const LEAST_SHARE: usize = 3;
 
 /// A public /24 or /48.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct IpPrefix(pub(crate) [u8; 6]);
+
+/// Whoever gets one vote or one share: a public prefix, or one socket on our own network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Principal {
+    Prefix(IpPrefix),
+    Local(IpAddr, u16),
+}
+
+impl Principal {
+    pub fn of(address: SocketAddr) -> Self {
+        IpPrefix::of(address).map_or(Self::Local(address.ip(), address.port()), Self::Prefix)
+    }
+}
 
 /// How far an address reaches.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,10 +59,13 @@ impl IpPrefix {
             .is_some_and(|prefix| others.iter().any(|&it| Self::of(it) == Some(prefix)))
     }
 
-    /// `None` for hosts on our own network, which are not rationed.
+    /// `None` for hosts on our own network, which are not limited. A browser is in the prefix of its
+    /// real address.
     pub fn of(address: SocketAddr) -> Option<Self> {
-        let is_rationed = scope(address.ip()) == Scope::Public && !is_private_tab(address);
-        is_rationed.then(|| match address.ip().to_canonical() {
+        if is_tab(address) {
+            return prefix_of_tab(address);
+        }
+        (scope(address.ip()) == Scope::Public).then(|| match address.ip().to_canonical() {
             IpAddr::V4(ip) => {
                 let [a, b, c, _] = ip.octets();
                 Self([0, 0, 0, a, b, c])

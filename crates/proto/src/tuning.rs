@@ -111,13 +111,3 @@ pub const HANDOVER: TimeDelta = TimeDelta::millis(125);
 pub const OVERLOAD_RETRY_AFTER: TimeDelta = TimeDelta::millis(1_200);
 /// ...and for this long the viewer asks its neighbours first. Their choice is poorer, so no longer.
 pub const OVERLOAD_TIME: TimeDelta = TimeDelta::secs(6);
-
-// Admission (journal/14-admission.md)
-
-/// A viewer that uploads less than it watches is admitted while the swarm's load is below this...
-pub const ADMIT_LOAD: f64 = 0.91;
-/// ...plus up to this much for its strength and its wait.
-pub const ADMIT_PRIORITY: f64 = 0.05;
-/// Above this load, if viewers are lagging, the newest weak ones are shed. It is well above 1 because
-/// their lagging is counted in the load, and their delay absorbs a short overload.
-pub const SHED_LOAD: f64 = 1.15;

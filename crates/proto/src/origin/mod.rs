@@ -23,7 +23,7 @@ use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::tracker::OriginOffer;
-use crate::tuning::{HIGH_FANOUT_STREAMS, STRONG, TICK};
+use crate::tuning::{HIGH_FANOUT_STREAMS, TICK};
 use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
 use crate::{
     ConnectionId, Generation, GenerationId, Instant, Lanes, Net, Rate, Role, SwarmStats, TimeDelta,
@@ -42,6 +42,8 @@ const LEAST_KEPT_SHARE: f64 = 0.35;
 const MOST_KEPT_SHARE: f64 = 0.85;
 /// One IP prefix may have a slot for every this many lanes: about one slot in seven.
 const LANES_PER_PREFIX_CHILD: usize = 64;
+/// With no generation this new, viewers have no stream to expect.
+const IDLE_AFTER: TimeDelta = TimeDelta::secs(1);
 /// How long after the end the origin goes on serving, at least.
 const LINGER: TimeDelta = TimeDelta::secs(1);
 
@@ -266,25 +268,22 @@ impl Origin {
         self.sender.set_uplink(capacity, pace, self.cache.bitrate());
         self.sender.tick(now, net);
         self.retransmit(now);
-        // Slots come and go with the tracker's traffic; a little slack saves evictions.
-        while self.sender.heard_children(now) > self.slots() + self.slots() / 8
-            && let Some((weakest, _)) = self.sender.weakest(now)
-        {
-            self.sender.dismiss(now, weakest, ChildDrop::NoSlot, net);
+        let children = self.sender.slot_holders(now, net);
+        let relays = self.sender.heard_children(now) - children.len();
+        let newest = self.cache.newest().map(|it| self.signer.clock_began + it.time);
+        let offer = OriginOffer {
+            afford: self.spare_egress(),
+            key: net.key(),
+            capacity: self.sender.capacity() as u32,
+            room: self.sender.room(),
+            slots: self.slots().saturating_sub(relays),
+            is_sending: newest.is_some_and(|ingested| now - ingested < IDLE_AFTER),
+        };
+        for conn in self.tracker.offer(now, offer, children) {
+            self.sender.dismiss(now, conn, ChildDrop::NoSlot, net);
         }
         let room = OriginRoom { spare: self.spare_egress(), pace, other: self.tracker.egress() };
         self.edge.tick(now, room, net.sent());
-        self.tracker.offer(
-            now,
-            OriginOffer {
-                afford: self.spare_egress(),
-                key: net.key(),
-                capacity: self.sender.capacity() as u32,
-                slots: self.slots(),
-                vacant: self.slots().saturating_sub(self.sender.heard_children(now)),
-                weakest: self.sender.weakest(now).map_or(STRONG, |(_, upload_lanes)| upload_lanes),
-            },
-        );
     }
 
     /// The delay bound that it signs.
@@ -314,11 +313,12 @@ impl Role for Origin {
         self.config.params.versions
     }
 
-    fn should_accept(&self, _: SocketAddr) -> bool {
-        self.sender.children() < 3 * self.slots() + 16
+    fn should_accept(&self, from: SocketAddr) -> bool {
+        self.tracker.expects_at_origin(from) && self.sender.children() < 3 * self.slots() + 16
     }
 
     fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        self.tracker.on_origin_connected(net.address(conn));
         self.sender.add(now, conn, net);
     }
 

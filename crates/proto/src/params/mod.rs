@@ -27,6 +27,7 @@ macro_rules! params {
     };
 }
 
+mod admission;
 mod congestion;
 mod edge;
 mod playout;
@@ -34,6 +35,7 @@ mod repair;
 mod seeding;
 mod sender;
 
+pub use self::admission::{AdmissionParams, OriginSlotParams};
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
 pub use self::edge::EdgeParams;
 pub use self::playout::PlayoutParams;
@@ -63,6 +65,10 @@ params! {
         sender: SenderParams = SenderParams::DEFAULT,
         /// How the origin gets each generation into the swarm.
         seeding: SeedingParams = SeedingParams::DEFAULT,
+        /// Who may join, and who must leave when upload runs short.
+        admission: AdmissionParams = AdmissionParams::DEFAULT,
+        /// Which viewers the origin sends to.
+        origin_slots: OriginSlotParams = OriginSlotParams::DEFAULT,
     }
 }
 

@@ -24,9 +24,10 @@ use crate::congestion::probe_receiver::Trains;
 use crate::congestion::votes::Voter;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
-use crate::prefix::IpPrefix;
+use crate::prefix::{IpPrefix, Principal};
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::MAX_BLOCK_LEN;
+use crate::tracker::SlotHolder;
 use crate::tuning::HIGH_FANOUT_HOLD;
 use crate::webrtc::is_tab;
 use crate::wire::{
@@ -109,13 +110,19 @@ impl Sender {
         self.children.allocator.among_tabs = among_tabs;
     }
 
-    /// The child with the poorest uplink, and that uplink in lanes. It is never a relay, nor quiet.
-    pub fn weakest(&self, now: Instant) -> Option<(ConnectionId, u16)> {
+    /// The children that are neither relays nor quiet.
+    pub fn slot_holders(&self, now: Instant, net: &impl Net) -> Vec<SlotHolder> {
         self.children
             .iter()
             .filter(|child| child.standing != Standing::Relay && now < child.quiet_at)
-            .map(|child| (child.conn, child.upload_lanes))
-            .min_by_key(|&(_, upload_lanes)| upload_lanes)
+            .map(|child| SlotHolder {
+                conn: child.conn,
+                prefix: child
+                    .prefix
+                    .map_or_else(|| Principal::of(net.address(child.conn)), Principal::Prefix),
+                upload_lanes: child.upload_lanes,
+            })
+            .collect()
     }
 
     pub fn next_timer(&self) -> Instant {

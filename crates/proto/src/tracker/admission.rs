@@ -1,124 +1,184 @@
-//! Who may join, judged by the whole swarm's load: the lanes that its viewers need, over the lanes
-//! that their uplinks and the origin's can carry.
+//! Admission control: a newcomer that uploads less than it watches is let in while the swarm has
+//! upload to spare, and the newest such viewers are shed if it stays short.
+//!
+//! Spare upload is known in two ways. *Declared*, it is the sum of what viewers say that they bring
+//! and take. That is exact and immediate, but any prefix can claim hundreds of viewers. *Measured*,
+//! it is the room left on the median uplink. Invented viewers cannot move that, but it is seconds
+//! late. So the declared figure is used, and where it rests on [doubted](super::prefix_totals)
+//! claims, the measured one decides. See journals 14 and 81.
 
-use super::totals::SwarmTotals;
-use crate::TimeDelta;
-use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, TICK};
-use crate::wire::{AdmissionDecision, Nat, RequestHeader};
+use std::collections::BTreeMap;
+
+use super::prefix_totals::PrefixTotals;
+use crate::params::AdmissionParams;
+use crate::prefix::Principal;
+use crate::tuning::{LANES, TICK};
+use crate::wire::RequestHeader;
+use crate::{Instant, TimeDelta};
 
 /// A wait this long earns all the priority that there is.
 const FULL_PRIORITY_WAIT_S: f64 = 30.0;
-/// A viewer is refused, rather than queued, once it has waited this long with no end in sight.
-const PATIENCE_S: u16 = 30;
-/// With all its viewers falling behind, a swarm's load is taken to be this much above their figures.
-const LAG_PENALTY: f64 = 0.5;
-/// The origin's rate is known and steady, so it needs less of the margin that viewers' uplinks do.
-const ORIGIN_WEIGHT: f64 = 1.08;
-/// One uplink may fall this far short; among many, such shortfalls cancel out.
-const CAPACITY_VARIATION: f64 = 0.9;
-/// A tab's lanes count for this much more, since parents keep a wider reserve among tabs.
-const TAB_MARGIN: f64 = 0.08;
-/// With this share of tabs, a new uplink takes about this long to count: channels must open first.
-const MANY_TABS: f64 = 0.25;
-const WARMING_S: f64 = 1.5;
-/// Nobody is shed unless this share of viewers say that they are falling behind.
-const STARVING_SHARE: f64 = 0.1;
-/// The weight of one tick in the rates below, which makes them averages over two seconds.
-const SMOOTHING: f64 = 0.05;
+/// Shedding starts with viewers who have watched for this long, and reaches back twice as far each second.
+const FIRST_SHED_AGE_S: f64 = 5.0;
 
-/// It keeps nothing about any one viewer: the queue is the viewers that keep asking.
-#[derive(Default)]
+/// The upload of the origin and the relays, in lanes. It is known, so none of it is held back.
+#[derive(Clone, Copy, Default)]
+pub(super) struct OwnUpload {
+    pub capacity: u32,
+    pub room: u32,
+}
+
 pub(super) struct Admission {
-    origin_capacity: u32,
-    /// The queue's length, and the seconds of waiting handed out since the last tick.
-    queued: f64,
-    waits_given: f64,
-    /// Queued viewers admitted a second, and since the last tick.
-    drain: f64,
-    drained: f64,
-    /// Weak viewers younger than this many seconds are being shed.
-    shed_age_s: f64,
-    /// The census's capacity, less what has come too lately to be in use among tabs.
+    params: &'static AdmissionParams,
+    own: OwnUpload,
+    /// Demand that was admitted too lately to show in the measured room, in lanes, by prefix.
+    recent: BTreeMap<Principal, f64>,
+    /// The sum of that, with at most one viewer's from each prefix.
+    recent_believed: f64,
+    /// Viewers' upload, averaged over the time that browsers take to connect to a new parent.
     warm: f64,
+    browser_share: f64,
+    short_since: Option<Instant>,
+    /// Weak viewers who have watched for fewer seconds than this are being shed.
+    shed_age_s: f64,
 }
 
 impl Admission {
-    pub fn queued(&self) -> f64 {
-        self.queued
-    }
-
-    fn load(&self, viewers: usize, totals: SwarmTotals) -> f64 {
-        let dependable = 1.0 - CAPACITY_VARIATION / ((totals.viewers + 1) as f64).sqrt();
-        let strain = 1.0 + LAG_PENALTY * totals.lagging as f64 / (totals.viewers + 10) as f64;
-        let margin = 1.0 + TAB_MARGIN * totals.share_of_tabs();
-        margin * strain * viewers as f64 * f64::from(LANES)
-            / (totals.capacity as f64 * dependable
-                + f64::from(self.origin_capacity) * ORIGIN_WEIGHT)
-                .max(1.0)
-    }
-
-    /// Whether a viewer brings more upload than it takes.
-    fn gives_more(header: &RequestHeader) -> bool {
-        f64::from(header.upload_lanes.unwrap_or(0)) * ADMIT_LOAD >= f64::from(LANES)
-    }
-
-    pub fn judge(&mut self, header: &RequestHeader, totals: SwarmTotals) -> AdmissionDecision {
-        let upload_lanes = f64::from(header.upload_lanes.unwrap_or(0)) / f64::from(LANES);
-        let priority =
-            (upload_lanes / 2.0 + f64::from(header.age_s) / FULL_PRIORITY_WAIT_S).min(1.0);
-        let limit = if Self::gives_more(header) {
-            f64::INFINITY
-        } else {
-            ADMIT_LOAD + ADMIT_PRIORITY * priority
-        };
-        let alone = self.origin_capacity > 0 && totals.viewers + totals.expected == 0;
-        let usable =
-            if totals.share_of_tabs() > MANY_TABS { self.warm as u64 } else { totals.capacity };
-        let joined = SwarmTotals {
-            capacity: usable + u64::from(header.upload_lanes.unwrap_or(0)),
-            ..totals
-        };
-        let load = self.load(totals.viewers + totals.expected + 1, joined);
-        let reachable = SwarmTotals { capacity: totals.open_capacity, ..totals };
-        let stranded = header.reach.nat == Nat::Symmetric
-            && self.load(totals.symmetric + 1, reachable) > ADMIT_LOAD;
-        if header.admitted || alone || (load <= limit && !stranded) {
-            self.drained += f64::from(!header.admitted && header.upload_lanes.is_some());
-            return AdmissionDecision::Admitted;
-        }
-        match self.queued / self.drain.max(1e-9) {
-            wait_s @ ..250.0 => AdmissionDecision::Queued(wait_s.ceil() as u8),
-            _ if header.age_s < PATIENCE_S => AdmissionDecision::Queued(0),
-            _ => AdmissionDecision::Full,
+    pub fn new(params: &'static AdmissionParams) -> Self {
+        Self {
+            params,
+            own: OwnUpload::default(),
+            recent: BTreeMap::new(),
+            recent_believed: 0.0,
+            warm: 0.0,
+            browser_share: 0.0,
+            short_since: None,
+            shed_age_s: 0.0,
         }
     }
 
-    /// A viewer has been told to ask again after `wait`.
-    pub fn turn_away(&mut self, wait: TimeDelta) {
-        self.waits_given += wait.as_secs_f64();
+    /// The lanes that a viewer takes beyond those that it brings.
+    fn deficit(&self, header: &RequestHeader) -> f64 {
+        f64::from(LANES) - self.params.usable_share * f64::from(header.upload_lanes.unwrap_or(0))
+    }
+
+    fn capacity(&self, totals: &PrefixTotals) -> f64 {
+        totals.balance().capacity as f64 + f64::from(self.own.capacity)
+    }
+
+    /// Lagging viewers are the sign that uplinks carry less than their owners think.
+    fn lag_penalty(&self, totals: &PrefixTotals) -> f64 {
+        self.params.lag_penalty * totals.summary().lagging_share * self.capacity(totals)
+    }
+
+    /// In lanes, leaving out all that is doubted.
+    fn declared_spare(&self, totals: &PrefixTotals) -> f64 {
+        let balance = totals.balance();
+        let uplinks = (totals.prefixes() + 1) as f64;
+        let margin = self.params.safety_margin * balance.capacity as f64 / uplinks.sqrt();
+        balance.believed as f64 + f64::from(self.own.capacity) - margin - self.lag_penalty(totals)
+    }
+
+    /// In lanes, after recent admissions. Every crowded prefix is taken to have had as many as
+    /// `prefix` has, so that they share the room equally and none can use up another's part.
+    fn measured_spare(&self, prefix: Principal, totals: &PrefixTotals) -> f64 {
+        let balance = totals.balance();
+        let room = totals.summary().room_share * balance.capacity as f64 + f64::from(self.own.room);
+        let recent = self.recent.get(&prefix).unwrap_or(&0.0) * balance.crowds.max(1) as f64;
+        room - self.recent_believed - recent - self.lag_penalty(totals)
+    }
+
+    /// Whether the swarm can carry a newcomer.
+    pub fn has_room(
+        &self,
+        prefix: Principal,
+        header: &RequestHeader,
+        totals: &PrefixTotals,
+    ) -> bool {
+        // What its own prefix brings beyond what is believed has been promised to nobody else.
+        let deficit = totals.deficit(prefix, header.upload_lanes.unwrap_or(0))
+            - totals.balance_of(prefix).doubted_surplus as f64;
+        let is_first = self.own.capacity > 0 && totals.prefixes() == 0;
+        if deficit <= 0.0 || is_first {
+            return true;
+        }
+        let streams = f64::from(header.upload_lanes.unwrap_or(0)) / f64::from(LANES);
+        let priority = (streams / 2.0 + f64::from(header.age_s) / FULL_PRIORITY_WAIT_S).min(1.0);
+        let cold =
+            self.params.usable_share * (totals.balance().capacity as f64 - self.warm).max(0.0);
+        let declared = self.declared_spare(totals) - cold * (2.0 * self.browser_share).min(1.0)
+            + priority * self.params.priority_share * self.capacity(totals);
+        let balance = totals.balance();
+        let least = match totals.is_full(prefix) {
+            true => f64::MIN,
+            false => declared - balance.doubted_deficit as f64,
+        };
+        let most = declared + balance.doubted_surplus as f64;
+        self.measured_spare(prefix, totals).clamp(least, most) >= deficit
+    }
+
+    /// A newcomer has been let in.
+    pub fn on_admitted(
+        &mut self,
+        prefix: Principal,
+        header: &RequestHeader,
+        totals: &PrefixTotals,
+    ) {
+        let deficit = totals.deficit(prefix, header.upload_lanes.unwrap_or(0));
+        if deficit > 0.0 {
+            let recent = self.recent.entry(prefix).or_default();
+            self.recent_believed += deficit.min(f64::from(LANES) - *recent).max(0.0);
+            *recent += deficit;
+        }
     }
 
     /// Whether a current viewer must go, so that the others can watch.
-    pub fn sheds(&self, header: &RequestHeader, totals: SwarmTotals) -> bool {
-        // A separate tracker cannot count the origin's upload or the relays', so it must not judge.
-        self.origin_capacity > 0
-            && f64::from(header.age_s) < self.shed_age_s
-            && !Self::gives_more(header)
-            && self.load(totals.viewers, totals) > SHED_LOAD
+    pub fn sheds(&self, prefix: Principal, header: &RequestHeader, totals: &PrefixTotals) -> bool {
+        if f64::from(header.age_s) >= self.shed_age_s || self.deficit(header) <= 0.0 {
+            return false;
+        }
+        // Doubted demand counts only against viewers whose own prefix has some.
+        let balance = totals.balance();
+        let doubted = totals.balance_of(prefix).doubted_deficit * balance.crowds;
+        self.is_short(doubted.min(balance.doubted_deficit), totals)
     }
 
-    pub fn tick(&mut self, totals: SwarmTotals, origin_capacity: u32) {
-        self.origin_capacity = origin_capacity;
-        let capacity = totals.capacity as f64;
-        self.warm =
-            capacity.min(self.warm + (capacity - self.warm) * TICK.as_secs_f64() / WARMING_S);
-        let period = TICK.as_secs_f64();
-        // Little's law: each second of waiting handed out in a second is one viewer in the queue.
-        self.queued += SMOOTHING * (std::mem::take(&mut self.waits_given) / period - self.queued);
-        self.drain += SMOOTHING * (std::mem::take(&mut self.drained) / period - self.drain);
+    fn is_short(&self, doubted_demand: i64, totals: &PrefixTotals) -> bool {
+        let shortfall = doubted_demand as f64 - self.declared_spare(totals);
+        // A separate tracker cannot count the origin's upload, so it must not judge.
+        self.own.capacity > 0
+            && totals.summary().lagging_share > self.params.shed_lagging_share
+            && shortfall > self.params.shed_shortfall * self.capacity(totals)
+    }
 
-        let lagging = totals.lagging as f64 > STARVING_SHARE * totals.viewers as f64;
-        let collapsed = lagging && self.load(totals.viewers, totals) > SHED_LOAD;
-        self.shed_age_s = if collapsed { (self.shed_age_s * 1.07).clamp(5.0, 1e6) } else { 0.0 };
+    /// Viewers announce their room once in every `announce_interval`.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        totals: &PrefixTotals,
+        own: OwnUpload,
+        announce_interval: TimeDelta,
+        browser_share: f64,
+    ) {
+        let capacity = totals.balance().capacity as f64;
+        let warming = TICK.as_secs_f64() / self.params.browser_warm_up.as_secs_f64();
+        self.warm = capacity.min(self.warm + (capacity - self.warm) * warming);
+        self.browser_share = browser_share;
+        self.own = own;
+        // A newcomer shows in the measured room once it has found parents and they have announced.
+        let kept = 1.0 - TICK.as_secs_f64() / (2.0 * announce_interval.as_secs_f64());
+        self.recent_believed = 0.0;
+        self.recent.retain(|_, lanes| {
+            *lanes *= kept;
+            self.recent_believed += lanes.min(LANES.into());
+            *lanes >= 1.0
+        });
+
+        let is_short = self.is_short(totals.balance().doubted_deficit, totals);
+        self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
+        let overdue = self.short_since.map(|since| now - since - self.params.shed_patience);
+        self.shed_age_s = overdue
+            .filter(|overdue| *overdue >= TimeDelta::ZERO)
+            .map_or(0.0, |overdue| FIRST_SHED_AGE_S * overdue.as_secs_f64().exp2());
     }
 }

@@ -1,150 +1,194 @@
-use super::admission::Admission;
-use super::totals::SwarmTotals;
-use crate::tuning::{ADMIT_LOAD, ADMIT_PRIORITY, LANES, SHED_LOAD, TICK};
-use crate::wire::{AdmissionDecision, Nat, Reach, RequestHeader};
+use super::admission::{Admission, OwnUpload};
+use super::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
+use crate::fixtures::{address, at};
+use crate::params::AdmissionParams;
+use crate::prefix::Principal;
+use crate::tuning::{LANES, TICK};
+use crate::wire::RequestHeader;
+use crate::{Instant, TimeDelta};
 
-const VIEWERS: usize = 10_000;
+const PARAMS: &AdmissionParams = &AdmissionParams::DEFAULT;
 const STREAM: u16 = LANES as u16;
+/// Hosts below this are the honest audience's prefixes.
+const VIEWERS: u16 = 4_000;
+const NEWCOMER: u16 = 9_000;
+const CROWD: u16 = 9_001;
 
-/// A swarm whose viewers need this share of its upload.
-fn loaded(load: f64) -> SwarmTotals {
-    let capacity = (VIEWERS as f64 * f64::from(LANES) / load) as u64;
-    SwarmTotals { viewers: VIEWERS, capacity, ..SwarmTotals::default() }
+struct Swarm {
+    admission: Admission,
+    totals: PrefixTotals,
+    own: OwnUpload,
+    browsers: f64,
+    now: Instant,
+}
+
+fn prefix(host: u16) -> Principal {
+    Principal::of(address(host))
 }
 
 fn header(upload_lanes: u16, age_s: u16) -> RequestHeader {
     RequestHeader { upload_lanes: Some(upload_lanes), age_s, ..RequestHeader::default() }
 }
 
-fn admits(header: RequestHeader, totals: SwarmTotals) -> bool {
-    Admission::default().judge(&header, totals) == AdmissionDecision::Admitted
+impl Swarm {
+    fn empty() -> Self {
+        let own = OwnUpload { capacity: LANES.into(), room: 0 };
+        Self {
+            admission: Admission::new(PARAMS),
+            totals: PrefixTotals::new(PARAMS),
+            own,
+            browsers: 0.0,
+            now: at(0),
+        }
+    }
+
+    /// Its viewers need this share of their upload. If `lagging`, half of them say that they are.
+    fn loaded(load: f64, lagging: bool) -> Self {
+        let mut swarm = Self::empty();
+        let capacity = (10.0 * f64::from(LANES) / load) as u32;
+        let room = (f64::from(capacity) * (PARAMS.usable_share - load)).max(0.0) as u32;
+        // Ten viewers share each prefix, so that loads can be set finely.
+        for host in 0..VIEWERS {
+            let lagging = if lagging { 5 } else { 0 };
+            swarm
+                .totals
+                .add(prefix(host), Claims { viewers: 10, capacity, room, lagging, starved: 0 });
+        }
+        swarm.wait(TICK);
+        swarm
+    }
+
+    fn wait(&mut self, span: TimeDelta) {
+        let end = self.now + span;
+        while self.now < end {
+            self.totals.tick(self.now);
+            self.admission.tick(
+                self.now,
+                &self.totals,
+                self.own,
+                TimeDelta::secs(2),
+                self.browsers,
+            );
+            self.now += TICK;
+        }
+    }
+
+    /// Twenty prefixes each claim 2,000 viewers like this one.
+    fn with_sybils(mut self, claims: Claims) -> Self {
+        for host in CROWD..CROWD + 20 {
+            (0..2_000).for_each(|_| _ = self.totals.add(prefix(host), claims));
+        }
+        self.wait(TimeDelta::secs(1));
+        self
+    }
+
+    fn admits(&self, header: RequestHeader) -> bool {
+        self.admission.has_room(prefix(NEWCOMER), &header, &self.totals)
+    }
+
+    fn sheds(&self, header: RequestHeader) -> bool {
+        self.admission.sheds(prefix(0), &header, &self.totals)
+    }
 }
 
-/// A full swarm at which `queued` viewers have been waiting, with one let in at each tick or none.
-fn with_queue(queued: i64, moving: bool) -> Admission {
-    let mut admission = Admission::default();
-    for _ in 0..200 {
-        admission.turn_away(TICK * queued);
-        if moving {
-            admission.judge(&header(0, 5), loaded(0.1));
-        }
-        admission.tick(loaded(1.0), 0);
-    }
-    admission
-}
+const STARVING: Claims = Claims { viewers: 1, capacity: 0, room: 0, lagging: 1, starved: 1 };
+const BOASTING: Claims = {
+    let lanes = MAX_CLAIM as u32;
+    Claims { viewers: 1, capacity: lanes, room: lanes, lagging: 0, starved: 0 }
+};
 
 #[test]
 fn a_weak_viewer_is_let_in_only_while_there_is_upload_to_spare() {
-    assert!(admits(header(0, 0), loaded(ADMIT_LOAD - 0.01)));
-    assert!(!admits(header(0, 0), loaded(ADMIT_LOAD + 0.01)));
-}
-
-#[test]
-fn those_just_admitted_count_before_they_advertise() {
-    assert!(!admits(
-        header(0, 0),
-        SwarmTotals { expected: VIEWERS / 10, ..loaded(ADMIT_LOAD - 0.01) }
-    ));
+    assert!(Swarm::loaded(PARAMS.usable_share - 0.03, false).admits(header(0, 0)));
+    assert!(!Swarm::loaded(PARAMS.usable_share + 0.01, false).admits(header(0, 0)));
 }
 
 #[test]
 fn the_last_places_go_to_the_stronger_and_to_those_who_have_waited() {
-    let nearly_full = loaded(ADMIT_LOAD + ADMIT_PRIORITY / 4.0);
-    assert!(!admits(header(0, 0), nearly_full));
-    assert!(admits(header(STREAM, 0), nearly_full));
-    assert!(admits(header(0, 60), nearly_full));
-    assert!(!admits(header(0, u16::MAX), loaded(ADMIT_LOAD + ADMIT_PRIORITY + 0.01)));
+    let nearly_full = Swarm::loaded(PARAMS.usable_share, false);
+    assert!(!nearly_full.admits(header(0, 0)));
+    assert!(nearly_full.admits(header(STREAM, 0)));
+    assert!(nearly_full.admits(header(0, 60)));
+    let full = Swarm::loaded(PARAMS.usable_share + PARAMS.priority_share + 0.01, false);
+    assert!(!full.admits(header(0, u16::MAX)));
 }
 
 #[test]
 fn a_viewer_that_brings_more_than_it_takes_is_let_into_any_swarm() {
-    assert!(admits(header(3 * STREAM, 0), loaded(2.0)));
+    assert!(Swarm::loaded(2.0, true).admits(header(3 * STREAM, 0)));
 }
 
 #[test]
-fn a_current_viewer_gets_new_parents_however_full_the_swarm_is() {
-    assert!(admits(RequestHeader { admitted: true, ..header(0, 0) }, loaded(2.0)));
+fn a_lagging_swarm_takes_no_weak_viewer_whatever_upload_it_declares() {
+    assert!(!Swarm::loaded(0.8, true).admits(header(0, 0)));
 }
 
 #[test]
-fn a_viewer_behind_a_symmetric_nat_waits_if_the_open_viewers_are_spoken_for() {
-    let symmetric_nat = RequestHeader { reach: Reach::ipv4(Nat::Symmetric), ..header(0, 0) };
-    let totals =
-        |symmetric| SwarmTotals { symmetric, open_capacity: 100 * u64::from(LANES), ..loaded(0.1) };
-    assert!(admits(symmetric_nat, totals(10)));
-    assert!(!admits(symmetric_nat, totals(100)));
+fn among_browsers_new_upload_counts_only_once_it_has_had_time_to_be_found() {
+    let mut swarm = Swarm { browsers: 1.0, ..Swarm::loaded(0.7, false) };
+    swarm.wait(TICK * 2);
+    assert!(!swarm.admits(header(0, 0)));
+    swarm.wait(TimeDelta::secs(6));
+    assert!(swarm.admits(header(0, 0)));
 }
 
 #[test]
 fn the_smallest_origin_admits_one_viewer() {
-    let mut admission = Admission::default();
-    admission.tick(SwarmTotals::default(), LANES.into());
-    assert_eq!(admission.judge(&header(0, 0), SwarmTotals::default()), AdmissionDecision::Admitted);
-    let taken = SwarmTotals { expected: 1, ..SwarmTotals::default() };
-    assert_ne!(admission.judge(&header(0, 0), taken), AdmissionDecision::Admitted);
+    let mut swarm = Swarm::empty();
+    swarm.wait(TICK);
+    assert!(swarm.admits(header(0, 0)));
+    swarm.totals.add(prefix(0), Claims { viewers: 1, ..Claims::default() });
+    assert!(!swarm.admits(header(0, 0)));
 }
 
 #[test]
-fn the_wait_is_the_queues_length_over_the_rate_at_which_it_moves() {
-    let mut admission = with_queue(500, true);
-    let AdmissionDecision::Queued(wait_s) = admission.judge(&header(0, 0), loaded(1.0)) else {
-        panic!()
-    };
-    assert!((f64::from(wait_s) - 500.0 * TICK.as_secs_f64()).abs() <= 1.0, "{wait_s}");
-    assert!((admission.queued() - 500.0).abs() < 5.0);
+fn invented_viewers_who_starve_turn_nobody_away_and_get_nobody_shed() {
+    let mut swarm = Swarm::loaded(0.8, false).with_sybils(STARVING);
+    swarm.wait(TimeDelta::secs(20));
+    assert!(swarm.admits(header(0, 0)) && !swarm.sheds(header(0, 1)));
 }
 
 #[test]
-fn a_queue_that_does_not_move_gives_no_estimate_and_then_refuses() {
-    let mut admission = with_queue(500, false);
-    assert_eq!(admission.judge(&header(0, 1), loaded(1.0)), AdmissionDecision::Queued(0));
-    assert_eq!(admission.judge(&header(0, 600), loaded(1.0)), AdmissionDecision::Full);
+fn invented_upload_lets_nobody_into_a_full_swarm() {
+    assert!(!Swarm::loaded(1.0, false).with_sybils(BOASTING).admits(header(0, 0)));
 }
 
 #[test]
-fn a_starving_swarm_sheds_its_newest_weak_viewers_first_and_stops_when_it_fits() {
-    let lagging = SwarmTotals { lagging: VIEWERS / 2, ..loaded(SHED_LOAD + 0.2) };
-    let mut admission = Admission::default();
-    admission.tick(lagging, 1);
-    assert!(admission.sheds(&header(0, 1), lagging));
-    assert!(!admission.sheds(&header(0, 600), lagging));
-    (0..300).for_each(|_| admission.tick(lagging, 1));
-    assert!(admission.sheds(&header(0, 600), lagging));
-    assert!(!admission.sheds(&header(3 * STREAM, 1), lagging));
-    assert!(!admission.sheds(&header(0, 1), loaded(SHED_LOAD * 0.99)));
+fn a_crowd_in_one_prefix_gets_the_room_that_there_is_and_no_more() {
+    let mut swarm = Swarm::loaded(0.85, false);
+    let mut admitted = 0;
+    while swarm.admission.has_room(prefix(CROWD), &header(0, 0), &swarm.totals) && admitted < 9_999
+    {
+        swarm.admission.on_admitted(prefix(CROWD), &header(0, 0), &swarm.totals);
+        swarm.totals.add(prefix(CROWD), Claims { viewers: 1, ..Claims::default() });
+        admitted += 1;
+    }
+    let fitting = 10.0 * f64::from(VIEWERS) * (PARAMS.usable_share / 0.85 - 1.0);
+    assert!((0.7 * fitting..fitting).contains(&f64::from(admitted)), "{admitted} of {fitting}");
 }
 
 #[test]
-fn nobody_is_shed_from_a_swarm_that_only_looks_overloaded() {
-    let mut admission = Admission::default();
-    admission.tick(loaded(2.0), 1);
-    assert!(!admission.sheds(&header(0, 1), loaded(2.0)));
+fn a_shortage_that_lasts_sheds_the_newest_weak_viewers_first() {
+    let mut swarm = Swarm::loaded(1.5, true);
+    swarm.wait(PARAMS.shed_patience - TimeDelta::secs(1));
+    assert!(!swarm.sheds(header(0, 1)), "it may yet pass");
+    swarm.wait(TimeDelta::secs(2));
+    assert!(swarm.sheds(header(0, 1)) && !swarm.sheds(header(0, 600)));
+    swarm.wait(TimeDelta::secs(10));
+    assert!(swarm.sheds(header(0, 600)) && !swarm.sheds(header(3 * STREAM, 1)));
 }
 
 #[test]
-fn only_a_tracker_that_knows_the_origins_upload_sheds() {
-    let lagging = SwarmTotals { lagging: VIEWERS / 2, ..loaded(SHED_LOAD + 0.2) };
-    for (origin_capacity, sheds) in [(0, false), (100, true)] {
-        let mut admission = Admission::default();
-        admission.tick(lagging, origin_capacity);
-        for fed_by_origin in [false, true] {
-            assert_eq!(
-                admission.sheds(&RequestHeader { fed_by_origin, ..header(0, 1) }, lagging),
-                sheds
-            );
-        }
+fn nobody_is_shed_from_a_swarm_that_only_looks_overloaded_or_only_lags() {
+    for mut swarm in [Swarm::loaded(2.0, false), Swarm::loaded(0.5, true)] {
+        swarm.wait(TimeDelta::secs(20));
+        assert!(!swarm.sheds(header(0, 1)));
     }
 }
 
 #[test]
-fn among_tabs_new_upload_counts_only_once_it_has_had_time_to_be_found() {
-    let among_tabs = |load| SwarmTotals { tabs: VIEWERS, ..loaded(load) };
-    let mut admission = Admission::default();
-    let mut admits_after = |ticks, totals| {
-        (0..ticks).for_each(|_| admission.tick(totals, 0));
-        admission.judge(&header(0, 0), totals) == AdmissionDecision::Admitted
-    };
-    assert!(!admits_after(200, among_tabs(1.2)));
-    assert!(!admits_after(2, among_tabs(0.7)));
-    assert!(admits_after(40, among_tabs(0.7)));
+fn only_a_tracker_that_knows_the_origins_upload_sheds() {
+    let mut swarm = Swarm { own: OwnUpload::default(), ..Swarm::loaded(1.5, true) };
+    swarm.wait(TimeDelta::secs(20));
+    assert!(!swarm.sheds(header(0, 1)));
 }

@@ -4,19 +4,21 @@ use std::net::SocketAddr;
 
 use rand_chacha::ChaCha8Rng;
 
-use super::admission::Admission;
+use super::admission::{Admission, OwnUpload};
 use super::browser_join_limit::BrowserJoinLimiter;
 use super::load_shedder::Priority;
 use super::origin_slots::OriginSlots;
 use super::overload::Overload;
 use super::peer_table::{Entry, PeerTable};
 use super::qoe::{QoeAggregator, SwarmStats};
+use super::queue::QueueEstimator;
 use super::relays::Relays;
 use super::{TrackerStats, tabs};
+use crate::prefix::Principal;
 use crate::tuning::{LANES, OVERLOAD_RETRY_AFTER, PARENTS};
 use crate::webrtc::is_tab;
-use crate::wire::{AdmissionDecision, Announcement, PeerResponse, RequestHeader};
-use crate::{Instant, Rate, TimeDelta};
+use crate::wire::{AdmissionDecision, Announcement, Nat, PeerResponse, RequestHeader};
+use crate::{Instant, Params, PeerKey, Rate, TimeDelta};
 
 /// Replies to announcements take this share of the budget, and so do replies to queued viewers.
 const ROUTINE_SHARE: f64 = 0.08;
@@ -34,6 +36,10 @@ pub(super) struct Request {
 }
 
 impl Request {
+    fn prefix(&self) -> Principal {
+        Principal::of(self.from)
+    }
+
     fn is_relay(&self) -> bool {
         self.priority == Priority::Relay
     }
@@ -55,6 +61,7 @@ pub(super) struct RequestHandler {
     relays: Relays,
     qoe: QoeAggregator,
     admission: Admission,
+    queue: QueueEstimator,
     overload: Overload,
     pub slots: OriginSlots,
     pub browser_joins: BrowserJoinLimiter,
@@ -65,15 +72,22 @@ pub(super) struct RequestHandler {
 }
 
 impl RequestHandler {
-    pub fn new(budget: Rate, hash_key: [u8; 16], rng: ChaCha8Rng) -> Self {
+    pub fn new(
+        budget: Rate,
+        hash_key: [u8; 16],
+        params: &'static Params,
+        rng: ChaCha8Rng,
+        now: Instant,
+    ) -> Self {
         Self {
             budget,
-            table: PeerTable::of_viewers(hash_key),
+            table: PeerTable::of_viewers(hash_key, &params.admission),
             relays: Relays::new(),
             qoe: QoeAggregator::new(),
-            admission: Admission::default(),
+            admission: Admission::new(&params.admission),
+            queue: QueueEstimator::default(),
             overload: Overload::default(),
-            slots: OriginSlots::default(),
+            slots: OriginSlots::new(&params.origin_slots, hash_key, now),
             browser_joins: BrowserJoinLimiter::default(),
             answered: 0,
             search_ends: Instant::LONG_AGO,
@@ -86,11 +100,12 @@ impl RequestHandler {
     }
 
     pub fn audience(&self, lane: Rate) -> SwarmStats {
-        let (totals, price) = (self.table.totals(), |lanes: u64| lane.scaled(lanes as f64));
+        let all = self.table.prefix_totals().all();
+        let price = |lanes: u64| lane.scaled(lanes as f64);
         SwarmStats {
-            watching: totals.viewers,
-            supply: price(totals.capacity + u64::from(self.own_capacity())),
-            demand: price(totals.viewers as u64 * u64::from(LANES)),
+            watching: all.viewers as usize - self.table.totals().expected,
+            supply: price(u64::from(all.capacity) + u64::from(self.own_upload().capacity)),
+            demand: price(u64::from(all.viewers) * u64::from(LANES)),
             demand_each: price(LANES.into()),
             relays: self.relays.count(),
             relay_supply: price(self.relays.capacity().into()),
@@ -103,9 +118,12 @@ impl RequestHandler {
         totals.viewers + totals.expected < tabs::SMALL_AUDIENCE
     }
 
-    /// The lanes that the broadcaster's own machines can carry.
-    fn own_capacity(&self) -> u32 {
-        self.slots.capacity().saturating_add(self.relays.capacity())
+    fn own_upload(&self) -> OwnUpload {
+        let origin = self.slots.upload();
+        OwnUpload {
+            capacity: origin.capacity.saturating_add(self.relays.capacity()),
+            room: origin.room.saturating_add(self.relays.room()),
+        }
     }
 
     pub fn tick(&mut self, now: Instant) {
@@ -113,7 +131,11 @@ impl RequestHandler {
         self.relays.table.sweep(now);
         self.qoe.tick();
         self.overload.tick(self.budget);
-        self.admission.tick(self.table.totals(), self.own_capacity());
+        self.queue.tick();
+        let (own, interval) = (self.own_upload(), self.announce_interval());
+        let totals = self.table.totals();
+        let browsers = totals.tabs as f64 / (totals.viewers + totals.expected).max(1) as f64;
+        self.admission.tick(now, self.table.prefix_totals(), own, interval, browsers);
     }
 
     /// How often `callers` may each call, so that answering them all stays cheap.
@@ -145,14 +167,41 @@ impl RequestHandler {
     }
 
     /// A relay is always welcome at the origin.
-    fn invite_relay(&self, request: &Request, answer: &mut PeerResponse) {
+    fn invite_relay(&mut self, request: &Request, answer: &mut PeerResponse) {
         if request.is_relay() && !request.header.fed_by_origin {
-            answer.origin = self.slots.origin_key();
+            answer.origin = self.slots.expect(request.now, request.prefix());
         }
     }
 
+    /// The origin's key, if the caller wins one of its slots.
+    fn invite(&mut self, request: &Request) -> Option<PeerKey> {
+        let Request { now, header, .. } = *request;
+        let is_eligible =
+            !header.fed_by_origin && !request.is_relay() && self.table.contains(request.from);
+        let age = TimeDelta::secs(header.age_s.into()) * header.admitted.into();
+        let upload_lanes = header.upload_lanes.unwrap_or(0);
+        is_eligible.then(|| self.slots.invite(now, request.prefix(), upload_lanes, age))?
+    }
+
+    /// Admits or refuses a viewer that is not in the table.
+    fn judge(&mut self, request: &Request) -> AdmissionDecision {
+        let (prefix, header, totals) = (request.prefix(), &request.header, self.table.totals());
+        if header.admitted {
+            return AdmissionDecision::Admitted;
+        }
+        let needed = (totals.symmetric as u64 + 1) * u64::from(LANES);
+        let open = totals.open_capacity + u64::from(self.own_upload().capacity);
+        let has_path = header.nat != Nat::Symmetric || needed as f64 <= 0.85 * open as f64;
+        if !has_path || !self.admission.has_room(prefix, header, self.table.prefix_totals()) {
+            return self.queue.refusal(header);
+        }
+        self.admission.on_admitted(prefix, header, self.table.prefix_totals());
+        self.queue.on_admitted(header);
+        AdmissionDecision::Admitted
+    }
+
     pub fn on_announce(&mut self, request: &Request, announcement: Announcement) -> PeerResponse {
-        let Request { now, from, ref header, priority } = *request;
+        let Request { now, from, ref header, .. } = *request;
         self.note(request);
         if request.is_relay() {
             let retry_after = self.relays.on_announce(now, from, header, announcement);
@@ -162,7 +211,7 @@ impl RequestHandler {
         }
         let by_http = is_tab(from) && !(header.fed_by_origin && self.slots.origin_key().is_some());
         let retry_after = if by_http { self.http_interval(now) } else { self.announce_interval() };
-        if self.admission.sheds(header, self.table.totals()) {
+        if self.admission.sheds(request.prefix(), header, self.table.prefix_totals()) {
             self.table.remove(from);
             return request.answer(AdmissionDecision::Shed, retry_after);
         }
@@ -171,9 +220,7 @@ impl RequestHandler {
             self.table.withdraw_at(from, now + tabs::OFFER_WINDOW);
         }
         let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
-        if priority == Priority::Proven && self.table.contains(from) {
-            answer.origin = self.slots.invite(header, self.table.totals().viewers);
-        }
+        answer.origin = self.invite(request);
         answer
     }
 
@@ -193,11 +240,7 @@ impl RequestHandler {
         if needs_turn && !self.browser_joins.is_open() {
             return (self.turn_away(request, AdmissionDecision::Queued(0), true).0, Vec::new());
         }
-        let decision = if is_known {
-            AdmissionDecision::Admitted
-        } else {
-            self.admission.judge(&request.header, self.table.totals())
-        };
+        let decision = if is_known { AdmissionDecision::Admitted } else { self.judge(request) };
         if needs_turn && decision == AdmissionDecision::Admitted {
             self.browser_joins.pass();
         }
@@ -215,7 +258,8 @@ impl RequestHandler {
         }
         // With no viewer to probe, a strong newcomer could never show that it is one.
         if count > 0 && parents.is_empty() && request.header.upload_lanes.is_none() {
-            answer.origin = answer.origin.or(self.slots.origin_key());
+            answer.origin =
+                answer.origin.or_else(|| self.slots.expect(request.now, request.prefix()));
         }
         self.invite_relay(request, &mut answer);
         (answer, parents)
@@ -239,12 +283,7 @@ impl RequestHandler {
             None => (tabs::TOKEN_REST, PeerResponse::MAX_PARENTS),
         };
         let mut answer = request.answer(AdmissionDecision::Admitted, retry_after);
-        // In a crowd slots go by announcements, which come from all alike, and not to who asks most.
-        let viewers = self.table.totals().viewers;
-        if request.counts() && self.table.contains(request.from) && !self.slots.are_scarce(viewers)
-        {
-            answer.origin = self.slots.invite(&request.header, viewers);
-        }
+        answer.origin = self.invite(request);
         (answer, count.min(most))
     }
 
@@ -264,9 +303,9 @@ impl RequestHandler {
         // Channels are slow to open, so where it is cheap a tab opens them all while it is measured.
         let is_cheap = !saving && is_tab(request.from) && self.is_audience_small();
         let to_probe = if is_cheap { PARENTS } else { to_probe };
-        let retry_after = self.routine_interval(self.admission.queued() * cost, patience);
+        let retry_after = self.routine_interval(self.queue.len() * cost, patience);
         if request.counts() {
-            self.admission.turn_away(retry_after);
+            self.queue.on_turned_away(retry_after);
         }
         (
             request.answer(decision, retry_after),

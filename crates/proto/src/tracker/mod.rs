@@ -14,8 +14,10 @@ mod origin_slots;
 mod overload;
 mod peer_table;
 mod prefix_limit;
+mod prefix_totals;
 mod punch_batches;
 mod qoe;
+mod queue;
 mod relays;
 mod tabs;
 mod totals;
@@ -28,10 +30,11 @@ use rand_chacha::ChaCha8Rng;
 use self::cookies::Cookies;
 use self::handler::{Request, RequestHandler};
 use self::load_shedder::{LoadShedder, Priority};
-pub(crate) use self::origin_slots::OriginOffer;
+pub(crate) use self::origin_slots::{OriginOffer, SlotHolder};
 pub use self::qoe::SwarmStats;
 use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
+use crate::prefix::Principal;
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{
@@ -95,7 +98,9 @@ impl Tracker {
             handler: RequestHandler::new(
                 config.budget,
                 *index_key.first_chunk().expect("a key has 32 bytes"),
+                config.params,
                 rng,
+                now,
             ),
             next_tick: now,
         }
@@ -127,10 +132,26 @@ impl Tracker {
         self.shedder.egress()
     }
 
-    /// Called by the origin at each tick.
-    pub(crate) fn offer(&mut self, now: Instant, offer: OriginOffer) {
+    /// Called by the origin at each tick. Returns the children who have lost their slots.
+    pub(crate) fn offer(
+        &mut self,
+        now: Instant,
+        offer: OriginOffer,
+        children: Vec<SlotHolder>,
+    ) -> Vec<ConnectionId> {
         self.handler.browser_joins.tick(now, offer.afford, self.shedder.egress());
-        self.handler.slots.offer(offer);
+        let audience = self.handler.table.prefix_totals().summary();
+        self.handler.slots.tick(now, offer, children, audience)
+    }
+
+    /// Whether the origin should accept a connection from `address`.
+    pub(crate) fn expects_at_origin(&self, address: SocketAddr) -> bool {
+        self.handler.slots.is_expected(Principal::of(address))
+    }
+
+    /// The origin has accepted a connection from `address`.
+    pub(crate) fn on_origin_connected(&mut self, address: SocketAddr) {
+        self.handler.slots.on_connected(Principal::of(address));
     }
 
     /// Whether the budget allows a reply to a caller that may have no cookie. TCP has proved a
@@ -368,6 +389,8 @@ impl Role for Tracker {
 
 #[cfg(test)]
 mod admission_tests;
+#[cfg(test)]
+mod origin_slots_tests;
 #[cfg(test)]
 mod overload_tests;
 #[cfg(test)]

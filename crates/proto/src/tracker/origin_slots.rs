@@ -1,66 +1,224 @@
-//! Choosing the viewers that the origin supplies itself.
+//! Chooses the viewers that the origin sends to, by a weighted lottery among IP prefixes.
+//!
+//! The origin cannot learn from a child whether it forwards, so neither a claim nor asking often may
+//! win a slot. Each prefix has a secret random number, and the slots go to the best draws: weighted
+//! sampling without replacement, after Efraimidis and Spirakis. If most of the audience then goes
+//! without the stream, the draw was unlucky and is made again. See journal 82.
 
+use std::collections::{BTreeMap, BinaryHeap};
+use std::hash::{Hash, Hasher};
+
+use siphasher::sip::SipHasher13;
+
+use super::admission::OwnUpload;
+use super::prefix_totals::Summary;
+use crate::params::OriginSlotParams;
+use crate::prefix::Principal;
+use crate::token_bucket::TokenBucket;
 use crate::tuning::STRONG;
-use crate::wire::RequestHeader;
-use crate::{PeerKey, Rate};
+use crate::{ConnectionId, Instant, PeerKey, Rate, TimeDelta};
 
-/// What the origin tells its own tracker about itself.
+/// An invitation holds a slot for this long.
+const INVITATION_LIFE: TimeDelta = TimeDelta::secs(1);
+/// An invited viewer may connect for this long. A browser's data channel can take seconds to open.
+const CONNECT_WITHIN: TimeDelta = TimeDelta::secs(10);
+/// Each further child of a prefix draws this many times worse, so that it loses to all but the weak.
+const SAME_PREFIX_PENALTY: f32 = 100.0;
+
+/// What the origin tells its own tracker about itself, at each tick.
 #[derive(Clone, Copy)]
 pub(crate) struct OriginOffer {
     pub key: PeerKey,
     /// Its uplink, in lanes.
     pub capacity: u32,
-    /// How many viewers it can supply.
+    /// The lanes that it has yet to lease.
+    pub room: u32,
+    /// How many viewers it can send to, relays aside.
     pub slots: usize,
-    pub vacant: usize,
-    /// The poorest uplink among those that it supplies, in lanes.
-    pub weakest: u16,
+    /// It has been sending the stream since the last tick.
+    pub is_sending: bool,
     /// What it can send beside the stream.
     pub afford: Rate,
 }
 
-/// A separate tracker has none to give.
-#[derive(Default)]
+/// One of the origin's children, other than a relay.
+pub(crate) struct SlotHolder {
+    pub conn: ConnectionId,
+    pub prefix: Principal,
+    pub upload_lanes: u16,
+}
+
+/// A result in the lottery. Lower is better. It is a float above zero, and those sort as their bits do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Draw(u32);
+
+impl Draw {
+    fn scaled(self, factor: f32) -> Self {
+        Self((f32::from_bits(self.0) * factor).to_bits())
+    }
+}
+
+/// A separate tracker has no slots to give.
 pub(super) struct OriginSlots {
+    params: &'static OriginSlotParams,
     origin: Option<OriginOffer>,
-    /// How many more viewers may be sent to the origin for now.
-    invitations: f32,
+    /// Keyed with a secret, so that nobody can choose a lucky prefix.
+    hasher: SipHasher13,
+    /// Counts the times that the lottery has been drawn again.
+    round: u64,
+    /// Claims beyond this many lanes add no weight.
+    strong_uplink: u16,
+    /// The best draws among children and invited viewers, at most one for each slot.
+    winners: BinaryHeap<Draw>,
+    /// How many of those each prefix has.
+    held: BTreeMap<Principal, i32>,
+    /// Each holds a slot for a viewer until it expires.
+    invitations: Vec<(Principal, u16, Instant)>,
+    /// How many connections each prefix has been told to make, and by when.
+    expected: BTreeMap<Principal, (u16, Instant)>,
+    /// When the audience was last being served, or had no stream to expect.
+    served_at: Instant,
+    /// The lottery was drawn again for want of the stream, so there is nothing to lose by changing children.
+    is_starving: bool,
+    displacements: TokenBucket,
 }
 
 impl OriginSlots {
+    pub fn new(params: &'static OriginSlotParams, secret: [u8; 16], now: Instant) -> Self {
+        Self {
+            params,
+            origin: None,
+            hasher: SipHasher13::new_with_key(&secret),
+            round: 0,
+            strong_uplink: STRONG,
+            winners: BinaryHeap::new(),
+            held: BTreeMap::new(),
+            invitations: Vec::new(),
+            expected: BTreeMap::new(),
+            served_at: now,
+            is_starving: false,
+            displacements: TokenBucket::new(0.0, now),
+        }
+    }
+
     pub fn origin_key(&self) -> Option<PeerKey> {
         self.origin.map(|offer| offer.key)
     }
 
-    /// The origin's uplink, in lanes.
-    pub fn capacity(&self) -> u32 {
-        self.origin.map_or(0, |offer| offer.capacity)
+    pub fn upload(&self) -> OwnUpload {
+        let (capacity, room) = self.origin.map_or((0, 0), |offer| (offer.capacity, offer.room));
+        OwnUpload { capacity, room }
     }
 
-    /// Invitations take a while to be taken up, so they are given out gradually: the vacancies over
-    /// five ticks, or two if most slots are empty, and a trickle to displace the weak.
-    pub fn offer(&mut self, offer: OriginOffer) {
-        let ticks = if 2 * offer.vacant > offer.slots { 2.0 } else { 5.0 };
-        let fresh = offer.vacant as f32 / ticks + offer.slots as f32 / 100.0;
-        self.invitations =
-            (self.invitations + fresh).min(offer.vacant as f32 + offer.slots as f32 / 16.0 + 1.0);
+    fn slots(&self) -> usize {
+        self.origin.map_or(0, |offer| offer.slots)
+    }
+
+    /// The draw of one more viewer from `prefix`.
+    fn draw(&self, prefix: Principal, upload_lanes: u16) -> Draw {
+        let mut hasher = self.hasher;
+        (self.round, prefix).hash(&mut hasher);
+        let uniform = ((hasher.finish() >> 41) as f32 + 0.5) / (1 << 23) as f32;
+        let strength =
+            f32::from(upload_lanes.min(self.strong_uplink) + 1) / f32::from(self.strong_uplink + 1);
+        let penalty = SAME_PREFIX_PENALTY.powi(self.held.get(&prefix).copied().unwrap_or(0));
+        Draw((-uniform.ln() * penalty / strength.powi(self.params.strength_exponent)).to_bits())
+    }
+
+    /// Counts a viewer among the winners, in place of the worst if there are too many.
+    fn enter(&mut self, prefix: Principal, upload_lanes: u16) -> Draw {
+        let draw = self.draw(prefix, upload_lanes);
+        *self.held.entry(prefix).or_default() += 1;
+        self.winners.push(draw);
+        if self.winners.len() > self.slots() {
+            self.winners.pop();
+        }
+        draw
+    }
+
+    /// Whether a viewer takes the place of the child with the worst draw. A child is of use only
+    /// once it has children of its own, so a newcomer must wait, and few change places at once.
+    fn displaces(&mut self, prefix: Principal, upload_lanes: u16, age: TimeDelta) -> bool {
+        let is_time =
+            self.is_starving || (age >= self.params.least_age && self.displacements.level() >= 1.0);
+        let draw = || self.draw(prefix, upload_lanes).scaled(self.params.hysteresis);
+        let wins = is_time && self.winners.peek().is_some_and(|&worst| draw() < worst);
+        if wins && !self.is_starving {
+            self.displacements.take(1.0);
+        }
+        wins
+    }
+
+    /// The origin's key, if a viewer that has watched for `age` is to connect to it.
+    pub fn invite(
+        &mut self,
+        now: Instant,
+        prefix: Principal,
+        upload_lanes: u16,
+        age: TimeDelta,
+    ) -> Option<PeerKey> {
+        if self.winners.len() >= self.slots() && !self.displaces(prefix, upload_lanes, age) {
+            return None;
+        }
+        self.enter(prefix, upload_lanes);
+        self.invitations.push((prefix, upload_lanes, now + INVITATION_LIFE));
+        self.expect(now, prefix)
+    }
+
+    /// The origin's key, for a viewer that is to connect without having won a slot.
+    pub fn expect(&mut self, now: Instant, prefix: Principal) -> Option<PeerKey> {
+        let key = self.origin_key()?;
+        let (count, until) = self.expected.entry(prefix).or_insert((0, now));
+        (*count, *until) = (count.saturating_add(1), now + CONNECT_WITHIN);
+        Some(key)
+    }
+
+    /// Whether to accept a connection. Anyone may learn the origin's key, so that is not enough.
+    pub fn is_expected(&self, prefix: Principal) -> bool {
+        self.winners.len() < self.slots() || self.expected.get(&prefix).is_some_and(|it| it.0 > 0)
+    }
+
+    /// A viewer has connected, so its invitation no longer holds a slot.
+    pub fn on_connected(&mut self, prefix: Principal) {
+        self.expected.entry(prefix).and_modify(|(count, _)| *count = count.saturating_sub(1));
+        if let Some(index) = self.invitations.iter().position(|it| it.0 == prefix) {
+            self.invitations.swap_remove(index);
+        }
+    }
+
+    /// Takes in the origin's state. Returns the children who have lost their slots.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        offer: OriginOffer,
+        mut children: Vec<SlotHolder>,
+        audience: Summary,
+    ) -> Vec<ConnectionId> {
         self.origin = Some(offer);
-    }
+        self.strong_uplink = audience.strong_uplink.clamp(1, STRONG.into()) as u16;
+        let per_sec = offer.slots as f32 * self.params.turnover;
+        self.displacements.fill(now, per_sec, per_sec.max(1.0));
+        if audience.starved_share <= 0.5 || !offer.is_sending {
+            (self.served_at, self.is_starving) = (now, false);
+        } else if now - self.served_at > self.params.redraw_after {
+            (self.round, self.served_at, self.is_starving) = (self.round + 1, now, true);
+        }
 
-    /// Whether the origin can choose among many more `viewers` than it has slots for.
-    pub fn are_scarce(&self, viewers: usize) -> bool {
-        self.origin.is_some_and(|offer| viewers > 2 * offer.slots)
-    }
+        self.winners.clear();
+        self.held.clear();
+        // The strongest child of a prefix gets its best draw.
+        children.sort_by_key(|child| std::cmp::Reverse(child.upload_lanes));
+        let mut draws: Vec<_> =
+            children.iter().map(|it| (self.enter(it.prefix, it.upload_lanes), it.conn)).collect();
+        self.expected.retain(|_, &mut (_, until)| now < until);
+        self.invitations.retain(|&(_, _, expires)| now < expires);
+        for index in 0..self.invitations.len() {
+            let (prefix, upload_lanes, _) = self.invitations[index];
+            self.enter(prefix, upload_lanes);
+        }
 
-    /// The origin's key, if it has a slot for this one of `viewers`, or would rather have it than another.
-    pub fn invite(&mut self, header: &RequestHeader, viewers: usize) -> Option<PeerKey> {
-        let offer = self.origin.filter(|_| !header.fed_by_origin && self.invitations >= 1.0)?;
-        let upload_lanes = header.upload_lanes.unwrap_or(0).min(STRONG);
-        let choosy = self.are_scarce(viewers) && offer.vacant <= offer.slots / 2;
-        let fills = offer.vacant > 0 && (!choosy || upload_lanes >= STRONG / 2);
-        (fills || upload_lanes > offer.weakest + offer.weakest / 2 + 4).then(|| {
-            self.invitations -= 1.0;
-            offer.key
-        })
+        // Slots come and go with the tracker's traffic, so a little slack saves evictions.
+        draws.sort_unstable();
+        draws.into_iter().skip(offer.slots + offer.slots / 8).map(|(_, conn)| conn).collect()
     }
 }

@@ -5,6 +5,7 @@ use rand::Rng;
 
 use super::peer_table::{Entry, PeerTable};
 use crate::fixtures::{address, at, rng};
+use crate::params::AdmissionParams;
 use crate::webrtc::tab_address;
 use crate::wire::{Announcement, Nat, Reach, RequestHeader};
 use crate::{Instant, PeerKey, TimeDelta};
@@ -23,7 +24,7 @@ fn announce(table: &mut PeerTable, now: Instant, host: u16, header: RequestHeade
 
 /// A hundred viewers, each described by its number.
 fn pool_of(describe: impl Fn(u16) -> (RequestHeader, u16)) -> PeerTable {
-    let mut table = PeerTable::of_viewers([7; 16]);
+    let mut table = PeerTable::of_viewers([7; 16], &AdmissionParams::DEFAULT);
     for host in 0..100 {
         let (header, room) = describe(host);
         announce(&mut table, at(0), host, header, room);
@@ -108,7 +109,7 @@ fn a_place_is_kept_only_for_the_token_that_it_was_given_to() {
 
 #[test]
 fn the_census_and_the_shelves_stay_true_through_any_comings_and_goings() {
-    let (mut table, mut rng) = (PeerTable::of_viewers([7; 16]), rng());
+    let (mut table, mut rng) = (PeerTable::of_viewers([7; 16], &AdmissionParams::DEFAULT), rng());
     // Each present viewer's uplink, and whether it has announced.
     let mut truth = BTreeMap::new();
     for _ in 0..5_000 {
@@ -145,7 +146,7 @@ fn the_census_and_the_shelves_stay_true_through_any_comings_and_goings() {
 
 #[test]
 fn a_tab_is_named_all_of_a_small_pool_however_far_and_the_roomiest_first() {
-    let mut table = PeerTable::of_viewers([7; 16]);
+    let mut table = PeerTable::of_viewers([7; 16], &AdmissionParams::DEFAULT);
     for host in 0..8 {
         let header = RequestHeader { distance: host as u8 * 13, ..member() };
         announce(&mut table, at(0), host, header, 10 + host);
@@ -158,7 +159,7 @@ fn a_tab_is_named_all_of_a_small_pool_however_far_and_the_roomiest_first() {
 /// So many that some must share a print, about ten pairs.
 #[test]
 fn in_a_large_pool_nobody_is_taken_for_another() {
-    let mut table = PeerTable::of_viewers([7; 16]);
+    let mut table = PeerTable::of_viewers([7; 16], &AdmissionParams::DEFAULT);
     let host = |nth: u32| (Ipv4Addr::from_bits(10 << 24 | nth), 7350).into();
     (0..300_000).for_each(|nth| table.reserve(at(0), host(nth), &member()));
     assert_eq!(table.totals().expected, 300_000);

@@ -1,7 +1,7 @@
-//! How much of a tracker's pool one IP prefix may be.
+//! How many of the viewers that a tracker names as parents may come from one IP prefix.
 //!
-//! Viewers beyond it, such as a crowd behind a carrier's NAT, still watch. They are only left out
-//! of the census, and not handed out.
+//! Viewers beyond it, such as a crowd behind a carrier's NAT, still watch. They are found only
+//! through their neighbours.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -9,10 +9,10 @@ use std::net::SocketAddr;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::tuning::LANES;
 
-/// A prefix may have one place in this many, which is too few to sway admission or shedding.
+/// A prefix may have one place in this many.
 const SHARE: usize = 50;
 /// A claim to this many lanes weighs as much as one more viewer.
-const LANES_A_PLACE: u16 = LANES as u16;
+const LANES_PER_PLACE: u16 = LANES as u16;
 
 #[derive(Default)]
 pub(super) struct PrefixLimit {
@@ -20,11 +20,11 @@ pub(super) struct PrefixLimit {
 }
 
 fn places_for(capacity: u16) -> u32 {
-    (capacity / LANES_A_PLACE).max(1).into()
+    (capacity / LANES_PER_PLACE).max(1).into()
 }
 
 impl PrefixLimit {
-    /// Whether a viewer with this uplink may join a pool of `table` viewers. If so, it is counted.
+    /// Whether a viewer with this uplink may be listed among `table` viewers. If so, it is counted.
     pub fn take(&mut self, address: SocketAddr, capacity: u16, table: usize) -> bool {
         let Some(prefix) = IpPrefix::of(address) else { return true };
         let held = self.places.entry(prefix).or_default();

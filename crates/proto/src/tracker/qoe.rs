@@ -39,7 +39,7 @@ pub struct SwarmStats {
 
 impl SwarmStats {
     /// The share of the supply that the demand may take before weak uploaders are queued.
-    pub const QUEUE_LOAD: f64 = crate::tuning::ADMIT_LOAD;
+    pub const QUEUE_LOAD: f64 = crate::Params::DEFAULT.admission.usable_share;
 }
 
 pub(super) struct QoeAggregator {

@@ -29,6 +29,11 @@ impl Relays {
         self.table.totals().capacity.try_into().unwrap_or(u32::MAX)
     }
 
+    /// The lanes that they have yet to lease.
+    pub fn room(&self) -> u32 {
+        self.table.prefix_totals().all().room
+    }
+
     /// How many of `count` parents should be relays, for them to be as busy as `viewers` are.
     pub fn quota(&self, count: usize, viewers: SwarmTotals) -> usize {
         let ours = self.table.totals().capacity;

@@ -164,8 +164,11 @@ impl Viewer {
         answer: &PeerResponse,
         net: &mut impl Net,
     ) {
-        // A tracker's census is made of strangers' claims, so a shortage must be visible from here too.
-        if answer.decision == AdmissionDecision::Shed && self.mesh.sees_plenty(now) {
+        // A tracker goes by strangers' claims, so a shortage must be visible from here too.
+        if answer.decision == AdmissionDecision::Shed
+            && (self.mesh.sees_plenty(now)
+                || !(self.flow.playout.is_falling_behind() || self.mesh.lacks_lanes(now)))
+        {
             return;
         }
         let has_no_path = answer.decision == AdmissionDecision::NoPath;

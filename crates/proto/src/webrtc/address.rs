@@ -16,21 +16,20 @@ pub fn is_tab(address: SocketAddr) -> bool {
     matches!(address.ip(), IpAddr::V6(ip) if ip.segments()[0] == TAB_PREFIX)
 }
 
-/// Whether `address` stands for a tab on a private network.
-pub(crate) fn is_private_tab(address: SocketAddr) -> bool {
-    matches!(address.ip(), IpAddr::V6(ip) if ip.segments()[..3] == [TAB_PREFIX, 0, 0])
+/// The prefix of the real address that a tab's stands for, unless that is on a private network.
+pub(crate) fn prefix_of_tab(address: SocketAddr) -> Option<IpPrefix> {
+    let IpAddr::V6(ip) = address.ip() else { return None };
+    let prefix = std::array::from_fn(|index| ip.octets()[2 + index]);
+    (prefix != [0; 6]).then_some(IpPrefix(prefix))
 }
 
 /// The address of the tab that shows `secret` from `ip`. Every tracker works out the same.
 ///
-/// Its /48 stands for the real address's prefix, so that limits for each prefix hold for tabs too.
-/// Tabs on a private network are not rationed, just as its hosts are not.
+/// It holds the real address's prefix, so that a prefix has one share whichever transport it uses.
 pub fn tab_address(secret: &TabSecret, ip: IpAddr) -> SocketAddr {
     let mut octets = [0; 16];
     octets.copy_from_slice(&blake3::derive_key("swarmcast tab address 1", secret)[..16]);
     octets[..2].copy_from_slice(&TAB_PREFIX.to_be_bytes());
-    let prefix =
-        IpPrefix::of((ip, 0).into()).map_or([0; 32], |prefix| blake3::hash(&prefix.0).into());
-    octets[2..6].copy_from_slice(&prefix[..4]);
+    octets[2..8].copy_from_slice(&IpPrefix::of((ip, 0).into()).map_or([0; 6], |prefix| prefix.0));
     (octets, 1).into()
 }

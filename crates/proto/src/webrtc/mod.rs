@@ -10,7 +10,7 @@ mod signalling;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use address::{TAB_PREFIX, is_private_tab};
+pub(crate) use address::{TAB_PREFIX, prefix_of_tab};
 pub use address::{TabSecret, is_tab, tab_address};
 pub use long_poll::{MAX_POLL_WAIT, Reply, Request, may_go_by_http};
 pub use signal::{Candidate, Description, is_signal};

@@ -120,9 +120,9 @@ fn a_channel_lasts_only_while_a_link_uses_it() {
 }
 
 #[test]
-fn tabs_share_a_range_exactly_when_their_real_addresses_do() {
+fn a_tab_is_in_the_prefix_of_its_real_address() {
     let prefix = |secret, ip: [u8; 4]| IpPrefix::of(tab_address(&[secret; 16], ip.into()));
-    assert!(prefix(1, [203, 0, 113, 1]).is_some());
+    assert_eq!(prefix(1, [203, 0, 113, 1]), IpPrefix::of(([203, 0, 113, 9], 7).into()));
     assert_eq!(prefix(1, [203, 0, 113, 1]), prefix(2, [203, 0, 113, 2]));
     assert_ne!(prefix(1, [203, 0, 113, 1]), prefix(1, [203, 0, 114, 1]));
     assert_eq!(prefix(1, [192, 168, 0, 1]), None);

@@ -242,11 +242,28 @@ fn one_range_cannot_fill_the_origins_seats_or_a_viewers_children() {
     // Squatters ask for every lane, and still the viewer that they sit on has room for others.
     let sat_on = swarm.stats(targets[1].1);
     assert!(sat_on.children >= swarm.squatter(targets[1].0).state.held.len() + 6, "{sat_on:?}");
-    for ((at, _), most) in targets.into_iter().zip([4, 29]) {
+    // The origin's slots were full, so it need not have accepted the squatter at all.
+    for ((at, _), allowed) in targets.into_iter().zip([0..=4, 1..=29]) {
         // A connection that is being refused counts here until the refusal arrives.
         let held = swarm.squatter(at).state.held.len();
-        assert!((1..=most).contains(&held), "{held}");
+        assert!(allowed.contains(&held), "{held}");
     }
+}
+
+#[test]
+fn one_prefix_that_comes_while_the_origins_slots_are_vacant_gets_only_a_few() {
+    let (mut swarm, at) = (Swarm::playing(1), address(66, 1, 1));
+    let epoch = swarm.newest().id().epoch.tag();
+    let boast =
+        ReceiverReport { epoch, lanes: Lanes::ALL, upload_lanes: 999, ..ReceiverReport::default() };
+    swarm.squat(at, ORIGIN, 100, &Upstream::Report(boast).write(), TimeDelta::millis(50));
+    swarm.run(TimeDelta::secs(3));
+    assert!((1..=4).contains(&swarm.squatter(at).state.held.len()));
+    swarm.gather(11);
+    swarm.run(TimeDelta::secs(10));
+    swarm.assert_undisturbed();
+    assert!(swarm.origin().0.role.stats().children >= 6);
+    assert!(swarm.squatter(at).state.held.len() <= 4);
 }
 
 #[test]

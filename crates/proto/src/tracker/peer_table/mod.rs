@@ -7,22 +7,24 @@ use std::net::SocketAddr;
 use super::buckets::{Buckets, Candidate, bucket_of};
 use super::index::{AddressHash, Index};
 use super::prefix_limit::PrefixLimit;
+use super::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
 use super::punch_batches::PunchBatches;
 use super::totals::SwarmTotals;
-use crate::tuning::LANES;
+use crate::params::AdmissionParams;
+use crate::prefix::Principal;
 use crate::webrtc::is_tab;
 use crate::wire::{Announcement, Nat, RequestHeader};
 use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
 
-/// Bounds the pool. Beyond it, it is a sample.
+/// Bounds the table. Beyond it, it is a sample.
 const MAX_VIEWERS: usize = 1 << 20;
-/// No one announcement counts for more lanes than this, so that a few liars cannot open the gates.
-const MAX_CLAIM: u16 = 10 * LANES as u16;
 /// Each time that an announcement is handed out, it is taken to lose this many lanes.
 pub(super) const DEBIT: u16 = 3;
 /// An admitted viewer that has not announced in this time is taken to have gone.
 const RESERVATION: TimeDelta = TimeDelta::secs(3);
 const TAB_RESERVATION: TimeDelta = TimeDelta::secs(6);
+/// A viewer that was admitted this many seconds ago should be playing.
+const SETTLED_S: u16 = 5;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
@@ -32,10 +34,15 @@ pub(super) struct Entry {
     address_hash: AddressHash,
     pub bucket: u8,
     announced: bool,
+    /// It is within its prefix's limit, so it is in the totals.
+    listed: bool,
     lagging: bool,
+    starved: bool,
     capacity: u16,
+    announced_room: u16,
+    /// That, less a debit for each time that it has been named since.
     pub room: u16,
-    /// Its place on its shelf, while it has room.
+    /// Its index in its bucket, while it has room.
     bucket_index: Option<u32>,
     /// After this it is likelier to be dead than the others, and is not handed out.
     stale: Instant,
@@ -52,13 +59,23 @@ impl Entry {
         if self.nat == Nat::Open { self.capacity.into() } else { 0 }
     }
 
+    fn claims(&self, params: &AdmissionParams) -> Claims {
+        let share = if is_tab(self.contact.address) { params.browser_discount } else { 1.0 };
+        Claims {
+            viewers: 1,
+            capacity: (f64::from(self.capacity) * share).round() as u32,
+            room: self.announced_room.into(),
+            lagging: self.lagging.into(),
+            starved: self.starved.into(),
+        }
+    }
+
     fn candidate(&self, id: u32) -> Candidate {
         let score = f32::from(self.room).powi(3) / f32::from(self.capacity.max(1)).powi(2);
         Candidate { id, stale: self.stale, score }
     }
 }
 
-#[derive(Default)]
 pub(super) struct PeerTable {
     /// It holds the broadcaster's relays, whose claims have no limit.
     trusting: bool,
@@ -66,19 +83,43 @@ pub(super) struct PeerTable {
     index: Index,
     buckets: Buckets,
     totals: SwarmTotals,
-    /// Relays need none.
-    quota: Option<PrefixLimit>,
+    prefix_totals: PrefixTotals,
+    /// Limits on those in the totals, and on those in the buckets. Relays need neither.
+    limit: Option<PrefixLimit>,
+    offer_limit: Option<PrefixLimit>,
+    params: &'static AdmissionParams,
     swept: usize,
     pub batches: PunchBatches,
 }
 
 impl PeerTable {
-    pub fn of_viewers(hash_key: [u8; 16]) -> Self {
-        Self { index: Index::new(hash_key), quota: Some(PrefixLimit::default()), ..Self::default() }
+    pub fn of_viewers(hash_key: [u8; 16], params: &'static AdmissionParams) -> Self {
+        Self {
+            trusting: false,
+            entries: Vec::new(),
+            index: Index::new(hash_key),
+            buckets: Buckets::default(),
+            totals: SwarmTotals::default(),
+            prefix_totals: PrefixTotals::new(params),
+            limit: Some(PrefixLimit::default()),
+            offer_limit: Some(PrefixLimit::default()),
+            params,
+            swept: 0,
+            batches: PunchBatches::default(),
+        }
     }
 
     pub fn of_relays() -> Self {
-        Self { trusting: true, ..Self::default() }
+        Self {
+            trusting: true,
+            limit: None,
+            offer_limit: None,
+            ..Self::of_viewers([0; 16], &AdmissionParams::DEFAULT)
+        }
+    }
+
+    pub fn prefix_totals(&self) -> &PrefixTotals {
+        &self.prefix_totals
     }
 
     pub fn totals(&self) -> SwarmTotals {
@@ -111,8 +152,11 @@ impl PeerTable {
                 address_hash: self.index.address_hash(address),
                 bucket: bucket_of(header),
                 announced: false,
+                listed: false,
                 lagging: false,
+                starved: false,
                 capacity: header.upload_lanes.unwrap_or(0).min(MAX_CLAIM),
+                announced_room: 0,
                 room: 0,
                 bucket_index: None,
                 stale: now,
@@ -132,6 +176,7 @@ impl PeerTable {
         self.remove(address);
         let believed = if self.trusting { u16::MAX } else { MAX_CLAIM };
         let capacity = header.upload_lanes.unwrap_or(0).min(believed);
+        let room = announcement.room.min(capacity);
         self.insert(Entry {
             contact: PeerAddress { address, key: announcement.key },
             token: header.token,
@@ -139,9 +184,12 @@ impl PeerTable {
             address_hash: self.index.address_hash(address),
             bucket: bucket_of(header),
             announced: true,
+            listed: false,
             lagging: header.lagging,
+            starved: header.age_s >= SETTLED_S && header.sample.played <= header.sample.missed,
             capacity,
-            room: announcement.room.min(capacity),
+            announced_room: room,
+            room,
             bucket_index: None,
             stale: now + interval + TimeDelta::millis(500),
             expires: now + interval + TimeDelta::secs(3),
@@ -157,25 +205,29 @@ impl PeerTable {
     }
 
     fn insert(&mut self, mut entry: Entry) {
-        let len = self.entries.len();
-        let refuses =
-            |quota: &mut PrefixLimit| !quota.take(entry.contact.address, entry.capacity, len);
-        if len == MAX_VIEWERS || self.quota.as_mut().is_some_and(refuses) {
+        let address = entry.contact.address;
+        if self.entries.len() == MAX_VIEWERS
+            || !self.prefix_totals.add(Principal::of(address), entry.claims(self.params))
+        {
             return;
         }
-        let id = self.entries.len() as u32;
-        if entry.room >= 2 {
+        let (id, listed) = (self.entries.len() as u32, self.totals.viewers + self.totals.expected);
+        entry.listed =
+            self.limit.as_mut().is_none_or(|it| it.take(address, entry.capacity, listed));
+        let has_place = |limit: &mut PrefixLimit| limit.take(address, entry.capacity, listed);
+        if entry.room >= 2 && self.offer_limit.as_mut().is_none_or(has_place) {
             let bucket = self.buckets.get_mut(entry.bucket);
             entry.bucket_index = Some(bucket.len() as u32);
             bucket.push(entry.candidate(id));
         }
-        self.totals.viewers += usize::from(entry.announced);
-        self.totals.expected += usize::from(!entry.announced);
-        self.totals.tabs += usize::from(is_tab(entry.contact.address));
-        self.totals.lagging += usize::from(entry.lagging);
-        self.totals.capacity += u64::from(entry.capacity);
-        self.totals.symmetric += usize::from(entry.nat == Nat::Symmetric);
-        self.totals.open_capacity += entry.open_capacity();
+        if entry.listed {
+            self.totals.viewers += usize::from(entry.announced);
+            self.totals.expected += usize::from(!entry.announced);
+            self.totals.tabs += usize::from(is_tab(entry.contact.address));
+            self.totals.capacity += u64::from(entry.capacity);
+            self.totals.symmetric += usize::from(entry.nat == Nat::Symmetric);
+            self.totals.open_capacity += entry.open_capacity();
+        }
         self.index.insert(entry.address_hash, id);
         self.entries.push(entry);
     }
@@ -185,21 +237,23 @@ impl PeerTable {
         self.remove_from_bucket(id);
         let entry = self.entries.swap_remove(id as usize);
         self.index.remove(entry.address_hash, id);
-        self.quota.iter_mut().for_each(|quota| quota.give_back(address, entry.capacity));
-        self.totals.viewers -= usize::from(entry.announced);
-        self.totals.expected -= usize::from(!entry.announced);
-        self.totals.tabs -= usize::from(is_tab(address));
-        self.totals.lagging -= usize::from(entry.lagging);
-        self.totals.capacity -= u64::from(entry.capacity);
-        self.totals.symmetric -= usize::from(entry.nat == Nat::Symmetric);
-        self.totals.open_capacity -= entry.open_capacity();
+        self.prefix_totals.remove(Principal::of(address), entry.claims(self.params));
+        if entry.listed {
+            self.limit.iter_mut().for_each(|limit| limit.give_back(address, entry.capacity));
+            self.totals.viewers -= usize::from(entry.announced);
+            self.totals.expected -= usize::from(!entry.announced);
+            self.totals.tabs -= usize::from(is_tab(address));
+            self.totals.capacity -= u64::from(entry.capacity);
+            self.totals.symmetric -= usize::from(entry.nat == Nat::Symmetric);
+            self.totals.open_capacity -= entry.open_capacity();
+        }
         if let Some(moved) = self.entries.get(id as usize) {
             self.index.relocate(moved.address_hash, self.entries.len() as u32, id);
             self.refresh_candidate(id);
         }
     }
 
-    /// Brings the shelf up to date with an entry that has changed.
+    /// Brings the bucket up to date with an entry that has changed.
     fn refresh_candidate(&mut self, id: u32) {
         let entry = &self.entries[id as usize];
         if let Some(place) = entry.bucket_index {
@@ -210,6 +264,9 @@ impl PeerTable {
     fn remove_from_bucket(&mut self, id: u32) {
         let entry = &mut self.entries[id as usize];
         let Some(place) = entry.bucket_index.take() else { return };
+        self.offer_limit
+            .iter_mut()
+            .for_each(|it| it.give_back(entry.contact.address, entry.capacity));
         let bucket = self.buckets.get_mut(entry.bucket);
         bucket.swap_remove(place as usize);
         if let Some(moved) = bucket.get(place as usize) {
@@ -217,8 +274,9 @@ impl PeerTable {
         }
     }
 
-    /// Looks through a tenth of the pool for viewers that have gone silent.
+    /// Looks through a tenth of the table for viewers that have gone silent.
     pub fn sweep(&mut self, now: Instant) {
+        self.prefix_totals.tick(now);
         for _ in 0..self.entries.len().div_ceil(10) {
             self.swept = if self.swept == 0 {
                 self.entries.len()

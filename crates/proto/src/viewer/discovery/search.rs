@@ -40,7 +40,7 @@ impl Mesh {
         }
         let header = RequestHeader {
             fed_by_origin: origin != silent,
-            lagging: header.lagging || (need.urgent && self.has_settled(now)),
+            lagging: header.lagging || self.lacks_lanes(now),
             reach: self.trackers.reach(),
             nat_untested: !self.trackers.nat_detector.is_tested(),
             private_address: self.trackers.nat_detector.private_address(),

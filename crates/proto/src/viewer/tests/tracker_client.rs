@@ -55,6 +55,8 @@ fn a_verdict_that_was_overtaken_by_an_order_to_leave_changes_nothing() {
     let (mut viewer, mut now) = (viewer(), at(0));
     let old = next_ask(&mut viewer, &mut now);
     tell(&mut viewer, now, old, AdmissionDecision::Admitted);
+    assert_eq!(tell(&mut viewer, now, old, AdmissionDecision::Shed), None, "it lacks nothing yet");
+    now += TimeDelta::secs(4);
     let shed = tell(&mut viewer, now, old, AdmissionDecision::Shed);
     assert_eq!(shed, Some(Event::State(State::Refused(Refusal::Shed))));
     assert_eq!(tell(&mut viewer, now, old, AdmissionDecision::Admitted), None);
@@ -65,5 +67,6 @@ fn a_verdict_that_was_overtaken_by_an_order_to_leave_changes_nothing() {
         tell(&mut viewer, now, new, AdmissionDecision::Admitted),
         Some(Event::State(State::Connecting))
     );
+    now += TimeDelta::secs(4);
     assert_eq!(tell(&mut viewer, now, old, AdmissionDecision::Shed), None);
 }

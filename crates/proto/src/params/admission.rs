@@ -1,0 +1,48 @@
+//! Chosen in journals 14, 81 and 82.
+
+use crate::TimeDelta;
+
+params! {
+    /// Who may join, and who must leave when upload runs short. Shares are of the swarm's upload.
+    pub struct AdmissionParams {
+        /// The share of viewers' declared upload that newcomers may fill.
+        usable_share: f64 = 0.91,
+        /// A browser's uplink counts for this share, since browsers keep a wider reserve.
+        browser_discount: f64 = 0.92,
+        /// One prefix can meet this share of the audience's demand, since a viewer takes few parents from it.
+        prefix_share: f64 = 0.1,
+        /// Browsers take about this long to connect to a new parent, so its upload counts only then.
+        browser_warm_up: TimeDelta = TimeDelta::millis(1_500),
+        /// Up to this much more is open to viewers who bring some upload, or have waited long.
+        priority_share: f64 = 0.05,
+        /// The safety margin is this share over the square root of the number of uplinks, since
+        /// their variations cancel out.
+        safety_margin: f64 = 0.8,
+        /// The share that is held back if every viewer is lagging, and in proportion if fewer are.
+        lag_penalty: f64 = 0.4,
+        /// A prefix is believed to bring at most this many times the upload of the 90th percentile.
+        outlier_factor: f64 = 1.5,
+        /// Viewers are shed only while the swarm is short by more than this share.
+        shed_shortfall: f64 = 0.24,
+        /// Viewers are shed only while more than this share of prefixes is lagging.
+        shed_lagging_share: f64 = 0.25,
+        /// Nobody is shed until a shortage has lasted this long, since playout buffers absorb less.
+        shed_patience: TimeDelta = TimeDelta::secs(8),
+    }
+}
+
+params! {
+    /// Which viewers the origin sends to.
+    pub struct OriginSlotParams {
+        /// A viewer's weight in the lottery is its share of a strong uplink, to this power.
+        strength_exponent: i32 = 4,
+        /// A viewer displaces a child only if its draw is this many times better.
+        hysteresis: f32 = 1.5,
+        /// A viewer displaces a child only once it has watched for this long.
+        least_age: TimeDelta = TimeDelta::secs(15),
+        /// At most this share of the children is displaced in a second.
+        turnover: f32 = 0.05,
+        /// The lottery is drawn again once most prefixes have gone without the stream for this long.
+        redraw_after: TimeDelta = TimeDelta::secs(5),
+    }
+}

@@ -1,0 +1,232 @@
+//! What viewers say of themselves, summed so that no IP prefix counts for much more than any other.
+//!
+//! A prefix with hundreds of viewers may be a carrier's NAT or one machine with many ports, and a
+//! tracker cannot tell which. So every sum here has a *believed* part, to which one prefix can add
+//! only about what one viewer does, and a *doubted* part, which is the rest. See journal 81.
+
+use std::collections::BTreeMap;
+
+use crate::params::AdmissionParams;
+use crate::prefix::Principal;
+use crate::tuning::LANES;
+use crate::{Instant, TimeDelta};
+
+/// No viewer's claim counts for more lanes than this.
+pub(super) const MAX_CLAIM: u16 = 10 * LANES as u16;
+/// Bounds the memory that one prefix can take. Its further viewers watch without being counted.
+const MAX_PREFIX_VIEWERS: u32 = 2_048;
+/// Among fewer prefixes than this, nobody can be called an outlier.
+const MIN_PREFIXES: usize = 20;
+/// Shares are taken as if there were this many more viewers with nothing to report.
+const PRIOR_VIEWERS: f64 = 10.0;
+const SUMMARY_INTERVAL: TimeDelta = TimeDelta::millis(500);
+
+/// What one viewer has said, or the sum for several. Upload is in lanes.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Claims {
+    pub viewers: u32,
+    pub capacity: u32,
+    /// What newcomers could still lease.
+    pub room: u32,
+    pub lagging: u32,
+    /// Playing no more than half of the stream.
+    pub starved: u32,
+}
+
+impl Claims {
+    fn combine(self, other: Self, operation: fn(u32, u32) -> u32) -> Self {
+        Self {
+            viewers: operation(self.viewers, other.viewers),
+            capacity: operation(self.capacity, other.capacity),
+            room: operation(self.room, other.room),
+            lagging: operation(self.lagging, other.lagging),
+            starved: operation(self.starved, other.starved),
+        }
+    }
+}
+
+/// Usable upload less demand, in lanes, for one prefix or for all.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Balance {
+    pub believed: i64,
+    /// Upload beyond that of any ordinary prefix.
+    pub doubted_surplus: i64,
+    /// Demand beyond that of one viewer for each prefix.
+    pub doubted_deficit: i64,
+    /// The prefixes that have a doubted deficit.
+    pub crowds: i64,
+    /// The upload that is believed.
+    pub capacity: i64,
+}
+
+impl Balance {
+    fn add(&mut self, other: Self, sign: i64) {
+        self.believed += sign * other.believed;
+        self.doubted_surplus += sign * other.doubted_surplus;
+        self.doubted_deficit += sign * other.doubted_deficit;
+        self.crowds += sign * other.crowds;
+        self.capacity += sign * other.capacity;
+    }
+}
+
+/// Statistics in which every prefix has one vote.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Summary {
+    pub lagging_share: f64,
+    pub starved_share: f64,
+    /// The median share of an uplink that newcomers could still lease.
+    pub room_share: f64,
+    /// The upper quartile of viewers' uplinks, in lanes.
+    pub strong_uplink: u32,
+}
+
+pub(super) struct PrefixTotals {
+    params: &'static AdmissionParams,
+    prefixes: BTreeMap<Principal, Claims>,
+    all: Claims,
+    balance: Balance,
+    /// The most upload that one prefix is believed to bring.
+    outlier_fence: i64,
+    /// The most upload that one prefix can deliver, since viewers take few parents from each.
+    deliverable: f64,
+    summary: Summary,
+    next_summary: Instant,
+}
+
+impl PrefixTotals {
+    pub fn new(params: &'static AdmissionParams) -> Self {
+        Self {
+            params,
+            prefixes: BTreeMap::new(),
+            all: Claims::default(),
+            balance: Balance::default(),
+            outlier_fence: MAX_CLAIM.into(),
+            deliverable: MAX_CLAIM.into(),
+            summary: Summary::default(),
+            next_summary: Instant::LONG_AGO,
+        }
+    }
+
+    pub fn prefixes(&self) -> usize {
+        self.prefixes.len()
+    }
+
+    /// Every claim at face value.
+    pub fn all(&self) -> Claims {
+        self.all
+    }
+
+    /// Always up to date, so that a flash crowd is counted as it arrives.
+    pub fn balance(&self) -> Balance {
+        self.balance
+    }
+
+    pub fn balance_of(&self, prefix: Principal) -> Balance {
+        self.prefixes.get(&prefix).map_or_else(Balance::default, |&claims| self.weigh(claims))
+    }
+
+    pub fn summary(&self) -> Summary {
+        self.summary
+    }
+
+    /// Counts a viewer's claims, unless its prefix is full.
+    pub fn add(&mut self, prefix: Principal, viewer: Claims) -> bool {
+        let claims = self.prefixes.entry(prefix).or_default();
+        if claims.viewers >= MAX_PREFIX_VIEWERS {
+            return false;
+        }
+        let (before, after) = (*claims, claims.combine(viewer, u32::wrapping_add));
+        *claims = after;
+        self.all = self.all.combine(viewer, u32::wrapping_add);
+        self.reweigh(before, after);
+        true
+    }
+
+    /// Undoes [`Self::add`].
+    pub fn remove(&mut self, prefix: Principal, viewer: Claims) {
+        let claims = self.prefixes.get_mut(&prefix).expect("it was added");
+        let (before, after) = (*claims, claims.combine(viewer, u32::wrapping_sub));
+        *claims = after;
+        if after.viewers == 0 {
+            self.prefixes.remove(&prefix);
+        }
+        self.all = self.all.combine(viewer, u32::wrapping_sub);
+        self.reweigh(before, after);
+    }
+
+    fn reweigh(&mut self, before: Claims, after: Claims) {
+        self.balance.add(self.weigh(before), -1);
+        self.balance.add(self.weigh(after), 1);
+    }
+
+    fn usable(&self, capacity: u32) -> f64 {
+        (f64::from(capacity) * self.params.usable_share).min(self.deliverable)
+    }
+
+    /// The lanes that one more viewer in `prefix` would take, beyond those that it brings.
+    pub fn deficit(&self, prefix: Principal, upload_lanes: u16) -> f64 {
+        let capacity = self.prefixes.get(&prefix).map_or(0, |it| it.capacity);
+        f64::from(LANES) + self.usable(capacity) - self.usable(capacity + u32::from(upload_lanes))
+    }
+
+    /// Whether further viewers in `prefix` would go uncounted.
+    pub fn is_full(&self, prefix: Principal) -> bool {
+        self.prefixes.get(&prefix).is_some_and(|it| it.viewers >= MAX_PREFIX_VIEWERS)
+    }
+
+    /// A prefix's upload pays for its own viewers in full, since a lie there changes nothing for others.
+    fn weigh(&self, claims: Claims) -> Balance {
+        let usable = self.usable(claims.capacity).round() as i64;
+        let net = usable - i64::from(claims.viewers) * i64::from(LANES);
+        let believed = net.clamp(-i64::from(LANES), self.outlier_fence);
+        Balance {
+            believed,
+            doubted_surplus: (net - believed).max(0),
+            doubted_deficit: (believed - net).max(0),
+            crowds: (net < believed).into(),
+            capacity: i64::from(claims.capacity).min(self.outlier_fence),
+        }
+    }
+
+    /// Brings the summary and the outlier fence up to date, if it is time to.
+    pub fn tick(&mut self, now: Instant) {
+        if now < self.next_summary {
+            return;
+        }
+        self.next_summary = now + SUMMARY_INTERVAL;
+        let prefixes = || self.prefixes.values();
+        let viewers = f64::from(self.all.viewers);
+        let share = |count: fn(&Claims) -> u32| {
+            let votes: f64 = prefixes().map(|it| ratio(count(it), it.viewers)).sum();
+            votes / self.prefixes.len().max(1) as f64 * viewers / (viewers + PRIOR_VIEWERS)
+        };
+        // A very weak uplink has too few lanes for its room to say much.
+        let uploaders = || prefixes().filter(|it| it.capacity >= u32::from(LANES) / 2);
+        self.summary = Summary {
+            lagging_share: share(|it| it.lagging),
+            starved_share: share(|it| it.starved),
+            room_share: quantile(uploaders().map(|it| ratio(it.room, it.capacity)), 0.5),
+            strong_uplink: quantile(prefixes().map(|it| ratio(it.capacity, it.viewers)), 0.75)
+                as u32,
+        };
+        let fence = quantile(uploaders().map(|it| it.capacity.into()), 0.9);
+        let least = if uploaders().nth(MIN_PREFIXES).is_some() { 0 } else { MAX_CLAIM.into() };
+        self.outlier_fence = ((fence * self.params.outlier_factor) as i64).max(least);
+        let demand = viewers * f64::from(LANES);
+        self.deliverable = (demand * self.params.prefix_share).max(3.0 * f64::from(MAX_CLAIM));
+        let mut balance = Balance::default();
+        self.prefixes.values().for_each(|&claims| balance.add(self.weigh(claims), 1));
+        self.balance = balance;
+    }
+}
+
+fn ratio(part: u32, whole: u32) -> f64 {
+    f64::from(part) / f64::from(whole)
+}
+
+/// Zero if there are no values.
+fn quantile(values: impl Iterator<Item = f64>, share: f64) -> f64 {
+    let mut values: Vec<_> = values.collect();
+    let Some(last) = values.len().checked_sub(1) else { return 0.0 };
+    *values.select_nth_unstable_by((last as f64 * share) as usize, f64::total_cmp).1
+}
