@@ -76,7 +76,7 @@ compare: browser-rig
 .PHONY: audit
 audit:
 	@scripts/setup.sh ffmpeg namespaces routers strace
-	@$(CARGO) build --locked --package swarmcast
+	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 	$(SEALED) --pid --kill-child --mount-proc \
 		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %) \
 		$(if $(ATTACKS),--attacks $(ATTACKS))

@@ -87,6 +87,11 @@ class Host:
             shape = f"qdisc add dev line root tbf rate {uplink_kbps}kbit burst 3000 latency 200ms"
             run(*self.enter, "tc", *shape.split())
 
+    def add_address(self, address):
+        run(*self.enter, "ip", "address", "add", f"{address}/32", "dev", "line")
+        run("ip", "route", "add", address, "via", self.address)
+        return address
+
     def cut(self):
         run("nft", f"add element ip audit cut {{ {self.address} }}")
 

@@ -48,6 +48,11 @@ class Target:
     viewers: list  # Their UDP addresses.
     source: str  # The address of the host that the attack runs on.
     ends: float
+    addresses: list  # More addresses of the attacker's, each in a prefix of its own.
+
+    @property
+    def lab(self):
+        return f"{self.program}-lab"
 
     def time_left(self):
         return max(0, self.ends - time.time())
@@ -62,6 +67,9 @@ class Attack:
     on_viewer: bool = False  # It runs on the first viewer's host, as a web page there would.
     rtmp_reconnect_s: float = None  # The input is RTMP, and its encoder reconnects this far into the attack.
     spares_joins: bool = True  # A browser from another prefix must still be served promptly.
+    prefixes: int = 0  # How many more addresses the attacker has.
+    viewers: int = 24
+    uplinks_kbps: tuple = (500, 20_000)  # The viewers' are spread between these, on a log scale.
 
 
 ATTACKS = {}

@@ -24,7 +24,7 @@ def run(program, folder, names=()):
     shutil.rmtree(folder, ignore_errors=True)
     folder.mkdir(parents=True)
     (folder / "tape").write_bytes(film(trial.LENGTH_S))
-    program = shutil.copy(program, folder)
+    program, lab = shutil.copy(program, folder), shutil.copy(f"{program}-lab", folder)
 
     def try_one(name):
         done = subprocess.run([*NAMESPACES, *trial.command("main", name, program, str(folder))], stdout=subprocess.PIPE)
@@ -37,4 +37,5 @@ def run(program, folder, names=()):
             print(f"{verdict:7}{name}: {evidence}", flush=True)
             verdicts.append(verdict)
     Path(program).unlink()
+    Path(lab).unlink()
     return set(verdicts) == {"kept"}

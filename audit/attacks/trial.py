@@ -19,9 +19,8 @@ from checks import SHARE, within_limit
 
 from . import Broken, Stale, Target, browser, load, rtmp, understood
 
-BEGINS_S, ATTACK_S, LENGTH_S = 10, 25, 39
+JOINS_S, BEGINS_S, ATTACK_S, LENGTH_S = 4.8, 10, 25, 39
 CAP_KBPS = 12_000
-UPLINKS_KBPS = [round(500 * 40 ** ((number + 0.5) / 24)) for number in range(24)]
 PORT, DASHBOARD_PORT = 7350, 7390
 # What deploy/kubernetes requests for a server.
 MAX_MEMORY_MB = 256
@@ -48,6 +47,11 @@ def command(function, *arguments):
     script = f"""import json, sys; sys.path.insert(0, {str(Path(__file__).parent.parent)!r})
 from attacks import trial; print(json.dumps(trial.{function}(*json.loads(sys.argv[1]))))"""
     return [sys.executable, "-B", "-c", script, json.dumps(arguments)]
+
+
+def spread(count, least, most):
+    rates = [round(least * (most / least) ** ((number + 0.5) / count)) for number in range(count)]
+    return random.Random(1).sample(rates, count)
 
 
 def target_from(fields):
@@ -130,7 +134,8 @@ def main(name, program, folder):
     folder.mkdir()
     network.start_routing(RULES)
     studio, attacker, visitor = (network.Host(it, network=NETWORK) for it in (ORIGIN, ATTACKER, BROWSER))
-    uplinks = random.Random(1).sample(UPLINKS_KBPS, len(UPLINKS_KBPS))
+    addresses = [attacker.add_address(f"198.19.{number}.2") for number in range(attack.prefixes)]
+    uplinks = spread(attack.viewers, *attack.uplinks_kbps)
     homes = [network.Host(number, kbps, NETWORK) for number, kbps in enumerate(uplinks, FIRST_VIEWER)]
     tap = studio.tap(folder / "origin.tap")
     origin, encoder = start_origin(program, studio, folder, attack), Encoder(tape)
@@ -146,14 +151,14 @@ def main(name, program, folder):
     viewers, flags = [], ["--no-port-mapping", "--listen", f"0.0.0.0:{PORT}", *attack.viewer_flags]
     for home, own_link in zip(homes, links):
         viewers.append(Viewer(program, home, own_link, folder / f"viewer{len(viewers)}", "regular", flags))
-        time.sleep(0.2)
+        time.sleep(JOINS_S / len(homes))
     time.sleep(max(0, began + BEGINS_S - time.time()))
 
     source, used = homes[0] if attack.on_viewer else attacker, processor_seconds(origin)
     attacked_at = encoder.frames[-1][0] if encoder.frames else None
     target = dataclasses.asdict(Target(
         program, str(folder / "data"), link, (studio.address, PORT), (studio.address, DASHBOARD_PORT),
-        [(home.address, PORT) for home in homes], source.address, time.time() + ATTACK_S,
+        [(home.address, PORT) for home in homes], source.address, time.time() + ATTACK_S, addresses,
     ))
     calls = (source, command("run_attack", name, target)), (visitor, command("run_browser", target))
     jobs = [subprocess.Popen([*host.enter, *call], stdout=subprocess.PIPE) for host, call in calls]

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use swarmcast_lab::emulation::machines::{self, Share};
 use swarmcast_lab::job::{self, HostFaults, Job};
-use swarmcast_lab::{emulation, sim, soak};
+use swarmcast_lab::{attackers, emulation, sim, soak};
 use swarmcast_proto::Params;
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page
@@ -57,6 +57,8 @@ enum Command {
         /// The seed
         seed: u64,
     },
+    /// Run one attacker against a broadcast of your own, to see that it holds
+    Attack(attackers::live::Options),
     /// Print the protocol's tunables and their defaults
     Params,
     #[command(name = emulation::worker::COMMAND, hide = true)]
@@ -96,6 +98,10 @@ fn main() -> ExitCode {
             print!("{}", soak::scenario(seed));
             ExitCode::SUCCESS
         }
+        Command::Attack(options) => match attackers::live::run(options) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
+        },
         Command::Params => {
             print!("{}", toml::to_string(&Params::DEFAULT).expect("tunables are plain values"));
             ExitCode::SUCCESS

@@ -8,6 +8,7 @@ mod blackhole;
 mod false_feedback;
 mod garbler;
 mod hog;
+pub mod live;
 mod polluter;
 mod squatter;
 mod sybil;
@@ -54,7 +55,7 @@ impl Actor {
             Behaviour::LieFeedback => Some(Box::new(FalseFeedback::new(now))),
             Behaviour::LieCapacity => {
                 let trackers = config.trackers.iter().copied().chain([config.origin]).collect();
-                Some(Box::new(Sybil::new(trackers, rng(), now)))
+                Some(Box::new(Sybil::new(trackers, seed.is_multiple_of(2), rng(), now)))
             }
             Behaviour::Squat => Some(Box::new(Squatter::new(config.origin, rng(), now))),
             Behaviour::LieRandom => Some(Box::new(Garbler::new(rng()))),

@@ -12,26 +12,25 @@ use crate::network::Rng;
 /// Each of the 256 identities has its turn about once a second, so that none of them expires.
 const TURN: TimeDelta = TimeDelta::millis(4);
 
-/// Half of its identities say that they are lagging, and the others boast of upload. Each has a
-/// port of its own, since that is how trackers tell viewers apart.
+/// Each identity has a port of its own, since that is how trackers tell viewers apart.
 pub struct Sybil {
     trackers: Vec<SocketAddr>,
     /// By token. Each identity has a token for each tracker.
     cookies: BTreeMap<u64, u64>,
     /// Keeps its tokens apart from those of other attackers.
     salt: u32,
+    /// Half of the attackers say that they are lagging, and the others boast of upload. Within one
+    /// prefix the two claims would cancel out.
+    lagging: bool,
     /// The identity whose turn it is.
     identity: u8,
     next_turn: Instant,
 }
 
 impl Sybil {
-    pub fn new(trackers: Vec<SocketAddr>, mut rng: Rng, now: Instant) -> Self {
-        // The two kinds of claim would cancel out, so each attacker fills whatever share its prefix
-        // is allowed with one kind first.
-        let identity = if rng.chance(0.5) { u8::MAX } else { u8::MAX / 2 };
+    pub fn new(trackers: Vec<SocketAddr>, lagging: bool, mut rng: Rng, now: Instant) -> Self {
         let salt = u32::from_le_bytes(rng.bytes());
-        Self { trackers, cookies: BTreeMap::new(), salt, identity, next_turn: now }
+        Self { trackers, cookies: BTreeMap::new(), salt, lagging, identity: 0, next_turn: now }
     }
 }
 
@@ -52,7 +51,7 @@ impl Tactic for Sybil {
 
     fn on_timer(&mut self, now: Instant, net: &mut dyn Net) {
         (self.identity, self.next_turn) = (self.identity.wrapping_add(1), now + TURN);
-        let lagging = self.identity <= u8::MAX / 2;
+        let lagging = self.lagging;
         let lanes = if lagging { 0 } else { u16::MAX };
         for (&tracker, index) in self.trackers.iter().zip(0..) {
             let token = u64::from(self.salt) << 32 | index << 8 | u64::from(self.identity);

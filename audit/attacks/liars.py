@@ -1,0 +1,114 @@
+"""Liars inside an open broadcast. They are the lab's own attackers, so they always speak the current protocol."""
+
+import http.client
+import os
+import random
+import select
+import socket
+import struct
+import subprocess
+import threading
+import time
+from collections import Counter
+from pathlib import Path
+
+from . import attack, require, understood
+from .browser import SIGNALLING_PATH
+
+# Every version of a tracker request has its token here, and every reply its kind here.
+TOKEN, KIND = slice(4, 12), 1
+PEER_RESPONSE = 5
+
+
+def start_liar(target, behaviour, address, origin=None):
+    link = target.link.replace("%s:%d" % target.origin, "%s:%d" % (origin or target.origin))
+    flags = ["--listen", f"{address}:0", "--seconds", str(int(target.time_left()))]
+    return subprocess.Popen([target.lab, "attack", behaviour, link, *flags])
+
+
+def bytes_received():
+    line = next(it for it in Path("/proc/net/dev").read_text().splitlines() if "line:" in it)
+    return int(line.split(":")[1].split()[0])
+
+
+@attack(paid=False, prefixes=5, viewers=40, uplinks_kbps=(1_500, 8_000))
+def squatters(target):
+    "Three liars in each of five prefixes claim strong uplinks, take the origin's slots and forward nothing."
+    before, seconds = bytes_received(), target.time_left()
+    for liar in [start_liar(target, "squat", address) for address in target.addresses * 3]:
+        liar.wait()
+    kbps = (bytes_received() - before) * 8 / 1000 / seconds
+    understood(kbps > 200, f"the origin sent them only {kbps:.0f} kbit/s, so none had a slot")
+    return f"they drew {kbps:.0f} kbit/s from the origin"
+
+
+class Identities:
+    """Gives each of a liar's first tokens a UDP port of its own, and each of the next a browser's identity."""
+
+    EACH = 6
+
+    def __init__(self, target, address):
+        self.target, self.address, self.answers = target, address, Counter()
+        self.front = socket.socket(type=socket.SOCK_DGRAM)
+        self.front.bind(("127.0.0.1", 0))
+        self.ports, self.secrets, self.liar = {}, {}, None
+        threading.Thread(target=self.relay, daemon=True).start()
+
+    def relay(self):
+        while True:
+            for ready in select.select([self.front, *self.ports.values()], [], [])[0]:
+                datagram, sender = ready.recvfrom(2000)
+                if ready is self.front:
+                    self.liar = sender
+                    self.forward(datagram)
+                else:
+                    self.reply("UDP", datagram)
+
+    def forward(self, request):
+        token = request[TOKEN]
+        if token not in self.ports and len(self.ports) < self.EACH:
+            self.ports[token] = socket.socket(type=socket.SOCK_DGRAM)
+            self.ports[token].bind((self.address, 0))
+        if token in self.ports:
+            self.ports[token].sendto(request, self.target.origin)
+        elif token in self.secrets or len(self.secrets) < self.EACH:
+            secret = self.secrets.setdefault(token, os.urandom(16))
+            threading.Thread(target=self.post, args=(secret, request), daemon=True).start()
+
+    def post(self, secret, request):
+        time.sleep(random.random() / 2)
+        connection = http.client.HTTPConnection(*self.target.origin, 3, (self.address, 0))
+        try:
+            connection.request("POST", SIGNALLING_PATH, secret + b"\x03" + struct.pack(">H", len(request)) + request)
+            response = connection.getresponse()
+            if (body := response.read()) and response.status == 200:
+                self.reply("HTTP", body[2 : 2 + int.from_bytes(body[:2], "big")])
+        except (OSError, http.client.HTTPException):
+            pass
+        finally:
+            connection.close()
+
+    def reply(self, transport, datagram):
+        self.answers[transport] += datagram[KIND] == PEER_RESPONSE
+        self.front.sendto(datagram, self.liar)
+
+
+@attack(paid=False, prefixes=13, viewers=60, uplinks_kbps=(900, 8_300))
+def false_demand(target):
+    "Three prefixes starve under twelve identities each, by UDP and HTTP. Then ten weak viewers ask to join a tight swarm."
+    liars = [Identities(target, address) for address in target.addresses[:3]]
+    processes = [start_liar(target, "lie_capacity", "127.0.0.1", it.front.getsockname()) for it in liars]
+    time.sleep(8)
+    outputs = [Path(target.data).with_name(f"newcomer{number}.ts") for number in range(10)]
+    for address, output in zip(target.addresses[3:], outputs):
+        flags = ["--listen", f"{address}:0", "--no-port-mapping", "--max-upload", "2000kbit", "--output", output]
+        watch = [target.program, "watch", target.link, *flags]
+        processes.append(subprocess.Popen(watch, stdin=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    time.sleep(target.time_left())
+    for process in processes:
+        process.terminate()
+    answers = sum((it.answers for it in liars), Counter())
+    understood(min(answers["UDP"], answers["HTTP"]) > 100, f"the tracker accepted only {dict(answers)}")
+    joined = sum(it.exists() and it.stat().st_size > 0 for it in outputs)
+    require(joined == len(outputs), f"{joined} of {len(outputs)} newcomers got in")
+    return f"the tracker accepted {answers['UDP']} lies by UDP and {answers['HTTP']} by HTTP; all newcomers got in"
