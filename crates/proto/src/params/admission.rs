@@ -38,7 +38,8 @@ params! {
         strength_exponent: i32 = 4,
         /// A viewer displaces a child only if its draw is this many times better.
         hysteresis: f32 = 1.5,
-        /// A viewer displaces a child only once it has watched for this long.
+        /// A viewer displaces a child only once it has watched for this long, or for half as long as
+        /// the origin has had children.
         least_age: TimeDelta = TimeDelta::secs(15),
         /// At most this share of the children is displaced in a second.
         turnover: f32 = 0.05,

@@ -176,11 +176,11 @@ impl RequestHandler {
     /// The origin's key, if the caller wins one of its slots.
     fn invite(&mut self, request: &Request) -> Option<PeerKey> {
         let Request { now, header, .. } = *request;
-        let is_eligible =
-            !header.fed_by_origin && !request.is_relay() && self.table.contains(request.from);
-        let age = TimeDelta::secs(header.age_s.into()) * header.admitted.into();
-        let upload_lanes = header.upload_lanes.unwrap_or(0);
-        is_eligible.then(|| self.slots.invite(now, request.prefix(), upload_lanes, age))?
+        if header.fed_by_origin || request.is_relay() {
+            return None;
+        }
+        let age = now - self.table.first_seen(request.from)?;
+        self.slots.invite(now, request.prefix(), header.upload_lanes.unwrap_or(0), age)
     }
 
     /// Admits or refuses a viewer that is not in the table.
@@ -191,7 +191,7 @@ impl RequestHandler {
         }
         let needed = (totals.symmetric as u64 + 1) * u64::from(LANES);
         let open = totals.open_capacity + u64::from(self.own_upload().capacity);
-        let has_path = header.nat != Nat::Symmetric || needed as f64 <= 0.85 * open as f64;
+        let has_path = header.reach.nat != Nat::Symmetric || needed as f64 <= 0.85 * open as f64;
         if !has_path || !self.admission.has_room(prefix, header, self.table.prefix_totals()) {
             return self.queue.refusal(header);
         }

@@ -15,7 +15,7 @@ use super::prefix_totals::Summary;
 use crate::params::OriginSlotParams;
 use crate::prefix::Principal;
 use crate::token_bucket::TokenBucket;
-use crate::tuning::STRONG;
+use crate::tuning::{STRONG, TICK};
 use crate::{ConnectionId, Instant, PeerKey, Rate, TimeDelta};
 
 /// An invitation holds a slot for this long.
@@ -81,6 +81,8 @@ pub(super) struct OriginSlots {
     /// The lottery was drawn again for want of the stream, so there is nothing to lose by changing children.
     is_starving: bool,
     displacements: TokenBucket,
+    /// How long a viewer must have watched to displace a child. It starts at zero, as the children's ages do.
+    least_age: TimeDelta,
 }
 
 impl OriginSlots {
@@ -97,6 +99,7 @@ impl OriginSlots {
             expected: BTreeMap::new(),
             served_at: now,
             is_starving: false,
+            least_age: TimeDelta::ZERO,
             displacements: TokenBucket::new(0.0, now),
         }
     }
@@ -140,7 +143,7 @@ impl OriginSlots {
     /// once it has children of its own, so a newcomer must wait, and few change places at once.
     fn displaces(&mut self, prefix: Principal, upload_lanes: u16, age: TimeDelta) -> bool {
         let is_time =
-            self.is_starving || (age >= self.params.least_age && self.displacements.level() >= 1.0);
+            self.is_starving || (age >= self.least_age && self.displacements.level() >= 1.0);
         let draw = || self.draw(prefix, upload_lanes).scaled(self.params.hysteresis);
         let wins = is_time && self.winners.peek().is_some_and(|&worst| draw() < worst);
         if wins && !self.is_starving {
@@ -196,6 +199,10 @@ impl OriginSlots {
     ) -> Vec<ConnectionId> {
         self.origin = Some(offer);
         self.strong_uplink = audience.strong_uplink.clamp(1, STRONG.into()) as u16;
+        self.least_age = match children.is_empty() {
+            true => TimeDelta::ZERO,
+            false => (self.least_age + TICK / 2).min(self.params.least_age),
+        };
         let per_sec = offer.slots as f32 * self.params.turnover;
         self.displacements.fill(now, per_sec, per_sec.max(1.0));
         if audience.starved_share <= 0.5 || !offer.is_sending {

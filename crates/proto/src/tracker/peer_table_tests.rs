@@ -93,7 +93,7 @@ fn a_viewer_that_misses_its_advert_is_not_handed_out_and_is_then_forgotten() {
     assert!(table.draw(overdue, address(ASKER), &member(), 8, false, &mut rng()).is_empty());
     announce(&mut table, at(60_000), 5, member(), 30);
     (0..60).for_each(|_| table.sweep(at(60_000)));
-    assert_eq!((table.totals().viewers, table.contains(address(5))), (1, true));
+    assert_eq!((table.totals().viewers, table.first_seen(address(5)).is_some()), (1, true));
 }
 
 #[test]
@@ -164,5 +164,5 @@ fn in_a_large_pool_nobody_is_taken_for_another() {
     (0..300_000).for_each(|nth| table.reserve(at(0), host(nth), &member()));
     assert_eq!(table.totals().expected, 300_000);
     (0..300_000).step_by(2).for_each(|nth| table.remove(host(nth)));
-    assert!((0..300_000).all(|nth| table.contains(host(nth)) == (nth % 2 == 1)));
+    assert!((0..300_000).all(|nth| table.first_seen(host(nth)).is_some() == (nth % 2 == 1)));
 }

@@ -47,6 +47,7 @@ pub(super) struct Entry {
     /// After this it is likelier to be dead than the others, and is not handed out.
     stale: Instant,
     expires: Instant,
+    first_seen: Instant,
 }
 
 impl Entry {
@@ -126,8 +127,9 @@ impl PeerTable {
         self.totals
     }
 
-    pub fn contains(&self, address: SocketAddr) -> bool {
-        self.find(address).is_some()
+    /// Since when a viewer has been in the table without a break. Unlike its age, this is no claim.
+    pub fn first_seen(&self, address: SocketAddr) -> Option<Instant> {
+        self.find(address).map(|id| self.entries[id as usize].first_seen)
     }
 
     fn find(&self, address: SocketAddr) -> Option<u32> {
@@ -160,6 +162,7 @@ impl PeerTable {
                 room: 0,
                 bucket_index: None,
                 stale: now,
+                first_seen: now,
                 expires: now + if is_tab(address) { TAB_RESERVATION } else { RESERVATION },
             });
         }
@@ -173,6 +176,7 @@ impl PeerTable {
         announcement: Announcement,
         interval: TimeDelta,
     ) {
+        let first_seen = self.first_seen(address).unwrap_or(now);
         self.remove(address);
         let believed = if self.trusting { u16::MAX } else { MAX_CLAIM };
         let capacity = header.upload_lanes.unwrap_or(0).min(believed);
@@ -192,6 +196,7 @@ impl PeerTable {
             room,
             bucket_index: None,
             stale: now + interval + TimeDelta::millis(500),
+            first_seen,
             expires: now + interval + TimeDelta::secs(3),
         });
     }
