@@ -20,6 +20,9 @@ const MIN_PACKETS: u32 = 24;
 const MAX_INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// A lower delivery ratio rests on too few packets to be believed.
 const MIN_RATIO: f64 = 0.2;
+/// A plateau lasts this many intervals, each with at least this share of the highest's rate.
+const PLATEAU: usize = 4;
+const PLATEAU_FLATNESS: f64 = 0.8;
 /// The peak arrival rate is taken over runs of this many packets.
 const RUN: usize = 5;
 
@@ -68,8 +71,8 @@ pub(crate) struct DownlinkEstimator {
     peaks: [Rate; 2],
     /// The latest intervals' delivery rates, newest first.
     delivered: [Rate; WINDOW],
-    /// The last interval's delivery rate over the parents' sending rate.
-    last_ratio: f64,
+    /// The intervals in a row in which most paths delivered far less than they were sent.
+    flooded: usize,
     limit: Option<Limit>,
 }
 
@@ -83,7 +86,7 @@ impl DownlinkEstimator {
             packets: 0,
             peaks: [Rate::ZERO; 2],
             delivered: [Rate::ZERO; WINDOW],
-            last_ratio: 1.0,
+            flooded: 0,
             limit: None,
         }
     }
@@ -122,6 +125,14 @@ impl DownlinkEstimator {
         self.packets >= MIN_PACKETS && now - self.interval_began.at >= self.params.interval
     }
 
+    /// Whether the delivery rate has stayed level although far more was sent: BBR's full pipe. It
+    /// finds a radio link, whose packets come in batches however busy it is.
+    fn is_plateau(&self) -> bool {
+        let recent = &self.delivered[..PLATEAU];
+        let is_near = |a: &Rate| recent.iter().all(|b| a.ratio(*b) > PLATEAU_FLATNESS);
+        self.flooded >= PLATEAU && recent.iter().all(is_near)
+    }
+
     /// Ends the interval. `paths` has each parent's delivery rate over its sending rate, and the
     /// weight of its vote.
     pub fn sample(&mut self, now: Instant, paths: &mut [(f64, f64)]) -> DownlinkSample {
@@ -133,9 +144,10 @@ impl DownlinkEstimator {
 
         let ratio = weighted_quantile(paths, 0.5).unwrap_or(1.0);
         let utilisation = delivered.ratio(self.peaks[0].max(self.peaks[1]));
-        let is_saturated = ratio.max(self.last_ratio) < self.params.flooded_below
+        self.flooded = if ratio < self.params.flooded_below { self.flooded + 1 } else { 0 };
+        let is_saturated = self.is_plateau()
             || (ratio < self.params.saturated_below && utilisation > self.params.min_utilisation);
-        (self.packets, self.peaks, self.last_ratio) = (0, [Rate::ZERO, self.peaks[0]], ratio);
+        (self.packets, self.peaks) = (0, [Rate::ZERO, self.peaks[0]]);
 
         self.limit = if is_saturated {
             let capacity = self.delivered.into_iter().fold(Rate::ZERO, Rate::max);

@@ -22,8 +22,8 @@ params! {
         saturated_below: f64 = 0.87,
         /// ...and the mean arrival rate is above this share of the peak, as on a link never idle.
         min_utilisation: f64 = 0.7,
-        /// A radio link delivers in batches, so two intervals below this share count by themselves.
-        flooded_below: f64 = 0.5,
+        /// Below this share, a level delivery rate will do in place of evenly spaced packets.
+        flooded_below: f64 = 0.6,
         /// The receive budget's first rise after saturation. Each further rise is twice the last...
         probe_step: f64 = 0.02,
         /// ...up to this multiple of the most that has been delivered.
