@@ -52,9 +52,10 @@ impl CircuitBreaker {
     ) -> Option<BreakerState> {
         let limit = self.params.breaker_backlog;
         // Data that parents fail to send adds no backlog, and only data that arrives removes any.
-        let change = match sample.capacity.map(|capacity| 1.0 - capacity.ratio(bitrate)) {
-            Some(shortfall) => shortfall,
-            None => -sample.delivered.ratio(bitrate),
+        let needed = bitrate.scaled(self.params.breaker_headroom);
+        let change = match sample.capacity {
+            Some(capacity) if capacity < needed => 1.0 - capacity.ratio(needed),
+            _ => -sample.delivered.ratio(bitrate),
         };
         self.backlog =
             (self.backlog + sample.duration.scaled(change)).clamp(TimeDelta::ZERO, limit);

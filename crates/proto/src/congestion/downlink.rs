@@ -32,7 +32,7 @@ pub(crate) struct DownlinkSample {
     pub duration: TimeDelta,
     pub delivered: Rate,
     pub is_saturated: bool,
-    /// The most that it has been seen to carry, if it has saturated within the window.
+    /// See [`DownlinkEstimator::capacity`].
     pub capacity: Option<Rate>,
 }
 
@@ -166,7 +166,6 @@ impl DownlinkEstimator {
             limit.excess = (limit.excess + duration.scaled(sent - 1.0))
                 .clamp(TimeDelta::ZERO, self.params.drain_time);
         }
-        let capacity = self.limit.filter(|it| it.age as usize <= WINDOW).map(|it| it.capacity);
-        DownlinkSample { duration, delivered, is_saturated, capacity }
+        DownlinkSample { duration, delivered, is_saturated, capacity: self.capacity() }
     }
 }

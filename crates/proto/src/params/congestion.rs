@@ -30,6 +30,8 @@ params! {
         probe_gain: f64 = 1.4,
         /// What was sent in excess of the capacity is taken out of the budget over this time.
         drain_time: TimeDelta = TimeDelta::secs(3),
+        /// A line must carry this multiple of the stream, since some packets are of no use.
+        breaker_headroom: f64 = 1.1,
         /// The circuit breaker opens once a saturated line has fallen this far behind the stream.
         breaker_backlog: TimeDelta = TimeDelta::millis(2_500),
         /// It stays open this long at first, and twice as long after each failed trial...
