@@ -1,9 +1,11 @@
 //! Listening on addresses, and finding the ones that others can use.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
+use swarmcast_node::bootstrap::BootstrapError;
+pub use swarmcast_node::bootstrap::{is_private, resolve};
 use swarmcast_node::{FAR_AWAY, Udp, local_ip_towards};
 
 /// Reads a flag's `IP:PORT`.
@@ -36,31 +38,10 @@ pub fn reachable(bound: SocketAddr) -> SocketAddr {
     (local_ip_towards((far_away, bound.port()).into()).unwrap_or(loopback), bound.port()).into()
 }
 
-/// Looks up `host:port`, and keeps the addresses that a socket `bound` there could send to. Those
-/// that this host has a route to come first, and among them IPv4. There is at least one.
-pub fn resolve(name: &str, bound: Option<SocketAddr>) -> Result<Vec<SocketAddr>> {
-    let found = name
-        .to_socket_addrs()
-        .map_err(|error| anyhow!("cannot find {name}: {error}; check the link and the network"))?;
-    let is_usable = |address: &SocketAddr| {
-        bound.is_none_or(|it| it.is_ipv4() == address.is_ipv4() || it.ip() == Ipv6Addr::UNSPECIFIED)
-    };
-    let mut usable: Vec<_> = found.filter(is_usable).collect();
-    usable.sort_by_cached_key(|&address| (local_ip_towards(address).is_err(), address.is_ipv6()));
-    ensure!(!usable.is_empty(), "{name} uses another version of IP; check the link and --listen");
-    Ok(usable)
-}
-
-/// One of a server's `addresses` that this host can reach by IPv6, if it calls `server` by IPv4.
-pub fn second_route(server: SocketAddr, addresses: &[SocketAddr]) -> Option<SocketAddr> {
-    let is_second = |it: &SocketAddr| server.is_ipv4() && it.is_ipv6();
-    addresses.iter().copied().filter(is_second).find(|&it| local_ip_towards(it).is_ok())
-}
-
-/// Whether `ip` is on this host or a private network, and so not out on the internet.
-pub fn is_private(ip: IpAddr) -> bool {
-    match ip.to_canonical() {
-        IpAddr::V4(ip) => ip.is_loopback() || ip.is_private() || ip.is_link_local(),
-        IpAddr::V6(ip) => ip.is_loopback() || ip.is_unique_local() || ip.is_unicast_link_local(),
+/// Words a failure to find the swarm for the command line.
+pub fn explain(error: BootstrapError) -> anyhow::Error {
+    match error {
+        BootstrapError::Listen { address, source } => cannot_listen(address, "--listen", &source),
+        other => anyhow!("{other}"),
     }
 }

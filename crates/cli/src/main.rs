@@ -3,8 +3,6 @@
 mod address;
 mod browsers;
 mod config;
-mod dual_stack;
-mod joining;
 mod link_file;
 mod log;
 mod origin;
@@ -12,7 +10,6 @@ mod output;
 mod quantity;
 mod recording;
 mod relay;
-mod relocation;
 mod reporter;
 mod signals;
 mod status;

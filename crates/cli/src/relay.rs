@@ -3,6 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, bail, ensure};
+use swarmcast_node::bootstrap::{self, DnsRefresh};
 use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, RELAY_CONNECTIONS};
@@ -11,10 +12,9 @@ use swarmcast_proto::{
 };
 
 use crate::quantity::{megabits, megabytes, parse_rate};
-use crate::relocation::Relocation;
 use crate::signals::Stop;
 use crate::status::{Meter, Status};
-use crate::{address, joining, link_file, log, reporter};
+use crate::{address, link_file, log, reporter};
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -50,7 +50,8 @@ fn is_for_relays(ticket: &Ticket, link: &StreamUrl) -> bool {
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start_as(args.log.log_format);
     let (mut config, socket, ipv6) =
-        joining::prepare(&args.link, Some(args.listen), Some(args.cap), &status)?;
+        bootstrap::prepare(&args.link, Some(args.listen), Some(args.cap))
+            .map_err(address::explain)?;
     ensure!(
         args.link.ticket.as_ref().is_some_and(|it| is_for_relays(it, &args.link)),
         "this link is not for relays; make one on the origin's machine: swarmcast ticket --relay"
@@ -64,7 +65,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Relaying on {}", config.local));
 
-    let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
+    let mut dns = DnsRefresh::new(&args.link.origin, config.origin, clock::now());
     let (stream, cap, port) = (config.stream, Some(args.cap), config.local.port());
     let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_connections: RELAY_CONNECTIONS };
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
@@ -73,7 +74,7 @@ pub fn run(args: &Args) -> Result<()> {
     while !stop.is_asked() && state != State::Ended && state.remedy().is_none() {
         driver.turn(Instant::NEVER, |relay, now| {
             while let Some(event) = relay.poll_event() {
-                relocation.observe(&event, now);
+                dns.observe(&event, now);
                 if let Event::State(new) = event {
                     state = new;
                 }
@@ -82,7 +83,7 @@ pub fn run(args: &Args) -> Result<()> {
         reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
             reading(state, &driver.role().stats())
         });
-        relocation.follow(driver.role_mut(), &status);
+        dns.follow(driver.role_mut());
         status.update(|elapsed| describe(state, &driver, sent.read(driver.sent(), elapsed)));
     }
     driver.shut_down();

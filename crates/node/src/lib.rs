@@ -8,6 +8,7 @@
 //! viewer:                   Driver<Viewer> → player::Queue → pipe, file or HTTP
 //! ```
 
+pub mod bootstrap;
 pub mod clock;
 mod driver;
 mod egress;

@@ -33,6 +33,11 @@ impl<S: Socket> Throttled<S> {
         Self { socket, line: limit.map(|limit| Line::new(limit, clock::now())) }
     }
 
+    /// Changes the limit. What was queued under the old one is lost.
+    pub fn set_limit(&mut self, limit: Option<Rate>) {
+        self.line = limit.map(|limit| Line::new(limit, clock::now()));
+    }
+
     /// The steady rate that it lets through, if it has a limit.
     pub fn rate(&self) -> Option<Rate> {
         self.line.as_ref().map(|line| line.rate)

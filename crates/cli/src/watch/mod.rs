@@ -1,4 +1,4 @@
-//! `swarmcast watch`: its flags, and the loop from the swarm to the players.
+//! `swarmcast watch`: its flags, and a client that feeds the players.
 
 mod events;
 mod launch;
@@ -6,20 +6,20 @@ mod players;
 mod progress;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, bail};
-use swarmcast_node::player::PlayerCommand;
-use swarmcast_node::{Driver, Forward, PortMap, Throttled, WebRtc, clock, fresh_seed};
-use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
-use swarmcast_proto::{Instant, Rate, State, StreamUrl, TimeDelta, Viewer, ViewerConfig};
+use anyhow::{Result, anyhow};
+use parking_lot::Mutex;
+use swarmcast_client::{Builder, Client, Error, Rate, State, Upload};
+use swarmcast_proto::{StreamUrl, TimeDelta};
 
 use self::players::Players;
 use self::progress::Progress;
 use crate::quantity::{megabytes, parse_upload_limit};
-use crate::relocation::Relocation;
 use crate::signals::Stop;
 use crate::status::Status;
-use crate::{address, joining, link_file};
+use crate::{address, link_file};
 
 pub const EXAMPLE: &str = "\
 Examples:
@@ -28,7 +28,9 @@ Examples:
   swarmcast watch LINK --output - | ffplay -analyzeduration 1M -";
 
 /// How long players get to take what is queued when a signal cuts the broadcast short.
-const GRACE_AFTER_SIGNAL: TimeDelta = TimeDelta::millis(300);
+const GRACE_AFTER_SIGNAL: Duration = Duration::from_millis(300);
+/// How soon a signal, or a player that has been closed, is noticed.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,60 +56,43 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let mut status = Status::start();
-    let nothing = args.no_upload.then_some(Rate::ZERO);
-    let (mut config, socket, ipv6) = joining::prepare(&args.link, args.listen, nothing, &status)?;
-    let socket = Throttled::new(socket, args.max_upload);
-    config.max_upload = config.max_upload.or(socket.rate());
-    let mut players = Players::start(&args.players)?;
+    let players = Arc::new(Mutex::new(Players::start(&args.players)?));
     let stop = Stop::on_signals()?;
-    status.note(players.directions());
+    let fed = players.clone();
+    let client = builder(args).on_command(move |command| fed.lock().push(command));
+    let client = client.start().map_err(|error| match error {
+        Error::Network(error) => address::explain(error),
+        other => anyhow!("{other}"),
+    })?;
+    status.note(players.lock().directions());
 
-    let (local, port_map) = (config.local, ask_for_port(args, &config));
-    let mut relocation = Relocation::new(&args.link.origin, config.origin, clock::now());
-    let (stream, seed) = (config.stream, fresh_seed()?);
-    let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
-    let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
-    let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
-    ipv6.apply(&mut driver, local.port());
-    let mut progress = Progress::new();
-    while !stop.is_asked() && !progress.is_over() && players.is_open() {
-        driver.turn(Instant::NEVER, |viewer, now| {
-            while let Some(event) = viewer.poll_event() {
-                progress.observe(&event, now, &status);
-                relocation.observe(&event, now);
-                PlayerCommand::of(event, now).into_iter().for_each(|command| players.push(command));
-            }
-        })?;
-        if let Some(forward) = port_map.as_ref().and_then(PortMap::poll) {
-            driver.role_mut().set_local(forward.map_or(local, |forward| forward.public));
-            status.note(describe_forward(forward));
-        }
-        relocation.follow(driver.role_mut(), &status);
-        status.update(|elapsed| progress.describe(&driver, &players, elapsed));
+    let mut progress = Progress::default();
+    while !client.wait_timeout(POLL_INTERVAL) && !stop.is_asked() && players.lock().is_open() {
+        status.update(|elapsed| progress.describe(&client.stats(), &players.lock(), elapsed));
     }
-    driver.shut_down();
-    driver.socket_mut().beneath().drain();
+    let stats = client.stats();
+    let outcome = client.stop();
 
-    let ended = progress.state == State::Ended;
-    let tally = players
-        .finish(if ended { driver.role().max_delay() } else { GRACE_AFTER_SIGNAL }, &stop)?;
-    if let Some(why) = progress.state.remedy() {
-        bail!(why);
-    }
+    let ended = stats.state == State::Ended;
+    let grace = if ended { stats.max_delay } else { GRACE_AFTER_SIGNAL };
+    let players = Arc::into_inner(players).expect("the client has stopped").into_inner();
+    let tally = players.finish(TimeDelta::from_secs_f64(grace.as_secs_f64()), &stop)?;
+    outcome?;
     let why = if ended { "The broadcast has ended" } else { "Stopped" };
-    status.note(format!("{why}: {tally}, sent {}.", megabytes(driver.sent())));
+    status.note(format!("{why}: {tally}, sent {}.", megabytes(stats.sent_bytes)));
     Ok(())
 }
 
-/// Only IPv4 from a private network to a public one passes through a NAT that might oblige.
-fn ask_for_port(args: &Args, ViewerConfig { local, origin, .. }: &ViewerConfig) -> Option<PortMap> {
-    let behind_nat = address::is_private(local.ip()) && !address::is_private(origin.ip());
-    (local.is_ipv4() && behind_nat && !args.no_port_mapping).then(|| PortMap::start(*local))
-}
-
-fn describe_forward(forward: Option<Forward>) -> String {
-    match forward {
-        Some(Forward { public, by }) => format!("The router forwards {public} here, by {by}."),
-        None => "The router has stopped forwarding our port.".into(),
+fn builder(args: &Args) -> Builder {
+    let upload = match args.max_upload {
+        _ if args.no_upload => Upload::Off,
+        Some(limit) => Upload::AtMost(limit),
+        None => Upload::Auto,
+    };
+    let builder =
+        Client::builder(args.link.to_string()).upload(upload).port_mapping(!args.no_port_mapping);
+    match args.listen {
+        Some(address) => builder.listen(address),
+        None => builder,
     }
 }

@@ -2,69 +2,49 @@
 
 use std::time::Duration;
 
-use swarmcast_node::{Driver, Throttled, Udp, WebRtc, clock};
-use swarmcast_proto::wire::{Nat, Reach};
-use swarmcast_proto::{Event, Instant, Refusal, State, TimeDelta, Viewer};
+use swarmcast_client::{Nat, Reach, Refusal, State, Stats};
+use swarmcast_proto::TimeDelta;
 
 use super::players::Players;
 use crate::quantity::{megabits, megabytes};
-use crate::status::{Meter, Status};
+use crate::status::Meter;
 
 /// Connecting for longer than this deserves a hint.
 const USUAL_CONNECT: TimeDelta = TimeDelta::secs(10);
 
+#[derive(Default)]
 pub struct Progress {
-    pub state: State,
-    since: Instant,
-    delay: Option<TimeDelta>,
+    /// For how long it has been connecting.
+    connecting: TimeDelta,
+    played: u64,
     received: Meter,
     sent: Meter,
 }
 
 impl Progress {
-    pub fn new() -> Self {
-        let (delay, received, sent) = Default::default();
-        Self { state: State::Connecting, since: clock::now(), delay, received, sent }
-    }
-
-    pub fn is_over(&self) -> bool {
-        self.state == State::Ended || self.state.remedy().is_some()
-    }
-
-    pub fn observe(&mut self, event: &Event, now: Instant, status: &Status) {
-        match *event {
-            Event::Play { delay, .. } => self.delay = Some(delay),
-            Event::State(state) => {
-                (self.state, self.since) = (state, now);
-            }
-            Event::Banned(address) => status.note(format!("Dropped {address}: it sent bad data.")),
-            _ => {}
-        }
-    }
-
-    pub fn describe(
-        &mut self,
-        driver: &Driver<Viewer, WebRtc<Throttled<Udp>>>,
-        players: &Players,
-        elapsed: TimeDelta,
-    ) -> String {
-        let stats = driver.role().stats();
+    pub fn describe(&mut self, stats: &Stats, players: &Players, elapsed: TimeDelta) -> String {
+        self.connecting = if stats.state == State::Connecting {
+            self.connecting + elapsed
+        } else {
+            TimeDelta::ZERO
+        };
         format!(
             "{}: in {} from {}, out {} to {}, {}, sent {}, {}",
-            self.headline(players.buffer_level()),
-            megabits(self.received.read(stats.counters.received, elapsed)),
+            self.headline(stats, players.buffer_level()),
+            megabits(self.received.read(stats.received_bytes, elapsed)),
             stats.parents,
-            megabits(self.sent.read(driver.sent(), elapsed)),
+            megabits(self.sent.read(stats.sent_bytes, elapsed)),
             stats.children,
             players.tally(),
-            megabytes(driver.sent()),
-            describe_reach(driver.role().reach()),
+            megabytes(stats.sent_bytes),
+            describe_reach(stats.reach),
         )
     }
 
-    fn headline(&mut self, in_player: Duration) -> String {
-        match (self.state, self.delay.take()) {
-            (State::Connecting, _) if clock::now() - self.since > USUAL_CONNECT => {
+    fn headline(&mut self, stats: &Stats, in_player: Duration) -> String {
+        let has_played = std::mem::replace(&mut self.played, stats.played) < stats.played;
+        match (stats.state, stats.delay.filter(|_| has_played)) {
+            (State::Connecting, _) if self.connecting > USUAL_CONNECT => {
                 "still connecting (is the origin up, and UDP let through?)".into()
             }
             (State::Connecting, _) => "connecting".into(),

@@ -253,3 +253,28 @@ fn an_origin_behind_a_cloud_nat_reaches_a_television_only_where_the_viewer_allow
         television(url).process.wait_to_say("Connection refused");
     });
 }
+
+#[test]
+fn a_viewer_follows_its_computer_to_a_new_address_and_then_to_a_network_with_only_ipv6() {
+    Internet::run(0, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("20mbit"));
+        internet.set_names("11.1.0.2 origin.test\n2001:db8:1::2 origin.test");
+        let flags = "--cap 12Mbit --listen [::]:7350 --advertise origin.test";
+        let mut origin = origin_on(&server, &rig, flags);
+        let encoder = Encoder::start(&mut origin);
+        let computer = internet.home("6mbit", "masquerade").computer;
+        let mut viewers = [computer.viewer(&rig.link(), "--no-port-mapping")];
+        let leave = "ip -4 addr flush dev wan";
+        let join = "ip addr add 192.168.1.77/24 dev wan; ip route add default via 192.168.1.1";
+        for (count, change) in [(1, format!("{leave}; {join}")), (2, leave.into())] {
+            watch_on(&viewers, 15);
+            computer.sh(&change);
+            let changes = || viewers[0].process.said().matches("The network has changed").count();
+            wait_until("it notices", || changes() >= count);
+        }
+        watch_on(&viewers, 15);
+        let tape = encoder.finish();
+        viewers[0].process.succeeds();
+        viewers[0].assert_kept_its_promises(&viewers[0].output(), &tape);
+    });
+}

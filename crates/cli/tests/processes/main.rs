@@ -9,6 +9,7 @@ mod deployment;
 #[cfg(target_os = "linux")]
 mod homes;
 mod ingest;
+mod library;
 #[cfg(target_os = "linux")]
 mod lines;
 mod match_day;

@@ -1,10 +1,10 @@
 //! Serves the stream to media players, as one endless HTTP response each, or as HLS.
 
 use std::io::{self, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
@@ -34,13 +34,14 @@ const HLS_ABSENCE: TimeDelta = TimeDelta::secs(8);
 const MPEG_TS: &str = "video/mp2t";
 const PLAYLIST: &str = "application/vnd.apple.mpegurl";
 
-/// A running server.
-pub struct HttpServer(Arc<Shared>);
+/// A running server. It stops listening when dropped.
+pub struct HttpServer(Arc<Shared>, Option<SocketAddr>);
 
 struct Shared {
     access: Access,
     audience: Mutex<Audience>,
     connections: AtomicUsize,
+    is_dropped: AtomicBool,
     report: Box<dyn Fn(SocketAddr, Outcome) + Send + Sync>,
 }
 
@@ -67,9 +68,10 @@ impl HttpServer {
             access,
             audience: Mutex::default(),
             connections: AtomicUsize::new(0),
+            is_dropped: AtomicBool::new(false),
             report: Box::new(report),
         });
-        let server = Self(shared.clone());
+        let server = Self(shared.clone(), listener.local_addr().ok());
         thread::spawn(move || accept(&listener, &shared));
         server
     }
@@ -104,8 +106,24 @@ impl HttpServer {
     }
 }
 
+impl Drop for HttpServer {
+    fn drop(&mut self) {
+        self.close();
+        self.0.is_dropped.store(true, Ordering::Relaxed);
+        // A connection is the one portable way to end a blocking `accept`.
+        if let Some(mut address) = self.1 {
+            match address.ip() {
+                ip if !ip.is_unspecified() => {}
+                IpAddr::V4(_) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+                IpAddr::V6(_) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+            }
+            let _ = TcpStream::connect_timeout(&address, Duration::from_millis(200));
+        }
+    }
+}
+
 fn accept(listener: &TcpListener, shared: &Arc<Shared>) {
-    loop {
+    while !shared.is_dropped.load(Ordering::Relaxed) {
         let Ok((mut stream, peer)) = listener.accept() else {
             // Out of descriptors, most likely; that passes.
             thread::sleep(Duration::from_millis(100));
@@ -163,7 +181,9 @@ fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> 
         drop(audience);
         match playlist {
             Some(text) => return request.answer(&mut stream, PLAYLIST, text.as_bytes()),
-            None if now >= give_up => return request.fail(&mut stream, "503 Service Unavailable"),
+            None if now >= give_up || shared.is_dropped.load(Ordering::Relaxed) => {
+                return request.fail(&mut stream, "503 Service Unavailable");
+            }
             None => thread::sleep(Duration::from_millis(50)),
         }
     }

@@ -3,16 +3,16 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 
-use swarmcast_node::clock;
 use swarmcast_proto::{Event, Instant, TimeDelta, Viewer};
 
-use crate::address;
-use crate::status::Status;
+use super::resolve::second_route;
+use crate::clock;
 
 /// The name is looked up this often while no video comes.
 const INTERVAL: TimeDelta = TimeDelta::secs(5);
 
-pub struct Relocation {
+/// Looks up the origin's name while no video comes.
+pub struct DnsRefresh {
     name: String,
     address: SocketAddr,
     next_lookup: Instant,
@@ -20,9 +20,15 @@ pub struct Relocation {
     lookup: Option<JoinHandle<Vec<SocketAddr>>>,
 }
 
-impl Relocation {
+impl DnsRefresh {
+    /// For an origin whose `name` has just been found at `address`.
     pub fn new(name: &str, address: SocketAddr, now: Instant) -> Self {
         Self { name: name.into(), address, next_lookup: now + INTERVAL, lookup: None }
+    }
+
+    /// Where the origin is now.
+    pub fn address(&self) -> SocketAddr {
+        self.address
     }
 
     /// While video comes, the origin is where it was.
@@ -33,11 +39,11 @@ impl Relocation {
     }
 
     /// Tells `viewer` if the origin has moved. It never blocks.
-    pub fn follow(&mut self, viewer: &mut Viewer, status: &Status) {
+    pub fn follow(&mut self, viewer: &mut Viewer) {
         if let Some((origin, ipv6)) = self.poll(clock::now()) {
             viewer.set_origin(origin);
             ipv6.inspect(|&ipv6| viewer.set_ipv6_route(origin, ipv6));
-            status.note(format!("The origin has moved to {origin}."));
+            tracing::info!("The origin has moved to {origin}.");
         }
     }
 
@@ -51,6 +57,6 @@ impl Relocation {
         let found = self.lookup.take_if(|lookup| lookup.is_finished())?.join().ok()?;
         let usable = found.iter().find(|it| it.is_ipv4() == self.address.is_ipv4());
         self.address = *usable.filter(|_| !found.contains(&self.address))?;
-        Some((self.address, address::second_route(self.address, &found)))
+        Some((self.address, second_route(self.address, &found)))
     }
 }

@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_node::{Driver, Socket, WebRtc, local_ip_towards};
 use swarmcast_proto::Viewer;
 
-use crate::address;
+use super::resolve::second_route;
+use crate::{Driver, Socket, WebRtc, local_ip_towards};
 
 /// The servers that a viewer calls by IPv4, each with an IPv6 address that it has a route to.
 #[derive(Default)]
@@ -13,11 +13,11 @@ pub struct Ipv6Routes(Vec<(SocketAddr, SocketAddr)>);
 
 impl Ipv6Routes {
     /// Notes the best of the `addresses` that the name of `server` stands for.
-    pub fn add(&mut self, server: SocketAddr, addresses: &[SocketAddr]) {
-        self.0.extend(address::second_route(server, addresses).map(|ipv6| (server, ipv6)));
+    pub(super) fn add(&mut self, server: SocketAddr, addresses: &[SocketAddr]) {
+        self.0.extend(second_route(server, addresses).map(|ipv6| (server, ipv6)));
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 

@@ -1,0 +1,100 @@
+//! The client library, in this process, against a real origin.
+
+use std::net::{TcpStream, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use swarmcast_client::{Client, Error, PlayerCommand, State};
+
+use crate::rig::*;
+
+const ORIGIN: &str = "--listen 127.0.0.1:0 --cap 12Mbit";
+
+fn play_on(client: &Client, generations: u64) {
+    let enough = client.stats().played + generations;
+    wait_until("it plays on", || client.stats().played >= enough);
+}
+
+#[test]
+fn a_program_gets_the_origins_bytes_to_the_end_of_the_broadcast() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin(ORIGIN);
+    let encoder = Encoder::start(&mut origin);
+    let (video, states) = (Arc::new(Mutex::new(Vec::new())), Arc::new(Mutex::new(Vec::new())));
+    let (to_video, to_states) = (video.clone(), states.clone());
+    let client = Client::builder(rig.link())
+        .on_video(move |bytes| std::io::Write::write_all(&mut *to_video.lock(), bytes))
+        .on_state(move |state| to_states.lock().push(state));
+    let client = client.start().unwrap();
+    let failing = Client::builder(rig.link()).on_video(|_| Err(std::io::Error::other("full")));
+    assert!(matches!(failing.start().unwrap().wait(), Err(Error::Output(_))));
+    play_on(&client, 20);
+    let tape = encoder.finish();
+    client.wait().unwrap();
+    assert!(video.lock().len() > 200_000 && tape.bytes.ends_with(&video.lock()));
+    assert_eq!(states.lock().last(), Some(&State::Ended));
+}
+
+#[test]
+fn a_suspended_client_is_silent_and_then_goes_on_in_order_with_the_gap_reported() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin(ORIGIN);
+    let _encoder = Encoder::start(&mut origin);
+    let spans = Arc::new(Mutex::new(Vec::new()));
+    let noted = spans.clone();
+    let client = Client::builder(rig.link()).on_command(move |command| {
+        noted.lock().push(match command {
+            PlayerCommand::Play { generation, .. } => generation.id()..generation.id().next(),
+            PlayerCommand::Skip(span, _) => span,
+        });
+    });
+    let client = client.start().unwrap();
+    // After the short pause it starts at a keyframe that it has played, and after the long one it cannot.
+    for pause in [Duration::ZERO, Duration::from_secs(5)] {
+        play_on(&client, 10);
+        client.suspend();
+        wait_until("it has left", || client.stats().state == State::Connecting);
+        let sent = client.stats().sent_bytes;
+        std::thread::sleep(pause);
+        assert_eq!(client.stats().sent_bytes, sent);
+        client.resume();
+    }
+    play_on(&client, 10);
+    assert!(client.stats().gaps > 0);
+    assert!(spans.lock().is_sorted_by(|one, next| one.end == next.start), "{:?}", spans.lock());
+}
+
+#[test]
+fn a_client_forwards_nothing_while_its_connection_is_metered() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    // The origin cannot send the stream twice, so a second viewer depends on the client.
+    let mut origin = rig.origin("--listen 127.0.0.1:0 --cap 4200kbit");
+    let _encoder = Encoder::start(&mut origin);
+    let client = Client::builder(rig.link()).metered(true).start().unwrap();
+    play_on(&client, 5);
+    let _needy = Viewer::recording(&rig.link(), "--no-upload");
+    play_on(&client, 25);
+    assert_eq!(client.stats().forwarded_bytes, 0);
+
+    client.set_metered(false);
+    wait_until("it forwards", || client.stats().forwarded_bytes > 200_000);
+    client.set_metered(true);
+    wait_until("it has let its child go", || client.stats().children == 0);
+    let forwarded = client.stats().forwarded_bytes;
+    play_on(&client, 15);
+    assert_eq!(client.stats().forwarded_bytes, forwarded);
+}
+
+#[test]
+fn a_dropped_client_gives_back_its_ports() {
+    let udp = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let link = format!("swarmcast://{}@127.0.0.1:9", "ab".repeat(32));
+    let client = Client::builder(link).listen(udp).serve_locally().start().unwrap();
+    let http = client.hls_url().unwrap().split('/').nth(2).unwrap().to_owned();
+    assert!(UdpSocket::bind(udp).is_err() && TcpStream::connect(&http).is_ok());
+    drop(client);
+    // Another test's child process may hold a copy for a moment, between its fork and its exec.
+    wait_until("its UDP port is free", || UdpSocket::bind(udp).is_ok());
+    wait_until("its HTTP port is free", || std::net::TcpListener::bind(&http).is_ok());
+}

@@ -1,0 +1,41 @@
+//! What can go wrong.
+
+use std::io;
+use std::net::SocketAddr;
+
+use swarmcast_node::LEAST_UPLOAD_LIMIT;
+use swarmcast_proto::State;
+
+use crate::{BootstrapError, Refusal, StreamUrlError};
+
+/// Why a [`Client`](crate::Client) did not start, or stopped. Each message can be shown to a user.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The link is not a Swarmcast link.
+    #[error(transparent)]
+    InvalidLink(#[from] StreamUrlError),
+    /// The upload limit would leave nothing for forwarding, once the stream has been asked for.
+    #[error("allow at least {} kbit/s of upload, or none", LEAST_UPLOAD_LIMIT.as_kbps())]
+    UploadLimitTooLow,
+    /// The origin could not be looked up or routed to, or the UDP socket not opened.
+    #[error(transparent)]
+    Network(#[from] BootstrapError),
+    /// The local HTTP server could not be opened.
+    #[error("cannot serve players on {address}: {source}")]
+    Serve {
+        /// Where it was to listen.
+        address: SocketAddr,
+        /// What the operating system said.
+        source: io::Error,
+    },
+    /// The broadcast turned this viewer away, and waiting will not help.
+    #[error("{}", State::Refused(*.0).remedy().unwrap_or_default())]
+    Refused(Refusal),
+    /// The function given to [`Builder::on_video`](crate::Builder::on_video) failed.
+    #[error("cannot write the stream: {0}")]
+    Output(#[source] io::Error),
+    /// The operating system could not start a thread.
+    #[error("cannot start a thread: {0}")]
+    Thread(#[source] io::Error),
+}

@@ -1,0 +1,21 @@
+#![doc = include_str!("../README.md")]
+
+mod builder;
+mod client;
+mod continuity;
+mod error;
+mod local_server;
+mod outputs;
+mod session;
+mod stats;
+mod worker;
+
+pub use swarmcast_node::bootstrap::BootstrapError;
+pub use swarmcast_node::player::PlayerCommand;
+pub use swarmcast_proto::wire::{Nat, Reach};
+pub use swarmcast_proto::{Rate, Refusal, State, StreamUrlError};
+
+pub use self::builder::{Builder, Upload};
+pub use self::client::Client;
+pub use self::error::Error;
+pub use self::stats::Stats;

@@ -1,0 +1,159 @@
+//! One stay in the swarm, on one socket.
+
+use std::io;
+use std::net::SocketAddr;
+use std::task::Waker;
+use std::time::Duration;
+
+use swarmcast_node::bootstrap::{self, DnsRefresh, is_private};
+use swarmcast_node::{
+    Driver, Forward, PortMap, Throttled, Udp, WebRtc, clock, fresh_seed, local_ip_towards,
+};
+use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
+use swarmcast_proto::{Event, Instant, StreamUrl, Viewer};
+
+use crate::{BootstrapError, Rate, Stats, Upload};
+
+/// What the owner has chosen.
+#[derive(Clone, Copy)]
+pub(crate) struct Settings {
+    pub upload: Upload,
+    pub is_metered: bool,
+    pub uploads_when_metered: bool,
+    pub listen: Option<SocketAddr>,
+    pub maps_port: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            upload: Upload::Auto,
+            is_metered: false,
+            uploads_when_metered: false,
+            listen: None,
+            maps_port: true,
+        }
+    }
+}
+
+impl Settings {
+    /// The limit on every byte that is sent.
+    fn limit(&self) -> Option<Rate> {
+        if let Upload::AtMost(limit) = self.upload { Some(limit) } else { None }
+    }
+
+    /// What the viewer may forward through `socket`.
+    fn forwarding(&self, socket: &Throttled<Udp>) -> Option<Rate> {
+        let is_off = self.upload == Upload::Off || (self.is_metered && !self.uploads_when_metered);
+        if is_off { Some(Rate::ZERO) } else { socket.rate() }
+    }
+}
+
+pub(crate) struct Session {
+    driver: Driver<Viewer, WebRtc<Throttled<Udp>>>,
+    settings: Settings,
+    waker: Waker,
+    /// This host's address on the route to the origin.
+    local: SocketAddr,
+    /// The origin's IPv4 address, if there was no route to it. IPv6 often comes up first on a new network.
+    awaited_ipv4: Option<SocketAddr>,
+    dns: DnsRefresh,
+    port_map: Option<PortMap>,
+}
+
+impl Session {
+    pub fn open(link: &StreamUrl, settings: Settings) -> Result<Self, BootstrapError> {
+        let (mut config, socket, ipv6) = bootstrap::prepare(link, settings.listen, None)?;
+        let (local, origin, waker) = (config.local, config.origin, socket.waker());
+        let socket = Throttled::new(socket, settings.limit());
+        config.max_upload = settings.forwarding(&socket);
+        let (stream, seed) = (config.stream, fresh_seed()?);
+        let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
+        let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
+        let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
+        ipv6.apply(&mut driver, local.port());
+        let dns = DnsRefresh::new(&link.origin, origin, clock::now());
+        // Only IPv4 from a private network to a public one passes through a NAT that might oblige.
+        let is_behind_nat = local.is_ipv4() && is_private(local.ip()) && !is_private(origin.ip());
+        let port_map = (settings.maps_port && is_behind_nat).then(|| PortMap::start(local));
+        let addresses = origin.is_ipv6().then(|| bootstrap::resolve(&link.origin, settings.listen));
+        let awaited_ipv4 = addresses
+            .into_iter()
+            .flatten()
+            .flatten()
+            .find(|it| it.is_ipv4() && local_ip_towards(*it).is_err());
+        Ok(Self { driver, settings, waker, local, awaited_ipv4, dns, port_map })
+    }
+
+    /// Cuts a [`Self::turn`] short.
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    /// Waits for the network or a timer, and hands over what came of it.
+    pub fn turn(&mut self, mut handle: impl FnMut(Event, Instant)) -> io::Result<()> {
+        self.driver.turn(Instant::NEVER, |viewer, now| {
+            while let Some(event) = viewer.poll_event() {
+                self.dns.observe(&event, now);
+                handle(event, now);
+            }
+        })?;
+        if let Some(forward) = self.port_map.as_ref().and_then(PortMap::poll) {
+            self.driver.role_mut().set_local(forward.map_or(self.local, |it| it.public));
+            match forward {
+                Some(Forward { public, by }) => {
+                    tracing::info!("The router forwards {public} here, by {by}.");
+                }
+                None => tracing::info!("The router has stopped forwarding our port."),
+            }
+        }
+        self.dns.follow(self.driver.role_mut());
+        Ok(())
+    }
+
+    /// Takes new limits on upload.
+    pub fn apply(&mut self, settings: Settings) {
+        let (old, socket) = (self.settings, self.driver.socket_mut().beneath());
+        let was = old.forwarding(socket);
+        if settings.limit() != old.limit() {
+            socket.set_limit(settings.limit());
+        }
+        let forwarding = settings.forwarding(socket);
+        if forwarding != was {
+            self.driver.role_mut().set_max_upload(forwarding);
+        }
+        self.settings = settings;
+    }
+
+    /// Whether the origin is still best reached from the same address. `None` if it is not reached at all.
+    pub fn is_on_its_network(&self) -> Option<bool> {
+        if self.settings.listen.is_some_and(|it| !it.ip().is_unspecified()) {
+            return Some(true);
+        }
+        if self.awaited_ipv4.is_some_and(|origin| local_ip_towards(origin).is_ok()) {
+            return Some(false);
+        }
+        local_ip_towards(self.dns.address()).ok().map(|ip| ip == self.local.ip())
+    }
+
+    /// `earlier`, with this session's figures added.
+    pub fn add_to(&self, earlier: Stats) -> Stats {
+        let (viewer, stats) = (self.driver.role(), self.driver.role().stats());
+        Stats {
+            max_delay: Duration::from_micros(viewer.max_delay().as_micros() as u64),
+            received_bytes: earlier.received_bytes + stats.counters.received,
+            forwarded_bytes: earlier.forwarded_bytes + stats.forwarded,
+            sent_bytes: earlier.sent_bytes + self.driver.sent(),
+            parents: stats.parents,
+            children: stats.children,
+            reach: viewer.reach(),
+            ..earlier
+        }
+    }
+
+    /// Says goodbye to every peer.
+    pub fn close(mut self) {
+        self.driver.shut_down();
+        self.driver.socket_mut().beneath().drain();
+    }
+}

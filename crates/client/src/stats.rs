@@ -1,0 +1,51 @@
+//! How a client stands.
+
+use std::time::Duration;
+
+use crate::{Reach, State};
+
+/// A snapshot of a [`Client`](crate::Client). The counts run from its start.
+#[derive(Clone, Copy, Debug)]
+#[non_exhaustive]
+pub struct Stats {
+    /// Whether it is connecting, queued or live. While it is suspended, it is connecting.
+    pub state: State,
+    /// How far behind the origin the latest video was when it was handed over. A player's buffer adds to it.
+    pub delay: Option<Duration>,
+    /// The broadcast's bound on that delay.
+    pub max_delay: Duration,
+    /// Generations handed over. Each is a fraction of a second.
+    pub played: u64,
+    /// How often generations had to be skipped.
+    pub gaps: u64,
+    /// Stream bytes received.
+    pub received_bytes: u64,
+    /// Stream bytes forwarded to other viewers.
+    pub forwarded_bytes: u64,
+    /// All IP bytes sent, requests and headers included.
+    pub sent_bytes: u64,
+    /// Peers that it receives from.
+    pub parents: usize,
+    /// Peers that it sends to.
+    pub children: usize,
+    /// How others can reach it, once that is known.
+    pub reach: Option<Reach>,
+}
+
+impl Default for Stats {
+    fn default() -> Self {
+        Self {
+            state: State::Connecting,
+            delay: None,
+            max_delay: Duration::ZERO,
+            played: 0,
+            gaps: 0,
+            received_bytes: 0,
+            forwarded_bytes: 0,
+            sent_bytes: 0,
+            parents: 0,
+            children: 0,
+            reach: None,
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The network's thread: one session after another, until the broadcast ends or its owner says stop.
+
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::task::Waker;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use swarmcast_node::clock;
+use swarmcast_proto::{Event, Instant, StreamUrl, TimeDelta};
+
+use crate::continuity::Continuity;
+use crate::local_server::LocalServer;
+use crate::outputs::{Ending, Outputs};
+use crate::session::{Session, Settings};
+use crate::{Error, PlayerCommand, State, Stats, Upload};
+
+/// How often the route to the origin is looked at, and a session that could not be opened tried again.
+const NETWORK_CHECK_INTERVAL: TimeDelta = TimeDelta::secs(2);
+const STATS_INTERVAL: TimeDelta = TimeDelta::millis(100);
+
+pub(crate) enum Command {
+    Upload(Upload),
+    Metered(bool),
+    NetworkChanged,
+    Suspend,
+    Resume,
+    Stop,
+}
+
+/// What the client's handle can see of its thread.
+#[derive(Default)]
+pub(crate) struct Shared {
+    pub stats: Mutex<Stats>,
+    /// The present session's. With none, the thread waits for commands alone.
+    pub waker: Mutex<Option<Waker>>,
+    pub is_finished: Mutex<bool>,
+    pub finished: Condvar,
+}
+
+pub(crate) struct Worker {
+    link: StreamUrl,
+    settings: Settings,
+    session: Option<Session>,
+    is_suspended: bool,
+    playback: Playback,
+    shared: Finishing,
+    next_network_check: Instant,
+    next_stats: Instant,
+}
+
+/// What outlasts a session.
+struct Playback {
+    outputs: Outputs,
+    continuity: Continuity,
+    /// Its byte counts are those of the sessions that have ended.
+    stats: Stats,
+}
+
+/// Says that the thread has finished, even if it panics.
+struct Finishing(Arc<Shared>);
+
+impl Drop for Finishing {
+    fn drop(&mut self) {
+        *self.0.is_finished.lock() = true;
+        self.0.finished.notify_all();
+    }
+}
+
+impl Worker {
+    pub fn new(
+        link: StreamUrl,
+        settings: Settings,
+        outputs: Outputs,
+        shared: Arc<Shared>,
+    ) -> Result<Self, Error> {
+        let session = Session::open(&link, settings)?;
+        *shared.waker.lock() = Some(session.waker());
+        Ok(Self {
+            link,
+            settings,
+            session: Some(session),
+            is_suspended: false,
+            playback: Playback {
+                outputs,
+                continuity: Continuity::default(),
+                stats: Stats::default(),
+            },
+            shared: Finishing(shared),
+            next_network_check: clock::now() + NETWORK_CHECK_INTERVAL,
+            next_stats: clock::now(),
+        })
+    }
+
+    pub fn run(mut self, commands: &Receiver<Command>) -> Ending {
+        while !self.playback.is_over() {
+            let command = match &self.session {
+                Some(_) => commands.try_recv().ok(),
+                None if self.is_suspended => Some(commands.recv().unwrap_or(Command::Stop)),
+                None => commands.recv_timeout(clock::until(self.next_network_check)).ok(),
+            };
+            match command {
+                None => self.turn(),
+                Some(Command::Stop) => break,
+                Some(Command::Upload(upload)) => self.apply(Settings { upload, ..self.settings }),
+                Some(Command::Metered(is_metered)) => {
+                    self.apply(Settings { is_metered, ..self.settings });
+                }
+                Some(Command::NetworkChanged) => self.next_network_check = clock::now(),
+                Some(Command::Suspend) => {
+                    self.is_suspended = true;
+                    self.interrupt();
+                }
+                Some(Command::Resume) => {
+                    (self.is_suspended, self.next_network_check) = (false, clock::now());
+                    self.playback.outputs.server.iter_mut().for_each(LocalServer::reopen_if_lost);
+                }
+            }
+        }
+        self.close_session();
+        let state = self.playback.stats.state;
+        let (outcome, server) = self.playback.outputs.finish();
+        match state {
+            State::Refused(why) if state.remedy().is_some() => (Err(Error::Refused(why)), server),
+            _ => (outcome, server),
+        }
+    }
+
+    fn apply(&mut self, settings: Settings) {
+        self.settings = settings;
+        self.session.iter_mut().for_each(|session| session.apply(settings));
+    }
+
+    fn turn(&mut self) {
+        let now = clock::now();
+        if now >= self.next_network_check {
+            self.next_network_check = now + NETWORK_CHECK_INTERVAL;
+            self.follow_network();
+        }
+        let Some(session) = &mut self.session else { return };
+        if now >= self.next_stats {
+            self.next_stats = now + STATS_INTERVAL;
+            *self.shared.0.stats.lock() = session.add_to(self.playback.stats);
+        }
+        if let Err(error) = session.turn(|event, now| self.playback.handle(event, now)) {
+            tracing::warn!("The socket has failed, so another will be opened: {error}");
+            self.interrupt();
+        }
+    }
+
+    /// A new network has its own NAT, router, uplink and perhaps version of IP, so all that a session
+    /// has learned is void there. One that merely goes away for a while keeps its session.
+    fn follow_network(&mut self) {
+        let is_same = self.session.as_ref().map_or(Some(false), Session::is_on_its_network);
+        if is_same == Some(true) {
+            return;
+        }
+        // An address that the owner chose cannot be bound twice.
+        if is_same == Some(false) && self.settings.listen.is_some() {
+            self.interrupt();
+        }
+        match Session::open(&self.link, self.settings) {
+            Ok(session) => {
+                if self.session.is_some() {
+                    tracing::info!("The network has changed; joining again.");
+                    self.interrupt();
+                }
+                *self.shared.0.waker.lock() = Some(session.waker());
+                self.session = Some(session);
+            }
+            Err(error) => tracing::debug!("Cannot join yet: {error}"),
+        }
+    }
+
+    /// Ends the session, when another is to follow.
+    fn interrupt(&mut self) {
+        self.playback.handle(Event::State(State::Connecting), clock::now());
+        self.close_session();
+    }
+
+    fn close_session(&mut self) {
+        let Some(session) = self.session.take() else { return };
+        let totals = session.add_to(self.playback.stats);
+        self.playback.stats = Stats { parents: 0, children: 0, reach: None, delay: None, ..totals };
+        *self.shared.0.stats.lock() = self.playback.stats;
+        *self.shared.0.waker.lock() = None;
+        session.close();
+    }
+}
+
+impl Playback {
+    fn is_over(&self) -> bool {
+        let state = self.stats.state;
+        state == State::Ended || state.remedy().is_some() || self.outputs.has_failed()
+    }
+
+    fn handle(&mut self, event: Event, now: Instant) {
+        match event {
+            Event::State(state) if state != self.stats.state => {
+                self.stats.state = state;
+                self.outputs.notify(state);
+            }
+            Event::Banned(peer) => tracing::info!("Dropped {peer}: it sent bad data."),
+            event => {
+                let Some(command) = PlayerCommand::of(event, now) else { return };
+                self.continuity.admit(command).for_each(|command| self.play(command, now));
+            }
+        }
+    }
+
+    fn play(&mut self, command: PlayerCommand, now: Instant) {
+        match command {
+            PlayerCommand::Play { ingest_time, .. } => {
+                self.stats.played += 1;
+                let delay_us = (now - ingest_time).as_micros().max(0);
+                self.stats.delay = Some(Duration::from_micros(delay_us as u64));
+            }
+            PlayerCommand::Skip(..) => self.stats.gaps += 1,
+        }
+        self.outputs.push(command);
+    }
+}

@@ -1,0 +1,86 @@
+//! From a stream URL to a socket and a configuration, for a viewer or a relay.
+
+mod dns_refresh;
+mod dual_stack;
+mod resolve;
+
+use std::io;
+use std::net::{Ipv6Addr, SocketAddr};
+
+use swarmcast_proto::{Params, Profile, Rate, StreamUrl, TimeDelta, ViewerConfig};
+
+pub use self::dns_refresh::DnsRefresh;
+pub use self::dual_stack::Ipv6Routes;
+pub use self::resolve::{is_private, resolve};
+use crate::{Udp, any_port_like, fresh_seed, local_ip_towards};
+
+/// Why the swarm cannot even be looked for.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each variant's sentence covers its fields")]
+pub enum BootstrapError {
+    /// The origin's name could not be looked up.
+    #[error("cannot find {name}: {source}; check the link and the network")]
+    Resolve { name: String, source: io::Error },
+    /// The origin has no address in the version of IP that the socket is to listen on.
+    #[error("{name} uses another version of IP; check the link and the address to listen on")]
+    IpVersion { name: String },
+    /// The UDP socket could not be opened.
+    #[error("cannot listen on {address}: {source}")]
+    Listen { address: SocketAddr, source: io::Error },
+    /// This host is offline, or lacks the origin's version of IP.
+    #[error("there is no route to {origin}: {source}; check the link and the network")]
+    NoRoute { origin: SocketAddr, source: io::Error },
+    /// The operating system failed at something else.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Finds the swarm and opens a socket to it.
+pub fn prepare(
+    link: &StreamUrl,
+    listen: Option<SocketAddr>,
+    max_upload: Option<Rate>,
+) -> Result<(ViewerConfig, Udp, Ipv6Routes), BootstrapError> {
+    let addresses = resolve(&link.origin, listen)?;
+    let (origin, mut routes) = (addresses[0], Ipv6Routes::default());
+    routes.add(origin, &addresses);
+    // An IPv6 socket carries both versions.
+    let any_port =
+        if routes.is_empty() { any_port_like(origin) } else { (Ipv6Addr::UNSPECIFIED, 0).into() };
+    let address = listen.unwrap_or(any_port);
+    let socket = Udp::bind(address).map_err(|source| BootstrapError::Listen { address, source })?;
+    let bound = socket.local_addr()?;
+    let mut local = bound;
+    if local.ip().is_unspecified() {
+        local.set_ip(
+            local_ip_towards(origin)
+                .map_err(|source| BootstrapError::NoRoute { origin, source })?,
+        );
+    }
+    // No tracker is needed, so one that cannot be found is no reason to stay away.
+    let trackers = link.trackers.iter().filter_map(|name| {
+        let found = resolve(name, Some(bound)).and_then(|addresses| {
+            // Every tracker must see us at the same address.
+            let alike = addresses.iter().find(|it| it.is_ipv4() == origin.is_ipv4());
+            let tracker = *alike.ok_or_else(|| BootstrapError::IpVersion { name: name.clone() })?;
+            routes.add(tracker, &addresses);
+            Ok(tracker)
+        });
+        found.map_err(|error| tracing::info!("Doing without a tracker: {error}")).ok()
+    });
+    let config = ViewerConfig {
+        profile: Profile::Native,
+        stream: link.stream,
+        origin,
+        trackers: trackers.collect(),
+        local,
+        player_buffer: TimeDelta::ZERO,
+        max_upload,
+        http: Default::default(),
+        ticket: link.ticket.clone(),
+        seed: fresh_seed()?,
+        params: &Params::DEFAULT,
+    };
+    Ok((config, socket, routes))
+}
