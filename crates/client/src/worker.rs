@@ -175,6 +175,7 @@ impl Worker {
     /// Ends the session, when another is to follow.
     fn interrupt(&mut self) {
         self.playback.handle(Event::State(State::Connecting), clock::now());
+        self.playback.continuity.interrupt();
         self.close_session();
     }
 
@@ -203,7 +204,11 @@ impl Playback {
             Event::Banned(peer) => tracing::info!("Dropped {peer}: it sent bad data."),
             event => {
                 let Some(command) = PlayerCommand::of(event, now) else { return };
-                self.continuity.admit(command).for_each(|command| self.play(command, now));
+                self.continuity
+                    .admit(command)
+                    .into_iter()
+                    .flatten()
+                    .for_each(|it| self.play(it, now));
             }
         }
     }
