@@ -70,10 +70,10 @@ impl Role for Viewer {
         match self.mesh.parents.slot_of(conn) {
             Some(slot) => Downstream::receive(message, conn, net)
                 .into_iter()
-                .for_each(|down| self.on_down(now, slot, down, net)),
+                .for_each(|down| self.on_parent_message(now, slot, down, net)),
             None => Upstream::receive(message, conn, net)
                 .into_iter()
-                .for_each(|up| self.on_up(now, conn, &up, net)),
+                .for_each(|up| self.on_child_message(now, conn, &up, net)),
         }
         self.flush(now, net);
     }
@@ -142,8 +142,6 @@ impl Role for Viewer {
         self.wake(now, net);
         if now >= self.next_tick {
             self.tick(now, net);
-        } else if now >= self.flow.playout.next_timer() {
-            self.flow.show(now, &self.mesh);
         }
         if self.has_fetched() {
             self.update_edge(now, net);
@@ -155,7 +153,7 @@ impl Role for Viewer {
         if self.has_fetched() {
             Instant::LONG_AGO
         } else {
-            self.flow.next_timer().min(self.next_tick)
+            self.flow.poll_timeout().min(self.next_tick)
         }
     }
 }
@@ -184,32 +182,30 @@ impl Viewer {
     }
 
     #[inline]
-    fn on_down(&mut self, now: Instant, slot: ParentId, down: Downstream, net: &mut impl Net) {
-        let same_epoch = self.flow.on_status(now, slot, &down.status, &mut self.mesh);
-        let (flow, mesh) = (&mut self.flow, &mut self.mesh);
-        match down.body {
-            DownstreamBody::Relay(shown) => flow.on_relay_proof(slot, &shown, mesh, net),
-            DownstreamBody::Coded(coded) => flow.on_coded(now, slot, &coded, same_epoch, mesh, net),
-            DownstreamBody::Digest(seq, digest) => {
-                flow.on_digest(now, slot, seq, &digest, mesh, net)
+    fn on_parent_message(
+        &mut self,
+        now: Instant,
+        slot: ParentId,
+        down: Downstream,
+        net: &mut impl Net,
+    ) {
+        match self.flow.on_message(now, slot, down, &mut self.mesh, net) {
+            Some(DownstreamBody::ProbeResult(timing)) => self.on_measured(now, slot, timing, net),
+            Some(DownstreamBody::PexResponse(peers)) => {
+                self.mesh.on_pex_response(now, slot, &peers, net)
             }
-            DownstreamBody::Manifests(manifests) => {
-                flow.on_manifests(now, slot, manifests, mesh, net)
-            }
-            DownstreamBody::Reject(request_id) => {
-                flow.receiver.on_reject(now, slot, request_id, &mut mesh.parents)
-            }
-            DownstreamBody::Ranks(ranks) if same_epoch => flow.receiver.on_ranks(slot, &ranks),
-            DownstreamBody::ProbeResult(timing) => self.on_measured(now, slot, timing, net),
-            DownstreamBody::PexResponse(contacts) => {
-                mesh.on_pex_response(now, slot, &contacts, net)
-            }
-            DownstreamBody::Close(_) => mesh.release(now, slot, ParentDrop::Closed, net),
-            DownstreamBody::Keepalive | DownstreamBody::Ranks(_) | DownstreamBody::Unknown(_) => {}
+            Some(DownstreamBody::Close(_)) => self.mesh.release(now, slot, ParentDrop::Closed, net),
+            _ => {}
         }
     }
 
-    fn on_up(&mut self, now: Instant, conn: ConnectionId, up: &Upstream, net: &mut impl Net) {
+    fn on_child_message(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        up: &Upstream,
+        net: &mut impl Net,
+    ) {
         let sender = &mut self.flow.upload.sender;
         if !sender.on_message(now, conn, up, &self.flow.receiver, net) {
             return;

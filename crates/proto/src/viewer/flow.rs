@@ -1,20 +1,23 @@
-//! The stream's way through a viewer.
+//! The stream's way through a viewer: in, then out, and not back.
 //!
-//! A packet comes from a parent in the [`Mesh`] to the [`Receiver`], and goes from there to the
-//! [`PlayoutController`] and, recoded, to the [`Upload`].
+//! **In.** [`Flow::on_message`] hands a parent's message to the [`Receiver`], and tells the
+//! [`PlayoutController`] and the [`Upload`] what came of it. Only state changes.
+//!
+//! **Out.** [`Flow::flush`] ends every call. Once each, and in this order, it plays, pulls, reports
+//! and forwards whatever has become due. Each stage says for itself when that is, and
+//! [`Flow::poll_timeout`] is the earliest of those times.
 
 use std::collections::VecDeque;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use swarmcast_codec::Digest;
 
 use super::config::ViewerConfig;
 use super::discovery::Mesh;
 use super::discovery::join::{JoinEvent, JoinStep};
 use super::download::Download;
 use super::event::{Event, Refusal};
-use super::parents::ParentId;
+use super::parents::{ParentId, PathReport};
 use super::playout::controller::PlayoutController;
 use super::receive::PlayoutPosition;
 use super::receive::{Outcome, Receiver};
@@ -22,7 +25,7 @@ use super::upload::Upload;
 use crate::auth::proves_relay;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::wire::{
-    CodedPacket, CredentialProof, ReceiverReport, SignedTime, Status, TrackerMessage, TruncatedSeq,
+    CredentialProof, Downstream, DownstreamBody, ReceiverReport, SignedTime, TrackerMessage,
     Upstream, Versions,
 };
 use crate::{
@@ -80,9 +83,11 @@ impl Flow {
         flow
     }
 
-    pub fn next_timer(&self) -> Instant {
+    /// When [`Self::flush`] next has something to do.
+    #[inline]
+    pub fn poll_timeout(&self) -> Instant {
         self.playout
-            .next_timer()
+            .poll_timeout()
             .min(self.receiver.poll_timeout())
             .min(self.upload.sender.next_timer())
     }
@@ -100,11 +105,6 @@ impl Flow {
     pub fn stop_following(&mut self) {
         self.receiver.stop_following(&mut self.events);
         self.playout.stop_following();
-    }
-
-    pub fn show(&mut self, now: Instant, mesh: &Mesh) {
-        self.playout.hold_start(|| mesh.join.is_admitted() && !mesh.has_path());
-        self.playout.update(now, &mut self.receiver, &mesh.parents, &mut self.events);
     }
 
     fn ask_time(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
@@ -126,7 +126,7 @@ impl Flow {
         self.playout.set_max_delay(self.max_delay);
         self.receiver.cache.set_keep(self.max_delay);
         match self.versions.negotiate(time.versions) {
-            Ok(_) => self.show(now, mesh),
+            Ok(_) => self.playout.on_news(),
             Err(why) => mesh.join.handle(now, JoinEvent::Refused(Refusal::Version(why))),
         }
     }
@@ -138,7 +138,7 @@ impl Flow {
 
     /// A parent says that it is a relay. It is not given a second chance to waste our time.
     #[cold]
-    pub fn on_relay_proof(
+    fn on_relay_proof(
         &mut self,
         slot: ParentId,
         shown: &CredentialProof,
@@ -153,61 +153,45 @@ impl Flow {
         }
     }
 
-    /// Takes in the head of a parent's message. Returns whether it speaks of our epoch.
+    /// Takes in a parent's message. Returns its body if that is not about the stream.
     #[inline]
-    pub fn on_status(
+    pub fn on_message<'a>(
         &mut self,
         now: Instant,
-        slot: ParentId,
-        status: &Status,
-        mesh: &mut Mesh,
-    ) -> bool {
-        let same_epoch = status.epoch == self.receiver.cache.epoch().tag();
-        mesh.on_heard(now);
-        if let Some(previous) = mesh.parents.on_status(now, slot, status) {
-            if same_epoch && previous.is_none_or(|it| it.have != status.have) {
-                self.receiver.on_have(now, slot, &status.have, &mesh.parents);
-            }
-            if previous.is_none() {
-                mesh.assign_lanes(now);
-            }
-        }
-        same_epoch
-    }
-
-    #[inline]
-    pub fn on_coded(
-        &mut self,
-        now: Instant,
-        slot: ParentId,
-        coded: &CodedPacket,
-        same_epoch: bool,
+        id: ParentId,
+        Downstream { status, body }: Downstream<'a>,
         mesh: &mut Mesh,
         net: &mut impl Net,
-    ) {
-        let (parents, rng) = (&mut mesh.parents, &mut self.rng);
-        let outcome = self.receiver.on_coded(now, slot, coded, same_epoch, parents, rng);
-        self.download.on_packet(now, self.receiver.counters.received);
-        if let Some(outcome) = outcome {
-            self.on_outcome(now, outcome, mesh, net);
+    ) -> Option<DownstreamBody<'a>> {
+        let Self { receiver, rng, .. } = self;
+        let same_epoch = status.epoch == receiver.cache.epoch().tag();
+        if mesh.on_status(now, id, &status) && same_epoch {
+            receiver.on_have(now, id, &status.have, &mesh.parents);
         }
+        let mut outcome = None;
+        match body {
+            DownstreamBody::Coded(coded) => {
+                outcome = receiver.on_coded(now, id, &coded, same_epoch, &mut mesh.parents, rng);
+                self.download.on_packet(now, receiver.counters.received);
+            }
+            DownstreamBody::Digest(seq, digest) => {
+                outcome = receiver.on_digest(now, id, seq, &digest, rng)
+            }
+            DownstreamBody::Reject(request) => {
+                receiver.on_reject(now, id, request, &mut mesh.parents)
+            }
+            DownstreamBody::Ranks(ranks) if same_epoch => receiver.on_ranks(id, &ranks),
+            DownstreamBody::Manifests(manifests) => {
+                self.on_manifests(now, id, manifests, mesh, net)
+            }
+            DownstreamBody::Relay(proof) => self.on_relay_proof(id, &proof, mesh, net),
+            other => return Some(other),
+        }
+        self.on_outcome(now, outcome?, mesh, net);
+        None
     }
 
-    pub fn on_digest(
-        &mut self,
-        now: Instant,
-        slot: ParentId,
-        seq: TruncatedSeq,
-        digest: &Digest,
-        mesh: &mut Mesh,
-        net: &mut impl Net,
-    ) {
-        if let Some(outcome) = self.receiver.on_digest(now, slot, seq, digest, &mut self.rng) {
-            self.on_outcome(now, outcome, mesh, net);
-        }
-    }
-
-    pub fn on_manifests(
+    fn on_manifests(
         &mut self,
         now: Instant,
         slot: ParentId,
@@ -233,7 +217,7 @@ impl Flow {
         if !self.receiver.is_following() && mesh.join.is_admitted() && end > 0 {
             self.start_following(now, end, mesh, net);
         }
-        self.show(now, mesh);
+        self.playout.on_news();
     }
 
     /// Takes in a generation that `bytes` fetched over HTTP have completed. `live` is about the
@@ -314,7 +298,6 @@ impl Flow {
                 mesh.on_news(now);
             }
             mesh.join.handle(now, JoinEvent::Reached(JoinStep::Receiving));
-            self.show(now, mesh);
         } else {
             sender.scheduler.on_progress(now, seq, &self.receiver);
         }
@@ -322,18 +305,16 @@ impl Flow {
     }
 
     pub fn tick(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
-        let pollution = &mut self.receiver.pollution;
-        pollution.set_exempt(now, mesh.parents.are_mostly_tabs());
-        pollution
-            .follow(now, mesh.parents.iter().filter_map(|(_, it)| Some(it.status()?.verify_first)));
+        self.receiver.pollution.tick(now, &mesh.parents);
         self.upload.sender.scheduler.describe(
             mesh.trackers.reach().nat,
             self.playout.lag(),
-            pollution.level(now),
+            self.receiver.pollution.level(now),
         );
         self.upload.among_tabs = mesh.parents.are_among_tabs();
         self.upload.tick(now, self.receiver.cache.bitrate(), mesh.parents.loss(), net);
         self.ask_time(now, mesh, net);
+        self.playout.on_news();
     }
 
     /// Whether we give way to those who are watching. A tab can take seconds to get from its first
@@ -347,9 +328,33 @@ impl Flow {
         }
     }
 
-    /// Pulls, reports and forwards whatever has become due.
+    /// Plays, pulls, reports and forwards whatever has become due.
     #[inline]
     pub fn flush(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
+        mesh.parents.take_departed().iter().for_each(|id| self.receiver.forget(id));
+        self.play(now, mesh);
+        self.announce_state(now, mesh, net);
+        self.pull(now, mesh, net);
+        self.report(now, mesh, net);
+        self.upload.sender.pump(now, &self.receiver, net);
+    }
+
+    /// Plays what is due, and moves the receive window to match.
+    #[inline]
+    pub fn play(&mut self, now: Instant, mesh: &Mesh) {
+        if now < self.playout.poll_timeout() {
+            return;
+        }
+        self.playout.hold_start(|| mesh.join.is_admitted() && !mesh.has_path());
+        if let Some(start) = self.playout.choose_start(now, &self.receiver, &mesh.parents) {
+            self.receiver.follow_from(now, start, &mesh.parents);
+        }
+        let oldest = self.playout.advance(now, &self.receiver, &mesh.parents, &mut self.events);
+        self.receiver.abandon_before(oldest, &mut self.events);
+    }
+
+    #[inline]
+    fn announce_state(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
         if self.playout.is_playing() {
             mesh.join.handle(now, JoinEvent::Reached(JoinStep::Playing));
         }
@@ -358,7 +363,10 @@ impl Flow {
             // Ahead of the plays that it led to, and of the broadcast's end.
             told.into_iter().for_each(|told| self.events.push_front(Event::State(told)));
         }
-        mesh.parents.take_departed().iter().for_each(|slot| self.receiver.forget(slot));
+    }
+
+    #[inline]
+    fn pull(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
         if now >= self.receiver.poll_timeout() {
             let position = PlayoutPosition {
                 head: self.playout.head(),
@@ -368,14 +376,37 @@ impl Flow {
             };
             self.receiver.repair(now, position, &mut mesh.parents, &mut self.rng, net);
         }
-        if !mesh.parents.due().is_empty() {
-            let report = ReceiverReport {
-                newcomer: self.is_newcomer(mesh),
-                upload_lanes: self.upload.presumed_upload_lanes(),
-                ..ReceiverReport::default()
-            };
-            mesh.report(now, |parent| self.receiver.complete(now, parent, report.clone()), net);
+    }
+
+    /// All that a report says is put together here.
+    #[inline]
+    fn report(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
+        if mesh.parents.due().is_empty() {
+            return;
         }
-        self.upload.sender.pump(now, &self.receiver, net);
+        let (newcomer, credentials) =
+            (self.is_newcomer(mesh), mesh.trackers.credentials.as_deref());
+        while let Some((parent, PathReport { lanes, feedback, pulls })) =
+            mesh.parents.poll_report(now)
+        {
+            // Claiming no epoch has the parent send its newest manifest, and push nothing.
+            let (epoch, wants) = self.receiver.wants(now, parent).unwrap_or_default();
+            let (key, has_spoken) = (parent.contact().key, parent.status().is_some());
+            let report = ReceiverReport {
+                lanes,
+                verify_first: self.receiver.pollution.verifies_first(now),
+                newcomer,
+                restricted: mesh.trackers.reach().is_restricted(),
+                epoch,
+                wants,
+                upload_lanes: self.upload.presumed_upload_lanes(),
+                feedback,
+                pulls,
+                pass: credentials
+                    .and_then(|it| it.show_parent(key, parent.is_origin(), has_spoken)),
+                ranks: self.receiver.ranks(),
+            };
+            net.send(parent.conn(), &Upstream::Report(report).write());
+        }
     }
 }

@@ -307,7 +307,6 @@ impl Viewer {
         }
         self.flow.tick(now, &self.mesh, net);
         self.discover(now, net);
-        self.flow.show(now, &self.mesh);
         self.update_edge(now, net);
     }
 }

@@ -22,12 +22,11 @@ use super::low_bandwidth;
 use super::parents::leases;
 use super::parents::parent::Parent;
 use super::parents::{ParentId, Parents};
-use crate::auth::Credentials;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::prefix::{IpPrefix, is_on_link, may_contact};
 use crate::stream::cache::GenerationCache;
-use crate::wire::{Nat, PeerResponse, Reach, ReceiverReport, Upstream};
+use crate::wire::{Nat, PeerResponse, Reach, Status, Upstream};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
@@ -120,9 +119,15 @@ impl Mesh {
         self.trackers.set_origin(origin);
     }
 
+    /// Takes in the head of a parent's message. Returns whether it changes what that parent has.
     #[inline]
-    pub fn on_heard(&mut self, now: Instant) {
+    pub fn on_status(&mut self, now: Instant, id: ParentId, status: &Status) -> bool {
         self.heard = Some(now);
+        let Some(previous) = self.parents.on_status(now, id, status) else { return false };
+        if previous.is_none() {
+            self.assign_lanes(now);
+        }
+        previous.is_none_or(|it| it.have != status.have)
     }
 
     /// Whether we have been frozen or cut off for so long that every neighbour has given up on us.
@@ -333,26 +338,5 @@ impl Mesh {
         }
         self.assign_lanes(now);
         self.parents.schedule_reports(now);
-    }
-
-    /// Sends the reports that are due. `begin` gives the part that is about the stream.
-    pub fn report(
-        &mut self,
-        now: Instant,
-        begin: impl Fn(&mut Parent) -> ReceiverReport,
-        net: &mut impl Net,
-    ) {
-        let (credentials, reach) = (self.trackers.credentials.as_deref(), self.trackers.reach());
-        let begin = |it: &mut Parent| {
-            let show = |credentials: &Credentials| {
-                credentials.show_parent(it.contact().key, it.is_origin(), it.status().is_some())
-            };
-            ReceiverReport {
-                pass: credentials.and_then(show),
-                restricted: reach.is_restricted(),
-                ..begin(it)
-            }
-        };
-        self.parents.report(now, begin, net);
     }
 }

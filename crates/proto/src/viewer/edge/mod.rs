@@ -144,6 +144,8 @@ impl EdgeClient {
                 self.finish(now, &fetch, &response, flow, mesh, net);
             }
         }
+        // What to fetch next depends on where that leaves playout.
+        flow.play(now, mesh);
         let cache = &flow.receiver.cache;
         if mesh.parents.granted() == 0 {
             self.fed_from = None;

@@ -9,6 +9,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use self::parent::Parent;
+pub(super) use self::parent::PathReport;
 pub(super) use self::set::{MAX_PARENTS, ParentId, ParentSet, PerParent};
 use super::low_bandwidth;
 use crate::congestion::receive_stats::Jitter;
@@ -18,7 +19,7 @@ use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::token_bucket::TokenBucket;
 use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR, TICK};
 use crate::webrtc::is_tab;
-use crate::wire::{CloseReason, Pull, ReceiverReport, Status, Upstream};
+use crate::wire::{CloseReason, Feedback, Pull, Status, Upstream};
 use crate::{ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Profile, Rate, TimeDelta};
 
 /// How many former parents are remembered, so as not to dial them again.
@@ -211,25 +212,19 @@ impl Parents {
         });
     }
 
-    /// Sends the reports that are due. `begin` gives the part that is not about the connection itself.
-    pub fn report(
-        &mut self,
-        now: Instant,
-        begin: impl Fn(&mut Parent) -> ReceiverReport,
-        net: &mut impl Net,
-    ) {
-        for slot in std::mem::take(&mut self.due).iter() {
-            let jitter = self.jitter;
-            let Some(parent) = self.get_mut(slot).filter(|it| it.is_connected()) else { continue };
-            let mut report = begin(parent);
-            parent.fill_report(now, jitter, &mut report);
-            let (conn, feedback) = (parent.conn(), report.feedback);
-            if parent.has_queued_pulls() {
-                self.due.insert(slot);
-            }
-            net.send(conn, &Upstream::Report(report).write());
-            self.note_loss(feedback.received.into(), feedback.lost.min(feedback.received).into());
+    /// The next parent that is due a report, and what that is to say of the connection.
+    pub fn poll_report(&mut self, now: Instant) -> Option<(&mut Parent, PathReport)> {
+        self.due =
+            self.due.iter().filter(|&id| self.get(id).is_some_and(Parent::is_connected)).collect();
+        let id = self.due.iter().next()?;
+        let parent = self.slots[id.index()].as_mut()?;
+        let report = parent.take_report(now, self.jitter);
+        if !parent.has_queued_pulls() {
+            self.due.remove(id);
         }
+        let Feedback { received, lost, .. } = report.feedback;
+        self.note_loss(received.into(), lost.min(received).into());
+        Some((self.get_mut(id)?, report))
     }
 
     fn note_loss(&mut self, received: f32, lost: f32) {

@@ -5,8 +5,15 @@ use crate::congestion::receive_stats::{Jitter, ReceiveStats};
 use crate::congestion::sctp_model::SctpModel;
 use crate::tuning::REPAIR;
 use crate::webrtc::is_tab;
-use crate::wire::{Pull, ReceiverReport, Status, TruncatedSeq};
+use crate::wire::{Feedback, Pull, ReceiverReport, Status, TruncatedSeq};
 use crate::{ConnectionId, Instant, Lanes, PeerAddress, Rate, TimeDelta};
+
+/// What a [`ReceiverReport`] says of one connection.
+pub(crate) struct PathReport {
+    pub lanes: Lanes,
+    pub feedback: Feedback,
+    pub pulls: Vec<Pull>,
+}
 
 pub(crate) struct Parent {
     conn: ConnectionId,
@@ -267,18 +274,11 @@ impl Parent {
         self.stats.take_delivery_ratio()
     }
 
-    /// Adds the lease, the feedback and the queued pulls to `report`, which is about to be sent.
-    pub(super) fn fill_report(
-        &mut self,
-        now: Instant,
-        jitter: Jitter,
-        report: &mut ReceiverReport,
-    ) {
-        report.lanes = self.lanes;
-        report.feedback = self.stats.take_feedback(jitter);
-        report.pulls =
-            self.pulls.drain(..self.pulls.len().min(ReceiverReport::MAX_PULLS)).collect();
+    /// A report is about to be sent.
+    pub(super) fn take_report(&mut self, now: Instant, jitter: Jitter) -> PathReport {
         self.reported = now;
+        let pulls = self.pulls.drain(..self.pulls.len().min(ReceiverReport::MAX_PULLS)).collect();
+        PathReport { lanes: self.lanes, feedback: self.stats.take_feedback(jitter), pulls }
     }
 
     pub(super) fn has_queued_pulls(&self) -> bool {

@@ -28,12 +28,21 @@ pub(crate) struct PlayoutController {
     /// The generations from here on were followed from birth, so their ages show our true lag.
     live_from: u32,
     tuning_requests: u8,
+    /// Something has happened that may change what is to be played.
+    has_news: bool,
 }
 
 impl PlayoutController {
     pub fn new(params: &'static PlayoutParams, max_delay: TimeDelta, now: Instant) -> Self {
         let playout = Playout::new(params, max_delay, now);
-        Self { clock: ClockSync::default(), playout, max_delay, live_from: 0, tuning_requests: 0 }
+        Self {
+            clock: ClockSync::default(),
+            playout,
+            max_delay,
+            live_from: 0,
+            tuning_requests: 0,
+            has_news: false,
+        }
     }
 
     pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
@@ -73,8 +82,15 @@ impl PlayoutController {
         self.playout.head()
     }
 
-    pub fn next_timer(&self) -> Instant {
-        self.playout.next_timer()
+    /// When [`Self::advance`] next has something to do.
+    #[inline]
+    pub fn poll_timeout(&self) -> Instant {
+        if self.has_news { Instant::LONG_AGO } else { self.playout.next_timer() }
+    }
+
+    /// The manifests, the clock or the parents may have changed.
+    pub fn on_news(&mut self) {
+        self.has_news = true;
     }
 
     /// How old a generation usually is when it has been verified.
@@ -134,6 +150,7 @@ impl PlayoutController {
     }
 
     pub fn on_verified(&mut self, now: Instant, manifest: &Manifest) {
+        self.has_news = true;
         if let Some(began) =
             self.clock.began(manifest.id.epoch, now).filter(|_| manifest.id.seq >= self.live_from)
         {
@@ -141,26 +158,29 @@ impl PlayoutController {
         }
     }
 
-    /// Chooses where to start if that is still open, plays what is due, and lets go of the past.
-    pub fn update(
+    /// Chooses the generation to start from, if that is still open and can now be settled.
+    pub fn choose_start(
         &mut self,
         now: Instant,
-        receiver: &mut Receiver,
+        receiver: &Receiver,
+        parents: &Parents,
+    ) -> Option<u32> {
+        self.playout.tuning_since().filter(|_| receiver.is_following())?;
+        let timeline = self.timeline(now, &receiver.cache)?;
+        self.playout.delay.expect(now, parents.usual_lag());
+        let impatient = self.tuning_requests >= TUNING_REQUESTS;
+        self.playout.tune(now, timeline, impatient, |seq| parents.have_plenty(seq))
+    }
+
+    /// Plays what is due. Returns the oldest generation that is still of use.
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        receiver: &Receiver,
         parents: &Parents,
         events: &mut VecDeque<Event>,
-    ) {
-        if self.playout.tuning_since().is_some()
-            && receiver.is_following()
-            && let Some(timeline) = self.timeline(now, &receiver.cache)
-        {
-            self.playout.delay.expect(now, parents.usual_lag());
-            let impatient = self.tuning_requests >= TUNING_REQUESTS;
-            if let Some(start) =
-                self.playout.tune(now, timeline, impatient, |seq| parents.have_plenty(seq))
-            {
-                receiver.follow_from(now, start, parents);
-            }
-        }
+    ) -> u32 {
+        self.has_news = false;
         if self.playout.in_tab && !self.playout.is_playing() {
             self.playout.underfed = parents.granted() < FED_LANES;
         }
@@ -169,7 +189,6 @@ impl PlayoutController {
         // Until play begins, even generations before the start are finished, for the children's sake.
         // A tab cannot spare the pulls.
         let lets_go = self.playout.is_playing() || self.playout.in_tab;
-        let played = self.playout.head().filter(|_| lets_go).unwrap_or(0);
-        receiver.abandon_before(played.max(receiver.cache.seqs().start), events);
+        self.playout.head().filter(|_| lets_go).unwrap_or(0).max(receiver.cache.seqs().start)
     }
 }

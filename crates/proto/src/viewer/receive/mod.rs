@@ -30,7 +30,7 @@ use crate::stream::cache::GenerationCache;
 use crate::stream::generation::{Layout, MAX_BLOCK_LEN};
 use crate::token_bucket::TokenBucket;
 use crate::tuning::REPAIR;
-use crate::wire::{CodedPacket, Have, Ranks, ReceiverReport, TruncatedSeq};
+use crate::wire::{CodedPacket, Have, Ranks, TruncatedSeq, Wants};
 use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, TimeDelta};
 
 /// What came of a packet, a manifest or a digest.
@@ -105,31 +105,20 @@ impl Receiver {
         self.window.get(seq).is_some_and(PendingGeneration::has_failed)
     }
 
-    /// Fills in what a report to `parent` says about the stream.
-    pub fn complete(
-        &self,
-        now: Instant,
-        parent: &mut Parent,
-        report: ReceiverReport,
-    ) -> ReceiverReport {
-        let verify_first = self.pollution.verifies_first(now);
-        if !self.is_following() {
-            // Claiming no epoch has the parent send its newest manifest, and push nothing.
-            return ReceiverReport { verify_first, ..report };
-        }
+    /// The tag of the epoch that we follow, and the generations that `parent` is to push or announce.
+    pub fn wants(&self, now: Instant, parent: &mut Parent) -> Option<(u8, Wants)> {
+        self.window.opened?;
         // An origin that has just returned sends its first manifest well ahead of the packets.
         let next = self.cache.seqs().end.saturating_sub(parent.is_origin().into());
         let push_from = parent.push_from_or(next);
-        let announces =
-            verify_first || parent.status().is_some_and(|status| status.verify_first > 0);
-        let wants = self.window.wants(if announces { 0 } else { push_from });
-        let ranks = self.window.needs_ranks().then(|| self.ranks()).flatten();
-        ReceiverReport { epoch: self.cache.epoch().tag(), wants, verify_first, ranks, ..report }
+        let announces = self.pollution.verifies_first(now)
+            || parent.status().is_some_and(|status| status.verify_first > 0);
+        Some((self.cache.epoch().tag(), self.window.wants(if announces { 0 } else { push_from })))
     }
 
-    /// Our ranks, from the oldest generation that is pending.
-    fn ranks(&self) -> Option<Ranks> {
-        let first = self.window.seqs().next()?;
+    /// Our ranks, from the oldest generation that is pending, if we need to know our parents'.
+    pub fn ranks(&self) -> Option<Ranks> {
+        let first = self.window.seqs().next().filter(|_| self.window.needs_ranks())?;
         let rank = |seq| self.window.get(seq).map_or(MAX_BLOCKS as u8, PendingGeneration::rank);
         let ranks = (first..self.window.opened?).take(Ranks::MAX_LEN).map(rank).collect();
         Some(Ranks { first: TruncatedSeq::of(first), ranks })

@@ -3,7 +3,7 @@ use crate::tuning::{LANES, PARENTS, THIN_LEASE};
 use crate::viewer::parents::leases::{assign, dispensable, need};
 use crate::viewer::parents::parent::Parent;
 use crate::viewer::parents::{ParentId, Parents};
-use crate::wire::{ReceiverReport, Status};
+use crate::wire::Status;
 use crate::{Instant, Lanes, PeerAddress, PeerKey};
 
 /// Long after everyone was dialled.
@@ -16,7 +16,7 @@ fn leased(limits: &[u8]) -> Parents {
     let mut parents = connected(limits);
     parents.iter_mut().for_each(|(_, it)| it.on_data(NOW, 0));
     settle(&mut parents);
-    parents.report(NOW, |_| ReceiverReport::default(), &mut Notepad::default());
+    while parents.poll_report(NOW).is_some() {}
     parents
 }
 
@@ -80,7 +80,7 @@ fn a_silent_parents_lanes_move_at_once_and_those_who_take_them_are_told() {
     for other in (1..PARENTS).map(ParentId::new) {
         parents.on_status(later, other, &Status { limit: LANES, ..Status::default() });
     }
-    parents.report(later, |_| ReceiverReport::default(), &mut Notepad::default());
+    while parents.poll_report(later).is_some() {}
     assign(&mut parents, later);
     assert_eq!(parents.get(FIRST).unwrap().lanes(), Lanes::NONE);
     assert!(!need(&parents, later).urgent && parents.due().len() > 1);

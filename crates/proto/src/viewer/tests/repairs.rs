@@ -10,9 +10,7 @@ use crate::fixtures::*;
 use crate::params::RepairParams;
 use crate::viewer::parents::{ParentId, Parents};
 use crate::viewer::receive::{PlayoutPosition, Receiver};
-use crate::wire::{
-    CodedPacket, Have, PacketHeader, Ranks, ReceiverReport, Status, TruncatedSeq, Upstream,
-};
+use crate::wire::{CodedPacket, Have, PacketHeader, Ranks, ReceiverReport, Status, TruncatedSeq};
 use crate::*;
 
 const PARAMS: &RepairParams = &RepairParams::DEFAULT;
@@ -111,14 +109,16 @@ impl Bench {
 
     /// The reports that are due.
     fn reports(&mut self) -> Vec<(ParentId, ReceiverReport)> {
-        let Self { now, receiver, parents, .. } = self;
-        let mut net = Notepad::default();
-        parents.report(*now, |it| receiver.complete(*now, it, ReceiverReport::default()), &mut net);
-        let reports = net.messages.iter().map(|(conn, message)| {
-            let Some(Upstream::Report(report)) = Upstream::parse(message) else { panic!() };
-            (ParentId::new(conn.0.into()), report)
-        });
-        reports.collect()
+        let mut reports = Vec::new();
+        while let Some((parent, path)) = self.parents.poll_report(self.now) {
+            let report = ReceiverReport {
+                pulls: path.pulls,
+                ranks: self.receiver.ranks(),
+                ..Default::default()
+            };
+            reports.push((ParentId::new(parent.conn().0.into()), report));
+        }
+        reports
     }
 
     /// Runs on for `span`, waking the receiver only when it asks to be.

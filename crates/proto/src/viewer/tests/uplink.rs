@@ -11,7 +11,7 @@ use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::MAX_GENERATION_LEN;
 use crate::tuning::{KEEPALIVE, TICK};
-use crate::viewer::parents::{ParentId, Parents};
+use crate::viewer::parents::{ParentId, Parents, PathReport};
 use crate::viewer::upload::Upload;
 use crate::wire::{Downstream, DownstreamBody, Feedback, ReceiverReport, Upstream};
 use crate::*;
@@ -184,13 +184,17 @@ impl Home {
         for (conn, child) in (0..).zip(&mut self.children) {
             let pause = KEEPALIVE + TimeDelta::millis(3) * i64::from(conn);
             child.report_to(child.select(|it| self.now - it.reported() >= pause));
-            let mut own = Notepad::default();
-            child.report(
-                self.now,
-                |_| ReceiverReport { epoch: EPOCH.tag(), ..ReceiverReport::default() },
-                &mut own,
-            );
-            net.messages.extend(own.messages.into_iter().map(|(_, it)| (ConnectionId(conn), it)));
+            while let Some((_, PathReport { lanes, feedback, pulls })) = child.poll_report(self.now)
+            {
+                let report = ReceiverReport {
+                    epoch: EPOCH.tag(),
+                    lanes,
+                    feedback,
+                    pulls,
+                    ..ReceiverReport::default()
+                };
+                net.send(ConnectionId(conn), &Upstream::Report(report).write());
+            }
         }
         net.messages.into_iter().for_each(|(conn, it)| self.fly(self.now, conn, true, &it));
     }

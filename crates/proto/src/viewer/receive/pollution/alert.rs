@@ -1,6 +1,6 @@
 //! Falling back to verified data only, while pollution is about.
 //!
-//! A mesh that is half wary serves both halves badly, so the alarm spreads from parent to child.
+//! A mesh in which only half do so serves both halves badly, so the alarm spreads from parent to child.
 //! It loses a step at every hop, and so dies out unless fresh proof keeps it up.
 
 use crate::token_bucket::TokenBucket;
@@ -8,6 +8,7 @@ use crate::tuning::{
     ALERT_STEP, LONE_ALARM, REQUEST_DEFERRAL, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST,
     UPLOAD_STEPS,
 };
+use crate::viewer::parents::Parents;
 use crate::viewer::parents::parent::Parent;
 use crate::wire::Status;
 use crate::{Instant, TimeDelta};
@@ -52,7 +53,13 @@ impl PollutionAlert {
         !self.seen_corruption || parent.has_verified_data()
     }
 
-    /// Whole generations cross browsers' connections so slowly that being wary would cost more than any
+    /// Follows what parents say, and who they are.
+    pub fn tick(&mut self, now: Instant, parents: &Parents) {
+        self.set_exempt(now, parents.are_mostly_tabs());
+        self.follow(now, parents.iter().filter_map(|(_, it)| Some(it.status()?.verify_first)));
+    }
+
+    /// Whole generations cross browsers' connections so slowly that verifying first would cost more than any
     /// pollution, so a viewer that depends on tabs only mends.
     pub fn set_exempt(&mut self, now: Instant, exempt: bool) {
         self.exempt = exempt;
@@ -79,7 +86,7 @@ impl PollutionAlert {
     }
 
     /// A generation came polluted from parents that only passed it on, and mending it cost this
-    /// share of its packets. While that is little, mending is far quicker than being wary.
+    /// share of its packets. While that is little, mending is far quicker than verifying first.
     pub fn on_spreading(&mut self, now: Instant, lost: f32) {
         self.tolerance.fill(now, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST);
         self.tolerance.take(lost);
@@ -89,7 +96,7 @@ impl PollutionAlert {
         }
     }
 
-    /// Takes up the parents' alarm: from any two of them to stay wary, from a third to become so.
+    /// Takes up the parents' alarm: from any two of them to keep ours up, from a third to raise it.
     /// The loudest is left out, unless it is the only one, or a lone liar could keep it up for ever.
     pub fn follow(&mut self, now: Instant, levels: impl Iterator<Item = u8> + Clone) {
         let alarmed = levels.clone().filter(|&level| level > 0).count();
