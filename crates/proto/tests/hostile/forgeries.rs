@@ -60,7 +60,7 @@ fn a_manifest_with_any_field_changed_fails_its_signature() {
         if let Some(Downstream { body: DownstreamBody::Manifests(all), .. }) =
             Downstream::parse(&forged)
         {
-            assert!(!all[0].is_signed_by(&key().stream()), "bit {bit}");
+            assert!(!all.iter().any(|it| it.is_signed_by(&key().stream())), "bit {bit}");
         }
     }
 }
