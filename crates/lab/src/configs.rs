@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use swarmcast_proto::connection::{
     NodeConfig, ORIGIN_CONNECTIONS, RELAY_CONNECTIONS, VIEWER_CONNECTIONS,
 };
+use swarmcast_proto::edge::HttpSources;
 use swarmcast_proto::webrtc::PLAYER_BUFFER;
 use swarmcast_proto::{
     Claims, Epoch, OriginConfig, Params, Profile, Rate, SigningKey, StreamKey, Ticket,
@@ -43,7 +44,7 @@ impl<'w> Configs<'w> {
     pub fn node(&self, host: HostId, seed: [u8; 32]) -> NodeConfig {
         let (cap, max_connections) = match self.world.host(host).kind {
             HostKind::Origin => (Some(self.world.scenario.origin.cap), ORIGIN_CONNECTIONS),
-            HostKind::Tracker => (Some(TRACKER_CAP), 0),
+            HostKind::Tracker | HostKind::Edge => (Some(TRACKER_CAP), 0),
             HostKind::Viewer { .. } => match self.world.relay_cap(host) {
                 Some(cap) => (Some(cap), RELAY_CONNECTIONS),
                 None => (None, VIEWER_CONNECTIONS),
@@ -108,7 +109,7 @@ impl<'w> Configs<'w> {
             None => Profile::Native,
         };
         ViewerConfig {
-            http: Default::default(),
+            http: HttpSources::None,
             profile,
             stream: self.stream(),
             origin: world.server_address(HostId::ORIGIN),

@@ -24,6 +24,7 @@ use garbler::Garbler;
 use hog::Hog;
 use polluter::{DeniablePolluter, Polluter, SlyPolluter};
 use squatter::Squatter;
+use swarmcast_proto::edge::Response;
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{
     ConnectionId, Event, Instant, Net, Profile, Rate, Role, Viewer, ViewerConfig, ViewerStats,
@@ -75,6 +76,11 @@ impl Actor {
     #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {
         self.viewer.poll_event()
+    }
+
+    /// See [`Viewer::on_fetched`].
+    pub fn on_fetched(&mut self, id: u32, response: Response) {
+        self.viewer.on_fetched(id, response);
     }
 
     /// See [`Viewer::stats`].

@@ -38,7 +38,7 @@ impl Process {
             let notifications = message::read(notifications).map(Some).chain([None]);
             let _ = notifications
                 .into_iter()
-                .try_for_each(|notification| inbox.send((serial, notification)));
+                .try_for_each(|notification| inbox.send((serial, notification)).map_err(drop));
         })?);
         message::write(&mut process.commands, setup)?;
         Ok(process)

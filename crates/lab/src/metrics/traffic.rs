@@ -1,7 +1,7 @@
 //! What the links carried, other than the origin's.
 
 use serde::{Deserialize, Serialize};
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::histogram::Histogram;
 
@@ -9,12 +9,25 @@ use crate::histogram::Histogram;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     pub(crate) ip_bytes: u64,
-    /// The part that separate trackers and relays sent.
+    /// The part that separate trackers, relays and the edge sent.
     pub(crate) broadcaster_ip_bytes: u64,
     pub(crate) uplink_waits: Histogram,
+    /// What the edge sent, by [`Self::EDGE_BIN`].
+    pub(crate) edge_bytes: Vec<u64>,
+    pub(crate) edge_requests: u64,
 }
 
 impl Traffic {
+    /// How finely the edge's bytes are dated.
+    pub const EDGE_BIN: TimeDelta = TimeDelta::millis(10);
+
+    /// The edge sent a packet. It is [sent](Self::sent) as well.
+    pub fn edge_sent(&mut self, at: Instant, ip_bytes: u64) {
+        let bin = (at.as_micros() / Self::EDGE_BIN.as_micros()) as usize;
+        self.edge_bytes.resize(self.edge_bytes.len().max(bin + 1), 0);
+        self.edge_bytes[bin] += ip_bytes;
+    }
+
     /// A node sent a packet, whatever then became of it.
     #[inline]
     pub fn sent(&mut self, ip_bytes: u64, by_broadcaster: bool) {
@@ -33,5 +46,8 @@ impl Traffic {
         self.ip_bytes += other.ip_bytes;
         self.broadcaster_ip_bytes += other.broadcaster_ip_bytes;
         self.uplink_waits.merge(&other.uplink_waits);
+        self.edge_bytes.resize(self.edge_bytes.len().max(other.edge_bytes.len()), 0);
+        self.edge_bytes.iter_mut().zip(&other.edge_bytes).for_each(|(sum, bytes)| *sum += bytes);
+        self.edge_requests += other.edge_requests;
     }
 }

@@ -67,7 +67,7 @@ impl AccessLink {
     pub fn new(world: &World, id: HostId) -> Self {
         let (host, network) = (world.host(id), &world.scenario.network);
         let queue = |rate| match host.kind {
-            HostKind::Origin => Queue::unlimited(),
+            HostKind::Origin | HostKind::Edge => Queue::unlimited(),
             _ => Queue::new(rate, host.buffer),
         };
         let group = world.group_of(id);
@@ -229,7 +229,7 @@ impl AccessLink {
             return None;
         }
         let host = world.host_at(to)?;
-        let fixed = self.access + world.delay_to(host, self.region, leaves)?;
+        let fixed = self.access + world.delay_to(host, (self.id, self.region), leaves)?;
         let jitter = world.scenario.network.jitter.scaled(self.rng.unit());
         let arrives =
             world.after_hiccups(leaves + fixed.max(LEAST_DELAY) + jitter, self.region, host)?;

@@ -93,7 +93,7 @@ impl AddressPlan {
             }
         }
         Self {
-            hosts: next_host,
+            hosts: next_host + u32::from(scenario.edge.is_some()),
             host_order: Permutation { key, bits: BLOCK_BITS },
             prefix_order: Permutation { key: key >> 8, bits: BLOCK_BITS - 8 },
             sharing,

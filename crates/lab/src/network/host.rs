@@ -8,7 +8,7 @@ use crate::scenario::{Nat, Scenario};
 const TRACKER_LINK: Rate = Rate::kbps(100_000);
 const TRACKER_BUFFER: TimeDelta = TimeDelta::millis(50);
 
-/// Numbers the hosts: the origin, then the separate trackers, then the viewers.
+/// Numbers the hosts: the origin, then the separate trackers, then the viewers, then the edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HostId(pub u32);
 
@@ -38,6 +38,8 @@ pub enum HostKind {
     Origin,
     /// A separate tracker.
     Tracker,
+    /// The edge. Its link has no limit either.
+    Edge,
     /// One viewer at a time.
     Viewer {
         /// Its group in the scenario.
@@ -85,7 +87,8 @@ pub(super) fn draw_all(scenario: &Scenario) -> Vec<Host> {
     let viewers = members.zip(0..).map(|((group, member), nth)| {
         viewer(scenario, group, member, Rng::new(scenario.seed, RngStream::Profile, nth))
     });
-    [origin].into_iter().chain(trackers).chain(viewers).collect()
+    let edge = scenario.edge.map(|_| server(HostKind::Edge, origin.region));
+    [origin].into_iter().chain(trackers).chain(viewers).chain(edge).collect()
 }
 
 fn server(kind: HostKind, region: usize) -> Host {

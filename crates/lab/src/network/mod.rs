@@ -37,6 +37,8 @@ use crate::scenario::{Behaviour, FaultKind, Group, Scenario, Transport};
 const SERVER_PORT: u16 = 7400;
 /// No packet is quicker than this, so that simulated time can move on in steps.
 const LEAST_DELAY: TimeDelta = TimeDelta::micros(250);
+/// The round trip between the edge and the origin.
+const EDGE_TO_ORIGIN: TimeDelta = TimeDelta::millis(20);
 /// What a hiccup held is released in order, this many times faster than it came.
 const RELEASE_SPEEDUP: i64 = 1000;
 
@@ -126,7 +128,14 @@ impl World {
 
     /// The viewers' hosts, group by group.
     pub fn viewers(&self) -> impl ExactSizeIterator<Item = HostId> + use<> {
-        self.hosts().skip(1 + self.scenario.origin.trackers)
+        let end = self.edge().map_or(self.hosts.len(), HostId::index);
+        self.hosts().take(end).skip(1 + self.scenario.origin.trackers)
+    }
+
+    /// The edge's host, if there is one.
+    #[inline]
+    pub fn edge(&self) -> Option<HostId> {
+        self.scenario.edge.map(|_| HostId(self.hosts.len() as u32 - 1))
     }
 
     /// What was drawn for a host.
@@ -201,10 +210,12 @@ impl World {
 
     /// No packet takes less than this from one host to another.
     pub fn least_delay(&self) -> TimeDelta {
-        let least_rtt = self.scenario.network.rtt.iter().flatten().min().copied();
+        let least_rtt = self.scenario.network.rtt.iter().flatten().copied();
+        let least_rtt = least_rtt.chain(self.scenario.edge.map(|edge| edge.rtt)).min();
         // Servers have no access delay, but every packet has a viewer at one end at least.
         let least_access = self.scenario.groups.iter().map(|group| group.access.low).min();
-        (least_rtt.unwrap_or_default() / 2 + least_access.unwrap_or_default()).max(LEAST_DELAY)
+        let least = least_rtt.unwrap_or_default() / 2 + least_access.unwrap_or_default();
+        self.edge().map_or(least, |_| least.min(EDGE_TO_ORIGIN / 2)).max(LEAST_DELAY)
     }
 
     /// When a packet that is due at `arrives` does arrive; `None` if it is held past the run's end.
@@ -227,15 +238,24 @@ impl World {
         Some(arrives)
     }
 
-    /// The fixed part of the delay from a region to a host; `None` across a partition.
+    /// The fixed part of the delay from one host to another; `None` across a partition.
     #[inline]
-    fn delay_to(&self, to: HostId, from_region: usize, at: Instant) -> Option<TimeDelta> {
+    fn delay_to(
+        &self,
+        to: HostId,
+        (from, from_region): (HostId, usize),
+        at: Instant,
+    ) -> Option<TimeDelta> {
         let location = self.locations[to.index()];
         let to_region = location.region as usize;
         let severed = self.partitions.iter().any(|partition| {
             partition.during.contains(&at) && partition.separates(from_region, to_region)
         });
-        let rtt = self.scenario.network.rtt[from_region][to_region];
+        let rtt = match self.scenario.edge.filter(|_| self.edge() == Some(from.max(to))) {
+            None => self.scenario.network.rtt[from_region][to_region],
+            Some(_) if from.min(to) == HostId::ORIGIN => EDGE_TO_ORIGIN,
+            Some(edge) => edge.rtt,
+        };
         (!severed).then(|| rtt / 2 + TimeDelta::micros(location.access_us.into()))
     }
 }

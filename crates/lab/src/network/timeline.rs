@@ -174,7 +174,7 @@ impl<'w> Timeline<'w> {
         self.act(now, host, Change::Start);
         if host == HostId::ORIGIN {
             self.pause_or_resume_origin(now);
-        } else if host.index() > self.world.trackers().len() {
+        } else if self.world.group_of(host).is_some() {
             for index in self.partitions.clone() {
                 self.apply_partition(now, index, host, Change::Isolate);
             }
@@ -214,6 +214,10 @@ impl<'w> Timeline<'w> {
             }
             FaultKind::OriginCrash { disk } => {
                 self.crash_server(now, fault, HostId::ORIGIN, Change::CrashOrigin(disk));
+            }
+            FaultKind::EdgeOutage => {
+                let edge = self.world.edge().expect("the scenario was checked");
+                self.crash_server(now, fault, edge, Change::Crash);
             }
             FaultKind::TrackerCrash { share } => {
                 let mut trackers: Vec<_> = self.world.trackers().collect();

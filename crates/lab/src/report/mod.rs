@@ -4,6 +4,7 @@
 
 mod audience;
 mod chart;
+mod edge;
 mod page;
 mod run;
 mod series;
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 
 pub use audience::{AudienceFigures, ViewerCounts};
 pub use chart::{Chart, charts};
+pub use edge::EdgeBill;
 pub use page::page;
 pub use run::Run;
 use serde::Serialize;
@@ -47,6 +49,10 @@ pub struct Report {
     pub wire_cost: Option<f64>,
     /// 1 − the IP bytes that the broadcaster's hosts sent for each stream byte played.
     pub offload: Option<f64>,
+    /// The edge's busiest ten seconds, as a share of its budget.
+    pub edge_peak: Option<f64>,
+    /// What the edge carried, and what that would cost.
+    pub edge: Option<EdgeBill>,
     /// The origin's busiest second, as a share of its cap.
     pub origin_peak: f64,
     /// A packet's wait in its sender's uplink queue.
@@ -181,6 +187,8 @@ impl Report {
             offload: Fraction { part: paid_for, whole: metrics.played_bytes }
                 .value()
                 .map(|paid| 1.0 - paid),
+            edge_peak: scenario.edge.map(|it| edge::peak(&it, &metrics.traffic)),
+            edge: scenario.edge.map(|it| EdgeBill::new(&it, scenario, metrics)),
             origin_peak: ledger.cap.peak(),
             uplink_queue_ms: Percentiles::of(&metrics.traffic.uplink_waits, TimeDelta::millis(1)),
             tcp_share: TcpShare { up: metrics.tcp_up.value(), down: metrics.tcp_down.value() },

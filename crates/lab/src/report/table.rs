@@ -94,7 +94,21 @@ impl Table<'_> {
         });
         let warnings = run.warnings.iter().map(|warning| ("WARNING".to_owned(), warning.clone()));
         let rows = rows.into_iter().map(|(name, text)| (name.to_owned(), text));
-        rows.chain(groups).chain(warnings).collect()
+        let edge = report.edge.map(|bill| {
+            let figures = format!(
+                "peak {}  {:.2} GB in {} requests, costing {:.2}; 1,000 viewer-hours cost {} \
+                 ({:.2} with no swarm); an hour costs at most {:.2}",
+                shown(report.edge_peak, 3),
+                bill.gigabytes,
+                bill.requests,
+                bill.cost,
+                shown(bill.cost_per_1000_viewer_hours, 2),
+                bill.without_swarm_per_1000_viewer_hours,
+                bill.ceiling_per_hour,
+            );
+            ("edge".to_owned(), figures)
+        });
+        rows.chain(edge).chain(groups).chain(warnings).collect()
     }
 
     fn last_line(&self) -> String {

@@ -43,6 +43,8 @@ pub enum FaultKind {
         /// Only packets to or from this region are held.
         region: Option<usize>,
     },
+    /// The edge answers nothing, and comes back with an empty cache.
+    EdgeOutage,
     /// Separate trackers die.
     TrackerCrash {
         /// The share of them that does.

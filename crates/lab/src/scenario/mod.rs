@@ -32,6 +32,8 @@ pub struct Scenario {
     pub stream: Stream,
     /// The origin's host.
     pub origin: OriginHost,
+    /// An HTTP cache near every viewer.
+    pub edge: Option<Edge>,
     /// What lies between the hosts.
     pub network: Network,
     /// The audience, and then the broadcaster's relays.
@@ -88,6 +90,19 @@ pub struct OriginHost {
     pub trackers: usize,
     /// The stream is paid for, and every viewer has a ticket of its own.
     pub tickets: bool,
+}
+
+/// An HTTP cache near every viewer, filled from the origin.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Edge {
+    /// What the broadcaster will pay for. The origin is told it, and the lab does not enforce it.
+    pub budget: Rate,
+    /// The round trip to each viewer, besides the viewer's own access delay.
+    pub rtt: TimeDelta,
+    /// The price of 10⁹ bytes.
+    pub price_per_gb: f64,
+    /// The price of a million requests.
+    pub price_per_million: f64,
 }
 
 /// What lies between the hosts.

@@ -3,15 +3,19 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use swarmcast_proto::connection::Outbox;
+use swarmcast_proto::connection::{Outbox, Transmit};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::batch::PacketMeta;
+use super::objects::Objects;
 use super::port::{Port, SenderClass, WebRtc};
 use super::program::{Launch, NodeFactory, Outputs, Program};
 use super::routing::Outgoing;
 use super::trace::Reading;
-use crate::network::{AccessLink, Action, Change, HostId, HostKind, Rng, RngStream, World};
+use super::tunnel::Wire;
+use crate::network::{
+    AccessLink, Action, Change, HostId, HostKind, Protocol, Rng, RngStream, World,
+};
 use crate::prefetch;
 
 /// What the 4 MiB that a node asks for holds, with the kernel's overhead for each datagram.
@@ -36,8 +40,10 @@ pub struct SimHost<'w> {
     unread: Option<Vec<(SocketAddr, Vec<u8>)>>,
     class: SenderClass,
     link: AccessLink,
-    /// Every running program has one, in a world that has any tabs.
+    /// The origin has one, and so has every running program in a world that has any tabs.
     webrtc: Option<Box<WebRtc>>,
+    /// Made when it is first needed.
+    objects: Option<Box<Objects>>,
     actions: VecDeque<Action>,
     id: HostId,
     uploaded_at_last_reading: u64,
@@ -49,6 +55,7 @@ impl<'w> SimHost<'w> {
         let is_counted = |group: usize| world.scenario.groups[group].behaviour.is_counted();
         let class = match world.host(id).kind {
             HostKind::Origin => SenderClass::None,
+            HostKind::Edge => SenderClass::Edge,
             HostKind::Viewer { group } if is_counted(group) => SenderClass::Viewer,
             _ if world.is_broadcasters(id) => SenderClass::Broadcaster,
             _ => SenderClass::Attacker,
@@ -60,6 +67,7 @@ impl<'w> SimHost<'w> {
             class,
             link: AccessLink::new(world, id),
             webrtc: None,
+            objects: None,
             actions: VecDeque::new(),
             id,
             uploaded_at_last_reading: 0,
@@ -161,7 +169,7 @@ impl<'w> SimHost<'w> {
         if let Some(program) = self.program.take() {
             program.end(now, cause, &mut context.outputs);
             self.transmit(now, None, context);
-            self.webrtc = None;
+            (self.webrtc, self.objects) = (None, None);
         }
         (self.timer, self.unread) = (Instant::NEVER, None);
     }
@@ -191,10 +199,13 @@ impl<'w> SimHost<'w> {
                 let (host, local, ledger) = (self.id, self.link.local(), context.outputs.ledger);
                 let launch = Launch { now, host, local, rng: &mut self.rng, ledger };
                 self.program = Some(context.factory.launch(launch));
-                self.webrtc = context
-                    .world
-                    .has_tabs()
-                    .then(|| WebRtc::new(context.world, host, &self.link, now).into());
+                let world = context.world;
+                let has_webrtc = world.has_tabs() && self.class != SenderClass::Edge;
+                self.webrtc = (has_webrtc || host == HostId::ORIGIN)
+                    .then(|| WebRtc::new(world, host, &self.link, now).into());
+                if let Some(edge) = world.edge().filter(|_| world.is_tab(host)) {
+                    self.objects(now, context).preconnect(now, world.server_address(edge));
+                }
                 self.timer = now;
                 self.sample(now, context);
             }
@@ -226,6 +237,10 @@ impl<'w> SimHost<'w> {
         datagram: &mut [u8],
         context: &mut Context<'_, 'w>,
     ) {
+        if Objects::owns(datagram) && self.program.is_some() {
+            self.objects(now, context).receive(now, from, datagram);
+            return self.transmit(now, None, context);
+        }
         let from = match self.webrtc {
             None => Some(from),
             Some(_) => self.unwrap(now, from, datagram, context),
@@ -253,6 +268,12 @@ impl<'w> SimHost<'w> {
     /// Sends what the program has left in the outbox, which a datagram from `cause` may have led to.
     #[inline]
     fn transmit(&mut self, now: Instant, cause: Option<SocketAddr>, context: &mut Context<'_, 'w>) {
+        while let Some(fetch) = self.program.as_mut().and_then(|program| program.poll_fetch()) {
+            self.objects(now, context).fetch(now, fetch, context.world);
+        }
+        if self.objects.is_some() {
+            self.exchange_objects(now, context);
+        }
         self.link.use_socket(self.program.as_ref().map_or(0, |program| program.socket()));
         if self.webrtc.is_some() {
             return self.wrap(now, cause, context);
@@ -260,6 +281,38 @@ impl<'w> SimHost<'w> {
         let (mut port, outbox) = context.port(now, &mut self.link, self.class);
         outbox.iter().for_each(|transmit| _ = port.send(&transmit));
         outbox.clear();
+    }
+
+    fn objects(&mut self, now: Instant, context: &Context<'_, 'w>) -> &mut Objects {
+        let new = || Objects::new(context.world, self.id, context.factory.fidelity(), now).into();
+        self.objects.get_or_insert_with(new)
+    }
+
+    fn exchange_objects(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
+        let Some((program, objects)) = self.program.as_mut().zip(self.objects.as_mut()) else {
+            return;
+        };
+        while let Some((id, response)) = objects.poll_response(now) {
+            program.on_fetched(id, response);
+            self.timer = now;
+        }
+        let requests = objects.serve(now, program.objects());
+        if self.class == SenderClass::Edge {
+            context.outputs.metrics.traffic.edge_requests += requests;
+        }
+        let (mut port, _) = context.port(now, &mut self.link, self.class);
+        let due = match &mut self.webrtc {
+            Some(webrtc) => {
+                let mut wire = webrtc.wire(port);
+                objects.flush(now, |to, packet, extra| wire.send_segment(to, packet, extra))
+            }
+            None => objects.flush(now, |to, datagram, omitted| {
+                port.send_by(Protocol::Tcp, &Transmit { to, datagram, omitted });
+                true
+            }),
+        };
+        self.timer = self.timer.min(due);
+        self.objects.take_if(|objects| objects.is_idle());
     }
 
     fn unwrap(

@@ -9,6 +9,7 @@ mod engine;
 mod host;
 mod https;
 mod lockstep;
+mod objects;
 mod port;
 mod program;
 mod progress;
@@ -68,6 +69,9 @@ pub struct Options {
     /// Override a tunable on every node, with times in seconds and rates in kbit/s (see `params`)
     #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
     pub overrides: Vec<Override>,
+    /// What the edge charges for a gigabyte [default: the scenario's, or 0.02]
+    #[arg(long, value_name = "PRICE")]
+    pub edge_price: Option<f64>,
     /// Show no progress
     #[arg(long)]
     pub quiet: bool,
@@ -96,7 +100,11 @@ pub fn run(scenario: &Scenario, options: &Options) -> io::Result<Report> {
         let unit_bytes = if cfg!(target_vendor = "apple") { 1.0 } else { 1024.0 };
         run.peak_rss_mb = usage.max_rss() as f64 * unit_bytes / 1e6;
     }
-    Ok(Report::new(scenario, &outcome.ledger, &outcome.metrics, run))
+    let mut priced = scenario.clone();
+    if let Some((edge, price)) = priced.edge.as_mut().zip(options.edge_price) {
+        edge.price_per_gb = price;
+    }
+    Ok(Report::new(&priced, &outcome.ledger, &outcome.metrics, run))
 }
 
 fn simulate(
@@ -132,6 +140,7 @@ fn simulate(
     run.details.insert("shunned".into(), factory.bans());
     run.details.insert("join_steps_s".into(), factory.join_steps());
     run.details.insert("drops".into(), factory.drops());
+    run.details.insert("leases".into(), factory.leases());
     run.details.insert("threads".into(), settings.threads.into());
     run.details.insert("packets".into(), outcome.packets.into());
     Ok(outcome)

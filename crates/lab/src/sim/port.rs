@@ -18,6 +18,7 @@ pub enum SenderClass {
     None,
     /// A separate tracker or a relay.
     Broadcaster,
+    Edge,
     Attacker,
     /// An honest or freeloading viewer.
     Viewer,
@@ -40,14 +41,16 @@ impl Port<'_> {
     }
 
     #[inline]
-    fn send_by(&mut self, protocol: Protocol, transmit: &Transmit<'_>) -> Sent {
+    pub fn send_by(&mut self, protocol: Protocol, transmit: &Transmit<'_>) -> Sent {
         let sent =
             self.link.send_by(protocol, self.world, self.now, transmit.to, transmit.ip_len());
         *self.packets += 1;
         if self.class != SenderClass::None {
-            self.metrics
-                .traffic
-                .sent(transmit.ip_len() as u64, self.class == SenderClass::Broadcaster);
+            let is_paid_for = matches!(self.class, SenderClass::Broadcaster | SenderClass::Edge);
+            self.metrics.traffic.sent(transmit.ip_len() as u64, is_paid_for);
+        }
+        if self.class == SenderClass::Edge {
+            self.metrics.traffic.edge_sent(self.now, transmit.ip_len() as u64);
         }
         if let (SenderClass::Viewer, Some(waited)) = (self.class, sent.waited) {
             self.metrics.traffic.waited(waited);
@@ -96,6 +99,11 @@ impl WebRtc {
         let now = port.now;
         let from_tab = port.world.host_at(from).is_some_and(|host| port.world.is_tab(host));
         self.tunnel.receive(now, (from, from_tab), bytes, &mut MeteredPort(&mut self.meter, port))
+    }
+
+    /// The way out for other packets that must keep to the node's cap.
+    pub fn wire<'a>(&'a mut self, port: Port<'a>) -> impl Wire + 'a {
+        MeteredPort(&mut self.meter, port)
     }
 
     /// See [`Tunnel::poll_datagram`].

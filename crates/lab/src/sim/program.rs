@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Outbox;
+use swarmcast_proto::edge::{Fetch, ObjectStore, Response};
+use swarmcast_proto::simulation::Fidelity;
 use swarmcast_proto::{Instant, PathEvent, Rate, SwarmStats, ViewerStats};
 
 use crate::metrics::{Ledger, Metrics};
@@ -46,6 +48,19 @@ pub trait Program: Send {
     /// Its browser has found out something about its NAT.
     fn on_path_event(&mut self, _event: PathEvent) {}
 
+    /// The next HTTP request that a viewer wants made.
+    fn poll_fetch(&mut self) -> Option<Fetch> {
+        None
+    }
+
+    /// Ends one. [`Self::on_timer`] is then due.
+    fn on_fetched(&mut self, _id: u32, _response: Response) {}
+
+    /// What an origin serves over HTTP.
+    fn objects(&self) -> Option<&ObjectStore> {
+        None
+    }
+
     /// Takes the readings that are due once a second.
     fn sample(&mut self, _now: Instant, _uplink: Rate, _outputs: &mut Outputs<'_>) {}
 
@@ -68,6 +83,25 @@ pub trait Program: Send {
     fn end(self: Box<Self>, _now: Instant, _cause: Option<Change>, _outputs: &mut Outputs<'_>) {}
 }
 
+/// The edge runs none of our code.
+pub struct NoProgram;
+
+impl Program for NoProgram {
+    fn on_datagram(
+        &mut self,
+        _: Instant,
+        _: SocketAddr,
+        _: &mut [u8],
+        _: &mut Outputs<'_>,
+    ) -> Instant {
+        Instant::NEVER
+    }
+
+    fn on_timer(&mut self, _: Instant, _: &mut Outputs<'_>) -> Instant {
+        Instant::NEVER
+    }
+}
+
 /// What a program starts with.
 pub struct Launch<'a> {
     pub now: Instant,
@@ -83,6 +117,16 @@ pub struct Launch<'a> {
 pub trait NodeFactory: Sync {
     /// Starts a host's program.
     fn launch(&self, launch: Launch<'_>) -> Box<dyn Program + '_>;
+
+    /// How much of the stream's bytes its programs carry.
+    fn fidelity(&self) -> Fidelity {
+        Fidelity::REAL
+    }
+
+    /// What the last origin knew of its leases on HTTP.
+    fn leases(&self) -> serde_json::Value {
+        serde_json::Value::Null
+    }
 
     /// Called between windows, to enter what the origin did in the last.
     fn update(&self, ledger: &mut Ledger);

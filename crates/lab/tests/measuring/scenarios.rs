@@ -19,7 +19,7 @@ fn documented() -> String {
 }
 
 /// Some scenarios describe what the lab cannot simulate yet, and must be refused at that line.
-const NOT_YET_SIMULATED: [&str; 3] = ["[edge]", "standby", "origin_lost"];
+const NOT_YET_SIMULATED: [&str; 2] = ["standby", "origin_lost"];
 
 #[test]
 fn every_shipped_scenario_parses_or_names_what_is_not_yet_simulated() {

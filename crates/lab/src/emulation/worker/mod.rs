@@ -173,6 +173,7 @@ impl<'w> Worker<'w> {
         let socket = context.socket(host, start_state)?;
         Ok(match context.world.host(host).kind {
             HostKind::Origin => Box::new(OriginProgram::start(context, socket, start_state)?),
+            HostKind::Edge => unreachable!("the edge is only simulated"),
             HostKind::Tracker => {
                 let tracker = Tracker::new(context.configs.tracker(fresh_seed()?), clock::now());
                 Box::new(context.driver(tracker, socket)?)

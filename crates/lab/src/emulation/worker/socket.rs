@@ -84,7 +84,7 @@ impl<'w> EmulatedSocket<'w> {
                 link.throttle(world, clock.now(), start_state.throttle);
                 world.scenario.groups[group].behaviour.is_counted()
             }
-            HostKind::Origin | HostKind::Tracker => false,
+            HostKind::Origin | HostKind::Tracker | HostKind::Edge => false,
         };
         let longest_gap = if route.cluster.is_some() { READ_GAP } else { LONGEST_GAP };
         Ok(Self {

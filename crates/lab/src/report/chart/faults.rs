@@ -67,6 +67,7 @@ fn describe(fault: &Fault, scenario: &Scenario) -> String {
         FaultKind::OriginPause => "origin pause".to_owned(),
         FaultKind::Hiccup { region: None } => "hiccup".to_owned(),
         FaultKind::Hiccup { region: Some(index) } => format!("hiccup: {}", region(index)),
+        FaultKind::EdgeOutage => "edge outage".to_owned(),
         FaultKind::TrackerCrash { share } => format!("tracker crash: {}", percent(share)),
     }
 }

@@ -37,6 +37,7 @@ enum Kind {
     OriginCrash,
     OriginPause,
     TrackerCrash,
+    EdgeOutage,
 }
 
 pub fn check(table: &Spanned<FaultTable>, scenario: &Scenario) -> Checked<Fault> {
@@ -60,6 +61,10 @@ pub fn check(table: &Spanned<FaultTable>, scenario: &Scenario) -> Checked<Fault>
             disk: keys.disk.as_ref().map_or(Disk::Kept, |disk| *disk.get_ref()),
         },
         Kind::OriginPause => FaultKind::OriginPause,
+        Kind::EdgeOutage if scenario.edge.is_none() => {
+            return reject(&keys.kind, "needs an `[edge]`");
+        }
+        Kind::EdgeOutage => FaultKind::EdgeOutage,
         Kind::TrackerCrash if scenario.origin.trackers == 0 => {
             return reject(&keys.kind, "needs separate trackers, but `origin.trackers` is 0");
         }

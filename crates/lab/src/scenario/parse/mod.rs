@@ -20,7 +20,7 @@ use serde::Deserialize;
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 use toml::Spanned;
 
-use super::{Between, Network, OriginHost, Scenario, Stream, TraceError};
+use super::{Between, Edge, Network, OriginHost, Scenario, Stream, TraceError};
 
 /// From one frame to an hour, in seconds.
 type Interval = Number<1, { 25 * 3_600 }, 25>;
@@ -49,6 +49,7 @@ struct File {
     duration_s: Number<1, 86_400>,
     stream: StreamTable,
     origin: OriginTable,
+    edge: Option<EdgeTable>,
     network: NetworkTable,
     #[serde(default)]
     viewers: Vec<ViewersTable>,
@@ -66,6 +67,7 @@ impl File {
             duration: self.duration_s.secs(),
             stream: self.stream.check(folder)?,
             origin: self.origin.check(&network)?,
+            edge: self.edge.map(EdgeTable::check),
             network,
             groups: Vec::new(),
             faults: Vec::new(),
@@ -141,6 +143,26 @@ impl OriginTable {
             trackers: self.trackers.0 as usize,
             tickets: self.tickets,
         })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a table")]
+struct EdgeTable {
+    budget_kbps: Kbps,
+    rtt_ms: Option<Millis>,
+    price_per_gb: Option<Number<0, 1_000_000>>,
+    price_per_million_requests: Option<Number<0, 1_000_000>>,
+}
+
+impl EdgeTable {
+    fn check(self) -> Edge {
+        Edge {
+            budget: self.budget_kbps.kbps(),
+            rtt: self.rtt_ms.map_or(TimeDelta::millis(20), Number::millis),
+            price_per_gb: self.price_per_gb.map_or(0.02, |price| price.0),
+            price_per_million: self.price_per_million_requests.unwrap_or_default().0,
+        }
     }
 }
 

@@ -20,11 +20,12 @@ use origin::{OriginProgram, OriginState};
 use parking_lot::Mutex;
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::diagnostics::DropCounters;
+use swarmcast_proto::edge::{EdgeStats, HttpSources, Purpose};
 use swarmcast_proto::simulation::Fidelity;
-use swarmcast_proto::{Instant, Origin, Role, SwarmStats, Tracker};
+use swarmcast_proto::{Instant, Origin, Role, SwarmStats, Tracker, ViewerConfig};
 use viewer::ViewerProgram;
 
-use super::program::{Launch, NodeFactory, Program};
+use super::program::{Launch, NoProgram, NodeFactory, Program};
 use crate::attackers::Actor;
 use crate::configs::Configs;
 use crate::metrics::{Ledger, ViewerSession};
@@ -43,6 +44,7 @@ pub struct Shipped<'w, C> {
     world: &'w World,
     configs: Configs<'w>,
     state: Mutex<OriginState>,
+    fidelity: Fidelity,
     bans: BanStats<'w>,
     joins: JoinStats,
     drops: Arc<Mutex<DropCounters>>,
@@ -59,6 +61,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
                 params_with(&options.overrides).clone().with_fidelity(fidelity),
             ))),
             state: Mutex::new(OriginState::new(world)),
+            fidelity,
             bans: BanStats::new(world),
             joins: JoinStats::default(),
             drops: Arc::default(),
@@ -94,7 +97,9 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         let origin = self.node(&mut launch, |seed, own_now| {
             let wall_clock = WALL_CLOCK_AT_START + now.as_micros() as u64 / 1_000_000;
             let config = self.configs.origin(state.log.last_epoch(), wall_clock, seed);
-            Wiretap::new(Origin::new(config, own_now))
+            let mut origin = Origin::new(config, own_now);
+            origin.set_edge_budget(self.world.scenario.edge.map(|edge| edge.budget));
+            Wiretap::new(origin)
         });
         let next_frame = Source::frame_from(now);
         OriginProgram {
@@ -113,8 +118,17 @@ impl<'w, C: Cipher> Shipped<'w, C> {
     fn viewer(&self, mut launch: Launch<'_>, group: usize) -> ViewerProgram<'_, C> {
         let (world, host, local) = (self.world, launch.host, launch.local);
         let behaviour = world.scenario.groups[group].behaviour;
+        let http = match (world.relay_cap(host), world.edge()) {
+            (Some(_), _) => HttpSources::None,
+            (None, Some(_)) => HttpSources::Edge,
+            (None, None) => HttpSources::Origin,
+        };
         let mut viewer = self.node(&mut launch, |seed, now| {
-            Actor::new(behaviour, self.configs.viewer(host, local, seed), now)
+            Actor::new(
+                behaviour,
+                ViewerConfig { http, ..self.configs.viewer(host, local, seed) },
+                now,
+            )
         });
         if world.ipv6_of(host).is_some() && !world.is_tab(host) {
             for server in world.trackers().chain([HostId::ORIGIN]) {
@@ -126,6 +140,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         ViewerProgram {
             viewer,
             session: ViewerSession::new(launch.now, group, launch.ledger),
+            fetches: Default::default(),
             bans: &self.bans,
             joins: &self.joins,
             page: world.is_tab(host).then(Box::default),
@@ -141,8 +156,25 @@ where
         match self.world.host(launch.host).kind {
             HostKind::Origin => Box::new(self.origin(launch)),
             HostKind::Tracker => Box::new(self.tracker(launch)),
+            HostKind::Edge => Box::new(NoProgram),
             HostKind::Viewer { group } => Box::new(self.viewer(launch, group)),
         }
+    }
+
+    fn fidelity(&self) -> Fidelity {
+        self.fidelity
+    }
+
+    fn leases(&self) -> serde_json::Value {
+        let by_purpose = |stats: EdgeStats| -> serde_json::Value {
+            let figures = |it: Purpose| {
+                let (drawn, refused) = (stats.drawn[it as usize], stats.refused[it as usize]);
+                (<&str>::from(it), serde_json::json!({ "drawn_bytes": drawn, "refused": refused }))
+            };
+            Purpose::ALL.map(figures).into_iter().collect()
+        };
+        let [edge, origin] = self.state.lock().leases.map(by_purpose);
+        serde_json::json!({ "edge": edge, "origin": origin })
     }
 
     fn update(&self, ledger: &mut Ledger) {

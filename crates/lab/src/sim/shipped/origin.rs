@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use parking_lot::Mutex;
 use swarmcast_proto::connection::Cipher;
+use swarmcast_proto::edge::{EdgeStats, ObjectStore, Server};
 use swarmcast_proto::{Instant, Origin, Rate, SwarmStats};
 
 use super::clocked::Clocked;
@@ -25,6 +26,8 @@ pub struct OriginState {
     pub has_crashed: bool,
     /// What the origin made of its swarm, second by second.
     pub dashboard: Vec<(Instant, SwarmStats)>,
+    /// Its leases on the edge and on its own port, when they were last read.
+    pub leases: [EdgeStats; 2],
 }
 
 impl OriginState {
@@ -35,6 +38,7 @@ impl OriginState {
             last_fed: vec![None; world.hosts().len()],
             has_crashed: false,
             dashboard: Vec::new(),
+            leases: Default::default(),
         }
     }
 
@@ -74,10 +78,6 @@ impl<C: Cipher> OriginProgram<'_, C> {
     ) -> Instant {
         let timer =
             self.origin.settle(now, outputs.outbox, |role| state.drain(now, role, self.world));
-        let ip_bytes = outputs.outbox.iter().map(|transmit| transmit.ip_len() as u32).sum();
-        if ip_bytes > 0 && !self.world.has_tabs() {
-            state.seen.push((now, OriginObservation::Sent { ip_bytes }));
-        }
         timer.min(state.log.next_sync()).min(Source::time_of(self.next_frame))
     }
 }
@@ -129,7 +129,13 @@ where
     }
 
     fn sample(&mut self, now: Instant, _: Rate, _: &mut Outputs<'_>) {
-        self.state.lock().dashboard.push((now, self.origin.node.role().role.audience()));
+        let (mut state, origin) = (self.state.lock(), &self.origin.node.role().role);
+        state.dashboard.push((now, origin.audience()));
+        state.leases = [Server::Edge, Server::Origin].map(|server| origin.edge_stats(server));
+    }
+
+    fn objects(&self) -> Option<&ObjectStore> {
+        Some(self.origin.node.role().role.objects())
     }
 
     fn on_change(&mut self, now: Instant, change: Change, _: &mut Outputs<'_>) {

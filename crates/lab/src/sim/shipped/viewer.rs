@@ -1,8 +1,10 @@
 //! A viewer's process, and the record of what it puts out.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Cipher;
+use swarmcast_proto::edge::{Fetch, Response};
 use swarmcast_proto::{Event, Instant, PathEvent, Rate, ViewerStats};
 
 use super::ban_stats::BanStats;
@@ -22,6 +24,7 @@ pub struct ViewerProgram<'w, C: Cipher> {
     pub joins: &'w JoinStats,
     /// Only a tab has one.
     pub page: Option<Box<PagePlayer>>,
+    pub fetches: VecDeque<Fetch>,
 }
 
 impl<C: Cipher> ViewerProgram<'_, C> {
@@ -63,6 +66,8 @@ where
                     self.session.observe(now, seen, outputs.ledger, outputs.metrics);
                 } else if let Event::Banned(address) = event {
                     self.bans.on_banned(address);
+                } else if let Event::Fetch(fetch) = event {
+                    self.fetches.push_back(fetch);
                 }
             }
         });
@@ -81,6 +86,15 @@ where
             _ => return,
         };
         self.observe(now, seen, outputs);
+    }
+
+    #[inline]
+    fn poll_fetch(&mut self) -> Option<Fetch> {
+        self.fetches.pop_front()
+    }
+
+    fn on_fetched(&mut self, id: u32, response: Response) {
+        self.viewer.node.role_mut().on_fetched(id, response);
     }
 
     fn on_sent_bytes(&mut self, _: Instant, sent_bytes: SentBytes) {

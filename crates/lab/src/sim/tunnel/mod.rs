@@ -88,7 +88,7 @@ impl Tunnel {
         let cap = match world.host(id).kind {
             HostKind::Origin => Some(world.scenario.origin.cap.scaled(STRANGER_SHARE.0)),
             HostKind::Tracker => Some(world.host(id).upload.scaled(STRANGER_SHARE.1)),
-            HostKind::Viewer { .. } => None,
+            HostKind::Viewer { .. } | HostKind::Edge => None,
         };
         Self {
             id,
