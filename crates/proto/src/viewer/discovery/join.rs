@@ -124,6 +124,13 @@ impl Join {
         matches!(self.state, JoinState::Refused(Refusal::Ticket(_) | Refusal::Version(_)))
     }
 
+    /// Whether it has never reached another node, or has been told that it can reach too few.
+    pub fn is_unreachable(&self) -> bool {
+        let is_trying = matches!(self.state, JoinState::Member(JoinStep::Admitted));
+        (is_trying && self.times[JoinStep::Connected as usize].is_none())
+            || self.state == JoinState::Refused(Refusal::NoPath)
+    }
+
     pub fn set_edge_use(&mut self, edge_use: EdgeUse) {
         self.has_changed |= std::mem::replace(&mut self.edge_use, edge_use) != edge_use;
     }

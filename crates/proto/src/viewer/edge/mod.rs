@@ -154,9 +154,10 @@ impl EdgeClient {
                 .get_or_insert(GenerationId { epoch: cache.epoch(), seq: cache.seqs().end });
             self.fed = now;
         }
-        // The origin's own port is only for those who have no other path.
-        if !self.has_edge && now - self.fed < self.params.start_patience && self.fetches.is_empty()
-        {
+        // The origin's own port is only for those who have no other path. If the swarm has merely
+        // stumbled, the origin's upload is better spent on seeding it.
+        let is_cut_out = mesh.join.is_unreachable() || self.carries_stream(now);
+        if !self.has_edge && (self.fed == now || !is_cut_out) && self.fetches.is_empty() {
             self.needed.0 = now;
             mesh.join.set_edge_use(EdgeUse::None);
             return self.give_back(now, mesh, net);
