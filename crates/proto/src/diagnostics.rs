@@ -31,6 +31,8 @@ pub enum Diagnostic {
     ParentDropped { peer: SocketAddr, reason: ParentDrop },
     /// We have learned more about whom we can connect to.
     ReachChanged { reach: Reach },
+    /// The viewer has left one rendition for another.
+    RenditionSwitched { from: u8, to: u8 },
     /// A viewer has become our child.
     ChildAdded { peer: SocketAddr },
     /// A child was given up.

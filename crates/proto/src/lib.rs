@@ -46,6 +46,6 @@ pub use stream::url::{StreamUrl, StreamUrlError};
 pub use tracker::{SwarmStats, Tracker, TrackerConfig, TrackerStats};
 pub use units::{Instant, Rate, TimeDelta};
 pub use viewer::{
-    Event, JoinState, JoinStep, PathEvent, ReceiveCounters, Refusal, SkipReason, State, Viewer,
-    ViewerConfig, ViewerStats,
+    Event, JoinState, JoinStep, PathEvent, ReceiveCounters, Refusal, Rendition, SkipReason, State,
+    Viewer, ViewerConfig, ViewerStats,
 };

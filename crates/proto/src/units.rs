@@ -128,6 +128,12 @@ impl Div<i64> for TimeDelta {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rate(u64);
 
+impl std::iter::Sum for Rate {
+    fn sum<I: Iterator<Item = Self>>(rates: I) -> Self {
+        Self::bytes_per_sec(rates.map(Self::as_bytes_per_sec).sum())
+    }
+}
+
 impl Rate {
     /// Nothing at all.
     pub const ZERO: Self = Self(0);

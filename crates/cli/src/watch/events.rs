@@ -153,6 +153,7 @@ fn name(cause: Cause) -> &'static str {
         Cause::Swarm(SkipReason::Late) => "late",
         Cause::Swarm(SkipReason::Corrupt) => "corrupt",
         Cause::Swarm(SkipReason::Outage) => "outage",
+        Cause::Swarm(SkipReason::Switch) => "switch",
         Cause::Swarm(SkipReason::OriginRestart) => "origin_restart",
         Cause::SlowPlayer => "slow_player",
     }

@@ -87,7 +87,7 @@ garble_fields! {
     PacketHeader { seq, len, small_mtu, verified, request_id, half_rank, left }
     ProbeResult { train, gap_us, error_us }
     PeerAddress { address; except key }
-    ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pulls, ranks; except pass }
+    ReceiverReport { rendition, epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pulls, ranks; except pass }
     Ranks { first, ranks }
     Wants { from, except }
     Feedback { stamp, queuing_delay, received, lost }
@@ -96,7 +96,7 @@ garble_fields! {
     Reach { nat, ipv6 }
     PexAnnounce { reach, room, distance; except key }
     RequestHeader {
-        cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional,
+        rendition, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional,
         fed_by_origin, lagging, sample, private_address;
         except versions, ipv6_address
     }

@@ -7,6 +7,7 @@ use crate::{Fidelity, Instant, PeerKey, SigningKey, StreamKey, TimeDelta};
 /// How often a relay tells its children what it is.
 const RELAY_PROOF_INTERVAL: TimeDelta = TimeDelta::secs(1);
 
+#[derive(Clone)]
 pub(crate) struct Credentials {
     ticket: Ticket,
     key: SigningKey,
@@ -38,6 +39,10 @@ impl Credentials {
             (self.verifier.calendar, self.pass) = ((pass.issued_s, now), Some(pass));
         }
         ours
+    }
+
+    pub fn is_relay(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.relay)
     }
 
     /// The door to keep for our own children, if the stream is paid for.

@@ -54,6 +54,10 @@ impl PeerAuthorizer {
         true
     }
 
+    pub fn is_waiting(&self, conn: ConnectionId) -> bool {
+        self.waiting.iter().any(|&(waiting, _)| waiting == conn)
+    }
+
     pub fn is_relay(&self, conn: ConnectionId) -> bool {
         self.authorized.get(&conn).is_some_and(|peer| peer.relay)
     }

@@ -96,6 +96,11 @@ impl DownlinkEstimator {
         self.limit.map(|limit| limit.capacity)
     }
 
+    /// The highest rate of any run of packets in the last interval.
+    pub fn peak(&self) -> Rate {
+        self.peaks[1]
+    }
+
     /// The most payload to ask of all parents together, by lease and by pull.
     pub fn budget(&self) -> Option<Rate> {
         let (params, Limit { capacity, age, excess }) = (self.params, self.limit?);

@@ -5,15 +5,14 @@ use std::net::SocketAddr;
 
 use super::leases::{Application, EdgeStats, Leases};
 use super::object::{GENERATIONS, MAX_OBJECT_LEN, object_of};
-use super::store::ObjectStore;
+use super::store::{ObjectStore, Objects};
 use crate::params::EdgeParams;
+use crate::stream::mean_rate::MeanRate;
 use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Purpose, Server};
 use crate::{Generation, Instant, Manifest, OriginConfig, Rate, TimeDelta};
 
 /// With no new object for this long, the stream has stopped, and a lease would be of no use.
 const STALE: TimeDelta = TimeDelta::secs(3);
-/// The stream's mean rate is taken over this many generations: about a minute.
-const MEAN_GENERATIONS: u64 = 400;
 /// Refused viewers are spaced so that about this many ask in a second...
 const REFUSALS_PER_SEC: u32 = 50;
 /// ...but each waits between these times.
@@ -34,16 +33,22 @@ pub(crate) struct OriginRoom {
     pub other: Rate,
 }
 
+/// What is known of one rendition's latest generations.
+struct Feed {
+    /// Those that are young enough to start from.
+    manifests: VecDeque<Manifest>,
+    /// When the origin's clock last saw a new object, and whether one has come since.
+    published: (Instant, bool),
+    mean_rate: MeanRate,
+}
+
 pub(crate) struct EdgeServer {
     params: &'static EdgeParams,
     pub store: ObjectStore,
-    /// Those that are young enough to start from.
-    manifests: VecDeque<Manifest>,
-    start_age: TimeDelta,
-    /// When the origin's clock last saw a new object, and whether one has come since.
-    published: (Instant, bool),
-    /// The mean of the rates that manifests have stated, and how many it is of.
-    mean_rate: (f64, u64),
+    /// One for each of the store's renditions.
+    feeds: Vec<Feed>,
+    secret: [u8; 32],
+    max_delay: TimeDelta,
     /// `None` while no edge is named.
     pub budget: Option<Rate>,
     room: OriginRoom,
@@ -63,11 +68,10 @@ impl EdgeServer {
         let params = &config.params.edge;
         Self {
             params,
-            store: ObjectStore::new(secret, config.max_delay),
-            manifests: VecDeque::new(),
-            start_age: config.max_delay / 2,
-            published: (Instant::LONG_AGO, false),
-            mean_rate: (0.0, 0),
+            store: ObjectStore::default(),
+            feeds: Vec::new(),
+            secret,
+            max_delay: config.max_delay,
             budget: None,
             room: OriginRoom::default(),
             sent: (0, Rate::ZERO),
@@ -81,13 +85,18 @@ impl EdgeServer {
     /// Takes the next generation, which is durable.
     pub fn push(&mut self, generation: &Generation) {
         let newest = generation.manifest();
-        self.manifests
-            .retain(|it| it.id.epoch == newest.id.epoch && newest.time - it.time <= self.start_age);
-        self.manifests.push_back(newest.clone());
-        let (mean, count) = &mut self.mean_rate;
-        *count = MEAN_GENERATIONS.min(*count + 1);
-        *mean += (newest.bitrate.as_bytes_per_sec() as f64 - *mean) / *count as f64;
-        self.published.1 |= self.store.push(generation.clone());
+        let rendition = usize::from(newest.id.epoch.rendition);
+        while self.feeds.len() <= rendition {
+            let (manifests, mean_rate) = Default::default();
+            self.feeds.push(Feed { manifests, published: (Instant::LONG_AGO, false), mean_rate });
+            self.store.renditions.push(Objects::new(self.secret, self.max_delay));
+        }
+        let (feed, start_age) = (&mut self.feeds[rendition], self.max_delay / 2);
+        feed.manifests
+            .retain(|it| it.id.epoch == newest.id.epoch && newest.time - it.time <= start_age);
+        feed.manifests.push_back(newest.clone());
+        feed.mean_rate.add(newest.bitrate);
+        feed.published.1 |= self.store.renditions[rendition].push(generation.clone());
     }
 
     pub fn has_viewers(&self) -> bool {
@@ -112,8 +121,8 @@ impl EdgeServer {
 
     pub fn tick(&mut self, now: Instant, room: OriginRoom, sent: u64) {
         self.room = room;
-        if self.published.1 {
-            self.published = (now, false);
+        for feed in self.feeds.iter_mut().filter(|it| it.published.1) {
+            feed.published = (now, false);
         }
         if now >= self.next_sweep {
             let latest = Rate::of(sent - self.sent.0, now - self.next_sweep + TimeDelta::secs(1));
@@ -131,14 +140,19 @@ impl EdgeServer {
         &mut self,
         now: Instant,
         holder: (SocketAddr, u64),
+        rendition: u8,
         request: EdgeRequest,
     ) -> Option<EdgeResponse> {
         let Some(purpose) = request.purpose else {
             self.leases.iter_mut().for_each(|leases| leases.release(now, holder, request.drawn));
             return None;
         };
-        let decision = match self.published.1 || now - self.published.0 < STALE {
-            true => self.grant(now, holder, purpose, request),
+        let decision = match self
+            .feeds
+            .get(usize::from(rendition))
+            .is_some_and(|it| it.published.1 || now - it.published.0 < STALE)
+        {
+            true => self.grant(now, holder, (purpose, rendition.into()), request),
             false => EdgeDecision::NoStream,
         };
         // A quick start is not asked for twice.
@@ -151,10 +165,11 @@ impl EdgeServer {
         &mut self,
         now: Instant,
         holder: (SocketAddr, u64),
-        purpose: Purpose,
+        (purpose, rendition): (Purpose, usize),
         EdgeRequest { whole_stream, server, drawn, .. }: EdgeRequest,
     ) -> EdgeDecision {
-        let (Some(oldest), Some(newest)) = (self.manifests.front(), self.manifests.back()) else {
+        let (feed, objects) = (&self.feeds[rendition], &self.store.renditions[rendition]);
+        let (Some(oldest), Some(newest)) = (feed.manifests.front(), feed.manifests.back()) else {
             return EdgeDecision::NoStream;
         };
         let (server, budget) = match self.budget.filter(|_| server == Server::Edge) {
@@ -163,9 +178,9 @@ impl EdgeServer {
             None if self.leases[1].is_held_by(&holder) => (Server::Origin, self.own_budget()),
             None => (Server::Origin, self.own_budget().min(self.unused())),
         };
-        let start = self.start();
-        let bitrate = newest.bitrate.max(Rate::bytes_per_sec(self.mean_rate.0 as u64));
-        let backlog = self.manifests.iter().filter(|it| it.id.seq >= object_of(start).start);
+        let start = self.start(feed, objects);
+        let bitrate = newest.bitrate.max(feed.mean_rate.get());
+        let backlog = feed.manifests.iter().filter(|it| it.id.seq >= object_of(start).start);
         let backlog = backlog.map(|it| u64::from(it.len)).sum::<u64>() + MAX_OBJECT_LEN as u64;
         let (gain, burst) = match (whole_stream, purpose) {
             (false, _) => (self.params.repair_gain, 0),
@@ -181,7 +196,7 @@ impl EdgeServer {
         EdgeDecision::Granted(Grant {
             server,
             terms,
-            keys: self.store.keys(),
+            keys: objects.keys(),
             newest: newest.id,
             start,
             interval: (newest.time - oldest.time) / generations,
@@ -190,9 +205,9 @@ impl EdgeServer {
 
     /// The latest keyframe that can be fetched with a buffer's worth after it. Failing that, the
     /// earliest that can be fetched, or else the latest object.
-    fn start(&self) -> u32 {
-        let end = self.store.end() * GENERATIONS;
-        let ready = self.manifests.iter().filter(|it| it.id.seq < end);
+    fn start(&self, feed: &Feed, objects: &Objects) -> u32 {
+        let end = objects.end() * GENERATIONS;
+        let ready = feed.manifests.iter().filter(|it| it.id.seq < end);
         let latest = ready.clone().next_back().map_or(TimeDelta::ZERO, |it| it.time);
         let mut keyframes = ready.filter(|it| it.keyframe);
         let buffered = keyframes.clone().rfind(|it| latest - it.time >= self.params.start_buffer);

@@ -39,10 +39,31 @@ struct Object {
     time: TimeDelta,
 }
 
-/// The last few seconds of one rendition. Clones are cheap, so a server's thread can be given one
+/// The last few seconds of every rendition. Clones are cheap, so a server's thread can be given one
 /// whenever [`Self::version`] changes.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct ObjectStore {
+    pub(super) renditions: Vec<Objects>,
+}
+
+impl ObjectStore {
+    /// Changes whenever an answer to [`Self::get`] may have.
+    pub fn version(&self) -> (Epoch, u32) {
+        let epoch = self.renditions.iter().map(|it| it.epoch.run()).max().unwrap_or_default();
+        (epoch, self.renditions.iter().map(Objects::end).sum())
+    }
+
+    /// Answers a request.
+    pub fn get(&self, name: &ObjectName) -> Lookup {
+        self.renditions
+            .get(usize::from(name.epoch.rendition))
+            .map_or(Lookup::Gone, |it| it.get(name))
+    }
+}
+
+/// Those of one rendition.
+#[derive(Clone)]
+pub(super) struct Objects {
     secret: [u8; 32],
     keep: TimeDelta,
     epoch: Epoch,
@@ -53,7 +74,7 @@ pub struct ObjectStore {
     open: Vec<Generation>,
 }
 
-impl ObjectStore {
+impl Objects {
     pub(crate) fn new(secret: [u8; 32], keep: TimeDelta) -> Self {
         let (epoch, first, objects, open) = Default::default();
         Self { secret, keep, epoch, first, objects, open }
@@ -82,11 +103,6 @@ impl ObjectStore {
     /// The number of the next object.
     pub(crate) fn end(&self) -> u32 {
         self.first + self.objects.len() as u32
-    }
-
-    /// Changes whenever an answer to [`Self::get`] may have.
-    pub fn version(&self) -> (Epoch, u32) {
-        (self.epoch, self.end())
     }
 
     /// The keys of every object that it holds, and of at least as many more as share a key.

@@ -4,6 +4,7 @@ use rand::Rng;
 use super::budget::WINDOW;
 use super::leases::{Application, Leases};
 use super::object::{GENERATIONS, MAX_OBJECT_LEN, OBJECTS_PER_KEY, records};
+use super::store::Objects;
 use super::*;
 use crate::fixtures::*;
 use crate::params::EdgeParams;
@@ -11,8 +12,8 @@ use crate::{Epoch, Fidelity, Instant, Rate};
 
 const BUDGET: Rate = Rate::kbps(300_000);
 
-fn store_of(epoch: Epoch, generations: u32) -> ObjectStore {
-    let mut store = ObjectStore::new([1; 32], MAX_DELAY);
+fn store_of(epoch: Epoch, generations: u32) -> Objects {
+    let mut store = Objects::new([1; 32], MAX_DELAY);
     (0..generations).for_each(|seq| _ = store.push(generation(epoch, seq, 100)));
     store
 }

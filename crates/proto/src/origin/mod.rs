@@ -2,32 +2,30 @@
 
 mod config;
 mod publish_queue;
+mod seeder;
 mod segmenter;
 mod signer;
 mod time_server;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::config::OriginConfig;
-use self::publish_queue::{PublishQueue, Released};
+use self::seeder::Seeder;
 use self::signer::Signer;
 use self::time_server::TimeServer;
-use crate::auth::{CredentialIssuer, CredentialVerifier, PeerAuthorizer};
+use crate::auth::{CredentialIssuer, CredentialVerifier};
 use crate::diagnostics::ChildDrop;
 use crate::edge::{EdgeServer, EdgeStats, ObjectStore, OriginRoom, Server};
-use crate::mesh_timers::MeshTimers;
-use crate::sender::Sender;
-use crate::stream::cache::GenerationCache;
-use crate::stream::generation::blocks_for;
 use crate::tracker::OriginOffer;
-use crate::tuning::{HIGH_FANOUT_STREAMS, TICK};
+use crate::tuning::TICK;
 use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
 use crate::{
-    ConnectionId, Generation, GenerationId, Instant, Lanes, Net, Rate, Role, SwarmStats, TimeDelta,
-    Tracker, TrackerConfig,
+    ConnectionId, Generation, GenerationId, Instant, Lanes, MAX_RENDITIONS, Net, Rate, Rendition,
+    Role, SwarmStats, TimeDelta, Tracker, TrackerConfig,
 };
 
 /// The share of the cap that the origin paces itself to, just inside the connection layer's hard gate.
@@ -40,8 +38,8 @@ const KEPT_STREAMS: f64 = 3.0;
 const LEAST_KEPT_SHARE: f64 = 0.35;
 /// ...and at most this.
 const MOST_KEPT_SHARE: f64 = 0.85;
-/// One IP prefix may have a slot for every this many lanes: about one slot in seven.
-const LANES_PER_PREFIX_CHILD: usize = 64;
+/// A rendition this far behind another has stopped.
+const STOPPED_AFTER: TimeDelta = TimeDelta::secs(2);
 /// With no generation this new, viewers have no stream to expect.
 const IDLE_AFTER: TimeDelta = TimeDelta::secs(1);
 /// How long after the end the origin goes on serving, at least.
@@ -60,15 +58,13 @@ pub struct OriginStats {
 pub struct Origin {
     config: OriginConfig,
     signer: Signer,
-    queue: PublishQueue,
-    /// The oldest generation that did not get out, while there is no child to send it to.
-    unseeded: Option<u32>,
-    cache: GenerationCache,
-    sender: Sender,
+    /// One for each rendition.
+    seeders: Vec<Seeder>,
+    verifier: CredentialVerifier,
+    rng: ChaCha8Rng,
     tracker: Tracker,
     time_server: TimeServer,
     edge: EdgeServer,
-    published: u64,
     next_tick: Instant,
 }
 
@@ -79,11 +75,8 @@ impl Origin {
         let budget = config.cap.scaled(TRACKER_SHARE);
         let (wall_clock, fidelity) = (config.wall_clock, config.params.fidelity);
         let (stream, paid) = (config.key.stream(), config.tickets.required);
-        let mut sender =
-            Sender::new(&config.params.sender, LANES_PER_PREFIX_CHILD, rng.random(), now)
-                .of_origin();
         let verifier = CredentialVerifier { stream, fidelity, calendar: (wall_clock, now) };
-        sender.authorizer = Some(Box::new(PeerAuthorizer::new(verifier, paid)));
+        let seeder = Seeder::new(&config, 0, verifier, &mut rng, now);
         let tracker = TrackerConfig {
             stream,
             budget,
@@ -95,18 +88,12 @@ impl Origin {
         let issuer = CredentialIssuer::new(config.key.clone(), config.tickets.clone());
         Self {
             signer: Signer::new(&config, rng, now),
-            queue: PublishQueue::new(
-                &config.params.seeding,
-                config.last_epoch.is_some(),
-                config.max_delay,
-            ),
-            unseeded: None,
-            cache: GenerationCache::new(config.max_delay),
-            sender,
+            seeders: vec![seeder],
+            verifier,
+            rng: ChaCha8Rng::from_seed(blake3::derive_key("swarmcast renditions", &config.seed)),
             tracker: Tracker::new(tracker, now).with_issuer(issuer),
             time_server: TimeServer::new(),
             edge: EdgeServer::new(&config, now),
-            published: 0,
             next_tick: now,
             config,
         }
@@ -127,7 +114,24 @@ impl Origin {
     /// The same for packets that may have waited since they `came`. Any that are too early to be
     /// given their true date are dropped.
     pub fn ingest_dated(&mut self, now: Instant, came: Instant, packets: &[u8], keyframe: bool) {
-        self.signer.ingest(now, 0, came, packets, keyframe);
+        self.ingest_rendition(now, 0, came, packets, keyframe);
+    }
+
+    /// The same for one of several renditions, which must be below [`MAX_RENDITIONS`]. Viewers begin
+    /// with rendition 0, so that should be the best. One keyframe should be dated alike in all, to 0.1 s.
+    pub fn ingest_rendition(
+        &mut self,
+        now: Instant,
+        rendition: u8,
+        came: Instant,
+        packets: &[u8],
+        keyframe: bool,
+    ) {
+        assert!(usize::from(rendition) < MAX_RENDITIONS, "rendition {rendition}");
+        for new in self.seeders.len() as u8..=rendition {
+            self.seeders.push(Seeder::new(&self.config, new, self.verifier, &mut self.rng, now));
+        }
+        self.signer.ingest(now, rendition, came, packets, keyframe);
     }
 
     /// The input has ended: tells viewers so.
@@ -137,7 +141,7 @@ impl Origin {
 
     /// Whether the broadcast has ended and viewers have had time to fetch all of it.
     pub fn is_done(&self, now: Instant) -> bool {
-        let is_alone = self.sender.children() == 0 && !self.edge.has_viewers();
+        let is_alone = self.stats().children == 0 && !self.edge.has_viewers();
         let linger = if is_alone { LINGER } else { self.config.max_delay };
         self.signer.finished().is_some_and(|ended| now - ended >= linger)
     }
@@ -152,19 +156,28 @@ impl Origin {
         let began = self.signer.clock_began;
         for generation in self.signer.recorded(id) {
             self.edge.push(&generation);
-            self.queue.push(began + generation.manifest().time, generation);
+            let seeder = &mut self.seeders[usize::from(generation.id().epoch.rendition)];
+            seeder.queue.push(began + generation.manifest().time, generation);
         }
     }
 
     /// A snapshot.
     pub fn stats(&self) -> OriginStats {
-        OriginStats { published: self.published, children: self.sender.children() }
+        OriginStats {
+            published: self.seeders.iter().map(|it| it.published).sum(),
+            children: self.seeders.iter().map(|it| it.sender.children()).sum(),
+        }
     }
 
     /// How much of the cap the stream can spare for letting viewers in.
     pub fn spare_egress(&self) -> Rate {
         let pace = self.config.cap.scaled(PACED_SHARE);
-        let kept = self.cache.bitrate().scaled(KEPT_STREAMS).max(pace.scaled(LEAST_KEPT_SHARE));
+        let kept = self
+            .live_rates()
+            .into_iter()
+            .sum::<Rate>()
+            .scaled(KEPT_STREAMS)
+            .max(pace.scaled(LEAST_KEPT_SHARE));
         pace.less(kept.min(pace.scaled(MOST_KEPT_SHARE)))
     }
 
@@ -183,107 +196,118 @@ impl Origin {
         self.edge.stats(server)
     }
 
-    /// How the whole swarm is doing, as far as the origin can tell.
+    /// How the whole audience is doing, as far as the origin can tell.
     pub fn audience(&self) -> SwarmStats {
-        self.tracker.audience(Lanes::price(self.cache.bitrate()))
+        self.renditions()
+            .into_iter()
+            .map(|(_, it)| it)
+            .reduce(SwarmStats::merge)
+            .unwrap_or_default()
     }
 
-    /// Viewers ask for no pushes in an epoch that they have not heard of, so the news goes ahead.
-    fn announce_epoch(&mut self, now: Instant, net: &mut impl Net) {
-        if let Some(first) = self
-            .queue
-            .upcoming()
-            .filter(|it| it.id.epoch != self.cache.epoch() && self.sender.leased() > 0)
+    /// The renditions being broadcast, each with how its swarm is doing.
+    pub fn renditions(&self) -> Vec<(Rendition, SwarmStats)> {
+        let describe = |(seeder, id): (&Seeder, u8)| {
+            let stats = self.tracker.audience(id, Lanes::price(seeder.cache.bitrate()));
+            (Rendition { id, bitrate: seeder.mean_rate.get() }, stats)
+        };
+        self.seeders.iter().zip(0..).map(describe).collect()
+    }
+
+    /// The rate of each rendition, or zero for one that has stopped while others go on.
+    fn live_rates(&self) -> Vec<Rate> {
+        let newest = |it: &Seeder| it.cache.newest().map(|it| (it.id.epoch.run(), it.time));
+        let latest = self.seeders.iter().filter_map(newest).max();
+        let stopped = latest.map(|(epoch, time)| (epoch, time - STOPPED_AFTER));
+        let rate =
+            |it: &Seeder| if newest(it) >= stopped { it.cache.bitrate() } else { Rate::ZERO };
+        self.seeders.iter().map(rate).collect()
+    }
+
+    /// Shares the cap among the renditions, by their rates and their audiences.
+    fn share_cap(&mut self, rates: &[Rate]) {
+        let viewers = self.renditions().into_iter().map(|(_, it)| it.watching as f64);
+        let (viewers, floor): (Vec<_>, _) =
+            (viewers.collect(), self.config.params.renditions.origin_floor);
+        let all = viewers.iter().sum::<f64>().max(1.0);
+        let weights: Vec<_> = rates
+            .iter()
+            .zip(viewers)
+            .map(|(rate, viewers)| rate.scaled(floor + viewers / all))
+            .collect();
+        let total: Rate = weights.iter().copied().sum();
+        for (seeder, weight) in self.seeders.iter_mut().zip(weights).filter(|_| total > Rate::ZERO)
         {
-            self.sender.begin_epoch(now, first, net);
-            self.cache.add_manifest(first.clone());
+            seeder.cap = self.config.cap.scaled(weight.ratio(total));
         }
-    }
-
-    /// Goes back to the oldest generation that did not get out, and sends again from there.
-    fn retransmit(&mut self, now: Instant) {
-        let (cache, began) = (&self.cache, self.signer.clock_began);
-        let next = self.queue.upcoming().map_or(self.signer.next(0), |it| it.id);
-        let sent = || cache.manifests().filter(|it| it.id.epoch == next.epoch && it.id < next);
-        let in_time = sent().filter(|it| !self.queue.is_stale(now, began + it.time));
-        self.unseeded = in_time.map(|it| it.id.seq).find(|&seq| !self.sender.is_seeded(now, seq));
-        let Some(lost) = self.unseeded.take_if(|_| self.sender.leased() > 0) else { return };
-        for manifest in sent().rev().take_while(|it| it.id.seq >= lost) {
-            if let Some(generation) = cache.generation(manifest.id.seq) {
-                self.queue.put_back(began + manifest.time, generation.clone());
-            }
-        }
-    }
-
-    /// Keeps children from pulling what is about to be pushed again, which would send it twice.
-    fn withhold(&mut self) {
-        let next = self.queue.upcoming().filter(|it| it.id.epoch == self.cache.epoch());
-        self.sender.scheduler.withhold(self.unseeded.or(next.map(|it| it.id.seq)), &self.cache);
-    }
-
-    fn publish(&mut self, now: Instant, released: Released, net: &mut impl Net) {
-        let Released { generation, is_stale } = released;
-        let manifest = generation.manifest().clone();
-        if manifest.id.epoch == self.cache.epoch() {
-            self.sender.pass_on(now, &manifest, Lanes::ALL, net);
-        } else {
-            self.sender.begin_epoch(now, &manifest, net);
-        }
-        let seq = manifest.id.seq;
-        if !is_stale {
-            self.sender.note_seeded(now, seq);
-            self.sender.start_push(
-                now,
-                seq,
-                blocks_for(manifest.len, manifest.small_mtu),
-                &self.cache,
-            );
-        }
-        self.cache.add_manifest(manifest);
-        self.signer.high_fanout = self.is_high_fanout();
-        self.published += u64::from(self.cache.generation(seq).is_none());
-        self.cache.add_generation(generation);
-        self.sender.on_verified(now, seq, &self.cache, net);
-    }
-
-    fn is_high_fanout(&self) -> bool {
-        self.config.cap.ratio(self.cache.bitrate()) >= HIGH_FANOUT_STREAMS
-    }
-
-    /// Thin leases to many viewers spread a generation fastest.
-    fn slots(&self) -> usize {
-        let timers = MeshTimers::of(self.cache.bitrate());
-        (self.sender.lanes() as usize
-            / usize::from(if self.is_high_fanout() { timers.thin } else { timers.seed }))
-        .max(1)
     }
 
     fn tick(&mut self, now: Instant, net: &mut impl Net) {
         // If we are late ourselves, the children's reports may be waiting to be read.
         if now - std::mem::replace(&mut self.next_tick, now + TICK) < TICK {
-            self.sender.detect_correlated_failure(now);
+            self.seeders.iter_mut().for_each(|it| it.sender.detect_correlated_failure(now));
         }
-        let pace = self.config.cap.scaled(PACED_SHARE);
-        let capacity = pace.scaled(1.0 - self.tracker.egress().ratio(pace));
-        self.sender.set_uplink(capacity, pace, self.cache.bitrate());
-        self.sender.tick(now, net);
-        self.retransmit(now);
-        let children = self.sender.slot_holders(now, net);
-        let relays = self.sender.heard_children(now) - children.len();
-        let newest = self.cache.newest().map(|it| self.signer.clock_began + it.time);
-        let offer = OriginOffer {
-            afford: self.spare_egress(),
-            key: net.key(),
-            capacity: self.sender.capacity() as u32,
-            room: self.sender.room(),
-            slots: self.slots().saturating_sub(relays),
-            is_sending: newest.is_some_and(|ingested| now - ingested < IDLE_AFTER),
-        };
-        for conn in self.tracker.offer(now, offer, children) {
-            self.sender.dismiss(now, conn, ChildDrop::NoSlot, net);
+        let rates = self.live_rates();
+        self.share_cap(&rates);
+        let (pace, afford) = (self.config.cap.scaled(PACED_SHARE), self.spare_egress());
+        let capacity = pace.less(self.tracker.egress());
+        for (seeder, rate) in self.seeders.iter_mut().zip(rates) {
+            seeder.tick(
+                now,
+                capacity.scaled(seeder.cap.ratio(self.config.cap)),
+                pace,
+                &self.signer,
+                net,
+            );
+            let children = seeder.sender.slot_holders(now, net);
+            let relays = seeder.sender.heard_children(now) - children.len();
+            let newest = seeder.cache.newest().map(|it| self.signer.clock_began + it.time);
+            let offer = OriginOffer {
+                afford,
+                key: net.key(),
+                capacity: seeder.sender.capacity() as u32,
+                room: seeder.sender.room(),
+                slots: seeder.slots().saturating_sub(relays),
+                is_sending: newest.is_some_and(|ingested| now - ingested < IDLE_AFTER),
+            };
+            let bitrate = if rate > Rate::ZERO { seeder.mean_rate.get() } else { Rate::ZERO };
+            let rendition = Rendition { id: seeder.sender.rendition(), bitrate };
+            for conn in self.tracker.offer(now, rendition, offer, children) {
+                seeder.sender.dismiss(now, conn, ChildDrop::NoSlot, net);
+            }
         }
-        let room = OriginRoom { spare: self.spare_egress(), pace, other: self.tracker.egress() };
+        self.signer.high_fanout = self.seeders.iter().all(Seeder::is_high_fanout);
+        let room = OriginRoom { spare: afford, pace, other: self.tracker.egress() };
         self.edge.tick(now, room, net.sent());
+    }
+
+    /// Gives a new child to the rendition whose slots expect it, if one of these does.
+    fn place(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        mut renditions: Range<u8>,
+        net: &mut impl Net,
+    ) -> bool {
+        let address = net.address(conn);
+        let Some(rendition) = renditions.find(|&it| self.expects(it, address)) else {
+            return false;
+        };
+        self.tracker.on_origin_connected(rendition, address);
+        self.seeders[usize::from(rendition)].sender.add(now, conn, net);
+        true
+    }
+
+    fn expects(&self, rendition: u8, from: SocketAddr) -> bool {
+        self.seeders.get(usize::from(rendition)).is_some_and(|it| {
+            self.tracker.expects_at_origin(rendition, from)
+                && it.sender.children() < 3 * it.slots() + 16
+        })
+    }
+
+    fn seeder_of(&mut self, conn: ConnectionId) -> &mut Seeder {
+        let index = self.seeders.iter().rposition(|it| it.sender.has_child(conn));
+        &mut self.seeders[index.unwrap_or(0)]
     }
 
     /// The delay bound that it signs.
@@ -314,12 +338,13 @@ impl Role for Origin {
     }
 
     fn should_accept(&self, from: SocketAddr) -> bool {
-        self.tracker.expects_at_origin(from) && self.sender.children() < 3 * self.slots() + 16
+        (0..self.seeders.len() as u8).any(|rendition| self.expects(rendition, from))
     }
 
     fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
-        self.tracker.on_origin_connected(net.address(conn));
-        self.sender.add(now, conn, net);
+        if !self.place(now, conn, 0..self.seeders.len() as u8, net) {
+            self.seeders[0].sender.add(now, conn, net);
+        }
     }
 
     fn on_connected(&mut self, _: Instant, _: ConnectionId, _: SocketAddr, _: &mut impl Net) {
@@ -327,18 +352,25 @@ impl Role for Origin {
     }
 
     fn on_closed(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
-        self.sender.remove(conn, ChildDrop::Closed, net);
+        self.seeder_of(conn).sender.remove(conn, ChildDrop::Closed, net);
     }
 
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         let Some(up) = Upstream::receive(message, conn, net) else { return };
-        self.sender.on_message(now, conn, &up, &self.cache, net);
-        if let Upstream::StaleEpoch(manifest) = up
-            && self.sender.charge_request(conn)
-        {
-            self.signer.catch_up(&manifest);
+        let Seeder { sender, cache, .. } = self.seeder_of(conn);
+        sender.on_message(now, conn, &up, cache, net);
+        if let Some(rendition) = sender.take_misdirected() {
+            if self.place(now, conn, rendition..rendition.saturating_add(1), net) {
+                return self.on_message(now, conn, message, net);
+            }
+            return net.close(conn);
         }
-        self.sender.pump(now, &self.cache, net);
+        let stale = match up {
+            Upstream::StaleEpoch(manifest) if sender.charge_request(conn) => Some(manifest),
+            _ => None,
+        };
+        sender.pump(now, cache, net);
+        stale.inspect(|manifest| self.signer.catch_up(manifest));
     }
 
     fn on_unconnected(
@@ -361,8 +393,12 @@ impl Role for Origin {
             Some(payload) => match payload.as_edge_request() {
                 Some((header, request, shown)) => {
                     if self.tracker.admit_to_edge(now, from, header, shown, net)
-                        && let Some(reply) =
-                            self.edge.on_request(now, (from, header.token), request)
+                        && let Some(reply) = self.edge.on_request(
+                            now,
+                            (from, header.token),
+                            header.rendition,
+                            request,
+                        )
                     {
                         self.tracker.send_unconnected(
                             from,
@@ -388,27 +424,20 @@ impl Role for Origin {
         if now >= self.next_tick {
             self.tick(now, net);
         }
-        self.queue.note_children(now, self.sender.leased() > 0);
-        while let Some(released) = self.queue.pop(now) {
-            self.publish(now, released, net);
-        }
-        self.announce_epoch(now, net);
-        self.withhold();
+        self.seeders.iter_mut().for_each(|it| it.on_timer(now, net));
         self.tracker.on_timer(now, net);
         self.tell_time(now, net);
-        self.sender.pump(now, &self.cache, net);
+        // Each paces itself by all that has been sent, so the first has priority. The last is the lightest.
+        for Seeder { sender, cache, .. } in self.seeders.iter_mut().rev() {
+            sender.pump(now, cache, net);
+        }
     }
 
     fn next_timer(&self) -> Instant {
-        [
-            self.queue.due(),
-            self.signer.next_timer(),
-            self.sender.next_timer(),
-            self.tracker.next_timer(),
-            self.time_server.due(),
-        ]
-        .into_iter()
-        .fold(self.next_tick, Instant::min)
+        [self.signer.next_timer(), self.tracker.next_timer(), self.time_server.due()]
+            .into_iter()
+            .chain(self.seeders.iter().map(Seeder::next_timer))
+            .fold(self.next_tick, Instant::min)
     }
 }
 

@@ -31,6 +31,7 @@ mod admission;
 mod congestion;
 mod edge;
 mod playout;
+mod renditions;
 mod repair;
 mod seeding;
 mod sender;
@@ -39,6 +40,7 @@ pub use self::admission::{AdmissionParams, OriginSlotParams};
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
 pub use self::edge::EdgeParams;
 pub use self::playout::PlayoutParams;
+pub use self::renditions::RenditionParams;
 pub use self::repair::RepairParams;
 pub use self::seeding::SeedingParams;
 pub use self::sender::SenderParams;
@@ -65,6 +67,8 @@ params! {
         sender: SenderParams = SenderParams::DEFAULT,
         /// How the origin gets each generation into the swarm.
         seeding: SeedingParams = SeedingParams::DEFAULT,
+        /// How viewers choose among renditions, and share their upload between them.
+        renditions: RenditionParams = RenditionParams::DEFAULT,
         /// Who may join, and who must leave when upload runs short.
         admission: AdmissionParams = AdmissionParams::DEFAULT,
         /// Which viewers the origin sends to.

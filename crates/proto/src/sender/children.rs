@@ -36,6 +36,7 @@ pub(super) struct Child {
     pub standing: Standing,
     /// The lanes granted.
     pub lanes: Lanes,
+    pub has_reported: bool,
     pub epoch: u8,
     pub wants: Wants,
     /// The latest run of generations that the origin has pushed to it.
@@ -128,6 +129,7 @@ impl Children {
             prefix,
             standing,
             lanes: Lanes::NONE,
+            has_reported: false,
             epoch: 0,
             wants: Wants::default(),
             seeded: 0..0,
@@ -162,6 +164,7 @@ impl Children {
     /// Takes in a child's report. Returns whether it asked for other lanes than it had.
     pub fn update(&mut self, conn: ConnectionId, report: &ReceiverReport) -> bool {
         let Some(Some(child)) = self.slots.get_mut(usize::from(conn.0)) else { return false };
+        child.has_reported = true;
         child.epoch = report.epoch;
         child.wants = report.wants;
         child.verify_first = report.verify_first;

@@ -40,6 +40,9 @@ pub(crate) struct Sender {
     children: Children,
     pub scheduler: SendScheduler,
     trains: Trains,
+    rendition: u8,
+    /// The last message came from a child of this other rendition, which has been let go.
+    misdirected: Option<u8>,
     /// Packets a second of one stream.
     stream_pps: f32,
     /// Checks passes: at the origin, and at every viewer of a paid stream.
@@ -57,6 +60,8 @@ impl Sender {
             children: Children::new(params, lanes_per_prefix_child),
             scheduler: SendScheduler::new(params, seed, now),
             trains: Trains::default(),
+            rendition: 0,
+            misdirected: None,
             stream_pps: 0.0,
             authorizer: None,
         }
@@ -66,6 +71,26 @@ impl Sender {
     pub fn of_origin(mut self) -> Self {
         self.children.allocator.of_origin = true;
         self
+    }
+
+    pub fn rendition(&self) -> u8 {
+        self.rendition
+    }
+
+    pub fn set_rendition(&mut self, rendition: u8) {
+        self.rendition = rendition;
+    }
+
+    /// If the last message asked for another rendition, that one. The caller must then hand the
+    /// connection on, or close it.
+    #[inline]
+    pub fn take_misdirected(&mut self) -> Option<u8> {
+        self.misdirected.take()
+    }
+
+    pub fn has_child(&self, conn: ConnectionId) -> bool {
+        matches!(self.children.slots.get(usize::from(conn.0)), Some(Some(_)))
+            || self.authorizer.as_ref().is_some_and(|it| it.is_waiting(conn))
     }
 
     pub fn children(&self) -> usize {
@@ -177,6 +202,10 @@ impl Sender {
     /// Forgets a child, whose connection has closed or is about to.
     pub fn remove(&mut self, conn: ConnectionId, reason: ChildDrop, net: &mut impl Net) {
         net.log(Diagnostic::ChildDropped { peer: net.address(conn), reason });
+        self.forget(conn);
+    }
+
+    fn forget(&mut self, conn: ConnectionId) {
         self.children.remove(conn);
         self.authorizer.iter_mut().for_each(|authorizer| authorizer.forget(conn));
         self.trains.forget(conn);
@@ -258,6 +287,18 @@ impl Sender {
         net: &mut impl Net,
     ) -> bool {
         let cache = source.cache();
+        if let Upstream::Report(ReceiverReport { rendition, .. }) = *up
+            && rendition != self.rendition
+        {
+            // Moving to and fro would earn a child a fresh quota each time.
+            if self.children.get_mut(conn).is_some_and(|child| child.has_reported) {
+                self.dismiss(now, conn, ChildDrop::Closed, net);
+            } else {
+                self.misdirected = Some(rendition);
+                self.forget(conn);
+            }
+            return false;
+        }
         if let Upstream::Report(ReceiverReport { pass: Some(shown), .. }) = up {
             self.on_credential(now, conn, shown, net);
         }

@@ -6,4 +6,5 @@ pub(crate) mod generation;
 pub(crate) mod id;
 pub(crate) mod keys;
 pub(crate) mod lanes;
+pub(crate) mod mean_rate;
 pub(crate) mod url;

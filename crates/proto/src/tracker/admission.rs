@@ -72,7 +72,7 @@ impl Admission {
     }
 
     /// In lanes, leaving out all that is doubted.
-    fn declared_spare(&self, totals: &PrefixTotals) -> f64 {
+    pub fn declared_spare(&self, totals: &PrefixTotals) -> f64 {
         let balance = totals.balance();
         let uplinks = (totals.prefixes() + 1) as f64;
         let margin = self.params.safety_margin * balance.capacity as f64 / uplinks.sqrt();

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::admission::{Admission, OwnUpload};
@@ -51,12 +52,22 @@ impl Request {
 
     fn answer(&self, decision: AdmissionDecision, retry_after: TimeDelta) -> PeerResponse {
         let token = self.header.token;
-        PeerResponse { token, decision, retry_after, origin: None, parents: vec![], relays: 0 }
+        PeerResponse {
+            token,
+            decision,
+            retry_after,
+            origin: None,
+            parents: vec![],
+            relays: 0,
+            swarms: vec![],
+        }
     }
 }
 
 pub(super) struct RequestHandler {
     budget: Rate,
+    hash_key: [u8; 16],
+    params: &'static Params,
     pub table: PeerTable,
     relays: Relays,
     qoe: QoeAggregator,
@@ -81,6 +92,8 @@ impl RequestHandler {
     ) -> Self {
         Self {
             budget,
+            hash_key,
+            params,
             table: PeerTable::of_viewers(hash_key, &params.admission),
             relays: Relays::new(),
             qoe: QoeAggregator::new(),
@@ -93,6 +106,20 @@ impl RequestHandler {
             search_ends: Instant::LONG_AGO,
             rng,
         }
+    }
+
+    /// An empty one, for another rendition's swarm.
+    pub fn sibling(&mut self, now: Instant) -> Self {
+        Self::new(self.budget, self.hash_key, self.params, ChaCha8Rng::from_rng(&mut self.rng), now)
+    }
+
+    /// The lanes that viewers take, with or without those who wait, and the lanes that they may.
+    pub fn load(&self, with_queue: bool) -> (u32, u32) {
+        let totals = self.table.prefix_totals();
+        let taken = f64::from(totals.all().viewers) * f64::from(LANES);
+        let waiting = if with_queue { self.queue.len() * f64::from(LANES) } else { 0.0 };
+        let most = f64::from((1 << 29) - 1);
+        ((taken + waiting).min(most) as u32, (taken + self.admission.declared_spare(totals)) as u32)
     }
 
     pub fn stats(&self) -> TrackerStats {

@@ -38,9 +38,12 @@ use crate::prefix::Principal;
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{
-    CredentialProof, Message, PeerResponse, RequestHeader, TrackerMessage, Versions,
+    CredentialProof, Message, PeerResponse, RequestHeader, SwarmLoad, TrackerMessage, Versions,
 };
-use crate::{ConnectionId, Instant, Net, Params, Rate, Role, StreamKey, UDP_OVERHEAD};
+use crate::{
+    ConnectionId, Instant, MAX_RENDITIONS, Manifest, Net, Params, Rate, Rendition, Role, StreamKey,
+    UDP_OVERHEAD,
+};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -74,7 +77,10 @@ pub struct Tracker {
     shedder: LoadShedder,
     cookies: Cookies,
     authorizer: TrackerAuthorizer,
-    handler: RequestHandler,
+    /// One for each rendition that it has heard of.
+    handlers: Vec<RequestHandler>,
+    /// At the origin, each rendition's rate. It is zero for one that has stopped.
+    bitrates: Vec<Rate>,
     next_tick: Instant,
 }
 
@@ -95,20 +101,46 @@ impl Tracker {
             ),
             cookies: Cookies { key: blake3::keyed_hash(&secret, &config.stream.0).into() },
             authorizer: TrackerAuthorizer::new(verifier, config.paid, now),
-            handler: RequestHandler::new(
+            handlers: vec![RequestHandler::new(
                 config.budget,
                 *index_key.first_chunk().expect("a key has 32 bytes"),
                 config.params,
                 rng,
                 now,
-            ),
+            )],
+            bitrates: Vec::new(),
             next_tick: now,
         }
     }
 
     /// A snapshot.
     pub fn stats(&self) -> TrackerStats {
-        self.handler.stats()
+        let all = || self.handlers.iter().map(RequestHandler::stats);
+        TrackerStats {
+            announcements: all().map(|it| it.announcements).sum(),
+            answered: all().map(|it| it.answered).sum(),
+        }
+    }
+
+    /// The handler of a rendition's swarm, which is begun if need be.
+    fn handler(&mut self, now: Instant, rendition: u8) -> &mut RequestHandler {
+        while self.handlers.len() <= rendition.into() {
+            let handler = self.handlers[0].sibling(now);
+            self.handlers.push(handler);
+        }
+        &mut self.handlers[usize::from(rendition)]
+    }
+
+    /// What the origin tells viewers of a stream that has several renditions.
+    fn swarm_loads(&self) -> Vec<SwarmLoad> {
+        let lowest = self.bitrates.iter().filter(|&&it| it > Rate::ZERO).min();
+        let load = |((handler, bitrate), rendition): ((&RequestHandler, &Rate), u8)| {
+            // Those turned away from any other do not wait, but go lower.
+            let (demand, supply) = handler.load(Some(bitrate) == lowest);
+            SwarmLoad { rendition, bitrate: (*bitrate).min(Manifest::MAX_BITRATE), demand, supply }
+        };
+        let all = self.handlers.iter().zip(&self.bitrates).zip(0..);
+        all.filter(|_| self.bitrates.len() > 1).map(load).collect()
     }
 
     /// Lets the origin's own tracker exchange tickets for passes.
@@ -118,8 +150,8 @@ impl Tracker {
     }
 
     /// The swarm as this tracker sees it, given what a lane costs.
-    pub(crate) fn audience(&self, lane: Rate) -> SwarmStats {
-        self.handler.audience(lane)
+    pub(crate) fn audience(&self, rendition: u8, lane: Rate) -> SwarmStats {
+        self.handlers.get(usize::from(rendition)).map(|it| it.audience(lane)).unwrap_or_default()
     }
 
     /// Whether the stream is free, or the caller has shown a pass.
@@ -136,22 +168,30 @@ impl Tracker {
     pub(crate) fn offer(
         &mut self,
         now: Instant,
+        rendition: Rendition,
         offer: OriginOffer,
         children: Vec<SlotHolder>,
     ) -> Vec<ConnectionId> {
-        self.handler.browser_joins.tick(now, offer.afford, self.shedder.egress());
-        let audience = self.handler.table.prefix_totals().summary();
-        self.handler.slots.tick(now, offer, children, audience)
+        let index = usize::from(rendition.id);
+        self.bitrates.resize(self.bitrates.len().max(index + 1), Rate::ZERO);
+        self.bitrates[index] = rendition.bitrate;
+        let egress = self.shedder.egress();
+        let handler = self.handler(now, rendition.id);
+        handler.browser_joins.tick(now, offer.afford, egress);
+        let audience = handler.table.prefix_totals().summary();
+        handler.slots.tick(now, offer, children, audience)
     }
 
     /// Whether the origin should accept a connection from `address`.
-    pub(crate) fn expects_at_origin(&self, address: SocketAddr) -> bool {
-        self.handler.slots.is_expected(Principal::of(address))
+    pub(crate) fn expects_at_origin(&self, rendition: u8, address: SocketAddr) -> bool {
+        self.handlers
+            .get(usize::from(rendition))
+            .is_some_and(|it| it.slots.is_expected(Principal::of(address)))
     }
 
     /// The origin has accepted a connection from `address`.
-    pub(crate) fn on_origin_connected(&mut self, address: SocketAddr) {
-        self.handler.slots.on_connected(Principal::of(address));
+    pub(crate) fn on_origin_connected(&mut self, rendition: u8, address: SocketAddr) {
+        self.handlers[usize::from(rendition)].slots.on_connected(Principal::of(address));
     }
 
     /// Whether the budget allows a reply to a caller that may have no cookie. TCP has proved a
@@ -228,8 +268,10 @@ impl Tracker {
         // TCP has proved a tab's address, so its first request can be answered along with its cookie.
         // In a large audience it is not: the tab has yet to learn its distance, to be matched by.
         let is_first_ask = matches!(payload, TrackerMessage::PeerRequest(..)) && shown.is_none();
-        let is_proven =
-            proof.is_ok() || (is_tab(from) && self.handler.is_audience_small() && is_first_ask);
+        let is_proven = proof.is_ok()
+            || (is_tab(from)
+                && self.handlers.iter().all(RequestHandler::is_audience_small)
+                && is_first_ask);
         let Some(priority) = self.shedder.admit(now, from, is_proven) else {
             return net.log(overloaded);
         };
@@ -293,7 +335,13 @@ impl Tracker {
                 Some(Ok(relay)) => {
                     let priority = if relay { Priority::Relay } else { priority };
                     let request = Request { now, from, header, priority };
-                    self.answer(&request, &payload, net).map(TrackerMessage::PeerResponse)
+                    let answer = self.answer(&request, &payload, net);
+                    answer.map(|it| {
+                        TrackerMessage::PeerResponse(PeerResponse {
+                            swarms: self.swarm_loads(),
+                            ..it
+                        })
+                    })
                 }
                 Some(Err(why)) => Some(denied(why)),
                 None => None,
@@ -311,21 +359,29 @@ impl Tracker {
         payload: &TrackerMessage,
         net: &mut impl Net,
     ) -> Option<PeerResponse> {
+        let (now, rendition) = (request.now, request.header.rendition);
+        let known = if self.bitrates.is_empty() { MAX_RENDITIONS } else { self.bitrates.len() };
+        if usize::from(rendition) >= known {
+            return None;
+        }
         let count = match *payload {
             TrackerMessage::Announce(_, announcement) => {
-                return Some(self.handler.on_announce(request, announcement));
+                return Some(self.handler(now, rendition).on_announce(request, announcement));
             }
             TrackerMessage::PeerRequest(_, count) => count.into(),
             _ => return None,
         };
         let spent = self.shedder.egress().ratio(self.shedder.budget());
-        let (answer, parents) = self.handler.on_peer_request(request, count, spent);
+        let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count, spent);
         for parent in parents {
             if is_tab(request.from) || is_tab(parent.contact.address) {
                 self.shedder.set_aside(tabs::CALL_BYTES);
             } else if parent.must_punch(request.from)
-                && let Some(batch) =
-                    self.handler.table.batches.join(request.now, &parent, request.from)
+                && let Some(batch) = self.handler(now, rendition).table.batches.join(
+                    request.now,
+                    &parent,
+                    request.from,
+                )
             {
                 self.send_unconnected(batch.target, &batch.introduction(), net);
             }
@@ -370,7 +426,9 @@ impl Role for Tracker {
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
-        for batch in self.handler.table.batches.take_due(now) {
+        let due: Vec<_> =
+            self.handlers.iter_mut().flat_map(|it| it.table.batches.take_due(now)).collect();
+        for batch in due {
             self.send_unconnected(batch.target, &batch.introduction(), net);
         }
         if now < self.next_tick {
@@ -379,11 +437,11 @@ impl Role for Tracker {
         self.next_tick = now + TICK;
         self.shedder.tick();
         self.authorizer.tick(now);
-        self.handler.tick(now);
+        self.handlers.iter_mut().for_each(|it| it.tick(now));
     }
 
     fn next_timer(&self) -> Instant {
-        self.next_tick.min(self.handler.table.batches.due())
+        self.handlers.iter().map(|it| it.table.batches.due()).fold(self.next_tick, Instant::min)
     }
 }
 

@@ -42,7 +42,7 @@ impl Office {
                 ..RequestHeader::default()
             };
             let announcement = Announcement { key: PeerKey([0; 32]), room };
-            tracker.handler.table.announce(
+            tracker.handlers[0].table.announce(
                 at(0),
                 address(host),
                 &header,

@@ -25,8 +25,7 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
         };
         let request =
             Request { now: at(0), from: address(host), header, priority: Priority::Proven };
-        tracker
-            .handler
+        tracker.handlers[0]
             .on_announce(&request, Announcement { key: PeerKey([host as u8; 32]), room: 9 });
     }
     let tab = tab_address(&[0; 16], address(999).ip());

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::Viewer;
+use super::Subscription;
 use super::discovery::Mesh;
 use super::discovery::join::JoinEvent;
 use super::parents::ParentId;
@@ -10,7 +10,7 @@ use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream, Versions};
 use crate::{ConnectionId, Instant, Net, Profile, Role, TimeDelta};
 
-impl Role for Viewer {
+impl Role for Subscription {
     fn profile(&self) -> Profile {
         self.profile
     }
@@ -20,7 +20,9 @@ impl Role for Viewer {
     }
 
     fn should_accept(&self, _: SocketAddr) -> bool {
-        self.mesh.join.is_admitted() && self.flow.upload.has_place_for_a_child()
+        self.mesh.join.is_admitted()
+            && !self.is_on_trial
+            && self.flow.upload.has_place_for_a_child()
     }
 
     fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
@@ -158,7 +160,7 @@ impl Role for Viewer {
     }
 }
 
-impl Viewer {
+impl Subscription {
     #[inline]
     fn has_fetched(&self) -> bool {
         self.edge.as_ref().is_some_and(|edge| edge.has_responses())

@@ -22,6 +22,11 @@ impl Download {
         self.downlink.capacity()
     }
 
+    /// The fastest that packets have lately arrived, which the line's capacity is not much below.
+    pub fn peak(&self) -> Rate {
+        self.downlink.peak()
+    }
+
     /// Whether the line has proved too slow, and has not yet passed a trial.
     pub fn is_too_slow(&self) -> bool {
         self.breaker.state() != BreakerState::Closed

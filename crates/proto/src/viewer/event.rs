@@ -20,7 +20,7 @@ pub enum Event {
         deadline: Instant,
     },
     /// Every generation from `from` up to, but not including, `until` will never be played.
-    /// The two lie in different epochs after the origin has restarted.
+    /// The two lie in different epochs after the origin has restarted, or the rendition has changed.
     Skip {
         /// The first one skipped.
         from: GenerationId,
@@ -60,6 +60,8 @@ pub enum SkipReason {
     Corrupt,
     /// This viewer was paused, cut off or shed, and went on from a later keyframe.
     Outage,
+    /// The viewer had to leave a rendition before its next keyframe.
+    Switch,
     /// The origin restarted.
     OriginRestart,
 }
@@ -130,6 +132,8 @@ pub struct ReceiveCounters {
 /// A snapshot of a viewer.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ViewerStats {
+    /// The rendition that it plays.
+    pub rendition: u8,
     /// Payload received so far.
     pub counters: ReceiveCounters,
     /// Bytes fetched over HTTP so far.

@@ -59,7 +59,7 @@ pub(super) struct Flow {
 }
 
 impl Flow {
-    pub fn new(config: &ViewerConfig, mut rng: ChaCha8Rng, now: Instant) -> Self {
+    pub fn new(config: &ViewerConfig, rendition: u8, mut rng: ChaCha8Rng, now: Instant) -> Self {
         let ViewerConfig { stream, player_buffer, max_upload, .. } = *config;
         let fidelity = config.params.fidelity;
         let max_delay = ASSUMED_MAX_DELAY - player_buffer;
@@ -76,11 +76,20 @@ impl Flow {
             player_buffer,
             max_delay,
         };
+        flow.upload.sender.set_rendition(rendition);
         if config.profile.is_browser() {
             flow.upload.enter_tab();
             flow.playout.enter_tab();
         }
         flow
+    }
+
+    /// Starts from what the same viewer's flow of another rendition knows. It has wanted this one `since` then.
+    pub fn inherit(&mut self, other: &Self, since: Instant) {
+        self.max_delay = other.max_delay;
+        self.receiver.cache.set_keep(self.max_delay);
+        self.playout.inherit(&other.playout, since);
+        self.upload.inherit(&other.upload);
     }
 
     /// When [`Self::flush`] next has something to do.
@@ -199,7 +208,8 @@ impl Flow {
         mesh: &mut Mesh,
         net: &mut impl Net,
     ) {
-        for manifest in manifests {
+        let rendition = self.upload.sender.rendition();
+        for manifest in manifests.into_iter().filter(|it| it.id.epoch.rendition == rendition) {
             let cache = &self.receiver.cache;
             if manifest.id.epoch < cache.epoch()
                 && let Some((parent, newest)) = mesh.parents.get(slot).zip(cache.newest())
@@ -231,7 +241,9 @@ impl Flow {
         net: &mut impl Net,
     ) {
         let manifest = generation.manifest().clone();
-        if self.receiver.cache.lacks(&manifest) {
+        if manifest.id.epoch.rendition == self.upload.sender.rendition()
+            && self.receiver.cache.lacks(&manifest)
+        {
             self.adopt(now, manifest.clone(), mesh, net);
         }
         if self.receiver.cache.manifest(manifest.id.seq) != Some(&manifest) {
@@ -405,6 +417,7 @@ impl Flow {
                 pass: credentials
                     .and_then(|it| it.show_parent(key, parent.is_origin(), has_spoken)),
                 ranks: self.receiver.ranks(),
+                rendition: self.upload.sender.rendition(),
             };
             net.send(parent.conn(), &Upstream::Report(report).write());
         }

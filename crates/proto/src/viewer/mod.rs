@@ -3,6 +3,7 @@
 //! The [`Mesh`] finds parents and keeps them, and the stream passes from them through the [`Flow`]
 //! to the player and to children. This file leads a join, and `dispatch.rs` hands each what is meant for it.
 
+mod adaptive;
 mod config;
 mod discovery;
 mod dispatch;
@@ -22,6 +23,7 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::adaptive::{Rendition, Viewer};
 pub use self::config::ViewerConfig;
 use self::discovery::Mesh;
 use self::discovery::join::JoinEvent;
@@ -42,20 +44,22 @@ use crate::wire::{
 };
 use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
 
-/// One member of the audience.
-pub struct Viewer {
+/// A viewer's membership of one rendition's swarm.
+struct Subscription {
     profile: Profile,
     mesh: Mesh,
     flow: Flow,
     edge: Option<Box<EdgeClient>>,
     /// What its owner said that it may upload, which is all that a relay has to go by.
     max_upload: Option<Rate>,
+    /// The viewer may yet give it up, so it takes no children.
+    is_on_trial: bool,
     next_tick: Instant,
 }
 
-impl Viewer {
+impl Subscription {
     /// Asks to watch.
-    pub fn new(config: ViewerConfig, now: Instant) -> Self {
+    pub fn new(config: ViewerConfig, rendition: u8, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let mut trackers =
             TrackerClient::new(config.origin, &config.trackers, config.local, now, &mut rng);
@@ -65,11 +69,20 @@ impl Viewer {
         Self {
             profile: config.profile,
             mesh: Mesh::new(trackers, config.origin, config.profile, now),
-            flow: Flow::new(&config, rng, now),
-            edge: EdgeClient::new(&config, now).map(Box::new),
+            flow: Flow::new(&config, rendition, rng, now),
+            edge: EdgeClient::new(&config, rendition, now).map(Box::new),
             max_upload: config.max_upload,
+            is_on_trial: false,
             next_tick: now,
         }
+    }
+
+    pub fn rendition(&self) -> u8 {
+        self.flow.upload.sender.rendition()
+    }
+
+    pub fn has_connection(&self, conn: ConnectionId) -> bool {
+        self.mesh.parents.slot_of(conn).is_some() || self.flow.upload.sender.has_child(conn)
     }
 
     /// The next thing that happened. Drain it after every [`Role`](crate::Role) call.
@@ -119,6 +132,7 @@ impl Viewer {
     pub fn stats(&self) -> ViewerStats {
         let sender = &self.flow.upload.sender;
         ViewerStats {
+            rendition: self.rendition(),
             counters: self.flow.receiver.counters,
             fetched: self.edge.as_ref().map_or(0, |edge| edge.drawn()),
             forwarded: sender.scheduler.forwarded,
@@ -197,15 +211,19 @@ impl Viewer {
     }
 
     fn on_credential(&mut self, now: Instant, pass: Credential, net: &mut impl Net) {
-        let Some(credentials) = self.mesh.trackers.credentials.as_mut() else { return };
-        let is_relay = pass.relay && self.profile == Profile::Relay;
-        if credentials.take(now, pass) {
-            self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
-            if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
-                self.flow.upload.assume(now, uplink);
-            }
+        if self.mesh.trackers.credentials.as_mut().is_some_and(|it| it.take(now, pass)) {
+            self.use_credential(now);
             self.mesh.trackers.on_credential(now);
             self.discover(now, net);
+        }
+    }
+
+    fn use_credential(&mut self, now: Instant) {
+        let Some(credentials) = &self.mesh.trackers.credentials else { return };
+        self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
+        let is_relay = credentials.is_relay() && self.profile == Profile::Relay;
+        if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
+            self.flow.upload.assume(now, uplink);
         }
     }
 
@@ -242,9 +260,10 @@ impl Viewer {
         };
         // A slow line of our own is no sign of shortage in the swarm, and makes us a poor parent.
         let keeps_up = !self.flow.download.is_bottleneck(self.flow.receiver.cache.bitrate());
-        let room = if keeps_up { self.flow.upload.sender.room() } else { 0 };
+        let room = if keeps_up && !self.is_on_trial { self.flow.upload.sender.room() } else { 0 };
         let header = RequestHeader {
             versions: self.flow.versions,
+            rendition: self.rendition(),
             distance: (self.flow.playout.clock.rtt().as_millis() / 4).min(255) as u8,
             upload_lanes: self.flow.upload.upload_lanes().map(worth),
             lagging: keeps_up && self.flow.playout.is_falling_behind(),

@@ -12,7 +12,7 @@ use crate::mesh_timers::MeshTimers;
 use crate::sender::Sender;
 use crate::tuning::LANES;
 use crate::wire::{Feedback, ProbeResult};
-use crate::{ConnectionId, Fidelity, Instant, Net, Params, Rate, TimeDelta};
+use crate::{ConnectionId, Fidelity, Instant, Lanes, Net, Params, Rate, TimeDelta};
 
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
@@ -35,6 +35,8 @@ pub(super) struct Upload {
     /// Only a relay has one.
     relay_rate: Option<Box<RelayRateController>>,
     limit: Rate,
+    /// The share of the uplink that is this rendition's.
+    share: f64,
     bitrate: Rate,
     in_tab: bool,
     pub among_tabs: bool,
@@ -61,6 +63,7 @@ impl Upload {
             is_reprobing: false,
             relay_rate: None,
             limit: planned(limit),
+            share: 1.0,
             bitrate: crate::tuning::ASSUMED_BITRATE,
             in_tab: false,
             among_tabs: false,
@@ -84,6 +87,23 @@ impl Upload {
             self.uplink.on_probed(uplink);
         }
         self.apply();
+    }
+
+    /// Starts from the measurement that the same viewer has made for another rendition.
+    pub fn inherit(&mut self, other: &Self) {
+        if other.upload_lanes().is_some() {
+            self.prober.skip();
+            self.uplink.on_probed(other.uplink.estimate());
+        }
+    }
+
+    pub fn set_share(&mut self, share: f64) {
+        self.share = share;
+    }
+
+    /// What it would offer to a swarm that had all of it.
+    pub fn offered(&self) -> Rate {
+        Lanes::price(self.bitrate).scaled(f64::from(self.sender.capacity()) / self.share)
     }
 
     pub fn estimate(&self) -> Rate {
@@ -230,7 +250,7 @@ impl Upload {
         };
         self.sender.set_among_tabs(self.among_tabs);
         self.sender.set_uplink(
-            capacity.less(MeshTimers::of(self.bitrate).control_rate()),
+            capacity.scaled(self.share).less(MeshTimers::of(self.bitrate).control_rate()),
             // An estimate rises only when a burst outruns it, so nothing is kept from the pace.
             self.uplink.pace().min(self.limit),
             self.bitrate,

@@ -1,6 +1,7 @@
 //! A tracker's decision on a viewer, and the parents that it names.
 
 use super::format::{AtMost, Bits, Field, Message, Millis, Reader, wire_struct};
+use super::swarm_load::SwarmLoad;
 use crate::{PeerAddress, PeerKey, TimeDelta};
 
 /// A tracker's decision.
@@ -36,6 +37,8 @@ wire_struct! {
         pub origin: Option<PeerKey>,
         /// At most [`PeerResponse::MAX_PARENTS`] viewers with room.
         pub parents: Vec<PeerAddress> as AtMost<16>,
+        /// Every rendition's swarm, if there is more than one and the tracker is the origin's.
+        pub swarms: Vec<SwarmLoad> = 5,
     }
 }
 

@@ -41,5 +41,7 @@ wire_struct! {
         pub ipv6_address: Option<ProvenAddress> = 8,
         /// A native viewer's address behind its NAT, for others behind the same.
         pub private_address: Option<SocketAddr> = 9,
+        /// The rendition whose swarm it speaks of.
+        pub rendition: u8 = 16,
     }
 }

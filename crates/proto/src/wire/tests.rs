@@ -102,7 +102,7 @@ prop_compose! {
     ) -> ReceiverReport {
         let (lanes, wants) = (Lanes::from_bits(lanes), Wants { from: TruncatedSeq(from), except });
         let feedback = Feedback { stamp: Timestamp(stamp), queuing_delay, received, lost };
-        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pass, pulls, ranks }
+        ReceiverReport { epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pass, pulls, ranks, rendition: epoch % 8 }
     }
 }
 
@@ -115,7 +115,7 @@ prop_compose! {
     ) -> RequestHeader {
         let sample = QoeReport { played, missed, delay, waited_cs };
         let ipv6_address = ipv6.map(|address| ProvenAddress { address, cookie: !cookie });
-        RequestHeader { versions: Versions { oldest: distance, newest: delay }, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
+        RequestHeader { versions: Versions { oldest: distance, newest: delay }, rendition: delay % 8, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional, fed_by_origin, lagging, sample, ipv6_address, private_address }
     }
 }
 
@@ -127,7 +127,9 @@ prop_compose! {
         use AdmissionDecision::*;
         let decision = [AnnounceAck, Admitted, Queued(wait_s), Full, Shed, NoPath][kind];
         let (retry_after, origin) = (TimeDelta::millis(again_ms.into()), origin.map(PeerKey));
-        PeerResponse { token, decision, retry_after, origin, relays: (token % 16) as u8, parents }
+        let swarm = |rendition| SwarmLoad { rendition, bitrate: Rate::kbps(token % 9_000), demand: token as u32 >> 3, supply: (token >> 32) as u32 };
+        let swarms = (0..token as u8 % 4).map(swarm).collect();
+        PeerResponse { token, decision, retry_after, origin, relays: (token % 16) as u8, parents, swarms }
     }
 }
 

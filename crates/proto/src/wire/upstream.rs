@@ -74,6 +74,8 @@ wire_struct! {
         pub pulls: Vec<Pull> = 1,
         /// Its pass, until the parent has spoken, if the parent has a reason to look.
         pub pass: Option<Box<CredentialProof>> = 2,
+        /// The rendition that it connected for.
+        pub rendition: u8 = 7,
         /// Its ranks, from the oldest generation that it lacks, while it lacks packets that no parent
         /// is known to have. A parent that holds part of any of those responds with its own.
         pub ranks: Option<Ranks> = 3,

@@ -115,7 +115,15 @@ where
         let came = own_now - (now - Source::time_of(self.next_frame));
         while Source::time_of(self.next_frame) <= now {
             let frame = self.next_frame;
-            origin.ingest_dated(own_now, came, &source.frame(frame), source.is_keyframe(frame));
+            for (source, rendition) in outputs.ledger.sources().zip(0..) {
+                origin.ingest_rendition(
+                    own_now,
+                    rendition,
+                    came,
+                    &source.frame(frame),
+                    source.is_keyframe(frame),
+                );
+            }
             self.next_frame += 1;
         }
         self.settle(now, &mut state, outputs)

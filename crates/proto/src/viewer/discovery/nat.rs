@@ -28,6 +28,7 @@ pub enum PathEvent {
     Failed,
 }
 
+#[derive(Clone)]
 pub(crate) struct NatDetector {
     local: SocketAddr,
     /// Our IPv4 address, as a tracker sees it.

@@ -15,7 +15,7 @@ use crate::viewer::parents::leases::Need;
 use crate::webrtc::is_tab;
 use crate::wire::{
     AdmissionDecision, Announcement, EdgeRequest, Nat, PeerResponse, ProvenAddress, QoeReport,
-    Reach, RequestHeader, TrackerMessage, Versions,
+    Reach, RequestHeader, TrackerMessage,
 };
 use crate::{Instant, Net, TimeDelta};
 
@@ -81,6 +81,13 @@ impl TrackerClient {
             credentials: None,
             qoe: QoeStats::new(now),
         }
+    }
+
+    pub fn inherit(&mut self, other: &Self) {
+        self.sessions.iter_mut().zip(&other.sessions).for_each(|(it, other)| it.inherit(other));
+        self.current = other.current;
+        self.nat_detector = other.nat_detector.clone();
+        self.credentials = other.credentials.clone();
     }
 
     pub fn reach(&self) -> Reach {
@@ -184,10 +191,15 @@ impl TrackerClient {
         self.credentials.as_ref().is_none_or(|it| it.credential_request().is_none())
     }
 
-    pub fn send_edge_request(&self, request: EdgeRequest, versions: Versions, net: &mut impl Net) {
+    pub fn send_edge_request(
+        &self,
+        request: EdgeRequest,
+        header: RequestHeader,
+        net: &mut impl Net,
+    ) {
         let origin = self.sessions.last().expect("the origin's session is always there");
         let (cookie, token) = (origin.cookie, origin.token);
-        let header = RequestHeader { versions, cookie, token, ..RequestHeader::default() };
+        let header = RequestHeader { cookie, token, ..header };
         let payload = TrackerMessage::EdgeRequest(header, request);
         origin.send_unconnected(payload, self.credentials.as_deref(), net);
     }

@@ -15,6 +15,7 @@ const IPV6_REFRESH: TimeDelta = TimeDelta::secs(120);
 const IPV6_RETRY: TimeDelta = TimeDelta::millis(400);
 
 /// A tracker's second address, where it sees our IPv6 one.
+#[derive(Clone)]
 struct Ipv6Route {
     server: SocketAddr,
     proof: Option<ProvenAddress>,
@@ -48,6 +49,11 @@ impl TrackerSession {
             room: 0,
             ipv6: None,
         }
+    }
+
+    /// Takes over the tracker of `other`, and the proofs of our addresses there.
+    pub fn inherit(&mut self, other: &Self) {
+        (self.address, self.cookie, self.ipv6) = (other.address, other.cookie, other.ipv6.clone());
     }
 
     pub fn set_ipv6_route(&mut self, server: SocketAddr) {

@@ -22,7 +22,7 @@ use crate::edge::object::{GENERATIONS, object_of, record_len};
 use crate::edge::{Fetch, HttpSources, ObjectName, Purpose, Response, Server};
 use crate::params::EdgeParams;
 use crate::tuning::GENERATION_TIME;
-use crate::wire::{EdgeResponse, Grant, Versions};
+use crate::wire::{EdgeResponse, Grant, RequestHeader};
 use crate::{Fidelity, GenerationId, Instant, Net, Rate, StreamKey, TimeDelta};
 
 /// Enough fetches are under way to cover this much of the stream...
@@ -58,7 +58,8 @@ pub(super) struct EdgeClient {
     params: &'static EdgeParams,
     stream: StreamKey,
     fidelity: Fidelity,
-    versions: Versions,
+    /// Says which versions and rendition a lease is for.
+    header: RequestHeader,
     has_edge: bool,
     /// Until then it asks for a quick start.
     quick_start_ends: Instant,
@@ -83,14 +84,18 @@ pub(super) struct EdgeClient {
 
 impl EdgeClient {
     /// `None` for a viewer that cannot fetch.
-    pub fn new(config: &ViewerConfig, now: Instant) -> Option<Self> {
+    pub fn new(config: &ViewerConfig, rendition: u8, now: Instant) -> Option<Self> {
         let (params, has_edge) = (&config.params.edge, config.http == HttpSources::Edge);
         let quick_start = has_edge && params.quick_start && config.profile.is_browser();
         (config.http != HttpSources::None).then(|| Self {
             params,
             stream: config.stream,
             fidelity: config.params.fidelity,
-            versions: config.params.versions,
+            header: RequestHeader {
+                versions: config.params.versions,
+                rendition,
+                ..RequestHeader::default()
+            },
             has_edge,
             quick_start_ends: if quick_start { now + START_TIME } else { now },
             lease: Lease::new(now),
@@ -395,7 +400,7 @@ impl EdgeClient {
         let avoids_edge = !self.has_edge || (fails_over && is_at_edge && self.fed_from.is_none());
         let server = if avoids_edge { Server::Origin } else { Server::Edge };
         if let Some(request) = self.lease.request(now, (purpose, whole_stream), server) {
-            mesh.trackers.send_edge_request(request, self.versions, net);
+            mesh.trackers.send_edge_request(request, self.header, net);
             if fails_over {
                 self.health.on_failover_asked();
             }
@@ -406,7 +411,7 @@ impl EdgeClient {
         if now - self.needed.1.max(self.fetched) > self.params.idle_time
             && let Some(request) = self.lease.release(now)
         {
-            mesh.trackers.send_edge_request(request, self.versions, net);
+            mesh.trackers.send_edge_request(request, self.header, net);
         }
     }
 }

@@ -32,7 +32,7 @@ struct Reading {
     stale: Instant,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ClockSync {
     reading: Option<Reading>,
     nonces: VecDeque<(u64, Instant)>,

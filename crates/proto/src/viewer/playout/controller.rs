@@ -50,6 +50,12 @@ impl PlayoutController {
         self.playout.set_max_delay(max_delay);
     }
 
+    pub fn inherit(&mut self, other: &Self, since: Instant) {
+        self.clock = other.clock.clone();
+        self.set_max_delay(other.max_delay);
+        self.playout.retune(since);
+    }
+
     pub fn enter_tab(&mut self) {
         self.playout.in_tab = true;
     }

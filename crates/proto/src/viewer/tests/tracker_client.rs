@@ -43,8 +43,15 @@ fn tell(
     decision: AdmissionDecision,
 ) -> Option<Event> {
     let retry_after = TimeDelta::secs(2);
-    let answer =
-        PeerResponse { token, decision, retry_after, origin: None, parents: vec![], relays: 0 };
+    let answer = PeerResponse {
+        token,
+        decision,
+        retry_after,
+        origin: None,
+        parents: vec![],
+        relays: 0,
+        swarms: vec![],
+    };
     let payload = TrackerMessage::PeerResponse(answer).write();
     viewer.on_unconnected(now, address(ORIGIN), &payload, &mut Notepad::default());
     viewer.poll_event()

@@ -1,0 +1,157 @@
+//! Getting one rendition's generations into its swarm. See journal 94.
+
+use rand::Rng;
+
+use super::OriginConfig;
+use super::publish_queue::{PublishQueue, Released};
+use super::signer::Signer;
+use crate::auth::{CredentialVerifier, PeerAuthorizer};
+use crate::mesh_timers::MeshTimers;
+use crate::sender::Sender;
+use crate::stream::cache::GenerationCache;
+use crate::stream::generation::blocks_for;
+use crate::stream::mean_rate::MeanRate;
+use crate::tuning::HIGH_FANOUT_STREAMS;
+use crate::{Instant, Lanes, Net, Rate};
+
+/// One IP prefix may have a slot for every this many lanes: about one slot in seven.
+const LANES_PER_PREFIX_CHILD: usize = 64;
+
+pub(super) struct Seeder {
+    pub queue: PublishQueue,
+    pub cache: GenerationCache,
+    pub sender: Sender,
+    /// Its part of the origin's cap.
+    pub cap: Rate,
+    pub mean_rate: MeanRate,
+    pub published: u64,
+    /// The oldest generation that did not get out, while there is no child to send it to.
+    unseeded: Option<u32>,
+}
+
+impl Seeder {
+    pub fn new(
+        config: &OriginConfig,
+        rendition: u8,
+        verifier: CredentialVerifier,
+        rng: &mut impl Rng,
+        now: Instant,
+    ) -> Self {
+        let params = config.params;
+        let mut sender =
+            Sender::new(&params.sender, LANES_PER_PREFIX_CHILD, rng.random(), now).of_origin();
+        sender.set_rendition(rendition);
+        sender.authorizer = Some(Box::new(PeerAuthorizer::new(verifier, config.tickets.required)));
+        Self {
+            queue: PublishQueue::new(
+                &params.seeding,
+                config.last_epoch.is_some(),
+                config.max_delay,
+            ),
+            cache: GenerationCache::new(config.max_delay),
+            sender,
+            cap: config.cap,
+            mean_rate: MeanRate::default(),
+            published: 0,
+            unseeded: None,
+        }
+    }
+
+    /// It may lease out `capacity`, and send at `pace` less whatever else the origin sends.
+    pub fn tick(
+        &mut self,
+        now: Instant,
+        capacity: Rate,
+        pace: Rate,
+        signer: &Signer,
+        net: &mut impl Net,
+    ) {
+        self.sender.set_uplink(capacity, pace, self.cache.bitrate());
+        self.sender.tick(now, net);
+        self.retransmit(now, signer);
+    }
+
+    /// Publishes what is due.
+    pub fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        self.queue.note_children(now, self.sender.leased() > 0);
+        while let Some(released) = self.queue.pop(now) {
+            self.publish(now, released, net);
+        }
+        self.announce_epoch(now, net);
+        self.withhold();
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.queue.due().min(self.sender.next_timer())
+    }
+
+    /// Viewers ask for no pushes in an epoch that they have not heard of, so the news goes ahead.
+    fn announce_epoch(&mut self, now: Instant, net: &mut impl Net) {
+        if let Some(first) = self
+            .queue
+            .upcoming()
+            .filter(|it| it.id.epoch != self.cache.epoch() && self.sender.leased() > 0)
+        {
+            self.sender.begin_epoch(now, first, net);
+            self.cache.add_manifest(first.clone());
+        }
+    }
+
+    /// Goes back to the oldest generation that did not get out, and sends again from there.
+    fn retransmit(&mut self, now: Instant, signer: &Signer) {
+        let (cache, began) = (&self.cache, signer.clock_began);
+        let next = self.queue.upcoming().map_or(signer.next(self.sender.rendition()), |it| it.id);
+        let sent = || cache.manifests().filter(|it| it.id.epoch == next.epoch && it.id < next);
+        let in_time = sent().filter(|it| !self.queue.is_stale(now, began + it.time));
+        self.unseeded = in_time.map(|it| it.id.seq).find(|&seq| !self.sender.is_seeded(now, seq));
+        let Some(lost) = self.unseeded.take_if(|_| self.sender.leased() > 0) else { return };
+        for manifest in sent().rev().take_while(|it| it.id.seq >= lost) {
+            if let Some(generation) = cache.generation(manifest.id.seq) {
+                self.queue.put_back(began + manifest.time, generation.clone());
+            }
+        }
+    }
+
+    /// Keeps children from pulling what is about to be pushed again, which would send it twice.
+    fn withhold(&mut self) {
+        let next = self.queue.upcoming().filter(|it| it.id.epoch == self.cache.epoch());
+        self.sender.scheduler.withhold(self.unseeded.or(next.map(|it| it.id.seq)), &self.cache);
+    }
+
+    fn publish(&mut self, now: Instant, released: Released, net: &mut impl Net) {
+        let Released { generation, is_stale } = released;
+        let manifest = generation.manifest().clone();
+        if manifest.id.epoch == self.cache.epoch() {
+            self.sender.pass_on(now, &manifest, Lanes::ALL, net);
+        } else {
+            self.sender.begin_epoch(now, &manifest, net);
+        }
+        let seq = manifest.id.seq;
+        if !is_stale {
+            self.sender.note_seeded(now, seq);
+            self.sender.start_push(
+                now,
+                seq,
+                blocks_for(manifest.len, manifest.small_mtu),
+                &self.cache,
+            );
+        }
+        self.cache.add_manifest(manifest);
+        self.mean_rate.add(self.cache.bitrate());
+        self.published += u64::from(self.cache.generation(seq).is_none());
+        self.cache.add_generation(generation);
+        self.sender.on_verified(now, seq, &self.cache, net);
+    }
+
+    pub fn is_high_fanout(&self) -> bool {
+        self.cap.ratio(self.cache.bitrate()) >= HIGH_FANOUT_STREAMS
+    }
+
+    /// Thin leases to many viewers spread a generation fastest.
+    pub fn slots(&self) -> usize {
+        let timers = MeshTimers::of(self.cache.bitrate());
+        (self.sender.lanes() as usize
+            / usize::from(if self.is_high_fanout() { timers.thin } else { timers.seed }))
+        .max(1)
+    }
+}

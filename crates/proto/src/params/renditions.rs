@@ -1,0 +1,43 @@
+//! Chosen in journals 113 and 114.
+
+use crate::TimeDelta;
+
+params! {
+    /// How viewers choose among renditions, and share their upload between them.
+    pub struct RenditionParams {
+        /// A viewer joins or moves up only if both swarms stay below this load. The rest is for
+        /// those who are watching, and for newcomers who have no lower rendition to go to.
+        target_load: f64 = 0.92,
+        /// Above this load, those who upload less than they watch move down.
+        overload: f64 = 1.05,
+        /// Strong viewers also carry a lower rendition whose swarm is above this load.
+        help_load: f64 = 0.85,
+        /// They stop once it is below this.
+        relieved_load: f64 = 0.55,
+        /// They give it at most this share of their uplink.
+        help_share: f64 = 0.5,
+        /// That must carry it this many times over, since they take it once.
+        help_gain: f64 = 3.0,
+        /// How often a viewer considers a move, on average.
+        review_interval: TimeDelta = TimeDelta::secs(4),
+        /// The share of the moves that would fit that all viewers together make in one review.
+        /// Loads are seconds old, so with much more the crowd would overshoot.
+        gain: f64 = 0.4,
+        /// The least time from one switch to a move up.
+        hold_time: TimeDelta = TimeDelta::secs(10),
+        /// After a move up has failed, the next waits twice as long, up to this.
+        max_hold_time: TimeDelta = TimeDelta::secs(160),
+        /// A switch is given up if the new rendition is not playing by then.
+        switch_timeout: TimeDelta = TimeDelta::secs(12),
+        /// A viewer that is turned away waits this long for the edge before it tries a lower rendition.
+        refusal_patience: TimeDelta = TimeDelta::millis(1_200),
+        /// With nothing played for this long, it tries another, in case its own has stopped.
+        stall_patience: TimeDelta = TimeDelta::secs(3),
+        /// It steps down once its downlink carries less than this share of the rendition's rate.
+        downlink_shortfall: f64 = 0.85,
+        /// It then takes one that the downlink carries this many times over.
+        downlink_headroom: f64 = 1.25,
+        /// The origin shares its cap by each rendition's rate, times its share of the audience plus this.
+        origin_floor: f64 = 0.25,
+    }
+}

@@ -1,0 +1,83 @@
+//! Moving viewers and their upload between swarms, with no coordinator. See journal 114.
+//!
+//! Every viewer sees the same loads, so if each took the move that is best for it, all would move at
+//! once. Instead each works out how many such moves would fit, and takes its share of the chance, as
+//! in the selfish load balancing of Berenbrink and others.
+
+use super::ladder::{Ladder, Rung};
+use crate::Rate;
+use crate::params::RenditionParams;
+
+/// A change that a viewer could make.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Move {
+    Switch(u8),
+    /// Carry this rendition too, on this share of the uplink.
+    Help(u8, f64),
+    StopHelping,
+}
+
+/// A viewer that is playing `own`, and what it knows.
+pub(super) struct Outlook<'a> {
+    pub params: &'a RenditionParams,
+    pub ladder: &'a Ladder,
+    pub own: &'a Rung,
+    pub uplink: Rate,
+}
+
+impl Outlook<'_> {
+    /// The chance with which each viewer should make a move of which `count` would fit.
+    fn chance(&self, count: f64) -> f64 {
+        (self.params.gain * count / self.own.demand.max(1.0)).clamp(0.0, 1.0)
+    }
+
+    /// Up to the highest rendition within `ceiling` that both swarms can afford.
+    pub fn step_up(&self, ceiling: Rate) -> Option<(Move, f64)> {
+        let limit = self.params.target_load;
+        // The last to leave a swarm lets nobody down.
+        let taken = if self.own.demand > 1.5 { self.own.surplus(self.uplink, limit) } else { 0.0 };
+        let fits = |room: f64, each: f64| if each > 0.0 { (room / each).floor() } else { f64::MAX };
+        let higher =
+            self.ladder.live().filter(|it| self.own.bitrate < it.bitrate && it.bitrate <= ceiling);
+        let counts = higher.map(|to| {
+            let joins = fits(to.room(limit), -to.surplus(self.uplink, limit));
+            (Move::Switch(to.id), self.chance(joins.min(fits(self.own.room(limit), taken))))
+        });
+        counts.into_iter().find(|&(_, chance)| chance > 0.0)
+    }
+
+    /// Down from a swarm that is overloaded, if that relieves it.
+    pub fn step_down(&self) -> Option<(Move, f64)> {
+        let limit = self.params.overload;
+        let (excess, relief) = (-self.own.room(limit), -self.own.surplus(self.uplink, limit));
+        let to = self.ladder.best(self.own.bitrate.scaled(0.99), self.params.target_load)?;
+        (excess > 0.0 && relief > 0.0 && to.bitrate < self.own.bitrate)
+            .then(|| (Move::Switch(to.id), self.chance(excess / relief)))
+    }
+
+    /// To carry the most loaded of the lower renditions, with upload that our own swarm can spare.
+    pub fn start_helping(&self) -> Option<(Move, f64)> {
+        let params = self.params;
+        let lower = self.ladder.live().filter(|it| it.bitrate < self.own.bitrate);
+        let to = lower.max_by(|a, b| a.load().total_cmp(&b.load()))?;
+        let offer = self.uplink.scaled(params.help_share);
+        let needed = -to.room(params.help_load) / to.surplus(offer, params.help_load);
+        let spared = self.own.room(1.0) / offer.ratio(self.own.price());
+        let is_worthwhile =
+            offer.ratio(to.price()) >= params.help_gain && to.load() > self.own.load();
+        is_worthwhile.then(|| {
+            (Move::Help(to.id, params.help_share), self.chance(needed.min(spared.floor())))
+        })
+    }
+
+    /// To stop carrying a rendition whose swarm would do without us, or when our own needs us more.
+    pub fn stop_helping(&self, helped: &Rung) -> Option<(Move, f64)> {
+        let given =
+            helped.surplus(self.uplink.scaled(self.params.help_share), self.params.help_load);
+        let is_relieved =
+            helped.load() < self.params.relieved_load && helped.room(self.params.help_load) > given;
+        let is_needed = self.own.load() > helped.load().max(1.0);
+        let is_idle = helped.demand < 1.5 || helped.has_stopped();
+        (is_relieved || is_needed || is_idle).then_some((Move::StopHelping, self.params.gain / 2.0))
+    }
+}

@@ -1,0 +1,31 @@
+//! Beginning and ending a viewer's second subscription.
+
+use crate::viewer::discovery::join::JoinEvent;
+use crate::viewer::{Refusal, Subscription, ViewerConfig};
+use crate::{Instant, Net};
+
+impl Subscription {
+    /// A subscription to another rendition, wanted `since` then. It starts from all that this one has
+    /// found out about the machine and the origin.
+    pub(super) fn fork(
+        &self,
+        now: Instant,
+        config: ViewerConfig,
+        rendition: u8,
+        since: Instant,
+    ) -> Self {
+        let mut other =
+            Self::new(ViewerConfig { origin: self.mesh.origin(), ..config }, rendition, now);
+        other.mesh.trackers.inherit(&self.mesh.trackers);
+        other.flow.inherit(&self.flow, since);
+        other.use_credential(now);
+        other
+    }
+
+    /// Says goodbye to every neighbour.
+    pub(super) fn leave(&mut self, now: Instant, net: &mut impl Net) {
+        self.disconnect_all(now, net);
+        self.flow.stop_following();
+        self.mesh.join.handle(now, JoinEvent::Refused(Refusal::Full));
+    }
+}

@@ -1,0 +1,84 @@
+//! The renditions that a viewer has heard of, and how loaded each one's swarm is.
+
+use crate::tuning::LANES;
+use crate::wire::SwarmLoad;
+use crate::{Lanes, Rate};
+
+/// One encoding of the stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rendition {
+    /// Its number, which says nothing of its rank.
+    pub id: u8,
+    /// Its mean rate.
+    pub bitrate: Rate,
+}
+
+/// A rendition and its swarm. Upload is counted in streams of that rendition.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Rung {
+    pub id: u8,
+    pub bitrate: Rate,
+    pub demand: f64,
+    pub supply: f64,
+}
+
+impl Rung {
+    pub fn has_stopped(&self) -> bool {
+        self.bitrate == Rate::ZERO
+    }
+
+    pub fn load(&self) -> f64 {
+        self.demand / self.supply.max(f64::EPSILON)
+    }
+
+    /// The viewers that could join, bringing nothing, before the load reached `limit`.
+    pub fn room(&self, limit: f64) -> f64 {
+        self.supply * limit - self.demand
+    }
+
+    /// What one stream of it costs a parent.
+    pub fn price(&self) -> Rate {
+        Lanes::price(self.bitrate).scaled(LANES.into())
+    }
+
+    /// The room that a member with this `uplink` makes. It is negative for one that takes room.
+    pub fn surplus(&self, uplink: Rate, limit: f64) -> f64 {
+        uplink.ratio(self.price()) * limit - 1.0
+    }
+}
+
+/// Highest rate first.
+#[derive(Default)]
+pub(super) struct Ladder(Vec<Rung>);
+
+impl Ladder {
+    pub fn update(&mut self, swarms: &[SwarmLoad]) {
+        let rung = |swarm: &SwarmLoad| {
+            let [demand, supply] =
+                [swarm.demand, swarm.supply].map(|it| f64::from(it) / f64::from(LANES));
+            Rung { id: swarm.rendition, bitrate: swarm.bitrate, demand, supply }
+        };
+        self.0 = swarms.iter().map(rung).collect();
+        self.0.sort_by_key(|it| (std::cmp::Reverse(it.bitrate), it.id));
+    }
+
+    pub fn get(&self, id: u8) -> Option<&Rung> {
+        self.0.iter().find(|it| it.id == id)
+    }
+
+    /// Those that are being broadcast, highest first.
+    pub fn live(&self) -> impl DoubleEndedIterator<Item = &Rung> + Clone {
+        self.0.iter().filter(|it| !it.has_stopped())
+    }
+
+    pub fn renditions(&self) -> Vec<Rendition> {
+        self.live().map(|&Rung { id, bitrate, .. }| Rendition { id, bitrate }).collect()
+    }
+
+    /// Where a viewer that is playing nothing should go: the highest that has room and is at most
+    /// `ceiling`, or else the lowest, which is the only one with a queue.
+    pub fn best(&self, ceiling: Rate, limit: f64) -> Option<&Rung> {
+        let fits = |it: &&Rung| it.bitrate <= ceiling && it.room(limit) >= 1.0;
+        self.live().find(fits).or(self.live().next_back())
+    }
+}

@@ -1,0 +1,375 @@
+//! A viewer of a stream that may have several renditions. See journal 113.
+//!
+//! Each rendition has a swarm of its own, and a viewer holds a [`Subscription`] to the one that it
+//! plays. It holds a second while it [switches](switch), or to carry a lower rendition for others.
+//! They pace themselves by one count of bytes sent, so together they keep within the uplink.
+
+mod balance;
+mod fork;
+mod ladder;
+mod policy;
+mod role;
+mod splicer;
+mod switch;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::balance::Move;
+pub use self::ladder::Rendition;
+use self::policy::{Decision, Policy, Situation};
+use self::splicer::{Position, Splicer};
+use self::switch::Switch;
+use super::{
+    Event, PathEvent, ReceiveCounters, Refusal, State, Subscription, ViewerConfig, ViewerStats,
+};
+use crate::diagnostics::Diagnostic;
+use crate::edge::{HttpSources, Response};
+use crate::wire::Reach;
+use crate::{Instant, Net, Profile, Rate, TimeDelta};
+
+/// With nothing played for this long, a switch does not wait for the old rendition's next keyframe.
+const SILENCE: TimeDelta = TimeDelta::millis(700);
+
+/// One member of the audience.
+pub struct Viewer {
+    config: ViewerConfig,
+    asked: Instant,
+    current: Subscription,
+    /// What it last reported, and when.
+    state: (State, Instant),
+    /// When it became the current one.
+    subscribed: Instant,
+    switch: Option<Box<Switch>>,
+    /// Renditions that are carried only for others.
+    helping: Vec<Subscription>,
+    policy: Policy,
+    splicer: Splicer,
+    events: VecDeque<Event>,
+    /// What the user was last told.
+    told: State,
+    /// What subscriptions that have ended received and sent.
+    past: ViewerStats,
+    rng: ChaCha8Rng,
+}
+
+impl Viewer {
+    /// Asks to watch.
+    pub fn new(config: ViewerConfig, now: Instant) -> Self {
+        Self {
+            current: Subscription::new(config.clone(), 0, now),
+            asked: now,
+            state: (State::Connecting, now),
+            subscribed: now,
+            switch: None,
+            helping: Vec::new(),
+            policy: Policy::new(&config.params.renditions, now),
+            splicer: Splicer::default(),
+            events: VecDeque::new(),
+            told: State::Connecting,
+            past: ViewerStats::default(),
+            rng: ChaCha8Rng::from_seed(blake3::derive_key("swarmcast renditions", &config.seed)),
+            config,
+        }
+    }
+
+    /// The next thing that happened. Drain it after every [`Role`](crate::Role) call.
+    #[inline]
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// The renditions being broadcast, highest first. Empty for a stream that has only one.
+    pub fn renditions(&self) -> Vec<Rendition> {
+        self.policy.ladder.renditions()
+    }
+
+    /// Keeps to one rendition for as long as that is broadcast, or with `None` chooses by itself.
+    pub fn pin_rendition(&mut self, rendition: Option<u8>) {
+        self.policy.pin(rendition);
+    }
+
+    /// Ends the [`Event::Fetch`] with this `id`. Every one must be ended. The timer is then due.
+    pub fn on_fetched(&mut self, id: u32, response: Response) {
+        let rendition = (id >> FETCH_ID_BITS) as u8;
+        if let Some(subscription) = self.all_mut().find(|it| it.rendition() == rendition) {
+            subscription.on_fetched(id % (1 << FETCH_ID_BITS), response);
+        }
+    }
+
+    /// Replaces [`ViewerConfig::local`]. While a router forwards a port to us, that is our address.
+    pub fn set_local(&mut self, local: SocketAddr) {
+        self.all_mut().for_each(|it| it.set_local(local));
+    }
+
+    /// Replaces [`ViewerConfig::origin`], for an origin that has moved.
+    pub fn set_origin(&mut self, origin: SocketAddr) {
+        self.all_mut().for_each(|it| it.set_origin(origin));
+    }
+
+    /// Says that the origin or tracker at `server` is also at `ipv6`, and that we have a route there.
+    pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
+        self.all_mut().for_each(|it| it.set_ipv6_route(server, ipv6));
+    }
+
+    /// Takes in what a browser's ICE agent has found.
+    pub fn on_path_event(&mut self, event: PathEvent) {
+        self.all_mut().for_each(|it| it.on_path_event(event));
+    }
+
+    /// Changes [`ViewerConfig::max_upload`]. Children that no longer fit are let go.
+    pub fn set_max_upload(&mut self, limit: Option<Rate>) {
+        self.config.max_upload = limit;
+        self.all_mut().for_each(|it| it.set_max_upload(limit));
+    }
+
+    /// Whom it can connect to, as far as it can tell. `None` until a server has seen it.
+    pub fn reach(&self) -> Option<Reach> {
+        self.current.reach()
+    }
+
+    /// How far behind the origin a generation may be handed to the player.
+    pub fn max_delay(&self) -> TimeDelta {
+        self.current.max_delay()
+    }
+
+    /// A snapshot. Totals and children are of all renditions, and the rest of the one that it plays.
+    pub fn stats(&self) -> ViewerStats {
+        let mut stats = self.current.stats();
+        add_totals(&mut stats, &self.past);
+        for other in self.all().skip(1).map(Subscription::stats) {
+            add_totals(&mut stats, &other);
+            stats.children += other.children;
+        }
+        stats
+    }
+
+    /// The current subscription comes first.
+    fn all(&self) -> impl Iterator<Item = &Subscription> {
+        let next = self.switch.iter().map(|it| &it.subscription);
+        std::iter::once(&self.current).chain(next).chain(&self.helping)
+    }
+
+    fn all_mut(&mut self) -> impl Iterator<Item = &mut Subscription> {
+        let next = self.switch.iter_mut().map(|it| &mut it.subscription);
+        std::iter::once(&mut self.current).chain(next).chain(&mut self.helping)
+    }
+
+    fn fork(&mut self, now: Instant, rendition: u8, http: HttpSources) -> Subscription {
+        let config = ViewerConfig { seed: self.rng.random(), http, ..self.config.clone() };
+        let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
+        self.current.fork(now, config, rendition, since)
+    }
+
+    fn end(&mut self, now: Instant, mut subscription: Subscription, net: &mut impl Net) {
+        subscription.leave(now, net);
+        let ended = std::iter::from_fn(|| subscription.poll_event());
+        self.events.extend(
+            ended.filter(|it| matches!(it, Event::Verified { .. } | Event::Abandoned { .. })),
+        );
+        add_totals(&mut self.past, &subscription.stats());
+    }
+
+    /// Gives up any switch, and stops carrying other renditions.
+    fn end_others(&mut self, now: Instant, net: &mut impl Net) {
+        let next = self.switch.take().map(|it| it.subscription);
+        for other in next.into_iter().chain(std::mem::take(&mut self.helping)) {
+            self.end(now, other, net);
+        }
+        self.current.flow.upload.set_share(1.0);
+    }
+
+    /// Plays from `subscription` from now on. The old one had been played up to the keyframe `at`.
+    fn make_current(
+        &mut self,
+        now: Instant,
+        subscription: Subscription,
+        at: Option<Position>,
+        net: &mut impl Net,
+    ) {
+        let old = std::mem::replace(&mut self.current, subscription);
+        net.log(Diagnostic::RenditionSwitched {
+            from: old.rendition(),
+            to: self.current.rendition(),
+        });
+        self.end(now, old, net);
+        self.current.is_on_trial = false;
+        (self.state, self.subscribed) = ((State::Connecting, now), now);
+        self.splicer.cut(at);
+        if self.splicer.last_play().is_some() {
+            self.policy.on_switched(now);
+        }
+    }
+
+    fn replace(&mut self, now: Instant, rendition: u8, net: &mut impl Net) {
+        self.end_others(now, net);
+        let subscription = self.fork(now, rendition, self.config.http);
+        self.make_current(now, subscription, None, net);
+    }
+
+    fn finish_switch(&mut self, now: Instant, at: Option<Position>, net: &mut impl Net) {
+        let Some(switch) = self.switch.take() else { return };
+        let state = switch.state;
+        let (subscription, played) = switch.finish(now);
+        self.make_current(now, subscription, at, net);
+        self.state.0 = state;
+        played.for_each(|event| self.splicer.pass(now, event, &mut self.events));
+    }
+
+    /// Comes last in every call. Takes each subscription's events, and passes on those for the user.
+    #[inline]
+    fn collect(&mut self, now: Instant, net: &mut impl Net) {
+        if self.switch.is_some() || !self.helping.is_empty() {
+            self.collect_others(now, net);
+        }
+        while let Some(event) = poll_event(&mut self.current) {
+            match event {
+                Event::State(state) => {
+                    self.state = (state, now);
+                    // The user need not hear of a refusal that a lower rendition gets round.
+                    if matches!(state, State::Refused(Refusal::Shed | Refusal::DownlinkTooSlow)) {
+                        self.adapt(now, net);
+                    }
+                    self.tell_state();
+                }
+                Event::Play { ref generation, .. }
+                    if self.switch.as_ref().is_some_and(|switch| {
+                        generation.manifest().keyframe
+                            && switch.is_ready(now, Position::of(generation.manifest()))
+                    }) =>
+                {
+                    self.finish_switch(now, Some(Position::of(generation.manifest())), net);
+                    self.tell_state();
+                }
+                event => self.splicer.pass(now, event, &mut self.events),
+            }
+        }
+    }
+
+    fn collect_others(&mut self, now: Instant, net: &mut impl Net) {
+        for helper in &mut self.helping {
+            let events = std::iter::from_fn(|| helper.poll_event());
+            self.events.extend(events.filter(|it| {
+                !matches!(it, Event::Play { .. } | Event::Skip { .. } | Event::State(_))
+            }));
+        }
+        let Some(switch) = &mut self.switch else { return };
+        while let Some(event) = poll_event(&mut switch.subscription) {
+            match event {
+                Event::State(state) => switch.state = state,
+                Event::Play { .. } | Event::Skip { .. } => switch.hold(now, event),
+                event => self.events.push_back(event),
+            }
+        }
+        let is_silent = self.splicer.last_play().is_none_or(|(at, _)| now - at >= SILENCE);
+        if switch.has_keyframe(now, &self.splicer) && is_silent {
+            self.finish_switch(now, None, net);
+            self.tell_state();
+        }
+    }
+
+    fn tell_state(&mut self) {
+        let state = self.state.0;
+        // A subscription that has only just begun is connecting, but the user is no worse off for that.
+        let is_news =
+            state != self.told && (state != State::Connecting || self.told != State::Live);
+        if is_news {
+            self.told = state;
+            self.events.push_back(Event::State(state));
+        }
+    }
+
+    /// Acts on what the [`Policy`] makes of the present.
+    fn adapt(&mut self, now: Instant, net: &mut impl Net) {
+        if self.config.profile == Profile::Relay {
+            return self.carry_every_rendition(now);
+        }
+        self.check_others(now, net);
+        let played = self.splicer.last_play().filter(|&(at, _)| at >= self.subscribed);
+        let download = &self.current.flow.download;
+        let situation = Situation {
+            rendition: self.current.rendition(),
+            state: (self.state.0, now - self.state.1),
+            since_play: played.map(|(at, _)| now - at),
+            uplink: self.current.flow.upload.offered(),
+            downlink: (download.capacity(), download.peak()),
+            is_switching: self.switch.is_some(),
+            helping: self.helping.first().map(Subscription::rendition),
+        };
+        match self.policy.decide(now, &situation, &mut self.rng) {
+            Some(Decision::Replace(rendition)) => self.replace(now, rendition, net),
+            Some(Decision::Make(Move::Switch(rendition))) => {
+                self.end_others(now, net);
+                let mut subscription = self.fork(now, rendition, self.config.http);
+                subscription.is_on_trial = true;
+                self.switch = Some(Box::new(Switch::new(subscription, now)));
+            }
+            Some(Decision::Make(Move::Help(rendition, share))) => {
+                let mut helper = self.fork(now, rendition, HttpSources::None);
+                helper.flow.upload.set_share(share);
+                self.current.flow.upload.set_share(1.0 - share);
+                self.helping.push(helper);
+            }
+            Some(Decision::Make(Move::StopHelping)) => self.end_others(now, net),
+            None => {}
+        }
+    }
+
+    /// A second stream is the first thing to go when the downlink is full, and a switch must not linger.
+    fn check_others(&mut self, now: Instant, net: &mut impl Net) {
+        let is_full = self.all().skip(1).any(|it| it.flow.download.capacity().is_some());
+        let timeout = self.config.params.renditions.switch_timeout;
+        let has_failed = self.switch.as_ref().is_some_and(|it| now - it.began > timeout);
+        if is_full || has_failed {
+            let carried = |it: &Subscription| {
+                it.flow.download.capacity().unwrap_or(it.flow.receiver.cache.bitrate())
+            };
+            let downlink = self.all().map(carried).sum();
+            self.policy.on_failed(now, is_full.then_some(downlink));
+            self.end_others(now, net);
+        }
+    }
+
+    /// A relay shares its uplink among all renditions, in proportion to their rates.
+    fn carry_every_rendition(&mut self, now: Instant) {
+        let renditions = self.renditions();
+        let total: Rate = renditions.iter().map(|it| it.bitrate).sum();
+        for Rendition { id, bitrate } in renditions {
+            if self.all().all(|it| it.rendition() != id) {
+                let helper = self.fork(now, id, HttpSources::None);
+                self.helping.push(helper);
+            }
+            let carrier = self.all_mut().filter(|it| it.rendition() == id);
+            carrier.for_each(|it| it.flow.upload.set_share(bitrate.ratio(total)));
+        }
+    }
+}
+
+/// The high bits of a fetch's id say whose it is.
+const FETCH_ID_BITS: u32 = 29;
+
+#[inline]
+fn poll_event(subscription: &mut Subscription) -> Option<Event> {
+    let mut event = subscription.poll_event()?;
+    if let Event::Fetch(fetch) = &mut event {
+        fetch.id |= u32::from(subscription.rendition()) << FETCH_ID_BITS;
+    }
+    Some(event)
+}
+
+fn add_totals(stats: &mut ViewerStats, more: &ViewerStats) {
+    let ReceiveCounters { received, dependent, overshoot, late, polluted, padding } = more.counters;
+    let counters = &mut stats.counters;
+    counters.received += received;
+    counters.dependent += dependent;
+    counters.overshoot += overshoot;
+    counters.late += late;
+    counters.polluted += polluted;
+    counters.padding += padding;
+    stats.fetched += more.fetched;
+    stats.forwarded += more.forwarded;
+    stats.recoded += more.recoded;
+}

@@ -1,0 +1,189 @@
+//! Which rendition a viewer should be in, by its owner's wish, its downlink and the swarms' loads.
+//! See journal 113.
+
+use rand::Rng;
+
+use super::balance::{Move, Outlook};
+use super::ladder::{Ladder, Rung};
+use crate::params::RenditionParams;
+use crate::viewer::event::{Refusal, State};
+use crate::wire::SwarmLoad;
+use crate::{Instant, Rate, TimeDelta};
+
+const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX);
+/// Moves between swarms are weighed only on loads that are this new.
+const FRESH: TimeDelta = TimeDelta::millis(500);
+/// A downlink's estimate is left this long to recover, once a second stream has stopped sharing it.
+const SETTLING: TimeDelta = TimeDelta::millis(2_500);
+/// Packets that arrive this many times faster than the downlink once allowed show that it has improved.
+const IMPROVED: f64 = 2.5;
+
+/// What the viewer is doing now.
+pub(super) struct Situation {
+    pub rendition: u8,
+    /// What its subscription last reported, and for how long that has been so.
+    pub state: (State, TimeDelta),
+    /// How long ago it last played, if it has in this rendition.
+    pub since_play: Option<TimeDelta>,
+    pub uplink: Rate,
+    /// The downlink's capacity, if it has lately been full, and the fastest that packets have come.
+    pub downlink: (Option<Rate>, Rate),
+    pub is_switching: bool,
+    pub helping: Option<u8>,
+}
+
+/// What it should do about it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Decision {
+    /// Leave this rendition at once, since it is of no use, and join that one.
+    Replace(u8),
+    /// Go on playing meanwhile.
+    Make(Move),
+}
+
+pub(super) struct Policy {
+    params: &'static RenditionParams,
+    pub ladder: Ladder,
+    /// When the origin last sent it.
+    informed: Instant,
+    pub pinned: Option<u8>,
+    /// What the downlink carried when it was last full.
+    downlink: Option<Rate>,
+    settled: Instant,
+    /// When the last switch or failed attempt was, and how long after it to wait for a move up.
+    hold: (Instant, TimeDelta),
+    next_review: Instant,
+}
+
+impl Policy {
+    pub fn new(params: &'static RenditionParams, now: Instant) -> Self {
+        Self {
+            params,
+            ladder: Ladder::default(),
+            informed: now,
+            pinned: None,
+            downlink: None,
+            settled: now,
+            hold: (Instant::LONG_AGO, params.hold_time),
+            next_review: now,
+        }
+    }
+
+    pub fn on_loads(&mut self, now: Instant, swarms: &[SwarmLoad]) {
+        self.ladder.update(swarms);
+        self.informed = now;
+    }
+
+    /// The highest rate that the downlink is known to leave room for.
+    fn ceiling(&self) -> Rate {
+        self.downlink.map_or(UNLIMITED, |it| it.scaled(1.0 / self.params.downlink_headroom))
+    }
+
+    /// Where a newcomer that has asked for `rendition` should go instead.
+    pub fn redirect(&self, rendition: u8) -> Option<u8> {
+        let own = self.ladder.get(rendition)?;
+        let below = if own.has_stopped() { self.ceiling() } else { own.bitrate };
+        let best = self.pinned_rung().or(self.ladder.best(below, self.params.target_load))?;
+        Some(best.id).filter(|&id| id != rendition)
+    }
+
+    fn pinned_rung(&self) -> Option<&Rung> {
+        self.ladder.live().find(|it| Some(it.id) == self.pinned)
+    }
+
+    pub fn pin(&mut self, rendition: Option<u8>) {
+        (self.pinned, self.hold.0, self.next_review) =
+            (rendition, Instant::LONG_AGO, Instant::LONG_AGO);
+    }
+
+    pub fn on_switched(&mut self, now: Instant) {
+        self.hold = (now, self.params.hold_time);
+    }
+
+    /// A second stream has been given up. If it filled the downlink, that carried `downlink`.
+    pub fn on_failed(&mut self, now: Instant, downlink: Option<Rate>) {
+        self.hold = (now, (self.hold.1 * 2).min(self.params.max_hold_time));
+        if downlink.is_some() {
+            (self.downlink, self.settled) = (downlink, now + SETTLING);
+        }
+    }
+
+    pub fn decide(
+        &mut self,
+        now: Instant,
+        seen: &Situation,
+        rng: &mut impl Rng,
+    ) -> Option<Decision> {
+        let own = *self.ladder.get(seen.rendition)?;
+        if let Some(lower) = self.escape(now, &own, seen) {
+            return Some(Decision::Replace(lower));
+        }
+        if seen.is_switching || now < self.next_review {
+            return None;
+        }
+        let params = self.params;
+        let is_stalled = seen.since_play.is_some_and(|it| it > params.stall_patience);
+        let is_held = now < self.hold.0 + self.hold.1;
+        if own.has_stopped() {
+            return Some(Decision::Replace(
+                self.ladder.best(self.ceiling(), params.target_load)?.id,
+            ));
+        }
+        if is_stalled {
+            let mut others = self.ladder.live().filter(|it| it.id != own.id);
+            let other =
+                others.clone().find(|it| it.bitrate <= own.bitrate).or(others.next_back())?;
+            self.next_review = now + params.review_interval;
+            return Some(Decision::Make(Move::Switch(other.id)));
+        }
+        if let Some(pinned) = self.pinned_rung().filter(|it| it.id != own.id) {
+            return (!is_held).then_some(Decision::Make(Move::Switch(pinned.id)));
+        }
+        if seen.since_play.is_none() || now - self.informed > FRESH {
+            return None;
+        }
+        self.next_review = now + params.review_interval.scaled(rng.random_range(0.5..1.5));
+        let has_improved = self.downlink.is_some_and(|it| seen.downlink.1 > it.scaled(IMPROVED));
+        if has_improved || now > self.hold.0 + params.max_hold_time {
+            self.downlink = None;
+        }
+
+        let outlook = Outlook { params, ladder: &self.ladder, own: &own, uplink: seen.uplink };
+        let is_free = self.pinned.is_none();
+        let moves = match seen.helping.and_then(|id| self.ladder.get(id)) {
+            Some(helped) => [outlook.stop_helping(helped), None, None],
+            None => [
+                outlook.step_down().filter(|_| is_free),
+                outlook.start_helping().filter(|_| self.downlink.is_none()),
+                outlook.step_up(self.ceiling()).filter(|_| is_free && !is_held),
+            ],
+        };
+        let (chosen, _) =
+            moves.into_iter().flatten().find(|&(_, chance)| rng.random_bool(chance))?;
+        Some(Decision::Make(chosen))
+    }
+
+    /// A lower rendition, if the downlink cannot carry this one or its swarm has turned us away.
+    fn escape(&mut self, now: Instant, own: &Rung, seen: &Situation) -> Option<u8> {
+        let params = self.params;
+        let is_short = |capacity: Rate| capacity < own.bitrate.scaled(params.downlink_shortfall);
+        let is_too_slow = seen.state.0 == State::Refused(Refusal::DownlinkTooSlow)
+            || (now >= self.settled && seen.downlink.0.is_some_and(is_short));
+        if is_too_slow {
+            self.downlink = seen.downlink.0.or(Some(own.bitrate));
+        }
+        let is_turned_away = match seen.state {
+            (State::Refused(Refusal::Shed), _) => true,
+            (State::Queued { .. } | State::Refused(Refusal::Full | Refusal::NoPath), waited) => {
+                waited >= params.refusal_patience
+            }
+            _ => false,
+        };
+        if self.pinned_rung().is_some() || !(is_too_slow || is_turned_away) {
+            return None;
+        }
+        let lower =
+            self.ladder.best(self.ceiling().min(own.bitrate.scaled(0.99)), params.target_load)?;
+        (lower.bitrate < own.bitrate).then_some(lower.id)
+    }
+}

@@ -1,0 +1,103 @@
+//! Joins the plays of successive subscriptions into one stream, at keyframes.
+//!
+//! Renditions share the origin's clock, and their keyframes are dated almost alike. So order across
+//! a switch is by date, and the new rendition begins at its first keyframe after the last play.
+
+use std::collections::VecDeque;
+
+use crate::tuning::HANDOVER;
+use crate::viewer::event::{Event, SkipReason};
+use crate::{Epoch, GenerationId, Instant, Manifest, TimeDelta};
+
+/// The dates of one keyframe in two renditions differ by less than this.
+pub(super) const SKEW: TimeDelta = TimeDelta::millis(150);
+
+/// A place in the broadcast that is the same in every rendition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Position(Epoch, TimeDelta);
+
+impl Position {
+    pub fn of(manifest: &Manifest) -> Self {
+        Self(manifest.id.epoch.run(), manifest.time)
+    }
+
+    pub fn plus(self, time: TimeDelta) -> Self {
+        Self(self.0, self.1 + time)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct LastPlay {
+    /// The first generation that has been neither played nor reported skipped.
+    expected: GenerationId,
+    position: Position,
+    at: Instant,
+    delay: TimeDelta,
+}
+
+/// A switch that has yet to reach its keyframe.
+#[derive(Clone, Copy)]
+struct Cut {
+    /// The old rendition's keyframe, if it was played right up to that.
+    at: Option<Position>,
+}
+
+#[derive(Default)]
+pub(super) struct Splicer {
+    last: Option<LastPlay>,
+    /// The latest keyframe played.
+    keyframe: Option<Position>,
+    cut: Option<Cut>,
+}
+
+impl Splicer {
+    /// When something was last played, and how far behind the origin.
+    pub fn last_play(&self) -> Option<(Instant, TimeDelta)> {
+        self.last.map(|last| (last.at, last.delay))
+    }
+
+    /// Whether another rendition could begin with this event, if dates were `skew` apart.
+    pub fn can_begin_with(&self, now: Instant, event: &Event, skew: TimeDelta) -> bool {
+        let Event::Play { generation, deadline, .. } = event else { return false };
+        let position = Position::of(generation.manifest());
+        let follows = self.last.is_none_or(|last| position.plus(skew) > last.position)
+            && self.keyframe.is_none_or(|played| position > played.plus(SKEW));
+        generation.manifest().keyframe && follows && now + HANDOVER <= *deadline
+    }
+
+    /// What comes from now on is of another rendition. `at` is the keyframe that the old one had reached.
+    pub fn cut(&mut self, at: Option<Position>) {
+        self.cut = Some(Cut { at });
+    }
+
+    /// Passes an event on, unless it is a play or a skip from before the new rendition begins.
+    #[inline]
+    pub fn pass(&mut self, now: Instant, event: Event, out: &mut VecDeque<Event>) {
+        // Only where the old rendition was seen to reach its keyframe is an earlier date known to be skew.
+        let skew =
+            if self.cut.is_some_and(|cut| cut.at.is_some()) { SKEW } else { TimeDelta::ZERO };
+        match &event {
+            Event::Play { .. } if self.cut.is_some() && !self.can_begin_with(now, &event, skew) => {
+                return;
+            }
+            Event::Skip { .. } if self.cut.is_some() => return,
+            Event::Skip { until, .. } => self.last.iter_mut().for_each(|it| it.expected = *until),
+            Event::Play { generation, delay, .. } => {
+                let (id, position) = (generation.id(), Position::of(generation.manifest()));
+                if let Some((cut, last)) = self.cut.take().zip(self.last)
+                    && cut.at.is_none_or(|at| position > at.plus(SKEW))
+                {
+                    let (from, reason) = (last.expected, SkipReason::Switch);
+                    out.push_back(Event::Skip { from, until: id, reason });
+                }
+                if generation.manifest().keyframe {
+                    self.keyframe = Some(position);
+                }
+                self.last =
+                    Some(LastPlay { expected: id.next(), position, at: now, delay: *delay });
+            }
+            _ => {}
+        }
+        out.push_back(event);
+    }
+}

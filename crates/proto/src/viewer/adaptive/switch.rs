@@ -1,0 +1,74 @@
+//! A switch under way: the new rendition plays unseen until the old one reaches a keyframe.
+
+use std::collections::VecDeque;
+
+use super::splicer::{Position, SKEW, Splicer};
+use crate::viewer::Subscription;
+use crate::viewer::event::{Event, State};
+use crate::{Instant, TimeDelta};
+
+/// The new rendition must have played for this long, to show that it is fed.
+const TRIAL: TimeDelta = TimeDelta::millis(600);
+/// It may be this far behind the old at the switch, which a player's buffer hides.
+const LAG: TimeDelta = TimeDelta::millis(200);
+/// A swarm further from the origin never gets so close, so this share of the wait is allowed on top.
+const LAG_GROWTH: f64 = 0.15;
+
+pub(super) struct Switch {
+    pub subscription: Subscription,
+    pub began: Instant,
+    pub state: State,
+    /// Its plays and skips from the first keyframe that could follow, each with when it was made.
+    held: VecDeque<(Instant, Event)>,
+    /// When it first played, and how far it has got.
+    played: Option<(Instant, Position)>,
+}
+
+impl Switch {
+    pub fn new(subscription: Subscription, now: Instant) -> Self {
+        Self {
+            subscription,
+            began: now,
+            state: State::Connecting,
+            held: VecDeque::new(),
+            played: None,
+        }
+    }
+
+    /// Takes in a play or a skip of the new rendition.
+    pub fn hold(&mut self, now: Instant, event: Event) {
+        self.played = match &event {
+            Event::Play { generation, .. } => {
+                Some((self.played.map_or(now, |it| it.0), Position::of(generation.manifest())))
+            }
+            _ => None,
+        };
+        self.held.push_back((now, event));
+    }
+
+    /// Whether it holds a keyframe that could be played next.
+    pub fn has_keyframe(&mut self, now: Instant, splicer: &Splicer) -> bool {
+        let first =
+            self.held.iter().position(|(_, event)| splicer.can_begin_with(now, event, SKEW));
+        self.held.drain(..first.unwrap_or(self.held.len()));
+        first.is_some()
+    }
+
+    /// Whether it can take over at the old rendition's `keyframe` without a gap.
+    pub fn is_ready(&self, now: Instant, keyframe: Position) -> bool {
+        self.played.is_some_and(|(since, reached)| {
+            now - since >= TRIAL && reached.plus(LAG + (now - since).scaled(LAG_GROWTH)) >= keyframe
+        })
+    }
+
+    /// The subscription, and what it has played meanwhile.
+    pub fn finish(self, now: Instant) -> (Subscription, impl Iterator<Item = Event>) {
+        let events = self.held.into_iter().map(move |(made, mut event)| {
+            if let Event::Play { delay, .. } = &mut event {
+                *delay += now - made;
+            }
+            event
+        });
+        (self.subscription, events)
+    }
+}
