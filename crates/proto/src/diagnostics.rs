@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 
 use strum::IntoStaticStr;
 
+use crate::edge::Purpose;
 use crate::wire::{AdmissionDecision, Reach, TrackerMessage};
 use crate::{Rate, TimeDelta};
 
@@ -45,6 +46,12 @@ pub enum Diagnostic {
     CircuitBreakerOpened { retry_after: TimeDelta },
     /// A tracker turned a viewer away, or left its request unanswered.
     ViewerRefused { viewer: SocketAddr, reason: ViewerRefusal },
+    /// The origin was asked for a lease on fetching over HTTP or, with no purpose, given one back.
+    LeaseRequested { purpose: Option<Purpose>, whole_stream: bool },
+    /// It answered.
+    LeaseDecided { is_granted: bool },
+    /// An HTTP fetch of at most this many bytes has begun, for generations from this one on.
+    Fetching { seq: u32, bytes: usize },
     /// An HTTP fetch, of generations from this one on, brought nothing.
     FetchFailed { seq: u32, reason: FetchFailure },
 }

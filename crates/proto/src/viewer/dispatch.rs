@@ -7,7 +7,7 @@ use super::discovery::Mesh;
 use super::discovery::join::JoinEvent;
 use super::parents::ParentId;
 use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
-use crate::wire::{Downstream, DownstreamBody, TrackerMessage, Upstream, Versions};
+use crate::wire::{Downstream, DownstreamBody, EdgeDecision, TrackerMessage, Upstream, Versions};
 use crate::{ConnectionId, Instant, Net, Profile, Role, TimeDelta};
 
 impl Role for Subscription {
@@ -107,6 +107,8 @@ impl Role for Subscription {
             Some(TrackerMessage::EdgeResponse(response))
                 if trackers.sender(response.token).is_some_and(|from| trackers.is_origin(from)) =>
             {
+                let is_granted = matches!(response.decision, EdgeDecision::Granted(_));
+                net.log(Diagnostic::LeaseDecided { is_granted });
                 if let Some(edge) = &mut self.edge {
                     edge.on_response(now, &response, &mut self.flow.rng);
                 }

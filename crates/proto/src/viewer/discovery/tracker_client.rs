@@ -9,6 +9,7 @@ use super::nat::NatDetector;
 use super::qoe::QoeStats;
 use super::tracker_session::TrackerSession;
 use crate::auth::Credentials;
+use crate::diagnostics::Diagnostic;
 use crate::tuning::{OVERLOAD_RETRY_AFTER, OVERLOAD_TIME};
 use crate::viewer::event::Refusal;
 use crate::viewer::parents::leases::Need;
@@ -200,6 +201,8 @@ impl TrackerClient {
         let origin = self.sessions.last().expect("the origin's session is always there");
         let (cookie, token) = (origin.cookie, origin.token);
         let header = RequestHeader { cookie, token, ..header };
+        let EdgeRequest { purpose, whole_stream, .. } = request;
+        net.log(Diagnostic::LeaseRequested { purpose, whole_stream });
         let payload = TrackerMessage::EdgeRequest(header, request);
         origin.send_unconnected(payload, self.credentials.as_deref(), net);
     }

@@ -174,7 +174,7 @@ impl EdgeClient {
             let Some(part) = self.next_part(now, id, flow, mesh) else { break };
             let reserved: usize = self.fetches.iter().map(|fetch| fetch.part.cost).sum();
             is_short = reserved + part.cost > self.lease.tokens(now);
-            if is_short || !self.fetch(now, part, &grant, flow) {
+            if is_short || !self.fetch(now, part, &grant, flow, net) {
                 break;
             }
             need = self.need(now, flow, mesh);
@@ -271,7 +271,14 @@ impl EdgeClient {
     }
 
     /// Returns `false` if the grant does not name the object.
-    fn fetch(&mut self, now: Instant, part: Part, grant: &Grant, flow: &mut Flow) -> bool {
+    fn fetch(
+        &mut self,
+        now: Instant,
+        part: Part,
+        grant: &Grant,
+        flow: &mut Flow,
+        net: &mut impl Net,
+    ) -> bool {
         let (epoch, number) = (part.epoch, part.seqs.start / GENERATIONS);
         let Some(key) = grant.keys.of(number).filter(|_| grant.newest.epoch == epoch) else {
             self.lease.invalidate(now);
@@ -283,6 +290,7 @@ impl EdgeClient {
         let next = GenerationId { epoch, seq: object_of(part.seqs.start).end };
         let is_backlog = self.age(now, next, flow).is_some_and(|age| age > PIPELINE);
         let drawn = (is_backlog && part.range.is_none()).then_some(self.lease.drawn);
+        net.log(Diagnostic::Fetching { seq: part.seqs.start, bytes: part.cost });
         self.fetches.push(InFlight { id, part, began: now, drawn });
         self.next_id = id.wrapping_add(1);
         true
