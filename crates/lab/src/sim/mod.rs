@@ -62,10 +62,10 @@ pub struct Options {
     /// Trace only every N-th viewer
     #[arg(long, value_name = "N", requires = "trace")]
     pub trace_every: Option<NonZeroUsize>,
-    /// Print every decision of the node on this host: 0 is the origin, and --trace numbers the
+    /// Print every decision of the nodes on these hosts: 0 is the origin, and --trace numbers the
     /// viewers
-    #[arg(long, value_name = "HOST")]
-    pub story: Option<usize>,
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    pub story: Vec<usize>,
     /// Override a tunable on every node, with times in seconds and rates in kbit/s (see `params`)
     #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
     pub overrides: Vec<Override>,

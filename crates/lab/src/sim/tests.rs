@@ -76,7 +76,7 @@ impl NodeFactory for Chatters<'_> {
             role,
             config,
             clock,
-            EventLog::new(false, Default::default()),
+            EventLog::new(None, Default::default()),
             now,
         ))
     }

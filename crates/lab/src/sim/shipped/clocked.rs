@@ -36,7 +36,7 @@ impl Clock {
 pub struct Clocked<R: Role, C: Cipher> {
     pub clock: Clock,
     pub node: Node<R, C>,
-    log: EventLog,
+    pub log: EventLog,
 }
 
 impl<R: Role, C: Cipher> Clocked<R, C> {

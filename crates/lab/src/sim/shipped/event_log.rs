@@ -1,5 +1,6 @@
-//! What becomes of the core's diagnostics: drops are counted, and one host's events are printed.
+//! What becomes of the core's diagnostics: drops are counted, and some hosts' events are printed.
 
+use std::fmt::Debug;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -8,20 +9,25 @@ use swarmcast_proto::diagnostics::{Diagnostic, DropCounters};
 
 /// One node's log. Its counts join the run's totals when the node ends.
 pub struct EventLog {
-    prints: bool,
+    /// The host, if its events are printed.
+    prints: Option<usize>,
     drops: DropCounters,
     totals: Arc<Mutex<DropCounters>>,
 }
 
 impl EventLog {
-    pub fn new(prints: bool, totals: Arc<Mutex<DropCounters>>) -> Self {
+    pub fn new(prints: Option<usize>, totals: Arc<Mutex<DropCounters>>) -> Self {
         Self { prints, drops: DropCounters::default(), totals }
     }
 
     pub fn record(&mut self, now: Instant, event: &Diagnostic) {
         self.drops.count(event);
-        if self.prints {
-            println!("{:9.3} {event:?}", (now - Instant::ZERO).as_secs_f64());
+        self.print(now, event);
+    }
+
+    pub fn print(&self, now: Instant, event: &impl Debug) {
+        if let Some(host) = self.prints {
+            println!("{:9.3} {host} {event:?}", (now - Instant::ZERO).as_secs_f64());
         }
     }
 }

@@ -48,8 +48,8 @@ pub struct Shipped<'w, C> {
     bans: BanStats<'w>,
     joins: JoinStats,
     drops: Arc<Mutex<DropCounters>>,
-    /// The host whose diagnostics are printed.
-    story: Option<usize>,
+    /// The hosts whose diagnostics are printed.
+    story: Vec<usize>,
     cipher: PhantomData<fn() -> C>,
 }
 
@@ -65,7 +65,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             bans: BanStats::new(world),
             joins: JoinStats::default(),
             drops: Arc::default(),
-            story: options.story,
+            story: options.story.clone(),
             cipher: PhantomData,
         }
     }
@@ -79,7 +79,10 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         let host = self.world.host(launch.host);
         let clock = Clock::new(host.clock_error, launch.rng);
         let role = role(launch.rng.bytes(), clock.read(launch.now));
-        let log = EventLog::new(self.story == Some(launch.host.index()), self.drops.clone());
+        let log = EventLog::new(
+            Some(launch.host.index()).filter(|it| self.story.contains(it)),
+            self.drops.clone(),
+        );
         Clocked::new(
             role,
             self.configs.node(launch.host, launch.rng.bytes()),

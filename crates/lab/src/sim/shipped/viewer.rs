@@ -56,8 +56,10 @@ where
     #[inline]
     fn on_timer(&mut self, now: Instant, outputs: &mut Outputs<'_>) -> Instant {
         let own_now = self.viewer.clock.read(now);
+        let mut skips = Vec::new();
         let due = self.viewer.settle(now, outputs.outbox, |viewer| {
             while let Some(event) = viewer.poll_event() {
+                skips.extend(matches!(event, Event::Skip { .. }).then(|| event.clone()));
                 let seen = match &mut self.page {
                     Some(page) => page.take(now, own_now, &event),
                     None => ViewerObservation::of(&event),
@@ -71,6 +73,7 @@ where
                 }
             }
         });
+        skips.iter().for_each(|skip| self.viewer.log.print(now, skip));
         let Some(page) = &mut self.page else { return due };
         while let Some(seen) = page.poll(now) {
             self.session.observe(now, seen, outputs.ledger, outputs.metrics);
@@ -79,6 +82,7 @@ where
     }
 
     fn on_change(&mut self, now: Instant, change: Change, outputs: &mut Outputs<'_>) {
+        self.viewer.log.print(now, &change);
         let seen = match change {
             Change::Pause => ViewerObservation::Paused,
             Change::Cut | Change::Isolate => ViewerObservation::Cut,
