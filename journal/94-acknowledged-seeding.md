@@ -40,3 +40,7 @@ The detector for most children missing the same report also remains, as the loss
 **The price.** After a pause of 10 s, `on_time` is 0.70 against 0.73, with the same `served`; the median delay there is 1.6 s against 2.2.
 
 We did not use the children's ranks. A rank says how far one child has got, but not whether different children hold the same packets.
+
+**A gap that is too long is left.** At first the origin went back as far as was not yet stale. After a cut of 7 s that sent 6.4 s of video with no
+keyframe at its head, ahead of what viewers could use, and `on_time` in a tight swarm was 0.94 to 0.995 over 12 seeds. Now it goes back only if the whole gap is still
+in time, and all 12 have 0.994 or more.

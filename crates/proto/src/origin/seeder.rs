@@ -105,6 +105,11 @@ impl Seeder {
         let in_time = sent().filter(|it| !self.queue.is_stale(now, began + it.time));
         self.unseeded = in_time.map(|it| it.id.seq).find(|&seq| !self.sender.is_seeded(now, seq));
         let Some(lost) = self.unseeded.take_if(|_| self.sender.leased() > 0) else { return };
+        // A gap that can no longer be made up whole is left. Viewers start again at a new keyframe,
+        // and the rest of it would only hold that up.
+        if sent().any(|it| it.id.seq < lost && !self.sender.is_seeded(now, it.id.seq)) {
+            return;
+        }
         for manifest in sent().rev().take_while(|it| it.id.seq >= lost) {
             if let Some(generation) = cache.generation(manifest.id.seq) {
                 self.queue.put_back(began + manifest.time, generation.clone());
