@@ -19,8 +19,9 @@ const TAB: &str = "transport = 'webrtc'";
 fn simulate(groups: &[(&str, u32, &[&str])]) -> Report {
     let tables = groups.iter().map(|(name, count, keys)| {
         let keys = keys.join("\n");
+        let join = if keys.contains("join_s") { "" } else { "join_s = [0, 15]" };
         format!(
-            "[[viewers]]\nname = '{name}'\ncount = {count}\njoin_s = [0, 15]\n\
+            "[[viewers]]\nname = '{name}'\ncount = {count}\n{join}\n\
              upload_kbps = [6000, 20000]\n{keys}\n"
         )
     });
@@ -50,4 +51,48 @@ fn tabs_behind_symmetric_nats_reach_each_other_by_ipv6() {
 fn a_tab_whose_network_blocks_udp_plays_nothing() {
     let report = simulate(&[("offices", 3, &[TAB, "nat = 'no_udp'"])]);
     assert_eq!(figure(&report, "offices", "served"), Some(0.0));
+}
+
+#[test]
+fn native_viewers_behind_symmetric_nats_reach_each_other_by_ipv6() {
+    assert_served(&simulate(&[("phones", 30, &["nat = 'symmetric'", "ipv6 = 1"])]), "phones");
+}
+
+#[test]
+fn full_cones_in_tabs_are_found_and_feed_those_with_no_other_path() {
+    let report = simulate(&[
+        ("homes", 20, &[TAB, "nat = 'cone'"]),
+        ("full_cones", 10, &[TAB, "nat = 'full_cone'"]),
+        ("phones", 8, &[TAB, "nat = 'symmetric'", "behaviour = 'freeload'"]),
+    ]);
+    ["homes", "full_cones"].iter().for_each(|group| assert_served(&report, group));
+    // The first phones wait for the first full cones.
+    let [served, on_time] = ["served", "on_time"].map(|key| figure(&report, "phones", key));
+    assert!(served >= Some(0.85) && on_time >= Some(0.99), "{served:?}, {on_time:?}");
+}
+
+#[test]
+fn a_third_with_no_path_harm_nobody_and_whoever_of_them_starts_keeps_playing() {
+    for transport in ["", TAB] {
+        let report = simulate(&[
+            ("homes", 24, &[transport, "nat = 'cone'"]),
+            ("phones", 12, &[transport, "nat = 'symmetric'"]),
+        ]);
+        assert_served(&report, "homes");
+        assert!(figure(&report, "phones", "on_time").is_none_or(|on_time| on_time >= 0.99));
+    }
+}
+
+#[test]
+fn viewers_with_no_path_are_told_so_within_ten_seconds() {
+    let late = |keys: &[&'static str]| [keys, &["join_s = [60, 60]"]].concat();
+    let report = simulate(&[
+        ("homes", 40, &["nat = 'cone'"]),
+        ("apps", 4, &late(&["nat = 'symmetric'"])),
+        ("tabs", 4, &late(&[TAB, "nat = 'symmetric'"])),
+        ("offices", 4, &late(&[TAB, "nat = 'no_udp'"])),
+    ]);
+    for group in ["apps", "tabs", "offices"] {
+        assert_eq!(figure(&report, group, "viewers.refused"), Some(4.0), "{group}");
+    }
 }

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Chromium, on the rig's host whose namespace the process $RIG_HOST holds.
-exec nsenter --net --target "$RIG_HOST" "${CHROMIUM:-chromium}" "$@"
+# Chromium, on the rig's host whose namespaces the process $RIG_HOST holds.
+exec nsenter --net --mount --target "$RIG_HOST" "${CHROMIUM:-chromium}" "$@"

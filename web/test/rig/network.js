@@ -8,7 +8,7 @@ import { fileURLToPath } from "node:url";
 
 export const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 
-class Host {
+export class Host {
   constructor(network, ip, pid) {
     Object.assign(this, { network, ip, pid });
   }
@@ -17,7 +17,7 @@ class Host {
   spawn(command, args, options = {}) {
     return this.network.spawn(
       "nsenter",
-      ["--net", "--target", this.pid, command, ...args],
+      ["--net", "--mount", `--wd=${process.cwd()}`, "--target", this.pid, command, ...args],
       options,
     );
   }
@@ -44,7 +44,7 @@ export class Network {
   async addHost(link = {}) {
     // The range set aside for benchmarks, which nodes take for the public internet.
     const ip = `198.18.${++this.#hosts}.2`;
-    const holder = this.spawn("unshare", ["--net", "sh", "-c", "echo; exec cat"]);
+    const holder = this.spawn("unshare", ["--net", "--mount", "sh", "-c", "echo; exec cat"]);
     await once(holder.stdout, "data");
     await this.ask({ verb: "add", ip, pid: holder.pid, ...link });
     return new Host(this, ip, holder.pid);

@@ -12,14 +12,14 @@ use crate::rig::*;
 /// More than control traffic could add up to while a test waits.
 const VIDEO_BYTES: u64 = 1_000_000;
 
-fn origin_on(host: &Host, rig: &Rig, flags: &str) -> Process {
+pub fn origin_on(host: &Host, rig: &Rig, flags: &str) -> Process {
     let mut command = host.adopt(&rig.command(&format!("origin --data data {flags}")));
     let origin = Process::spawn(command.stdin(Stdio::piped()));
     origin.wait_to_say("Watch with");
     origin
 }
 
-fn assert_all_ends_well(encoder: Encoder, viewers: &mut [Viewer]) {
+pub fn assert_all_ends_well(encoder: Encoder, viewers: &mut [Viewer]) {
     let tape = encoder.finish();
     for viewer in viewers {
         viewer.process.succeeds();

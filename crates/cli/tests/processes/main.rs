@@ -16,6 +16,7 @@ mod match_day;
 mod messages;
 mod origin_faults;
 mod playback;
+mod reach;
 mod recording;
 mod rig;
 #[cfg(target_os = "linux")]

@@ -260,6 +260,11 @@ impl Origin {
                 net,
             );
             let children = seeder.sender.slot_holders(now, net);
+            for child in &children {
+                let is_dedicated =
+                    self.tracker.is_dedicated(seeder.sender.rendition(), child.address);
+                seeder.sender.set_dedicated(child.conn, is_dedicated);
+            }
             let relays = seeder.sender.heard_children(now) - children.len();
             let newest = seeder.cache.newest().map(|it| self.signer.clock_began + it.time);
             let offer = OriginOffer {

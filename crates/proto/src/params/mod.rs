@@ -31,6 +31,7 @@ mod admission;
 mod congestion;
 mod edge;
 mod playout;
+mod reach;
 mod renditions;
 mod repair;
 mod seeding;
@@ -40,6 +41,7 @@ pub use self::admission::{AdmissionParams, OriginSlotParams};
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
 pub use self::edge::EdgeParams;
 pub use self::playout::PlayoutParams;
+pub use self::reach::ReachParams;
 pub use self::renditions::RenditionParams;
 pub use self::repair::RepairParams;
 pub use self::seeding::SeedingParams;
@@ -57,6 +59,8 @@ params! {
         versions: Versions = Versions::SUPPORTED,
         /// Measuring a line in both directions, and staying within it.
         congestion: CongestionParams = CongestionParams::DEFAULT,
+        /// Viewers who can reach only some others.
+        reach: ReachParams = ReachParams::DEFAULT,
         /// When to start playing, and how far behind the origin.
         playout: PlayoutParams = PlayoutParams::DEFAULT,
         /// When viewers fetch over HTTP, and what the origin lets them.

@@ -35,6 +35,8 @@ pub(super) struct LaneAllocator {
     pub weight: u32,
     /// Some children can reach few other parents.
     pub any_restricted: bool,
+    /// How many children get a whole stream before the rest is shared.
+    pub dedicated: u32,
     pub timers: MeshTimers,
     /// The uplink is the origin's.
     pub of_origin: bool,
@@ -50,6 +52,7 @@ impl LaneAllocator {
             children: 0,
             weight: 0,
             any_restricted: false,
+            dedicated: 0,
             timers: MeshTimers::default(),
             of_origin: false,
             among_tabs: false,
@@ -104,15 +107,20 @@ impl LaneAllocator {
     /// No child keeps more than its weighted share, unless that is a thin lease anyway.
     #[inline]
     pub fn fair_share(&self, child: &Child) -> u8 {
+        if child.is_dedicated {
+            return MAX_LANES;
+        }
         let weight = child.weight(self.of_origin) as f32 / self.weight.max(1) as f32;
-        let share = self.capacity * self.params.viewer_load * weight;
+        let dedicated = self.dedicated * u32::from(MAX_LANES);
+        let share = (self.capacity * self.params.viewer_load - dedicated as f32) * weight;
         if child.is_over_quota() { 1 } else { (share as u8).clamp(self.timers.thin, MAX_LANES) }
     }
 
     /// The most lanes that `child` may hold.
     #[inline]
     pub fn limit(&self, child: &Child) -> u8 {
-        let room = self.room(self.class_of(child));
+        let room =
+            if child.is_dedicated { MAX_LANES.into() } else { self.room(self.class_of(child)) };
         (u32::from(child.lanes.count()) + room).min(self.fair_share(child).into()) as u8
     }
 

@@ -45,6 +45,8 @@ pub(super) struct Child {
     pub newcomer: bool,
     /// It can reach few other parents.
     pub restricted: bool,
+    /// It can reach no other parent, and gets a whole stream.
+    pub is_dedicated: bool,
     pub upload_lanes: u16,
     /// When it will have been silent for too long to be pushed to.
     pub quiet_at: Instant,
@@ -136,6 +138,7 @@ impl Children {
             verify_first: false,
             newcomer: true,
             restricted: false,
+            is_dedicated: false,
             upload_lanes: STRONG,
             quiet_at: now + self.allocator.timers.quiet(),
             spoke: now,
@@ -205,8 +208,10 @@ impl Children {
     pub fn trim(&mut self, now: Instant) -> Vec<ConnectionId> {
         let of_origin = self.allocator.of_origin;
         self.allocator.any_restricted = !of_origin && self.iter().any(|it| it.restricted);
-        let heard = self.iter().filter(|child| now < child.quiet_at);
-        self.allocator.weight = heard.map(|child| child.weight(of_origin)).sum();
+        let heard = || self.slots.iter().flatten().filter(|child| now < child.quiet_at);
+        let sharing = heard().filter(|child| !child.is_dedicated);
+        self.allocator.weight = sharing.map(|child| child.weight(of_origin)).sum();
+        self.allocator.dedicated = heard().filter(|child| child.is_dedicated).count() as u32;
 
         let (allocator, mut trimmed) = (&mut self.allocator, Vec::new());
         let mut cut = |allocator: &mut LaneAllocator, child: &mut Child, kept: u8| {
@@ -227,7 +232,7 @@ impl Children {
                 .slots
                 .iter_mut()
                 .flatten()
-                .filter(|it| allocator.class_of(it) == class)
+                .filter(|it| !it.is_dedicated && allocator.class_of(it) == class)
                 .collect();
             let largest = members.iter().map(|it| it.lanes.count()).max().unwrap_or(0);
             for level in (0..largest).rev() {

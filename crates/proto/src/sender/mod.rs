@@ -135,6 +135,11 @@ impl Sender {
         self.children.allocator.among_tabs = among_tabs;
     }
 
+    /// Says whether a child gets a whole stream, ahead of the others' shares.
+    pub fn set_dedicated(&mut self, conn: ConnectionId, is_dedicated: bool) {
+        self.children.get_mut(conn).into_iter().for_each(|child| child.is_dedicated = is_dedicated);
+    }
+
     /// The children that are neither relays nor quiet.
     pub fn slot_holders(&self, now: Instant, net: &impl Net) -> Vec<SlotHolder> {
         self.children
@@ -142,6 +147,7 @@ impl Sender {
             .filter(|child| child.standing != Standing::Relay && now < child.quiet_at)
             .map(|child| SlotHolder {
                 conn: child.conn,
+                address: net.address(child.conn),
                 prefix: child
                     .prefix
                     .map_or_else(|| Principal::of(net.address(child.conn)), Principal::Prefix),

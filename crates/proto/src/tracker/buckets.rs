@@ -1,4 +1,4 @@
-//! The viewers that have room, shelved by NAT and distance, and drawing lots from among them.
+//! The viewers that have room, bucketed by reachability and distance, and weighted sampling of them.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -6,32 +6,30 @@ use std::ops::Range;
 
 use rand::Rng;
 
-use super::totals::SwarmTotals;
+use super::reachability::Caller;
 use crate::Instant;
-use crate::tuning::LANES;
-use crate::wire::{Nat, RequestHeader};
+use crate::webrtc::is_tab;
+use crate::wire::Reach;
 
 /// Viewers are grouped by their round trip to the origin, in this many bands...
 const BANDS: usize = 8;
 /// ...of this many 4 ms units.
 const BAND_WIDTH: u8 = 13;
-pub(super) const BUCKETS: usize = BANDS * Nat::ALL.len();
+pub(super) const BUCKETS: usize = BANDS * Reach::COUNT;
 /// A draw takes the best of this many at random, which evens out load without a pile-on.
 const CHOICES: usize = 3;
-/// A new viewer behind a NAT learns which kind it is from open parents, so it is named this many.
-const OPEN_PARENTS: usize = 2;
 
-/// What a draw judges an entry by. Shelves hold these, so that the losers need not be fetched.
+/// What a draw judges an entry by. Buckets hold these, so that the losers need not be fetched.
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
-    /// The entry's place in the pool.
+    /// The entry's index in the table.
     pub id: u32,
     pub stale: Instant,
     /// Large and idle uplinks first.
     pub score: f32,
 }
 
-/// The lots that compete for one place in an answer.
+/// The samples that compete for one place in an answer.
 #[derive(Clone, Copy)]
 pub(super) struct Choices([Option<Candidate>; CHOICES]);
 
@@ -48,37 +46,34 @@ impl Choices {
     }
 }
 
-/// Each shelf's weight in one caller's draw, added to those before it.
+/// Each bucket's weight in one caller's draw, added to those before it.
 pub(super) struct Weights {
     usual: [f32; BUCKETS],
     open_only: [f32; BUCKETS],
-    /// How many hands are dealt from the open shelves first.
-    opens: usize,
+    /// How many parents are first sampled from the open buckets.
+    pub opens: usize,
 }
 
-#[derive(Default)]
 pub(super) struct Buckets([Vec<Candidate>; BUCKETS]);
 
-pub(super) fn bucket_of(header: &RequestHeader) -> u8 {
-    header.reach.nat as u8 * BANDS as u8 + band_of(header)
+impl Default for Buckets {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Vec::new()))
+    }
 }
 
-fn band_of(header: &RequestHeader) -> u8 {
-    (header.distance / BAND_WIDTH).min(BANDS as u8 - 1)
+pub(super) fn bucket_of(reach: Reach, distance: u8) -> u8 {
+    (reach.index() * BANDS) as u8 + band_of(distance)
 }
 
-/// How much a caller is to be matched with each viewer on a shelf. Open viewers are the only ones
-/// that those behind a symmetric NAT can reach, so the two are kept for each other.
-fn affinity(header: &RequestHeader, bucket: usize, totals: SwarmTotals, in_tab: bool) -> f32 {
-    let spoken_for =
-        (totals.symmetric * usize::from(LANES)) as f32 / totals.open_capacity.max(1) as f32;
-    let reach = match (header.reach.nat, Nat::ALL[bucket / BANDS]) {
-        (ours, theirs) if !ours.can_reach(theirs) => 0.0,
-        (Nat::Open, Nat::Symmetric) => 4.0,
-        (Nat::Open | Nat::Cone, Nat::Open) => (0.5 - spoken_for).max(0.03),
-        _ => 1.0,
-    };
-    let nearness = match usize::from(band_of(header)).abs_diff(bucket % BANDS) {
+fn band_of(distance: u8) -> u8 {
+    (distance / BAND_WIDTH).min(BANDS as u8 - 1)
+}
+
+/// How much a caller is to be matched with each viewer in a bucket.
+fn affinity(caller: &Caller, bucket: usize) -> f32 {
+    let in_tab = is_tab(caller.address);
+    let nearness = match usize::from(band_of(caller.distance)).abs_diff(bucket % BANDS) {
         // What a connection between browsers can carry falls with its round trip.
         0 if in_tab => 150.0,
         1 if in_tab => 12.0,
@@ -86,7 +81,7 @@ fn affinity(header: &RequestHeader, bucket: usize, totals: SwarmTotals, in_tab: 
         1 => 3.0,
         _ => 1.0,
     };
-    reach * nearness
+    caller.weights[bucket / BANDS] * nearness
 }
 
 impl Buckets {
@@ -94,26 +89,21 @@ impl Buckets {
         self.0.concat()
     }
 
-    pub fn bucket_weights(
-        &self,
-        header: &RequestHeader,
-        totals: SwarmTotals,
-        in_tab: bool,
-    ) -> Weights {
-        let mut usual: [f32; BUCKETS] = std::array::from_fn(|bucket| {
-            self.0[bucket].len() as f32 * affinity(header, bucket, totals, in_tab)
-        });
+    pub fn bucket_weights(&self, caller: &Caller) -> Weights {
+        let mut usual: [f32; BUCKETS] =
+            std::array::from_fn(|bucket| self.0[bucket].len() as f32 * affinity(caller, bucket));
+        // Given the choice, a browser connects by IPv6, and learns nothing of its NAT.
+        let open_classes = if caller.paths.reach.ipv6 && is_tab(caller.address) { 1 } else { 2 };
         let mut open_only = usual;
-        open_only[BANDS..].fill(0.0);
-        let must_learn = !header.admitted && header.reach.nat == Nat::Cone;
+        open_only[open_classes * BANDS..].fill(0.0);
         let can_learn = open_only.iter().any(|&weight| weight != 0.0);
         for weights in [&mut usual, &mut open_only] {
             (1..BUCKETS).for_each(|bucket| weights[bucket] += weights[bucket - 1]);
         }
-        Weights { usual, open_only, opens: if must_learn && can_learn { OPEN_PARENTS } else { 0 } }
+        Weights { usual, open_only, opens: if can_learn { caller.open_probes } else { 0 } }
     }
 
-    /// A hand for each of a draw's `attempts`. In a large pool every lot misses the cache, so all
+    /// Choices for each of a draw's `attempts`. In a large table every sample misses the cache, so all
     /// are picked before any is fetched, and the waits overlap.
     pub fn sample(
         &self,

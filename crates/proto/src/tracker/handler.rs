@@ -13,13 +13,14 @@ use super::overload::Overload;
 use super::peer_table::{Entry, PeerTable};
 use super::qoe::{QoeAggregator, SwarmStats};
 use super::queue::QueueEstimator;
+use super::reachability::{Paths, Reachability, Route};
 use super::relays::Relays;
 use super::{TrackerStats, tabs};
 use crate::prefix::Principal;
 use crate::tuning::{LANES, OVERLOAD_RETRY_AFTER, PARENTS};
 use crate::webrtc::is_tab;
-use crate::wire::{AdmissionDecision, Announcement, Nat, PeerResponse, RequestHeader};
-use crate::{Instant, Params, PeerKey, Rate, TimeDelta};
+use crate::wire::{AdmissionDecision, Announcement, Nat, PeerResponse, Reach, RequestHeader};
+use crate::{Instant, Params, PeerAddress, PeerKey, Rate, TimeDelta};
 
 /// Replies to announcements take this share of the budget, and so do replies to queued viewers.
 const ROUTINE_SHARE: f64 = 0.08;
@@ -27,6 +28,8 @@ const ROUTINE_SHARE: f64 = 0.08;
 const ROUTINE_REPLY_LEN: u64 = 45;
 /// However large the budget, announcements are asked for no faster than this, a second.
 const MAX_ROUTINE_RATE: f64 = 40_000.0;
+/// For this many seconds, an admitted viewer that has only failed to connect is named another cone.
+const RETEST_S: u16 = 10;
 
 /// Who is calling, and when.
 pub(super) struct Request {
@@ -41,12 +44,16 @@ impl Request {
         Principal::of(self.from)
     }
 
+    pub fn reach(&self) -> Reach {
+        Paths::new(self.from, &self.header).reach
+    }
+
     fn is_relay(&self) -> bool {
         self.priority == Priority::Relay
     }
 
     /// A range that asks more than its share is answered, but changes nothing for anyone else.
-    fn counts(&self) -> bool {
+    pub fn counts(&self) -> bool {
         self.priority >= Priority::Proven
     }
 
@@ -75,6 +82,7 @@ pub(super) struct RequestHandler {
     queue: QueueEstimator,
     overload: Overload,
     pub slots: OriginSlots,
+    pub reachability: Reachability,
     pub browser_joins: BrowserJoinLimiter,
     answered: u64,
     /// Until then, tabs are taken to be looking for parents.
@@ -101,6 +109,7 @@ impl RequestHandler {
             queue: QueueEstimator::default(),
             overload: Overload::default(),
             slots: OriginSlots::new(&params.origin_slots, hash_key, now),
+            reachability: Reachability::new(&params.reach, now),
             browser_joins: BrowserJoinLimiter::default(),
             answered: 0,
             search_ends: Instant::LONG_AGO,
@@ -159,6 +168,7 @@ impl RequestHandler {
         self.qoe.tick();
         self.overload.tick(self.budget);
         self.queue.tick();
+        self.reachability.tick(&self.table, self.relays.table.supply());
         let (own, interval) = (self.own_upload(), self.announce_interval());
         let totals = self.table.totals();
         let browsers = totals.tabs as f64 / (totals.viewers + totals.expected).max(1) as f64;
@@ -205,21 +215,39 @@ impl RequestHandler {
         let Request { now, header, .. } = *request;
         if header.fed_by_origin || request.is_relay() {
             return None;
+        } else if self.reachability.is_dedicated(request.from) {
+            return self.slots.expect(now, request.prefix());
+        } else if !self.table.supply().can_seed(request.reach()) {
+            return None;
         }
         let age = now - self.table.first_seen(request.from)?;
         self.slots.invite(now, request.prefix(), header.upload_lanes.unwrap_or(0), age)
     }
 
+    /// Turns away a caller that has no path. It asks again less often as it waits.
+    fn refuse_path(&mut self, request: &Request) -> (PeerResponse, Vec<(Entry, Route)>) {
+        self.table.remove(request.from);
+        let waited = TimeDelta::secs(request.header.age_s.clamp(2, 40).into());
+        let mut answer = request.answer(AdmissionDecision::NoPath, waited / 2);
+        // One that reaches its own kind may be let in for its upload, once that is measured.
+        let to_probe = !request.reach().is_restricted() && request.header.upload_lanes.is_none();
+        let parents = self.name_parents(request, to_probe.into(), &mut answer);
+        if parents.is_empty() && (to_probe || request.reach() == Reach::ipv4(Nat::Blocked)) {
+            answer.origin = self.slots.expect(request.now, request.prefix());
+        }
+        (answer, parents)
+    }
+
     /// Admits or refuses a viewer that is not in the table.
     fn judge(&mut self, request: &Request) -> AdmissionDecision {
-        let (prefix, header, totals) = (request.prefix(), &request.header, self.table.totals());
+        let (prefix, header) = (request.prefix(), &request.header);
         if header.admitted {
             return AdmissionDecision::Admitted;
         }
-        let needed = (totals.symmetric as u64 + 1) * u64::from(LANES);
-        let open = totals.open_capacity + u64::from(self.own_upload().capacity);
-        let has_path = header.reach.nat != Nat::Symmetric || needed as f64 <= 0.85 * open as f64;
-        if !has_path || !self.admission.has_room(prefix, header, self.table.prefix_totals()) {
+        // The origin's upload is set aside for one who is fed by it alone.
+        if !self.reachability.is_dedicated(request.from)
+            && !self.admission.has_room(prefix, header, self.table.prefix_totals())
+        {
             return self.queue.refusal(header);
         }
         self.admission.on_admitted(prefix, header, self.table.prefix_totals());
@@ -258,9 +286,12 @@ impl RequestHandler {
         request: &Request,
         count: usize,
         spent: f64,
-    ) -> (PeerResponse, Vec<Entry>) {
+    ) -> (PeerResponse, Vec<(Entry, Route)>) {
         self.note(request);
         self.answered += 1;
+        if !request.is_relay() && !self.reachability.has_path(request, &self.table, &self.slots) {
+            return self.refuse_path(request);
+        }
         let is_known =
             request.is_relay() || self.table.has_place_for(request.from, &request.header);
         let needs_turn = is_tab(request.from) && !is_known && !request.header.admitted;
@@ -281,7 +312,7 @@ impl RequestHandler {
         };
         let parents = self.name_parents(request, count, &mut answer);
         if request.counts() {
-            self.overload.note(request.from, &parents);
+            self.overload.note(&parents);
         }
         // With no viewer to probe, a strong newcomer could never show that it is one.
         if count > 0 && parents.is_empty() && request.header.upload_lanes.is_none() {
@@ -345,16 +376,30 @@ impl RequestHandler {
         request: &Request,
         count: usize,
         answer: &mut PeerResponse,
-    ) -> Vec<Entry> {
+    ) -> Vec<(Entry, Route)> {
         let Request { now, from, ref header, .. } = *request;
+        let caller = self.reachability.caller(from, header);
         let (lease, rng) =
             (request.counts() && answer.decision == AdmissionDecision::Admitted, &mut self.rng);
-        let quota =
-            if request.is_relay() { count } else { self.relays.quota(count, self.table.totals()) };
-        let mut parents = self.relays.table.draw(now, from, header, quota, lease, rng);
+        let quota = match request.is_relay() {
+            true => count,
+            false => self.relays.quota(count, &caller, self.table.supply()),
+        };
+        let mut parents = self.relays.table.draw(now, &caller, quota, lease, rng);
         answer.relays = parents.len().min(15) as u8;
-        parents.extend(self.table.draw(now, from, header, count - parents.len(), lease, rng));
-        answer.parents = parents.iter().map(|parent| parent.contact).collect();
+        parents.extend(self.table.draw(now, &caller, count - parents.len(), lease, rng));
+        // A viewer that thinks worse of its NAT than it deserves must be able to find that out.
+        let is_new = header.nat_untested && header.age_s < RETEST_S;
+        let may_be_wrong = is_new || answer.decision == AdmissionDecision::NoPath;
+        if may_be_wrong && header.reach.nat > Nat::Cone && (is_tab(from) || from.is_ipv4()) {
+            parents.truncate(PeerResponse::MAX_PARENTS - 1);
+            parents.extend(self.table.draw(now, &caller.testing_nat(), 1, false, rng));
+        }
+        let contact = |(entry, route): &(Entry, Route)| PeerAddress {
+            address: route.parent,
+            ..entry.contact
+        };
+        answer.parents = parents.iter().map(contact).collect();
         parents
     }
 }

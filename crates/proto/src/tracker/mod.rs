@@ -18,6 +18,7 @@ mod prefix_totals;
 mod punch_batches;
 mod qoe;
 mod queue;
+mod reachability;
 mod relays;
 mod tabs;
 mod totals;
@@ -35,10 +36,11 @@ pub use self::qoe::SwarmStats;
 use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::prefix::Principal;
-use crate::tuning::TICK;
+use crate::tuning::{LANES, TICK};
 use crate::webrtc::is_tab;
 use crate::wire::{
-    CredentialProof, Message, PeerResponse, RequestHeader, SwarmLoad, TrackerMessage, Versions,
+    CredentialProof, Message, PeerResponse, ProvenAddress, RequestHeader, SwarmLoad,
+    TrackerMessage, Versions,
 };
 use crate::{
     ConnectionId, Instant, MAX_RENDITIONS, Manifest, Net, Params, Rate, Rendition, Role, StreamKey,
@@ -170,13 +172,17 @@ impl Tracker {
         now: Instant,
         rendition: Rendition,
         offer: OriginOffer,
-        children: Vec<SlotHolder>,
+        mut children: Vec<SlotHolder>,
     ) -> Vec<ConnectionId> {
         let index = usize::from(rendition.id);
         self.bitrates.resize(self.bitrates.len().max(index + 1), Rate::ZERO);
         self.bitrates[index] = rendition.bitrate;
         let egress = self.shedder.egress();
         let handler = self.handler(now, rendition.id);
+        let dedicated = handler.reachability.review(now, &mut children, &handler.table);
+        // Each takes the upload of this many slots.
+        let width = (offer.slots * usize::from(LANES)).div_ceil(offer.capacity.max(1) as usize);
+        let offer = OriginOffer { slots: offer.slots.saturating_sub(dedicated * width), ..offer };
         handler.browser_joins.tick(now, offer.afford, egress);
         let audience = handler.table.prefix_totals().summary();
         handler.slots.tick(now, offer, children, audience)
@@ -187,6 +193,13 @@ impl Tracker {
         self.handlers
             .get(usize::from(rendition))
             .is_some_and(|it| it.slots.is_expected(Principal::of(address)))
+    }
+
+    /// Whether the viewer at `address` is to have a whole stream from the origin.
+    pub(crate) fn is_dedicated(&self, rendition: u8, address: SocketAddr) -> bool {
+        self.handlers
+            .get(usize::from(rendition))
+            .is_some_and(|it| it.reachability.is_dedicated(address))
     }
 
     /// The origin has accepted a connection from `address`.
@@ -265,6 +278,8 @@ impl Tracker {
             return net.log(overloaded);
         }
         let proof = self.cookies.check(now, from, header.cookie);
+        let is_ours = |it: &ProvenAddress| self.cookies.check(now, it.address, it.cookie).is_ok();
+        let header = RequestHeader { ipv6_address: header.ipv6_address.filter(is_ours), ..header };
         // TCP has proved a tab's address, so its first request can be answered along with its cookie.
         // In a large audience it is not: the tab has yet to learn its distance, to be matched by.
         let is_first_ask = matches!(payload, TrackerMessage::PeerRequest(..)) && shown.is_none();
@@ -373,14 +388,14 @@ impl Tracker {
         };
         let spent = self.shedder.egress().ratio(self.shedder.budget());
         let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count, spent);
-        for parent in parents {
+        for (parent, route) in parents {
             if is_tab(request.from) || is_tab(parent.contact.address) {
                 self.shedder.set_aside(tabs::CALL_BYTES);
-            } else if parent.must_punch(request.from)
+            } else if route.needs_punch
                 && let Some(batch) = self.handler(now, rendition).table.batches.join(
                     request.now,
                     &parent,
-                    request.from,
+                    route.child,
                 )
             {
                 self.send_unconnected(batch.target, &batch.introduction(), net);

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BinaryHeap};
 use std::hash::{Hash, Hasher};
+use std::net::SocketAddr;
 
 use siphasher::sip::SipHasher13;
 
@@ -44,6 +45,7 @@ pub(crate) struct OriginOffer {
 /// One of the origin's children, other than a relay.
 pub(crate) struct SlotHolder {
     pub conn: ConnectionId,
+    pub address: SocketAddr,
     pub prefix: Principal,
     pub upload_lanes: u16,
 }
@@ -113,7 +115,7 @@ impl OriginSlots {
         OwnUpload { capacity, room }
     }
 
-    fn slots(&self) -> usize {
+    pub fn slots(&self) -> usize {
         self.origin.map_or(0, |offer| offer.slots)
     }
 

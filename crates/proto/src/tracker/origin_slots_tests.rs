@@ -64,9 +64,13 @@ impl Lottery {
             is_sending: self.is_sending,
             afford: Rate::ZERO,
         };
-        let holders = self.children.iter().zip(0..).map(|(&(host, upload_lanes), conn)| {
-            SlotHolder { conn: ConnectionId(conn), prefix: prefix(host), upload_lanes }
-        });
+        let holders =
+            self.children.iter().zip(0..).map(|(&(host, upload_lanes), conn)| SlotHolder {
+                conn: ConnectionId(conn),
+                address: address(host),
+                prefix: prefix(host),
+                upload_lanes,
+            });
         let (starved_share, strong_uplink) = (self.starved_share, STRONG.into());
         let audience = Summary { starved_share, strong_uplink, ..Summary::default() };
         let evicted = self.slots.tick(self.now, offer, holders.collect(), audience);

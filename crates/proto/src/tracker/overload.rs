@@ -1,10 +1,10 @@
 //! Naming fewer parents to each caller, when the budget cannot name a dozen to all of them.
 //! Neighbours then name the rest. See `journal/33-introductions.md`.
 
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use super::peer_table::Entry;
+use super::reachability::Route;
 use crate::Rate;
 use crate::tuning::{PARENTS, TICK};
 
@@ -31,8 +31,8 @@ pub(super) struct Overload {
 }
 
 impl Overload {
-    pub fn note(&mut self, viewer: SocketAddr, named: &[Entry]) {
-        let introduced = named.iter().filter(|it| it.must_punch(viewer)).count() as u64;
+    pub fn note(&mut self, named: &[(Entry, Route)]) {
+        let introduced = named.iter().filter(|(_, route)| route.needs_punch).count() as u64;
         self.bytes +=
             ANSWER_BYTES + CONTACT_BYTES * named.len() as u64 + INTRODUCTION_BYTES * introduced;
     }

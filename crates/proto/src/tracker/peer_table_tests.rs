@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use rand::Rng;
 
 use super::peer_table::{Entry, PeerTable};
+use super::reachability::Caller;
 use crate::fixtures::{address, at, rng};
 use crate::params::AdmissionParams;
 use crate::webrtc::tab_address;
@@ -36,17 +37,17 @@ fn pool_of(describe: impl Fn(u16) -> (RequestHeader, u16)) -> PeerTable {
 fn share(table: &mut PeerTable, header: RequestHeader, test: impl Fn(&Entry) -> bool) -> f64 {
     let mut rng = rng();
     let drawn: Vec<_> = (0..100)
-        .flat_map(|_| table.draw(at(1), address(ASKER), &header, 8, false, &mut rng))
+        .flat_map(|_| table.draw(at(1), &Caller::new(address(ASKER), &header), 8, false, &mut rng))
         .collect();
     assert!(drawn.len() > 700);
-    drawn.iter().filter(|entry| test(entry)).count() as f64 / drawn.len() as f64
+    drawn.iter().filter(|(entry, _)| test(entry)).count() as f64 / drawn.len() as f64
 }
 
 #[test]
 fn a_draw_names_neither_the_asker_nor_anyone_twice_nor_anyone_without_room() {
     let mut table = pool_of(|host| (member(), if host < 4 { 30 } else { 0 }));
-    let drawn = table.draw(at(1), address(0), &member(), 16, false, &mut rng());
-    let mut hosts: Vec<_> = drawn.iter().map(|entry| entry.token).collect();
+    let drawn = table.draw(at(1), &Caller::new(address(0), &member()), 16, false, &mut rng());
+    let mut hosts: Vec<_> = drawn.iter().map(|(entry, _)| entry.token).collect();
     hosts.sort_unstable();
     assert_eq!(hosts, [1, 2, 3]);
 }
@@ -54,7 +55,7 @@ fn a_draw_names_neither_the_asker_nor_anyone_twice_nor_anyone_without_room() {
 #[test]
 fn a_crowd_cannot_pile_onto_one_advert() {
     let (mut table, mut rng) = (pool_of(|host| (member(), if host == 0 { 20 } else { 0 })), rng());
-    let draw = |_| table.draw(at(1), address(ASKER), &member(), 1, true, &mut rng);
+    let draw = |_| table.draw(at(1), &Caller::new(address(ASKER), &member()), 1, true, &mut rng);
     assert!((2..=20).contains(&(0..100).flat_map(draw).count()));
 }
 
@@ -66,7 +67,7 @@ fn nobody_is_given_a_parent_that_its_nat_cannot_reach() {
     for nat in [Nat::Open, Nat::Cone, Nat::Symmetric] {
         assert_eq!(
             share(&mut table, RequestHeader { reach: Reach::ipv4(nat), ..member() }, |it| nat
-                .can_reach(it.nat)),
+                .can_reach(it.paths.reach.nat)),
             1.0
         );
     }
@@ -90,7 +91,11 @@ fn idle_uplinks_are_handed_out_before_busy_ones() {
 fn a_viewer_that_misses_its_advert_is_not_handed_out_and_is_then_forgotten() {
     let mut table = pool_of(|_| (member(), 30));
     let overdue = at(0) + INTERVAL * 2;
-    assert!(table.draw(overdue, address(ASKER), &member(), 8, false, &mut rng()).is_empty());
+    assert!(
+        table
+            .draw(overdue, &Caller::new(address(ASKER), &member()), 8, false, &mut rng())
+            .is_empty()
+    );
     announce(&mut table, at(60_000), 5, member(), 30);
     (0..60).for_each(|_| table.sweep(at(60_000)));
     assert_eq!((table.totals().viewers, table.first_seen(address(5)).is_some()), (1, true));
@@ -134,7 +139,9 @@ fn the_census_and_the_shelves_stay_true_through_any_comings_and_goings() {
                 truth.remove(&host);
             }
         }
-        for entry in table.draw(at(0), address(ASKER), &header, 1, true, &mut rng) {
+        for (entry, _) in
+            table.draw(at(0), &Caller::new(address(ASKER), &header), 1, true, &mut rng)
+        {
             assert!(truth[&(entry.token as u16)].1);
         }
         let totals = table.totals();
@@ -152,8 +159,9 @@ fn a_tab_is_named_all_of_a_small_pool_however_far_and_the_roomiest_first() {
         announce(&mut table, at(0), host, header, 10 + host);
     }
     let tab = tab_address(&[0; 16], address(ASKER).ip());
-    let drawn = table.draw(at(1), tab, &RequestHeader::default(), 12, true, &mut rng());
-    assert_eq!(drawn.iter().map(|it| it.token).collect::<Vec<_>>(), [7, 6, 5, 4, 3, 2, 1, 0]);
+    let drawn =
+        table.draw(at(1), &Caller::new(tab, &RequestHeader::default()), 12, true, &mut rng());
+    assert_eq!(drawn.iter().map(|(it, _)| it.token).collect::<Vec<_>>(), [7, 6, 5, 4, 3, 2, 1, 0]);
 }
 
 /// So many that some must share a print, about ten pairs.
@@ -165,4 +173,16 @@ fn in_a_large_pool_nobody_is_taken_for_another() {
     assert_eq!(table.totals().expected, 300_000);
     (0..300_000).step_by(2).for_each(|nth| table.remove(host(nth)));
     assert!((0..300_000).all(|nth| table.first_seen(host(nth)).is_some() == (nth % 2 == 1)));
+}
+
+#[test]
+fn newcomers_testing_their_nats_do_not_use_up_the_open_parents() {
+    let nat = |host| if host == 0 { Nat::Open } else { Nat::Cone };
+    let mut table =
+        pool_of(|host| (RequestHeader { reach: Reach::ipv4(nat(host)), ..member() }, 30));
+    let cone = RequestHeader { reach: Reach::ipv4(Nat::Cone), ..member() };
+    let newcomer = Caller { open_probes: 1, ..Caller::new(address(ASKER), &cone) };
+    for _ in 0..50 {
+        assert_eq!(table.draw(at(1), &newcomer, 1, true, &mut rng())[0].0.token, 0);
+    }
 }

@@ -56,7 +56,7 @@ pub(super) struct PunchBatches {
 impl Default for PunchBatches {
     fn default() -> Self {
         Self {
-            forming: Default::default(),
+            forming: std::array::from_fn(|_| Vec::new()),
             round_ends: Instant::LONG_AGO,
             count: 0,
             is_high_rate: false,
@@ -73,12 +73,10 @@ impl PunchBatches {
         rng: &mut impl Rng,
     ) -> impl Iterator<Item = SocketAddr> {
         let alike = &self.forming[usize::from(drawn.bucket)];
-        let (before, after) =
-            match alike.len() >= SPREAD && drawn.room >= TARGET_ROOM && drawn.must_punch(initiator)
-            {
-                true => alike.split_at(rng.random_range(0..alike.len() as u32) as usize),
-                false => Default::default(),
-            };
+        let (before, after) = match alike.len() >= SPREAD && drawn.room >= TARGET_ROOM {
+            true => alike.split_at(rng.random_range(0..alike.len() as u32) as usize),
+            false => Default::default(),
+        };
         after.iter().chain(before).filter(move |it| it.welcomes(initiator)).map(|it| it.target)
     }
 

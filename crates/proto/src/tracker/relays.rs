@@ -4,7 +4,8 @@
 use std::net::SocketAddr;
 
 use super::peer_table::PeerTable;
-use super::totals::SwarmTotals;
+use super::reachability::Caller;
+use super::reachability::Supply;
 use crate::wire::{Announcement, RequestHeader};
 use crate::{Instant, TimeDelta};
 
@@ -34,10 +35,11 @@ impl Relays {
         self.table.prefix_totals().all().room
     }
 
-    /// How many of `count` parents should be relays, for them to be as busy as `viewers` are.
-    pub fn quota(&self, count: usize, viewers: SwarmTotals) -> usize {
-        let ours = self.table.totals().capacity;
-        (count as u64 * ours).div_ceil((ours + viewers.capacity).max(1)) as usize
+    /// How many of a caller's `count` parents should be relays, for them to be as busy as `viewers`.
+    pub fn quota(&self, count: usize, caller: &Caller, viewers: Supply) -> usize {
+        let ours = self.table.supply().weighted_upload(&caller.weights);
+        let all = ours + viewers.weighted_upload(&caller.weights);
+        (count as f32 * (ours / all.max(1.0))).ceil() as usize
     }
 
     /// Returns when the relay is to call again.

@@ -10,7 +10,4 @@ pub(super) struct SwarmTotals {
     pub tabs: usize,
     /// The sum of their uplinks, in lanes.
     pub capacity: u64,
-    /// Viewers behind a symmetric NAT, and the uplinks of the open viewers, who alone can supply them.
-    pub symmetric: usize,
-    pub open_capacity: u64,
 }

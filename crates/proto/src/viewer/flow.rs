@@ -357,7 +357,7 @@ impl Flow {
         if now < self.playout.poll_timeout() {
             return;
         }
-        self.playout.hold_start(|| mesh.join.is_admitted() && !mesh.has_path());
+        self.playout.hold_start(|| !mesh.join.is_fed_by_edge() && !mesh.has_path());
         if let Some(start) = self.playout.choose_start(now, &self.receiver, &mesh.parents) {
             self.receiver.follow_from(now, start, &mesh.parents);
         }

@@ -100,7 +100,8 @@ impl Internet {
         let n = router.site;
         let computer = Host::new(format!("computer{n}"), n);
         router.sh(&format!(
-            "ip link add lan up type veth peer wan gso_max_segs 1 netns computer{n}
+            "ip link add lan up type bridge
+            ip link add first master lan up type veth peer wan gso_max_segs 1 netns computer{n}
             ip addr add 192.168.1.1/24 dev lan; ip addr add 2001:db8:{n}:1::1/64 dev lan
             {FORWARDING}
             {FIREWALL}
@@ -155,6 +156,20 @@ impl Home {
         let links = self.router.sh("ip -json -stats link show wan");
         let links: serde_json::Value = serde_json::from_str(&links).unwrap();
         links[0]["stats64"][direction]["bytes"].as_u64().unwrap()
+    }
+}
+
+impl Home {
+    /// A second computer behind the same router, with IPv4 alone. The router does not hairpin.
+    pub fn housemate(&self) -> Host {
+        let n = self.router.site;
+        let host = Host::new(format!("housemate{n}"), n);
+        self.router.sh(&format!(
+            "ip link add second master lan up type veth peer wan gso_max_segs 1 netns housemate{n}"
+        ));
+        host.sh("ip link set wan up; ip addr add 192.168.1.3/24 dev wan
+            ip route add default via 192.168.1.1");
+        host
     }
 }
 

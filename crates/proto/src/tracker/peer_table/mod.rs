@@ -9,11 +9,13 @@ use super::index::{AddressHash, Index};
 use super::prefix_limit::PrefixLimit;
 use super::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
 use super::punch_batches::PunchBatches;
+use super::reachability::Supply;
+use super::reachability::{Caller, Paths, Route};
 use super::totals::SwarmTotals;
 use crate::params::AdmissionParams;
 use crate::prefix::Principal;
 use crate::webrtc::is_tab;
-use crate::wire::{Announcement, Nat, RequestHeader};
+use crate::wire::{Announcement, Reach, RequestHeader};
 use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
 
 /// Bounds the table. Beyond it, it is a sample.
@@ -30,7 +32,7 @@ const SETTLED_S: u16 = 5;
 pub(super) struct Entry {
     pub contact: PeerAddress,
     pub token: u64,
-    pub nat: Nat,
+    pub paths: Paths,
     address_hash: AddressHash,
     pub bucket: u8,
     announced: bool,
@@ -39,6 +41,8 @@ pub(super) struct Entry {
     lagging: bool,
     starved: bool,
     capacity: u16,
+    /// The part of that which anyone could take when it came.
+    usable: u16,
     announced_room: u16,
     /// That, less a debit for each time that it has been named since.
     pub room: u16,
@@ -51,20 +55,22 @@ pub(super) struct Entry {
 }
 
 impl Entry {
-    /// Whether it must be told to expect `viewer`. Setting up a data channel does that by itself.
-    pub fn must_punch(&self, viewer: SocketAddr) -> bool {
-        self.nat != Nat::Open && !is_tab(viewer) && !is_tab(self.contact.address)
+    fn route_from(&self, caller: &Caller) -> Option<Route> {
+        let route =
+            || Route::between((caller.address, &caller.paths), (self.contact.address, &self.paths));
+        (self.contact.address != caller.address).then(route)?
     }
 
-    fn open_capacity(&self) -> u64 {
-        if self.nat == Nat::Open { self.capacity.into() } else { 0 }
+    /// The lanes that others can be sent to it for.
+    fn upload(&self) -> u64 {
+        if self.listed { self.capacity.into() } else { 0 }
     }
 
     fn claims(&self, params: &AdmissionParams) -> Claims {
         let share = if is_tab(self.contact.address) { params.browser_discount } else { 1.0 };
         Claims {
             viewers: 1,
-            capacity: (f64::from(self.capacity) * share).round() as u32,
+            capacity: (f64::from(self.usable) * share).round() as u32,
             room: self.announced_room.into(),
             lagging: self.lagging.into(),
             starved: self.starved.into(),
@@ -85,6 +91,7 @@ pub(super) struct PeerTable {
     buckets: Buckets,
     totals: SwarmTotals,
     prefix_totals: PrefixTotals,
+    supply: Supply,
     /// Limits on those in the totals, and on those in the buckets. Relays need neither.
     limit: Option<PrefixLimit>,
     offer_limit: Option<PrefixLimit>,
@@ -102,6 +109,7 @@ impl PeerTable {
             buckets: Buckets::default(),
             totals: SwarmTotals::default(),
             prefix_totals: PrefixTotals::new(params),
+            supply: Supply::default(),
             limit: Some(PrefixLimit::default()),
             offer_limit: Some(PrefixLimit::default()),
             params,
@@ -127,6 +135,23 @@ impl PeerTable {
         self.totals
     }
 
+    pub fn supply(&self) -> Supply {
+        self.supply
+    }
+
+    /// The supply and demand of everyone but the viewer at `address`.
+    pub fn supply_without(&self, address: SocketAddr) -> Supply {
+        let mut supply = self.supply;
+        if let Some(entry) = self.find(address).map(|id| &self.entries[id as usize]) {
+            supply.remove(entry.paths.reach, 1, entry.upload());
+        }
+        supply
+    }
+
+    pub fn reach_of(&self, address: SocketAddr) -> Option<Reach> {
+        self.find(address).map(|id| self.entries[id as usize].paths.reach)
+    }
+
     /// Since when a viewer has been in the table without a break. Unlike its age, this is no claim.
     pub fn first_seen(&self, address: SocketAddr) -> Option<Instant> {
         self.find(address).map(|id| self.entries[id as usize].first_seen)
@@ -145,19 +170,21 @@ impl PeerTable {
 
     /// Counts a viewer from the moment that it is admitted.
     pub fn reserve(&mut self, now: Instant, address: SocketAddr, header: &RequestHeader) {
-        if !self.has_place_for(address, header) {
+        let paths = Paths::new(address, header);
+        if !self.has_place_for(address, header) || self.reach_of(address) != Some(paths.reach) {
             self.remove(address);
             self.insert(Entry {
                 contact: PeerAddress { address, key: PeerKey([0; 32]) },
                 token: header.token,
-                nat: header.reach.nat,
+                paths,
                 address_hash: self.index.address_hash(address),
-                bucket: bucket_of(header),
+                bucket: bucket_of(paths.reach, header.distance),
                 announced: false,
                 listed: false,
                 lagging: false,
                 starved: false,
                 capacity: header.upload_lanes.unwrap_or(0).min(MAX_CLAIM),
+                usable: 0,
                 announced_room: 0,
                 room: 0,
                 bucket_index: None,
@@ -178,20 +205,22 @@ impl PeerTable {
     ) {
         let first_seen = self.first_seen(address).unwrap_or(now);
         self.remove(address);
+        let paths = Paths::new(address, header);
         let believed = if self.trusting { u16::MAX } else { MAX_CLAIM };
         let capacity = header.upload_lanes.unwrap_or(0).min(believed);
         let room = announcement.room.min(capacity);
         self.insert(Entry {
             contact: PeerAddress { address, key: announcement.key },
             token: header.token,
-            nat: header.reach.nat,
+            paths,
             address_hash: self.index.address_hash(address),
-            bucket: bucket_of(header),
+            bucket: bucket_of(paths.reach, header.distance),
             announced: true,
             listed: false,
             lagging: header.lagging,
             starved: header.age_s >= SETTLED_S && header.sample.played <= header.sample.missed,
             capacity,
+            usable: 0,
             announced_room: room,
             room,
             bucket_index: None,
@@ -211,6 +240,7 @@ impl PeerTable {
 
     fn insert(&mut self, mut entry: Entry) {
         let address = entry.contact.address;
+        entry.usable = self.supply.usable(entry.paths.reach, entry.capacity);
         if self.entries.len() == MAX_VIEWERS
             || !self.prefix_totals.add(Principal::of(address), entry.claims(self.params))
         {
@@ -230,9 +260,8 @@ impl PeerTable {
             self.totals.expected += usize::from(!entry.announced);
             self.totals.tabs += usize::from(is_tab(entry.contact.address));
             self.totals.capacity += u64::from(entry.capacity);
-            self.totals.symmetric += usize::from(entry.nat == Nat::Symmetric);
-            self.totals.open_capacity += entry.open_capacity();
         }
+        self.supply.add(entry.paths.reach, 1, entry.upload());
         self.index.insert(entry.address_hash, id);
         self.entries.push(entry);
     }
@@ -249,9 +278,8 @@ impl PeerTable {
             self.totals.expected -= usize::from(!entry.announced);
             self.totals.tabs -= usize::from(is_tab(address));
             self.totals.capacity -= u64::from(entry.capacity);
-            self.totals.symmetric -= usize::from(entry.nat == Nat::Symmetric);
-            self.totals.open_capacity -= entry.open_capacity();
         }
+        self.supply.remove(entry.paths.reach, 1, entry.upload());
         if let Some(moved) = self.entries.get(id as usize) {
             self.index.relocate(moved.address_hash, self.entries.len() as u32, id);
             self.refresh_candidate(id);

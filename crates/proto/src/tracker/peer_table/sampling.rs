@@ -1,42 +1,38 @@
-//! Drawing parents for a caller from the pool.
+//! Drawing parents for a caller from the table.
 
 use std::collections::VecDeque;
 use std::hint::black_box;
-use std::net::SocketAddr;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::{DEBIT, Entry, PeerTable};
 use crate::Instant;
+use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::tracker::buckets::{Candidate, Choices};
+use crate::tracker::reachability::{Caller, Route};
 use crate::webrtc::is_tab;
-use crate::wire::RequestHeader;
 
-/// A pool of at most this many is looked through for a tab, and not drawn from.
+/// A table of at most this many is looked through for a tab, and not drawn from.
 const SMALL_POOL: usize = 32;
-
-/// Whether two viewers speak the same version of IP. A browser tries both.
-fn share_a_network(one: SocketAddr, other: SocketAddr) -> bool {
-    one.is_ipv4() == other.is_ipv4() || is_tab(one) || is_tab(other)
-}
 
 impl PeerTable {
     /// Up to `count` parents for a caller, each one's room debited if the caller is to `lease`.
     pub fn draw(
         &mut self,
         now: Instant,
-        address: SocketAddr,
-        header: &RequestHeader,
+        caller: &Caller,
         count: usize,
         lease: bool,
         rng: &mut impl Rng,
-    ) -> Vec<Entry> {
-        if is_tab(address) && self.entries.len() <= SMALL_POOL {
-            return self.take_best(now, address, header, count, lease, rng);
+    ) -> Vec<(Entry, Route)> {
+        if count == 0 {
+            return Vec::new();
+        } else if is_tab(caller.address) && self.entries.len() <= SMALL_POOL {
+            return self.take_best(now, caller, count, lease, rng);
         }
-        let mut drawn: Vec<Entry> = Vec::with_capacity(count);
-        let bucket_weights = self.buckets.bucket_weights(header, self.totals, is_tab(address));
+        let mut drawn: Vec<(Entry, Route)> = Vec::with_capacity(count);
+        let bucket_weights = self.buckets.bucket_weights(caller);
         let mut samples = VecDeque::new();
         for attempt in 0..2 * count {
             if samples.is_empty() {
@@ -48,20 +44,28 @@ impl PeerTable {
                 self.fetch_favourites(&samples);
             }
             let fresh = |entry: &Entry| {
-                entry.contact.address != address
-                    && share_a_network(entry.contact.address, address)
-                    && drawn.iter().all(|it| it.token != entry.token)
+                let prefix = IpPrefix::of(entry.contact.address);
+                let alike =
+                    drawn.iter().filter(|(it, _)| IpPrefix::of(it.contact.address) == prefix);
+                entry.route_from(caller).is_some()
+                    && (prefix.is_none() || alike.count() < LEAST_SHARE)
+                    && drawn.iter().all(|(it, _)| it.token != entry.token)
             };
             let Some(id) = samples.pop_front().and_then(|it| self.choose(now, it, fresh)) else {
                 continue;
             };
             let is_free = |it: &Entry| now < it.stale && it.bucket_index.is_some() && fresh(it);
-            let id = (self.batches.stand_ins(&self.entries[id as usize], address, rng))
-                .find_map(|target| {
+            let entry = &self.entries[id as usize];
+            let stand_in = |route: Route| {
+                self.batches.stand_ins(entry, route.child, rng).find_map(|target| {
                     self.find(target).filter(|&id| is_free(&self.entries[id as usize]))
                 })
-                .unwrap_or(id);
-            drawn.push(self.hand_out(id, lease));
+            };
+            let punched = entry.route_from(caller).filter(|route| route.needs_punch);
+            let id = punched.and_then(stand_in).unwrap_or(id);
+            // Every newcomer tests its NAT, which must not take the open parents off offer.
+            let is_probe = attempt < bucket_weights.opens;
+            drawn.extend(self.hand_out(id, caller, lease && !is_probe));
             if drawn.len() == count {
                 break;
             }
@@ -69,34 +73,34 @@ impl PeerTable {
         drawn
     }
 
-    /// Lots weighted by nearness would name the same two or three of a small pool every time.
+    /// Samples weighted by nearness would name the same two or three of a small table every time.
     fn take_best(
         &mut self,
         now: Instant,
-        address: SocketAddr,
-        header: &RequestHeader,
+        caller: &Caller,
         count: usize,
         lease: bool,
         rng: &mut impl Rng,
-    ) -> Vec<Entry> {
+    ) -> Vec<(Entry, Route)> {
         let fits = |it: &Entry| {
-            now < it.stale && it.contact.address != address && header.reach.nat.can_reach(it.nat)
+            let is_wanted = caller.weights[it.paths.reach.index()] > 0.0;
+            now < it.stale && is_wanted && it.route_from(caller).is_some()
         };
         let mut candidates = self.buckets.all();
         candidates.retain(|candidate| fits(&self.entries[candidate.id as usize]));
         candidates.sort_by(|a, b| b.score.total_cmp(&a.score));
-        if header.admitted {
+        if caller.admitted {
             // It may well have the best already.
             candidates.shuffle(rng);
         }
         candidates
             .into_iter()
             .take(count)
-            .map(|candidate| self.hand_out(candidate.id, lease))
+            .filter_map(|candidate| self.hand_out(candidate.id, caller, lease))
             .collect()
     }
 
-    fn hand_out(&mut self, id: u32, lease: bool) -> Entry {
+    fn hand_out(&mut self, id: u32, caller: &Caller, lease: bool) -> Option<(Entry, Route)> {
         let entry = self.entries[id as usize];
         let room = entry.room.saturating_sub(if lease { DEBIT } else { 0 });
         self.entries[id as usize].room = room;
@@ -104,10 +108,10 @@ impl PeerTable {
             self.remove_from_bucket(id);
         }
         self.refresh_candidate(id);
-        entry
+        Some((entry, entry.route_from(caller)?))
     }
 
-    /// The most appealing of a hand that `fits`. Those that have gone stale leave their shelves.
+    /// The best of the `choices` that `fits`. Those that have gone stale leave their buckets.
     fn choose(
         &mut self,
         now: Instant,

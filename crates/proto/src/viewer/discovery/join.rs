@@ -140,6 +140,10 @@ impl Join {
         matches!(self.state, JoinState::Member(_))
     }
 
+    pub fn is_fed_by_edge(&self) -> bool {
+        self.edge_use == EdgeUse::Feeding
+    }
+
     pub fn is_established(&self) -> bool {
         self.is_established
     }

@@ -238,12 +238,15 @@ impl Mesh {
     }
 
     /// Whether we can count on being fed. One who may depend on the origin, or on a few open
-    /// viewers, must first have been granted a whole stream.
+    /// viewers, must first have been granted a whole stream, and have seen how its handshakes end.
     pub fn has_path(&self) -> bool {
         let reach = self.trackers.reach();
         let has_peer = || self.parents.iter().any(|(_, it)| it.is_connected() && !it.is_origin());
         let is_in_mesh = !reach.is_restricted() && (reach.nat == Nat::Open || has_peer());
-        !self.trackers.is_provisional() && (is_in_mesh || self.parents.granted() >= WHOLE_STREAM)
+        let is_testing =
+            || reach.nat == Nat::Cone && self.parents.iter().any(|(_, it)| !it.is_connected());
+        let is_fed = || self.parents.granted() >= WHOLE_STREAM && !is_testing();
+        self.join.is_admitted() && !self.trackers.is_provisional() && (is_in_mesh || is_fed())
     }
 
     /// Acts on news of our reach: handshakes that can no longer succeed make way for others.

@@ -1,0 +1,21 @@
+//! Chosen in journals 78 and 79.
+
+params! {
+    /// Admitting and matching viewers who can reach only some others.
+    pub struct ReachParams {
+        /// A class that can reach only a small part of the swarm's upload is admitted up to this
+        /// load on that part. It has nowhere else to turn when those parents leave.
+        scarce_load: f64 = 0.65,
+        /// A viewer is named parents that others need more with at least this weight, which keeps
+        /// the classes in one mesh.
+        least_weight: f32 = 0.03,
+        /// The weight is at its least once those others need this share of the parents' upload.
+        reserved_load: f32 = 0.8,
+        /// For a viewer with IPv6 and an untested NAT, the weight of parents that only a cone can reach.
+        untested_weight: f32 = 0.3,
+        /// A viewer with an untested NAT is named this many open parents, to find out.
+        open_probes: usize = 2,
+        /// The origin keeps this many streams for seeding the swarm, before it feeds anyone alone.
+        seed_streams: f64 = 2.0,
+    }
+}

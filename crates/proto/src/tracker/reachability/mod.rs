@@ -1,0 +1,121 @@
+//! Admits a viewer only if it can connect to enough upload, and keeps scarce parents for those who
+//! have no others. See journals 78 and 79.
+
+mod dedicated;
+mod route;
+mod supply;
+
+use std::net::SocketAddr;
+
+use self::dedicated::DedicatedSlots;
+pub(super) use self::route::{Caller, Paths, Route};
+use self::supply::ClassWeights;
+pub(super) use self::supply::Supply;
+use super::handler::Request;
+use super::origin_slots::{OriginSlots, SlotHolder};
+use super::peer_table::PeerTable;
+use crate::params::ReachParams;
+use crate::wire::{Nat, Reach, RequestHeader};
+use crate::{Instant, TimeDelta};
+
+/// A new origin has yet to hear of most upload, so for this long it sends no current viewer away.
+const WARM_UP: TimeDelta = TimeDelta::secs(10);
+
+pub(super) struct Reachability {
+    params: &'static ReachParams,
+    started: Instant,
+    relays: Supply,
+    /// For each class of caller.
+    weights: [ClassWeights; Reach::COUNT],
+    dedicated: DedicatedSlots,
+}
+
+impl Reachability {
+    pub fn new(params: &'static ReachParams, now: Instant) -> Self {
+        let (relays, dedicated) = (Supply::default(), DedicatedSlots::default());
+        Self { params, started: now, relays, weights: relays.weights(params), dedicated }
+    }
+
+    pub fn tick(&mut self, viewers: &PeerTable, relays: Supply) {
+        self.relays = relays;
+        self.weights = viewers.supply().with_upload_of(&relays).weights(self.params);
+    }
+
+    /// Whether the origin feeds `viewer` a whole stream.
+    pub fn is_dedicated(&self, viewer: SocketAddr) -> bool {
+        self.dedicated.contains(viewer)
+    }
+
+    /// Whether the caller can be fed by those whom it can reach, or else by the origin alone. A
+    /// current viewer is taken to have a path unless it is starving too.
+    pub fn has_path(&mut self, request: &Request, table: &PeerTable, origin: &OriginSlots) -> bool {
+        let Request { now, from, ref header, .. } = *request;
+        let (reach, others) = (request.reach(), table.supply_without(from));
+        let has_place = table.has_place_for(from, header) && table.reach_of(from) == Some(reach);
+        let is_current = has_place || (header.admitted && !header.provisional);
+        let mut supply = others.with_upload_of(&self.relays);
+        // Its own upload relieves its parents only if it has some.
+        let upload = header.upload_lanes.filter(|_| others.audience_share(reach) > 0.0);
+        supply.add(reach, 1, upload.unwrap_or(0).into());
+        let limit = if is_current { 1.0 } else { self.params.scarce_load };
+        let load = supply.scarce_load(reach);
+        if load <= self.params.scarce_load {
+            self.dedicated.release(from);
+        }
+        if load <= limit || self.is_dedicated(from) {
+            return true;
+        }
+
+        // A crowd needs all of the origin, unless the caller would bring the stream to others.
+        let (audience, capacity) = (others.viewers(), origin.upload().capacity);
+        let is_worth_it = audience <= 2 * origin.slots() || !reach.is_restricted();
+        let is_incumbent = is_current && header.fed_by_origin;
+        let seeding = self.seeding_reserve(audience, is_incumbent);
+        let is_dedicated =
+            is_worth_it && request.counts() && self.dedicated.take(now, from, capacity, seeding);
+        let is_starving = header.lagging && capacity > 0 && now - self.started > WARM_UP;
+        is_dedicated || (is_current && !is_starving)
+    }
+
+    /// The streams that the origin is to keep for an `audience` of so many others, before it feeds
+    /// one more alone. One who is watching from it already may cut a stream into that.
+    fn seeding_reserve(&self, audience: usize, is_incumbent: bool) -> f64 {
+        let dedicated = self.dedicated.len();
+        // A swarm may yet come, however many can reach only the origin.
+        let unseeded = audience.saturating_sub(dedicated).max(dedicated.min(1)) as f64;
+        (unseeded.min(self.params.seed_streams) - f64::from(is_incumbent)).max(0.0)
+    }
+
+    /// Says which classes of parent the viewer at `from` is to be named.
+    pub fn caller(&self, from: SocketAddr, header: &RequestHeader) -> Caller {
+        let mut caller = Caller::new(from, header);
+        let reach = caller.paths.reach;
+        caller.weights = self.weights[reach.index()];
+        if header.nat_untested && reach.nat == Nat::Cone {
+            caller.open_probes = self.params.open_probes;
+            if reach.ipv6 {
+                caller.weights[Reach::ipv4(Nat::Cone).index()] *= self.params.untested_weight;
+            }
+        }
+        caller
+    }
+
+    /// Takes the origin's dedicated children out of `children`, and returns how many they are.
+    /// Of the rest, those who have turned out to reach few are to be the first to lose their slots.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        children: &mut Vec<SlotHolder>,
+        table: &PeerTable,
+    ) -> usize {
+        self.dedicated.tick(now, |holder| children.iter().any(|child| child.address == holder));
+        let all = children.len();
+        children.retain(|child| !self.is_dedicated(child.address));
+        for child in children.iter_mut() {
+            if table.reach_of(child.address).is_some_and(|reach| !table.supply().can_seed(reach)) {
+                child.upload_lanes = 0;
+            }
+        }
+        all - children.len()
+    }
+}
