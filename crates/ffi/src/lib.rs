@@ -1,0 +1,152 @@
+//! The viewer, for Kotlin and Swift. An app gives it a link, and gives its player the local address.
+//!
+//! The comments here become those of the generated bindings.
+
+mod status;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use swarmcast_client::{Client, Error, Rate, Upload};
+
+pub use self::status::{ViewerState, ViewerStats};
+
+uniffi::setup_scaffolding!("swarmcast");
+
+/// How a viewer uses the network.
+#[derive(uniffi::Record)]
+pub struct ViewerOptions {
+    /// Whether the connection is paid for by the byte. Only the app can tell, so it has no default.
+    pub metered: bool,
+    /// Whether to forward to other viewers even on a metered connection.
+    #[uniffi(default = false)]
+    pub upload_when_metered: bool,
+    /// The most to send, in kbit/s: 0 to forward nothing, or at least 250. By default, what the line can spare.
+    #[uniffi(default = None)]
+    pub max_upload_kbps: Option<u32>,
+}
+
+/// Why a viewer could not start. The message can be shown to the user.
+#[derive(Debug, thiserror::Error, uniffi::Error)]
+#[uniffi(flat_error)]
+pub enum SwarmcastError {
+    /// The link is not a Swarmcast link.
+    #[error("{0}")]
+    InvalidLink(Error),
+    /// An option is out of its range.
+    #[error("{0}")]
+    InvalidOption(Error),
+    /// The device is offline, or the broadcast's host is unknown. Trying again may help.
+    #[error("{0}")]
+    Network(Error),
+}
+
+impl From<Error> for SwarmcastError {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::InvalidLink(_) => Self::InvalidLink(error),
+            Error::UploadLimitTooLow => Self::InvalidOption(error),
+            _ => Self::Network(error),
+        }
+    }
+}
+
+/// Hears how a viewer stands.
+#[uniffi::export(with_foreign)]
+pub trait ViewerListener: Send + Sync {
+    /// It is called on the network's thread, so it must return at once, and must not throw.
+    fn on_state(&self, state: ViewerState);
+}
+
+/// Watches one broadcast, and serves it to a player on this device.
+#[derive(uniffi::Object)]
+pub struct Viewer {
+    /// `None` once it has stopped.
+    client: Mutex<Option<Client>>,
+    hls_url: String,
+    stream_url: String,
+}
+
+#[uniffi::export]
+impl Viewer {
+    /// Starts to watch. It looks up the broadcast's host, so keep it off the main thread.
+    #[uniffi::constructor(default(listener = None))]
+    pub fn new(
+        link: String,
+        options: ViewerOptions,
+        listener: Option<Arc<dyn ViewerListener>>,
+    ) -> Result<Self, SwarmcastError> {
+        let client = Client::builder(link)
+            .upload(upload(options.max_upload_kbps))
+            .metered(options.metered)
+            .upload_when_metered(options.upload_when_metered)
+            .serve_locally()
+            .on_state(move |state| listener.iter().for_each(|it| it.on_state(state.into())))
+            .start()?;
+        Ok(Self {
+            hls_url: client.hls_url().unwrap_or_default(),
+            stream_url: client.stream_url().unwrap_or_default(),
+            client: Mutex::new(Some(client)),
+        })
+    }
+
+    /// The address to give to ExoPlayer or AVPlayer. It can be opened at once, and never changes.
+    pub fn hls_url(&self) -> String {
+        self.hls_url.clone()
+    }
+
+    /// The stream as one endless response. ExoPlayer and VLC can play it, with less delay than HLS.
+    pub fn stream_url(&self) -> String {
+        self.stream_url.clone()
+    }
+
+    /// How it stood a moment ago. Nothing, once it has been stopped.
+    pub fn stats(&self) -> Option<ViewerStats> {
+        self.with(|client| client.stats().into())
+    }
+
+    /// Call it when the system reports another network. The viewer moves to it, and forwards nothing
+    /// while it is metered.
+    pub fn network_changed(&self, metered: bool) {
+        self.with(|client| {
+            client.set_metered(metered);
+            client.network_changed();
+        });
+    }
+
+    /// Changes the option of the same name.
+    pub fn set_max_upload_kbps(&self, kbps: Option<u32>) -> Result<(), SwarmcastError> {
+        Ok(self.with(|client| client.set_upload(upload(kbps))).unwrap_or(Ok(()))?)
+    }
+
+    /// Leaves the swarm, and uses neither network nor battery. Call it when playback goes to the background.
+    pub fn pause(&self) {
+        self.with(Client::suspend);
+    }
+
+    /// Joins the swarm again, at the live edge.
+    pub fn resume(&self) {
+        self.with(Client::resume);
+    }
+
+    /// Leaves the swarm for good, and frees its ports and threads. Releasing the object does the same.
+    pub fn stop(&self) {
+        // The lock is let go first, since a listener that is being waited for may want it.
+        let client = self.client.lock().take();
+        drop(client);
+    }
+}
+
+impl Viewer {
+    fn with<T>(&self, call: impl FnOnce(&Client) -> T) -> Option<T> {
+        self.client.lock().as_ref().map(call)
+    }
+}
+
+fn upload(max_kbps: Option<u32>) -> Upload {
+    match max_kbps {
+        None => Upload::Auto,
+        Some(0) => Upload::Off,
+        Some(kbps) => Upload::AtMost(Rate::kbps(kbps.into())),
+    }
+}
