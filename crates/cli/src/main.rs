@@ -5,6 +5,7 @@ mod browsers;
 mod config;
 mod link_file;
 mod log;
+mod manual;
 mod origin;
 mod output;
 mod quantity;
@@ -52,6 +53,8 @@ enum Command {
     Export(recording::ExportArgs),
     /// Print a config file that has every option, with its default and a comment
     Config,
+    /// Print the manual page, in roff
+    Manual,
     /// Print a script that lets a shell complete commands and options
     Completions {
         /// The shell to write it for
@@ -83,6 +86,7 @@ fn main() -> ExitCode {
         Command::Verify(args) => recording::verify(&args),
         Command::Export(args) => recording::export(&args),
         Command::Config => print(config::COMMENTED.as_bytes()),
+        Command::Manual => manual::render(program()).map_err(Into::into).and_then(|it| print(&it)),
         Command::Completions { shell } => print(&completions(shell)),
     };
     match outcome.map_err(|error| format!("{error:#}")) {

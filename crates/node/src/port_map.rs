@@ -3,7 +3,7 @@
 //! It asks for the same port outside as inside. That is the one which most routers give to what we
 //! send, and so the one that trackers see and hand out.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
@@ -111,8 +111,17 @@ impl Router {
         }
     }
 
+    /// The router on the same interface as our socket.
+    fn gateway(&self) -> Option<Ipv4Addr> {
+        let subnets = getifs::interface_ipv4_addrs().ok()?;
+        let ours = subnets.iter().find(|subnet| subnet.addr() == self.local.ip())?;
+        let routes = getifs::route_ipv4_table().ok()?;
+        let default = routes.iter().filter(|it| it.is_default() && it.index() == ours.index());
+        default.filter_map(|route| route.gateway()).next()
+    }
+
     fn ask_by_pcp(&self) -> Option<Lease> {
-        let gateway = *netdev::get_default_gateway().ok()?.ipv4.first()?;
+        let gateway = self.gateway()?;
         let options = PortMappingOptions {
             external_port: Some(self.port),
             lifetime_seconds: Some(LEASE_SECONDS),
