@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, chromium, ffmpeg, licences, linters, make, namespaces, players, routers, strace, web.
+# c++, chromium, ffmpeg, licences, linters, make, namespaces, players, recent-ffmpeg, routers, strace, web.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -68,6 +68,7 @@ has cc || packages+=(gcc libc6-dev)
 if wants c++ && ! has c++; then packages+=(g++); fi
 if wants make && ! has make; then packages+=(make); fi
 if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
+if wants recent-ffmpeg && ! python3 -m pip --version &>/dev/null; then packages+=(python3-pip); fi
 if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants players && [[ $(uname) == Linux ]]; then
@@ -101,6 +102,15 @@ elif wants linters && ! has_linters; then
 fi
 
 if wants web; then install_wasm_target; fi
+
+# The tests need one that writes multitrack RTMP and encrypted fragments.
+if wants recent-ffmpeg && [[ ! -x target/tools/ffmpeg ]]; then
+    echo "Installing a recent ffmpeg from PyPI, in target/tools."
+    python3 -m pip install --quiet --no-deps --upgrade --root-user-action ignore \
+        --target target/tools/python imageio-ffmpeg==0.8.2
+    install target/tools/python/imageio_ffmpeg/binaries/ffmpeg-* target/tools/ffmpeg
+    rm -r target/tools/python
+fi
 
 # Unoptimised, it builds in half the time and still checks in a moment.
 if wants licences && ! cargo deny --version &>/dev/null; then

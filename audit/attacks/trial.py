@@ -26,6 +26,7 @@ PORT, DASHBOARD_PORT = 7350, 7390
 MAX_MEMORY_MB = 256
 MAX_CORES = 0.5
 MAX_RECONNECT_S = 3
+INIT_BYTES = 2048
 NETWORK = "198.18"
 ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER = 1, 2, 3, 4
 
@@ -124,7 +125,8 @@ def share_played(viewers, tape, attacked_at):
     played = due = 0
     for viewer in viewers:
         output = b"".join(chunk for _, chunk in viewer.reads)
-        first = tape.find(output[:4096]) if output else attacked_at
+        # CMAF begins with an initialisation segment, which is at the very start of the tape.
+        first = tape.find(output[INIT_BYTES : INIT_BYTES + 4096]) - INIT_BYTES if output else attacked_at
         played, due = played + len(output), due + len(tape) - min(max(first, 0), attacked_at)
     return played / due
 
@@ -148,7 +150,7 @@ def main(name, program, folder):
         camera = in_background(lambda: publish(visitor, studio, folder, BEGINS_S + attack.rtmp_reconnect_s))
     else:
         camera = in_background(lambda: encoder.roll(began))
-    viewers, flags = [], ["--no-port-mapping", "--listen", f"0.0.0.0:{PORT}", *attack.viewer_flags]
+    viewers, flags = [], ["--no-port-mapping", "--format", "mp4", "--listen", f"0.0.0.0:{PORT}", *attack.viewer_flags]
     for home, own_link in zip(homes, links):
         viewers.append(Viewer(program, home, own_link, folder / f"viewer{len(viewers)}", "regular", flags))
         time.sleep(JOINS_S / len(homes))
@@ -176,7 +178,7 @@ def main(name, program, folder):
     tap.wait()
     if attack.rtmp_reconnect_s:
         # It has been remuxed, so what was due is what the origin recorded.
-        tape = subprocess.run([program, "export", folder / "data"], capture_output=True, check=True).stdout
+        tape = subprocess.run([program, "export", "--format", "mp4", folder / "data"], capture_output=True, check=True).stdout
         attacked_at = len(tape) * BEGINS_S // LENGTH_S
     played = share_played(viewers, tape, attacked_at)
     checks = [

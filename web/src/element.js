@@ -3,8 +3,10 @@
 import { Session } from "./session.js";
 import { View } from "./view.js";
 
+const ATTRIBUTES = ["link", "ticket", "stun", "key-system", "license-url"];
+
 class SwarmcastPlayer extends HTMLElement {
-  static observedAttributes = ["link", "ticket", "stun"];
+  static observedAttributes = ATTRIBUTES;
 
   #view = new View(this.attachShadow({ mode: "open" }));
   #session;
@@ -38,11 +40,16 @@ class SwarmcastPlayer extends HTMLElement {
   }
 
   #options() {
-    const [link, ticket, stun] = ["link", "ticket", "stun"].map((it) =>
+    const [link, ticket, stun, keySystem, licenseUrl] = ATTRIBUTES.map((it) =>
       this.getAttribute(it)?.trim(),
     );
     const suffix = ticket ? `${link?.includes("?") ? "&" : "?"}ticket=${ticket}` : "";
-    return { link: (link ?? "") + suffix, stun: stun ? stun.split(/[\s,]+/) : undefined };
+    return {
+      link: (link ?? "") + suffix,
+      stun: stun ? stun.split(/[\s,]+/) : undefined,
+      keySystem,
+      licenseUrl,
+    };
   }
 
   #show(state, detail) {

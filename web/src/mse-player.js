@@ -1,56 +1,27 @@
-// Verified MPEG-TS in, a steady picture out, by way of mpegts.js and Media Source Extensions.
+// Verified video in, a steady picture out, by way of Media Source Extensions.
 
-import mpegts from "mpegts.js";
-import { DiscontinuityDetector } from "./discontinuity.js";
 import { isStale, steer } from "./catch-up.js";
+import { DiscontinuityDetector } from "./discontinuity.js";
+import { Mp4Source } from "./mp4-source.js";
+import { TsSource } from "./ts-source.js";
+
+export { canPlay } from "./ts-source.js";
 
 /** The least in hand is taken over this many steps, which come this often: about three seconds. */
 const MEMORY = 30;
 const STEP_MS = 100;
 
-mpegts.LoggingControl.enableAll = false;
-
 const seconds = () => performance.now() / 1000;
-
-export const canPlay = () => mpegts.isSupported();
-
-/** Our end of the library's input. Bytes wait here until it is ready for them. */
-function createFeed() {
-  const waiting = [];
-  let loader;
-  let offset = 0;
-  const flush = () => {
-    while (loader && waiting.length > 0) {
-      const { buffer, length } = waiting.shift();
-      offset += length;
-      loader.onDataArrival(buffer, offset - length, offset);
-    }
-  };
-  class Loader extends mpegts.BaseLoader {
-    open() {
-      this._status = mpegts.LoaderStatus.kBuffering;
-      loader = this;
-      queueMicrotask(flush);
-    }
-    abort() {
-      loader = undefined;
-    }
-  }
-  const push = (bytes) => {
-    waiting.push(bytes.slice());
-    queueMicrotask(flush);
-  };
-  return { Loader, push };
-}
 
 export class MsePlayer {
   #video;
   #still;
   #listener;
-  #player;
-  #feed;
-  /** After a skip or a discontinuity, nothing can be decoded before the next keyframe. */
+  #source;
+  /** The source can go no further, and another is made at the next keyframe. */
   #broken = true;
+  #init;
+  #hasAppended = false;
   #discontinuities = new DiscontinuityDetector();
   #bufferLevels = [];
   /** When the newest generation, and the frame on screen, left the origin. In seconds. */
@@ -61,7 +32,7 @@ export class MsePlayer {
     [this.#video, this.#still, this.#listener] = [video, still, listener];
     video.addEventListener("loadedmetadata", () => this.#step(), { signal });
     video.addEventListener("loadeddata", () => (still.hidden = true), { signal });
-    video.addEventListener("error", () => this.skip(), { signal });
+    video.addEventListener("error", () => this.#onError(false), { signal });
     const stepper = setInterval(() => this.#step(), STEP_MS);
     signal.addEventListener("abort", () => {
       clearInterval(stepper);
@@ -80,39 +51,50 @@ export class MsePlayer {
     return buffered.length > 0 ? buffered.end(buffered.length - 1) - currentTime : 0;
   }
 
-  play(bytes, keyframe, delay) {
-    if (this.#discontinuities.jumps(bytes)) this.skip();
-    if (this.#broken && !keyframe) return;
-    if (this.#broken) this.#restart();
-    this.#feed.push(bytes);
-    this.#ingestTime.newest = seconds() - delay;
+  appendTs(bytes, keyframe) {
+    if (this.#discontinuities.jumps(bytes) || this.#source instanceof Mp4Source)
+      this.#broken = true;
+    this.#append(keyframe, (onError) => new TsSource(this.#video, onError), bytes);
   }
 
+  appendInit(bytes, type) {
+    this.#init = { bytes: bytes.slice(), type };
+    this.#broken ||= !this.#source.accepts?.(this.#init);
+    if (!this.#broken) this.#source.appendInit(this.#init);
+  }
+
+  appendChunk(bytes, keyframe, offset, isSeamless) {
+    const createSource = (onError) => new Mp4Source(this.#video, this.#init, onError);
+    this.#append(keyframe, createSource, bytes, offset, keyframe && !isSeamless);
+  }
+
+  /** The generation whose video has just been appended is `delay` seconds old. */
+  play(delay) {
+    if (this.#hasAppended) this.#ingestTime.newest = seconds() - delay;
+    this.#hasAppended = false;
+  }
+
+  /** CMAF chunks come with the gap closed, but mpegts.js must start afresh. */
   skip() {
-    this.#broken = true;
+    this.#broken ||= this.#source instanceof TsSource;
   }
 
-  /** A fresh decoder has no timestamps to reconcile. The last frame stays up until it has one. */
-  #restart() {
-    this.#stop();
-    [this.#feed, this.#broken, this.#bufferLevels] = [createFeed(), false, []];
-    const options = {
-      customLoader: this.#feed.Loader,
-      enableStashBuffer: false,
-      lazyLoad: false,
-      autoCleanupSourceBuffer: true,
-      autoCleanupMaxBackwardDuration: 30,
-      autoCleanupMinBackwardDuration: 15,
-    };
-    this.#player = mpegts.createPlayer({ type: "mpegts", isLive: true, url: "swarm" }, options);
-    this.#player.on(mpegts.Events.ERROR, (_, detail, info) => {
-      this.skip();
-      const unsupported = /Unsupported/.test(detail) || /addSourceBuffer/.test(info?.msg);
-      if (unsupported) this.#listener.undecodable();
-    });
-    this.#player.attachMediaElement(this.#video);
-    this.#player.load();
-    this.resume();
+  /** While a new source starts, the last frame stays up. */
+  #append(keyframe, createSource, ...media) {
+    if (this.#broken && !keyframe) return;
+    if (this.#broken) {
+      this.#stop();
+      [this.#broken, this.#bufferLevels] = [false, []];
+      this.#source = createSource((isUnsupported) => this.#onError(isUnsupported));
+      this.resume();
+    }
+    this.#source.append(...media);
+    this.#hasAppended = true;
+  }
+
+  #onError(isUnsupported) {
+    this.#broken = true;
+    if (isUnsupported) this.#listener.undecodable();
   }
 
   #stop() {
@@ -121,16 +103,18 @@ export class MsePlayer {
       Object.assign(still, { width: video.videoWidth, height: video.videoHeight, hidden: false });
       still.getContext("2d").drawImage(video, 0, 0);
     }
-    this.#player?.destroy();
-    this.#player = undefined;
+    this.#source?.close();
+    this.#source = undefined;
   }
 
   #step() {
     const video = this.#video;
     const { buffered } = video;
     if (buffered.length > 0) {
-      const start = buffered.start(buffered.length - 1);
-      if (video.currentTime < start && video.readyState < video.HAVE_FUTURE_DATA) {
+      // It has stopped at a hole, or before the first frame.
+      const starts = Array.from(buffered, (_, nth) => buffered.start(nth));
+      const start = starts.find((it) => it > video.currentTime);
+      if (start !== undefined && video.readyState < video.HAVE_FUTURE_DATA) {
         video.currentTime = start;
       }
       const { bufferLevel } = this;

@@ -1,6 +1,7 @@
 // One viewing of one link: the swarm, the picture, and which state to show.
 
 import { isStale } from "./catch-up.js";
+import { Keys } from "./eme.js";
 import { MsePlayer, canPlay } from "./mse-player.js";
 import { Sharing } from "./sharing.js";
 import { BadLink, Swarm } from "./swarm.js";
@@ -16,6 +17,7 @@ export class Session {
   #membership = new AbortController();
   #swarm;
   #player;
+  #keys;
   #sharing;
   #began = performance.now();
   /** What the core last said, and when. */
@@ -33,6 +35,7 @@ export class Session {
       undecodable: () => this.#finish("no-video"),
     };
     this.#player = new MsePlayer(view.video, view.part("canvas"), playerListener, signal);
+    this.#keys = new Keys(view.video, options, () => this.#finish("no-key"), signal);
     this.#sharing = new Sharing(view.part("select"), () => this.#applyLimit(), signal);
     view.part(".start").addEventListener("click", () => this.#player.resume(), { signal });
     for (const event of ["loadeddata", "timeupdate"]) {
@@ -55,9 +58,15 @@ export class Session {
     if (typeof RTCPeerConnection !== "function") return this.#finish("no-webrtc");
     if (!canPlay()) return this.#finish("no-video");
     const listener = {
-      play: (...generation) => {
+      appendTs: (...media) => this.#player.appendTs(...media),
+      appendInit: (bytes, type, keyIds) => {
+        this.#keys.expect(type, keyIds);
+        this.#player.appendInit(bytes, type);
+      },
+      appendChunk: (...media) => this.#player.appendChunk(...media),
+      play: (delay) => {
         this.#generations.played += 1;
-        this.#player.play(...generation);
+        this.#player.play(delay);
       },
       skip: (generations) => {
         this.#generations.skipped += generations;

@@ -80,6 +80,12 @@ const STATES = {
     "This browser can’t play this video",
     "Update it, or try another browser.",
   ],
+  "no-key": [
+    "stopped",
+    "Error",
+    "This video is protected",
+    "This browser couldn’t get a licence for it. Sign in again, or try another browser.",
+  ],
   "no-core": [
     "stopped",
     "Error",

@@ -27,7 +27,7 @@ export class BadLink extends Error {}
 
 /**
  * A member of one broadcast's swarm, until `signal` aborts.
- * `listener` has `play(bytes, keyframe, delay)`, `skip(generations)` and `setState(name, seconds)`.
+ * `listener` has the methods of the core's `Host` that concern the video and the state.
  */
 export class Swarm {
   /** Whether a tracker has ever replied, and whether a channel has ever opened. */

@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
+use swarmcast_media::Format;
 
 /// Opens an `--output`, which must not be a screen.
 pub fn open(path: &Path) -> Result<File> {
@@ -21,4 +22,22 @@ pub fn open(path: &Path) -> Result<File> {
 pub fn create(path: &Path, flag: &str) -> Result<File> {
     File::create(path)
         .map_err(|error| anyhow!("cannot write {}: {error}; check {flag}", path.display()))
+}
+
+/// `--format`: what to make of a stream that the swarm carries as CMAF.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum FormatChoice {
+    /// MPEG-TS, in which players can follow a change of quality or encoder
+    Ts,
+    /// The fragmented MP4 that the origin signed
+    Mp4,
+}
+
+/// With no choice made, a file's name decides.
+pub fn format(choice: Option<FormatChoice>, path: &Path) -> Format {
+    match choice {
+        Some(FormatChoice::Mp4) => Format::Mp4,
+        None if path.extension().is_some_and(|it| it == "mp4") => Format::Mp4,
+        _ => Format::Ts,
+    }
 }

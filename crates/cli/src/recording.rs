@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
+use swarmcast_media::Remuxer;
 use swarmcast_node::log::{Finding, replay};
 use swarmcast_proto::{Generation, GenerationId};
 
@@ -28,6 +29,10 @@ pub struct ExportArgs {
     /// Where to write; - is standard output
     #[arg(long, value_name = "FILE", default_value = "-")]
     output: PathBuf,
+    /// What to write of a stream that is carried as CMAF. An encrypted one is always MP4, and MPEG-TS
+    /// is never changed [default: ts, or mp4 for a FILE.mp4]
+    #[arg(long)]
+    format: Option<output::FormatChoice>,
 }
 
 pub fn verify(args: &VerifyArgs) -> Result<()> {
@@ -67,11 +72,12 @@ pub fn verify(args: &VerifyArgs) -> Result<()> {
 pub fn export(args: &ExportArgs) -> Result<()> {
     let stream = link_file::read(&args.data)?.stream;
     let mut output = output::open(&args.output)?;
+    let mut remuxer = Remuxer::new(output::format(args.format, &args.output));
     let (mut last, mut flaws) = (None, 0_u64);
     let outcome = replay(&args.data, &stream, |finding| -> Result<()> {
         match finding {
             Finding::Intact(generation) if is_playable_after(last, &generation) => {
-                output.write_all(generation.bytes())?;
+                output.write_all(&remuxer.push(&generation).bytes)?;
                 last = Some(generation.id());
             }
             Finding::Flawed { .. } => flaws += 1,

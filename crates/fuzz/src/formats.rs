@@ -1,6 +1,6 @@
 //! The parsers that read what strangers write.
 
-use swarmcast_node::ts::{PACKET_BYTES, Packet, Reader, Restamper};
+use swarmcast_media::ts::{PACKET_BYTES, Packet, Reader, Restamper};
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
 use swarmcast_proto::wire::{Downstream, TrackerMessage, Upstream};
 use swarmcast_proto::{Instant, MAX_MESSAGE, Params, StreamUrl, TimeDelta};

@@ -2,6 +2,7 @@
 //!
 //! `make fuzz` searches for such bytes; `make test` replays the inputs in `corpus/`.
 
+mod containers;
 mod formats;
 mod http;
 mod log;
@@ -12,6 +13,7 @@ mod script;
 mod ticket;
 mod time_limit;
 
+pub use containers::{input, remux};
 pub use formats::{ts, watch_link, wire};
 pub use http::http;
 pub use log::log;

@@ -84,3 +84,13 @@ fn no_rtmp_client_publishes_without_the_key_or_stalls_an_origin() {
 fn no_request_to_a_viewers_port_stalls_it_or_names_another_site() {
     replay("player_http", |input| time_limited(swarmcast_fuzz::player_http, input));
 }
+
+#[test]
+fn no_input_crashes_an_origin() {
+    replay("input", swarmcast_fuzz::input);
+}
+
+#[test]
+fn no_signed_video_crashes_a_viewer() {
+    replay("remux", swarmcast_fuzz::remux);
+}

@@ -25,13 +25,15 @@ mod samples;
 mod socket;
 mod tcp;
 mod throttle;
-pub mod ts;
 mod udp;
 mod webrtc;
 
 pub use driver::{Driver, fresh_seed};
 pub use egress::Egress;
-pub use ingest::{Ingest, IngestError, IngestTimestamper, Input, Protocol, RtmpError, RtmpSession};
+pub use ingest::{
+    Ingest, IngestBuilder, IngestError, IngestTimestamper, Input, Protocol, Renditions, RtmpError,
+    RtmpSession, Rung,
+};
 pub use port_map::{Forward, PortMap};
 pub use recorder::{Progress, Recorder};
 pub use socket::Socket;

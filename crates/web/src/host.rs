@@ -29,9 +29,23 @@ extern "C" {
     #[wasm_bindgen(method)]
     pub fn post(this: &Host, request: u32, authority: &str, body: &[u8]);
 
-    /// Plays a verified generation, which is `delay` seconds behind the origin at most.
+    /// A verified generation is played, `delay` seconds behind the origin at most. Its video has
+    /// just been appended, as far as it is complete.
     #[wasm_bindgen(method)]
-    pub fn play(this: &Host, bytes: &[u8], keyframe: bool, delay: f64);
+    pub fn play(this: &Host, delay: f64);
+
+    /// Appends whole packets of MPEG-TS.
+    #[wasm_bindgen(method, js_name = appendTs)]
+    pub fn append_ts(this: &Host, bytes: &[u8], keyframe: bool);
+
+    /// Appends an initialisation segment that differs from the last. `key_ids` has 16 bytes for each
+    /// key that the browser will not ask for by itself.
+    #[wasm_bindgen(method, js_name = appendInit)]
+    pub fn append_init(this: &Host, bytes: &[u8], media_type: &str, key_ids: &[u8]);
+
+    /// Appends a CMAF chunk, which follows on from the last once `offset` seconds are added.
+    #[wasm_bindgen(method, js_name = appendChunk)]
+    pub fn append_chunk(this: &Host, bytes: &[u8], keyframe: bool, offset: f64, is_seamless: bool);
 
     /// What is played next will not follow on from what was played last.
     #[wasm_bindgen(method)]

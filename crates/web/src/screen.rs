@@ -1,7 +1,8 @@
 //! Telling the page what to play and show.
 
+use swarmcast_media::{Assembler, Container, Segment};
 use swarmcast_proto::wire::{Denial, VersionMismatch};
-use swarmcast_proto::{Event, GenerationId, Instant, Refusal, State};
+use swarmcast_proto::{Event, Generation, GenerationId, Instant, Refusal, State};
 
 use crate::Host;
 
@@ -9,6 +10,7 @@ use crate::Host;
 #[derive(Default)]
 pub struct Screen {
     last: Option<GenerationId>,
+    assembler: Assembler,
 }
 
 impl Screen {
@@ -19,18 +21,39 @@ impl Screen {
                 if self.last.is_some_and(|last| id <= last) || now > deadline {
                     return;
                 }
-                match self.last.replace(id) {
-                    Some(last) if last.epoch != id.epoch => host.skip(0),
-                    Some(last) if last.seq + 1 < id.seq => host.skip(id.seq - last.seq - 1),
-                    _ => {}
+                let skipped = match self.last.replace(id) {
+                    Some(last) if last.epoch != id.epoch => Some(0),
+                    Some(last) if last.seq + 1 < id.seq => Some(id.seq - last.seq - 1),
+                    _ => None,
+                };
+                if let Some(generations) = skipped {
+                    self.assembler.await_keyframe();
+                    host.skip(generations);
                 }
-                host.play(generation.bytes(), generation.manifest().keyframe, delay.as_secs_f64());
+                self.append(&generation, host);
+                host.play(delay.as_secs_f64());
             }
             Event::State(state @ State::Queued { estimate }) => {
                 host.set_state(name(state), estimate.map(|wait| wait.as_secs_f64()));
             }
             Event::State(state) => host.set_state(name(state), None),
             _ => {}
+        }
+    }
+
+    fn append(&mut self, generation: &Generation, host: &Host) {
+        if self.assembler.push(generation) == Some(Container::Ts) {
+            host.append_ts(generation.bytes(), generation.manifest().keyframe);
+        }
+        for segment in self.assembler.segments() {
+            match segment {
+                Segment::Init { bytes, media_type, key_ids } => {
+                    host.append_init(&bytes, &media_type, key_ids.as_flattened());
+                }
+                Segment::Chunk { bytes, keyframe, offset_s, is_seamless } => {
+                    host.append_chunk(&bytes, keyframe, offset_s, is_seamless);
+                }
+            }
         }
     }
 }

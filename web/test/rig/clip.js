@@ -8,6 +8,8 @@ import { here } from "./network.js";
 export const FRAMES_PER_S = 25;
 /** The number is in binary along the bottom edge, one square for each bit. */
 export const BARCODE_BITS = 16;
+/** It can write encrypted fragments, which Debian 12's cannot. */
+export const RECENT_FFMPEG = here("../../../target/tools/ffmpeg");
 const VIDEO_PID = 0x100;
 const TS_PACKET = 188;
 

@@ -1,7 +1,7 @@
 //! The running origin: input in, through the log, out to the swarm.
 
 use anyhow::Result;
-use swarmcast_node::ts::Damage;
+use swarmcast_media::Damage;
 use swarmcast_node::{Driver, Ingest, Input, Recorder, WebRtc, clock};
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 
@@ -96,16 +96,17 @@ impl Broadcast {
         for _ in 0..CHUNKS_PER_TURN {
             let ingest = self.ingest.as_mut().filter(|_| self.recorder.has_room());
             let origin = self.driver.role_mut();
-            match ingest.map_or(Ok(None), Ingest::poll)? {
-                None => return Ok(false),
-                Some(Input::Packets(came, chunk, damage)) => {
-                    origin.ingest_dated(clock::now(), came, &chunk.packets, chunk.keyframe);
-                    self.read_bytes += chunk.packets.len() as u64;
-                    self.damage = damage;
+            let Some(input) = ingest.map_or(Ok(None), Ingest::poll)? else { return Ok(false) };
+            self.damage = self.ingest.as_ref().map_or(self.damage, Ingest::damage);
+            match input {
+                Input::Media(part) if part.rendition > 0 => {}
+                Input::Media(part) => {
+                    origin.ingest_dated(clock::now(), part.came, &part.bytes, part.keyframe);
+                    self.read_bytes += part.bytes.len() as u64;
                 }
-                Some(Input::End(damage)) => {
+                Input::End => {
                     origin.finish(clock::now());
-                    (self.ingest, self.damage) = (None, damage);
+                    self.ingest = None;
                 }
             }
         }
@@ -129,6 +130,7 @@ impl Broadcast {
             flow: self.flow(input),
             input,
             damage: self.damage,
+            input_warnings: self.ingest.iter().flat_map(Ingest::warnings).collect(),
             stats,
             audience,
             max_delay: self.driver.role().max_delay(),

@@ -4,9 +4,9 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Result, ensure};
+use swarmcast_media::{Damage, InputWarning};
 use swarmcast_node::Egress;
 use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
-use swarmcast_node::ts::Damage;
 use swarmcast_proto::{OriginStats, Rate, SwarmStats, TimeDelta};
 
 use crate::address;
@@ -100,6 +100,7 @@ pub struct Snapshot {
     pub flow: Flow,
     pub input: Rate,
     pub damage: Damage,
+    pub input_warnings: Vec<InputWarning>,
     pub stats: OriginStats,
     pub audience: SwarmStats,
     pub max_delay: TimeDelta,
@@ -108,11 +109,13 @@ pub struct Snapshot {
 impl Snapshot {
     pub fn reading(&self) -> Reading {
         let warnings = [self.flow.warning(), lateness(&self.audience), shortage(&self.audience)];
+        let of_input = self.input_warnings.iter().cloned();
+        let of_input = of_input.map(|InputWarning { code, text }| Warning { code, text });
         Reading {
             drops: Default::default(),
             state: self.flow.name(),
             ready: self.flow == Flow::Live,
-            warnings: warnings.into_iter().flatten().collect(),
+            warnings: warnings.into_iter().flatten().chain(of_input).collect(),
             figures: self.figures(),
         }
     }

@@ -6,26 +6,36 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::task::Waker;
+use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
-use swarmcast_node::{Ingest, IngestTimestamper, Protocol, fresh_seed};
+use anyhow::{Result, anyhow, bail, ensure};
+use swarmcast_media::MAX_RENDITIONS;
+use swarmcast_node::{
+    Egress, Ingest, IngestTimestamper, Protocol, Renditions, Rung, WebRtc, fresh_seed,
+};
 
+use crate::quantity::parse_rate;
 use crate::status::Status;
 use crate::{MAX_DELAY, address};
 
 const KEY_FILE: &str = "input-key";
 /// What SRT allows of a passphrase.
 const KEY_LENGTHS: std::ops::RangeInclusive<usize> = 10..=64;
+const HEIGHTS: std::ops::RangeInclusive<u16> = 90..=2160;
 
 #[derive(clap::Args)]
 #[group(id = "source")]
 pub struct Args {
     /// The video: srt://IP:PORT, rtmp://IP:PORT or udp://IP:PORT to listen for an encoder; a file
-    /// to play in real time; or MPEG-TS from a named pipe, or - for standard input
+    /// to play in real time; or MPEG-TS or fragmented MP4 from a named pipe, or - for standard input.
+    /// Repeat it for more renditions
     #[arg(long, value_name = "SOURCE", default_value = "-", value_parser = parse_source)]
-    input: Source,
+    input: Vec<Source>,
+    /// Have ffmpeg encode these renditions of the input, such as 720p:2Mbit,1Mbit,500kbit
+    #[arg(long, value_name = "RATES", value_parser = parse_rung, value_delimiter = ',')]
+    #[arg(num_args = 0..=1, default_missing_values = ["2Mbit", "1Mbit", "500kbit"])]
+    ladder: Vec<Rung>,
     /// The SRT passphrase or RTMP stream key [default: a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
@@ -62,39 +72,92 @@ fn parse_source(text: &str) -> Result<Source, &'static str> {
     })
 }
 
+fn parse_rung(text: &str) -> Result<Rung, String> {
+    let (height, rate) = text.split_once(':').map_or((None, text), |(it, rate)| (Some(it), rate));
+    let mut rung = Rung::at(parse_rate(rate).map_err(|error| error.to_string())?);
+    if let Some(height) = height {
+        let height = height.trim_end_matches('p').parse().ok().filter(|it| HEIGHTS.contains(it));
+        rung.height = height.ok_or("write a height from 90p to 2160p, as in 720p:2Mbit")?;
+    }
+    (rung.rate >= Rung::MIN_RATE).then_some(rung).ok_or("each needs 150kbit or more".into())
+}
+
 /// Begins to watch standard input. The sooner this is done, the likelier that it is still empty.
 pub fn watch_stdin() -> IngestTimestamper {
     IngestTimestamper::inherited(io::stdin(), MAX_DELAY)
 }
 
-/// Opens the input, and tells the operator how an encoder can reach it: by the `advertised` host,
-/// unless the input listens on one address only.
+/// Opens the inputs, and tells the operator how an encoder can reach each: by the `advertised` host,
+/// unless it listens on one address only.
 pub fn start(
     args: &Args,
     data: &Path,
     advertised: Option<&str>,
     stdin: IngestTimestamper,
-    waker: Waker,
+    socket: &mut WebRtc,
     status: &Status,
 ) -> Result<Ingest> {
-    let (scheme, address) = match args.input {
-        Source::Encoder(scheme, address) => (scheme, address),
-        Source::Path(ref path) => {
-            let idle = args.input_key.is_none() && args.end_after.is_none();
-            ensure!(idle, "--input-key and --end-after are for an encoder; check --input");
-            return open(path, stdin, waker);
+    let mut ingest = Ingest::builder(renditions(args)?, socket.beneath().waker())?;
+    let mut stdin = Some(stdin);
+    // Opening a named pipe waits for its writer, which may open several in any order.
+    let pipes: Vec<_> =
+        args.input.clone().into_iter().map(|it| thread::spawn(|| open_pipe(it))).collect();
+    for (source, pipe) in args.input.iter().zip(pipes) {
+        match (source, pipe.join().expect("it does not panic")?) {
+            (Source::Path(path), Some((input, timestamper))) => {
+                ingest.read(input, stdin.take_if(|_| path == "-").unwrap_or(timestamper));
+            }
+            (Source::Path(path), None) => ingest.play(path)?,
+            (&Source::Encoder(scheme, address), _) => {
+                let protocol = protocol(scheme, args, data, socket.egress())?;
+                let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
+                let bound = ingest.listen(protocol, address, end_after)?;
+                status.note(directions(scheme, bound, advertised, args, data));
+            }
         }
-    };
-    let protocol = match scheme {
+    }
+    Ok(ingest.build())
+}
+
+fn renditions(args: &Args) -> Result<Renditions> {
+    let has_encoder = args.input.iter().any(|source| matches!(source, Source::Encoder(..)));
+    ensure!(
+        has_encoder || (args.input_key.is_none() && args.end_after.is_none()),
+        "--input-key and --end-after are for an encoder; check --input"
+    );
+    ensure!(
+        args.input.len().max(args.ladder.len()) <= MAX_RENDITIONS,
+        "there can be {MAX_RENDITIONS} renditions at most; check --input and --ladder"
+    );
+    let paths: Vec<_> = args.input.iter().filter(|it| matches!(it, Source::Path(_))).collect();
+    let is_repeated = |n| paths[..n].contains(&paths[n]);
+    ensure!(!(0..paths.len()).any(is_repeated), "an input is named twice; check --input");
+    Ok(match (args.input.len(), args.ladder.len()) {
+        (1, 0) => Renditions::Tracks,
+        (_, 0) => Renditions::Inputs,
+        (1, _) => Renditions::Ladder(args.ladder.clone()),
+        _ => bail!("--ladder makes its renditions from one input; give --input once"),
+    })
+}
+
+fn protocol(scheme: Scheme, args: &Args, data: &Path, egress: &Egress) -> Result<Protocol> {
+    Ok(match scheme {
         Scheme::Srt => Protocol::Srt(obtain_key(args, data)?),
-        Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?),
+        Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, egress.clone()),
         Scheme::Udp => {
             ensure!(args.input_key.is_none(), "UDP cannot check --input-key; use srt:// instead");
             Protocol::Udp
         }
-    };
-    let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
-    let (ingest, bound) = Ingest::listen(protocol, address, end_after, waker)?;
+    })
+}
+
+fn directions(
+    scheme: Scheme,
+    bound: SocketAddr,
+    advertised: Option<&str>,
+    args: &Args,
+    data: &Path,
+) -> String {
     let to = match advertised.filter(|_| bound.ip().is_unspecified()) {
         Some(host) => format!("{host}:{}", bound.port()),
         None => address::reachable(bound).to_string(),
@@ -103,26 +166,26 @@ pub fn start(
         Some(_) => "KEY is your --input-key".into(),
         None => format!("KEY is in {}", data.join(KEY_FILE).display()),
     };
-    status.note(match scheme {
+    match scheme {
         Scheme::Srt => format!("Publish to srt://{to}?passphrase=KEY where {key}"),
         Scheme::Rtmp => format!("Publish to rtmp://{to}/live/KEY where {key}"),
         Scheme::Udp => format!("Publish to udp://{to}?pkt_size=1316 as anyone who reaches it can"),
-    });
-    Ok(ingest)
+    }
 }
 
-fn open(path: &Path, stdin: IngestTimestamper, waker: Waker) -> Result<Ingest> {
+/// `None` unless it is standard input or a named pipe.
+fn open_pipe(source: Source) -> Result<Option<(File, IngestTimestamper)>> {
+    let Source::Path(path) = source else { return Ok(None) };
     let input = match path.to_str() {
         Some("-") => io::stdin().as_fd().try_clone_to_owned().map(File::from),
-        _ if path.is_file() => return Ok(Ingest::play(path, waker)?),
-        _ => File::open(path),
+        _ if path.is_file() => return Ok(None),
+        _ => File::open(&path),
     };
     let input =
         input.map_err(|error| anyhow!("cannot open {}: {error}; check --input", path.display()))?;
     ensure!(!input.is_terminal(), "the input is a terminal; pipe MPEG-TS in, as --help shows");
-    let timestamper =
-        if path == "-" { stdin } else { IngestTimestamper::inherited(&input, MAX_DELAY) };
-    Ok(Ingest::start(input, timestamper, waker))
+    let timestamper = IngestTimestamper::inherited(&input, MAX_DELAY);
+    Ok(Some((input, timestamper)))
 }
 
 /// There is always a key: an open port would let anyone broadcast under the origin's signature.

@@ -24,7 +24,7 @@ use broadcast::Broadcast;
 pub const EXAMPLE: &str = "\
 Examples:
   swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935
-  swarmcast origin --data match --cap 12Mbit --input match.mp4
+  swarmcast origin --data match --cap 12Mbit --input match.mp4 --ladder
   ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
 
 The broadcast ends when a file or pipe does; an encoder may leave and come back.
@@ -85,7 +85,9 @@ pub fn run(args: &Args) -> Result<()> {
     link_file::write(&args.data, &link)?;
     let status = Status::start_as(args.log.log_format);
     let host = args.advertise.as_ref().and(link.origin.rsplit_once(':')).map(|(host, _port)| host);
-    let ingest = input::start(&args.input, &args.data, host, stdin, socket.waker(), &status)?;
+    let cap = socket.prepare_for(args.cap)?;
+    let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
+    let ingest = input::start(&args.input, &args.data, host, stdin, &mut socket, &status)?;
 
     let stop = Stop::on_signals()?;
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
@@ -106,8 +108,6 @@ pub fn run(args: &Args) -> Result<()> {
         cap: Some(args.cap),
         max_connections: ORIGIN_CONNECTIONS,
     };
-    let cap = socket.prepare_for(args.cap)?;
-    let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let reporter = dashboard::start(&args.dashboard, socket.egress(), &status)?;
     if let bytes @ 1.. = log.discarded_bytes() {
         status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));

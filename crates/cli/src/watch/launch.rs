@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::ValueEnum;
+use swarmcast_media::Format;
 use swarmcast_node::clock;
 use swarmcast_node::player::{self, CatchUp, CatchUpBy, PlayerCommand, Queue};
 
@@ -155,6 +156,6 @@ fn write_speeds(mut stdin: ChildStdin, command: &'static str) -> Input {
 
 fn write_video(stdin: ChildStdin) -> Input {
     let (queue, writer) = player::queue();
-    thread::spawn(move || writer.run(&mut File::from(OwnedFd::from(stdin)), |_| {}));
+    thread::spawn(move || writer.run(Format::Ts, &mut File::from(OwnedFd::from(stdin)), |_| {}));
     Input::Video(queue)
 }

@@ -25,6 +25,10 @@ pub struct Args {
     /// Also write the stream here; - is standard output
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// What to write of a stream that is carried as CMAF. An encrypted one is always MP4, and MPEG-TS
+    /// is never changed [default: ts, or mp4 for a FILE.mp4]
+    #[arg(long)]
+    format: Option<output::FormatChoice>,
     /// Write a line of JSON here for each generation played or skipped
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
@@ -56,7 +60,8 @@ impl Players {
         let listener = listen(args)?;
         let http_address = listener.local_addr()?;
         // With no `--output`, generations are still played, so that they are reported alike.
-        let mut sink = output::open(args.output.as_deref().unwrap_or("/dev/null".as_ref()))?;
+        let path = args.output.as_deref().unwrap_or("/dev/null".as_ref());
+        let (mut sink, format) = (output::open(path)?, output::format(args.format, path));
         let file =
             args.events.as_deref().map(|path| output::create(path, "--events")).transpose()?;
         let events = Arc::new(Events::new(file));
@@ -64,7 +69,7 @@ impl Players {
         let (for_output, for_http) = (events.clone(), events.clone());
         let (output, writer) = player::queue();
         let output_thread = thread::spawn(move || {
-            writer.run(&mut sink, |outcome| for_output.record(&outcome, None))
+            writer.run(format, &mut sink, |outcome| for_output.record(&outcome, None))
         });
         let admits: fn(IpAddr) -> bool = if args.lan { address::is_private } else { |_| true };
         let access = Access { admits, origins: args.allowed_origins.clone() };

@@ -5,6 +5,7 @@
 mod bad_input;
 mod broadcast;
 mod certificates;
+mod containers;
 mod deployment;
 #[cfg(target_os = "linux")]
 mod homes;

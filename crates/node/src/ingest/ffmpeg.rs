@@ -1,4 +1,4 @@
-//! ffmpeg as a helper process, which unwraps and repacks streams and never re-encodes them.
+//! ffmpeg as a helper process, which turns other containers into MPEG-TS, and encodes a ladder.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::iter;
@@ -11,11 +11,14 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use swarmcast_proto::Instant;
 
 use super::source::{PipeReader, Source};
-use super::{IngestError, IngestTimestamper};
+use super::{IngestError, IngestTimestamper, Rung, ladder};
 use crate::clock;
 
-/// Writes the first picture and sound as MPEG-TS, each packet as soon as it is made.
-pub const REPACK: &str = "-map 0:V:0? -map 0:a:0? -c copy -flush_packets 1 -f mpegts pipe:1";
+const COPY: &str = "-map 0:V:0? -map 0:a:0? -c copy";
+/// Each packet as soon as it is made, and each frame with its length, so that its end is known.
+pub const WRITE_TS: &str = "-flush_packets 1 -omit_video_pes_length 0 -f mpegts pipe:1";
+/// A live stream with no sound is waited for this long, and not for up to 90 s.
+const READ_PIPE: &str = "-analyzeduration 1000000 -i pipe:0";
 
 /// Gives ffmpeg the lines of its input up to an empty one, and runs it until that input closes, as
 /// it does however we die. One that waits for an encoder writes nothing, so it would never notice.
@@ -25,15 +28,31 @@ const WATCHDOG_SCRIPT: &str = r#"
     printf %s "$text" | ffmpeg "$@" &
     exec >&- 2>&-; read -r _; kill -9 $!; wait"#;
 
-/// Checks that ffmpeg is installed and can read `protocol`.
-pub fn require(protocol: &str) -> Result<(), IngestError> {
-    let listing = Command::new("ffmpeg").args(["-v", "quiet", "-protocols"]).output();
-    let listing =
-        listing.map_err(|error| IngestError::NoFfmpeg(format!("which fails ({error})")))?;
-    if String::from_utf8_lossy(&listing.stdout).split_whitespace().any(|name| name == protocol) {
-        return Ok(());
+/// Checks that ffmpeg is installed and has `feature`, which is a protocol or an encoder.
+pub fn require(feature: &str) -> Result<(), IngestError> {
+    for list in ["-protocols", "-encoders"] {
+        let listing = Command::new("ffmpeg").args(["-v", "quiet", list]).output();
+        let listing =
+            listing.map_err(|error| IngestError::NoFfmpeg(format!("which fails ({error})")))?;
+        if String::from_utf8_lossy(&listing.stdout).split_whitespace().any(|name| name == feature) {
+            return Ok(());
+        }
     }
-    Err(IngestError::NoFfmpeg(format!("and this one was built without {protocol}")))
+    Err(IngestError::NoFfmpeg(format!("and this one was built without {feature}")))
+}
+
+/// Options, between spaces, that encode a ladder, or with none copy the first picture and sound.
+pub fn output_options(rungs: &[Rung]) -> String {
+    format!("{} {WRITE_TS}", if rungs.is_empty() { COPY.into() } else { ladder::options(rungs) })
+}
+
+/// MPEG-TS that ffmpeg makes of a stream.
+pub fn convert<S: Source>(input: S, rungs: &[Rung]) -> Result<impl Source + use<S>, IngestError> {
+    let options = format!("{READ_PIPE} {}", output_options(rungs));
+    let (mut pipe, ffmpeg) = Ffmpeg::spawn(Command::new("ffmpeg"), options.split(' '))
+        .map_err(|error| IngestError::NoFfmpeg(format!("which fails ({error})")))?;
+    thread::spawn(move || input.map_while(Result::ok).try_for_each(|it| pipe.write_all(&it.1)));
+    Ok(ffmpeg.started()?)
 }
 
 /// A running ffmpeg's output.
@@ -45,13 +64,6 @@ pub struct Ffmpeg {
 }
 
 impl Ffmpeg {
-    /// One that reads what is written to the pipe returned, and ends when that closes.
-    pub fn filter<'a>(
-        arguments: impl IntoIterator<Item = &'a str>,
-    ) -> io::Result<(ChildStdin, Self)> {
-        Self::spawn(Command::new("ffmpeg"), arguments)
-    }
-
     /// One that finds its own input, or is told it by a `script` of whole lines. It is killed when
     /// the pipe returned closes.
     pub fn source<'a>(
@@ -83,8 +95,7 @@ impl Ffmpeg {
         Ok((input, Self { child, output, spawned, last_error: Some(last_error) }))
     }
 
-    /// What it writes.
-    pub fn output(self) -> PipeReader<Self> {
+    fn output(self) -> PipeReader<Self> {
         PipeReader { timestamper: IngestTimestamper::since(self.spawned), input: self }
     }
 

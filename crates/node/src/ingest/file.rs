@@ -1,34 +1,35 @@
-//! A recording in any container, as MPEG-TS.
+//! A recording in any container.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use super::ffmpeg::{self, Ffmpeg, REPACK};
-use super::source::{PipeReader, Source};
-use super::{IngestError, IngestTimestamper};
-use crate::clock;
-use crate::ts::{Reader, TsError};
+use swarmcast_media::{InputError, is_fragmented_mp4, ts};
 
-/// More than a [`Reader`] searches before it gives up.
+use super::ffmpeg::{self, Ffmpeg};
+use super::source::{PipeReader, Source};
+use super::{IngestError, IngestTimestamper, Rung};
+use crate::clock;
+
+/// More than a [`ts::Reader`] searches before it gives up.
 const SAMPLE_BYTES: u64 = 128 << 10;
 
-/// MPEG-TS is read as it is, and needs no ffmpeg.
-pub fn open(path: &Path) -> Result<Box<dyn Source>, IngestError> {
-    let (mut sample, mut reader) = (Vec::new(), Reader::default());
+/// Its bytes as they are, if it is MPEG-TS or fragmented MP4.
+pub fn open_as_it_is(path: &Path) -> io::Result<Option<impl Source + use<>>> {
+    let (mut sample, mut reader) = (Vec::new(), ts::Reader::default());
     File::open(path)?.take(SAMPLE_BYTES).read_to_end(&mut sample)?;
     let verdict = reader.push(&sample).and_then(|_| reader.finish());
-    if verdict != Err(TsError::NotTs) {
-        return Ok(Box::new(PipeReader {
-            input: File::open(path)?,
-            timestamper: IngestTimestamper::since(clock::now()),
-        }));
-    }
+    let is_usable = verdict != Err(InputError::UnknownFormat) || is_fragmented_mp4(&sample);
+    let (input, timestamper) = (File::open(path)?, IngestTimestamper::since(clock::now()));
+    Ok(is_usable.then_some(PipeReader { input, timestamper }))
+}
+
+/// MPEG-TS that ffmpeg makes of it.
+pub fn convert(path: &Path, ladder: &[Rung]) -> Result<impl Source + use<>, IngestError> {
     ffmpeg::require("file")?;
     let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;
-    let url = format!("file:{name}");
-    let arguments = ["-i", &url].into_iter().chain(REPACK.split(' '));
-    let (watchdog, ffmpeg) = Ffmpeg::source(arguments, "")?;
+    let (url, output) = (format!("file:{name}"), ffmpeg::output_options(ladder));
+    let (watchdog, ffmpeg) = Ffmpeg::source(["-i", &url].into_iter().chain(output.split(' ')), "")?;
     // The closure keeps the watchdog for as long as the stream is read.
-    Ok(Box::new(ffmpeg.started()?.inspect(move |_| _ = &watchdog)))
+    Ok(ffmpeg.started()?.inspect(move |_| _ = &watchdog))
 }

@@ -1,9 +1,10 @@
-//! Reads the origin's input on a thread of its own: a pipe, a file, or one encoder after another.
+//! Reads the origin's inputs, each on a thread of its own: a pipe, a file, or one encoder after another.
 
 mod ffmpeg;
 mod file;
+mod ladder;
 mod rtmp;
-mod schedule;
+mod sender;
 mod source;
 mod srt;
 mod timestamper;
@@ -12,19 +13,20 @@ mod udp;
 use std::fs::File;
 use std::io;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::task::Waker;
-use std::thread;
 use std::time::Duration;
 
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_media::{Damage, InputError, InputHealth, InputWarning, Part, TsHandling};
+use swarmcast_proto::Instant;
 
+pub use self::ladder::Rung;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
-use self::schedule::Schedule;
-use self::source::{PipeReader, Source, TimestampedReader};
+use self::sender::{IngestSender, Pacing, Report};
+use self::source::{PipeReader, Source};
 pub use self::timestamper::IngestTimestamper;
-use crate::clock;
-use crate::ts::{Chunk, Damage, Restamper, TsError};
+use crate::{Egress, clock};
 
 /// Small enough to pace a file smoothly.
 const READ_BYTES: usize = 8 << 10;
@@ -35,21 +37,21 @@ const NOTICES: usize = 16;
 /// An encoder that sends nothing for this long has gone.
 const SILENCE: Duration = Duration::from_secs(3);
 
-/// What the input has yielded.
+/// What the inputs have yielded.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Input {
-    /// The earliest that it can have come, more of the stream, and the damage met so far.
-    Packets(Instant, Chunk, Damage),
-    /// There will be no more. This is all the damage that was met.
-    End(Damage),
+    /// More of one rendition.
+    Media(Part),
+    /// There will be no more from any.
+    End,
 }
 
 /// Why the input yields no more.
 #[derive(Debug, thiserror::Error)]
 pub enum IngestError {
-    /// It is not a usable transport stream.
+    /// It is not a usable stream.
     #[error(transparent)]
-    Format(#[from] TsError),
+    Format(#[from] InputError),
     /// It cannot be read.
     #[error("cannot read the input: {0}; check --input")]
     Read(#[from] io::Error),
@@ -65,73 +67,131 @@ pub enum IngestError {
 pub enum Protocol {
     /// SRT, encrypted with this passphrase.
     Srt(String),
-    /// RTMP, published under this stream key.
-    Rtmp(String),
+    /// RTMP, published under this stream key. What strangers are sent counts against the cap.
+    Rtmp(String, Egress),
     /// MPEG-TS in plain datagrams, from anyone.
     Udp,
 }
 
-/// The receiving end of the input thread.
-pub struct Ingest {
-    inputs: Receiver<Result<Input, IngestError>>,
-    notices: Receiver<String>,
-    earliest: Instant,
+/// Where renditions come from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Renditions {
+    /// There is one input, and each of its video tracks is one.
+    Tracks,
+    /// Each input is one.
+    Inputs,
+    /// There is one input, from which ffmpeg encodes these.
+    Ladder(Vec<Rung>),
 }
 
-impl Ingest {
-    /// Starts reading. A pipe is paced by its writer, and a file by its own program clock.
-    /// `waker` is woken whenever there is something to [poll](Self::poll).
-    pub fn start(input: File, timestamper: IngestTimestamper, waker: Waker) -> Self {
-        let (mut ingest, sender) = Self::new(waker);
+/// Opens the inputs of an [`Ingest`].
+pub struct IngestBuilder {
+    ingest: Ingest,
+    renditions: Renditions,
+    reports: SyncSender<Report>,
+    notices: SyncSender<String>,
+    waker: Waker,
+}
+
+impl IngestBuilder {
+    /// Reads a pipe, which is paced by its writer, or a file, which is paced by its timestamps.
+    pub fn read(&mut self, input: File, timestamper: IngestTimestamper) {
+        let sender = self.sender();
         let is_file = input.metadata().is_ok_and(|it| it.is_file());
         if !is_file {
-            ingest.earliest = timestamper.earliest();
+            self.ingest.earliest = self.ingest.earliest.min(timestamper.earliest());
         }
-        let schedule = is_file.then(Schedule::default);
-        sender.run(|sender| sender.read(PipeReader { input, timestamper }, schedule, true));
-        ingest
+        let (input, ts) = (PipeReader { input, timestamper }, sender.pipe_handling());
+        sender.run(move |sender| match (is_file, &sender.ladder[..]) {
+            (false, _) => sender.read_live(Box::new(input), ts),
+            (true, []) => sender.read(input, ts, Pacing::File),
+            (true, ladder) => {
+                sender.read(ffmpeg::convert(input, ladder)?, TsHandling::Package, Pacing::File)
+            }
+        });
     }
 
-    /// Plays the file at `path` in real time. What is not MPEG-TS is repacked by ffmpeg.
-    pub fn play(path: &std::path::Path, waker: Waker) -> Result<Self, IngestError> {
-        let (input, (ingest, sender)) = (file::open(path)?, Self::new(waker));
-        sender.run(|sender| sender.read(input, Some(Schedule::default()), true));
-        Ok(ingest)
+    /// Plays the file at `path` in real time. What is not MPEG-TS or fragmented MP4 needs ffmpeg.
+    pub fn play(&mut self, path: &Path) -> Result<(), IngestError> {
+        let sender = self.sender();
+        let (input, ts): (Box<dyn Source>, _) = match file::open_as_it_is(path)? {
+            Some(input) if sender.ladder.is_empty() => (Box::new(input), sender.pipe_handling()),
+            _ => (Box::new(file::convert(path, &sender.ladder)?), TsHandling::Package),
+        };
+        sender.run(move |sender| sender.read(input, ts, Pacing::File));
+        Ok(())
     }
 
     /// Listens for encoders, one after another, and returns the address listened on.
     /// The input ends only if an encoder has left and none has come for `end_after`.
     pub fn listen(
+        &mut self,
         protocol: Protocol,
         address: SocketAddr,
         end_after: Option<Duration>,
-        waker: Waker,
-    ) -> Result<(Self, SocketAddr), IngestError> {
-        let (ingest, sender) = Self::new(waker);
-        let (handover, admitted) = mpsc::sync_channel(0);
-        let sessions = SessionQueue { sender: handover, notices: sender.notices.clone() };
+    ) -> Result<SocketAddr, IngestError> {
+        let (sender, admitted) = mpsc::sync_channel(0);
+        let sessions = SessionQueue { sender, notices: self.notices.clone() };
         let bound = match protocol {
             Protocol::Srt(passphrase) => srt::listen(address, passphrase, sessions),
-            Protocol::Rtmp(key) => rtmp::listen(address, key, sessions),
+            Protocol::Rtmp(key, egress) => rtmp::listen(address, key, egress, sessions),
             Protocol::Udp => udp::listen(address, sessions),
         }?;
-        sender.run(move |sender| {
+        self.sender().run(move |sender| {
             sender.read_sessions(&admitted, end_after);
             Ok(())
         });
-        Ok((ingest, bound))
+        Ok(bound)
     }
 
-    fn new(waker: Waker) -> (Self, IngestSender) {
-        let (inputs, notices) = (mpsc::sync_channel(QUEUE), mpsc::sync_channel(NOTICES));
-        let sender = IngestSender {
-            inputs: inputs.0,
-            notices: notices.0,
-            waker,
+    /// There are no more inputs.
+    pub fn build(self) -> Ingest {
+        self.ingest
+    }
+
+    fn sender(&mut self) -> IngestSender {
+        self.ingest.damage.push(Damage::default());
+        self.ingest.open += 1;
+        IngestSender {
+            index: self.ingest.open - 1,
+            is_one_of_several: self.renditions == Renditions::Inputs,
+            ladder: if let Renditions::Ladder(it) = &self.renditions { it.clone() } else { vec![] },
+            reports: self.reports.clone(),
+            notices: self.notices.clone(),
+            waker: self.waker.clone(),
             damage: Damage::default(),
-            restamper: Restamper::default(),
+            restamper: Default::default(),
+        }
+    }
+}
+
+/// The receiving end of the inputs' threads.
+pub struct Ingest {
+    reports: Receiver<Report>,
+    notices: Receiver<String>,
+    earliest: Instant,
+    /// How many inputs have not ended.
+    open: usize,
+    damage: Vec<Damage>,
+    health: InputHealth,
+}
+
+impl Ingest {
+    /// `waker` is woken whenever there is something to [poll](Self::poll).
+    pub fn builder(renditions: Renditions, waker: Waker) -> Result<IngestBuilder, IngestError> {
+        if matches!(renditions, Renditions::Ladder(_)) {
+            ffmpeg::require("libx264")?;
+        }
+        let (reports, notices) = (mpsc::sync_channel(QUEUE), mpsc::sync_channel(NOTICES));
+        let ingest = Self {
+            reports: reports.1,
+            notices: notices.1,
+            earliest: clock::now(),
+            open: 0,
+            damage: Vec::new(),
+            health: InputHealth::default(),
         };
-        (Self { inputs: inputs.1, notices: notices.1, earliest: clock::now() }, sender)
+        Ok(IngestBuilder { ingest, renditions, reports: reports.0, notices: notices.0, waker })
     }
 
     /// No input will be dated before this.
@@ -139,13 +199,41 @@ impl Ingest {
         self.earliest
     }
 
-    /// The next thing read, if any. Do not call it after the end or an error.
+    /// The next thing read, if any. Do not call it after the end or an error. An input that fails
+    /// is only logged, while there are others.
     pub fn poll(&mut self) -> Result<Option<Input>, IngestError> {
-        match self.inputs.try_recv() {
-            Ok(item) => item.map(Some),
-            Err(TryRecvError::Empty) => Ok(None),
-            Err(TryRecvError::Disconnected) => Err(io::Error::other("its reader has gone"))?,
+        loop {
+            let (index, outcome) = match self.reports.try_recv() {
+                Ok(report) => report,
+                Err(TryRecvError::Empty) => return Ok(None),
+                Err(TryRecvError::Disconnected) => Err(io::Error::other("its reader has gone"))?,
+            };
+            match outcome {
+                Ok((part, damage)) => {
+                    self.damage[index] = damage;
+                    if let Some(part) = part {
+                        self.health.observe(&part);
+                        return Ok(Some(Input::Media(part)));
+                    }
+                }
+                Err(error) if self.open == 1 => return Err(error),
+                Err(error) => tracing::warn!("Rendition {index} has failed: {error}"),
+            }
+            self.open -= 1;
+            if self.open == 0 {
+                return Ok(Some(Input::End));
+            }
         }
+    }
+
+    /// What has had to be left out.
+    pub fn damage(&self) -> Damage {
+        self.damage.iter().fold(Damage::default(), |total, &it| total + it)
+    }
+
+    /// What the broadcaster should change in the encoder.
+    pub fn warnings(&self) -> Vec<InputWarning> {
+        self.health.warnings(clock::now())
     }
 
     /// News of encoders coming, going and being refused, in sentences for the operator.
@@ -154,7 +242,7 @@ impl Ingest {
     }
 }
 
-/// One encoder's visit.
+/// One encoder's connection.
 struct Session {
     stream: Box<dyn Source>,
     /// How it came, such as "over RTMP from 192.0.2.1:50000".
@@ -176,81 +264,6 @@ impl SessionQueue {
 
     fn notify(&self, notice: String) {
         let _ = self.notices.try_send(notice);
-    }
-}
-
-/// The input thread's end.
-struct IngestSender {
-    inputs: SyncSender<Result<Input, IngestError>>,
-    notices: SyncSender<String>,
-    waker: Waker,
-    damage: Damage,
-    restamper: Restamper,
-}
-
-impl IngestSender {
-    fn run(mut self, work: impl FnOnce(&mut Self) -> Result<(), IngestError> + Send + 'static) {
-        thread::spawn(move || {
-            let outcome = work(&mut self);
-            self.send(outcome.map(|()| Input::End(self.damage)));
-        });
-    }
-
-    fn send(&self, item: Result<Input, IngestError>) -> bool {
-        self.inputs.send(item).map(|()| self.waker.wake_by_ref()).is_ok()
-    }
-
-    /// An encoder's mistake is its own: the broadcast waits for the next one.
-    fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
-        let mut patience = Duration::MAX;
-        while let Ok(Session { stream, route }) = admitted.recv_timeout(patience) {
-            let _ = self.notices.try_send(format!("An encoder connected {route}."));
-            self.restamper.splice();
-            let notice = match self.read(stream, None, false) {
-                Ok(()) => "The encoder has gone; viewers wait for it to come back.".into(),
-                Err(error) => format!("Dropped the encoder: {error}"),
-            };
-            let _ = self.notices.try_send(notice);
-            patience = end_after.unwrap_or(patience);
-        }
-    }
-
-    /// Reads to the end, or until nobody is listening. Unless it has `started`, it begins at the
-    /// first keyframe: a player in mid-stream could make nothing of what comes before.
-    fn read(
-        &mut self,
-        mut input: impl Source,
-        mut schedule: Option<Schedule>,
-        mut started: bool,
-    ) -> Result<(), IngestError> {
-        let (mut reader, began, earlier) =
-            (TimestampedReader::default(), clock::now(), self.damage);
-        loop {
-            let (chunks, has_ended) = match input.next().transpose()? {
-                Some(piece) => (reader.push(piece)?, false),
-                None => (reader.finish()?, true),
-            };
-            let Damage { places, bytes } = reader.damage();
-            self.damage = Damage { places: earlier.places + places, bytes: earlier.bytes + bytes };
-            for (mut came, mut chunk) in chunks {
-                if let Some(schedule) = &mut schedule {
-                    came =
-                        began + TimeDelta::micros(schedule.due(&chunk.packets).as_micros() as i64);
-                    thread::sleep(clock::until(came));
-                }
-                started |= chunk.keyframe;
-                if !started {
-                    continue;
-                }
-                self.restamper.apply(&mut chunk.packets);
-                if !self.send(Ok(Input::Packets(came, chunk, self.damage))) {
-                    return Ok(());
-                }
-            }
-            if has_ended {
-                return Ok(());
-            }
-        }
     }
 }
 

@@ -1,16 +1,11 @@
-//! The input as dated pieces, whose dates stay with their bytes until those are whole packets.
+//! An input, as bytes with the time at which they came.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::AsFd;
 
 use swarmcast_proto::Instant;
 
 use super::{IngestTimestamper, READ_BYTES};
-use crate::ts::{Chunk, Damage, Reader, TsError};
-
-/// Beyond this many pieces held, the oldest share a date.
-const MAX_DATES: usize = 1_024;
 
 /// Some bytes, and the earliest that they can have come.
 pub type TimestampedBytes = (Instant, Vec<u8>);
@@ -45,92 +40,5 @@ impl<R: Read + AsFd> Iterator for PipeReader<R> {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.read().transpose()
-    }
-}
-
-/// A [`Reader`] that dates each chunk by its first byte, which it may have held for any time.
-#[derive(Default)]
-pub struct TimestampedReader {
-    reader: Reader,
-    /// The date of each piece that may not all have come out, and where in the input it ends.
-    ends: VecDeque<(Instant, u64)>,
-    taken: u64,
-    /// Nothing before this place in the input is still to come out.
-    given: u64,
-}
-
-impl TimestampedReader {
-    pub fn push(
-        &mut self,
-        (came, bytes): TimestampedBytes,
-    ) -> Result<Vec<(Instant, Chunk)>, TsError> {
-        self.taken += bytes.len() as u64;
-        self.ends.push_back((came, self.taken));
-        let chunks = self.reader.push(&bytes)?;
-        Ok(self.date(chunks))
-    }
-
-    pub fn finish(&mut self) -> Result<Vec<(Instant, Chunk)>, TsError> {
-        let chunks = self.reader.finish()?;
-        Ok(self.date(chunks))
-    }
-
-    pub fn damage(&self) -> Damage {
-        self.reader.damage()
-    }
-
-    /// Damage among the chunks is not counted until after them, which makes their dates earlier.
-    fn date(&mut self, chunks: Vec<Chunk>) -> Vec<(Instant, Chunk)> {
-        let mut dated = Vec::new();
-        for chunk in chunks {
-            let (came, _) = *self.ends.front().expect("every byte was in a piece");
-            self.pass(self.given + chunk.packets.len() as u64);
-            dated.push((came, chunk));
-        }
-        self.pass(self.reader.held_from());
-        // Endless damage behind a held packet must not grow the list.
-        if self.ends.len() > MAX_DATES {
-            self.ends[1].0 = self.ends[0].0;
-            self.ends.pop_front();
-        }
-        dated
-    }
-
-    fn pass(&mut self, place: u64) {
-        self.given = place;
-        self.ends.drain(..self.ends.partition_point(|&(_, end)| end <= place));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use swarmcast_proto::TimeDelta;
-
-    use super::*;
-    use crate::ts::PACKET_BYTES;
-    use crate::ts::samples::clock_reading;
-
-    fn dates_s(reader: &mut TimestampedReader, came_s: i64, bytes: &[u8]) -> Vec<i64> {
-        let chunks =
-            reader.push((Instant::ZERO + TimeDelta::secs(came_s), bytes.to_vec())).unwrap();
-        chunks.iter().map(|(came, _)| (*came - Instant::ZERO).as_millis() / 1_000).collect()
-    }
-
-    #[test]
-    fn a_packet_that_waited_for_its_last_bytes_is_dated_by_its_first() {
-        let (mut reader, stream) = (TimestampedReader::default(), clock_reading(0).repeat(8));
-        let (first, rest) = stream.split_at(7 * PACKET_BYTES + 1);
-        assert_eq!(dates_s(&mut reader, 1, first), [1]);
-        assert_eq!(dates_s(&mut reader, 20, rest), [1]);
-        assert_eq!(dates_s(&mut reader, 21, &stream), [21]);
-    }
-
-    #[test]
-    fn damage_does_not_leave_dates_behind_for_good() {
-        let (mut reader, stream) = (TimestampedReader::default(), clock_reading(0).repeat(8));
-        dates_s(&mut reader, 1, &stream);
-        (0..50).for_each(|_| _ = dates_s(&mut reader, 2, &[0; 777]));
-        dates_s(&mut reader, 3, &stream);
-        assert_eq!(dates_s(&mut reader, 4, &stream), [4]);
     }
 }

@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::ffmpeg::{self, Ffmpeg};
+use super::ffmpeg::{self, Ffmpeg, WRITE_TS};
 use super::{IngestError, SILENCE, SessionQueue, udp};
 
 const REMUX: &str = "-protocol_whitelist pipe,srt -analyzeduration 1 -fpsprobesize 0 \
-    -f concat -safe 0 -i pipe:0 -map 0:V? -map 0:a? -map 0:s? -c copy -flush_packets 1 -f mpegts pipe:1";
+    -f concat -safe 0 -i pipe:0 -map 0:V? -map 0:a? -map 0:s? -c copy";
 /// Keeps an ffmpeg that fails at once from being started in a tight loop.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A caller is remembered until this many others have called, which need only outlast a reply on loopback.
@@ -172,8 +172,10 @@ impl Backend {
              option passphrase {passphrase}\noption analyzeduration 2000000\noption fpsprobesize 0\n",
             SILENCE.as_micros()
         );
-        let ((_watchdog, ffmpeg), sessions) =
-            (Ffmpeg::source(REMUX.split(' '), &script)?, sessions.clone());
+        let ((_watchdog, ffmpeg), sessions) = (
+            Ffmpeg::source(REMUX.split(' ').chain(WRITE_TS.split(' ')), &script)?,
+            sessions.clone(),
+        );
         let starter = thread::spawn(move || match ffmpeg.started() {
             Ok(stream) => _ = sessions.admit(stream, "over SRT".into()),
             Err(error) => {

@@ -6,8 +6,12 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::task::Wake;
 
+use std::thread;
+
+use swarmcast_proto::TimeDelta;
+
 use super::*;
-use crate::ts::samples::clock_reading;
+use swarmcast_media::ts::samples::clock_reading;
 
 /// Holds the input thread, which calls it after each chunk, until its sender is dropped.
 struct Brake(Mutex<Receiver<()>>);
@@ -23,11 +27,17 @@ fn brake() -> (Sender<()>, Waker) {
     (hold, Arc::new(Brake(Mutex::new(held))).into())
 }
 
+fn start(input: File, timestamper: IngestTimestamper, waker: Waker) -> Ingest {
+    let mut builder = Ingest::builder(Renditions::Tracks, waker).unwrap();
+    builder.read(input, timestamper);
+    builder.build()
+}
+
 fn next_date(ingest: &mut Ingest) -> Instant {
     loop {
         match ingest.poll().unwrap() {
-            Some(Input::Packets(came, ..)) => return came,
-            Some(Input::End(_)) => panic!("the input has ended"),
+            Some(Input::Media(part)) => return part.came,
+            Some(Input::End) => panic!("the input has ended"),
             None => thread::sleep(Duration::from_millis(1)),
         }
     }
@@ -46,7 +56,7 @@ fn release(hold: Sender<()>, ingest: &mut Ingest) {
 fn what_lay_in_the_pipe_while_its_reader_was_starved_is_dated_before_it_was_written() {
     let ((reader, mut writer), (hold, waker)) = (io::pipe().unwrap(), brake());
     let timestamper = IngestTimestamper::since(clock::now());
-    let mut ingest = Ingest::start(OwnedFd::from(reader).into(), timestamper, waker);
+    let mut ingest = start(OwnedFd::from(reader).into(), timestamper, waker);
     let packets = clock_reading(0).repeat(8);
     writer.write_all(&packets).unwrap();
     next_date(&mut ingest);
@@ -62,8 +72,7 @@ fn a_file_is_dated_by_its_schedule_however_late_it_is_read() {
     let (mut file, (hold, waker)) = (tempfile::NamedTempFile::new().unwrap(), brake());
     file.write_all(&clock_reading(0).repeat(READ_BYTES / 188)).unwrap();
     file.write_all(&clock_reading(90 * 20).repeat(8)).unwrap();
-    let mut ingest =
-        Ingest::start(file.reopen().unwrap(), IngestTimestamper::since(clock::now()), waker);
+    let mut ingest = start(file.reopen().unwrap(), IngestTimestamper::since(clock::now()), waker);
     let first = next_date(&mut ingest);
     release(hold, &mut ingest);
     assert_eq!(next_date(&mut ingest) - first, TimeDelta::millis(20));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use swarmcast_proto::{Generation, Instant};
 
-use crate::ts::{Packet, PcrStep, PcrTracker};
+use swarmcast_media::Remuxer;
 
 /// How fast a player runs to catch up. A viewer gains at most this much on the origin.
 const CATCH_UP_SPEED: f64 = 1.1;
@@ -28,7 +28,7 @@ pub enum CatchUpBy {
 /// A model of one player's buffer.
 pub struct CatchUp {
     method: CatchUpBy,
-    pcr: PcrTracker,
+    remuxer: Remuxer,
     level: Duration,
     updated: Option<Instant>,
     is_catching_up: bool,
@@ -41,7 +41,7 @@ impl CatchUp {
     pub fn new(method: CatchUpBy) -> Self {
         Self {
             method,
-            pcr: PcrTracker::default(),
+            remuxer: Remuxer::default(),
             level: Duration::ZERO,
             updated: None,
             is_catching_up: false,
@@ -62,12 +62,7 @@ impl CatchUp {
 
     /// Whether the player should be given this generation, which is due `now`.
     pub fn admit(&mut self, now: Instant, generation: &Generation) -> bool {
-        let packets = generation.bytes().as_chunks().0.iter().map(Packet);
-        let steps = packets.filter_map(|packet| match self.pcr.push(packet)? {
-            PcrStep::Advance(step) => Some(step),
-            PcrStep::Discontinuity => None,
-        });
-        let duration = steps.sum();
+        let duration = self.remuxer.push(generation).duration;
         self.admit_timed(now, duration, generation.manifest().keyframe)
     }
 

@@ -1,5 +1,5 @@
 //! Cuts the stream into HLS segments (RFC 8216), for phones and televisions. Each segment is a run
-//! of the stream's packets, byte for byte, and as a rule begins at a keyframe.
+//! of MPEG-TS packets, as the endless stream has them, and as a rule begins at a keyframe.
 
 use std::collections::VecDeque;
 use std::fmt::Write;
@@ -8,23 +8,25 @@ use std::time::Duration;
 
 use swarmcast_proto::{Generation, GenerationId};
 
-use crate::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
+use swarmcast_media::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
+use swarmcast_media::{Container, Remuxer};
 
 /// A playlist's target duration must never change (section 6.2.1), and we cannot know how far apart
-/// later keyframes will be. So it is fixed, at the usual keyframe interval, and segments are cut to fit.
-const TARGET_DURATION: Duration = Duration::from_secs(2);
+/// later keyframes will be. So it is fixed, and segments are cut to fit. Players poll at this
+/// interval and hold three segments back, so it is short. See journal 73.
+const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// A keyframe sooner than this does not begin a segment.
-const MIN_DURATION: Duration = Duration::from_millis(900);
+const MIN_DURATION: Duration = Duration::from_millis(400);
 /// With no keyframe by now, the next segment begins at the next program tables.
-const OVERDUE: Duration = Duration::from_millis(2_100);
+const OVERDUE: Duration = Duration::from_millis(950);
 /// Any longer would round to more than the target, so a segment is cut here at any packet.
-const MAX_DURATION: Duration = Duration::from_millis(2_499);
+const MAX_DURATION: Duration = Duration::from_millis(1_499);
 /// For a stream with no program clock.
 const MAX_BYTES: usize = 16 << 20;
 /// Segments in the playlist. Twice as many are kept, for players that hold an older playlist.
-const LISTED: usize = 6;
+const LISTED: usize = 12;
 /// Players give up on a playlist with too little in it.
-const ENOUGH_TO_START: usize = 2;
+const ENOUGH_TO_START: usize = 4;
 
 struct Segment {
     number: u64,
@@ -41,8 +43,12 @@ pub struct Segmenter {
     done: VecDeque<Segment>,
     open: Vec<u8>,
     open_duration: Duration,
-    /// The generation that the next should follow. `None` while a keyframe is awaited.
+    remuxer: Remuxer,
+    /// The last generation, and whether any has been missed since the last packets.
     last: Option<GenerationId>,
+    has_missed: bool,
+    /// A keyframe has come since the last discontinuity.
+    has_started: bool,
     pcr: PcrTracker,
     /// The open segment follows a discontinuity.
     broken: bool,
@@ -51,19 +57,31 @@ pub struct Segmenter {
 
 impl Segmenter {
     pub fn push(&mut self, generation: &Generation) {
-        self.push_bytes(generation.id(), generation.manifest().keyframe, generation.bytes());
+        let keyframe = generation.manifest().keyframe;
+        self.push_bytes(generation.id(), keyframe, generation.bytes());
     }
 
     fn push_bytes(&mut self, id: GenerationId, keyframe: bool, bytes: &[u8]) {
+        let follows = self.last.replace(id).map(GenerationId::next) == Some(id);
+        let output = self.remuxer.push_bytes(bytes, keyframe, follows);
+        // CMAF begins afresh at each keyframe, where its timestamps tell whether anything was missed.
+        let stands_alone = keyframe && Container::of(bytes) == Container::Mp4;
+        self.has_missed |= output.is_spliced || !(follows || stands_alone);
+        if output.container == Container::Ts && !output.bytes.is_empty() {
+            self.push_packets(output.keyframe, &output.bytes);
+        }
+    }
+
+    fn push_packets(&mut self, keyframe: bool, bytes: &[u8]) {
         let packets = bytes.as_chunks().0.iter().map(Packet);
         let mut steps: Vec<_> = packets.clone().map(|packet| self.pcr.push(packet)).collect();
         // The time up to a generation's first PCR is the last frame of the one before.
         let first_step = steps.iter_mut().find_map(Option::take);
         let has_jumped =
             steps.iter().chain([&first_step]).any(|&it| it == Some(PcrStep::Discontinuity));
-        if has_jumped || self.last.map(GenerationId::next) != Some(id) {
+        if std::mem::take(&mut self.has_missed) || has_jumped || !self.has_started {
             self.cut();
-            (self.last, self.broken) = (None, !self.done.is_empty());
+            (self.has_started, self.broken) = (keyframe, !self.done.is_empty());
             if !keyframe {
                 return;
             }
@@ -74,17 +92,14 @@ impl Segmenter {
             self.cut();
         }
         for (packet, step) in packets.zip(steps) {
-            // After a discontinuity players have run dry, and should not wait for a whole segment.
-            let enough = if self.broken { MIN_DURATION } else { OVERDUE };
             if self.open.len() >= MAX_BYTES
-                || (packet.pid() == PAT_PID && self.open_duration >= enough)
+                || (packet.pid() == PAT_PID && self.open_duration >= OVERDUE)
             {
                 self.cut();
             }
             self.advance(step);
             self.open.extend_from_slice(packet.0);
         }
-        self.last = Some(id);
     }
 
     fn advance(&mut self, step: Option<PcrStep>) {
@@ -100,7 +115,7 @@ impl Segmenter {
             return;
         }
         let follows_break = std::mem::take(&mut self.broken);
-        let (number, breaks) = self.done.back().map_or((0, 0), |it| (it.number + 1, it.breaks));
+        let (number, breaks) = (self.next_number(), self.done.back().map_or(0, |it| it.breaks));
         let duration = std::mem::take(&mut self.open_duration);
         if self.done.len() == 2 * LISTED {
             self.done.pop_front();
@@ -113,6 +128,11 @@ impl Segmenter {
             duration,
             bytes: bytes.into(),
         });
+    }
+
+    /// The number of the segment that is growing.
+    pub fn next_number(&self) -> u64 {
+        self.done.back().map_or(0, |segment| segment.number + 1)
     }
 
     /// There will be no more.
@@ -150,14 +170,14 @@ mod tests {
     use swarmcast_proto::Epoch;
 
     use super::*;
-    use crate::ts::samples::clock_reading;
+    use swarmcast_media::ts::samples::clock_reading;
 
-    /// Half a second for each letter: `K` is a keyframe, `-` was skipped, and `R` is a keyframe
+    /// A quarter of a second for each letter: `K` is a keyframe, `-` was skipped, and `R` is a keyframe
     /// from an encoder that has started again.
     fn segmented(script: &str) -> Segmenter {
         let (mut segmenter, mut time_ms) = (Segmenter::default(), 0);
         for (seq, letter) in (0..).zip(script.chars()) {
-            time_ms = if letter == 'R' { 0 } else { time_ms + 500 };
+            time_ms = if letter == 'R' { 0 } else { time_ms + 250 };
             let id = GenerationId { epoch: Epoch::default(), seq };
             if letter != '-' {
                 segmenter.push_bytes(id, letter != 'p', &clock_reading(time_ms * 90));
@@ -175,48 +195,49 @@ mod tests {
 
     #[test]
     fn segments_run_from_keyframe_to_keyframe_and_are_not_too_short() {
-        assert!(segmented("ppKpppKp").playlist().is_none());
-        let segmenter = segmented("ppKpppKKKp");
-        assert_eq!(outline(&segmenter), "2.000,1.000,");
-        assert!(segmenter.playlist().unwrap().contains("TARGETDURATION:2\n"));
+        assert!(segmented("ppKpppKpKpKp").playlist().is_none());
+        let segmenter = segmented("ppKpppKKKpKppKp");
+        assert_eq!(outline(&segmenter), "1.000,0.500,0.500,0.750,");
+        assert!(segmenter.playlist().unwrap().contains("TARGETDURATION:1\n"));
         assert_eq!(segmenter.segment(0).unwrap().len(), 4 * 188);
     }
 
     #[test]
     fn a_skip_or_a_new_encoder_is_marked_and_resumes_at_a_keyframe() {
-        assert_eq!(outline(&segmented("Kpp-ppKpKp")), "1.000,|1.000,");
-        assert_eq!(outline(&segmented("KppRpKp")), "1.000,|1.000,");
+        for script in ["KpKpKpp-ppKpKp", "KpKpKppRpKp"] {
+            assert_eq!(outline(&segmented(script)), "0.500,0.500,0.500,|0.500,");
+        }
     }
 
     #[test]
     fn old_segments_leave_and_the_breaks_among_them_are_still_counted() {
-        let mut segmenter = segmented(&format!("KpRp{}", "Kp".repeat(20)));
+        let mut segmenter = segmented(&format!("KpRp{}", "Kp".repeat(40)));
         segmenter.end();
         let playlist = segmenter.playlist().unwrap();
-        assert!(playlist.contains("MEDIA-SEQUENCE:16\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
-        assert!(playlist.ends_with("hls/21.ts\n#EXT-X-ENDLIST\n"));
-        assert!(segmenter.segment(9).is_none() && segmenter.segment(10).is_some());
+        assert!(playlist.contains("MEDIA-SEQUENCE:30\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n"));
+        assert!(playlist.ends_with("hls/41.ts\n#EXT-X-ENDLIST\n"));
+        assert!(segmenter.segment(17).is_none() && segmenter.segment(18).is_some());
     }
 
     #[test]
     fn the_target_duration_holds_when_keyframes_stop_coming() {
         let target =
             |script: &str| segmented(script).playlist().unwrap().lines().nth(2).unwrap().to_owned();
-        let script = format!("KpKpKp{}", "p".repeat(30));
-        assert_eq!(target(&script), target("KpKpKp"));
-        assert_eq!(outline(&segmented(&script)), "2.000,".repeat(LISTED));
+        let script = "Kp".repeat(5) + &"p".repeat(80);
+        assert_eq!(target(&script), target(&"Kp".repeat(5)));
+        assert_eq!(outline(&segmented(&script)), "1.250,".repeat(LISTED));
     }
 
     #[test]
     fn a_second_program_on_another_clock_is_no_discontinuity() {
         let mut segmenter = Segmenter::default();
-        for seq in 0..9 {
+        for seq in 0..17 {
             let mut bytes =
-                [0, 3_600_000].map(|ms| clock_reading((ms + u64::from(seq) * 500) * 90));
+                [0, 3_600_000].map(|ms| clock_reading((ms + u64::from(seq) * 250) * 90));
             bytes[1][2] ^= 1;
             let id = GenerationId { epoch: Epoch::default(), seq };
             segmenter.push_bytes(id, seq % 4 == 0, &bytes.concat());
         }
-        assert_eq!(outline(&segmenter), "2.000,2.000,");
+        assert_eq!(outline(&segmenter), "1.000,".repeat(4));
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
+use swarmcast_media::Format;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::hls::Segmenter;
@@ -27,6 +28,8 @@ const MAX_RECENT: usize = 128;
 /// A player that asks for the playlist before there is one, or while the stream has stalled, is kept
 /// waiting this long. It then hears of the next segment at once, and not at its next poll.
 const PLAYLIST_PATIENCE: TimeDelta = TimeDelta::secs(30);
+/// A poll that just misses a segment would cost a player a whole interval, so it waits this long.
+const RELOAD_PATIENCE: TimeDelta = TimeDelta::millis(1_000);
 /// With no video for this long, the stream has stalled.
 const STALL: TimeDelta = TimeDelta::secs(3);
 /// An HLS player that has asked for nothing for this long has gone.
@@ -55,6 +58,20 @@ struct Audience {
     /// When an HLS player was last heard from.
     hls_heard: Option<Instant>,
     last_video: Option<Instant>,
+    /// The first segment that is all from after the last stall.
+    resumes_with: u64,
+    /// How many segments there were when a playlist was last given out.
+    listed: u64,
+}
+
+impl Audience {
+    fn is_silent(&self, now: Instant) -> bool {
+        self.last_video.is_some_and(|at| now - at > STALL)
+    }
+
+    fn is_stalled(&self, now: Instant) -> bool {
+        !self.closed && (self.is_silent(now) || self.segments.next_number() <= self.resumes_with)
+    }
 }
 
 impl HttpServer {
@@ -79,8 +96,12 @@ impl HttpServer {
     /// Passes a command to every player, without blocking.
     pub fn push(&self, command: &PlayerCommand) {
         let PlayerCommand::Play { generation, .. } = command else { return };
-        let Audience { players, recent, segments, last_video, .. } = &mut *self.0.audience.lock();
-        *last_video = Some(clock::now());
+        let (now, audience) = (clock::now(), &mut *self.0.audience.lock());
+        if audience.is_silent(now) {
+            audience.resumes_with = audience.segments.next_number() + 1;
+        }
+        audience.last_video = Some(now);
+        let Audience { players, recent, segments, .. } = audience;
         segments.push(generation);
         let keyframe = generation.manifest().keyframe;
         if keyframe || recent.len() == MAX_RECENT {
@@ -156,7 +177,7 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
     };
     match request.resource {
         _ if request.method == Method::Options => request.answer_preflight(&mut stream),
-        Resource::Stream => serve_stream(stream, &request, peer, shared),
+        Resource::Stream(format) => serve_stream(stream, &request, format, peer, shared),
         Resource::Playlist => serve_playlist(stream, &request, shared),
         Resource::Segment(number) => {
             let mut audience = shared.audience.lock();
@@ -172,12 +193,17 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
 }
 
 fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> io::Result<()> {
-    let give_up = clock::now() + PLAYLIST_PATIENCE;
+    let (began, listed) = (clock::now(), shared.audience.lock().listed);
+    let give_up = began + PLAYLIST_PATIENCE;
     loop {
         let (now, mut audience) = (clock::now(), shared.audience.lock());
         audience.hls_heard = Some(now);
-        let is_stalled = !audience.closed && audience.last_video.is_some_and(|at| now - at > STALL);
-        let playlist = audience.segments.playlist().filter(|_| !is_stalled || now >= give_up);
+        let has_news = audience.segments.next_number() > listed || now - began > RELOAD_PATIENCE;
+        let is_due = (has_news && !audience.is_stalled(now)) || now >= give_up;
+        let playlist = is_due.then(|| audience.segments.playlist()).flatten();
+        if playlist.is_some() {
+            audience.listed = audience.segments.next_number();
+        }
         drop(audience);
         match playlist {
             Some(text) => return request.answer(&mut stream, PLAYLIST, text.as_bytes()),
@@ -192,13 +218,14 @@ fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> 
 fn serve_stream(
     stream: TcpStream,
     request: &Request,
+    format: Format,
     peer: SocketAddr,
     shared: &Shared,
 ) -> io::Result<()> {
     SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
     let mut response = Response { stream, chunked: request.knows_chunks };
     if request.method == Method::Head {
-        return response.begin(request);
+        return response.begin(request, format);
     }
 
     let (mut player, writer) = queue();
@@ -208,9 +235,9 @@ fn serve_stream(
     audience.players.extend(player);
     drop(audience);
 
-    response.begin(request)?;
+    response.begin(request, format)?;
     let mut started = false;
-    writer.run(&mut response, |outcome| match outcome {
+    writer.run(format, &mut response, |outcome| match outcome {
         Outcome::Played { .. } => started = true,
         Outcome::Dropped(_) if !started => {}
         Outcome::Skipped(_, Cause::Swarm(_)) => {}
@@ -226,9 +253,14 @@ struct Response {
 }
 
 impl Response {
-    fn begin(&mut self, request: &Request) -> io::Result<()> {
+    fn begin(&mut self, request: &Request, format: Format) -> io::Result<()> {
+        let media_type = if format == Format::Mp4 { "video/mp4" } else { MPEG_TS };
         let framing = if self.chunked { "Transfer-Encoding: chunked\r\n" } else { "" };
-        request.begin(&mut self.stream, "200 OK", &format!("Content-Type: {MPEG_TS}\r\n{framing}"))
+        request.begin(
+            &mut self.stream,
+            "200 OK",
+            &format!("Content-Type: {media_type}\r\n{framing}"),
+        )
     }
 
     /// What to send for `bytes`. If there are none, it ends the response.

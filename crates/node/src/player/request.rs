@@ -7,6 +7,8 @@ use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
+use swarmcast_media::Format;
+
 use super::Access;
 
 pub const MAX_REQUEST_BYTES: usize = 8 << 10;
@@ -25,7 +27,7 @@ pub struct Request {
 
 #[derive(Debug)]
 pub enum Resource {
-    Stream,
+    Stream(Format),
     Playlist,
     Segment(u64),
 }
@@ -44,7 +46,8 @@ type Status = &'static str;
 impl Resource {
     fn at(target: &str) -> Option<Self> {
         match target.split('?').next()? {
-            "/" | "/stream.ts" => Some(Self::Stream),
+            "/" | "/stream.ts" => Some(Self::Stream(Format::Ts)),
+            "/stream.mp4" => Some(Self::Stream(Format::Mp4)),
             "/stream.m3u8" => Some(Self::Playlist),
             path => {
                 path.strip_prefix("/hls/")?.strip_suffix(".ts")?.parse().ok().map(Self::Segment)

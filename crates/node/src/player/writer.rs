@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
+use swarmcast_media::{Format, Remuxer};
 use swarmcast_proto::{GenerationId, Instant, TimeDelta};
 
 use super::{Cause, Outcome, PlayerCommand, Sink};
@@ -72,8 +73,14 @@ pub struct PlayerWriter(Receiver<Entry>);
 
 impl PlayerWriter {
     /// Plays from the first keyframe until the queue is dropped or the player goes away.
-    pub fn run(self, sink: &mut impl Sink, mut report: impl FnMut(Outcome)) -> io::Result<()> {
+    pub fn run(
+        self,
+        format: Format,
+        sink: &mut impl Sink,
+        mut report: impl FnMut(Outcome),
+    ) -> io::Result<()> {
         let (mut needs_keyframe, mut fell_behind) = (true, false);
+        let mut remuxer = Remuxer::new(format);
         for Entry { command, queued, .. } in self.0 {
             let outcome = match command {
                 PlayerCommand::Skip(range, cause) => Outcome::Skipped(range, cause),
@@ -81,7 +88,7 @@ impl PlayerWriter {
                     let deadline =
                         if fell_behind { deadline.min(queued + REJOIN_WITHIN) } else { deadline };
                     let wanted = !needs_keyframe || generation.manifest().keyframe;
-                    if wanted && sink.offer(generation.bytes(), deadline)? {
+                    if wanted && sink.offer(&remuxer.push(&generation).bytes, deadline)? {
                         Outcome::Played { generation, ingest_time, written: clock::now() }
                     } else {
                         Outcome::Dropped(generation)
@@ -91,7 +98,10 @@ impl PlayerWriter {
             match outcome {
                 Outcome::Played { .. } => (needs_keyframe, fell_behind) = (false, false),
                 Outcome::Skipped(_, Cause::Swarm(_)) => {}
-                _ => (needs_keyframe, fell_behind) = (true, true),
+                _ => {
+                    (needs_keyframe, fell_behind) = (true, true);
+                    remuxer.restart();
+                }
             }
             report(outcome);
         }
@@ -129,7 +139,7 @@ mod tests {
         commands.into_iter().for_each(|command| assert!(queue.push(command)));
         drop(queue);
         let (mut sink, mut outcomes) = (Scripted(ready.iter().copied(), Vec::new()), Vec::new());
-        writer.run(&mut sink, |outcome| outcomes.push(outcome)).unwrap();
+        writer.run(Format::Ts, &mut sink, |outcome| outcomes.push(outcome)).unwrap();
         (outcomes, sink.1)
     }
 

@@ -6,6 +6,7 @@
 
 mod filter;
 mod flood;
+mod guard;
 mod limits;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
@@ -29,6 +30,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::filter::ListenerFilters;
+pub(crate) use self::guard::ListenerGuard;
 use self::limits::PrefixLimit;
 pub(crate) use self::limits::affordable_connections;
 pub(crate) use self::stream::Connection;
@@ -116,10 +118,14 @@ pub(crate) fn serve<F: Future + Send + 'static>(
     thread::Builder::new().name(name.into()).spawn(accept).map(drop)
 }
 
+fn set_backlog(listener: &SockRef, egress: &Egress) -> io::Result<()> {
+    let bytes = egress.cap().map_or(u64::MAX, |it| it.scaled(BACKLOG_SHARE).as_bytes_per_sec());
+    listener.listen((bytes as usize / HEADER_BYTES).clamp(BACKLOG.0, BACKLOG.1) as i32)
+}
+
 /// Connections inherit these options.
 fn configure(listener: SockRef, egress: &Egress) -> io::Result<()> {
-    let bytes = egress.cap().map_or(u64::MAX, |it| it.scaled(BACKLOG_SHARE).as_bytes_per_sec());
-    listener.listen((bytes as usize / HEADER_BYTES).clamp(BACKLOG.0, BACKLOG.1) as i32)?;
+    set_backlog(&listener, egress)?;
     listener.set_nonblocking(true)?;
     listener.set_tcp_nodelay(true)?;
     listener.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;

@@ -17,7 +17,16 @@ const ENCODING: &str = "-c:v libx264 -preset ultrafast -tune zerolatency -thread
     -b:v 1800k -maxrate 1800k -bufsize 900k -c:a aac -b:a 96k -f mpegts -";
 
 pub fn ffmpeg(arguments: &str) -> Command {
-    let mut command = Command::new("ffmpeg");
+    run("ffmpeg", arguments)
+}
+
+/// One that can write multitrack RTMP and encrypted fragments, which Debian 12's cannot.
+pub fn recent_ffmpeg(arguments: &str) -> Command {
+    run(concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/tools/ffmpeg"), arguments)
+}
+
+fn run(program: &str, arguments: &str) -> Command {
+    let mut command = Command::new(program);
     command.args(["-loglevel", "error"]).args(arguments.split_whitespace());
     command.env_remove("http_proxy").stdin(Stdio::null());
     command

@@ -1,4 +1,4 @@
-//! FLV, the file form of RTMP's messages, which is how ffmpeg is given them.
+//! FLV, the file form of RTMP's messages, in which a publisher's stream is passed on.
 
 use super::chunk::Message;
 

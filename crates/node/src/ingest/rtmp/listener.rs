@@ -12,18 +12,19 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use socket2::SockRef;
 use swarmcast_proto::IpPrefix;
 
 use super::session::{HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES};
 use super::{Error, Session};
+use crate::Egress;
+use crate::tcp::ListenerGuard;
 
 /// They take descriptors, which the log must never lack.
 const MAX_PENDING: usize = 64;
 /// A fraction of the table, so that a connection is read before newer ones can displace it.
 const ACCEPT_BATCH: usize = 16;
-/// A flood that fills the kernel's queue makes the encoder's SYN wait a second or more.
-const BACKLOG: i32 = 4_096;
+/// A handshake reply and the few that may follow it, with their headers.
+const REPLY_BYTES: usize = 4_000;
 /// The least time between handshake replies. Each is 3 kB, so strangers get 250 kbit/s in all.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a client has to show the key.
@@ -31,6 +32,7 @@ const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Listener {
     socket: TcpListener,
+    guard: ListenerGuard,
     key: String,
     pending: Vec<Connection>,
     last_publisher: Option<Source>,
@@ -68,12 +70,19 @@ impl Source {
 }
 
 impl Listener {
-    pub fn bind(address: SocketAddr, key: String) -> io::Result<(SocketAddr, Self)> {
+    pub fn bind(
+        address: SocketAddr,
+        key: String,
+        egress: Egress,
+    ) -> io::Result<(SocketAddr, Self)> {
         let socket = TcpListener::bind(address)?;
-        SockRef::from(&socket).listen(BACKLOG)?;
+        let guard = ListenerGuard::new(&socket, egress)?;
         socket.set_nonblocking(true)?;
         let (bound, next_handshake) = (socket.local_addr()?, Instant::now());
-        Ok((bound, Self { socket, key, pending: Vec::new(), last_publisher: None, next_handshake }))
+        Ok((
+            bound,
+            Self { socket, guard, key, pending: Vec::new(), last_publisher: None, next_handshake },
+        ))
     }
 
     /// Waits for a client that shows the key. `on_wrong_key` hears of those that show another.
@@ -96,6 +105,7 @@ impl Listener {
             self.answer_one_handshake();
             self.accept_batch();
             self.evict();
+            self.guard.tick();
         }
     }
 
@@ -108,7 +118,7 @@ impl Listener {
             })
             .chain([PollFd::new(&self.socket, PollFlags::IN)])
             .collect();
-        let timeout = Timespec::try_from(HANDSHAKE_INTERVAL).ok().filter(|_| fds.len() > 1);
+        let timeout = Timespec::try_from(HANDSHAKE_INTERVAL).ok();
         // After a signal, nothing is marked as ready.
         let _ = poll(&mut fds, timeout.as_ref());
         (0..self.pending.len()).filter(|&index| !fds[index].revents().is_empty()).collect()
@@ -123,6 +133,7 @@ impl Listener {
                 // Out of descriptors, most likely; that passes.
                 Err(_) => return thread::sleep(HANDSHAKE_INTERVAL),
             };
+            self.guard.on_accept(&stream, peer);
             if stream.set_nonblocking(true).and_then(|()| stream.set_nodelay(true)).is_ok() {
                 let (session, progress) = (Session::new(&self.key), Progress::Opening(0));
                 let accepted = Instant::now();
@@ -166,6 +177,7 @@ impl Listener {
         if let Some(connection) = next {
             (connection.progress, self.next_handshake) =
                 (Progress::Answered, now + HANDSHAKE_INTERVAL);
+            self.guard.charge(connection.peer, REPLY_BYTES);
             // If this fails, so does the next read.
             let _ = connection.flush();
         }

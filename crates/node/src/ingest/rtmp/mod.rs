@@ -1,5 +1,4 @@
-//! An RTMP server for one publisher at a time. The stream key is checked here, because ffmpeg's own
-//! listener lets any key in; ffmpeg then remuxes what is published as MPEG-TS.
+//! An RTMP server for one publisher at a time. See journal 74.
 
 mod amf;
 mod chunk;
@@ -7,20 +6,19 @@ mod flv;
 mod listener;
 mod session;
 
-use std::io::{self, Write};
+use std::io;
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use self::listener::{Connection, Listener};
 pub use self::session::Session;
-use super::ffmpeg::{self, Ffmpeg, REPACK};
-use super::{IngestError, SessionQueue};
+use super::source::TimestampedBytes;
+use super::{IngestError, IngestTimestamper, SessionQueue};
+use crate::{Egress, clock};
 
 /// TCP may take seconds to get over a loss, and a newcomer with the key need not wait for this.
 const TIMEOUT: Duration = Duration::from_secs(10);
-/// An encoder with no sound is waited for this long, and not for ffmpeg's 90 s.
-const READ_FLV: &str = "-analyzeduration 1000000 -fpsprobesize 0 -f flv -i pipe:0";
 
 /// Why an RTMP connection is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -45,48 +43,60 @@ pub enum Error {
 pub fn listen(
     address: SocketAddr,
     key: String,
+    egress: Egress,
     sessions: SessionQueue,
 ) -> Result<SocketAddr, IngestError> {
-    ffmpeg::require("pipe")?;
-    let (bound, mut listener) =
-        Listener::bind(address, key).map_err(|error| IngestError::Listen(address, error))?;
+    let (bound, mut listener) = Listener::bind(address, key, egress)
+        .map_err(|error| IngestError::Listen(address, error))?;
+    let refuse = |peer| format!("Refused an encoder over RTMP from {peer}: {}.", Error::WrongKey);
     thread::spawn(move || {
-        let mut publisher: Option<TcpStream> = None;
+        let mut last: Option<TcpStream> = None;
         loop {
-            let connection = listener.accept(|peer| {
-                sessions.notify(format!(
-                    "Refused an encoder over RTMP from {peer}: {}.",
-                    Error::WrongKey
-                ));
-            });
+            let connection = listener.accept(|peer| sessions.notify(refuse(peer)));
             // Whoever showed the key last publishes: the one before may be a connection that died.
-            let _ = publisher.map(|stream| stream.shutdown(Shutdown::Both));
-            publisher = connection.stream.try_clone().ok();
-            let sessions = sessions.clone();
-            thread::spawn(move || publish(connection, &sessions));
+            let _ = last.map(|stream| stream.shutdown(Shutdown::Both));
+            last = connection.stream.try_clone().ok();
+            let (sessions, route) =
+                (sessions.clone(), format!("over RTMP from {}", connection.peer));
+            let timestamper = IngestTimestamper::since(clock::now());
+            let publisher = Publisher { connection, timestamper, is_open: true };
+            thread::spawn(move || sessions.admit(publisher, route));
         }
     });
     Ok(bound)
 }
 
-fn publish(mut connection: Connection, sessions: &SessionQueue) {
-    if let Err(error) = remux(&mut connection, sessions) {
-        sessions.notify(format!("Dropped the encoder: {error}"));
-    }
-    // The listener's thread holds the socket open too.
-    let _ = connection.stream.shutdown(Shutdown::Both);
+/// What a client that has shown the key publishes, as FLV.
+struct Publisher {
+    connection: Connection,
+    timestamper: IngestTimestamper,
+    is_open: bool,
 }
 
-/// Returns when the connection is over. That is reported when its stream ends.
-fn remux(connection: &mut Connection, sessions: &SessionQueue) -> io::Result<()> {
-    connection.stream.set_nonblocking(false)?;
-    connection.stream.set_read_timeout(Some(TIMEOUT))?;
-    connection.stream.set_write_timeout(Some(TIMEOUT))?;
-    let (mut input, ffmpeg) = Ffmpeg::filter(READ_FLV.split(' ').chain(REPACK.split(' ')))?;
-    sessions.admit(ffmpeg.output(), format!("over RTMP from {}", connection.peer));
-    let mut is_open = true;
-    while input.write_all(&connection.session.take_flv()).is_ok() && is_open {
-        is_open = connection.read().is_ok();
+impl Iterator for Publisher {
+    type Item = io::Result<TimestampedBytes>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let began = Instant::now();
+        loop {
+            let flv = self.connection.session.take_flv();
+            if !flv.is_empty() {
+                return Some(Ok((self.timestamper.earliest(), flv)));
+            } else if !self.is_open {
+                return None;
+            }
+            self.is_open = match self.timestamper.look(&self.connection.stream) {
+                Ok(true) => self.connection.read().is_ok(),
+                Ok(false) => began.elapsed() < TIMEOUT,
+                Err(_) => false,
+            };
+        }
     }
-    Ok(())
+}
+
+impl Drop for Publisher {
+    /// The listener's thread holds the socket open too.
+    fn drop(&mut self) {
+        let _ = self.connection.stream.shutdown(Shutdown::Both);
+    }
 }

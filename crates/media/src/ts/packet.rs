@@ -6,13 +6,16 @@ use std::time::Duration;
 pub const PACKET_BYTES: usize = 188;
 /// Where the program association table is, with which the program tables begin.
 pub const PAT_PID: u16 = 0;
+/// The types of stream in a program map.
+pub const H264_STREAM: u8 = 0x1b;
+pub const AAC_STREAM: u8 = 0x0f;
 pub(super) const SYNC: u8 = 0x47;
 
-const HAS_ADAPTATION: u8 = 0x20;
-const HAS_PAYLOAD: u8 = 0x10;
+pub(super) const HAS_ADAPTATION: u8 = 0x20;
+pub(super) const HAS_PAYLOAD: u8 = 0x10;
 pub(super) const DISCONTINUITY_INDICATOR: u8 = 0x80;
-const RANDOM_ACCESS: u8 = 0x40;
-const HAS_PCR: u8 = 0x10;
+pub(super) const RANDOM_ACCESS: u8 = 0x40;
+pub(super) const HAS_PCR: u8 = 0x10;
 
 /// One transport packet, whose fields may hold anything.
 #[derive(Clone, Copy, Debug)]
@@ -85,21 +88,32 @@ impl<'a> Packet<'a> {
         programs.iter().find(|program| program[..2] != [0, 0]).map(|program| pid_at(&program[2..]))
     }
 
-    /// For a program map table: its video, or else its audio, or else its first stream.
-    pub(super) fn leading_track(self) -> Option<Track> {
+    /// For a program map table: the type and PID of each stream.
+    pub(crate) fn streams(self) -> Option<impl Iterator<Item = (u8, u16)>> {
         let table = self.table(0x02)?;
         let mut rest = table.get(4 + length_at(table.get(2..4)?)..)?;
-        let tracks = std::iter::from_fn(|| {
+        Some(std::iter::from_fn(move || {
             let entry = rest.get(..5)?;
             rest = rest.get(5 + length_at(&entry[3..])..).unwrap_or_default();
-            Some(Track { pid: pid_at(&entry[1..]), codec: Codec::of_stream_type(entry[0]) })
-        });
+            Some((entry[0], pid_at(&entry[1..])))
+        }))
+    }
+
+    /// For a program map table: its video, or else its audio, or else its first stream.
+    pub(super) fn leading_track(self) -> Option<Track> {
+        let tracks =
+            self.streams()?.map(|(it, pid)| Track { pid, codec: Codec::of_stream_type(it) });
         tracks.min_by_key(|track| (track.codec == Codec::Unknown, track.codec == Codec::Audio))
+    }
+
+    /// Whether the muxer says that decoding can begin here.
+    pub(super) fn is_random_access(self) -> bool {
+        self.adaptation().first().is_some_and(|flags| flags & RANDOM_ACCESS != 0)
     }
 
     /// For the first packet of a frame: whether decoding can begin with it.
     pub(super) fn starts_keyframe(self, track: Track) -> bool {
-        let flagged = self.adaptation().first().is_some_and(|flags| flags & RANDOM_ACCESS != 0);
+        let flagged = self.is_random_access();
         // Not every muxer sets the flag, so look for the headers that open a keyframe too.
         let pes = self.payload();
         let frame = pes.get(8).and_then(|&header| pes.get(9 + usize::from(header)..));
@@ -112,7 +126,7 @@ impl<'a> Packet<'a> {
         self.0.get(5..5 + len).unwrap_or_default()
     }
 
-    fn payload(self) -> &'a [u8] {
+    pub(crate) fn payload(self) -> &'a [u8] {
         let start = if self.0[3] & HAS_ADAPTATION == 0 { 4 } else { 5 + usize::from(self.0[4]) };
         self.0.get(start..).filter(|_| self.0[3] & HAS_PAYLOAD != 0).unwrap_or_default()
     }
@@ -130,10 +144,10 @@ impl Codec {
     fn of_stream_type(stream_type: u8) -> Self {
         match stream_type {
             0x01 | 0x02 => Self::Mpeg2,
-            0x1b => Self::H264,
+            H264_STREAM => Self::H264,
             0x24 => Self::H265,
             0x10 | 0x33 => Self::OtherVideo,
-            0x03 | 0x04 | 0x0f | 0x11 | 0x81 | 0x87 => Self::Audio,
+            0x03 | 0x04 | AAC_STREAM | 0x11 | 0x81 | 0x87 => Self::Audio,
             _ => Self::Unknown,
         }
     }
@@ -155,4 +169,25 @@ fn pid_at(bytes: &[u8]) -> u16 {
 
 fn length_at(bytes: &[u8]) -> usize {
     usize::from(pid_at(bytes) & 0x0fff)
+}
+
+/// PCR bases, PTSs and DTSs all count at 90 kHz, in 33 bits.
+pub(super) const TICKS_MASK: u64 = (1 << 33) - 1;
+
+/// The three groups of a timestamp's bits. Marker bits lie between them.
+const TIMESTAMP_BITS: u64 = 0x0e_fffe_fffe;
+
+pub(super) fn read_timestamp(field: &[u8]) -> u64 {
+    let bits = read_40_bits(field);
+    (bits >> 33 & 7) << 30 | (bits >> 17 & 0x7fff) << 15 | (bits >> 1 & 0x7fff)
+}
+
+pub(super) fn write_timestamp(field: &mut [u8], ticks: u64) {
+    let spread = (ticks >> 30) << 33 | (ticks >> 15 & 0x7fff) << 17 | (ticks & 0x7fff) << 1;
+    let bits = read_40_bits(field) & !TIMESTAMP_BITS | spread;
+    field[..5].copy_from_slice(&bits.to_be_bytes()[3..]);
+}
+
+pub(super) fn read_40_bits(field: &[u8]) -> u64 {
+    field[..5].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
 }

@@ -26,6 +26,14 @@ pub enum PcrStep {
 }
 
 impl PcrTracker {
+    /// How far the clock advances in these whole packets. A jump counts as no time.
+    pub fn elapsed_in(&mut self, packets: &[u8]) -> Duration {
+        let steps = packets.as_chunks().0.iter().filter_map(|packet| self.push(Packet(packet)));
+        steps
+            .map(|step| if let PcrStep::Advance(step) = step { step } else { Duration::ZERO })
+            .sum()
+    }
+
     /// `None` if the packet says nothing of the clock that is followed.
     pub fn push(&mut self, packet: Packet<'_>) -> Option<PcrStep> {
         let (pid, pcr) = (packet.pid(), packet.pcr()?);

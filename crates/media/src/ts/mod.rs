@@ -1,21 +1,31 @@
-//! Reads MPEG-TS just far enough to find its packets and the places where a player can start.
-//! Only the [`Restamper`] alters a byte.
+//! MPEG-TS (ISO/IEC 13818-1). A stream that is carried as it came is read just far enough to find
+//! its packets and the places where a player can start, and only the [`Restamper`] alters a byte.
 
+mod demux;
 mod framer;
+mod mux;
 mod packet;
 mod pcr;
 mod random_access;
 mod restamp;
-#[cfg(test)]
-pub(crate) mod samples;
+#[cfg(any(test, feature = "samples"))]
+#[doc(hidden)]
+pub mod samples;
 #[cfg(test)]
 mod tests;
+mod timestamped;
 
+pub(crate) use demux::Demuxer;
 use framer::Framer;
+pub(crate) use mux::Muxer;
+pub(crate) use packet::{AAC_STREAM, H264_STREAM};
 pub use packet::{PACKET_BYTES, PAT_PID, Packet};
 pub use pcr::{PcrStep, PcrTracker};
 use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
+pub(crate) use timestamped::TimestampedReader;
+
+use crate::{Damage, InputError};
 
 /// Whole packets, in the order in which they came.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,32 +34,6 @@ pub struct Chunk {
     pub packets: Vec<u8>,
     /// They begin with the program tables, and a keyframe follows.
     pub keyframe: bool,
-}
-
-/// What had to be left out of the input.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Damage {
-    /// Places where the run of packets broke.
-    pub places: u64,
-    /// Bytes that belonged to no whole packet.
-    pub bytes: u64,
-}
-
-/// Why the input cannot be broadcast.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TsError {
-    /// It ended before its first byte.
-    #[error("the input is empty; check the program that should be writing MPEG-TS to it")]
-    Empty,
-    /// No run of packets was found near its beginning.
-    #[error("the input is not MPEG-TS; convert it with: ffmpeg -re -i INPUT -c copy -f mpegts -")]
-    NotTs,
-    /// It ended without a place to start.
-    #[error(
-        "the input ended with no program tables and keyframe for a player to start at; \
-         remux it with: ffmpeg -re -i INPUT -c copy -f mpegts -"
-    )]
-    NoStart,
 }
 
 /// Turns bytes into [`Chunk`]s, in bounded memory whatever it is fed.
@@ -61,15 +45,15 @@ pub struct Reader {
 
 impl Reader {
     /// Takes any number of bytes, and returns the packets that are ready.
-    pub fn push(&mut self, bytes: &[u8]) -> Result<Vec<Chunk>, TsError> {
+    pub fn push(&mut self, bytes: &[u8]) -> Result<Vec<Chunk>, InputError> {
         self.framer.push(bytes, |packet, place| self.random_access.push(packet, place))?;
         Ok(self.random_access.take())
     }
 
     /// The input has ended: returns the packets that were still held.
-    pub fn finish(&mut self) -> Result<Vec<Chunk>, TsError> {
+    pub fn finish(&mut self) -> Result<Vec<Chunk>, InputError> {
         self.framer.finish(|packet, place| self.random_access.push(packet, place))?;
-        self.random_access.finish().ok_or(TsError::NoStart)
+        self.random_access.finish().ok_or(InputError::NoStart)
     }
 
     /// How many bytes into the input the first byte lies that may yet be returned.

@@ -1,7 +1,7 @@
 //! Finds packet boundaries in a stream of bytes, and finds them again after damage.
 
 use super::packet::{PACKET_BYTES, Packet, SYNC};
-use super::{Damage, TsError};
+use super::{Damage, InputError};
 
 /// Packets in a row that prove a boundary. Random bytes pass once in 13 billion tries.
 const PROOF_PACKETS: usize = 4;
@@ -34,21 +34,29 @@ enum Step {
 
 impl Framer {
     /// `emit` is told each packet, and where in the input it begins.
-    pub fn push(&mut self, bytes: &[u8], emit: impl FnMut(Packet<'_>, u64)) -> Result<(), TsError> {
+    pub fn push(
+        &mut self,
+        bytes: &[u8],
+        emit: impl FnMut(Packet<'_>, u64),
+    ) -> Result<(), InputError> {
         self.pending.extend_from_slice(bytes);
         self.scan(false, emit)
     }
 
-    pub fn finish(&mut self, emit: impl FnMut(Packet<'_>, u64)) -> Result<(), TsError> {
+    pub fn finish(&mut self, emit: impl FnMut(Packet<'_>, u64)) -> Result<(), InputError> {
         self.scan(true, emit)?;
         match (self.state, self.damage.bytes) {
-            (State::NeverAligned, 0) => Err(TsError::Empty),
-            (State::NeverAligned, _) => Err(TsError::NotTs),
+            (State::NeverAligned, 0) => Err(InputError::Empty),
+            (State::NeverAligned, _) => Err(InputError::UnknownFormat),
             _ => Ok(()),
         }
     }
 
-    fn scan(&mut self, ended: bool, mut emit: impl FnMut(Packet<'_>, u64)) -> Result<(), TsError> {
+    fn scan(
+        &mut self,
+        ended: bool,
+        mut emit: impl FnMut(Packet<'_>, u64),
+    ) -> Result<(), InputError> {
         let mut at = 0;
         while at < self.pending.len() {
             let rest = &self.pending[at..];
@@ -71,11 +79,13 @@ impl Framer {
         Ok(())
     }
 
-    fn discard(&mut self, bytes: usize) -> Result<(), TsError> {
+    fn discard(&mut self, bytes: usize) -> Result<(), InputError> {
         self.damage.places += u64::from(self.state == State::Aligned || self.damage.bytes == 0);
         self.damage.bytes += bytes as u64;
         match self.state {
-            State::NeverAligned if self.damage.bytes > SEARCH_BYTES => return Err(TsError::NotTs),
+            State::NeverAligned if self.damage.bytes > SEARCH_BYTES => {
+                return Err(InputError::UnknownFormat);
+            }
             State::NeverAligned => {}
             State::Aligned | State::Lost => self.state = State::Lost,
         }

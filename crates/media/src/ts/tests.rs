@@ -11,7 +11,7 @@ struct Outcome {
     damage: Damage,
 }
 
-fn read(input: &[u8], step: usize) -> Result<Outcome, TsError> {
+fn read(input: &[u8], step: usize) -> Result<Outcome, InputError> {
     let (mut reader, mut chunks) = (Reader::default(), Vec::new());
     for bytes in input.chunks(step) {
         chunks.extend(reader.push(bytes)?);
@@ -111,10 +111,14 @@ fn a_packet_cut_short_is_left_out() {
 
 #[test]
 fn other_input_is_refused_with_the_reason() {
-    assert_eq!(read(b"", 1).err(), Some(TsError::Empty));
-    assert_eq!(read(b"hello", 1).err(), Some(TsError::NotTs));
-    assert_eq!(read(&stream("TppKa")[2 * PACKET_BYTES..], 99).err(), Some(TsError::NoStart));
-    assert_eq!(Reader::default().push(&[b'G'; 100_000]), Err(TsError::NotTs), "before it ends");
+    assert_eq!(read(b"", 1).err(), Some(InputError::Empty));
+    assert_eq!(read(b"hello", 1).err(), Some(InputError::UnknownFormat));
+    assert_eq!(read(&stream("TppKa")[2 * PACKET_BYTES..], 99).err(), Some(InputError::NoStart));
+    assert_eq!(
+        Reader::default().push(&[b'G'; 100_000]),
+        Err(InputError::UnknownFormat),
+        "before it ends"
+    );
 }
 
 #[test]

@@ -3,10 +3,11 @@
 //! An encoder that reconnects starts its clock again, and some players then wait for the new clock
 //! to reach the old one. See journal 73.
 
-use super::packet::{DISCONTINUITY_INDICATOR, PACKET_BYTES, Packet};
+use super::packet::{
+    DISCONTINUITY_INDICATOR, PACKET_BYTES, Packet, TICKS_MASK, read_40_bits, read_timestamp,
+    write_timestamp,
+};
 
-/// PCR bases, PTSs and DTSs all count at 90 kHz, in 33 bits.
-const TICKS_MASK: u64 = (1 << 33) - 1;
 /// From one encoder's last timestamp to the next one's first. Audio may start before the video,
 /// and the last audio packet may be long, yet no track must step back.
 const SPLICE_TICKS: u64 = 90 * 300;
@@ -67,24 +68,6 @@ impl Restamper {
             packet[5] |= DISCONTINUITY_INDICATOR;
         }
     }
-}
-
-/// The three groups of a timestamp's bits. Marker bits lie between them.
-const TIMESTAMP_BITS: u64 = 0x0e_fffe_fffe;
-
-fn read_timestamp(field: &[u8]) -> u64 {
-    let bits = read_40_bits(field);
-    (bits >> 33 & 7) << 30 | (bits >> 17 & 0x7fff) << 15 | (bits >> 1 & 0x7fff)
-}
-
-fn write_timestamp(field: &mut [u8], ticks: u64) {
-    let spread = (ticks >> 30) << 33 | (ticks >> 15 & 0x7fff) << 17 | (ticks & 0x7fff) << 1;
-    let bits = read_40_bits(field) & !TIMESTAMP_BITS | spread;
-    field[..5].copy_from_slice(&bits.to_be_bytes()[3..]);
-}
-
-fn read_40_bits(field: &[u8]) -> u64 {
-    field[..5].iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
 }
 
 #[cfg(test)]

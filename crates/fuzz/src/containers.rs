@@ -1,0 +1,54 @@
+//! The containers that an encoder sends, and that a viewer takes apart.
+
+use swarmcast_media::{
+    Assembler, Container, Format, InputHealth, InputReader, Remuxer, TsHandling,
+};
+use swarmcast_proto::{Instant, TimeDelta};
+
+/// Any FLV, MPEG-TS or MP4 gives an error, or parts from which a player can start at each keyframe.
+/// The first byte chooses how much is read at a time.
+pub fn input(input: &[u8]) {
+    let Some((&step, stream)) = input.split_first() else { return };
+    let (mut reader, mut health) = (InputReader::new(TsHandling::Package), InputHealth::default());
+    let (mut now, mut remuxer) = (Instant::ZERO, Remuxer::default());
+    for bytes in stream.chunks(1 + usize::from(step).pow(2) / 16).map(Some).chain([None]) {
+        now += TimeDelta::millis(100);
+        let parts = match bytes {
+            Some(bytes) => reader.push(now, bytes),
+            None => reader.finish(),
+        };
+        let Ok(parts) = parts else { return };
+        for part in parts {
+            assert!(part.came <= now && !part.bytes.is_empty());
+            if part.keyframe && reader.container() == Container::Mp4 {
+                assert_eq!(Container::of(&part.bytes), Container::Mp4);
+            }
+            health.observe(&part);
+            remuxer.push_bytes(&part.bytes, part.keyframe, true);
+        }
+    }
+    health.warnings(now);
+}
+
+/// Whatever an origin signs, and whatever of it is skipped, a viewer makes whole packets of it and no
+/// more than a bounded multiple. The first byte chooses the generations' size, the second those skipped.
+pub fn remux(input: &[u8]) {
+    let Some((&[step, skip_every], stream)) = input.split_first_chunk() else { return };
+    let (mut remuxer, mut browser) = (Remuxer::new(Format::Ts), Assembler::default());
+    let (mut follows, mut is_mp4, mut made) = (false, false, 0);
+    for (nth, bytes) in (1..).zip(stream.chunks(8 + usize::from(step).pow(2) / 16)) {
+        let is_skipped = skip_every > 0 && nth % usize::from(skip_every) == 0;
+        if !is_skipped {
+            let keyframe = Container::of(bytes) == Container::Mp4;
+            is_mp4 |= keyframe;
+            let output = remuxer.push_bytes(bytes, keyframe, follows);
+            assert!(output.container == Container::Mp4 || output.bytes.len() % 188 == 0);
+            made += output.bytes.len();
+            browser.push_bytes(bytes, keyframe, follows);
+            browser.segments();
+        }
+        follows = !is_skipped;
+    }
+    // At worst, each byte is a keyframe that is given the parameter sets.
+    assert!(made <= if is_mp4 { 5_000 * stream.len() } else { 0 });
+}

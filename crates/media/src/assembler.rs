@@ -1,0 +1,167 @@
+//! Puts CMAF chunks together again from generations, and places them on one unbroken timeline.
+//!
+//! Timestamps jump after a skip, when an encoder or the origin starts again, and perhaps between
+//! renditions. The player has already waited for whatever time that took, so the jump is closed.
+
+use swarmcast_proto::{Generation, GenerationId};
+
+use crate::Container;
+use crate::frame::{TICKS_PER_S, millis};
+use crate::mp4::{Chunk, Framer, Init, Kind, Unit};
+
+/// Renditions that reorder frames differently have decoding times this far apart, and no jump.
+const MAX_STEP_TICKS: i64 = millis(250);
+const ROUNDING_TICKS: i64 = millis(2);
+/// Where the timeline begins, which leaves room for a track that starts a little earlier.
+const START_TICKS: i64 = millis(1_000);
+
+/// What a browser is given.
+#[derive(Clone, Debug)]
+pub enum Segment {
+    /// An initialisation segment that differs from the last.
+    Init {
+        /// `ftyp` and `moov`.
+        bytes: Vec<u8>,
+        /// Such as `video/mp4; codecs="avc1.64001f,mp4a.40.2"`.
+        media_type: String,
+        /// The keys that it is encrypted with, unless it announces them in a `pssh` box.
+        key_ids: Vec<[u8; 16]>,
+    },
+    /// A whole chunk.
+    Chunk {
+        /// `moof` and `mdat`.
+        bytes: Vec<u8>,
+        /// Decoding can begin with it.
+        keyframe: bool,
+        /// The seconds to add to its timestamps.
+        offset_s: f64,
+        /// Each of its tracks begins where that track ended, with no gap or overlap.
+        is_seamless: bool,
+    },
+}
+
+/// One player's view of the stream.
+#[derive(Default)]
+pub struct Assembler {
+    /// `None` while a keyframe is awaited.
+    container: Option<Container>,
+    last: Option<GenerationId>,
+    framer: Framer,
+    /// The initialisation segment that the player has.
+    given_init: Vec<u8>,
+    offset: i64,
+    /// Where on the timeline the video and the audio have got to.
+    ends: [Option<i64>; 2],
+    /// Since a gap, no chunk has shown where the leading track is.
+    is_unplaced: bool,
+    /// Of the last chunk.
+    is_seamless: bool,
+}
+
+/// A chunk, and what a player needs with it.
+pub(crate) struct Placed<'a> {
+    pub chunk: Chunk,
+    pub init: &'a Init,
+    pub is_new_init: bool,
+    /// The ticks to add to its timestamps.
+    pub offset: i64,
+}
+
+impl Assembler {
+    /// Takes the next generation that is played, and says what it is in. After a gap, chunks begin
+    /// again with the first that is whole.
+    pub fn push(&mut self, generation: &Generation) -> Option<Container> {
+        let follows = self.last.replace(generation.id()).map(GenerationId::next);
+        let follows = follows == Some(generation.id());
+        self.push_bytes(generation.bytes(), generation.manifest().keyframe, follows)
+    }
+
+    /// The same, for a generation that is given by its parts.
+    pub fn push_bytes(&mut self, bytes: &[u8], keyframe: bool, follows: bool) -> Option<Container> {
+        if keyframe || !follows {
+            self.framer.skip();
+            self.is_unplaced = true;
+        }
+        if keyframe {
+            self.container = Some(Container::of(bytes));
+        }
+        match self.container? {
+            Container::Mp4 => self.framer.push(bytes),
+            Container::Ts => self.given_init.clear(),
+        }
+        self.container
+    }
+
+    /// Gives nothing more before a keyframe, for a decoder that cannot conceal a loss.
+    pub fn await_keyframe(&mut self) {
+        self.container = None;
+    }
+
+    /// What is ready, in order.
+    pub fn segments(&mut self) -> Vec<Segment> {
+        let mut segments = Vec::new();
+        while let Some(Placed { chunk, init, is_new_init, offset }) = self.next_chunk() {
+            if is_new_init {
+                let (bytes, media_type) = (init.bytes.clone(), init.media_type());
+                segments.push(Segment::Init {
+                    bytes,
+                    media_type,
+                    key_ids: init.unannounced_key_ids(),
+                });
+            }
+            let offset_s = offset as f64 / TICKS_PER_S as f64;
+            let (Chunk { bytes, keyframe, .. }, is_seamless) = (chunk, self.is_seamless);
+            segments.push(Segment::Chunk { bytes, keyframe, offset_s, is_seamless });
+        }
+        segments
+    }
+
+    pub(crate) fn forget_init(&mut self) {
+        self.given_init.clear();
+    }
+
+    pub(crate) fn next_chunk(&mut self) -> Option<Placed<'_>> {
+        let chunk = loop {
+            if let Unit::Chunk(chunk) = self.framer.next_unit()?
+                && self.place(&chunk, self.framer.init.as_ref()?.leading_kind())
+            {
+                break chunk;
+            }
+        };
+        let init = self.framer.init.as_ref()?;
+        let is_new_init = init.bytes != self.given_init;
+        if is_new_init {
+            self.given_init.clone_from(&init.bytes);
+        }
+        Some(Placed { chunk, init, is_new_init, offset: self.offset })
+    }
+
+    /// If the leading track has jumped, all are shifted alike, by the least that makes none step
+    /// back. Returns whether the chunk has a place.
+    fn place(&mut self, chunk: &Chunk, leading: Kind) -> bool {
+        let earlier_offset = self.offset;
+        let spans = [Kind::Video, Kind::Audio].map(|kind| chunk.span(kind));
+        if let Some(span) = &spans[leading as usize] {
+            let step =
+                self.ends[leading as usize].map(|end| span.start.abs_diff(end - self.offset));
+            if step.is_none_or(|step| step > MAX_STEP_TICKS as u64) {
+                let shifts = spans.iter().zip(self.ends).filter_map(|(span, end)| {
+                    Some(end.unwrap_or(START_TICKS) - span.as_ref()?.start)
+                });
+                self.offset = shifts.max().unwrap_or(0);
+            }
+        } else if self.is_unplaced {
+            return false;
+        }
+        let steps = spans.iter().zip(self.ends);
+        let mut steps = steps.filter_map(|(it, end)| Some(it.as_ref()?.start + self.offset - end?));
+        self.is_seamless =
+            self.offset == earlier_offset && steps.all(|it| it.abs() < ROUNDING_TICKS);
+        for (end, span) in self.ends.iter_mut().zip(spans) {
+            // Clamped, so that absurd durations cannot add up to an overflow.
+            *end = span.map(|span| (span.end + self.offset).clamp(0, 1 << 56)).or(*end);
+        }
+        self.is_unplaced = false;
+        true
+    }
+}

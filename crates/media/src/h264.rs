@@ -1,0 +1,104 @@
+//! H.264's two framings: start codes in MPEG-TS (Annex B), and lengths in MP4 and FLV (ISO/IEC 14496-15).
+
+use std::iter;
+
+use h264_reader::nal::sps::SeqParameterSet;
+use h264_reader::rbsp::{BitReader, decode_nal};
+
+use crate::bytes::{take_prefixed, take_uint};
+
+pub const IDR: u8 = 5;
+pub const SPS: u8 = 7;
+const PPS: u8 = 8;
+const DELIMITER: u8 = 9;
+const START_CODE: [u8; 4] = [0, 0, 0, 1];
+/// It is repeated at every keyframe. Real ones have about 40 bytes.
+const MAX_RECORD_BYTES: usize = 2_048;
+
+/// An `AVCDecoderConfigurationRecord`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Config {
+    pub record: Vec<u8>,
+    length_bytes: usize,
+    /// The sequence parameter sets, and then the picture ones.
+    parameter_sets: Vec<Vec<u8>>,
+}
+
+impl Config {
+    pub fn parse(record: &[u8]) -> Option<Self> {
+        let mut rest = record.get(4..).filter(|_| record.len() <= MAX_RECORD_BYTES)?;
+        let length_bytes = (take_uint(&mut rest, 1)? & 3) as usize + 1;
+        let mut parameter_sets = Vec::new();
+        for count_mask in [0x1f, 0xff] {
+            for _ in 0..take_uint(&mut rest, 1)? & count_mask {
+                parameter_sets.push(take_prefixed(&mut rest, 2)?.to_vec());
+            }
+        }
+        Some(Self { record: record.into(), length_bytes, parameter_sets })
+    }
+
+    /// From the units of a frame, if it has both kinds of parameter set.
+    pub fn from_units(units: &[&[u8]]) -> Option<Self> {
+        let of_type = |wanted| units.iter().filter(move |unit| unit_type(unit) == wanted).take(31);
+        of_type(PPS).next()?;
+        let mut record = [&[1], of_type(SPS).next()?.get(1..4)?, &[0xff]].concat();
+        for (wanted, reserved_bits) in [(SPS, 0xe0), (PPS, 0)] {
+            record.push(reserved_bits | of_type(wanted).count() as u8);
+            for unit in of_type(wanted) {
+                record.extend(u16::try_from(unit.len()).ok()?.to_be_bytes());
+                record.extend(*unit);
+            }
+        }
+        Self::parse(&record)
+    }
+
+    /// The picture's width and height.
+    pub fn size(&self) -> Option<(u16, u16)> {
+        let rbsp = decode_nal(self.parameter_sets.first().filter(|unit| unit.len() > 1)?).ok()?;
+        let sps = SeqParameterSet::from_bits(BitReader::new(&*rbsp)).ok()?;
+        let (width, height) = sps.pixel_dimensions().ok()?;
+        Some((width.try_into().ok()?, height.try_into().ok()?))
+    }
+
+    /// A sample with start codes. A keyframe is given the parameter sets, so that it stands alone.
+    pub fn annex_b(&self, mut sample: &[u8], keyframe: bool) -> Vec<u8> {
+        let parameter_sets = self.parameter_sets.iter().filter(|_| keyframe).map(Vec::as_slice);
+        let units = iter::from_fn(|| take_prefixed(&mut sample, self.length_bytes));
+        let mut out = [&START_CODE[..], &[DELIMITER, 0xf0]].concat();
+        for unit in parameter_sets.chain(units.filter(|unit| is_content(unit))) {
+            out.extend(START_CODE);
+            out.extend(unit);
+        }
+        out
+    }
+}
+
+pub fn unit_type(unit: &[u8]) -> u8 {
+    unit.first().map_or(0, |header| header & 0x1f)
+}
+
+fn is_content(unit: &[u8]) -> bool {
+    !unit.is_empty() && unit_type(unit) != DELIMITER
+}
+
+/// The NAL units between start codes, less delimiters.
+pub fn split_annex_b(bytes: &[u8]) -> Vec<&[u8]> {
+    let starts = bytes.windows(3).enumerate().filter(|(_, code)| *code == [0, 0, 1]);
+    let starts: Vec<_> = starts.map(|(at, _)| at).chain([bytes.len()]).collect();
+    let units = starts.windows(2).map(|pair| {
+        let unit = &bytes[pair[0] + 3..pair[1]];
+        // No unit ends with a zero, so those belong to the next start code.
+        &unit[..unit.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]
+    });
+    units.filter(|unit| is_content(unit)).collect()
+}
+
+/// A sample with four-byte lengths, as [`Config::from_units`] declares.
+pub fn length_prefixed(units: &[&[u8]]) -> Vec<u8> {
+    let mut sample = Vec::new();
+    for unit in units {
+        sample.extend((unit.len() as u32).to_be_bytes());
+        sample.extend(*unit);
+    }
+    sample
+}

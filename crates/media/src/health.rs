@@ -1,0 +1,231 @@
+//! Watches the input for what viewers will suffer from, and says what to change in the encoder.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use swarmcast_proto::{Instant, TimeDelta};
+
+use crate::mp4::{Codec, Framer, Kind};
+use crate::ts::{AAC_STREAM, H264_STREAM, Packet};
+use crate::{Container, Part, h264};
+
+/// Keyframes and bytes are remembered for this long.
+const WINDOW: TimeDelta = TimeDelta::secs(20);
+/// Newcomers, skips and changes of rendition all wait for a keyframe. Services allow 4 s at most.
+const MAX_KEYFRAME_INTERVAL: TimeDelta = TimeDelta::millis(4_500);
+/// Keyframes that came this close together are taken to be of the same picture.
+const ALIGNMENT: TimeDelta = TimeDelta::millis(300);
+/// A rendition has stopped after this much silence.
+const SILENCE: TimeDelta = TimeDelta::secs(4);
+/// Bursts are measured as the queue on a line of this many times the mean rate, in seconds of video.
+const HEADROOM: f64 = 1.5;
+const MAX_BURST_S: f64 = 1.5;
+/// Bytes are counted in steps of this, which bounds the list.
+const BURST_RESOLUTION: TimeDelta = TimeDelta::millis(50);
+/// Any higher H.264 profile has more than 8 bits, or more colour than 4:2:0.
+const HIGH_PROFILE: u8 = 100;
+
+/// Something that the broadcaster should change.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InputWarning {
+    /// A fixed name, for alerts.
+    pub code: &'static str,
+    /// What is wrong, and the remedy.
+    pub text: String,
+}
+
+/// All that is known of the input, by rendition.
+#[derive(Default)]
+pub struct InputHealth(BTreeMap<u8, Rendition>);
+
+struct Rendition {
+    tracks: Tracks,
+    latest: Instant,
+    /// Those in the window, and one before them.
+    keyframes: VecDeque<Instant>,
+    bytes: VecDeque<(Instant, usize)>,
+}
+
+#[derive(Default)]
+struct Tracks {
+    lacks_sound: bool,
+    /// A codec that some browsers cannot play.
+    unplayable: Option<String>,
+}
+
+impl InputHealth {
+    /// Takes each part, in the order in which its rendition yields them.
+    pub fn observe(&mut self, part: &Part) {
+        self.0.retain(|&number, it| number != part.rendition || part.came - it.latest < SILENCE);
+        let rendition = self.0.entry(part.rendition).or_insert_with(|| Rendition {
+            tracks: Tracks::default(),
+            latest: part.came,
+            keyframes: VecDeque::new(),
+            bytes: VecDeque::new(),
+        });
+        rendition.observe(part);
+    }
+
+    /// At most one of each kind. With no input at all there are none.
+    pub fn warnings(&self, now: Instant) -> Vec<InputWarning> {
+        let live = || self.0.iter().filter(|(_, it)| now - it.latest < SILENCE);
+        let mut warnings = Vec::new();
+        let mut warn = |code, text| warnings.push(InputWarning { code, text });
+        if let Some(interval) = live().filter_map(|(_, it)| it.keyframe_interval()).max()
+            && interval > MAX_KEYFRAME_INTERVAL
+        {
+            let seconds = interval.as_secs_f64();
+            let remedy = "Set the keyframe interval to 2 s.";
+            warn(
+                "rare_keyframes",
+                format!(
+                    "Keyframes are {seconds:.0} s apart, and newcomers must wait for one. {remedy}"
+                ),
+            );
+        }
+        if let Some(codec) = live().find_map(|(_, it)| it.tracks.unplayable.as_ref()) {
+            let remedy = "Encode H.264 in 8-bit 4:2:0 (yuv420p or NV12), with AAC.";
+            warn("unplayable_codec", format!("Many browsers cannot play {codec}. {remedy}"));
+        }
+        if live().any(|(_, it)| it.tracks.lacks_sound) {
+            warn("no_sound", "The input has no sound. Add an AAC track in the encoder.".into());
+        }
+        if let Some(seconds) = live().map(|(_, it)| it.burst_s()).find(|&it| it > MAX_BURST_S) {
+            let remedy =
+                "Use CBR with a buffer of 1 s and short fragments, and check the encoder's line.";
+            warn(
+                "bursty_input",
+                format!(
+                    "Video comes in bursts of {seconds:.1} s, which delay every viewer. {remedy}"
+                ),
+            );
+        }
+        let mut pairs = live().flat_map(|a| live().filter(move |b| a.0 < b.0).map(move |b| (a, b)));
+        if let Some(((a, _), (b, _))) = pairs.find(|(a, b)| !a.1.is_aligned_with(b.1)) {
+            let remedy = "Give all one fixed keyframe interval, with none at scene cuts, and start them together.";
+            warn(
+                "unaligned_keyframes",
+                format!(
+                    "Renditions {a} and {b} have keyframes at different times, so switching will stutter. {remedy}"
+                ),
+            );
+        }
+        let latest = live().map(|(_, it)| it.latest).max();
+        let has_stopped =
+            |it: &Rendition| latest.is_some_and(|latest| latest - it.latest >= SILENCE);
+        if let Some((number, _)) = self.0.iter().find(|(_, it)| has_stopped(it)) {
+            warn(
+                "rendition_stopped",
+                format!(
+                    "Rendition {number} has stopped, and its viewers must use another. Check its encoder."
+                ),
+            );
+        }
+        warnings
+    }
+}
+
+impl Rendition {
+    fn observe(&mut self, part: &Part) {
+        self.latest = self.latest.max(part.came);
+        if part.keyframe {
+            self.tracks = Tracks::at_keyframe(&part.bytes).unwrap_or_default();
+            if self.keyframes.back().is_none_or(|&last| self.latest - last >= BURST_RESOLUTION) {
+                self.keyframes.push_back(self.latest);
+            }
+        }
+        match self.bytes.back_mut() {
+            Some((at, bytes)) if self.latest - *at < BURST_RESOLUTION => *bytes += part.bytes.len(),
+            _ => self.bytes.push_back((self.latest, part.bytes.len())),
+        }
+        let since = self.latest - WINDOW;
+        self.bytes.drain(..self.bytes.partition_point(|&(at, _)| at < since));
+        self.keyframes.drain(..self.keyframes.partition_point(|&at| at < since).saturating_sub(1));
+    }
+
+    /// The last, or the present one if that is longer already.
+    fn keyframe_interval(&self) -> Option<TimeDelta> {
+        let mut latest_first = self.keyframes.iter().rev();
+        let last = *latest_first.next()?;
+        Some((self.latest - last).max(last - *latest_first.next().unwrap_or(&last)))
+    }
+
+    /// A single burst, as after a pause, soon passes out of the window.
+    fn burst_s(&self) -> f64 {
+        let Some(&(first, _)) = self.bytes.front() else { return 0.0 };
+        if self.latest - first < WINDOW / 2 {
+            return 0.0;
+        }
+        // An encoder that has just connected sends what it made meanwhile.
+        let later = || self.bytes.iter().skip(1);
+        let total: usize = later().map(|&(_, bytes)| bytes).sum();
+        let mean = total as f64 / (self.latest - first).as_secs_f64();
+        let (mut queue, mut longest, mut last) = (0.0_f64, 0.0_f64, first);
+        for &(at, bytes) in later() {
+            queue = (queue - HEADROOM * (at - last).as_secs_f64()).max(0.0) + bytes as f64 / mean;
+            (longest, last) = (longest.max(queue), at);
+        }
+        longest
+    }
+
+    /// Extra keyframes in one do no harm, if it has all of the other's.
+    fn is_aligned_with(&self, other: &Self) -> bool {
+        self.unmatched_in(other).min(other.unmatched_in(self)) < 2
+    }
+
+    fn unmatched_in(&self, other: &Self) -> usize {
+        let Some(&first) = other.keyframes.front() else { return 0 };
+        let overlap =
+            self.keyframes.iter().filter(|&&at| first < at && at + ALIGNMENT < other.latest);
+        let has_match =
+            |at| other.keyframes.iter().any(|&it| it - at < ALIGNMENT && at - it < ALIGNMENT);
+        overlap.filter(|&&at| !has_match(at)).count()
+    }
+}
+
+impl Tracks {
+    fn at_keyframe(bytes: &[u8]) -> Option<Self> {
+        match Container::of(bytes) {
+            Container::Mp4 => Self::of_mp4(bytes),
+            Container::Ts => Self::of_ts(bytes),
+        }
+    }
+
+    fn of_mp4(bytes: &[u8]) -> Option<Self> {
+        let mut framer = Framer::default();
+        framer.push(bytes);
+        framer.next_unit()?;
+        let init = framer.init?;
+        let unplayable = init.tracks.iter().find_map(|track| match &track.codec {
+            Codec::H264(config) => unplayable_profile(config.record[1]),
+            Codec::Aac(_) | Codec::Other([b'O', b'p', b'u', b's']) => None,
+            other => Some(format!("the codec {}", other.name().split('.').next()?)),
+        });
+        Some(Self { lacks_sound: init.track(Kind::Audio).is_none(), unplayable })
+    }
+
+    fn of_ts(bytes: &[u8]) -> Option<Self> {
+        let packets = || bytes.as_chunks().0.iter().map(Packet);
+        let streams: Vec<_> = packets().find_map(Packet::streams)?.collect();
+        let profile = |pid| {
+            let payloads = packets().filter(|it| it.pid() == pid).take(2).map(Packet::payload);
+            let start = payloads.collect::<Vec<_>>().concat();
+            let units = h264::split_annex_b(&start);
+            units.iter().find(|unit| h264::unit_type(unit) == h264::SPS)?.get(1).copied()
+        };
+        let unplayable = streams.iter().find_map(|&(stream_type, pid)| match stream_type {
+            H264_STREAM => unplayable_profile(profile(pid)?),
+            0x01 | 0x02 => Some("MPEG-2 video".into()),
+            0x10 => Some("MPEG-4 Part 2".into()),
+            0x24 => Some("H.265".into()),
+            0x81 | 0x87 => Some("AC-3".into()),
+            _ => None,
+        });
+        // Private data, type 6, may be Opus or AC-3.
+        let is_sound = |it: &(u8, _)| matches!(it.0, 3 | 4 | 6 | AAC_STREAM | 0x11 | 0x81 | 0x87);
+        Some(Self { lacks_sound: !streams.iter().any(is_sound), unplayable })
+    }
+}
+
+fn unplayable_profile(profile: u8) -> Option<String> {
+    (profile > HIGH_PROFILE).then(|| "H.264 with over 8 bits or full colour".into())
+}

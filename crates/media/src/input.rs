@@ -1,0 +1,265 @@
+//! Reads one encoder's stream, in whichever container, as what the swarm is to carry.
+
+use std::mem;
+use std::time::Duration;
+
+use swarmcast_proto::Instant;
+
+use crate::mp4::{self, Unit};
+use crate::packager::Packager;
+use crate::ts::{self, PcrTracker};
+use crate::{Container, flv};
+
+/// Video tracks beyond this many are left out.
+pub const MAX_RENDITIONS: usize = 8;
+/// Enough to tell the containers apart.
+const SIGNATURE_BYTES: usize = 8;
+
+/// Whole packets of MPEG-TS, or one CMAF chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Part {
+    /// Which of the input's video tracks it has.
+    pub rendition: u8,
+    /// The earliest that its first byte can have come.
+    pub came: Instant,
+    /// What the swarm is to carry.
+    pub bytes: Vec<u8>,
+    /// It begins with the program tables or the initialisation segment, and a keyframe follows.
+    pub keyframe: bool,
+    /// How much of its rendition came before it, by the stream's own clock.
+    pub start: Duration,
+    /// How long an encoder would have had to wait for the rest of it.
+    pub duration: Duration,
+}
+
+/// What had to be left out of the input.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Damage {
+    /// Places where the run of packets or chunks broke.
+    pub places: u64,
+    /// Bytes that belonged to no whole one.
+    pub bytes: u64,
+}
+
+impl std::ops::Add for Damage {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { places: self.places + other.places, bytes: self.bytes + other.bytes }
+    }
+}
+
+/// Why the input cannot be broadcast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InputError {
+    /// It ended before its first byte.
+    #[error("the input is empty; check the program that should be writing MPEG-TS to it")]
+    Empty,
+    /// It is in no container that we know.
+    #[error(
+        "the input is not MPEG-TS or fragmented MP4; convert it with: \
+         ffmpeg -re -i INPUT -c copy -f mpegts -"
+    )]
+    UnknownFormat,
+    /// It ended without a place to start.
+    #[error(
+        "the input ended with no program tables and keyframe for a player to start at; \
+         remux it with: ffmpeg -re -i INPUT -c copy -f mpegts -"
+    )]
+    NoStart,
+    /// It is MP4, but not fragmented or with no tracks.
+    #[error(
+        "the input is MP4 that cannot be streamed; name the file with --input, or write it with: \
+         -movflags frag_keyframe+empty_moov+default_base_moof -frag_duration 100000"
+    )]
+    NotFragmented,
+    /// It cannot be packaged. Nothing has been yielded, so the caller may try another way.
+    #[error("the input's video is not H.264, or its sound is not AAC; set those in the encoder")]
+    UnsupportedCodec,
+}
+
+/// What to do with input that is MPEG-TS.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TsHandling {
+    /// Carry it byte for byte.
+    Carry,
+    /// Begin at the first keyframe, and package it as CMAF if that loses nothing.
+    Package,
+}
+
+/// Turns bytes into [`Part`]s, in bounded memory whatever it is fed.
+pub struct InputReader {
+    handling: TsHandling,
+    state: State,
+    packager: Packager,
+}
+
+enum State {
+    /// The first few bytes, and when they came.
+    Unknown(Vec<u8>, Option<Instant>),
+    Ts(Box<TsInput>),
+    Flv(flv::Demuxer),
+    Mp4(Box<Mp4Input>),
+}
+
+impl InputReader {
+    /// For a stream of which nothing has been read.
+    pub fn new(handling: TsHandling) -> Self {
+        Self { handling, state: State::Unknown(Vec::new(), None), packager: Packager::default() }
+    }
+
+    /// Takes any number of bytes that `came` no earlier than that, and returns what is ready.
+    pub fn push(&mut self, came: Instant, bytes: &[u8]) -> Result<Vec<Part>, InputError> {
+        let mut frames = Vec::new();
+        let mut parts = match &mut self.state {
+            State::Unknown(start, since) => {
+                start.extend_from_slice(bytes);
+                since.get_or_insert(came);
+                return if start.len() < SIGNATURE_BYTES { Ok(vec![]) } else { self.identify() };
+            }
+            State::Ts(ts) => ts.reader.push(came, bytes).map(|it| ts.accept(it, &mut frames))?,
+            State::Mp4(mp4) => mp4.push(came, bytes)?,
+            State::Flv(flv) => {
+                flv.push(came, bytes, &mut frames);
+                Vec::new()
+            }
+        };
+        frames.into_iter().try_for_each(|item| self.packager.push(item))?;
+        parts.append(&mut self.packager.ready);
+        Ok(parts)
+    }
+
+    /// The input has ended: returns what was still held.
+    pub fn finish(&mut self) -> Result<Vec<Part>, InputError> {
+        let (mut parts, mut frames) = (self.identify()?, Vec::new());
+        match &mut self.state {
+            State::Ts(ts) => {
+                parts.extend(ts.reader.finish().map(|chunks| ts.accept(chunks, &mut frames))?);
+                let Some(demuxer) = &mut ts.demuxer else { return Ok(parts) };
+                demuxer.finish(&mut frames);
+            }
+            State::Mp4(mp4) => {
+                mp4.framer.skip();
+                return if mp4.has_started { Ok(parts) } else { Err(InputError::NoStart) };
+            }
+            State::Flv(_) | State::Unknown(..) => {}
+        }
+        frames.into_iter().try_for_each(|item| self.packager.push(item))?;
+        self.packager.finish()?;
+        parts.append(&mut self.packager.ready);
+        Ok(parts)
+    }
+
+    /// What its parts are in.
+    pub fn container(&self) -> Container {
+        match &self.state {
+            State::Ts(ts) if ts.demuxer.is_none() => Container::Ts,
+            _ => Container::Mp4,
+        }
+    }
+
+    /// The damage so far.
+    pub fn damage(&self) -> Damage {
+        match &self.state {
+            State::Ts(ts) => ts.reader.damage(),
+            State::Mp4(mp4) => mp4.framer.damage,
+            State::Flv(_) | State::Unknown(..) => Damage::default(),
+        }
+    }
+
+    fn identify(&mut self) -> Result<Vec<Part>, InputError> {
+        let State::Unknown(start, since) = &mut self.state else { return Ok(Vec::new()) };
+        let (start, came) = (mem::take(start), since.ok_or(InputError::Empty)?);
+        self.state = match Container::of(&start) {
+            Container::Mp4 => State::Mp4(Box::default()),
+            _ if start.starts_with(flv::SIGNATURE) => State::Flv(flv::Demuxer::new()),
+            Container::Ts => {
+                let is_undecided = self.handling == TsHandling::Package;
+                State::Ts(Box::new(TsInput { is_undecided, ..TsInput::default() }))
+            }
+        };
+        self.push(came, &start)
+    }
+}
+
+#[derive(Default)]
+struct TsInput {
+    reader: ts::TimestampedReader,
+    /// The tables at the first keyframe will tell whether it can be packaged.
+    is_undecided: bool,
+    demuxer: Option<ts::Demuxer>,
+    pcr: PcrTracker,
+    elapsed: Duration,
+}
+
+impl TsInput {
+    /// Returns what is carried as it is.
+    fn accept(
+        &mut self,
+        chunks: Vec<(Instant, ts::Chunk)>,
+        frames: &mut Vec<crate::frame::Elementary>,
+    ) -> Vec<Part> {
+        let mut parts = Vec::new();
+        for (came, ts::Chunk { packets, keyframe }) in chunks {
+            if self.is_undecided && keyframe {
+                (self.is_undecided, self.demuxer) = (false, ts::Demuxer::new(&packets));
+            }
+            if let Some(demuxer) = &mut self.demuxer {
+                demuxer.push(came, &packets, frames);
+            } else if !self.is_undecided {
+                self.elapsed += self.pcr.elapsed_in(&packets);
+                let (start, duration) = (self.elapsed, Duration::ZERO);
+                parts.push(Part { rendition: 0, came, bytes: packets, keyframe, start, duration });
+            }
+        }
+        parts
+    }
+}
+
+/// Chunks pass as they came, so encryption does too.
+#[derive(Default)]
+struct Mp4Input {
+    framer: mp4::Framer,
+    /// When the unit that is being read began to come.
+    since: Option<Instant>,
+    /// A keyframe has come since the last initialisation segment.
+    is_decodable: bool,
+    has_started: bool,
+    elapsed: Duration,
+}
+
+impl Mp4Input {
+    fn push(&mut self, now_came: Instant, bytes: &[u8]) -> Result<Vec<Part>, InputError> {
+        let mut parts = Vec::new();
+        self.framer.push(bytes);
+        while let Some(unit) = self.framer.next_unit() {
+            let came = self.since.take().unwrap_or(now_came);
+            let (Unit::Chunk(chunk), Some(init)) = (unit, &self.framer.init) else {
+                self.is_decodable = false;
+                continue;
+            };
+            self.is_decodable |= chunk.keyframe;
+            if !self.is_decodable {
+                continue;
+            }
+            let (start, duration) = (self.elapsed, chunk.duration(init));
+            (self.elapsed, self.has_started) = (start + duration, true);
+            let bytes = [if chunk.keyframe { &init.bytes[..] } else { &[] }, &chunk.bytes].concat();
+            parts.push(Part {
+                rendition: 0,
+                came,
+                bytes,
+                keyframe: chunk.keyframe,
+                start,
+                duration,
+            });
+        }
+        self.since = self.since.or(Some(now_came)).filter(|_| !self.framer.is_empty());
+        let is_hopeless = self.framer.has_bad_init
+            || (self.framer.init.is_none() && self.framer.damage.bytes > 0);
+        if is_hopeless && !self.has_started {
+            return Err(InputError::NotFragmented);
+        }
+        Ok(parts)
+    }
+}

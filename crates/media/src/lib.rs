@@ -1,0 +1,48 @@
+//! Media containers, with no I/O and no clock. Nothing here decodes a picture.
+//!
+//! ```text
+//! origin:  FLV, MPEG-TS or fragmented MP4 → InputReader → Parts, for each rendition → generations
+//! browser: generations → Assembler → initialisation segments and chunks → Media Source Extensions
+//! native:  generations → Remuxer → one endless MPEG-TS stream
+//! ```
+//!
+//! The swarm carries MPEG-TS or CMAF chunks. Each keyframe generation begins with all that a player
+//! needs, the program tables or the initialisation segment, so those are signed with it and the
+//! protocol knows nothing of containers. See journal 110.
+
+mod aac;
+mod assembler;
+mod bytes;
+mod flv;
+mod frame;
+mod h264;
+mod health;
+mod input;
+mod mp4;
+mod packager;
+mod remuxer;
+#[cfg(test)]
+mod tests;
+pub mod ts;
+
+pub use assembler::{Assembler, Segment};
+pub use health::{InputHealth, InputWarning};
+pub use input::{Damage, InputError, InputReader, MAX_RENDITIONS, Part, TsHandling};
+pub use mp4::is_fragmented_mp4;
+pub use remuxer::{Format, Output, Remuxer};
+
+/// What a stream is carried in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Container {
+    /// MPEG-TS.
+    Ts,
+    /// Fragmented MP4.
+    Mp4,
+}
+
+impl Container {
+    /// The container of the stream that has these bytes at a keyframe.
+    pub fn of(keyframe: &[u8]) -> Self {
+        if keyframe.get(4..8) == Some(b"ftyp") { Self::Mp4 } else { Self::Ts }
+    }
+}

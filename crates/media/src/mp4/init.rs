@@ -1,0 +1,183 @@
+//! Reads an initialisation segment: the tracks, their codecs, and the defaults for their samples.
+
+use super::boxes::{self, FourCc, take_version_and_flags};
+use crate::bytes::{take_u32, take_uint};
+use crate::{aac, h264};
+
+const MAX_TRACKS: usize = 16;
+/// The fixed fields of a sample entry, before its boxes.
+const VISUAL_ENTRY_BYTES: usize = 78;
+const AUDIO_ENTRY_BYTES: usize = 28;
+pub(super) const ES_DESCRIPTOR: u8 = 3;
+pub(super) const DECODER_CONFIG_DESCRIPTOR: u8 = 4;
+pub(super) const DECODER_SPECIFIC_INFO: u8 = 5;
+pub(super) const MPEG4_AUDIO: u8 = 0x40;
+
+#[derive(Clone, Debug)]
+pub struct Init {
+    /// `ftyp` and `moov`, as they came.
+    pub bytes: Vec<u8>,
+    /// The first video track and the first audio track, in that order. There is at least one.
+    pub tracks: Vec<Track>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Track {
+    pub id: u32,
+    pub kind: Kind,
+    pub timescale: u32,
+    pub codec: Codec,
+    pub is_encrypted: bool,
+    key_id: Option<[u8; 16]>,
+    pub defaults: Defaults,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Video,
+    Audio,
+}
+
+#[derive(Clone, Debug)]
+pub enum Codec {
+    H264(h264::Config),
+    Aac(aac::Config),
+    /// Known only by its sample entry.
+    Other(FourCc),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Defaults {
+    pub duration: u32,
+    pub size: u32,
+    pub flags: u32,
+}
+
+impl Init {
+    /// `None` unless it is fragmented, and has video or audio.
+    pub fn parse(bytes: Vec<u8>) -> Option<Self> {
+        let moov = boxes::find(&bytes, &[b"moov"])?;
+        let mvex = boxes::find(moov, &[b"mvex"])?;
+        let traks = boxes::all(moov, b"trak").take(MAX_TRACKS);
+        let mut tracks: Vec<_> = traks.filter_map(|trak| Track::parse(trak, mvex)).collect();
+        tracks.sort_by_key(|track| track.kind);
+        tracks.dedup_by_key(|track| track.kind);
+        (!tracks.is_empty()).then_some(Self { bytes, tracks })
+    }
+
+    /// The track whose keyframes decide where a player can start.
+    pub fn leading_kind(&self) -> Kind {
+        self.tracks[0].kind
+    }
+
+    pub fn track(&self, kind: Kind) -> Option<&Track> {
+        self.tracks.iter().find(|track| track.kind == kind)
+    }
+
+    /// The keys that a browser will not ask for by itself, because no `pssh` box announces them.
+    pub fn unannounced_key_ids(&self) -> Vec<[u8; 16]> {
+        let is_announced = boxes::find(&self.bytes, &[b"moov", b"pssh"]).is_some();
+        self.tracks.iter().filter_map(|track| track.key_id).filter(|_| !is_announced).collect()
+    }
+
+    /// What a browser must be told, with the codecs as in RFC 6381.
+    pub fn media_type(&self) -> String {
+        let codecs: Vec<_> = self.tracks.iter().map(|track| track.codec.name()).collect();
+        let kind = if self.leading_kind() == Kind::Video { "video" } else { "audio" };
+        format!("{kind}/mp4; codecs=\"{}\"", codecs.join(","))
+    }
+}
+
+impl Track {
+    fn parse(trak: &[u8], mvex: &[u8]) -> Option<Self> {
+        let id = word_after_dates(boxes::find(trak, &[b"tkhd"])?)?;
+        let mdia = boxes::find(trak, &[b"mdia"])?;
+        let timescale = word_after_dates(boxes::find(mdia, &[b"mdhd"])?).filter(|&it| it > 0)?;
+        let (kind, fixed_bytes) = match boxes::find(mdia, &[b"hdlr"])?.get(8..12)? {
+            b"vide" => (Kind::Video, VISUAL_ENTRY_BYTES),
+            b"soun" => (Kind::Audio, AUDIO_ENTRY_BYTES),
+            _ => return None,
+        };
+        let entries = boxes::find(mdia, &[b"minf", b"stbl", b"stsd"])?.get(8..)?;
+        let (format, entry) = boxes::children(entries).next()?;
+        let entry = entry.get(fixed_bytes..)?;
+        let original_format = boxes::find(entry, &[b"sinf", b"frma"]).and_then(<[_]>::first_chunk);
+        let codec = Codec::parse(*original_format.unwrap_or(&format), entry);
+
+        let tenc = boxes::find(entry, &[b"sinf", b"schi", b"tenc"]);
+        let key_id = tenc.and_then(|it| it.get(8..)?.first_chunk().copied());
+
+        let is_ours = |trex: &&[u8]| trex.get(4..8) == Some(&id.to_be_bytes());
+        let mut trex = boxes::all(mvex, b"trex").find(is_ours)?.get(12..)?;
+        let [duration, size, flags] = [(); 3].map(|()| take_u32(&mut trex));
+        let defaults = Defaults { duration: duration?, size: size?, flags: flags? };
+        Some(Self {
+            id,
+            kind,
+            timescale,
+            codec,
+            is_encrypted: original_format.is_some(),
+            key_id,
+            defaults,
+        })
+    }
+}
+
+/// In `tkhd` and `mdhd`, the field that follows two dates.
+fn word_after_dates(mut body: &[u8]) -> Option<u32> {
+    let (version, _) = take_version_and_flags(&mut body)?;
+    take_u32(&mut body.get(if version == 0 { 8 } else { 16 }..)?)
+}
+
+impl Codec {
+    fn parse(format: FourCc, entry: &[u8]) -> Self {
+        let known = match &format {
+            b"avc1" | b"avc3" => {
+                boxes::find(entry, &[b"avcC"]).and_then(h264::Config::parse).map(Self::H264)
+            }
+            b"mp4a" => boxes::find(entry, &[b"esds"]).and_then(aac_config).map(Self::Aac),
+            _ => None,
+        };
+        known.unwrap_or(Self::Other(format))
+    }
+
+    /// Browsers take the true profile and level from the stream, so a common one will do here.
+    pub fn name(&self) -> String {
+        match self {
+            Self::H264(h264::Config { record, .. }) => {
+                format!("avc1.{:02x}{:02x}{:02x}", record[1], record[2], record[3])
+            }
+            Self::Aac(config) => format!("mp4a.40.{}", config.object_type),
+            Self::Other(format) => {
+                let letters = format.iter().filter(|it| it.is_ascii_alphanumeric() || **it == b'-');
+                let name: String = letters.map(|it| it.to_ascii_lowercase() as char).collect();
+                match &*name {
+                    "hvc1" | "hev1" => name + ".1.6.L120.90",
+                    "av01" => name + ".0.08M.08",
+                    "vp09" => name + ".00.40.08",
+                    _ => name,
+                }
+            }
+        }
+    }
+}
+
+fn aac_config(esds: &[u8]) -> Option<aac::Config> {
+    let stream = descriptor(esds.get(4..)?, ES_DESCRIPTOR)?;
+    let decoder = descriptor(stream.get(3..)?, DECODER_CONFIG_DESCRIPTOR)?;
+    let rest = decoder.strip_prefix(&[MPEG4_AUDIO])?.get(12..)?;
+    aac::Config::parse(descriptor(rest, DECODER_SPECIFIC_INFO)?)
+}
+
+/// The body of an MPEG-4 descriptor, whose length has seven bits in each of up to four bytes.
+fn descriptor(bytes: &[u8], tag: u8) -> Option<&[u8]> {
+    let (mut rest, mut len) = (bytes.strip_prefix(&[tag])?, 0);
+    for _ in 0..4 {
+        let byte = take_uint(&mut rest, 1)? as usize;
+        len = len << 7 | byte & 0x7f;
+        if byte < 0x80 {
+            break;
+        }
+    }
+    rest.get(..len)
+}

@@ -1,0 +1,26 @@
+//! Fragmented MP4 (ISO/IEC 14496-12): an initialisation segment, and then chunks of `moof` and `mdat`.
+
+mod boxes;
+mod chunk;
+mod framer;
+mod init;
+mod write;
+
+use std::time::Duration;
+
+pub use chunk::{Chunk, Sample};
+pub use framer::{Framer, Unit};
+pub use init::{Codec, Init, Kind};
+pub use write::{TrackRun, write_chunk, write_init};
+
+use crate::frame::TICKS_PER_S;
+
+/// Whether a file that begins with these bytes is MP4, and fragmented.
+pub fn is_fragmented_mp4(start: &[u8]) -> bool {
+    boxes::find(start, &[b"moov", b"mvex"]).is_some()
+}
+
+/// So many ticks, or nothing if they are negative.
+pub fn duration(ticks: i64) -> Duration {
+    Duration::from_micros((ticks.max(0) as u64).saturating_mul(1_000_000) / TICKS_PER_S as u64)
+}

@@ -1,0 +1,185 @@
+//! Packages frames as CMAF chunks: one rendition for each video track, each with the same sound.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
+
+use crate::frame::{Elementary, Frame, TICKS_PER_S, millis};
+use crate::mp4::{self, TrackRun};
+use crate::{InputError, MAX_RENDITIONS, Part, aac, h264};
+
+/// A chunk waits for its last frame, and has about 200 bytes of headers. So it is closed once those
+/// are about 1% of it, or else at about the age at which a generation is. See journal 110.
+const CHUNK_BYTES: usize = 16_000;
+const CHUNK_TICKS: i64 = millis(150);
+/// A longer step from one frame to the next is a jump in the timestamps, and not a duration.
+const MAX_FRAME_TICKS: i64 = millis(10_000);
+/// The duration of a frame before a jump or the end, which nothing tells us.
+const USUAL_FRAME_TICKS: i64 = millis(40);
+/// Players learn the tracks from the first keyframe, so it waits for this many frames to see if
+/// there is sound. Sound waits as long for video.
+const PROBE_FRAMES: usize = 60;
+/// About ten seconds of sound may wait for a picture, whose track may have stopped.
+const MAX_WAITING_AUDIO: usize = 512;
+
+#[derive(Default)]
+pub struct Packager {
+    renditions: [Rendition; MAX_RENDITIONS],
+    audio_config: Option<aac::Config>,
+    /// Where the last audio frame ended, in samples.
+    audio_end: u64,
+    /// What has come while it is not yet known which tracks there are.
+    probed: Vec<Elementary>,
+    has_probed: bool,
+    pub ready: Vec<Part>,
+}
+
+#[derive(Default)]
+struct Rendition {
+    config: Option<h264::Config>,
+    /// The last initialisation segment, which is `None` until a keyframe.
+    init: Option<Vec<u8>>,
+    /// The sound that it declares.
+    audio_config: Option<aac::Config>,
+    /// The open chunk. Audio frames have their times in samples.
+    video: Vec<Frame>,
+    audio: VecDeque<(u64, Frame)>,
+    chunks: u32,
+    elapsed: Duration,
+}
+
+impl Packager {
+    /// Fails only before it has made anything.
+    pub fn push(&mut self, item: Elementary) -> Result<(), InputError> {
+        if self.has_probed {
+            self.accept(item);
+            return Ok(());
+        }
+        if matches!(item, Elementary::Unsupported) {
+            return Err(InputError::UnsupportedCodec);
+        }
+        self.probed.push(item);
+        let count = |is: fn(&Elementary) -> bool| self.probed.iter().filter(|it| is(it)).count();
+        let video = count(|it| matches!(it, Elementary::Video(0, _)));
+        let audio = count(|it| matches!(it, Elementary::Audio(_)));
+        let is_enough = video.min(audio) > 0 || video.max(audio) >= PROBE_FRAMES;
+        if is_enough || self.probed.len() > 2 * MAX_RENDITIONS * PROBE_FRAMES {
+            self.end_probe()?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(&mut self) -> Result<(), InputError> {
+        if !self.has_probed {
+            self.end_probe()?;
+        }
+        for (index, rendition) in (0..).zip(&mut self.renditions) {
+            self.ready.extend(rendition.close(index, USUAL_FRAME_TICKS));
+        }
+        Ok(())
+    }
+
+    fn end_probe(&mut self) -> Result<(), InputError> {
+        let is_video = |item: &Elementary| match item {
+            Elementary::VideoConfig(_, config) => config.size().is_some(),
+            _ => false,
+        };
+        if !self.probed.iter().any(is_video) {
+            return Err(InputError::UnsupportedCodec);
+        }
+        self.has_probed = true;
+        self.audio_config = self.probed.iter().find_map(|item| match item {
+            Elementary::AudioConfig(config) => Some(config.clone()),
+            _ => None,
+        });
+        mem::take(&mut self.probed).into_iter().for_each(|item| self.accept(item));
+        Ok(())
+    }
+
+    fn accept(&mut self, item: Elementary) {
+        match item {
+            Elementary::VideoConfig(track, config) => {
+                if let Some(rendition) = self.renditions.get_mut(usize::from(track)) {
+                    rendition.config = Some(config);
+                }
+            }
+            Elementary::Video(track, frame) => {
+                if let Some(rendition) = self.renditions.get_mut(usize::from(track)) {
+                    self.ready.extend(rendition.push(track, frame, &self.audio_config));
+                }
+            }
+            Elementary::AudioConfig(config) => self.audio_config = Some(config),
+            Elementary::Audio(frame) => self.accept_audio(frame),
+            Elementary::Unsupported => {}
+        }
+    }
+
+    /// Timestamps are rounded, and players hear any gap. So a frame follows the one before exactly,
+    /// unless that is over half a frame from where it belongs.
+    fn accept_audio(&mut self, frame: Frame) {
+        let Some(config) = &self.audio_config else { return };
+        let stamped =
+            frame.dts.max(0) as u64 * u64::from(config.sample_rate()) / TICKS_PER_S as u64;
+        let len = u64::from(aac::SAMPLES_PER_FRAME);
+        let start =
+            if stamped.abs_diff(self.audio_end) <= len / 2 { self.audio_end } else { stamped };
+        self.audio_end = start + len;
+        let hears = |it: &&mut Rendition| it.audio_config == self.audio_config;
+        for rendition in self.renditions.iter_mut().filter(hears) {
+            if rendition.audio.len() == MAX_WAITING_AUDIO {
+                rendition.audio.pop_front();
+            }
+            rendition.audio.push_back((start, frame.clone()));
+        }
+    }
+}
+
+impl Rendition {
+    /// A frame's duration is known when the next comes, so that is when a chunk can close.
+    fn push(&mut self, index: u8, frame: Frame, audio: &Option<aac::Config>) -> Option<Part> {
+        let mut closed = None;
+        if let Some((first, last)) = self.video.first().zip(self.video.last()) {
+            let step = Some(frame.dts - last.dts).filter(|it| (0..=MAX_FRAME_TICKS).contains(it));
+            let bytes: usize = self.video.iter().map(|it| it.data.len()).sum();
+            let is_full = bytes >= CHUNK_BYTES || frame.dts - first.dts >= CHUNK_TICKS;
+            if frame.keyframe || is_full || step.is_none() {
+                closed = self.close(index, step.unwrap_or(USUAL_FRAME_TICKS));
+            }
+        }
+        if frame.keyframe {
+            self.init = self.config.as_ref().and_then(|it| mp4::write_init(it, audio.as_ref()));
+            self.audio_config.clone_from(audio);
+        }
+        self.video.extend(self.init.is_some().then_some(frame));
+        closed
+    }
+
+    fn close(&mut self, rendition: u8, last_duration: i64) -> Option<Part> {
+        let (video, mut audio) =
+            (mem::take(&mut self.video), Vec::from(mem::take(&mut self.audio)));
+        let (first, last) = video.first().zip(video.last())?;
+        // Sound that waited for a track that had stopped is too old to play.
+        audio.retain(|(_, it)| (it.dts - last.dts).abs() <= MAX_FRAME_TICKS);
+
+        let ends = video[1..].iter().map(|it| it.dts).chain([last.dts + last_duration]);
+        let frames = video.iter().zip(ends).map(|(it, end)| (it, (end - it.dts) as u32)).collect();
+        let mut runs = vec![TrackRun { is_video: true, start: first.dts.max(0) as u64, frames }];
+        // A gap in the sound lengthens the frame before it.
+        let starts = audio.iter().skip(1).map(|&(start, _)| Some(start)).chain([None]);
+        let frames = audio.iter().zip(starts).map(|((start, frame), next)| {
+            let step = next.and_then(|next| u32::try_from(next.checked_sub(*start)?).ok());
+            (frame, step.unwrap_or(aac::SAMPLES_PER_FRAME))
+        });
+        let frames = frames.collect();
+        runs.extend(audio.first().map(|&(start, _)| TrackRun { is_video: false, start, frames }));
+
+        self.chunks = self.chunks.wrapping_add(1);
+        let mut bytes = self.init.clone().filter(|_| first.keyframe).unwrap_or_default();
+        mp4::write_chunk(self.chunks, &runs, &mut bytes);
+        let duration = mp4::duration(last.dts + last_duration - first.dts);
+        self.elapsed += duration;
+        let came = audio.first().map_or(first.came, |(_, it)| it.came.min(first.came));
+        let start = self.elapsed - duration;
+        Some(Part { rendition, came, bytes, keyframe: first.keyframe, start, duration })
+    }
+}

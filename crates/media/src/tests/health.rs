@@ -1,0 +1,66 @@
+//! Each warning about the input comes when it should, and only then.
+
+use super::*;
+
+const LONG: Encoder = Encoder { frames: 250, ..ENCODER };
+
+fn codes(parts: &[Part]) -> Vec<&'static str> {
+    let mut health = InputHealth::default();
+    parts.iter().for_each(|part| health.observe(part));
+    let now = parts.iter().map(|part| part.came).max().unwrap();
+    health.warnings(now).into_iter().map(|warning| warning.code).collect()
+}
+
+fn changed(parts: Vec<Part>, change: impl Fn(&mut Part)) -> Vec<Part> {
+    parts.into_iter().map(|mut part| (change(&mut part), part).1).collect()
+}
+
+/// Twenty seconds.
+fn twice(encoder: Encoder) -> Vec<Part> {
+    [encoder.parts(), changed(encoder.parts(), |it| it.came += TimeDelta::secs(10))].concat()
+}
+
+#[test]
+fn a_sound_ladder_gets_no_warning() {
+    assert!(codes(&twice(Encoder { tracks: 3, keyframe_every: 100, ..LONG })).is_empty());
+}
+
+#[test]
+fn rare_keyframes_silence_and_a_profile_that_browsers_lack_are_each_named() {
+    assert_eq!(codes(&Encoder { keyframe_every: 200, ..LONG }.parts()), ["rare_keyframes"]);
+    assert_eq!(codes(&Encoder { has_sound: false, ..LONG }.parts()), ["no_sound"]);
+    let full_colour = changed(LONG.parts(), |part| {
+        if let Some(at) = part.bytes.windows(4).position(|it| it == b"avcC") {
+            part.bytes[at + 5] = 244;
+        }
+    });
+    assert_eq!(codes(&full_colour), ["unplayable_codec"]);
+}
+
+#[test]
+fn a_transport_streams_codecs_are_read_from_its_tables() {
+    let bytes = ts::samples::tables(&[(0x24, 0x100)]);
+    let part = Part { bytes, ..ENCODER.parts().remove(0) };
+    assert_eq!(codes(&[part]), ["unplayable_codec", "no_sound"]);
+}
+
+#[test]
+fn bursts_of_seconds_are_named_and_short_ones_are_not() {
+    let in_bursts = |ms| {
+        let round = |it: &mut Part| it.came = at_ms((it.came - at_ms(0)).as_millis() / ms * ms);
+        codes(&changed(twice(LONG), round))
+    };
+    assert_eq!((in_bursts(500), in_bursts(3_000)), (vec![], vec!["bursty_input"]));
+}
+
+#[test]
+fn renditions_that_do_not_align_or_that_stop_are_named() {
+    let with_second = |keyframe_every, frames| {
+        let second = Encoder { keyframe_every, frames, ..LONG }.parts();
+        let first = Encoder { keyframe_every: 50, ..LONG }.parts();
+        codes(&[first, changed(second, |part| part.rendition = 1)].concat())
+    };
+    assert!(with_second(25, 250).is_empty());
+    assert_eq!(with_second(35, 250), ["unaligned_keyframes"]);
+    assert_eq!(with_second(50, 100), ["rendition_stopped"]);
+}

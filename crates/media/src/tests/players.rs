@@ -1,0 +1,95 @@
+//! What players are given after skips, new encoders and switches.
+
+use super::*;
+use crate::ts::{Packet, PcrStep, PcrTracker};
+
+/// Generations of 5 kB at most, which cut chunks anywhere. Each has whether it is a keyframe.
+fn generations(parts: &[Part]) -> Vec<(Vec<u8>, bool)> {
+    let groups = parts.chunk_by(|_, next| !next.keyframe).map(concat);
+    let cut = |it: Vec<u8>| {
+        (0..).zip(it.chunks(5_000)).map(|(n, it)| (it.to_vec(), n == 0)).collect::<Vec<_>>()
+    };
+    groups.flat_map(cut).collect()
+}
+
+fn remux(format: Format, parts: &[Part], skipped: &[usize]) -> Vec<u8> {
+    let (mut remuxer, mut out) = (Remuxer::new(format), Vec::new());
+    for (nth, (bytes, keyframe)) in generations(parts).iter().enumerate() {
+        if !skipped.contains(&nth) {
+            let follows = !skipped.contains(&nth.wrapping_sub(1));
+            out.extend(&*remuxer.push_bytes(bytes, *keyframe, follows).bytes);
+        }
+    }
+    out
+}
+
+/// The track and number of each picture in a transport stream.
+fn pictures(ts: &[u8]) -> Vec<(u8, u8)> {
+    let mp4 = concat(&read(TsHandling::Package, vec![ts.into()]).unwrap());
+    let slice = |sample: &[u8]| sample[sample.len() - 3_000..].to_vec();
+    samples(&mp4, Kind::Video)
+        .iter()
+        .map(|it| slice(&it.2))
+        .map(|it| (it[1] & 7, it[2] - 1))
+        .collect()
+}
+
+fn longest_clock_step_ms(ts: &[u8]) -> Option<u128> {
+    let mut pcr = PcrTracker::default();
+    let steps = ts.as_chunks().0.iter().filter_map(|packet| pcr.push(Packet(packet)));
+    let steps =
+        steps.map(|it| if let PcrStep::Advance(step) = it { Some(step.as_millis()) } else { None });
+    steps.collect::<Option<Vec<_>>>()?.into_iter().max()
+}
+
+#[test]
+fn a_skip_ends_on_a_chunk_wherever_it_falls() {
+    let parts = ENCODER.parts();
+    let all = samples(&concat(&parts), Kind::Video);
+    for skipped in 1..generations(&parts).len() {
+        let left = samples(&remux(Format::Mp4, &parts, &[skipped]), Kind::Video);
+        assert!(left.iter().all(|sample| all.contains(sample)));
+        assert!([92, 95, 96, 99].contains(&left.len()), "{} frames are left", left.len());
+    }
+}
+
+#[test]
+fn the_clock_runs_on_through_a_new_encoder_and_a_long_skip() {
+    let first_ms = [5_000, 0, 95_442_000, 3_600_000];
+    let parts = first_ms.map(|first_ms| Encoder { first_ms, ..ENCODER }.parts()).concat();
+    let ts = remux(Format::Ts, &parts, &Vec::from_iter(20..45));
+    assert!(longest_clock_step_ms(&ts).is_some_and(|step| step < 100));
+    assert!(pictures(&ts).ends_with(&Vec::from_iter((0..300).map(|n| (0, (n % 100) as u8)))));
+}
+
+#[test]
+fn a_switch_at_a_keyframe_loses_no_picture_and_no_sound() {
+    let parts = Encoder { tracks: 2, ..ENCODER }.parts();
+    let is_chosen = |it: &Part| u64::from(it.rendition) == it.start.as_secs() % 2;
+    let mut chosen: Vec<_> = parts.into_iter().filter(is_chosen).collect();
+    chosen.sort_by_key(|part| part.start);
+    let ts = remux(Format::Ts, &chosen, &[]);
+    assert!(pictures(&ts).into_iter().eq((0..100).map(|n| (n / 25 % 2, n))));
+    assert_eq!(longest_clock_step_ms(&ts), Some(40));
+    let sound = samples(&concat(&read(TsHandling::Package, vec![ts]).unwrap()), Kind::Audio);
+    assert!(sound.len() == 188 && sound.windows(2).all(|it| it[0].1 == it[1].0));
+}
+
+#[test]
+fn a_browser_is_given_an_initialisation_segment_only_when_it_changes() {
+    let parts = [ENCODER.parts(), ENCODER.parts(), Encoder { has_sound: false, ..ENCODER }.parts()];
+    let (mut assembler, mut types, mut offsets) = (Assembler::default(), vec![], vec![]);
+    for (bytes, keyframe) in generations(&parts.concat()) {
+        assembler.push_bytes(&bytes, keyframe, true);
+        for segment in assembler.segments() {
+            match segment {
+                Segment::Init { media_type, .. } => types.push(media_type),
+                Segment::Chunk { offset_s, .. } => offsets.push(offset_s.round()),
+            }
+        }
+    }
+    let expected = ["avc1.42000a,mp4a.40.2", "avc1.42000a"];
+    assert_eq!(types, expected.map(|it| format!("video/mp4; codecs=\"{it}\"")));
+    offsets.dedup();
+    assert_eq!(offsets, [1.0, 5.0, 9.0]);
+}

@@ -1,0 +1,155 @@
+//! Muxes the H.264 and AAC samples of CMAF chunks.
+
+use super::packet::{
+    AAC_STREAM, H264_STREAM, HAS_ADAPTATION, HAS_PAYLOAD, HAS_PCR, PACKET_BYTES, PAT_PID,
+    RANDOM_ACCESS, SYNC, TICKS_MASK, write_timestamp,
+};
+use crate::frame::millis;
+use crate::mp4::{Chunk, Kind, Sample};
+use crate::{aac, h264};
+
+const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
+/// Sound may come this long after the picture that it goes with, and must not be late by the clock.
+const PCR_LEAD_TICKS: i64 = millis(400);
+/// Between keyframes the tables are repeated this often, as DVB asks.
+const TABLE_INTERVAL_TICKS: u64 = millis(400) as u64;
+
+/// They have ffmpeg's PIDs, so that a player can carry on if the next encoder's stream is MPEG-TS.
+#[derive(Clone, Copy)]
+enum Stream {
+    Association,
+    Map,
+    Video,
+    Audio,
+}
+
+impl Stream {
+    fn pid(self) -> [u8; 2] {
+        [PAT_PID, 0x1000, 0x100, 0x101][self as usize].to_be_bytes()
+    }
+
+    /// As tables give it, with the reserved bits set.
+    fn pid_field(self) -> [u8; 2] {
+        [0xe0 | self.pid()[0], self.pid()[1]]
+    }
+}
+
+#[derive(Default)]
+pub struct Muxer {
+    continuity_counters: [u8; 4],
+    last_tables: i64,
+    last_dts: i64,
+}
+
+impl Muxer {
+    /// `offset` is added to the timestamps.
+    pub fn write(
+        &mut self,
+        chunk: &Chunk,
+        video: &h264::Config,
+        audio: Option<&aac::Config>,
+        offset: i64,
+        out: &mut Vec<u8>,
+    ) {
+        if chunk.keyframe || self.last_dts.abs_diff(self.last_tables) >= TABLE_INTERVAL_TICKS {
+            self.write_tables(audio.is_some(), out);
+        }
+        let mut samples: Vec<_> = chunk.samples.iter().collect();
+        samples.sort_by_key(|sample| sample.dts);
+        for Sample { kind, dts, pts, keyframe, data, .. } in samples {
+            let (data, pts) = (&chunk.bytes[data.clone()], pts + offset);
+            if *kind == Kind::Video {
+                // Another rendition may reorder more frames, and so decode them earlier.
+                self.last_dts = (dts + offset).max(self.last_dts + 1);
+                let pes = pes(0xe0, pts, self.last_dts.min(pts), &video.annex_b(data, *keyframe));
+                let pcr = (self.last_dts - PCR_LEAD_TICKS) as u64 & TICKS_MASK;
+                let flags = HAS_PCR | (u8::from(*keyframe) * RANDOM_ACCESS);
+                let adaptation = [&[flags], &(pcr << 15 | 0x7e00).to_be_bytes()[2..]].concat();
+                self.packetise(Stream::Video, adaptation, &pes, out);
+            } else if let Some(frame) = audio.and_then(|config| config.adts(data)) {
+                self.packetise(Stream::Audio, Vec::new(), &pes(0xc0, pts, pts, &frame), out);
+            }
+        }
+    }
+
+    fn write_tables(&mut self, has_audio: bool, out: &mut Vec<u8>) {
+        const NO_DESCRIPTORS: [u8; 2] = [0xf0, 0];
+        let entry =
+            |kind, stream: Stream| [&[kind][..], &stream.pid_field(), &NO_DESCRIPTORS].concat();
+        let mut map = [Stream::Video.pid_field(), NO_DESCRIPTORS].concat();
+        map.extend(entry(H264_STREAM, Stream::Video));
+        if has_audio {
+            map.extend(entry(AAC_STREAM, Stream::Audio));
+        }
+        let association = section(0x00, 0, &[[0, 1], Stream::Map.pid_field()].concat());
+        self.packetise(Stream::Association, Vec::new(), &association, out);
+        // There are only two maps, so each can have a version of its own.
+        self.packetise(Stream::Map, Vec::new(), &section(0x02, u8::from(!has_audio), &map), out);
+        self.last_tables = self.last_dts;
+    }
+
+    /// The first packet gets the `adaptation` field, and the last is stuffed.
+    fn packetise(
+        &mut self,
+        stream: Stream,
+        mut adaptation: Vec<u8>,
+        unit: &[u8],
+        out: &mut Vec<u8>,
+    ) {
+        let ([pid_high, pid_low], mut rest) = (stream.pid(), unit);
+        while !rest.is_empty() {
+            let needed = adaptation.len() + usize::from(!adaptation.is_empty());
+            let (payload, later) = rest.split_at(rest.len().min(PAYLOAD_BYTES - needed));
+            let field_len = (PAYLOAD_BYTES - payload.len()).checked_sub(1);
+
+            let counter = &mut self.continuity_counters[stream as usize];
+            let control = HAS_PAYLOAD | field_len.map_or(0, |_| HAS_ADAPTATION) | *counter;
+            *counter = (*counter + 1) % 16;
+            out.extend([
+                SYNC,
+                u8::from(rest.len() == unit.len()) << 6 | pid_high,
+                pid_low,
+                control,
+            ]);
+            if let Some(len) = field_len {
+                // The first byte is flags, even in a field that is only stuffing.
+                adaptation.resize(adaptation.len().max(1), 0);
+                adaptation.resize(len, 0xff);
+                out.push(len as u8);
+                out.append(&mut adaptation);
+            }
+            out.extend(payload);
+            rest = later;
+        }
+    }
+}
+
+fn pes(stream_id: u8, pts: i64, dts: i64, payload: &[u8]) -> Vec<u8> {
+    let fields = if pts == dts { vec![(0x21, pts)] } else { vec![(0x31, pts), (0x11, dts)] };
+    // Video that is too long for the field leaves it at zero.
+    let [high, low] =
+        u16::try_from(3 + 5 * fields.len() + payload.len()).unwrap_or(0).to_be_bytes();
+    let flags = if pts == dts { 0x80 } else { 0xc0 };
+    let mut pes = vec![0, 0, 1, stream_id, high, low, 0x84, flags, 5 * fields.len() as u8];
+    for (prefix, ticks) in fields {
+        let mut field = [prefix, 0, 1, 0, 1];
+        write_timestamp(&mut field, ticks as u64 & TICKS_MASK);
+        pes.extend(field);
+    }
+    pes.extend(payload);
+    pes
+}
+
+/// A table of one section, for program 1, that fills a packet.
+fn section(table_id: u8, version: u8, body: &[u8]) -> Vec<u8> {
+    let header = [table_id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1 | version << 1, 0, 0];
+    let section = [&header, body].concat();
+    let mut payload = [&[0], &section[..], &crc32(&section).to_be_bytes()].concat();
+    payload.resize(PAYLOAD_BYTES, 0xff);
+    payload
+}
+
+fn crc32(bytes: &[u8]) -> u32 {
+    let shift = |crc: u32, _| (crc << 1) ^ ((crc >> 31) * 0x04c1_1db7);
+    bytes.iter().fold(u32::MAX, |crc, &byte| (0..8).fold(crc ^ u32::from(byte) << 24, shift))
+}

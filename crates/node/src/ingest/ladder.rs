@@ -1,0 +1,46 @@
+//! The renditions that ffmpeg is to make from one input. See journal 111.
+
+use swarmcast_proto::Rate;
+
+/// Every rendition has the same sound, so that a switch cannot be heard.
+const AUDIO_KBPS: u64 = 64;
+/// What the chunks' headers and the initialisation segments take.
+const CONTAINER_KBPS: u64 = 24;
+/// A viewer can start or switch once a second. No rendition may add a keyframe at a scene cut.
+const ENCODING: &str = "-map 0:a:0? -c:a aac -ac 2 -ar 48000 -c:v libx264 -preset veryfast \
+    -tune zerolatency -pix_fmt yuv420p -force_key_frames:v expr:gte(t,n_forced) -g 1000 -sc_threshold 0 \
+    -pes_payload_size 0";
+
+/// One rendition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rung {
+    /// The picture's height, unless the input's is less.
+    pub height: u16,
+    /// All that the swarm carries of it, sound included.
+    pub rate: Rate,
+}
+
+impl Rung {
+    /// Any less leaves the picture too little beside the sound.
+    pub const MIN_RATE: Rate = Rate::kbps(150);
+
+    /// With a height that suits the rate.
+    pub fn at(rate: Rate) -> Self {
+        let heights = [(4_000, 1080), (1_800, 720), (900, 480), (400, 360)];
+        let height = heights.into_iter().find(|&(kbps, _)| rate >= Rate::kbps(kbps));
+        Self { height: height.map_or(240, |(_, height)| height), rate }
+    }
+}
+
+/// ffmpeg's options for one output with a video track for each rung.
+pub(super) fn options(ladder: &[Rung]) -> String {
+    let tracks = ladder.iter().enumerate().map(|(n, Rung { height, rate })| {
+        let kbps = (rate.as_bytes_per_sec() / 125).saturating_sub(AUDIO_KBPS + CONTAINER_KBPS);
+        format!(
+            "-map 0:V:0 -filter:v:{n} scale=-2:'trunc(min({height},ih)/2)*2' \
+             -b:v:{n} {kbps}k -maxrate:v:{n} {kbps}k -bufsize:v:{n} {}k ",
+            kbps / 2
+        )
+    });
+    format!("{}{ENCODING} -b:a {AUDIO_KBPS}k", tracks.collect::<String>())
+}

@@ -1,0 +1,91 @@
+// Feeds a video element CMAF chunks, straight through Media Source Extensions.
+
+/** An iPhone has only the managed kind. */
+const Source = globalThis.MediaSource ?? globalThis.ManagedMediaSource;
+/** Once this much has been shown and is still held, the older half goes. In seconds. */
+const MAX_BEHIND_S = 30;
+/** A tab that has never been seen may not open its source, and chunks must not pile up there. */
+const MAX_WAITING = 200;
+
+/** The codecs without their profiles, such as "avc1,mp4a". */
+const families = (type) => type.replace(/\.[\w.]+/g, "");
+
+export class Mp4Source {
+  #video;
+  #onError;
+  #url;
+  #buffer;
+  #type;
+  /** What is to be done to the buffer, which takes one operation at a time. */
+  #waiting = [];
+
+  /** `init` has `bytes` and a `type`. `onError(isUnsupported)` is called if it can go no further. */
+  constructor(video, init, onError) {
+    [this.#video, this.#onError, this.#type] = [video, onError, init.type];
+    const source = new Source();
+    const open = () => {
+      try {
+        this.#buffer = source.addSourceBuffer(init.type);
+      } catch ({ name }) {
+        return this.#onError(name === "NotSupportedError");
+      }
+      this.#buffer.onupdateend = () => this.#flush();
+      this.#flush();
+    };
+    source.addEventListener("sourceopen", open, { once: true });
+    video.src = this.#url = URL.createObjectURL(source);
+    this.appendInit(init);
+  }
+
+  /** Whether it can go on with another rendition or encoder, which needs the same tracks. */
+  accepts({ type }) {
+    return families(type) === families(this.#type);
+  }
+
+  appendInit({ bytes, type }) {
+    const isNewType = type !== this.#type;
+    this.#type = type;
+    this.#enqueue((buffer) => {
+      buffer.abort();
+      if (isNewType) buffer.changeType?.(type);
+      buffer.appendBuffer(bytes);
+    });
+  }
+
+  /**
+   * A browser that meets a gap in the sound drops the picture up to the next keyframe, even if it has
+   * just had one. So at a keyframe that `isSplice`, it is first made to forget where both had got to.
+   */
+  append(chunk, offset, isSplice) {
+    const bytes = chunk.slice();
+    this.#enqueue((buffer) => {
+      if (isSplice) buffer.abort();
+      if (buffer.timestampOffset !== offset) buffer.timestampOffset = offset;
+      buffer.appendBuffer(bytes);
+    });
+  }
+
+  close() {
+    [this.#waiting, this.#buffer, this.#onError] = [[], undefined, () => {}];
+    URL.revokeObjectURL(this.#url);
+    this.#video.removeAttribute("src");
+    this.#video.load();
+  }
+
+  #enqueue(operation) {
+    if (this.#waiting.push(operation) > MAX_WAITING) this.#onError(false);
+    queueMicrotask(() => this.#flush());
+  }
+
+  #flush() {
+    const [buffer, now] = [this.#buffer, this.#video.currentTime];
+    if (!buffer || buffer.updating || this.#waiting.length === 0) return;
+    try {
+      const isFull = buffer.buffered.length > 0 && now - buffer.buffered.start(0) > MAX_BEHIND_S;
+      if (isFull) buffer.remove(0, now - MAX_BEHIND_S / 2);
+      else this.#waiting.shift()(buffer);
+    } catch {
+      this.#onError(false);
+    }
+  }
+}

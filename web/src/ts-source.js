@@ -1,0 +1,63 @@
+// Feeds a video element MPEG-TS, by way of mpegts.js.
+
+import mpegts from "mpegts.js";
+
+mpegts.LoggingControl.enableAll = false;
+
+export const canPlay = () => mpegts.isSupported();
+
+export class TsSource {
+  #player;
+  /** Bytes wait here until the library is ready for them. */
+  #waiting = [];
+  #loader;
+  #offset = 0;
+
+  /** `onError(isUnsupported)` is called if it can go no further. */
+  constructor(video, onError) {
+    const attach = (loader) => {
+      this.#loader = loader;
+      queueMicrotask(() => this.#flush());
+    };
+    class Loader extends mpegts.BaseLoader {
+      open() {
+        this._status = mpegts.LoaderStatus.kBuffering;
+        attach(this);
+      }
+      abort() {
+        attach(undefined);
+      }
+    }
+    const options = {
+      customLoader: Loader,
+      enableStashBuffer: false,
+      lazyLoad: false,
+      autoCleanupSourceBuffer: true,
+      autoCleanupMaxBackwardDuration: 30,
+      autoCleanupMinBackwardDuration: 15,
+    };
+    this.#player = mpegts.createPlayer({ type: "mpegts", isLive: true, url: "swarm" }, options);
+    this.#player.on(mpegts.Events.ERROR, (_, detail, info) =>
+      onError(/Unsupported/.test(detail) || /addSourceBuffer/.test(info?.msg)),
+    );
+    this.#player.attachMediaElement(video);
+    this.#player.load();
+  }
+
+  append(bytes) {
+    this.#waiting.push(bytes.slice());
+    queueMicrotask(() => this.#flush());
+  }
+
+  close() {
+    this.#player.destroy();
+  }
+
+  #flush() {
+    while (this.#loader && this.#waiting.length > 0) {
+      const { buffer, length } = this.#waiting.shift();
+      this.#offset += length;
+      this.#loader.onDataArrival(buffer, this.#offset - length, this.#offset);
+    }
+  }
+}
