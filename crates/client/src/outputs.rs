@@ -44,7 +44,7 @@ impl Outputs {
             let (queue, writer) = player::queue();
             let thread = thread::Builder::new().name("swarmcast-video".into()).spawn(move || {
                 CALLS_BACK.set(true);
-                writer.run(&mut VideoSink(write), |_| {})
+                writer.run(Default::default(), &mut VideoSink(write), |_| {})
             });
             thread.map(|thread| (queue, thread)).map_err(Error::Thread)
         });
