@@ -5,7 +5,7 @@ use std::io;
 use std::thread::{self, JoinHandle};
 
 use swarmcast_node::clock;
-use swarmcast_node::player::{self, Queue, Sink};
+use swarmcast_node::player::{self, Format, Queue, Sink};
 use swarmcast_proto::Instant;
 
 use crate::local_server::LocalServer;
@@ -44,7 +44,7 @@ impl Outputs {
             let (queue, writer) = player::queue();
             let thread = thread::Builder::new().name("swarmcast-video".into()).spawn(move || {
                 CALLS_BACK.set(true);
-                writer.run(Default::default(), &mut VideoSink(write), |_| {})
+                writer.run(Format::Ts, &mut VideoSink(write), |_| {})
             });
             thread.map(|thread| (queue, thread)).map_err(Error::Thread)
         });
@@ -84,6 +84,6 @@ impl Sink for VideoSink {
         if clock::now() > deadline {
             return Ok(false);
         }
-        (self.0)(bytes).map(|()| true)
+        if bytes.is_empty() { Ok(true) } else { (self.0)(bytes).map(|()| true) }
     }
 }

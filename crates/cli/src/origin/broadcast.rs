@@ -99,9 +99,14 @@ impl Broadcast {
             let Some(input) = ingest.map_or(Ok(None), Ingest::poll)? else { return Ok(false) };
             self.damage = self.ingest.as_ref().map_or(self.damage, Ingest::damage);
             match input {
-                Input::Media(part) if part.rendition > 0 => {}
                 Input::Media(part) => {
-                    origin.ingest_dated(clock::now(), part.came, &part.bytes, part.keyframe);
+                    origin.ingest_rendition(
+                        clock::now(),
+                        part.rendition,
+                        part.came,
+                        &part.bytes,
+                        part.keyframe,
+                    );
                     self.read_bytes += part.bytes.len() as u64;
                 }
                 Input::End => {

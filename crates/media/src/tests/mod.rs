@@ -65,8 +65,8 @@ impl Encoder {
         let mut start = b"FLV\x01\x05\0\0\0\x09\0\0\0\0".to_vec();
         start.extend(self.video_tag(0, true, 0, |_| AVC_RECORD.into()));
         if self.has_sound {
-start.extend(tag(8, 0, &[b"\xaf\0", AAC_RECORD]));
-}
+            start.extend(tag(8, 0, &[b"\xaf\0", AAC_RECORD]));
+        }
         let frames = (0..self.frames).map(|n| {
             let key = n % self.keyframe_every == 0;
             let mut bytes = std::mem::take(&mut start);

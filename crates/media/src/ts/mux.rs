@@ -11,8 +11,8 @@ use crate::{aac, h264};
 const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
 /// Sound may come this long after the picture that it goes with, and must not be late by the clock.
 const PCR_LEAD_TICKS: i64 = millis(400);
-/// Between keyframes the tables are repeated this often, as DVB asks.
-const TABLE_INTERVAL_TICKS: u64 = millis(400) as u64;
+/// Between keyframes the tables are repeated this often, since HLS segments are cut at them.
+const TABLE_INTERVAL_TICKS: u64 = millis(100) as u64;
 
 /// They have ffmpeg's PIDs, so that a player can carry on if the next encoder's stream is MPEG-TS.
 #[derive(Clone, Copy)]

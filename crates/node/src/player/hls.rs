@@ -18,7 +18,7 @@ const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// A keyframe sooner than this does not begin a segment.
 const MIN_DURATION: Duration = Duration::from_millis(400);
 /// With no keyframe by now, the next segment begins at the next program tables.
-const OVERDUE: Duration = Duration::from_millis(950);
+const OVERDUE: Duration = Duration::from_millis(1_050);
 /// Any longer would round to more than the target, so a segment is cut here at any packet.
 const MAX_DURATION: Duration = Duration::from_millis(1_499);
 /// For a stream with no program clock.

@@ -18,6 +18,7 @@ pub use catch_up::{CatchUp, CatchUpBy};
 pub use http::HttpServer;
 pub use request::Request;
 pub use sink::Sink;
+pub use swarmcast_media::Format;
 use swarmcast_proto::{Event, Generation, GenerationId, Instant, SkipReason};
 pub use writer::{PlayerWriter, Queue, queue};
 
