@@ -15,6 +15,8 @@ params! {
         browser_warm_up: TimeDelta = TimeDelta::millis(1_500),
         /// Up to this much more is open to viewers who bring some upload, or have waited long.
         priority_share: f64 = 0.05,
+        /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).
+        rendition_reserve: f64 = 0.04,
         /// The safety margin is this share over the square root of the number of uplinks, since
         /// their variations cancel out.
         safety_margin: f64 = 0.8,

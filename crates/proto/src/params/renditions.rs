@@ -7,7 +7,7 @@ params! {
     pub struct RenditionParams {
         /// A viewer joins or moves up only if both swarms stay below this load. The rest is for
         /// those who are watching, and for newcomers who have no lower rendition to go to.
-        target_load: f64 = 0.92,
+        target_load: f64 = 0.96,
         /// Above this load, those who upload less than they watch move down.
         overload: f64 = 1.05,
         /// Strong viewers also carry a lower rendition whose swarm is above this load.
@@ -29,8 +29,8 @@ params! {
         max_hold_time: TimeDelta = TimeDelta::secs(160),
         /// A switch is given up if the new rendition is not playing by then.
         switch_timeout: TimeDelta = TimeDelta::secs(12),
-        /// A viewer that is turned away waits this long for the edge before it tries a lower rendition.
-        refusal_patience: TimeDelta = TimeDelta::millis(1_200),
+        /// A viewer that is turned away waits this long, for the edge or for its uplink's measure, before it tries a lower rendition.
+        refusal_patience: TimeDelta = TimeDelta::millis(2_000),
         /// With nothing played for this long, it tries another, in case its own has stopped.
         stall_patience: TimeDelta = TimeDelta::secs(3),
         /// It steps down once its downlink carries less than this share of the rendition's rate.

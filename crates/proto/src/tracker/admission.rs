@@ -30,6 +30,8 @@ pub(super) struct OwnUpload {
 
 pub(super) struct Admission {
     params: &'static AdmissionParams,
+    /// Those who are turned away can watch that instead.
+    pub has_lower_rendition: bool,
     own: OwnUpload,
     /// Demand that was admitted too lately to show in the measured room, in lanes, by prefix.
     recent: BTreeMap<Principal, f64>,
@@ -47,6 +49,7 @@ impl Admission {
     pub fn new(params: &'static AdmissionParams) -> Self {
         Self {
             params,
+            has_lower_rendition: false,
             own: OwnUpload::default(),
             recent: BTreeMap::new(),
             recent_believed: 0.0,
@@ -104,10 +107,14 @@ impl Admission {
         }
         let streams = f64::from(header.upload_lanes.unwrap_or(0)) / f64::from(LANES);
         let priority = (streams / 2.0 + f64::from(header.age_s) / FULL_PRIORITY_WAIT_S).min(1.0);
+        let extra_share = match self.has_lower_rendition {
+            true => -self.params.rendition_reserve,
+            false => priority * self.params.priority_share,
+        };
         let cold =
             self.params.usable_share * (totals.balance().capacity as f64 - self.warm).max(0.0);
         let declared = self.declared_spare(totals) - cold * (2.0 * self.browser_share).min(1.0)
-            + priority * self.params.priority_share * self.capacity(totals);
+            + extra_share * self.capacity(totals);
         let balance = totals.balance();
         let least = match totals.is_full(prefix) {
             true => f64::MIN,

@@ -78,7 +78,7 @@ pub(super) struct RequestHandler {
     pub table: PeerTable,
     relays: Relays,
     qoe: QoeAggregator,
-    admission: Admission,
+    pub admission: Admission,
     queue: QueueEstimator,
     overload: Overload,
     pub slots: OriginSlots,
@@ -122,11 +122,15 @@ impl RequestHandler {
         Self::new(self.budget, self.hash_key, self.params, ChaCha8Rng::from_rng(&mut self.rng), now)
     }
 
-    /// The lanes that viewers take, with or without those who wait, and the lanes that they may.
-    pub fn load(&self, with_queue: bool) -> (u32, u32) {
+    /// The lanes that viewers take, and the lanes that they may. Only the lowest rendition has a queue.
+    pub fn load(&self) -> (u32, u32) {
         let totals = self.table.prefix_totals();
         let taken = f64::from(totals.all().viewers) * f64::from(LANES);
-        let waiting = if with_queue { self.queue.len() * f64::from(LANES) } else { 0.0 };
+        let waiting = if self.admission.has_lower_rendition {
+            0.0
+        } else {
+            self.queue.len() * f64::from(LANES)
+        };
         let most = f64::from((1 << 29) - 1);
         ((taken + waiting).min(most) as u32, (taken + self.admission.declared_spare(totals)) as u32)
     }

@@ -134,11 +134,9 @@ impl Tracker {
     }
 
     /// What the origin tells viewers of a stream that has several renditions.
-    fn swarm_loads(&self) -> Vec<SwarmLoad> {
-        let lowest = self.bitrates.iter().filter(|&&it| it > Rate::ZERO).min();
+    pub(crate) fn swarm_loads(&self) -> Vec<SwarmLoad> {
         let load = |((handler, bitrate), rendition): ((&RequestHandler, &Rate), u8)| {
-            // Those turned away from any other do not wait, but go lower.
-            let (demand, supply) = handler.load(Some(bitrate) == lowest);
+            let (demand, supply) = handler.load();
             SwarmLoad { rendition, bitrate: (*bitrate).min(Manifest::MAX_BITRATE), demand, supply }
         };
         let all = self.handlers.iter().zip(&self.bitrates).zip(0..);
@@ -178,11 +176,13 @@ impl Tracker {
         self.bitrates.resize(self.bitrates.len().max(index + 1), Rate::ZERO);
         self.bitrates[index] = rendition.bitrate;
         let egress = self.shedder.egress();
+        let has_lower = self.bitrates.iter().any(|&it| Rate::ZERO < it && it < rendition.bitrate);
         let handler = self.handler(now, rendition.id);
         let dedicated = handler.reachability.review(now, &mut children, &handler.table);
         // Each takes the upload of this many slots.
         let width = (offer.slots * usize::from(LANES)).div_ceil(offer.capacity.max(1) as usize);
         let offer = OriginOffer { slots: offer.slots.saturating_sub(dedicated * width), ..offer };
+        handler.admission.has_lower_rendition = has_lower;
         handler.browser_joins.tick(now, offer.afford, egress);
         let audience = handler.table.prefix_totals().summary();
         handler.slots.tick(now, offer, children, audience)

@@ -31,26 +31,31 @@ impl Outlook<'_> {
         (self.params.gain * count / self.own.demand.max(1.0)).clamp(0.0, 1.0)
     }
 
-    /// Up to the highest rendition within `ceiling` that both swarms can afford.
-    pub fn step_up(&self, ceiling: Rate) -> Option<(Move, f64)> {
+    /// Up to each rendition within `ceiling`, highest first, as far as both swarms can afford it.
+    pub fn steps_up(&self, ceiling: Rate) -> impl Iterator<Item = (Move, f64)> {
         let limit = self.params.target_load;
         // The last to leave a swarm lets nobody down.
-        let taken = if self.own.demand > 1.5 { self.own.surplus(self.uplink, limit) } else { 0.0 };
+        let taken = if self.own.demand > 1.5 { self.own.surplus(self.uplink) } else { 0.0 };
         let fits = |room: f64, each: f64| if each > 0.0 { (room / each).floor() } else { f64::MAX };
-        let higher =
-            self.ladder.live().filter(|it| self.own.bitrate < it.bitrate && it.bitrate <= ceiling);
-        let counts = higher.map(|to| {
-            let joins = fits(to.room(limit), -to.surplus(self.uplink, limit));
+        let higher = self
+            .ladder
+            .live()
+            .filter(move |it| self.own.bitrate < it.bitrate && it.bitrate <= ceiling);
+        higher.map(move |to| {
+            let joins = fits(to.room(limit), -to.surplus(self.uplink));
             (Move::Switch(to.id), self.chance(joins.min(fits(self.own.room(limit), taken))))
-        });
-        counts.into_iter().find(|&(_, chance)| chance > 0.0)
+        })
     }
 
     /// Down from a swarm that is overloaded, if that relieves it.
     pub fn step_down(&self) -> Option<(Move, f64)> {
         let limit = self.params.overload;
-        let (excess, relief) = (-self.own.room(limit), -self.own.surplus(self.uplink, limit));
-        let to = self.ladder.best(self.own.bitrate.scaled(0.99), self.params.target_load)?;
+        let (excess, relief) = (-self.own.room(limit), -self.own.surplus(self.uplink));
+        let to = self.ladder.best(
+            self.own.bitrate.scaled(0.99),
+            self.uplink,
+            self.params.target_load,
+        )?;
         (excess > 0.0 && relief > 0.0 && to.bitrate < self.own.bitrate)
             .then(|| (Move::Switch(to.id), self.chance(excess / relief)))
     }
@@ -61,7 +66,7 @@ impl Outlook<'_> {
         let lower = self.ladder.live().filter(|it| it.bitrate < self.own.bitrate);
         let to = lower.max_by(|a, b| a.load().total_cmp(&b.load()))?;
         let offer = self.uplink.scaled(params.help_share);
-        let needed = -to.room(params.help_load) / to.surplus(offer, params.help_load);
+        let needed = -to.room(params.help_load) / to.surplus(offer);
         let spared = self.own.room(1.0) / offer.ratio(self.own.price());
         let is_worthwhile =
             offer.ratio(to.price()) >= params.help_gain && to.load() > self.own.load();
@@ -72,8 +77,7 @@ impl Outlook<'_> {
 
     /// To stop carrying a rendition whose swarm would do without us, or when our own needs us more.
     pub fn stop_helping(&self, helped: &Rung) -> Option<(Move, f64)> {
-        let given =
-            helped.surplus(self.uplink.scaled(self.params.help_share), self.params.help_load);
+        let given = helped.surplus(self.uplink.scaled(self.params.help_share));
         let is_relieved =
             helped.load() < self.params.relieved_load && helped.room(self.params.help_load) > given;
         let is_needed = self.own.load() > helped.load().max(1.0);

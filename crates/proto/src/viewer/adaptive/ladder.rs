@@ -2,7 +2,7 @@
 
 use crate::tuning::LANES;
 use crate::wire::SwarmLoad;
-use crate::{Lanes, Rate};
+use crate::{Lanes, Rate, SwarmStats};
 
 /// One encoding of the stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,8 +42,8 @@ impl Rung {
     }
 
     /// The room that a member with this `uplink` makes. It is negative for one that takes room.
-    pub fn surplus(&self, uplink: Rate, limit: f64) -> f64 {
-        uplink.ratio(self.price()) * limit - 1.0
+    pub fn surplus(&self, uplink: Rate) -> f64 {
+        uplink.ratio(self.price()) * SwarmStats::QUEUE_LOAD - 1.0
     }
 }
 
@@ -75,10 +75,12 @@ impl Ladder {
         self.live().map(|&Rung { id, bitrate, .. }| Rendition { id, bitrate }).collect()
     }
 
-    /// Where a viewer that is playing nothing should go: the highest that has room and is at most
-    /// `ceiling`, or else the lowest, which is the only one with a queue.
-    pub fn best(&self, ceiling: Rate, limit: f64) -> Option<&Rung> {
-        let fits = |it: &&Rung| it.bitrate <= ceiling && it.room(limit) >= 1.0;
+    /// Where a viewer with this `uplink` that is playing nothing should go: the highest that would
+    /// let it in and is at most `ceiling`, or else the lowest, which is the only one with a queue.
+    pub fn best(&self, ceiling: Rate, uplink: Rate, limit: f64) -> Option<&Rung> {
+        let fits = |it: &&Rung| {
+            it.bitrate <= ceiling && it.room(limit).max(0.0) + it.surplus(uplink) >= 0.0
+        };
         self.live().find(fits).or(self.live().next_back())
     }
 }

@@ -79,12 +79,24 @@ impl Policy {
         self.downlink.map_or(UNLIMITED, |it| it.scaled(1.0 / self.params.downlink_headroom))
     }
 
-    /// Where a newcomer that has asked for `rendition` should go instead.
-    pub fn redirect(&self, rendition: u8) -> Option<u8> {
+    /// Where a newcomer that has asked for `rendition` should go instead. If it has been turned away
+    /// although its uplink was known, that is `refused_with`.
+    pub fn redirect(&self, rendition: u8, refused_with: Option<Rate>) -> Option<u8> {
         let own = self.ladder.get(rendition)?;
-        let below = if own.has_stopped() { self.ceiling() } else { own.bitrate };
-        let best = self.pinned_rung().or(self.ladder.best(below, self.params.target_load))?;
+        let best = match (self.pinned_rung(), refused_with) {
+            (Some(pinned), _) => pinned,
+            _ if own.has_stopped() => self.ladder.live().next()?,
+            (None, uplink) => self.below(own, uplink?)?,
+        };
         Some(best.id).filter(|&id| id != rendition)
+    }
+
+    /// The best of the renditions below `own`, if there are any.
+    fn below(&self, own: &Rung, uplink: Rate) -> Option<&Rung> {
+        let ceiling = self.ceiling().min(own.bitrate.scaled(0.99));
+        self.ladder
+            .best(ceiling, uplink, self.params.target_load)
+            .filter(|it| it.bitrate < own.bitrate)
     }
 
     fn pinned_rung(&self) -> Option<&Rung> {
@@ -126,7 +138,7 @@ impl Policy {
         let is_held = now < self.hold.0 + self.hold.1;
         if own.has_stopped() {
             return Some(Decision::Replace(
-                self.ladder.best(self.ceiling(), params.target_load)?.id,
+                self.ladder.best(self.ceiling(), seen.uplink, params.target_load)?.id,
             ));
         }
         if is_stalled {
@@ -150,16 +162,15 @@ impl Policy {
 
         let outlook = Outlook { params, ladder: &self.ladder, own: &own, uplink: seen.uplink };
         let is_free = self.pinned.is_none();
-        let moves = match seen.helping.and_then(|id| self.ladder.get(id)) {
-            Some(helped) => [outlook.stop_helping(helped), None, None],
-            None => [
-                outlook.step_down().filter(|_| is_free),
-                outlook.start_helping().filter(|_| self.downlink.is_none()),
-                outlook.step_up(self.ceiling()).filter(|_| is_free && !is_held),
-            ],
-        };
-        let (chosen, _) =
-            moves.into_iter().flatten().find(|&(_, chance)| rng.random_bool(chance))?;
+        let mut moves = Vec::new();
+        if let Some(helped) = seen.helping.and_then(|id| self.ladder.get(id)) {
+            moves.extend(outlook.stop_helping(helped));
+        } else {
+            moves.extend(outlook.step_down().filter(|_| is_free));
+            moves.extend(outlook.start_helping().filter(|_| self.downlink.is_none()));
+            moves.extend(outlook.steps_up(self.ceiling()).filter(|_| is_free && !is_held));
+        }
+        let (chosen, _) = moves.into_iter().find(|&(_, chance)| rng.random_bool(chance))?;
         Some(Decision::Make(chosen))
     }
 
@@ -182,8 +193,6 @@ impl Policy {
         if self.pinned_rung().is_some() || !(is_too_slow || is_turned_away) {
             return None;
         }
-        let lower =
-            self.ladder.best(self.ceiling().min(own.bitrate.scaled(0.99)), params.target_load)?;
-        (lower.bitrate < own.bitrate).then_some(lower.id)
+        self.below(own, seen.uplink).map(|it| it.id)
     }
 }

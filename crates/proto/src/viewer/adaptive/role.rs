@@ -32,7 +32,12 @@ impl Viewer {
             && !self.current.mesh.join.is_admitted()
             && !self.current.flow.receiver.is_following()
             && response.decision != AdmissionDecision::AnnounceAck;
-        let elsewhere = self.policy.redirect(self.current.rendition()).filter(|_| is_newcomer);
+        let upload = &self.current.flow.upload;
+        let is_full =
+            matches!(response.decision, AdmissionDecision::Queued(_) | AdmissionDecision::Full);
+        let refused_with = (is_full && upload.upload_lanes().is_some()).then(|| upload.offered());
+        let elsewhere =
+            self.policy.redirect(self.current.rendition(), refused_with).filter(|_| is_newcomer);
         elsewhere.inspect(|&rendition| self.replace(now, rendition, net)).is_some()
     }
 }
