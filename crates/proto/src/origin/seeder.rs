@@ -1,5 +1,7 @@
 //! Getting one rendition's generations into its swarm. See journal 94.
 
+use std::collections::VecDeque;
+
 use rand::Rng;
 
 use super::OriginConfig;
@@ -11,8 +13,8 @@ use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::stream::mean_rate::MeanRate;
-use crate::tuning::HIGH_FANOUT_STREAMS;
-use crate::{Instant, Lanes, Net, Rate};
+use crate::tuning::{HIGH_FANOUT_STREAMS, TICK};
+use crate::{GenerationId, Instant, Lanes, Net, Rate};
 
 /// One IP prefix may have a slot for every this many lanes: about one slot in seven.
 const LANES_PER_PREFIX_CHILD: usize = 64;
@@ -27,6 +29,10 @@ pub(super) struct Seeder {
     pub published: u64,
     /// The oldest generation that did not get out, while there is no child to send it to.
     unseeded: Option<u32>,
+    /// Recent pushes, oldest first, and when each began.
+    pushed: VecDeque<(GenerationId, Instant)>,
+    /// All up to this one have got out, whatever becomes of the children that took them.
+    confirmed: GenerationId,
 }
 
 impl Seeder {
@@ -54,6 +60,8 @@ impl Seeder {
             mean_rate: MeanRate::default(),
             published: 0,
             unseeded: None,
+            pushed: VecDeque::new(),
+            confirmed: GenerationId::default(),
         }
     }
 
@@ -68,6 +76,7 @@ impl Seeder {
     ) {
         self.sender.set_uplink(capacity, pace, self.cache.bitrate());
         self.sender.tick(now, net);
+        self.confirm(now);
         self.retransmit(now, signer);
     }
 
@@ -97,11 +106,23 @@ impl Seeder {
         }
     }
 
+    /// Children who are still heard from a while after a push have had time to pass it on.
+    fn confirm(&mut self, now: Instant) {
+        let settled = now - MeshTimers::of(self.cache.bitrate()).quiet() - TICK * 2;
+        while let Some(&(id, _)) = self.pushed.front().filter(|&&(_, began)| began <= settled) {
+            if id.epoch == self.cache.epoch() && self.sender.is_in_flight(id.seq) {
+                self.confirmed = id;
+            }
+            self.pushed.pop_front();
+        }
+    }
+
     /// Goes back to the oldest generation that did not get out, and sends again from there.
     fn retransmit(&mut self, now: Instant, signer: &Signer) {
         let (cache, began) = (&self.cache, signer.clock_began);
         let next = self.queue.upcoming().map_or(signer.next(self.sender.rendition()), |it| it.id);
-        let sent = || cache.manifests().filter(|it| it.id.epoch == next.epoch && it.id < next);
+        let is_open = |id: GenerationId| id.epoch == next.epoch && self.confirmed < id && id < next;
+        let sent = || cache.manifests().filter(|it| is_open(it.id));
         let in_time = sent().filter(|it| !self.queue.is_stale(now, began + it.time));
         self.unseeded = in_time.map(|it| it.id.seq).find(|&seq| !self.sender.is_seeded(now, seq));
         let Some(lost) = self.unseeded.take_if(|_| self.sender.leased() > 0) else { return };
@@ -110,6 +131,7 @@ impl Seeder {
         if sent().any(|it| it.id.seq < lost && !self.sender.is_seeded(now, it.id.seq)) {
             return;
         }
+        self.pushed.clear();
         for manifest in sent().rev().take_while(|it| it.id.seq >= lost) {
             if let Some(generation) = cache.generation(manifest.id.seq) {
                 self.queue.put_back(began + manifest.time, generation.clone());
@@ -134,6 +156,7 @@ impl Seeder {
         let seq = manifest.id.seq;
         if !is_stale {
             self.sender.note_seeded(now, seq);
+            self.pushed.push_back((manifest.id, now));
             self.sender.start_push(
                 now,
                 seq,

@@ -27,14 +27,21 @@ impl Sender {
         }
     }
 
-    /// Whether generation `seq` is in flight on enough lanes to be decoded, or acknowledged on most.
+    fn lanes_of(&self, test: impl Fn(&Child) -> bool) -> u32 {
+        self.children.iter().filter(|it| test(it)).map(|it| u32::from(it.lanes.count())).sum()
+    }
+
+    /// Whether the children that generation `seq` was pushed to still hold enough lanes to decode it.
+    pub fn is_in_flight(&self, seq: u32) -> bool {
+        self.lanes_of(|child| child.seeded.contains(&seq))
+            > (self.leased() / 2).min(MAX_BLOCKS as u32)
+    }
+
+    /// Whether it is in flight, or acknowledged on most lanes.
     pub fn is_seeded(&self, now: Instant, seq: u32) -> bool {
-        let (epoch, leased) = (self.scheduler.status().epoch, self.leased());
-        let lanes = |test: &dyn Fn(&Child) -> bool| -> u32 {
-            self.children.iter().filter(|it| test(it)).map(|it| u32::from(it.lanes.count())).sum()
-        };
-        lanes(&|child| child.seeded.contains(&seq)) > (leased / 2).min(MAX_BLOCKS as u32)
-            || 2 * lanes(&|child| child.awaits(now, epoch, seq)) < leased
+        let epoch = self.scheduler.status().epoch;
+        self.is_in_flight(seq)
+            || 2 * self.lanes_of(|child| child.awaits(now, epoch, seq)) < self.leased()
     }
 
     /// One child is given three reports' time, since losses are common. That most of them miss the
