@@ -13,12 +13,13 @@ const LONGEST_WAIT: TimeDelta = TimeDelta::millis(200);
 pub(crate) struct Pacer {
     bytes_per_sec: f32,
     bytes: TokenBucket,
-    charged: u64,
+    /// What the node had sent at the last call. It may have sent much before the pacer was made.
+    charged: Option<u64>,
 }
 
 impl Pacer {
     pub fn new(now: Instant) -> Self {
-        Self { bytes_per_sec: 1.0, bytes: TokenBucket::new(0.0, now), charged: 0 }
+        Self { bytes_per_sec: 1.0, bytes: TokenBucket::new(0.0, now), charged: None }
     }
 
     pub fn set_rate(&mut self, rate: Rate) {
@@ -29,8 +30,7 @@ impl Pacer {
     #[inline]
     pub fn permit(&mut self, now: Instant, sent: u64) -> Result<(), Instant> {
         let burst = self.bytes_per_sec * BURST.as_secs_f64() as f32;
-        self.bytes.take((sent - self.charged) as f32);
-        self.charged = sent;
+        self.bytes.take((sent - self.charged.replace(sent).unwrap_or(sent)) as f32);
         match self.bytes.fill(now, self.bytes_per_sec, burst) {
             0.0.. => Ok(()),
             level => {

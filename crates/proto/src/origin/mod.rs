@@ -252,6 +252,7 @@ impl Origin {
         let (pace, afford) = (self.config.cap.scaled(PACED_SHARE), self.spare_egress());
         let capacity = pace.less(self.tracker.egress());
         for (seeder, rate) in self.seeders.iter_mut().zip(rates) {
+            seeder.sender.scheduler.set_share(now, seeder.cap.ratio(self.config.cap));
             seeder.tick(
                 now,
                 capacity.scaled(seeder.cap.ratio(self.config.cap)),

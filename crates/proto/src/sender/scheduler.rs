@@ -13,10 +13,18 @@ use crate::stream::cache::GenerationCache;
 use crate::wire::{Message, Nat, Status, Timestamp};
 use crate::{ConnectionId, Epoch, Instant, Net, Rate, TimeDelta};
 
+/// One rendition's part of an uplink that carries several.
+struct Share {
+    share: f64,
+    pacer: Pacer,
+    sent: u64,
+}
+
 pub(crate) struct SendScheduler {
     pushes: PushQueue,
     pulls: Pulls,
     pacer: Pacer,
+    share: Option<Box<Share>>,
     /// When the pacer lets the next packet go, if one is waiting.
     wake: Instant,
     /// What every child is told alike.
@@ -35,6 +43,7 @@ impl SendScheduler {
             pushes: PushQueue::default(),
             pulls: Pulls::new(params, now),
             pacer: Pacer::new(now),
+            share: None,
             wake: Instant::NEVER,
             status: Status::default(),
             withheld: u32::MAX,
@@ -54,6 +63,25 @@ impl SendScheduler {
 
     pub(super) fn set_pace(&mut self, pace: Rate) {
         self.pacer.set_rate(pace);
+        if let Some(Share { share, pacer, .. }) = self.share.as_deref_mut() {
+            pacer.set_rate(pace.scaled(*share));
+        }
+    }
+
+    /// Keeps it to this share of the pace, from the next [`Self::set_pace`]. Otherwise one rendition's
+    /// best-effort pulls could starve another's pushes.
+    pub fn set_share(&mut self, now: Instant, share: f64) {
+        match &mut self.share {
+            _ if share >= 1.0 => self.share = None,
+            Some(known) => known.share = share,
+            None => self.share = Some(Box::new(Share { share, pacer: Pacer::new(now), sent: 0 })),
+        }
+    }
+
+    #[inline]
+    fn permit(&mut self, now: Instant, sent: u64) -> Result<(), Instant> {
+        self.pacer.permit(now, sent)?;
+        self.share.as_deref_mut().map_or(Ok(()), |it| it.pacer.permit(now, it.sent))
     }
 
     /// Sets what children are told of a viewer. While `verify_first` it pushes nothing.
@@ -128,7 +156,7 @@ impl SendScheduler {
         while self.wake <= now {
             if self.pulls.is_empty() && !self.pushes.has_work() {
                 self.wake = Instant::NEVER;
-            } else if let Err(wake) = self.pacer.permit(now, net.sent()) {
+            } else if let Err(wake) = self.permit(now, net.sent()) {
                 self.wake = wake;
             } else {
                 let due = (self.pulls.next_repair(now))
@@ -140,7 +168,9 @@ impl SendScheduler {
                 if let Some(due) = due
                     && let Some(status) = self.status_for(now, due.conn, children)
                 {
+                    let before = net.sent();
                     self.send(&due, &status, source, net);
+                    self.share.iter_mut().for_each(|share| share.sent += net.sent() - before);
                 }
             }
         }

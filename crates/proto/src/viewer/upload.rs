@@ -205,6 +205,7 @@ impl Upload {
     /// Lanes are priced by `bitrate`. The `loss` on the way in stands for the usual on the way out.
     pub fn tick(&mut self, now: Instant, bitrate: Rate, loss: f32, net: &mut impl Net) {
         self.bitrate = bitrate;
+        self.sender.scheduler.set_share(now, self.share);
         self.uplink.expect_loss(loss);
         if let Some(relay_rate) = &mut self.relay_rate {
             self.limit = relay_rate.limit(now, net.sent());
