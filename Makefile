@@ -28,7 +28,7 @@ test:
 	scripts/spec.py --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) test --workspace --locked --no-fail-fast
-	$(MAKE) licences browser-test
+	$(MAKE) licences kotlin-test browser-test
 
 # Brings the specification's message tables and test vectors up to date with the code.
 .PHONY: spec
@@ -40,6 +40,31 @@ spec:
 licences: web
 	@scripts/setup.sh licences
 	scripts/licences.sh
+
+# The Kotlin jar for this machine and the Swift source, in target/bindings.
+.PHONY: bindings kotlin-test swift
+bindings:
+	@scripts/setup.sh kotlin
+	scripts/bindings.sh
+
+kotlin-test: bindings
+	@scripts/setup.sh ffmpeg
+	$(CARGO) test --workspace --locked --test processes -- --ignored kotlin::a_
+
+# The Swift package, in target/swift. It needs a Mac.
+swift:
+	scripts/swift.sh
+
+# make dist [PLATFORMS="linux-x86_64 ..."]: all that a release publishes, in dist/.
+.PHONY: dist dist-test
+dist: web
+	@scripts/setup.sh cross kotlin
+	@. scripts/rust-path.sh && scripts/dist.py $(PLATFORMS)
+
+# Plays from what `make dist` made: under Wine, under QEMU, and on a bare Debian. It needs root.
+dist-test:
+	@scripts/setup.sh cross emulators ffmpeg kotlin
+	$(CARGO) test --workspace --locked --test processes -- --ignored packages::
 
 # These two need the internet, so `make test` leaves them to the workflows.
 .PHONY: advisories minimum-rust

@@ -13,7 +13,7 @@ esac
 
 cargo build --locked --package swarmcast-ffi
 for language in kotlin swift; do
-    cargo run --quiet --locked --package swarmcast-ffi --features bindgen --example bindgen -- \
+    cargo run --quiet --locked --profile tool --package swarmcast-bindgen --features generator -- \
         generate "target/debug/$library" --language $language --out-dir $out/$language --no-format
 done
 

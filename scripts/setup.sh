@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, chromium, ffmpeg, licences, linters, make, namespaces, players, recent-ffmpeg, routers, strace, web.
+# c++, chromium, cross, emulators, kotlin,
+# ffmpeg, licences, linters, make, namespaces, players, recent-ffmpeg, routers, strace, web.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -63,6 +64,21 @@ install_wasm_target() {
     apt_install rustc-web cargo-web rust-web-src lld-22
 }
 
+install_cross_tools() {
+    local target
+    for target in {x86_64,aarch64}-{unknown-linux-gnu,apple-darwin} x86_64-pc-windows-gnu; do
+        [[ -d $(rustc --print target-libdir --target $target) ]] && continue
+        [[ -d /usr/lib/rustlib/src/rust/library && -x /usr/bin/cargo ]] && break
+        echo "Installing Rust's library for $target."
+        (has rustup && rustup target add $target) || apt_install rustc-web cargo-web rust-web-src
+    done
+    if ! [[ -x target/tools/bin/cargo-zigbuild ]]; then
+        echo "Installing Zig, which links for other platforms, in target/tools."
+        python3 -m venv target/tools
+        target/tools/bin/pip install --quiet ziglang==0.15.2 cargo-zigbuild==0.24.1
+    fi
+}
+
 packages=()
 has cc || packages+=(gcc libc6-dev)
 if wants c++ && ! has c++; then packages+=(g++); fi
@@ -80,6 +96,19 @@ if wants routers && [[ $(uname) == Linux ]]; then
     for tool in tc:iproute2 nft:nftables tcpdump:tcpdump iperf3:iperf3 miniupnpd:miniupnpd-nftables; do
         PATH=$PATH:/usr/sbin:/sbin has "${tool%:*}" || packages+=("${tool#*:}")
     done
+fi
+if wants kotlin && ! (has mvn && has javac); then packages+=(maven default-jdk-headless); fi
+if wants cross; then
+    has x86_64-w64-mingw32-gcc || packages+=(gcc-mingw-w64-x86-64)
+    python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
+    has xz || packages+=(xz-utils)
+fi
+if wants emulators; then
+    for tool in wine:wine qemu-aarch64:qemu-user mmdebstrap:mmdebstrap unzip:unzip; do
+        has "${tool%:*}" || packages+=("${tool#*:}")
+    done
+    [[ -e /usr/lib/wine/wine64 ]] || packages+=(wine64)
+    [[ -e /usr/aarch64-linux-gnu/lib/libc.so.6 ]] || packages+=(libc6-arm64-cross)
 fi
 if wants web && ! has npm; then packages+=(nodejs npm); fi
 if wants namespaces; then
@@ -102,6 +131,7 @@ elif wants linters && ! has_linters; then
 fi
 
 if wants web; then install_wasm_target; fi
+if wants cross; then install_cross_tools; fi
 
 # The tests need one that writes multitrack RTMP and encrypted fragments.
 if wants recent-ffmpeg && [[ ! -x target/tools/ffmpeg ]]; then

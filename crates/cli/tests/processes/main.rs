@@ -10,12 +10,15 @@ mod deployment;
 #[cfg(target_os = "linux")]
 mod homes;
 mod ingest;
+mod kotlin;
 mod library;
 #[cfg(target_os = "linux")]
 mod lines;
 mod match_day;
 mod messages;
 mod origin_faults;
+#[cfg(target_os = "linux")]
+mod packages;
 mod playback;
 mod reach;
 mod recording;
