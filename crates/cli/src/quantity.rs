@@ -1,8 +1,8 @@
 //! Rates and sizes as people write them.
 
 use swarmcast_node::LEAST_UPLOAD_LIMIT;
-use swarmcast_node::log::LEAST_RETENTION_BYTES;
 use swarmcast_proto::Rate;
+use swarmcast_server::log::LEAST_RETENTION_BYTES;
 
 /// Reads a rate such as `12Mbit`.
 pub fn parse_rate(text: &str) -> Result<Rate, String> {

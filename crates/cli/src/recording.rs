@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
 use swarmcast_media::Remuxer;
-use swarmcast_node::log::{Finding, replay};
 use swarmcast_proto::{Generation, GenerationId};
+use swarmcast_server::log::{Finding, replay};
 
 use crate::quantity::megabytes;
 use crate::{link_file, output};

@@ -4,12 +4,12 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, bail, ensure};
 use swarmcast_node::bootstrap::{self, DnsRefresh};
-use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, RELAY_CONNECTIONS};
 use swarmcast_proto::{
     Event, Instant, Profile, Rate, State, StreamUrl, Ticket, Viewer, ViewerStats,
 };
+use swarmcast_server::monitor::{Figure, Reading};
 
 use crate::quantity::{megabits, megabytes, parse_rate};
 use crate::signals::Stop;

@@ -3,10 +3,10 @@
 use std::net::{SocketAddr, TcpListener};
 
 use anyhow::Result;
-use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
 use swarmcast_node::{Egress, clock};
 use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_server::monitor::{Access, Figure, Monitor, Reading, Warning};
 
 use crate::address;
 use crate::status::{Meter, Status};

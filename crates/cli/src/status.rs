@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use swarmcast_node::clock;
-use swarmcast_node::monitor::{Reading, Warning};
 use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_server::monitor::{Reading, Warning};
 
 use crate::log::{self, Format};
 

@@ -8,8 +8,9 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use ed25519_dalek::VerifyingKey;
 use ed25519_dalek::pkcs8::DecodePublicKey;
-use swarmcast_node::{clock, fresh_seed, key_file};
+use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::{Claims, IssuerKey, StreamUrl, Ticket, TicketPolicy};
+use swarmcast_server::key_file;
 
 use crate::link_file;
 

@@ -3,10 +3,10 @@
 use std::net::SocketAddr;
 
 use anyhow::Result;
-use swarmcast_node::monitor::{Figure, Reading};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::NodeConfig;
 use swarmcast_proto::{Instant, Params, Rate, StreamUrl, Tracker, TrackerConfig, TrackerStats};
+use swarmcast_server::monitor::{Figure, Reading};
 
 use crate::quantity::{megabits, parse_rate};
 use crate::signals::Stop;

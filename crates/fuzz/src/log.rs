@@ -4,8 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay};
 use swarmcast_proto::{Generation, Instant, Params};
+use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay};
 
 use crate::script::Script;
 

@@ -1,7 +1,7 @@
 //! The ports by which video enters an origin and leaves a viewer.
 
-use swarmcast_node::RtmpSession;
 use swarmcast_node::player::{Access, Request};
+use swarmcast_server::RtmpSession;
 
 const STREAM_KEY: &str = "the-stream-key";
 /// The handshake, and a reply to each command that is allowed before the key.

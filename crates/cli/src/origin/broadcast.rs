@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use swarmcast_media::Damage;
-use swarmcast_node::{Driver, Ingest, Input, Recorder, WebRtc, clock};
+use swarmcast_node::{Driver, WebRtc, clock};
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
+use swarmcast_server::{Ingest, Input, Recorder};
 
 use super::dashboard::{Flow, Snapshot};
 use crate::browsers::Renewals;

@@ -6,8 +6,8 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use anyhow::{Result, ensure};
 use swarmcast_media::{Damage, InputWarning};
 use swarmcast_node::Egress;
-use swarmcast_node::monitor::{Access, Figure, Monitor, Reading, Warning};
 use swarmcast_proto::{OriginStats, Rate, SwarmStats, TimeDelta};
+use swarmcast_server::monitor::{Access, Figure, Monitor, Reading, Warning};
 
 use crate::address;
 use crate::quantity::megabits;

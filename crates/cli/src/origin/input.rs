@@ -11,9 +11,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_media::MAX_RENDITIONS;
-use swarmcast_node::{
-    Egress, Ingest, IngestTimestamper, Protocol, Renditions, Rung, WebRtc, fresh_seed,
-};
+use swarmcast_node::{Egress, WebRtc, fresh_seed};
+use swarmcast_server::{Ingest, IngestTimestamper, Protocol, Renditions, Rung};
 
 use crate::quantity::parse_rate;
 use crate::status::Status;

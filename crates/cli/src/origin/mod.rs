@@ -8,12 +8,13 @@ use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail};
-use swarmcast_node::log::{DataFolder, Log};
-use swarmcast_node::{Driver, Recorder, Udp, WebRtc, clock, fresh_seed, key_file};
+use swarmcast_node::{Driver, Udp, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, ORIGIN_CONNECTIONS};
 use swarmcast_proto::{
     Origin, OriginConfig, Params, Rate, SigningKey, StreamKey, StreamUrl, TimeDelta,
 };
+use swarmcast_server::log::{DataFolder, Log};
+use swarmcast_server::{Recorder, key_file};
 
 use crate::quantity::{parse_rate, parse_retention};
 use crate::signals::Stop;

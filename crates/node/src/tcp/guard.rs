@@ -13,12 +13,14 @@ use crate::{Egress, clock};
 /// The kernel sends a SYN-ACK, an acknowledgement, and a FIN or a reset.
 const SEGMENTS_PER_CONNECTION: usize = 3;
 
-pub(crate) struct ListenerGuard {
+/// Guards one listener.
+pub struct ListenerGuard {
     shared: Shared,
     filter_index: usize,
 }
 
 impl ListenerGuard {
+    /// Starts to guard `listener`, on the account of `egress`.
     pub fn new(listener: &TcpListener, egress: Egress) -> io::Result<Self> {
         set_backlog(&listener.into(), &egress)?;
         let filter_index = egress.filters().add(listener.into())?;

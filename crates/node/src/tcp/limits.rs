@@ -9,7 +9,7 @@ use swarmcast_proto::IpPrefix;
 const RESERVED_DESCRIPTORS: u64 = 128;
 
 /// How many of the `wanted` connections the process can afford, after raising its soft limit.
-pub(crate) fn affordable_connections(wanted: usize) -> usize {
+pub fn affordable_connections(wanted: usize) -> usize {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let wanted = (wanted as u64 + RESERVED_DESCRIPTORS).min(maximum.unwrap_or(u64::MAX));
     let allowed = match current {

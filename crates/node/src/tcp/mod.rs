@@ -30,10 +30,10 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::filter::ListenerFilters;
-pub(crate) use self::guard::ListenerGuard;
+pub use self::guard::ListenerGuard;
 use self::limits::PrefixLimit;
-pub(crate) use self::limits::affordable_connections;
-pub(crate) use self::stream::Connection;
+pub use self::limits::affordable_connections;
+pub use self::stream::Connection;
 use crate::egress::{Account, Class};
 use crate::{Egress, clock};
 
@@ -96,7 +96,7 @@ struct Listener {
 }
 
 /// Runs `handle` for each connection, on a thread called `name`, until the process ends.
-pub(crate) fn serve<F: Future + Send + 'static>(
+pub fn serve<F: Future + Send + 'static>(
     name: &str,
     listener: std::net::TcpListener,
     egress: Egress,

@@ -41,8 +41,9 @@ pub(super) struct TcpInfo {
 }
 
 /// One accepted connection.
-pub(crate) struct Connection {
+pub struct Connection {
     stream: TcpStream,
+    /// Who connected.
     pub peer: SocketAddr,
     prefix: Option<IpPrefix>,
     shared: Arc<Shared>,
@@ -80,7 +81,7 @@ impl Connection {
     }
 
     /// Says what is written from now on.
-    pub fn set_class(&self, class: Class) {
+    pub(crate) fn set_class(&self, class: Class) {
         self.counts.lock().class = class;
     }
 
@@ -209,7 +210,7 @@ impl Backoff {
 }
 
 /// A [`Connection`]'s bytes, read and written no faster than its prefix's share allows.
-pub(crate) struct MeteredStream {
+pub struct MeteredStream {
     connection: Arc<Connection>,
     /// For reads and for writes.
     retry: [Backoff; 2],

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::task::Wake;
 use std::thread::{self, Thread};
 
-use swarmcast_node::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
-use swarmcast_node::{Progress, Recorder, clock, fresh_seed};
+use swarmcast_node::{clock, fresh_seed};
 use swarmcast_proto::{Instant, Origin, TimeDelta};
+use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, Log};
+use swarmcast_server::{Progress, Recorder};
 
 use super::Fallible;
 use super::program::{Driven, Notifications, Program, WorkerContext, next_due};

@@ -1,0 +1,24 @@
+//! What only an origin, a tracker or a relay needs. A viewer links none of it.
+//!
+//! Whatever can block has a thread of its own, behind a bounded queue:
+//!
+//! ```text
+//! input → Ingest → Driver<Origin> ⇄ Recorder → log
+//! ```
+
+mod ingest;
+pub mod key_file;
+pub mod log;
+pub mod monitor;
+mod recorder;
+#[cfg(test)]
+#[path = "../../node/src/samples.rs"]
+#[allow(dead_code, reason = "the two crates' tests use different parts")]
+mod samples;
+
+pub use ingest::{
+    Ingest, IngestBuilder, IngestError, IngestTimestamper, Input, Protocol, Renditions, RtmpError,
+    RtmpSession, Rung,
+};
+pub use recorder::{Progress, Recorder};
+use swarmcast_node::{Egress, clock, fresh_seed, tcp};
