@@ -125,6 +125,13 @@ impl DownlinkEstimator {
         self.arrivals[0] = arrival;
     }
 
+    /// Takes in what TCP has `delivered` while no packets came, and the `capacity` if that was it.
+    pub fn on_transfer(&mut self, delivered: Rate, capacity: Option<Rate>) {
+        self.peaks = [Rate::ZERO, delivered];
+        let found = capacity.map(|capacity| Limit { capacity, age: 0, excess: TimeDelta::ZERO });
+        self.limit = found.or(self.limit.filter(|limit| delivered <= limit.capacity));
+    }
+
     /// Whether the current interval is over.
     pub fn is_due(&self, now: Instant) -> bool {
         self.packets >= MIN_PACKETS && now - self.interval_began.at >= self.params.interval

@@ -101,11 +101,15 @@ impl Leases {
         let since = old.map_or(now, |old| old.active.0);
         let duration = (now - since).clamp(self.params.min_lease, self.params.max_lease);
         let ends = (now + duration).max(old.map_or(now, |old| old.refills.1));
-        // The viewer has one bucket, so a renewal adds no second burst.
-        let burst = burst.max(old.map_or(0, |old| old.burst));
         let (active, refills) = ((since, ends + FETCH_TIMEOUT), (now, ends));
         let new = Allowance { active, refills, rate, burst, total: None };
-        let past = old.map(|old| Allowance { burst: 0, refills: (old.refills.0, now), ..old });
+        // The viewer has one bucket, so the old lease adds only what the new burst does not cover.
+        let past = old.map(|old| Allowance {
+            active: (since, now + FETCH_TIMEOUT),
+            refills: (old.refills.0, now),
+            burst: old.burst.saturating_sub(burst),
+            ..old
+        });
 
         old.inspect(|&old| self.commitments.remove(old));
         past.inspect(|&past| self.commitments.add(past));

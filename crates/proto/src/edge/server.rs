@@ -166,7 +166,7 @@ impl EdgeServer {
         now: Instant,
         holder: (SocketAddr, u64),
         (purpose, rendition): (Purpose, usize),
-        EdgeRequest { whole_stream, server, drawn, .. }: EdgeRequest,
+        EdgeRequest { whole_stream, server, drawn, is_behind, .. }: EdgeRequest,
     ) -> EdgeDecision {
         let (feed, objects) = (&self.feeds[rendition], &self.store.renditions[rendition]);
         let (Some(oldest), Some(newest)) = (feed.manifests.front(), feed.manifests.back()) else {
@@ -179,7 +179,8 @@ impl EdgeServer {
             None => (Server::Origin, self.own_budget().min(self.unused())),
         };
         let start = self.start(feed, objects);
-        let bitrate = newest.bitrate.max(feed.mean_rate.get());
+        // A busy scene is ridden out on the burst and the viewer's delay, unless it goes on and on.
+        let bitrate = feed.mean_rate.get().max(if is_behind { newest.bitrate } else { Rate::ZERO });
         let backlog = feed.manifests.iter().filter(|it| it.id.seq >= object_of(start).start);
         let backlog = backlog.map(|it| u64::from(it.len)).sum::<u64>() + MAX_OBJECT_LEN as u64;
         let (gain, burst) = match (whole_stream, purpose) {

@@ -22,9 +22,9 @@ params! {
         /// A first lease lasts this long. Each renewal lasts as long as the viewer has held one...
         min_lease: TimeDelta = TimeDelta::secs(5),
         /// ...up to this, which is how long a crashed viewer's share of the budget lies idle.
-        max_lease: TimeDelta = TimeDelta::secs(30),
+        max_lease: TimeDelta = TimeDelta::secs(25),
         /// A lease for the whole stream refills at this many times the stream's rate...
-        stream_gain: f64 = 1.1,
+        stream_gain: f64 = 1.12,
         /// ...and holds this much of the stream, for busy scenes and for catching up.
         stream_burst: TimeDelta = TimeDelta::secs(2),
         /// A lease for repairs refills at this many times the stream's rate.
@@ -32,8 +32,8 @@ params! {
         /// What the edge sends for each byte of a body: headers, TLS, TCP and its retransmissions.
         overhead: f64 = 1.12,
         /// Quick starts are granted up to this share of the budget...
-        start_share: f64 = 0.8,
+        start_share: f64 = 0.88,
         /// ...and viewers with no other path are let in up to this. The rest is for those watching.
-        no_path_share: f64 = 0.9,
+        no_path_share: f64 = 0.94,
     }
 }

@@ -61,6 +61,8 @@ wire_struct! {
         pub drawn: u64 as Bits<48>,
         /// It needs all of the stream, and not just a little.
         pub whole_stream: bool,
+        /// Its present lease has not kept up with the stream.
+        pub is_behind: bool,
         /// `None` gives the lease back, and gets no response.
         pub purpose: Option<Purpose>,
     }

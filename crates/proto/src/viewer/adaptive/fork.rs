@@ -26,6 +26,7 @@ impl Subscription {
     pub(super) fn leave(&mut self, now: Instant, net: &mut impl Net) {
         self.disconnect_all(now, net);
         self.flow.stop_following();
+        self.edge.iter_mut().for_each(|edge| edge.release(now, &self.mesh, net));
         self.mesh.join.handle(now, JoinEvent::Refused(Refusal::Full));
     }
 }

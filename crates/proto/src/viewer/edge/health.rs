@@ -1,35 +1,39 @@
-//! When to leave a server alone because it fails, lies or is slower than the stream.
+//! How fetches have been going: when to leave a server alone, and whether the path is too slow.
 
-use crate::{Instant, TimeDelta};
+use super::PIPELINE;
+use crate::{Instant, Rate, TimeDelta};
 
 /// The pause after a failure. It doubles with each one in a row...
 const FIRST_PAUSE: TimeDelta = TimeDelta::millis(125);
 /// ...this many times for a viewer that has no other path, and this many for one that has.
-const DOUBLINGS: (u32, u32) = (2, 6);
+const DOUBLINGS: (u32, u32) = (1, 6);
 /// After this many failures in a row, the other server is asked for.
 const FAILOVER: u32 = 3;
-/// This many fetches in a row that were slower than the stream show that the path cannot carry it.
-const SLOW_FETCHES: u32 = 5;
-/// It is then left for this long, doubling each time.
-const SLOW_PAUSE: TimeDelta = TimeDelta::secs(8);
+/// One slow fetch may have waited for its object or for a lost packet, but not this many in a row.
+const SLOW_FETCHES: u32 = 3;
 
-#[derive(Default)]
 pub(super) struct Health {
     failures: u32,
-    slow_fetches: u32,
-    slow_spells: u32,
-    retry_at: Option<Instant>,
-    slow_until: Option<Instant>,
+    retry_at: Instant,
+    /// The smoothed time that a successful fetch takes.
+    fetch_time: TimeDelta,
+    /// How many in a row have been slower than the stream, and the best rate among them.
+    slow: (u32, Rate),
 }
 
 impl Health {
-    pub fn may_fetch(&self, now: Instant) -> bool {
-        self.retry_at.is_none_or(|at| now >= at)
+    pub fn new(now: Instant) -> Self {
+        Self { failures: 0, retry_at: now, fetch_time: PIPELINE / 4, slow: (0, Rate::ZERO) }
     }
 
-    /// Until a fetch succeeds, one at a time is enough to find out.
-    pub fn is_failing(&self) -> bool {
-        self.failures > 0
+    /// How many fetches may be under way, if all being well it is `most`.
+    pub fn allowed_fetches(&self, now: Instant, most: usize) -> usize {
+        if self.failures == 0 { most } else { usize::from(now >= self.retry_at) }
+    }
+
+    /// How long to allow for a fetch.
+    pub fn fetch_time(&self) -> TimeDelta {
+        self.fetch_time * 2
     }
 
     /// Whether to try the other server. It says so once for each run of failures.
@@ -41,23 +45,24 @@ impl Health {
         self.failures += 1;
     }
 
-    pub fn is_too_slow(&self, now: Instant) -> bool {
-        self.slow_until.is_some_and(|until| now < until)
-    }
-
-    pub fn on_failure(&mut self, now: Instant, has_other_path: bool) {
+    /// Returns the path's capacity, if a timeout after slow fetches shows that it is too low.
+    pub fn on_failure(&mut self, now: Instant, has_other_path: bool) -> Option<Rate> {
         let most = if has_other_path { DOUBLINGS.1 } else { DOUBLINGS.0 };
-        self.retry_at = Some(now + FIRST_PAUSE * (1 << self.failures.min(most)));
+        self.retry_at = now + FIRST_PAUSE * (1 << self.failures.min(most));
         self.failures = self.failures.saturating_add(u32::from(!self.wants_failover()));
+        self.count_slow(Some(Rate::ZERO).filter(|_| self.slow.0 > 0 && self.failures <= 2))
     }
 
-    /// `kept_up` says whether bytes came as fast as the stream, if there were enough waiting to tell.
-    pub fn on_success(&mut self, now: Instant, kept_up: Option<bool>) {
-        (self.failures, self.retry_at) = (0, None);
-        self.slow_fetches = if kept_up == Some(false) { self.slow_fetches + 1 } else { 0 };
-        if self.slow_fetches == SLOW_FETCHES {
-            self.slow_until = Some(now + SLOW_PAUSE * (1 << self.slow_spells.min(4)));
-            (self.slow_fetches, self.slow_spells) = (0, self.slow_spells + 1);
-        }
+    /// A fetch `took` this long, and all under way ran at `rate`. Returns the path's capacity, if
+    /// that has proved to be below the stream's `bitrate`.
+    pub fn on_success(&mut self, took: TimeDelta, rate: Rate, bitrate: Rate) -> Option<Rate> {
+        self.failures = 0;
+        self.fetch_time += (took - self.fetch_time) / 4;
+        self.count_slow(Some(rate).filter(|_| took > PIPELINE && rate < bitrate))
+    }
+
+    fn count_slow(&mut self, rate: Option<Rate>) -> Option<Rate> {
+        self.slow = rate.map_or((0, Rate::ZERO), |rate| (self.slow.0 + 1, self.slow.1.max(rate)));
+        (self.slow.0 >= SLOW_FETCHES).then_some(self.slow.1)
     }
 }

@@ -11,8 +11,8 @@ const RETRY: TimeDelta = TimeDelta::secs(1);
 const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
 
 pub(super) struct Lease {
-    /// The latest, and when it was asked for. It stays when it has run out, as the bucket's terms.
-    grant: Option<(Grant, Instant)>,
+    /// The latest. It stays when it has run out, as the bucket's terms.
+    grant: Option<Grant>,
     ends: Instant,
     pub is_whole_stream: bool,
     bucket: TokenBucket,
@@ -39,14 +39,14 @@ impl Lease {
         }
     }
 
-    /// The grant and when it was asked for, while it lasts.
-    pub fn current(&self, now: Instant) -> Option<(Grant, Instant)> {
+    /// The grant, while it lasts.
+    pub fn current(&self, now: Instant) -> Option<Grant> {
         self.grant.filter(|_| now < self.ends)
     }
 
     /// The bytes that may be fetched now, those under way included.
     pub fn tokens(&mut self, now: Instant) -> usize {
-        let Some((Grant { terms, .. }, _)) = self.grant else { return 0 };
+        let Some(Grant { terms, .. }) = self.grant else { return 0 };
         // Once it has ended, what is under way must not make room for more.
         let is_trailing = now > self.ends && now < self.ends + FETCH_TIMEOUT;
         let rate = if is_trailing { 0 } else { terms.rate.as_bytes_per_sec() };
@@ -75,6 +75,7 @@ impl Lease {
         now: Instant,
         (purpose, whole_stream): (Purpose, bool),
         server: Server,
+        is_behind: bool,
     ) -> Option<EdgeRequest> {
         if now < self.next_request {
             return None;
@@ -84,34 +85,56 @@ impl Lease {
         let first = if now - first > RETRY * 2 { now } else { first };
         self.unanswered = Some((count + 1, first, (purpose, whole_stream)));
         self.next_request = now + RETRY * (1 << count.min(2));
-        Some(EdgeRequest { server, drawn: self.drawn, whole_stream, purpose: Some(purpose) })
+        Some(EdgeRequest {
+            server,
+            drawn: self.drawn,
+            whole_stream,
+            is_behind,
+            purpose: Some(purpose),
+        })
+    }
+
+    /// Lets an unanswered request go again at once.
+    pub fn repeat_request(&mut self, now: Instant) {
+        if self.unanswered.take().is_some() {
+            self.next_request = now;
+        }
     }
 
     /// Gives the lease back, unless a renewal is under way.
     pub fn release(&mut self, now: Instant) -> Option<EdgeRequest> {
-        let (Grant { server, .. }, _) = self.grant.filter(|_| self.ends > Instant::LONG_AGO)?;
+        let Grant { server, .. } = self.current(now)?;
         if self.unanswered.is_some() && now < self.next_request {
             return None;
         }
-        (self.ends, self.unanswered) = (Instant::LONG_AGO, None);
-        Some(EdgeRequest { server, drawn: self.drawn, whole_stream: false, purpose: None })
+        (self.ends, self.unanswered) = (now, None);
+        Some(EdgeRequest {
+            server,
+            drawn: self.drawn,
+            whole_stream: false,
+            is_behind: false,
+            purpose: None,
+        })
     }
 
-    /// Returns whether it has been granted. `jitter` is a factor of about one.
-    pub fn on_response(&mut self, now: Instant, response: &EdgeResponse, jitter: f64) -> bool {
-        let Some((_, asked, (purpose, whole_stream))) = self.unanswered.take() else {
-            return false;
-        };
+    /// Returns the grant, if it is one. `jitter` is a factor of about one.
+    pub fn on_response(
+        &mut self,
+        now: Instant,
+        response: &EdgeResponse,
+        jitter: f64,
+    ) -> Option<Grant> {
+        let (_, asked, (purpose, whole_stream)) = self.unanswered.take()?;
         self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
         let EdgeDecision::Granted(grant) = response.decision else {
             self.next_request = now + response.retry_after.max(RETRY).scaled(jitter);
-            return false;
+            return None;
         };
         self.tokens(now);
-        let old_burst = self.grant.map_or(0, |(old, _)| old.terms.burst);
+        let old_burst = self.grant.map_or(0, |old| old.terms.burst);
         self.bucket.take(-(grant.terms.burst.saturating_sub(old_burst) as f32));
-        (self.grant, self.ends) = (Some((grant, asked)), asked + grant.terms.duration);
+        (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
         (self.is_whole_stream, self.next_request) = (whole_stream, now + RETRY);
-        true
+        Some(grant)
     }
 }

@@ -73,6 +73,11 @@ impl PlayoutController {
         self.playout.is_playing()
     }
 
+    /// The greatest age at which a generation is still handed over.
+    pub fn age_limit(&self) -> TimeDelta {
+        self.playout.limit
+    }
+
     pub fn has_ended(&self) -> bool {
         self.playout.phase == super::Phase::Ended
     }

@@ -115,7 +115,7 @@ impl Playout {
         };
         if age >= self.limit - SKIP_LEAD {
             self.phase = Phase::Tuning { asked };
-        } else if ready(needed) && self.can_keep_up(now, head, timeline) {
+        } else if ready(needed) && (is_fetched || self.can_keep_up(now, head, timeline)) {
             self.phase = Phase::Playing { head };
         } else if let Some(later) = cache.manifests().find(|it| it.keyframe && it.id.seq > head) {
             // The stream has overtaken the fetching of its past. That past is worth a wait only if

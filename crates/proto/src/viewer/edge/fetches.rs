@@ -1,0 +1,165 @@
+//! The fetches that are under way, and what becomes of each.
+
+use super::PIPELINE;
+use super::health::Health;
+use super::lease::Lease;
+use super::part::Part;
+use super::schedule::Schedule;
+use crate::diagnostics::{Diagnostic, FetchFailure};
+use crate::edge::object::{GENERATIONS, record_len};
+use crate::edge::{Fetch, ObjectName, Response};
+use crate::viewer::discovery::Mesh;
+use crate::viewer::flow::Flow;
+use crate::viewer::{Event, ViewerConfig};
+use crate::wire::Grant;
+use crate::{Fidelity, Generation, GenerationId, Instant, Net, Rate, StreamKey, TimeDelta};
+
+/// What a browser allows one server.
+const MAX_FETCHES: i64 = 6;
+
+struct InFlight {
+    id: u32,
+    part: Part,
+    began: Instant,
+    /// The most that have shared the path with it, itself included.
+    company: usize,
+}
+
+pub(super) struct Fetches {
+    stream: StreamKey,
+    pub fidelity: Fidelity,
+    in_flight: Vec<InFlight>,
+    pub responses: Vec<(u32, Response)>,
+    next_id: u32,
+    pub health: Health,
+    /// When one last brought something.
+    pub brought: Instant,
+}
+
+impl Fetches {
+    pub fn new(config: &ViewerConfig, now: Instant) -> Self {
+        Self {
+            stream: config.stream,
+            fidelity: config.params.fidelity,
+            in_flight: Vec::new(),
+            responses: Vec::new(),
+            // The driver may still be busy with those of a subscription that has ended.
+            next_id: now.as_micros() as u32 % (1 << 24),
+            health: Health::new(now),
+            brought: Instant::LONG_AGO,
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    /// The most bytes that may still come.
+    pub fn reserved(&self) -> usize {
+        self.in_flight.iter().map(|fetch| fetch.part.cost).sum()
+    }
+
+    pub fn will_bring(&self, id: GenerationId) -> bool {
+        self.in_flight.iter().any(|it| it.part.epoch == id.epoch && it.part.seqs.contains(&id.seq))
+    }
+
+    /// Whether another may begin, if generations are `interval` apart.
+    pub fn has_room(&self, now: Instant, interval: TimeDelta) -> bool {
+        let objects = PIPELINE.as_micros() / (interval * GENERATIONS.into()).as_micros();
+        self.count() < self.health.allowed_fetches(now, objects.clamp(2, MAX_FETCHES) as usize)
+    }
+
+    /// Returns `false` if the grant does not name the object.
+    pub fn begin(
+        &mut self,
+        now: Instant,
+        part: Part,
+        grant: &Grant,
+        flow: &mut Flow,
+        net: &mut impl Net,
+    ) -> bool {
+        let (epoch, number) = (part.epoch, part.seqs.start / GENERATIONS);
+        let Some(key) = grant.keys.of(number).filter(|_| grant.newest.epoch == epoch) else {
+            return false;
+        };
+        let (id, name) = (self.next_id, ObjectName { epoch, number, key });
+        let fetch = Fetch { id, server: grant.server, name, range: part.range.clone() };
+        flow.events.push_back(Event::Fetch(fetch));
+        net.log(Diagnostic::Fetching { seq: part.seqs.start, bytes: part.cost });
+        self.in_flight.push(InFlight { id, part, began: now, company: 0 });
+        let count = self.count();
+        self.in_flight.iter_mut().for_each(|it| it.company = it.company.max(count));
+        self.next_id += 1;
+        true
+    }
+
+    /// Pays for the responses that have come, and hands on what is genuine.
+    pub fn finish(
+        &mut self,
+        now: Instant,
+        (lease, schedule): (&mut Lease, &mut Schedule),
+        flow: &mut Flow,
+        mesh: &mut Mesh,
+        net: &mut impl Net,
+    ) {
+        for (id, response) in std::mem::take(&mut self.responses) {
+            let Some(index) = self.in_flight.iter().position(|it| it.id == id) else { continue };
+            let InFlight { part, began, company, .. } = self.in_flight.remove(index);
+            let first = GenerationId { epoch: part.epoch, seq: part.seqs.start };
+            let verify = |body| part.verify(body, &flow.receiver, &self.stream, self.fidelity);
+            let (rate, capacity) = match part.body(&response).and_then(verify) {
+                Some(generations) => {
+                    let bytes = bytes_of(&part, &generations).max(response.body.len());
+                    lease.pay(now, bytes);
+                    schedule.uncompleted = Some(first).filter(|_| generations.is_empty());
+                    for generation in generations {
+                        let len =
+                            if part.is_blocks { bytes } else { generation.manifest().len.into() };
+                        flow.on_fetched(now, generation, (len, schedule.live(first)), mesh, net);
+                        self.brought = now;
+                    }
+                    // What to fetch next depends on where that leaves playout.
+                    flow.play(now, mesh);
+                    let (took, bitrate) = (now - began, flow.receiver.cache.bitrate());
+                    let rate = Rate::of((bytes * company) as u64, took);
+                    (rate, self.health.on_success(took, rate, bitrate))
+                }
+                None => {
+                    let reason = failure_of(response.status);
+                    net.log(Diagnostic::FetchFailed { seq: first.seq, reason });
+                    // Any part of a body may have been sent before a request timed out.
+                    lease.pay(
+                        now,
+                        if response.status == 0 { part.cost } else { response.body.len() },
+                    );
+                    match reason {
+                        FetchFailure::NotYet => schedule.on_not_yet(now, flow),
+                        FetchFailure::Gone => lease.invalidate(now),
+                        _ => {}
+                    }
+                    (Rate::ZERO, self.health.on_failure(now, schedule.is_fed()))
+                }
+            };
+            // Parents' packets say more of the line than a fetch does.
+            if !schedule.is_fed() {
+                flow.download.on_fetch(now - began, rate, capacity);
+            }
+        }
+    }
+}
+
+/// What the body came to, or would have outside a simulator.
+fn bytes_of(part: &Part, generations: &[Generation]) -> usize {
+    let records = generations.iter().map(|it| record_len(it.manifest(), Fidelity::REAL));
+    if part.is_blocks { part.cost } else { records.sum() }
+}
+
+fn failure_of(status: u16) -> FetchFailure {
+    match status {
+        0 => FetchFailure::NoResponse,
+        200..300 => FetchFailure::Corrupt,
+        404 => FetchFailure::NotYet,
+        410 => FetchFailure::Gone,
+        _ => FetchFailure::Refused,
+    }
+}

@@ -1,0 +1,185 @@
+//! Which generation is overdue, and what to fetch for it.
+
+use super::part::Part;
+use crate::edge::object::object_of;
+use crate::params::EdgeParams;
+use crate::tuning::GENERATION_TIME;
+use crate::viewer::flow::Flow;
+use crate::viewer::parents::Parents;
+use crate::wire::Grant;
+use crate::{Fidelity, GenerationId, Instant, TimeDelta};
+
+/// For this long a grant's keyframe is good to start at.
+const START_TIME: TimeDelta = TimeDelta::secs(3);
+/// Bounds the search for the next generation to fetch.
+const MAX_SCAN: usize = 1_024;
+
+/// What the viewer lacks.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Need {
+    Nothing,
+    /// A place in the stream to start at, which a grant would give.
+    Position,
+    /// This generation, which is overdue.
+    Generation(GenerationId),
+}
+
+/// What is known of the stream's timing, and of what parents will bring.
+pub(super) struct Schedule {
+    params: &'static EdgeParams,
+    /// A generation, and about when it began.
+    anchor: Option<(GenerationId, Instant)>,
+    /// The mean time between generations.
+    pub interval: TimeDelta,
+    /// The last grant's keyframe, and when it came.
+    start: Option<(GenerationId, Instant)>,
+    /// Parents push the generations from this one on. `None` while they give no lanes.
+    fed_from: Option<GenerationId>,
+    /// When they last gave any.
+    pub fed: Instant,
+    /// The age by which they should have brought a generation.
+    due_age: TimeDelta,
+    /// Source blocks did not complete this generation, so all of it is to be fetched.
+    pub uncompleted: Option<GenerationId>,
+}
+
+/// The rest of the viewer, at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct Present<'a> {
+    pub now: Instant,
+    pub flow: &'a Flow,
+    pub has_lease: bool,
+    /// Whether a fetch that is under way will bring a generation.
+    pub is_coming: &'a dyn Fn(GenerationId) -> bool,
+}
+
+impl Schedule {
+    pub fn new(params: &'static EdgeParams) -> Self {
+        Self {
+            params,
+            anchor: None,
+            interval: GENERATION_TIME,
+            start: None,
+            fed_from: None,
+            fed: Instant::LONG_AGO,
+            due_age: params.overdue_age,
+            uncompleted: None,
+        }
+    }
+
+    pub fn is_fed(&self) -> bool {
+        self.fed_from.is_some()
+    }
+
+    pub fn follow_parents(&mut self, now: Instant, flow: &Flow, parents: &Parents) {
+        let cache = &flow.receiver.cache;
+        if parents.granted() == 0 {
+            self.fed_from = None;
+            return;
+        }
+        self.fed_from.get_or_insert(GenerationId { epoch: cache.epoch(), seq: cache.seqs().end });
+        self.fed = now;
+    }
+
+    pub fn follow_lag(&mut self, flow: &Flow, parents: &Parents) {
+        let usual = parents.usual_lag() + self.params.overdue_margin;
+        self.due_age = usual.max(self.params.overdue_age).min(flow.max_delay / 2);
+    }
+
+    pub fn on_grant(&mut self, now: Instant, grant: &Grant) {
+        self.interval = grant.interval.clamp(TimeDelta::millis(5), GENERATION_TIME * 4);
+        self.anchor = Some((grant.newest, now - self.interval * 2));
+        self.start = Some((GenerationId { seq: grant.start, ..grant.newest }, now));
+    }
+
+    /// An object that was due has not been made. So the stream has stood still, and nothing after
+    /// the newest generation that we know of has been missed.
+    pub fn on_not_yet(&mut self, now: Instant, flow: &Flow) {
+        if let Some(newest) = flow.receiver.cache.newest() {
+            self.anchor = Some((newest.id.next(), now));
+        }
+    }
+
+    /// About the origin's newest generation when it last said, in the epoch of `id`.
+    pub fn live(&self, id: GenerationId) -> u32 {
+        self.anchor.filter(|(it, _)| it.epoch == id.epoch).map_or(0, |(it, _)| it.seq)
+    }
+
+    /// How long ago a generation began: by its manifest, or else reckoned from the latest known.
+    pub fn age(&self, now: Instant, id: GenerationId, flow: &Flow) -> Option<TimeDelta> {
+        let cache = &flow.receiver.cache;
+        let began = flow.playout.clock.began(id.epoch, now).filter(|_| cache.epoch() == id.epoch);
+        let known = cache.manifest(id.seq).or(cache.newest()).zip(began);
+        let known = known.map(|(manifest, began)| (manifest.id, began + manifest.time));
+        let anchor = self.anchor.filter(|(anchor, _)| anchor.epoch == id.epoch);
+        let (from, at) = match known {
+            Some((known, at)) if known == id => (known, at),
+            _ => known.into_iter().chain(anchor).max_by_key(|&(_, at)| at)?,
+        };
+        Some(now - at - self.interval * (i64::from(id.seq) - i64::from(from.seq)))
+    }
+
+    /// Whether the swarm would have brought it by now.
+    pub fn is_late(&self, now: Instant, id: GenerationId, flow: &Flow) -> bool {
+        self.age(now, id, flow).is_some_and(|age| age >= self.due_age)
+    }
+
+    fn is_overdue(&self, id: GenerationId, Present { now, flow, has_lease, .. }: Present) -> bool {
+        let is_pushed = self.fed_from.is_some_and(|from| id >= from);
+        (has_lease && !is_pushed) || self.is_late(now, id, flow)
+    }
+
+    /// Where playout is, or else where it could begin.
+    fn position(&self, Present { now, flow, .. }: Present) -> Option<GenerationId> {
+        let (cache, is_following) = (&flow.receiver.cache, flow.receiver.is_following());
+        let head = flow.playout.head().map(|seq| GenerationId { epoch: cache.epoch(), seq });
+        let start = self.start.filter(|&(_, came)| now - came < START_TIME).map(|(id, _)| id);
+        let head =
+            head.filter(|head| is_following && start.is_none_or(|it| it.epoch <= head.epoch));
+        // While playout looks for a keyframe, fetching goes on from where it has got to.
+        let latest = cache.newest().map(|it| it.id);
+        let latest = latest.filter(|it| is_following && cache.generation(it.seq).is_some());
+        let latest = latest.filter(|_| !self.is_fed());
+        let is_current = |&id: &GenerationId| {
+            self.age(now, id, flow).is_some_and(|age| age < flow.playout.age_limit())
+        };
+        head.or(latest.filter(is_current)).or(start).or(latest)
+    }
+
+    /// Generations that could not be here within `fetch_time` are passed over.
+    pub fn need(&self, present: Present, fetch_time: TimeDelta) -> Need {
+        let Present { now, flow, .. } = present;
+        let Some(from) = self.position(present) else { return Need::Position };
+        let last = flow.receiver.cache.newest().filter(|it| it.last && it.id.epoch == from.epoch);
+        let seqs = (from.seq..=last.map_or(u32::MAX, |it| it.id.seq)).take(MAX_SCAN);
+        let too_old = flow.playout.age_limit() - fetch_time;
+        let is_wanted = |&id: &GenerationId| {
+            is_missing(id, present) && self.age(now, id, flow).is_none_or(|age| age < too_old)
+        };
+        match seqs.map(|seq| GenerationId { seq, ..from }).find(is_wanted) {
+            Some(id) if self.is_overdue(id, present) => Need::Generation(id),
+            None if last.is_none() => Need::Position,
+            _ => Need::Nothing,
+        }
+    }
+
+    /// What to fetch for the sake of generation `id`, once its object should exist.
+    pub fn part_for(&self, id: GenerationId, present: Present, fidelity: Fidelity) -> Option<Part> {
+        let (object, at) = (object_of(id.seq), |seq| GenerationId { seq, ..id });
+        let Present { now, flow, .. } = present;
+        self.age(now, at(object.end), flow).filter(|&age| age >= TimeDelta::ZERO)?;
+        let is_whole = |&seq: &u32| {
+            flow.receiver.lacking(seq).is_none()
+                && is_missing(at(seq), present)
+                && self.is_overdue(at(seq), present)
+        };
+        let count = (id.seq..object.end).take_while(is_whole).count().max(1) as u32;
+        let (seqs, may_complete) = (id.seq..id.seq + count, self.uncompleted != Some(id));
+        Some(Part::covering(id.epoch, seqs, may_complete, &flow.receiver, fidelity))
+    }
+}
+
+fn is_missing(id: GenerationId, Present { flow, is_coming, .. }: Present) -> bool {
+    let cache = &flow.receiver.cache;
+    (cache.epoch() != id.epoch || cache.generation(id.seq).is_none()) && !is_coming(id)
+}
