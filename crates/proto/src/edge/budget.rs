@@ -72,6 +72,11 @@ impl Commitments {
         allowance.by_window(self.step).for_each(|(index, bytes)| self.bytes[index] -= bytes);
     }
 
+    pub fn replace(&mut self, old: Option<Allowance>, new: Option<Allowance>) {
+        old.inspect(|&old| self.remove(old));
+        new.inspect(|&new| self.add(new));
+    }
+
     /// Whether no window would hold more than `limit` allows, with `allowance` added.
     pub fn has_room(&self, allowance: Allowance, limit: Rate) -> bool {
         let limit = limit.bytes_in(WINDOW);

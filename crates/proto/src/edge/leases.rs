@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::FETCH_TIMEOUT;
-use super::budget::{Allowance, Commitments};
+use super::budget::{Allowance, Commitments, WINDOW};
 use crate::params::EdgeParams;
 use crate::wire::{LeaseTerms, Purpose};
 use crate::{Instant, IpPrefix, Rate, TimeDelta};
@@ -12,8 +12,8 @@ use crate::{Instant, IpPrefix, Rate, TimeDelta};
 /// A prefix may take more only while this many times what it holds is free: a third at most.
 const PREFIX_WEIGHT: f64 = 2.0;
 
-/// A viewer's address and token.
-pub(super) type Holder = (SocketAddr, u64);
+/// A viewer's address, and the number that it has drawn.
+pub(super) type Holder = (SocketAddr, u32);
 
 /// A snapshot of one server's leases. Rates and bytes include what HTTP adds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,13 +56,23 @@ pub(super) struct Leases {
     /// The running leases' peak rates, in all and by prefix.
     held: Rate,
     held_by: BTreeMap<[u8; 6], Rate>,
+    /// Until then nobody new is let in, since the stream has outgrown a holder's lease.
+    short_until: Instant,
     stats: EdgeStats,
 }
 
 impl Leases {
     pub fn new(params: &'static EdgeParams, now: Instant) -> Self {
         let (leases, held, held_by, stats) = Default::default();
-        Self { params, leases, commitments: Commitments::new(now), held, held_by, stats }
+        Self {
+            params,
+            leases,
+            commitments: Commitments::new(now),
+            held,
+            held_by,
+            short_until: now,
+            stats,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -92,17 +102,51 @@ impl Leases {
         }
     }
 
-    /// Grants or renews a lease, if `budget` has room for it.
+    /// Grants or renews a lease, if `budget` has room for it. A holder for whom it has no room to
+    /// give more keeps what it had.
     pub fn grant(&mut self, now: Instant, asked: Application, budget: Rate) -> Option<LeaseTerms> {
-        let Application { holder, purpose, drawn, rate, burst } = asked;
         self.commitments.advance(now);
-        self.count_drawn(now, holder, drawn);
-        let old = self.leases.get(&holder).map(|lease| lease.allowance);
+        self.count_drawn(now, asked.holder, asked.drawn);
+        let budget = budget.scaled(self.params.overhead.recip());
+        let old = self.leases.get(&asked.holder).map(|lease| lease.allowance);
+        let share = match asked.purpose {
+            Purpose::Repair => 1.0,
+            _ if old.is_some() => 1.0,
+            _ if now < self.short_until => 0.0,
+            Purpose::NoPath => self.params.no_path_share,
+            Purpose::Start => self.params.start_share,
+        };
+        let terms = self.try_grant(now, asked, old, budget.scaled(share)).or_else(|| {
+            let old = old?;
+            if asked.purpose == Purpose::NoPath {
+                self.short_until = now + WINDOW;
+            }
+            let (rate, burst) = (asked.rate.min(old.rate), asked.burst.min(old.burst));
+            self.try_grant(now, Application { rate, burst, ..asked }, Some(old), budget)
+        });
+        self.stats.refused[asked.purpose as usize] += u64::from(terms.is_none());
+        terms
+    }
+
+    fn try_grant(
+        &mut self,
+        now: Instant,
+        Application { holder, purpose, drawn, rate, burst }: Application,
+        old: Option<Allowance>,
+        limit: Rate,
+    ) -> Option<LeaseTerms> {
         let since = old.map_or(now, |old| old.active.0);
         let duration = (now - since).clamp(self.params.min_lease, self.params.max_lease);
         let ends = (now + duration).max(old.map_or(now, |old| old.refills.1));
         let (active, refills) = ((since, ends + FETCH_TIMEOUT), (now, ends));
         let new = Allowance { active, refills, rate, burst, total: None };
+        let held = old.map_or(Rate::ZERO, |old| old.peak_rate());
+        // Whoever is let in must be able to stay, should the swarm never take it over.
+        let own = IpPrefix::of(holder.0).and_then(|prefix| self.held_by.get(&prefix.0));
+        let own = own.filter(|_| rate > held).map_or(Rate::ZERO, |own| own.scaled(PREFIX_WEIGHT));
+        if new.peak_rate() > held && (self.held + own + new.peak_rate()).less(held) > limit {
+            return None;
+        }
         // The viewer has one bucket, so the old lease adds only what the new burst does not cover.
         let past = old.map(|old| Allowance {
             active: (since, now + FETCH_TIMEOUT),
@@ -110,40 +154,16 @@ impl Leases {
             burst: old.burst.saturating_sub(burst),
             ..old
         });
-
-        old.inspect(|&old| self.commitments.remove(old));
-        past.inspect(|&past| self.commitments.add(past));
-        if !self.has_room(asked, old, new, budget.scaled(self.params.overhead.recip())) {
-            past.inspect(|&past| self.commitments.remove(past));
-            old.inspect(|&old| self.commitments.add(old));
-            self.stats.refused[purpose as usize] += 1;
+        self.commitments.replace(old, past);
+        if !self.commitments.has_room(new, limit) {
+            self.commitments.replace(past, old);
             return None;
         }
         self.commitments.add(new);
-        self.hold(holder, old.map_or(Rate::ZERO, |old| old.peak_rate()), new.peak_rate());
+        self.hold(holder, held, new.peak_rate());
         let drawn = self.leases.get(&holder).map_or((drawn, drawn), |lease| lease.drawn);
         self.leases.insert(holder, Lease { purpose, allowance: new, drawn });
         Some(LeaseTerms { rate, burst: burst as u32, duration: ends - now })
-    }
-
-    fn has_room(
-        &self,
-        asked: Application,
-        old: Option<Allowance>,
-        new: Allowance,
-        budget: Rate,
-    ) -> bool {
-        let share = match asked.purpose {
-            Purpose::Start => self.params.start_share,
-            Purpose::NoPath if old.is_none() => self.params.no_path_share,
-            Purpose::NoPath | Purpose::Repair => 1.0,
-        };
-        // A viewer that is let in must be able to stay, should the swarm never take it over.
-        let own = IpPrefix::of(asked.holder.0).and_then(|prefix| self.held_by.get(&prefix.0));
-        let held = self.held + own.map_or(Rate::ZERO, |own| own.scaled(PREFIX_WEIGHT));
-        let stays = old.is_some_and(|old| new.rate < old.rate.scaled(2.0))
-            || held + new.peak_rate() <= budget.scaled(share);
-        stays && self.commitments.has_room(new, budget.scaled(share))
     }
 
     /// Ends a lease early, and frees all of it that was not drawn.

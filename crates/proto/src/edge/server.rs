@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use super::leases::{Application, EdgeStats, Leases};
+use super::leases::{Application, EdgeStats, Holder, Leases};
 use super::object::{GENERATIONS, MAX_OBJECT_LEN, object_of};
 use super::store::{ObjectStore, Objects};
 use crate::params::EdgeParams;
@@ -16,7 +16,7 @@ const STALE: TimeDelta = TimeDelta::secs(3);
 /// Refused viewers are spaced so that about this many ask in a second...
 const REFUSALS_PER_SEC: u32 = 50;
 /// ...but each waits between these times.
-const RETRY_AFTER: (TimeDelta, TimeDelta) = (TimeDelta::secs(2), TimeDelta::secs(60));
+const RETRY_AFTER: (TimeDelta, TimeDelta) = (TimeDelta::secs(1), TimeDelta::secs(60));
 
 /// Of what the stream can spare, objects may take this share, and the rest is for joins.
 const SPARE_SHARE: f64 = 0.8;
@@ -108,7 +108,7 @@ impl EdgeServer {
         self.leases[server as usize].stats(budget)
     }
 
-    /// The most for objects from the origin's own port. Those who hold a lease keep it, whatever
+    /// What new leases on the origin's own port may come to. Those who hold one keep it, whatever
     /// the swarm comes to want.
     fn own_budget(&self) -> Rate {
         self.room.spare.scaled(SPARE_SHARE)
@@ -139,10 +139,11 @@ impl EdgeServer {
     pub fn on_request(
         &mut self,
         now: Instant,
-        holder: (SocketAddr, u64),
+        (from, token): (SocketAddr, u64),
         rendition: u8,
         request: EdgeRequest,
     ) -> Option<EdgeResponse> {
+        let holder = (from, request.holder);
         let Some(purpose) = request.purpose else {
             self.leases.iter_mut().for_each(|leases| leases.release(now, holder, request.drawn));
             return None;
@@ -158,13 +159,13 @@ impl EdgeServer {
         // A quick start is not asked for twice.
         let will_retry = !matches!(decision, EdgeDecision::Granted(_)) && purpose != Purpose::Start;
         self.refusals += u32::from(will_retry);
-        Some(EdgeResponse { token: holder.1, retry_after: self.retry_after, decision })
+        Some(EdgeResponse { token, retry_after: self.retry_after, decision })
     }
 
     fn grant(
         &mut self,
         now: Instant,
-        holder: (SocketAddr, u64),
+        holder: Holder,
         (purpose, rendition): (Purpose, usize),
         EdgeRequest { whole_stream, server, drawn, is_behind, .. }: EdgeRequest,
     ) -> EdgeDecision {
@@ -173,9 +174,15 @@ impl EdgeServer {
             return EdgeDecision::NoStream;
         };
         let (server, budget) = match self.budget.filter(|_| server == Server::Edge) {
-            Some(budget) => (Server::Edge, budget),
+            Some(budget) if self.leases[0].is_held_by(&holder) => (Server::Edge, budget),
+            Some(budget) => {
+                let unsure = self.params.young_reserve * (1.0 - feed.mean_rate.maturity());
+                (Server::Edge, budget.scaled(1.0 - unsure))
+            }
             None if purpose == Purpose::Start => return EdgeDecision::Full,
-            None if self.leases[1].is_held_by(&holder) => (Server::Origin, self.own_budget()),
+            None if self.leases[1].is_held_by(&holder) => {
+                (Server::Origin, self.room.pace.scaled(BUSY_SHARE))
+            }
             None => (Server::Origin, self.own_budget().min(self.unused())),
         };
         let start = self.start(feed, objects);
@@ -183,10 +190,13 @@ impl EdgeServer {
         let bitrate = feed.mean_rate.get().max(if is_behind { newest.bitrate } else { Rate::ZERO });
         let backlog = feed.manifests.iter().filter(|it| it.id.seq >= object_of(start).start);
         let backlog = backlog.map(|it| u64::from(it.len)).sum::<u64>() + MAX_OBJECT_LEN as u64;
+        let is_new = !self.leases[server as usize].is_held_by(&holder);
+        let usual = bitrate.bytes_in(self.params.stream_burst);
         let (gain, burst) = match (whole_stream, purpose) {
             (false, _) => (self.params.repair_gain, 0),
-            (true, Purpose::Start) => (self.params.stream_gain, backlog),
-            (true, _) => (self.params.stream_gain, bitrate.bytes_in(self.params.stream_burst)),
+            (true, Purpose::Start) if is_new => (self.params.stream_gain, backlog),
+            (true, Purpose::NoPath) if is_new => (self.params.stream_gain, backlog.max(usual)),
+            (true, _) => (self.params.stream_gain, usual),
         };
         let (rate, burst) = (bitrate.scaled(gain), burst.max(2 * MAX_OBJECT_LEN as u64));
         let asked = Application { holder, purpose, drawn, rate, burst };

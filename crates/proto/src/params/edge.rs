@@ -31,9 +31,12 @@ params! {
         repair_gain: f64 = 0.15,
         /// What the edge sends for each byte of a body: headers, TLS, TCP and its retransmissions.
         overhead: f64 = 1.12,
+        /// A new stream's mean rate is a guess, so this share of the budget is kept back at first,
+        /// for raising the leases that have been granted. It is released over a minute.
+        young_reserve: f64 = 0.25,
         /// Quick starts are granted up to this share of the budget...
-        start_share: f64 = 0.88,
+        start_share: f64 = 0.85,
         /// ...and viewers with no other path are let in up to this. The rest is for those watching.
-        no_path_share: f64 = 0.94,
+        no_path_share: f64 = 0.9,
     }
 }

@@ -19,6 +19,11 @@ impl MeanRate {
             (rate.as_bytes_per_sec() as f64 - self.bytes_per_sec) / f64::from(self.count);
     }
 
+    /// From 0 when nothing is known, to 1 once the mean is of its full span.
+    pub fn maturity(self) -> f64 {
+        f64::from(self.count) / f64::from(GENERATIONS)
+    }
+
     pub fn get(self) -> Rate {
         Rate::bytes_per_sec(self.bytes_per_sec as u64)
     }

@@ -95,6 +95,9 @@ impl Role for Subscription {
             }
             Some(TrackerMessage::Cookie { token, cookie, reflexive_address }) => {
                 if let Some(from) = trackers.sender(token) {
+                    if trackers.is_origin(from) && cookie != trackers.origin_cookie() {
+                        self.edge.iter_mut().for_each(|edge| edge.on_origin_connected(now));
+                    }
                     trackers.on_cookie(now, from, cookie, reflexive_address);
                     self.discover(now, net);
                 }

@@ -55,6 +55,8 @@ wire_struct! {
     /// A request for a lease, or for its renewal or its end.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct EdgeRequest {
+        /// Drawn at random once. With the viewer's address, it says whose lease is meant.
+        pub holder: u32,
         /// The server that the viewer would rather use.
         pub server: Server,
         /// The bytes of bodies that it has fetched since it began.

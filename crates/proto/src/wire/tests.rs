@@ -195,7 +195,7 @@ prop_compose! {
         header in header(), purpose in maybe(select(&Purpose::ALL[..])), drawn in 0..1u64 << 48,
         server in select(&[Server::Edge, Server::Origin][..]), whole_stream in any::<bool>(),
     ) -> TrackerMessage {
-        TrackerMessage::EdgeRequest(header, EdgeRequest { server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose })
+        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose })
     }
 }
 

@@ -11,8 +11,10 @@ const RETRY: TimeDelta = TimeDelta::secs(1);
 const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
 
 pub(super) struct Lease {
+    holder: u32,
     /// The latest. It stays when it has run out, as the bucket's terms.
     grant: Option<Grant>,
+    began: Instant,
     ends: Instant,
     pub is_whole_stream: bool,
     bucket: TokenBucket,
@@ -26,9 +28,11 @@ pub(super) struct Lease {
 }
 
 impl Lease {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(holder: u32, now: Instant) -> Self {
         Self {
+            holder,
             grant: None,
+            began: now,
             ends: Instant::LONG_AGO,
             is_whole_stream: false,
             bucket: TokenBucket::new(0.0, now),
@@ -60,6 +64,11 @@ impl Lease {
         self.drawn += bytes as u64;
     }
 
+    /// How long ago it was last granted.
+    pub fn age(&self, now: Instant) -> TimeDelta {
+        now - self.began
+    }
+
     pub fn needs_renewal(&self, now: Instant) -> bool {
         now + RENEWAL_LEAD >= self.ends
     }
@@ -86,6 +95,7 @@ impl Lease {
         self.unanswered = Some((count + 1, first, (purpose, whole_stream)));
         self.next_request = now + RETRY * (1 << count.min(2));
         Some(EdgeRequest {
+            holder: self.holder,
             server,
             drawn: self.drawn,
             whole_stream,
@@ -96,8 +106,8 @@ impl Lease {
 
     /// Lets an unanswered request go again at once.
     pub fn repeat_request(&mut self, now: Instant) {
-        if self.unanswered.take().is_some() {
-            self.next_request = now;
+        if let Some((count, first, _)) = &mut self.unanswered {
+            (*count, *first, self.next_request) = (0, now, now);
         }
     }
 
@@ -109,6 +119,7 @@ impl Lease {
         }
         (self.ends, self.unanswered) = (now, None);
         Some(EdgeRequest {
+            holder: self.holder,
             server,
             drawn: self.drawn,
             whole_stream: false,
@@ -134,7 +145,7 @@ impl Lease {
         let old_burst = self.grant.map_or(0, |old| old.terms.burst);
         self.bucket.take(-(grant.terms.burst.saturating_sub(old_burst) as f32));
         (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
-        (self.is_whole_stream, self.next_request) = (whole_stream, now + RETRY);
+        (self.is_whole_stream, self.began, self.next_request) = (whole_stream, now, now + RETRY);
         Some(grant)
     }
 }

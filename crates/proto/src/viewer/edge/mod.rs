@@ -45,13 +45,17 @@ impl EdgeClient {
     /// `None` for a viewer that cannot fetch.
     pub fn new(config: &ViewerConfig, rendition: u8, now: Instant) -> Option<Self> {
         let (params, has_edge) = (&config.params.edge, config.http == HttpSources::Edge);
-        let versions = config.params.versions;
+        let (versions, holder) =
+            (config.params.versions, blake3::derive_key("swarmcast lease holder", &config.seed));
         (config.http != HttpSources::None).then(|| Self {
             params,
             header: RequestHeader { versions, rendition, ..RequestHeader::default() },
             has_edge,
             wants_quick_start: has_edge && params.quick_start && config.profile.is_browser(),
-            lease: Lease::new(now),
+            lease: Lease::new(
+                u32::from_le_bytes(*holder.first_chunk().expect("a key has 32 bytes")),
+                now,
+            ),
             schedule: Schedule::new(params),
             fetches: Fetches::new(config, now),
             needed: (now, now),
@@ -83,8 +87,7 @@ impl EdgeClient {
         }
     }
 
-    /// A request that was waiting for a connection to the origin can go now.
-    #[allow(dead_code)]
+    /// A request that was waiting for a cookie, or for a connection to the origin, can go now.
     pub fn on_origin_connected(&mut self, now: Instant) {
         self.lease.repeat_request(now);
     }
@@ -176,7 +179,11 @@ impl EdgeClient {
             _ if has_lease && self.lease.needs_renewal(now) => true,
             _ if has_lease && self.wants_failover() => true,
             Need::Nothing => false,
-            Need::Generation(id) if has_lease => is_short && self.schedule.is_late(now, id, flow),
+            Need::Generation(_) if has_lease && !self.lease.is_whole_stream => is_short,
+            Need::Generation(id) if has_lease => {
+                let is_far_behind = self.schedule.age(now, id, flow) > Some(flow.max_delay / 2);
+                is_short && is_far_behind && self.lease.age(now) > flow.max_delay / 2
+            }
             _ if has_lease || has_no_other => true,
             Need::Generation(_) => waited >= self.params.repair_patience,
             Need::Position => waited >= self.params.start_patience,

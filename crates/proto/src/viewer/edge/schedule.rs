@@ -11,6 +11,8 @@ use crate::{Fidelity, GenerationId, Instant, TimeDelta};
 
 /// For this long a grant's keyframe is good to start at.
 const START_TIME: TimeDelta = TimeDelta::secs(3);
+/// A viewer that has fallen too far behind goes on from this share of the age limit.
+const RESUME_AGE: f64 = 0.65;
 /// Bounds the search for the next generation to fetch.
 const MAX_SCAN: usize = 1_024;
 
@@ -33,6 +35,8 @@ pub(super) struct Schedule {
     pub interval: TimeDelta,
     /// The last grant's keyframe, and when it came.
     start: Option<(GenerationId, Instant)>,
+    /// Those before this one have been given up.
+    resumed: Option<GenerationId>,
     /// Parents push the generations from this one on. `None` while they give no lanes.
     fed_from: Option<GenerationId>,
     /// When they last gave any.
@@ -60,6 +64,7 @@ impl Schedule {
             anchor: None,
             interval: GENERATION_TIME,
             start: None,
+            resumed: None,
             fed_from: None,
             fed: Instant::LONG_AGO,
             due_age: params.overdue_age,
@@ -120,7 +125,7 @@ impl Schedule {
     }
 
     /// Whether the swarm would have brought it by now.
-    pub fn is_late(&self, now: Instant, id: GenerationId, flow: &Flow) -> bool {
+    fn is_late(&self, now: Instant, id: GenerationId, flow: &Flow) -> bool {
         self.age(now, id, flow).is_some_and(|age| age >= self.due_age)
     }
 
@@ -132,14 +137,14 @@ impl Schedule {
     /// Where playout is, or else where it could begin.
     fn position(&self, Present { now, flow, .. }: Present) -> Option<GenerationId> {
         let (cache, is_following) = (&flow.receiver.cache, flow.receiver.is_following());
-        let head = flow.playout.head().map(|seq| GenerationId { epoch: cache.epoch(), seq });
         let start = self.start.filter(|&(_, came)| now - came < START_TIME).map(|(id, _)| id);
-        let head =
-            head.filter(|head| is_following && start.is_none_or(|it| it.epoch <= head.epoch));
+        if !is_following || start.is_some_and(|start| start.epoch > cache.epoch()) {
+            return start;
+        }
+        let head = flow.playout.head().map(|seq| GenerationId { epoch: cache.epoch(), seq });
         // While playout looks for a keyframe, fetching goes on from where it has got to.
         let latest = cache.newest().map(|it| it.id);
-        let latest = latest.filter(|it| is_following && cache.generation(it.seq).is_some());
-        let latest = latest.filter(|_| !self.is_fed());
+        let latest = latest.filter(|it| !self.is_fed() && cache.generation(it.seq).is_some());
         let is_current = |&id: &GenerationId| {
             self.age(now, id, flow).is_some_and(|age| age < flow.playout.age_limit())
         };
@@ -147,20 +152,28 @@ impl Schedule {
     }
 
     /// Generations that could not be here within `fetch_time` are passed over.
-    pub fn need(&self, present: Present, fetch_time: TimeDelta) -> Need {
+    pub fn need(&mut self, present: Present, fetch_time: TimeDelta) -> Need {
         let Present { now, flow, .. } = present;
         let Some(from) = self.position(present) else { return Need::Position };
+        let from = self.resumed.filter(|it| it.epoch == from.epoch).map_or(from, |it| it.max(from));
         let last = flow.receiver.cache.newest().filter(|it| it.last && it.id.epoch == from.epoch);
         let seqs = (from.seq..=last.map_or(u32::MAX, |it| it.id.seq)).take(MAX_SCAN);
-        let too_old = flow.playout.age_limit() - fetch_time;
-        let is_wanted = |&id: &GenerationId| {
-            is_missing(id, present) && self.age(now, id, flow).is_none_or(|age| age < too_old)
+        let missing =
+            seqs.map(|seq| GenerationId { seq, ..from }).filter(|&id| is_missing(id, present));
+        let mut missing =
+            missing.map(|id| (id, self.age(now, id, flow).unwrap_or_default())).peekable();
+
+        let limit = flow.playout.age_limit();
+        // Fetching just ahead of the deadline would lose a little of every keyframe interval.
+        let jumps = !self.is_fed() && missing.peek().is_some_and(|it| it.1 >= limit - fetch_time);
+        let too_old = if jumps { limit.scaled(RESUME_AGE) } else { limit }.min(limit - fetch_time);
+        let Some((id, _)) = missing.find(|&(_, age)| age < too_old) else {
+            return if last.is_none() { Need::Position } else { Need::Nothing };
         };
-        match seqs.map(|seq| GenerationId { seq, ..from }).find(is_wanted) {
-            Some(id) if self.is_overdue(id, present) => Need::Generation(id),
-            None if last.is_none() => Need::Position,
-            _ => Need::Nothing,
+        if jumps {
+            self.resumed = Some(id);
         }
+        if self.is_overdue(id, present) { Need::Generation(id) } else { Need::Nothing }
     }
 
     /// What to fetch for the sake of generation `id`, once its object should exist.

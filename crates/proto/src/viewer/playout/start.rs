@@ -57,7 +57,10 @@ impl Playout {
         let fetched = self
             .fetched_keyframe
             .filter(|&id| id.epoch == cache.epoch() && Some(id) >= self.expected);
-        if let Some(start) = fetched.and_then(|id| cache.manifest(id.seq)).filter(fetchable) {
+        if let Some(start) = fetched
+            .and_then(|id| cache.manifest(id.seq))
+            .filter(|it| age(it) + FETCH_TIME < self.limit)
+        {
             self.phase = Phase::Starting { asked, head: start.id.seq };
             self.delay.restart(now);
             return Some(start.id.seq);

@@ -1,6 +1,7 @@
 mod clock_sync;
 mod decoder;
 mod downlink;
+mod edge;
 mod jitter_buffer;
 mod leases;
 mod pex;

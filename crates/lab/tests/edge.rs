@@ -1,0 +1,87 @@
+//! Small simulated swarms with an edge, or with only the origin's own port to fetch from.
+
+use std::num::NonZeroUsize;
+
+use swarmcast_lab::report::Report;
+use swarmcast_lab::sim;
+
+const OFFICE: &str = "transport = 'webrtc', nat = 'no_udp'";
+
+fn group(name: &str, count: u32, join_s: [u32; 2], keys: &str) -> String {
+    format!(
+        "{{ name = '{name}', count = {count}, join_s = {join_s:?}, upload_kbps = [5000, 20000], {keys} }},"
+    )
+}
+
+fn simulate(cap_kbps: u32, groups: &[String], more: &str) -> Report {
+    let text = format!(
+        "duration_s = 60\nstream = {{ bitrate_kbps = 2000, swing = 0.21 }}\n\
+         origin = {{ cap_kbps = {cap_kbps}, region = 'near' }}\n\
+         network = {{ loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }}\n\
+         viewers = [{}]\n{more}",
+        groups.concat()
+    );
+    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
+    let report = sim::run(&text.parse().unwrap(), &options).unwrap();
+    assert_eq!(report.violations.total(), 0);
+    report
+}
+
+#[track_caller]
+fn assert_within(report: &Report, key: &str, bounds: std::ops::RangeInclusive<f64>) {
+    let figure = report.figure(key).unwrap();
+    assert!(figure.is_some_and(|it| bounds.contains(&it)), "{key} is {figure:?}");
+}
+
+#[test]
+fn a_storm_of_viewers_with_no_path_fills_the_budget_and_the_rest_queue_without_harming_them() {
+    let report =
+        simulate(12_000, &[group("offices", 60, [10, 11], OFFICE)], "edge.budget_kbps = 60_000");
+    assert_within(&report, "edge_peak", 0.55..=1.0);
+    assert_within(&report, "on_time", 0.999..=1.0);
+    assert_within(&report, "viewers.peak_playing", 15.0..=30.0);
+    assert_within(&report, "viewers.queued_at_end", 30.0..=45.0);
+}
+
+#[test]
+fn tabs_start_from_the_edge_within_a_second_and_then_leave_it() {
+    let groups = [
+        group("apps", 20, [0, 5], "nat = 'cone'"),
+        group("tabs", 30, [10, 30], "transport = 'webrtc', nat = 'cone'"),
+    ];
+    let report = simulate(12_000, &groups, "edge = { budget_kbps = 100_000, price_per_gb = 1 }");
+    assert_within(&report, "groups.tabs.join_s.p50", 0.0..=1.0);
+    assert_within(&report, "groups.tabs.on_time", 0.999..=1.0);
+    // Thirty quick starts of about a megabyte each.
+    assert_within(&report, "edge.cost", 0.015..=0.06);
+}
+
+#[test]
+fn when_every_uplink_fails_at_once_the_budget_holds_and_the_edge_carries_whom_it_can() {
+    let groups = [group("apps", 60, [0, 10], "nat = 'cone'")];
+    let collapse =
+        "faults = [{ kind = 'throttle', factor = 0.04, share = 1, during_s = [25, 25] }]";
+    let alone = simulate(12_000, &groups, collapse);
+    let helped = simulate(12_000, &groups, &format!("edge.budget_kbps = 80_000\n{collapse}"));
+    assert_within(&helped, "edge_peak", 0.4..=1.0);
+    assert_within(&helped, "served", alone.audience.served.unwrap() + 0.15..=1.0);
+}
+
+#[test]
+fn an_outage_of_the_edge_costs_its_viewers_less_than_its_length_and_the_swarm_nothing() {
+    let groups = [group("apps", 20, [0, 5], "nat = 'cone'"), group("offices", 8, [5, 6], OFFICE)];
+    let outage = "edge.budget_kbps = 60_000\n\
+        faults = [{ kind = 'edge_outage', during_s = [25, 25], back_after_s = [10, 10] }]";
+    let report = simulate(12_000, &groups, outage);
+    assert_within(&report, "groups.apps.on_time", 0.999..=1.0);
+    assert_within(&report, "groups.offices.served", 1.0 - 10.0 / 46.0..=0.99);
+}
+
+#[test]
+fn with_no_edge_an_origin_with_room_serves_those_with_no_path_and_keeps_them_when_a_crowd_comes() {
+    let groups = [group("offices", 2, [3, 4], OFFICE), group("apps", 40, [20, 25], "nat = 'cone'")];
+    let report = simulate(20_000, &groups, "");
+    assert_within(&report, "groups.offices.on_time", 0.999..=1.0);
+    assert_within(&report, "groups.offices.served", 0.9..=1.0);
+    assert_within(&report, "groups.apps.on_time", 0.999..=1.0);
+}

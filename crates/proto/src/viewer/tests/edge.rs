@@ -1,0 +1,257 @@
+//! A viewer that can reach no peer, a real origin, and an edge that misbehaves.
+
+use std::ops::Range;
+
+use crate::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Lookup, ObjectName, Response, Server};
+use crate::fixtures::*;
+use crate::*;
+
+const FRAME: TimeDelta = TimeDelta::millis(40);
+/// Too small to serve objects itself.
+const SMALL_CAP: Rate = Rate::kbps(5_000);
+/// When the edge misbehaves, in seconds.
+const TROUBLE: Range<i64> = 10..20;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Edge {
+    Sound,
+    IgnoresRanges,
+    Down,
+    /// It flips one bit of every object.
+    Corrupt,
+    /// It answers with the object before the one asked for.
+    Stale,
+    /// It carries half of the stream's rate.
+    Slow,
+}
+
+struct Rig {
+    now: Instant,
+    config: OriginConfig,
+    origin: Origin,
+    viewer: Viewer,
+    edge: Edge,
+    input_is_paused: bool,
+    /// With when each arrives.
+    responses: Vec<(Instant, u32, Response)>,
+    issued: Vec<Generation>,
+    played: Vec<(Instant, GenerationId)>,
+    fetches: Vec<(Instant, Server)>,
+    states: Vec<State>,
+}
+
+impl Rig {
+    fn new(edge: Edge, cap: Rate, paid: bool, ticket: Option<Ticket>) -> Self {
+        let config = OriginConfig {
+            key: key(),
+            tickets: TicketPolicy { required: paid, ..TicketPolicy::default() },
+            cap,
+            max_delay: MAX_DELAY,
+            last_epoch: None,
+            wall_clock: 1_000,
+            seed: [1; 32],
+            params: &Params::DEFAULT,
+        };
+        let viewer = ViewerConfig {
+            http: HttpSources::Edge,
+            profile: Profile::Browser,
+            stream: key().stream(),
+            origin: address(1),
+            trackers: vec![],
+            local: address(2),
+            player_buffer: TimeDelta::ZERO,
+            max_upload: None,
+            ticket,
+            seed: [2; 32],
+            params: &Params::DEFAULT,
+        };
+        let mut origin = Origin::new(config.clone(), at(0));
+        origin.set_edge_budget(Some(Rate::kbps(50_000)));
+        let (responses, issued, played, fetches, states) = Default::default();
+        let (now, viewer, input_is_paused) = (at(0), Viewer::new(viewer, at(0)), false);
+        Self {
+            now,
+            config,
+            origin,
+            viewer,
+            edge,
+            input_is_paused,
+            responses,
+            issued,
+            played,
+            fetches,
+            states,
+        }
+    }
+
+    fn free(edge: Edge) -> Self {
+        Self::new(edge, SMALL_CAP, false, None)
+    }
+
+    fn run_until(&mut self, seconds: i64) -> &mut Self {
+        while self.now < at(seconds * 1_000) {
+            self.now += FRAME;
+            let now = self.now;
+            if !self.input_is_paused {
+                let frame = [(now.as_micros() / 40_000) as u8; 53 * 188];
+                self.origin.ingest(now, &frame, now.as_micros() % 2_000_000 == 40_000);
+            }
+            let (mut up, mut down) = (Notepad::default(), Notepad::default());
+            self.viewer.on_timer(now, &mut up);
+            self.origin.on_timer(now, &mut down);
+            while let Some(generation) = self.origin.poll_record() {
+                self.origin.recorded(generation.id());
+                self.issued.push(generation);
+            }
+            // No connection ever opens, but tracker messages get through.
+            while !(up.payloads.is_empty() && down.payloads.is_empty()) {
+                for message in up.payloads.drain(..) {
+                    self.origin.on_unconnected(now, address(2), &message.write(), &mut down);
+                }
+                for message in down.payloads.drain(..) {
+                    self.viewer.on_unconnected(now, address(1), &message.write(), &mut up);
+                }
+            }
+            self.drain_events();
+            for (_, id, response) in self.responses.extract_if(.., |it| it.0 <= now) {
+                self.viewer.on_fetched(id, response);
+            }
+        }
+        self
+    }
+
+    /// Checks promises 1 and 2 for all that is played.
+    fn drain_events(&mut self) {
+        while let Some(event) = self.viewer.poll_event() {
+            match event {
+                Event::Fetch(fetch) => self.serve(&fetch),
+                Event::State(state) => self.states.push(state),
+                Event::Play { generation, delay, .. } => {
+                    assert!(self.issued.contains(&generation) && delay < MAX_DELAY);
+                    assert!(self.played.last().is_none_or(|&(_, last)| last < generation.id()));
+                    self.played.push((self.now, generation.id()));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn serve(&mut self, fetch: &Fetch) {
+        self.fetches.push((self.now, fetch.server));
+        let is_troubled = TROUBLE.contains(&(self.now.as_micros() / 1_000_000));
+        let is_spared = fetch.server == Server::Origin || !is_troubled;
+        let edge =
+            if is_spared && self.edge != Edge::IgnoresRanges { Edge::Sound } else { self.edge };
+        let number = fetch.name.number.saturating_sub((edge == Edge::Stale).into());
+        let lookup = self.origin.objects().get(&ObjectName { number, ..fetch.name });
+        let mut response = Response { status: lookup.status(), body: Vec::new() };
+        if let Lookup::Found(object) = lookup {
+            let range = fetch.range.clone().filter(|_| edge != Edge::IgnoresRanges);
+            response.status = if range.is_some() { 206 } else { 200 };
+            let range = range.unwrap_or(0..usize::MAX);
+            response.body = object[range.start..range.end.min(object.len())].to_vec();
+        }
+        if let Some(byte) =
+            response.body.get_mut(self.fetches.len() * 37).filter(|_| edge == Edge::Corrupt)
+        {
+            *byte ^= 1;
+        }
+        let (takes, response) = match edge {
+            Edge::Down => (FETCH_TIMEOUT, Response::default()),
+            Edge::Slow => (BITRATE.scaled(0.25).time_for(response.body.len() as u64), response),
+            _ => (FRAME, response),
+        };
+        self.responses.push((self.now + takes, fetch.id, response));
+    }
+
+    /// The share of the generations that began in these seconds that were played.
+    fn share_played(&self, seconds: Range<i64>) -> f64 {
+        let began = |it: &&Generation| seconds.contains(&(it.manifest().time.as_millis() / 1_000));
+        let ids: Vec<_> = self.issued.iter().filter(began).map(Generation::id).collect();
+        self.played.iter().filter(|(_, id)| ids.contains(id)).count() as f64 / ids.len() as f64
+    }
+
+    fn fetches_in(&self, seconds: Range<i64>) -> usize {
+        self.fetches
+            .iter()
+            .filter(|(at, _)| seconds.contains(&(at.as_micros() / 1_000_000)))
+            .count()
+    }
+}
+
+#[test]
+fn a_viewer_with_no_peer_plays_everything_with_two_requests_a_second() {
+    for edge in [Edge::Sound, Edge::IgnoresRanges] {
+        let mut rig = Rig::free(edge);
+        assert_eq!(rig.run_until(60).share_played(6..55), 1.0);
+        assert!((80..120).contains(&rig.fetches_in(10..60)), "{}", rig.fetches_in(10..60));
+        assert_eq!(rig.states.last(), Some(&State::Live));
+    }
+}
+
+#[test]
+fn an_edge_that_is_down_slow_stale_or_lying_costs_only_time_and_is_used_again_afterwards() {
+    for edge in [Edge::Down, Edge::Corrupt, Edge::Stale, Edge::Slow] {
+        let mut rig = Rig::free(edge);
+        assert_eq!(rig.run_until(50).share_played(30..45), 1.0, "{edge:?}");
+        assert!(rig.share_played(TROUBLE) < 1.0 && rig.fetches_in(TROUBLE) < 50, "{edge:?}");
+    }
+}
+
+#[test]
+fn an_origin_with_room_stands_in_for_a_lying_edge() {
+    let mut rig = Rig::new(Edge::Corrupt, Rate::kbps(20_000), false, None);
+    assert_eq!(rig.run_until(60).share_played(6..55), 1.0);
+    assert_eq!(rig.fetches.last().map(|it| it.1), Some(Server::Edge));
+}
+
+#[test]
+fn a_viewer_follows_the_origin_through_a_restart() {
+    let mut rig = Rig::free(Edge::Sound);
+    let now = rig.run_until(20).now;
+    let config = OriginConfig { seed: [3; 32], wall_clock: 1_020, ..rig.config.clone() };
+    rig.origin = Origin::new(config, now);
+    rig.origin.set_edge_budget(Some(Rate::kbps(50_000)));
+    let before = rig.issued.len();
+    let newest = rig.run_until(26).played.last().unwrap().1;
+    assert!(rig.issued[before..].iter().any(|it| it.id() == newest));
+}
+
+#[test]
+fn nothing_is_lost_or_hammered_while_the_encoder_stands_still() {
+    let mut rig = Rig::free(Edge::Sound);
+    rig.run_until(20).input_is_paused = true;
+    rig.run_until(32).input_is_paused = false;
+    assert_eq!(rig.run_until(50).share_played(32..45), 1.0);
+    assert!(rig.fetches_in(20..32) < 30);
+}
+
+#[test]
+fn the_end_of_a_broadcast_reaches_a_viewer_on_the_edge() {
+    let mut rig = Rig::free(Edge::Sound);
+    let now = rig.run_until(20).now;
+    rig.origin.finish(now);
+    rig.input_is_paused = true;
+    assert_eq!(rig.run_until(24).states.last(), Some(&State::Ended));
+    assert_eq!(rig.run_until(30).fetches_in(24..30), 0);
+}
+
+#[test]
+fn a_viewer_beyond_the_budget_is_told_that_it_is_queued_and_starts_when_there_is_room() {
+    let mut rig = Rig::free(Edge::Sound);
+    rig.origin.set_edge_budget(Some(BITRATE));
+    assert_eq!(rig.run_until(10).states.last(), Some(&State::Queued { estimate: None }));
+    assert!(rig.fetches.is_empty());
+    rig.origin.set_edge_budget(Some(Rate::kbps(50_000)));
+    assert_eq!(rig.run_until(15).states.last(), Some(&State::Live));
+}
+
+#[test]
+fn a_paid_stream_is_fetched_only_with_a_ticket_and_only_while_that_lasts() {
+    let claims = Claims { expires_s: 1_030, subject: None, relay: false };
+    let ticket = Ticket::mint(&claims, &key().stream(), &key()).ok();
+    let mut holder = Rig::new(Edge::Sound, SMALL_CAP, true, ticket);
+    assert_eq!(holder.run_until(40).share_played(8..28), 1.0);
+    assert_eq!(holder.fetches_in(32..40), 0);
+    assert!(Rig::new(Edge::Sound, SMALL_CAP, true, None).run_until(20).fetches.is_empty());
+}
