@@ -8,7 +8,8 @@ import subprocess
 import time
 
 PAGE_BYTES = {"index.html": 1_000, "swarmcast.js": 110_000, "swarmcast.wasm": 150_000}
-SIGNALLING_PATH = "/signal"
+UPGRADE = b"GET /signal HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: x\r\n\r\n"
+BINARY_FRAME = b"\x82"
 # The page alone takes 1.2 s at 15% of the cap, and a lost SYN or STUN request costs a second.
 MAX_JOIN_S = 4
 
@@ -50,8 +51,30 @@ def first_request(target):
                 viewer.kill()
 
 
-def signalling_body(messages, hold_ms=0):
-    return os.urandom(16) + bytes([hold_ms // 10]) + b"".join(struct.pack(">H", len(it)) + it for it in messages)
+def frames(messages):
+    """WebSocket frames from a client, masked with zeros."""
+    length = lambda it: bytes([0x80 | len(it)]) if len(it) < 126 else b"\xfe" + struct.pack(">H", len(it))
+    return b"".join(BINARY_FRAME + length(it) + bytes(4) + it for it in messages)
+
+
+def open_websocket():
+    """The upgrade, and a new tab's secret."""
+    return UPGRADE + frames([os.urandom(16)])
+
+
+def is_answered_by_websocket(target, request):
+    with socket.create_connection(target.origin, timeout=MAX_JOIN_S) as tcp:
+        tcp.sendall(open_websocket())
+        if not tcp.recv(1500).startswith(b"HTTP/1.1 101"):
+            return False
+        tcp.settimeout(0.3)
+        for _ in range(3):
+            tcp.sendall(frames([request]))
+            try:
+                return tcp.recv(1500).startswith(BINARY_FRAME)
+            except TimeoutError:
+                pass
+    return False
 
 
 def join(target, request):
@@ -62,12 +85,7 @@ def join(target, request):
             connection.request("GET", f"/{name}")
             if not connection.getresponse().read():
                 return False
-        for _ in range(3):
-            connection.request("POST", SIGNALLING_PATH, signalling_body([request], hold_ms=300))
-            response = connection.getresponse()
-            if response.read() and response.status == 200:
-                return answers_stun(target.origin)
-        return False
+        return is_answered_by_websocket(target, request) and answers_stun(target.origin)
     except (OSError, http.client.HTTPException):
         return False
     finally:

@@ -15,13 +15,13 @@ export class Connection {
   #waitingBytes = 0;
 
   /** `listener` has `described(sdp)`, `open()`, `datagram(bytes)` and `closed()`. */
-  constructor(configuration, offer, observer, listener) {
+  constructor(create, { offer, gathers }, observer, listener) {
     this.#listener = listener;
-    this.#open(configuration, offer, observer).catch(() => listener.closed());
+    this.#open(create, offer, gathers, observer).catch(() => listener.closed());
   }
 
-  async #open(configuration, offer, observer) {
-    const peer = (this.#peer = new RTCPeerConnection(configuration));
+  async #open(create, offer, gathers, observer) {
+    const peer = (this.#peer = create());
     const channel = (this.#channel = peer.createDataChannel("", CHANNEL));
     channel.binaryType = "arraybuffer";
     const ice = (this.#ice = observer.watch(peer));
@@ -34,7 +34,7 @@ export class Connection {
 
     if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await peer.setLocalDescription();
-    if (configuration.iceServers.length > 0) await ice.gathered;
+    if (gathers) await ice.gathered;
     this.#listener.described(peer.localDescription.sdp);
   }
 

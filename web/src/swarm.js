@@ -1,26 +1,24 @@
-// The protocol core, joined to the browser's connections, requests and clocks.
+// The protocol core, joined to the browser's connections and clocks.
 
 import init, { Tab } from "../core/core.js";
 import { Timer } from "./timer.js";
 import { Connection } from "./connection.js";
 import { IceObserver } from "./ice.js";
+import { Spares } from "./spares.js";
+import { TrackerSocket } from "./tracker-socket.js";
 
 const MODULE = new URL("swarmcast.wasm", document.currentScript?.src || location.href);
-const REQUEST_TIMEOUT_MS = 3000;
 /** If the wall clock gains this much on the page's, the machine has slept. */
 const SLEEP_MS = 500;
 
 let loading;
 
-const SCHEME = location.protocol === "https:" ? "https" : "http";
-
-/** Opens a connection to the link's origin while the core is still loading. */
-function preconnect(link) {
+/** Opens a socket to the link's origin while the core is still loading. */
+function preconnect({ link, signal }) {
   const [, authority] = /@([\w.:[\]-]+)/.exec(link) ?? [];
-  if (!authority) return;
-  const hint = { rel: "preconnect", href: `${SCHEME}://${authority}`, crossOrigin: "anonymous" };
-  const element = document.head.appendChild(Object.assign(document.createElement("link"), hint));
-  setTimeout(() => element.remove(), REQUEST_TIMEOUT_MS);
+  const socket = authority && new TrackerSocket(authority);
+  signal.addEventListener("abort", () => socket?.close());
+  return socket;
 }
 
 export class BadLink extends Error {}
@@ -39,10 +37,14 @@ export class Swarm {
   #connections = new Map();
   // The core may be in the middle of a call of its own.
   #ice = new IceObserver((event) => queueMicrotask(() => this.#call("onPathEvent", event)));
+  #spares;
+  /** By tracker, with the origin's first. */
+  #sockets = [];
   #clockGap = Infinity;
+  #began = performance.now();
 
   static async join(options) {
-    preconnect(options.link);
+    const early = preconnect(options);
     loading ??= init({ module_or_path: MODULE }).catch((error) => {
       // The next player on the page tries the download again.
       loading = undefined;
@@ -54,16 +56,24 @@ export class Swarm {
       loading,
     ]);
     options.signal.throwIfAborted();
-    return new Swarm(options, certificate);
+    return new Swarm(options, certificate, early);
   }
 
-  constructor({ link, stun, maxUpload, listener, signal }, certificate) {
+  constructor({ link, stun, maxUpload, listener, signal }, certificate, early) {
     const host = {
       ...listener,
       connect: (...details) => this.#connect(...details),
       accept: (channel, answer) => this.#connections.get(channel).accept(answer),
       send: (channel, datagram) => this.#connections.get(channel).send(datagram),
-      post: (request, authority, body) => this.#post(request, authority, body.slice()),
+      addSpare: () => this.#spares.add(),
+      dropSpare: () => this.#spares.take()?.close(),
+      openSocket: (tracker, authority) => {
+        const isEarly = early?.authority === authority;
+        this.#openSocket(tracker, isEarly ? early : new TrackerSocket(authority));
+        if (isEarly) early = undefined;
+      },
+      sendToTracker: (tracker, bytes) => this.#sockets[tracker].send(bytes),
+      closeSocket: (tracker) => this.#sockets[tracker].close(),
       hangUp: (channel) => {
         this.#connections.get(channel).close();
         this.#connections.delete(channel);
@@ -79,6 +89,7 @@ export class Swarm {
     const builtIn = [origin, trackers[entropy[0] % trackers.length]].filter(Boolean);
     const urls = stun ?? builtIn.map((authority) => `stun:${authority}`);
     this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };
+    this.#spares = new Spares(this.#configuration);
     this.#signal = signal;
     this.#timer = new Timer(() => this.#call("onTimer"), signal);
     // This says goodbye, and leaves a fresh viewer in case the browser brings the page back.
@@ -97,7 +108,8 @@ export class Swarm {
     const stats = this.#tab.stats();
     const { received, forwarded, parents, children, uplink, lanes, lag } = stats;
     stats.free();
-    return { received, forwarded, parents, children, uplink, lanes, lag };
+    const join = Array.from(this.#tab.joinTimes(), (ms) => this.#began + ms);
+    return { received, forwarded, parents, children, uplink, lanes, lag, join };
   }
 
   #call(method, ...details) {
@@ -112,6 +124,8 @@ export class Swarm {
 
   #connect(channel, offer, gathers) {
     const configuration = { ...this.#configuration, ...(gathers ? {} : { iceServers: [] }) };
+    // A browser ignores checks from a connection's own STUN server, so the origin gets no spare.
+    const create = () => (gathers && this.#spares.take()) || new RTCPeerConnection(configuration);
     const listener = {
       described: (sdp) => this.#call("onDescribed", channel, sdp),
       datagram: (bytes) => this.#call("onDatagram", channel, bytes),
@@ -121,21 +135,27 @@ export class Swarm {
         this.#call("onOpen", channel);
       },
     };
-    this.#connections.set(channel, new Connection(configuration, offer, this.#ice, listener));
+    this.#connections.set(channel, new Connection(create, { offer, gathers }, this.#ice, listener));
   }
 
-  async #post(request, authority, body) {
-    const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-    const reply = await fetch(`${SCHEME}://${authority}/signal`, { method: "POST", body, signal })
-      .then((response) => (response.ok ? response.arrayBuffer() : undefined))
-      .catch(() => undefined);
-    this.reached.tracker ||= reply !== undefined;
-    this.#call("onResponse", request, reply && new Uint8Array(reply));
+  #openSocket(tracker, socket) {
+    this.#sockets[tracker]?.close();
+    this.#sockets[tracker] = socket;
+    socket.listen({
+      open: () => this.#call("onSocketOpen", tracker),
+      closed: () => this.#call("onSocketClosed", tracker),
+      datagram: (bytes) => {
+        this.reached.tracker = true;
+        this.#call("onSocketMessage", tracker, bytes);
+      },
+    });
   }
 
   #leave() {
     this.#tab.leave(performance.now());
     this.#connections.forEach((connection) => connection.close());
+    this.#sockets.forEach((socket) => socket.close());
+    this.#spares.close();
     this.#tab.free();
   }
 }

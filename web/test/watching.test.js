@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { DIST, scratchFolder } from "./rig/broadcast.js";
@@ -66,9 +65,6 @@ test("a script tag and an element embed it, and it talks to nobody but the broad
   await open(profile, site);
   await until(page, ({ forwarded }) => forwarded > 0);
   assert.deepEqual(contacted, new Set([site.slice(7), scripts.slice(7), origin.host.ip]));
-
-  const listing = ["--net", "--target", `${origin.host.pid}`, "ss", "-Ht", "state", "established"];
-  await until(page, () => execFileSync("nsenter", listing).length === 0);
 });
 
 test("the picture comes back, still in order, after an outage, a sleep and an origin's restart", async (t) => {

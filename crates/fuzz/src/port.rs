@@ -15,7 +15,7 @@ use stun_codec::rfc5389::{Attribute, methods};
 use stun_codec::{Message, MessageClass, MessageEncoder, TransactionId};
 use swarmcast_node::{Socket, WebRtc};
 use swarmcast_proto::connection::Transmit;
-use swarmcast_proto::webrtc::{Description, Request, Signalling, Step, tab_address};
+use swarmcast_proto::webrtc::{Description, Signalling, Step, tab_address, with_distance};
 use swarmcast_proto::{Instant, IpPrefix};
 
 const NODE: ([u8; 4], u16) = ([64, 0, 1, 1], 1);
@@ -145,14 +145,9 @@ pub fn stun(input: &[u8]) {
     Port::new().exchange(input);
 }
 
-/// One signalling message, and the HTTP body that carries them.
+/// One datagram from a tab's WebSocket.
 pub fn signal(input: &[u8]) {
-    let mut port = Port::new();
-    port.exchange(input);
-    if let Some(request) = Request::parse(input) {
-        request.datagrams.iter().for_each(|message| _ = port.exchange(message));
-        assert_eq!(Request::parse(&request.write()), Some(request));
-    }
+    Port::new().exchange(&with_distance(input.to_vec(), swarmcast_proto::TimeDelta::millis(40)));
 }
 
 /// Datagrams on a checked path. The first byte says how much of a true handshake comes first.

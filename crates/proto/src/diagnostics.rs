@@ -139,7 +139,9 @@ impl ViewerRefusal {
             None => Some(Self::TrackerOverloaded),
             Some(TrackerMessage::Denied(..)) => Some(Self::Unauthorized),
             Some(TrackerMessage::PeerResponse(response)) => match response.decision {
-                AdmissionDecision::AnnounceAck | AdmissionDecision::Admitted => None,
+                AdmissionDecision::AnnounceAck
+                | AdmissionDecision::LastAnnounceAck
+                | AdmissionDecision::Admitted => None,
                 AdmissionDecision::Shed => Some(Self::Shed),
                 AdmissionDecision::NoPath => Some(Self::NoPath),
                 _ => Some(Self::NoCapacity),

@@ -117,6 +117,9 @@ pub trait Role {
         net: &mut impl Net,
     );
 
+    /// A tab's socket to `tracker` has opened. What was sent there before it did has been dropped.
+    fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
+
     /// The driver has sent this many bytes on top of the role's own.
     fn on_overhead(&mut self, _bytes: u64) {}
 

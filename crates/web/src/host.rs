@@ -25,9 +25,25 @@ extern "C" {
     #[wasm_bindgen(method)]
     pub fn send(this: &Host, channel: u32, datagram: &[u8]);
 
-    /// Makes an HTTP request to the tracker at `authority`, and reports its end however it goes.
-    #[wasm_bindgen(method)]
-    pub fn post(this: &Host, request: u32, authority: &str, body: &[u8]);
+    /// Makes a peer connection for a later [`Self::connect`] to take.
+    #[wasm_bindgen(method, js_name = addSpare)]
+    pub fn add_spare(this: &Host);
+
+    /// Closes the oldest of those.
+    #[wasm_bindgen(method, js_name = dropSpare)]
+    pub fn drop_spare(this: &Host);
+
+    /// Opens a WebSocket to a tracker, in place of any that it has.
+    #[wasm_bindgen(method, js_name = openSocket)]
+    pub fn open_socket(this: &Host, tracker: usize, authority: &str);
+
+    /// Sends a message on a tracker's WebSocket.
+    #[wasm_bindgen(method, js_name = sendToTracker)]
+    pub fn send_to_tracker(this: &Host, tracker: usize, message: &[u8]);
+
+    /// Closes a tracker's WebSocket, without reporting it.
+    #[wasm_bindgen(method, js_name = closeSocket)]
+    pub fn close_socket(this: &Host, tracker: usize);
 
     /// A verified generation is played, `delay` seconds behind the origin at most. Its video has
     /// just been appended, as far as it is complete.

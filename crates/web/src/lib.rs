@@ -6,7 +6,6 @@
 
 mod channels;
 mod host;
-mod mailbox;
 mod path_event;
 mod screen;
 mod sdp;

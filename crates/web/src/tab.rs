@@ -4,8 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
 use swarmcast_proto::webrtc::{
-    ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Reply, Signalling, Step, TabSecret, is_signal,
-    may_go_by_http,
+    ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Signalling, SocketAction, Step, TabSecret,
+    TrackerSocket, is_signal, may_go_by_http,
 };
 use swarmcast_proto::{
     Instant, Params, Profile, Rate, Role, StreamUrl, TimeDelta, Viewer, ViewerConfig,
@@ -13,7 +13,6 @@ use swarmcast_proto::{
 use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
-use crate::mailbox::Mailbox;
 use crate::path_event::PathEvent;
 use crate::screen::Screen;
 use crate::{Host, sdp};
@@ -31,7 +30,7 @@ pub(crate) const UNRESOLVED_PORT: u16 = 1;
 struct Tracker {
     authority: String,
     address: SocketAddr,
-    mailbox: Mailbox,
+    socket: TrackerSocket,
 }
 
 /// A member of the swarm. Times are milliseconds on the page's monotonic clock.
@@ -46,7 +45,6 @@ pub struct Tab {
     secret: TabSecret,
     /// The origin's comes first.
     trackers: Vec<Tracker>,
-    requests: u32,
     screen: Screen,
 }
 
@@ -109,7 +107,7 @@ impl Tab {
             .map(|(index, authority)| Tracker {
                 address: tracker_address(index, &authority),
                 authority,
-                mailbox: Mailbox::default(),
+                socket: TrackerSocket::default(),
             })
             .collect();
         let mut config = ViewerConfig {
@@ -131,11 +129,10 @@ impl Tab {
             node: new_node(&mut config, instant(now)),
             config,
             outbox: Outbox::default(),
-            signalling: Signalling::new(MAX_CHANNELS),
+            signalling: Signalling::in_tab(MAX_CHANNELS, instant(now)),
             channels: Channels::default(),
             secret: *secret.first_chunk().expect("a key has 32 bytes"),
             trackers,
-            requests: 0,
             screen: Screen::default(),
         })
     }
@@ -160,6 +157,11 @@ impl Tab {
         self.node.role_mut().on_busy(late.max(TimeDelta::ZERO));
         self.node.handle_timer(now, &mut self.outbox);
         self.signalling.tick(now);
+        for (index, tracker) in self.trackers.iter_mut().enumerate() {
+            if tracker.socket.poll_close(now) {
+                self.host.close_socket(index);
+            }
+        }
         self.settle(now, None);
     }
 
@@ -173,39 +175,48 @@ impl Tab {
         }
     }
 
-    /// A request has ended, with a body if it succeeded.
-    #[wasm_bindgen(js_name = onResponse)]
-    pub fn on_response(&mut self, now: f64, request: u32, body: Option<Vec<u8>>) {
-        let (now, reply) = (instant(now), body.and_then(|body| Reply::parse(&body)));
-        let finish = |it: &mut Tracker| {
-            it.mailbox.finish(now, request, reply.is_some()).then_some(it.address)
-        };
-        let Some(from) = self.trackers.iter_mut().find_map(finish) else { return };
-        for mut letter in reply.into_iter().flat_map(|reply| reply.datagrams) {
-            self.receive(now, from, &mut letter);
-        }
-        self.settle(now, None);
+    /// A tracker's WebSocket has opened.
+    #[wasm_bindgen(js_name = onSocketOpen)]
+    pub fn on_socket_open(&mut self, now: f64, index: usize) {
+        let tracker = &mut self.trackers[index];
+        tracker.socket.on_open(instant(now));
+        self.host.send_to_tracker(index, &self.secret);
+        self.node.role_mut().on_tracker_connected(instant(now), tracker.address);
+        self.on_timer(now);
+    }
+
+    /// A datagram has come on it.
+    #[wasm_bindgen(js_name = onSocketMessage)]
+    pub fn on_socket_message(&mut self, now: f64, index: usize, mut datagram: Vec<u8>) {
+        self.trackers[index].socket.on_message(instant(now), &datagram);
+        self.receive(instant(now), self.trackers[index].address, &mut datagram);
+    }
+
+    /// It has closed or failed.
+    #[wasm_bindgen(js_name = onSocketClosed)]
+    pub fn on_socket_closed(&mut self, now: f64, index: usize) {
+        self.trackers[index].socket.on_closed(instant(now));
     }
 
     /// Our end of a connection is ready.
     #[wasm_bindgen(js_name = onDescribed)]
     pub fn on_described(&mut self, now: f64, channel: u32, sdp: &str) {
-        self.tell_switchboard(now, channel, |board, now, peer| match sdp::read(sdp) {
-            Some(ours) => board.on_described(now, peer, ours),
-            None => board.hang_up(peer),
+        self.tell_signalling(now, channel, |signalling, now, peer| match sdp::read(sdp) {
+            Some(ours) => signalling.on_described(now, peer, ours),
+            None => signalling.hang_up(peer),
         });
     }
 
     /// A channel has opened.
     #[wasm_bindgen(js_name = onOpen)]
     pub fn on_open(&mut self, now: f64, channel: u32) {
-        self.tell_switchboard(now, channel, Signalling::on_open);
+        self.tell_signalling(now, channel, Signalling::on_open);
     }
 
     /// A channel has closed or failed.
     #[wasm_bindgen(js_name = onClosed)]
     pub fn on_closed(&mut self, now: f64, channel: u32) {
-        self.tell_switchboard(now, channel, |board, _, peer| board.hang_up(peer));
+        self.tell_signalling(now, channel, |signalling, _, peer| signalling.hang_up(peer));
     }
 
     /// ICE has shown something of our NAT.
@@ -233,6 +244,13 @@ impl Tab {
         self.settle(instant(now), None);
     }
 
+    /// How many milliseconds it took to reach each step of its join, as far as it has got.
+    #[wasm_bindgen(js_name = joinTimes)]
+    pub fn join_times(&self) -> Vec<f64> {
+        let times = self.node.role().stats().join_times.into_iter().flatten();
+        times.map(|time| time.as_secs_f64() * 1e3).collect()
+    }
+
     /// A snapshot.
     pub fn stats(&self) -> Stats {
         let stats = self.node.role().stats();
@@ -249,7 +267,7 @@ impl Tab {
 }
 
 impl Tab {
-    fn tell_switchboard(
+    fn tell_signalling(
         &mut self,
         now: f64,
         channel: u32,
@@ -263,7 +281,7 @@ impl Tab {
 
     fn receive(&mut self, now: Instant, from: SocketAddr, datagram: &mut [u8]) {
         if is_signal(datagram) {
-            // Trackers never dial, so an offer in one's name is a stranger's bid for our postcards.
+            // Trackers never dial, so an offer in one's name is a stranger's bid to intercept our requests.
             let welcome = |peer| self.trackers.iter().all(|tracker| tracker.address != peer);
             self.signalling.on_signal(now, from, datagram, welcome);
         } else {
@@ -281,13 +299,6 @@ impl Tab {
         while let Some(step) = self.signalling.poll() {
             self.take_step(now, step);
         }
-        for Tracker { authority, address, mailbox } in &mut self.trackers {
-            let awaits = self.signalling.awaits(*address) && !self.signalling.is_open(*address);
-            if let Some(request) = mailbox.poll(now, awaits, self.secret, self.requests) {
-                self.host.post(self.requests, authority, &request.write());
-                self.requests += 1;
-            }
-        }
         while let Some(event) = self.node.role_mut().poll_event() {
             self.screen.show(now, event, &self.host);
         }
@@ -298,6 +309,8 @@ impl Tab {
             Step::Connect(peer, offer) => {
                 self.channels.connect(peer, offer, peer != self.config.origin, &self.host);
             }
+            Step::AddSpare => self.host.add_spare(),
+            Step::DropSpare => self.host.drop_spare(),
             Step::Answered(peer, answer) => self.channels.accept(peer, answer, &self.host),
             Step::HangUp(peer) => self.channels.hang_up(peer, &self.host),
             Step::Relay(to, _) if !self.signalling.is_open(to) => {}
@@ -313,8 +326,13 @@ impl Tab {
             self.node.charge(CHANNEL_OVERHEAD as u64);
         } else if !may_go_by_http(datagram) {
             self.signalling.connect(now, to, datagram, cause);
-        } else if let Some(tracker) = self.trackers.iter_mut().find(|it| it.address == to) {
-            tracker.mailbox.push(now, datagram);
+        } else if let Some(index) = self.trackers.iter().position(|it| it.address == to) {
+            let tracker = &mut self.trackers[index];
+            match tracker.socket.on_send(now, datagram) {
+                SocketAction::Send => self.host.send_to_tracker(index, datagram),
+                SocketAction::Open => self.host.open_socket(index, &tracker.authority),
+                SocketAction::Wait => {}
+            }
         }
     }
 }

@@ -121,6 +121,10 @@ impl Role for Actor {
         self.viewer.profile()
     }
 
+    fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
+        self.viewer.on_tracker_connected(now, tracker);
+    }
+
     fn should_accept(&self, from: SocketAddr) -> bool {
         self.viewer.should_accept(from)
             || self.tactic.as_ref().is_some_and(|tactic| tactic.answers_everyone())

@@ -12,7 +12,7 @@ use super::port::{Port, SenderClass, WebRtc};
 use super::program::{Launch, NodeFactory, Outputs, Program};
 use super::routing::Outgoing;
 use super::trace::Reading;
-use super::tunnel::Wire;
+use super::tunnel::{Arrival, Wire};
 use crate::network::{
     AccessLink, Action, Change, HostId, HostKind, Protocol, Rng, RngStream, World,
 };
@@ -248,12 +248,20 @@ impl<'w> SimHost<'w> {
         if let Some((program, from)) = self.program.as_mut().zip(from) {
             self.timer = program.on_datagram(now, from, datagram, &mut context.outputs);
         }
-        while let Some((from, mut datagram)) =
-            self.webrtc.as_mut().and_then(|it| it.poll_datagram(now))
+        while let Some(arrival) = self.webrtc.as_mut().and_then(|it| it.poll_datagram(now))
             && let Some(program) = &mut self.program
         {
-            self.timer = program.on_datagram(now, from, &mut datagram, &mut context.outputs);
-            self.transmit(now, Some(from), context);
+            match arrival {
+                Arrival::Opened(tracker) => {
+                    program.on_tracker_connected(now, tracker);
+                    self.timer = now;
+                }
+                Arrival::Datagram(from, mut datagram) => {
+                    self.timer =
+                        program.on_datagram(now, from, &mut datagram, &mut context.outputs);
+                    self.transmit(now, Some(from), context);
+                }
+            }
         }
         self.transmit(now, from, context);
     }

@@ -7,7 +7,7 @@ use swarmcast_proto::{Instant, PathEvent};
 
 use super::program::SentBytes;
 use super::routing::Outgoing;
-use super::tunnel::{Tunnel, Wire};
+use super::tunnel::{Arrival, Tunnel, Wire};
 use crate::metrics::Metrics;
 use crate::network::{AccessLink, HostId, Protocol, Sent, World};
 
@@ -107,7 +107,7 @@ impl WebRtc {
     }
 
     /// See [`Tunnel::poll_datagram`].
-    pub fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
+    pub fn poll_datagram(&mut self, now: Instant) -> Option<Arrival> {
         self.tunnel.poll_datagram(now)
     }
 

@@ -42,6 +42,9 @@ pub trait Program: Send {
     /// Something was done to its host. This is for the record: the node must not find out.
     fn on_change(&mut self, _now: Instant, _change: Change, _outputs: &mut Outputs<'_>) {}
 
+    /// A tab's WebSocket to `tracker` has opened.
+    fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
+
     /// In a world with tabs, this is what leaves the host, rather than what was in the outbox.
     fn on_sent_bytes(&mut self, _now: Instant, _sent_bytes: SentBytes) {}
 

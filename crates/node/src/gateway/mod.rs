@@ -1,45 +1,45 @@
-//! Where a tab first reaches a tracker: short HTTP or HTTPS exchanges, on a thread of their own.
+//! Where a tab first reaches a tracker: a WebSocket, with or without TLS, on threads of their own.
 
-mod long_poll;
 mod page;
 mod tls;
+mod websocket;
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Duration;
 
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::Full;
 use hyper::body::{Bytes, Incoming};
 use hyper::{Method, StatusCode, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use swarmcast_proto::webrtc::{Reply, Request, may_go_by_http, tab_address};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
-pub(crate) use self::long_poll::LongPollServer;
 pub use self::page::Page;
 pub use self::tls::Tls;
+pub(crate) use self::websocket::WebSockets;
 use crate::Egress;
 use crate::egress::Class;
 use crate::tcp::{self, Connection};
 
-/// For a request's head, and for its body.
+/// For a request's head.
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// Encrypted bytes that may wait for the budget. The default of 64 KiB would be most of the
 /// memory that a stalled download holds.
 const TLS_BUFFER_BYTES: usize = 8 << 10;
-/// A connection outlasts a reply just long enough for the next step of a join.
+/// A connection outlasts a file just long enough for the page to ask for the next.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(800);
-/// For the first byte, a TLS handshake or a request's body.
+/// For the first byte, a TLS handshake or a tab's secret.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least that an honest connection costs, in bytes for each second that it is open. A cap can
 /// pay for only so many, so more would only hold memory.
 const BYTES_PER_CONNECTION: u64 = 300;
 const MIN_CONNECTIONS: u64 = 1 << 11;
-const MAX_CONNECTIONS: u64 = 1 << 15;
+const MAX_CONNECTIONS: u64 = 1 << 16;
 
 type Response = hyper::Response<Full<Bytes>>;
 
@@ -56,7 +56,7 @@ pub struct GatewayConfig {
 }
 
 pub(crate) struct Gateway {
-    long_poll: LongPollServer,
+    sockets: WebSockets,
     tls: Option<Tls>,
     page: Option<Page>,
 }
@@ -67,15 +67,15 @@ impl Gateway {
         GatewayConfig { listener, tls, page, .. }: GatewayConfig,
         egress: Egress,
         driver: Waker,
-    ) -> io::Result<LongPollServer> {
-        let long_poll = LongPollServer::new(driver);
-        let gateway = Arc::new(Self { long_poll: long_poll.clone(), tls, page });
+    ) -> io::Result<WebSockets> {
+        let sockets = WebSockets::new(driver);
+        let gateway = Arc::new(Self { sockets: sockets.clone(), tls, page });
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
         let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
         let handle = move |connection| gateway.clone().accept(connection);
         tcp::serve("gateway", listener, egress, max_connections, handle)?;
-        Ok(long_poll)
+        Ok(sockets)
     }
 
     async fn accept(self: Arc<Self>, connection: Arc<Connection>) -> io::Result<()> {
@@ -93,15 +93,16 @@ impl Gateway {
 
     async fn serve(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         connection: &Connection,
     ) -> io::Result<()> {
-        let from = connection.peer.ip();
-        let respond = |request: hyper::Request<Incoming>| async move {
-            let is_post = request.method() == Method::POST;
-            connection.set_class(if is_post { Class::Signalling } else { Class::Download });
+        let upgrade = &Mutex::new(None);
+        let respond = |mut request: hyper::Request<Incoming>| async move {
+            let is_signalling = request.uri().path() == "/signal";
+            connection.set_class(if is_signalling { Class::Signalling } else { Class::Download });
             let response = match (request.method(), request.uri().path()) {
-                (&Method::POST, "/signal") => self.exchange(request.into_body(), from).await,
+                (&Method::GET, _) if is_signalling => websocket::accept(&request)
+                    .inspect(|_| *upgrade.lock() = Some(hyper::upgrade::on(&mut request))),
                 (&Method::GET | &Method::HEAD, path) => self.file(path),
                 _ => Err(StatusCode::NOT_FOUND),
             };
@@ -114,7 +115,7 @@ impl Gateway {
             response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, anyone);
             Ok::<_, Infallible>(response)
         };
-        hyper::server::conn::http1::Builder::new()
+        let requests = hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(MAX_REQUEST_BYTES)
@@ -122,17 +123,14 @@ impl Gateway {
             .writev(true)
             .auto_date_header(false)
             .serve_connection(TokioIo::new(stream), hyper::service::service_fn(respond))
-            .await
-            .map_err(io::Error::other)
-    }
-
-    async fn exchange(&self, body: Incoming, from: IpAddr) -> Result<Response, StatusCode> {
-        let body = timeout(READ_TIMEOUT, Limited::new(body, MAX_REQUEST_BYTES).collect()).await;
-        let request = body.ok().and_then(|body| Request::parse(&body.ok()?.to_bytes()));
-        let request = request.filter(|it| it.datagrams.iter().all(|it| may_go_by_http(it)));
-        let request = request.ok_or(StatusCode::BAD_REQUEST)?;
-        let datagrams = self.long_poll.exchange(tab_address(&request.secret, from), request).await;
-        Ok(Response::new(Reply { datagrams }.write().into()))
+            .with_upgrades();
+        // Boxed, so that a WebSocket does not go on holding room for it.
+        Box::pin(requests).await.map_err(io::Error::other)?;
+        let Some(upgrade) = upgrade.lock().take() else { return Ok(()) };
+        let stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
+        connection.extend_life();
+        self.sockets.serve(stream, connection).await;
+        Ok(())
     }
 
     fn file(&self, path: &str) -> Result<Response, StatusCode> {

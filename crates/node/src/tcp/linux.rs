@@ -13,6 +13,7 @@ use nix::libc::{
     SKF_AD_OFF, SKF_AD_RANDOM, SKF_NET_OFF,
 };
 use socket2::{SockFilter, SockRef};
+use swarmcast_proto::TimeDelta;
 
 use super::flood::Sampling;
 use super::stream::TcpInfo;
@@ -48,6 +49,7 @@ pub fn tcp_info(socket: SockRef) -> Option<TcpInfo> {
         is_closed: raw[0] == CLOSE,
         mss: u32_at(16)?,
         bytes_acked: u64_at(120)?,
+        min_rtt: TimeDelta::micros(u32_at(148)? as i64),
         segments_sent: u32_at(136)?,
         bytes_sent: u64_at(200)?,
     })

@@ -17,17 +17,19 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
+use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 pub(crate) use self::filter::ListenerFilters;
 pub use self::guard::ListenerGuard;
@@ -51,8 +53,9 @@ const BACKLOG_SHARE: f64 = 0.01;
 const BACKLOG: (usize, usize) = (128, 4_096);
 /// Bounds the memory that one prefix can hold, whatever the cap.
 const MAX_CONNECTIONS_PER_PREFIX: usize = 4_096;
+/// For the peer to acknowledge the last bytes.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 const RECEIVE_BUFFER_BYTES: usize = 16 << 10;
-const MAX_CONNECTION_TIME: Duration = Duration::from_secs(120);
 
 /// What a listener and its connections have in common.
 struct Shared {
@@ -156,12 +159,16 @@ impl Listener {
                 continue;
             }
             let (weak, work) = (Arc::downgrade(&connection), handle(connection.clone()));
-            let task = tokio::spawn(timeout(MAX_CONNECTION_TIME, async move {
+            let work = Box::pin(work);
+            let task = tokio::spawn(async move {
                 // What goes wrong with one stranger's connection concerns nobody else.
-                work.await;
-                connection.close().await;
+                let is_done =
+                    matches!(select(work, pin!(connection.expired())).await, Either::Left(_));
+                if is_done {
+                    select(pin!(connection.close()), pin!(sleep(CLOSE_TIMEOUT))).await;
+                }
                 drop(permit);
-            }));
+            });
             if is_capped {
                 self.open.lock().push_back((weak, task.abort_handle()));
             }

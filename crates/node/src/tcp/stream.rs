@@ -5,12 +5,13 @@ use std::io::{self, ErrorKind};
 use std::net::{Shutdown, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use socket2::SockRef;
-use swarmcast_proto::{Instant, IpPrefix};
+use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
@@ -30,10 +31,13 @@ const MAX_RETRY: Duration = Duration::from_millis(128);
 /// Once all is acknowledged, the peer has this long to read it and close, before it is reset.
 const LINGER: Duration = Duration::from_millis(250);
 
+const MAX_CONNECTION_TIME: Duration = Duration::from_secs(120);
+
 /// What the kernel says of a connection. Byte counts are of payload.
 pub(super) struct TcpInfo {
     pub is_closed: bool,
     pub mss: usize,
+    pub min_rtt: TimeDelta,
     pub bytes_acked: usize,
     /// These two include retransmissions.
     pub segments_sent: usize,
@@ -48,6 +52,7 @@ pub struct Connection {
     prefix: Option<IpPrefix>,
     shared: Arc<Shared>,
     counts: Mutex<Counts>,
+    is_long_lived: AtomicBool,
 }
 
 /// In IP bytes, but for `written`.
@@ -77,12 +82,30 @@ impl Connection {
         shared.egress.charge(clock::now(), Account { class, prefix }, HEADER_BYTES);
         shared.held.lock().connections.update(prefix, 0, 1);
         let counts = Counts { class, mss, written: 0, prepaid: 0, unasked: 0, unacked: 0 };
-        Self { stream, peer, prefix, shared, counts: counts.into() }
+        Self { stream, peer, prefix, shared, counts: counts.into(), is_long_lived: false.into() }
     }
 
     /// Says what is written from now on.
     pub(crate) fn set_class(&self, class: Class) {
         self.counts.lock().class = class;
+    }
+
+    /// Lifts the limit on its age, for a handler that has timeouts of its own.
+    pub fn extend_life(&self) {
+        self.is_long_lived.store(true, Ordering::Relaxed);
+    }
+
+    /// Completes when it has been open for too long.
+    pub(super) async fn expired(&self) {
+        sleep(MAX_CONNECTION_TIME).await;
+        if self.is_long_lived.load(Ordering::Relaxed) {
+            std::future::pending().await
+        }
+    }
+
+    /// The least round trip so far, where the kernel tells it.
+    pub fn min_rtt(&self) -> Option<TimeDelta> {
+        os::tcp_info((&self.stream).into()).map(|it| it.min_rtt)
     }
 
     /// Waits for the first byte, and leaves it unread.

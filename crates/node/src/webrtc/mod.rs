@@ -28,7 +28,7 @@ use self::send_queue::SendQueue;
 use self::stun::Binding;
 use self::stun_server::StunServer;
 use crate::egress::{Account, Class};
-use crate::gateway::{Gateway, GatewayConfig, LongPollServer};
+use crate::gateway::{Gateway, GatewayConfig, WebSockets};
 use crate::{Egress, Socket, Udp, clock};
 
 // First bytes, as RFC 7983 shares them out. A signal's lies just beyond ours.
@@ -47,7 +47,7 @@ pub struct WebRtc<S = Udp> {
     channels: Channels,
     signalling: Signalling,
     /// What only an origin or a tracker has.
-    gateway: Option<(LongPollServer, StunServer)>,
+    gateway: Option<(WebSockets, StunServer)>,
     recent_peers: RecentPeers,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
@@ -61,8 +61,8 @@ impl WebRtc<Udp> {
     pub fn open_gateway(&mut self, config: GatewayConfig) -> io::Result<()> {
         self.set_candidates(config.public.clone());
         let (egress, waker) = (self.queue.egress.clone(), self.socket.waker());
-        let long_poll = Gateway::start(config, egress.clone(), waker)?;
-        self.gateway = Some((long_poll, StunServer::new(egress)));
+        let sockets = Gateway::start(config, egress.clone(), waker)?;
+        self.gateway = Some((sockets, StunServer::new(egress)));
         Ok(())
     }
 }
@@ -110,17 +110,17 @@ impl<S: Socket> WebRtc<S> {
         }
     }
 
-    /// Sends by whichever way reaches `to`. A tab that is polling by HTTP may have lost its channel.
+    /// Sends by whichever way reaches `to`. A tab that has a WebSocket may have lost its channel.
     fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
         if !is_tab(to) {
             return self.queue.send(now, to, datagram);
         }
         let is_open = self.signalling.is_open(to);
-        if let Some((long_poll, _)) = self.gateway.as_ref().filter(|_| may_go_by_http(datagram))
-            && (!is_open || long_poll.is_waiting(to))
-        {
-            long_poll.enqueue(to, datagram);
-        } else if let Some(channel) = self.channels.get_mut(to).filter(|_| is_open) {
+        let sockets = self.gateway.as_ref().filter(|_| may_go_by_http(datagram));
+        if sockets.is_some_and(|(sockets, _)| sockets.send(to, datagram)) {
+            return;
+        }
+        if let Some(channel) = self.channels.get_mut(to).filter(|_| is_open) {
             channel.send(now, datagram, &mut self.queue);
         } else {
             let cause = self.introductions.iter().find(|(tab, _)| *tab == to).map(|it| it.1);
@@ -129,8 +129,8 @@ impl<S: Socket> WebRtc<S> {
     }
 
     fn admit_signal(&self, now: Instant, from: SocketAddr, to: SocketAddr, bytes: usize) -> bool {
-        // What waits for an HTTP request is paid for when the response is written.
-        let goes_by_http = self.gateway.is_some() && is_tab(to) && !self.signalling.is_open(to);
+        // What goes by WebSocket is paid for when it is written.
+        let goes_by_http = self.gateway.as_ref().is_some_and(|(sockets, _)| sockets.is_open(to));
         let class = if is_tab(from) { Class::Signalling } else { Class::Channel };
         goes_by_http || self.queue.egress.admit(now, Account::new(class, from), bytes)
     }
@@ -147,6 +147,7 @@ impl<S: Socket> WebRtc<S> {
                     Err(_) => self.signalling.hang_up(tab),
                 },
                 Step::Answered(_, theirs) => Channels::punch(now, &theirs, &mut self.queue),
+                Step::AddSpare | Step::DropSpare => unreachable!("only a tab gathers"),
                 Step::HangUp(tab) => self.channels.remove(now, tab, &mut self.queue),
                 Step::Relay(to, _) if !is_tab(to) && !self.recent_peers.contains(to) => {}
                 Step::Send(to, datagram) | Step::Relay(to, datagram) => {

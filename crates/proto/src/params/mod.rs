@@ -29,6 +29,7 @@ macro_rules! params {
 
 mod admission;
 mod congestion;
+mod discovery;
 mod edge;
 mod playout;
 mod reach;
@@ -39,6 +40,7 @@ mod sender;
 
 pub use self::admission::{AdmissionParams, OriginSlotParams};
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
+pub use self::discovery::DiscoveryParams;
 pub use self::edge::EdgeParams;
 pub use self::playout::PlayoutParams;
 pub use self::reach::ReachParams;
@@ -63,6 +65,8 @@ params! {
         reach: ReachParams = ReachParams::DEFAULT,
         /// When to start playing, and how far behind the origin.
         playout: PlayoutParams = PlayoutParams::DEFAULT,
+        /// How viewers find parents.
+        discovery: DiscoveryParams = DiscoveryParams::DEFAULT,
         /// When viewers fetch over HTTP, and what the origin lets them.
         edge: EdgeParams = EdgeParams::DEFAULT,
         /// When a packet counts as lost, and how much is pulled to replace it.

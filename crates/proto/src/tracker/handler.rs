@@ -10,6 +10,7 @@ use super::browser_join_limit::BrowserJoinLimiter;
 use super::load_shedder::Priority;
 use super::origin_slots::OriginSlots;
 use super::overload::Overload;
+use super::panel::Panel;
 use super::peer_table::{Entry, PeerTable};
 use super::qoe::{QoeAggregator, SwarmStats};
 use super::queue::QueueEstimator;
@@ -18,7 +19,7 @@ use super::relays::Relays;
 use super::{TrackerStats, tabs};
 use crate::prefix::Principal;
 use crate::tuning::{LANES, OVERLOAD_RETRY_AFTER, PARENTS};
-use crate::webrtc::is_tab;
+use crate::webrtc::{SOCKET_IDLE_TIMEOUT, is_tab};
 use crate::wire::{AdmissionDecision, Announcement, Nat, PeerResponse, Reach, RequestHeader};
 use crate::{Instant, Params, PeerAddress, PeerKey, Rate, TimeDelta};
 
@@ -30,6 +31,8 @@ const ROUTINE_REPLY_LEN: u64 = 45;
 const MAX_ROUTINE_RATE: f64 = 40_000.0;
 /// For this many seconds, an admitted viewer that has only failed to connect is named another cone.
 const RETEST_S: u16 = 10;
+
+const LEAST_ANNOUNCE_INTERVAL: TimeDelta = TimeDelta::secs(2);
 
 /// Who is calling, and when.
 pub(super) struct Request {
@@ -76,6 +79,8 @@ pub(super) struct RequestHandler {
     hash_key: [u8; 16],
     params: &'static Params,
     pub table: PeerTable,
+    panel: Panel,
+    newcomer_time: TimeDelta,
     relays: Relays,
     qoe: QoeAggregator,
     pub admission: Admission,
@@ -85,8 +90,6 @@ pub(super) struct RequestHandler {
     pub reachability: Reachability,
     pub browser_joins: BrowserJoinLimiter,
     answered: u64,
-    /// Until then, tabs are taken to be looking for parents.
-    search_ends: Instant,
     rng: ChaCha8Rng,
 }
 
@@ -103,6 +106,8 @@ impl RequestHandler {
             hash_key,
             params,
             table: PeerTable::of_viewers(hash_key, &params.admission),
+            panel: Panel::new(&params.discovery),
+            newcomer_time: params.discovery.newcomer_time,
             relays: Relays::new(),
             qoe: QoeAggregator::new(),
             admission: Admission::new(&params.admission),
@@ -112,7 +117,6 @@ impl RequestHandler {
             reachability: Reachability::new(&params.reach, now),
             browser_joins: BrowserJoinLimiter::default(),
             answered: 0,
-            search_ends: Instant::LONG_AGO,
             rng,
         }
     }
@@ -169,6 +173,7 @@ impl RequestHandler {
     pub fn tick(&mut self, now: Instant) {
         self.table.sweep(now);
         self.relays.table.sweep(now);
+        self.panel.tick(now);
         self.qoe.tick();
         self.overload.tick(self.budget);
         self.queue.tick();
@@ -186,19 +191,8 @@ impl RequestHandler {
             .clamp(least, TimeDelta::secs(60))
     }
 
-    /// What a round of everyone's announcements costs, in announcements over UDP.
-    fn announce_cost(&self) -> f64 {
-        let totals = self.table.totals();
-        (totals.viewers + totals.tabs * (tabs::ANNOUNCE_COST - 1)) as f64
-    }
-
     fn announce_interval(&self) -> TimeDelta {
-        self.routine_interval(self.announce_cost(), TimeDelta::secs(2))
-    }
-
-    fn http_interval(&self, now: Instant) -> TimeDelta {
-        let least = tabs::least_announce_interval(self.table.totals().tabs, now < self.search_ends);
-        self.routine_interval(self.announce_cost(), least)
+        self.routine_interval(self.table.totals().viewers as f64, LEAST_ANNOUNCE_INTERVAL)
     }
 
     fn note(&mut self, request: &Request) {
@@ -268,18 +262,37 @@ impl RequestHandler {
             self.invite_relay(request, &mut answer);
             return answer;
         }
-        let by_http = is_tab(from) && !(header.fed_by_origin && self.slots.origin_key().is_some());
-        let retry_after = if by_http { self.http_interval(now) } else { self.announce_interval() };
+        let is_new = self.table.first_seen(from).is_none_or(|it| now - it < self.newcomer_time);
+        let retry_after = match is_tab(from) {
+            true if is_new => LEAST_ANNOUNCE_INTERVAL,
+            true => self.announce_interval().min(SOCKET_IDLE_TIMEOUT / 2),
+            false => self.announce_interval(),
+        };
         if self.admission.sheds(request.prefix(), header, self.table.prefix_totals()) {
             self.table.remove(from);
+            self.panel.remove(from);
             return request.answer(AdmissionDecision::Shed, retry_after);
         }
         self.table.announce(now, from, header, announcement, retry_after);
-        if by_http {
-            self.table.withdraw_at(from, now + tabs::OFFER_WINDOW);
-        }
         let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
         answer.origin = self.invite(request);
+        // The origin's children announce over their channels.
+        let needs_socket = is_tab(from) && !header.fed_by_origin && answer.origin.is_none();
+        if needs_socket
+            && !is_new
+            && !self.panel.keeps(now, (from, *header), self.table.totals().tabs, &mut self.rng)
+        {
+            self.table.impute(now, from, header, announcement.room, retry_after);
+            return request.answer(AdmissionDecision::LastAnnounceAck, TimeDelta::ZERO);
+        }
+        for follower in self.panel.followers(from) {
+            let (RequestHeader { lagging, sample, .. }, upload_lanes) =
+                (*header, follower.header.upload_lanes);
+            let room = u32::from(announcement.room) * u32::from(upload_lanes.unwrap_or(0))
+                / u32::from(header.upload_lanes.unwrap_or(0).max(1));
+            let header = RequestHeader { lagging, sample, ..follower.header };
+            self.table.impute(now, follower.address, &header, room as u16, retry_after);
+        }
         answer
     }
 
@@ -305,9 +318,6 @@ impl RequestHandler {
         let decision = if is_known { AdmissionDecision::Admitted } else { self.judge(request) };
         if needs_turn && decision == AdmissionDecision::Admitted {
             self.browser_joins.pass();
-        }
-        if is_tab(request.from) && (!request.header.admitted || request.header.lagging) {
-            self.search_ends = request.now + tabs::SEARCH_TIME;
         }
         let saving = tabs::needs_low_bandwidth(request.from, self.table.totals(), spent);
         let (mut answer, count) = match decision {
@@ -357,7 +367,7 @@ impl RequestHandler {
         saving: bool,
     ) -> (PeerResponse, usize) {
         let (cost, patience, to_probe) = match saving {
-            true => (tabs::REFUSAL_COST, tabs::QUEUED_REST, 1),
+            true => (tabs::REFUSAL_COST, tabs::QUEUED_REST, 2),
             false => {
                 (1.0, TimeDelta::millis(100) * i64::from(request.header.age_s.clamp(3, 50)), 2)
             }

@@ -89,12 +89,6 @@ impl LoadShedder {
         (level, (per_sec * BURST_S / 2.0).max(LEAST_STEP_BYTES))
     }
 
-    /// Whether more is being asked than a flood of strangers alone could take.
-    pub fn is_short(&mut self, now: Instant) -> bool {
-        let (level, step) = self.level_and_step(now);
-        level < -step / 4.0
-    }
-
     /// The caller's standing, if it is to be answered. Those that are not will ask again.
     pub fn admit(&mut self, now: Instant, from: SocketAddr, proven: bool) -> Option<Priority> {
         let (level, step) = self.level_and_step(now);

@@ -12,6 +12,7 @@ mod index;
 mod load_shedder;
 mod origin_slots;
 mod overload;
+mod panel;
 mod peer_table;
 mod prefix_limit;
 mod prefix_totals;
@@ -273,20 +274,11 @@ impl Tracker {
 
         let overloaded =
             Diagnostic::ViewerRefused { viewer: from, reason: ViewerRefusal::TrackerOverloaded };
-        // Letting in more tabs must not use up what those already let in need to start playing.
-        if is_tab(from) && !header.admitted && self.shedder.is_short(now) {
-            return net.log(overloaded);
-        }
         let proof = self.cookies.check(now, from, header.cookie);
         let is_ours = |it: &ProvenAddress| self.cookies.check(now, it.address, it.cookie).is_ok();
         let header = RequestHeader { ipv6_address: header.ipv6_address.filter(is_ours), ..header };
-        // TCP has proved a tab's address, so its first request can be answered along with its cookie.
-        // In a large audience it is not: the tab has yet to learn its distance, to be matched by.
-        let is_first_ask = matches!(payload, TrackerMessage::PeerRequest(..)) && shown.is_none();
-        let is_proven = proof.is_ok()
-            || (is_tab(from)
-                && self.handlers.iter().all(RequestHandler::is_audience_small)
-                && is_first_ask);
+        // TCP has proved a tab's address, so it is answered along with its cookie. A pass is bound to that.
+        let is_proven = proof.is_ok() || (is_tab(from) && shown.is_none());
         let Some(priority) = self.shedder.admit(now, from, is_proven) else {
             return net.log(overloaded);
         };

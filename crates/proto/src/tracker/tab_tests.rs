@@ -4,8 +4,7 @@ use crate::fixtures::*;
 use crate::webrtc::tab_address;
 use crate::wire::{AdmissionDecision, Announcement, RequestHeader};
 
-/// What a tab's very first request gets from a tracker that has `viewers` with this `upload_lanes`.
-fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
+fn tracker() -> Tracker {
     let stream = StreamKey([1; 32]);
     let budget = Rate::kbps(100_000);
     let config = TrackerConfig {
@@ -16,7 +15,12 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
         seed: [2; 32],
         params: &Params::DEFAULT,
     };
-    let (mut tracker, mut net) = (Tracker::new(config, at(0)), Notepad::default());
+    Tracker::new(config, at(0))
+}
+
+/// What a tab's very first request gets from a tracker that has `viewers` with this `upload_lanes`.
+fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
+    let (mut tracker, mut net) = (tracker(), Notepad::default());
     for host in 0..viewers {
         let header = RequestHeader {
             token: host.into(),
@@ -39,12 +43,11 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
 }
 
 #[test]
-fn only_in_a_small_audience_is_a_tab_answered_before_it_has_a_cookie() {
+fn a_tab_is_answered_before_it_has_a_cookie() {
     assert!(matches!(
-        first_replies(8, 99)[..],
+        first_replies(80, 99)[..],
         [TrackerMessage::PeerResponse(_), TrackerMessage::Cookie { .. }]
     ));
-    assert!(matches!(first_replies(80, 99)[..], [TrackerMessage::Cookie { .. }]));
 }
 
 #[test]
@@ -54,4 +57,36 @@ fn in_a_small_audience_a_queued_tab_may_open_all_its_channels_while_it_is_measur
     };
     assert!(matches!(answer.decision, AdmissionDecision::Queued(_)));
     assert_eq!(answer.parents.len(), 8);
+}
+
+/// Has each of `tabs` announce at `second`, as it was last asked to. Returns those that are to go on.
+fn announce_all(tracker: &mut Tracker, tabs: &[u16], second: i64, lagging: bool) -> Vec<u16> {
+    let now = at(1_000 * second);
+    let mut goes_on = |&number: &u16| {
+        let [high, low] = number.to_be_bytes();
+        let from = tab_address(&[0; 16], [11, high, low, 1].into());
+        let header = RequestHeader { upload_lanes: Some(50), lagging, ..RequestHeader::default() };
+        let request = Request { now, from, header, priority: Priority::Proven };
+        let answer = tracker.handlers[0]
+            .on_announce(&request, Announcement { key: PeerKey([1; 32]), room: 9 });
+        answer.decision == AdmissionDecision::AnnounceAck
+    };
+    let going_on = tabs.iter().copied().filter(|it| goes_on(it)).collect();
+    (0..20).for_each(|tenth| tracker.handlers[0].tick(now + TICK * tenth));
+    going_on
+}
+
+#[test]
+fn a_crowd_of_tabs_is_counted_through_a_panel_and_seems_to_fare_and_to_leave_as_that_does() {
+    let (mut tracker, mut announcing) = (tracker(), Vec::from_iter(0..10_000));
+    for second in (0..20).step_by(2) {
+        announcing = announce_all(&mut tracker, &announcing, second, false);
+    }
+    assert_eq!((announcing.len(), tracker.stats().announcements), (1_000, 10_000));
+
+    for second in (20..40).step_by(2) {
+        announce_all(&mut tracker, &announcing[..600], second, true);
+    }
+    assert!((5_700..6_300).contains(&tracker.stats().announcements), "{:?}", tracker.stats());
+    assert!(tracker.handlers[0].table.prefix_totals().summary().lagging_share > 0.99);
 }

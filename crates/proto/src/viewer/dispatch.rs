@@ -145,6 +145,14 @@ impl Role for Subscription {
         self.flow.upload.on_busy(time);
     }
 
+    fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
+        self.mesh.trackers.on_connected(now, tracker);
+        if tracker == self.mesh.origin() {
+            self.flow.playout.clock.retry_now();
+        }
+        self.next_tick = now;
+    }
+
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         self.wake(now, net);
         if now >= self.next_tick {

@@ -4,25 +4,27 @@
 //! in a tab unchanged. The [`Signalling`] opens a channel whenever its node dials through one.
 
 mod address;
-mod long_poll;
 mod signal;
 mod signalling;
+mod spares;
 #[cfg(test)]
 mod tests;
+mod websocket;
 
 pub(crate) use address::{TAB_PREFIX, prefix_of_tab};
 pub use address::{TabSecret, is_tab, tab_address};
-pub use long_poll::{MAX_POLL_WAIT, Reply, Request, may_go_by_http};
 pub use signal::{Candidate, Description, is_signal};
 pub use signalling::{Signalling, Step};
+pub use websocket::{
+    SOCKET_IDLE_TIMEOUT, SocketAction, TrackerSocket, may_go_by_http, with_distance,
+};
 
 /// A tab plays this much sooner than it must, to leave time for the browser's own buffer.
 pub const PLAYER_BUFFER: crate::TimeDelta = crate::TimeDelta::secs(1);
-/// The most of its cap that a tracker spends on mail, and on telling tabs their public addresses.
-pub const HTTP_SHARE: f64 = 0.3;
-/// See [`HTTP_SHARE`].
-pub const STUN_SHARE: f64 = 0.25;
-/// The most that it spends on telling them again.
+/// A data channel is kept this long after it was last used, for a peer that has been cut off to
+/// come back by. Browsers give up on a silent peer after 30 s.
+pub const CHANNEL_IDLE_TIME: crate::TimeDelta = crate::TimeDelta::secs(20);
+/// The most of its cap that a tracker spends on telling tabs their public addresses again.
 pub const STUN_KEEPALIVE_SHARE: f64 = 0.005;
 /// What a browser sends back for each datagram, on a lossy path.
 pub const ACK_BYTES: usize = 75;

@@ -7,19 +7,24 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-use super::is_tab;
 use super::signal::{Description, Leg, Signal};
+use super::spares::Spares;
+use super::{CHANNEL_IDLE_TIME, is_tab};
 use crate::connection::{is_handshake_init, unconnected_payload};
+use crate::token_bucket::TokenBucket;
 use crate::{Instant, TimeDelta};
 
-/// An unanswered offer is repeated this often by mail...
-const HTTP_REPEAT: TimeDelta = TimeDelta::millis(900);
+/// An unanswered offer is repeated this often through a tracker...
+const HTTP_REPEAT: TimeDelta = TimeDelta::millis(1_200);
 /// ...and this often over connections, which lose more and cost less.
 const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(300);
 /// How long a channel may take to open.
 const SETUP_TIME: TimeDelta = TimeDelta::secs(5);
 /// Connections speak several times a second, so a channel that is silent this long carries none.
-const IDLE_TIME: TimeDelta = TimeDelta::secs(4);
+const UNUSED_TIME: TimeDelta = TimeDelta::secs(2);
+/// Each connection asks the origin for STUN, so without a limit a shortage there would feed itself.
+const OFFERS_PER_SEC: f32 = 2.0;
+const OFFER_BURST: f32 = 30.0;
 /// A new offer replaces a channel only after this much silence. Sooner, it is a stale one.
 const SUSPECT_TIME: TimeDelta = TimeDelta::secs(1);
 
@@ -27,8 +32,13 @@ const SUSPECT_TIME: TimeDelta = TimeDelta::secs(1);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Make a connection, as an answer if there is an offer, and say when it is
-    /// [described](Switchboard::on_described).
+    /// [described](Signalling::on_described).
     Connect(SocketAddr, Option<Description>),
+    /// Make a connection ahead of need, so that it knows its public address when the next
+    /// [`Self::Connect`] takes it. The oldest is taken first.
+    AddSpare,
+    /// Close the oldest of those.
+    DropSpare,
     /// The peer has answered our offer.
     Answered(SocketAddr, Description),
     /// Close the connection.
@@ -91,12 +101,40 @@ pub struct Signalling {
     /// Who last named a peer.
     introducer: Option<SocketAddr>,
     steps: VecDeque<Step>,
+    /// Only a tab has any.
+    spares: Option<Spares>,
+    /// The offers that a tab may make now.
+    offers: TokenBucket,
 }
 
 impl Signalling {
     /// With no calls. If `max_sessions` is 0 it only passes signals on.
     pub fn new(max_sessions: usize) -> Self {
-        Self { sessions: BTreeMap::new(), max_sessions, introducer: None, steps: VecDeque::new() }
+        Self {
+            sessions: BTreeMap::new(),
+            max_sessions,
+            introducer: None,
+            steps: VecDeque::new(),
+            spares: None,
+            offers: TokenBucket::new(OFFER_BURST, Instant::LONG_AGO),
+        }
+    }
+
+    /// For a tab, which gathers connections for its first parents while it waits for a tracker.
+    pub fn in_tab(max_sessions: usize, now: Instant) -> Self {
+        let mut signalling = Self::new(max_sessions);
+        signalling.spares = Some(Spares::new(now, &mut signalling.steps));
+        signalling
+    }
+
+    /// Closes the channel that has been idle longest, if there is no room for another.
+    fn make_room(&mut self, now: Instant) -> bool {
+        if self.sessions.len() >= self.max_sessions {
+            let open = self.sessions.iter().filter(|(_, it)| it.stage == Stage::Open);
+            let idlest = open.map(|(&peer, it)| (it.heard, peer)).min();
+            idlest.filter(|it| now - it.0 > UNUSED_TIME).inspect(|&(_, peer)| self.hang_up(peer));
+        }
+        self.sessions.len() < self.max_sessions
     }
 
     /// The next thing to do.
@@ -107,11 +145,6 @@ impl Signalling {
     /// Whether there is an open channel to `peer`.
     pub fn is_open(&self, peer: SocketAddr) -> bool {
         self.sessions.get(&peer).is_some_and(|session| session.stage == Stage::Open)
-    }
-
-    /// Whether an answer is awaited through `via`.
-    pub fn awaits(&self, via: SocketAddr) -> bool {
-        self.sessions.values().any(|session| session.via == via && session.stage == Stage::Offering)
     }
 
     /// The node has sent `datagram` to a peer that it has no open channel to, while handling one
@@ -127,7 +160,10 @@ impl Signalling {
             return;
         }
         self.introducer = cause.or(self.introducer);
-        if let Some(via) = self.introducer.filter(|_| !self.sessions.contains_key(&peer)) {
+        if let Some(via) = self.introducer.filter(|_| !self.sessions.contains_key(&peer))
+            && (self.spares.is_none() || self.offers.fill(now, OFFERS_PER_SEC, OFFER_BURST) >= 1.0)
+        {
+            self.offers.take(1.0);
             self.begin(now, peer, via, None);
         }
         if let Some(session) = self.sessions.get_mut(&peer) {
@@ -136,7 +172,7 @@ impl Signalling {
     }
 
     fn begin(&mut self, now: Instant, peer: SocketAddr, via: SocketAddr, offer: Option<Signal>) {
-        if self.sessions.len() < self.max_sessions {
+        if self.make_room(now) {
             let session = Session {
                 via,
                 stage: if offer.is_some() { Stage::Connecting } else { Stage::Offering },
@@ -149,6 +185,10 @@ impl Signalling {
             };
             self.sessions.insert(peer, session);
             self.steps.push_back(Step::Connect(peer, offer.map(|offer| offer.description)));
+            // A browser ignores checks from a connection's own STUN server, so the origin gets no spare.
+            if let Some(spares) = self.spares.as_mut().filter(|_| via != peer) {
+                spares.take(now, &mut self.steps);
+            }
         }
     }
 
@@ -163,7 +203,7 @@ impl Signalling {
         self.send_surely(via, signal);
     }
 
-    /// Mail mends its own losses. A channel does not, and a copy costs far less than a repeat's wait.
+    /// TCP mends its own losses. A channel does not, and a copy costs far less than a repeat's wait.
     fn send_surely(&mut self, to: SocketAddr, step: Option<Step>) {
         self.steps.extend(step.clone().filter(|_| self.is_open(to)));
         self.steps.extend(step);
@@ -255,8 +295,10 @@ impl Signalling {
     /// Repeats offers, and ends calls that have failed or fallen idle. Call it every tenth of a
     /// second or so.
     pub fn tick(&mut self, now: Instant) {
+        self.spares.iter_mut().for_each(|spares| spares.tick(now, &mut self.steps));
         self.sessions.retain(|&peer, session| {
-            let patience = if session.stage == Stage::Open { IDLE_TIME } else { SETUP_TIME };
+            let patience =
+                if session.stage == Stage::Open { CHANNEL_IDLE_TIME } else { SETUP_TIME };
             if now - session.heard > patience {
                 self.steps.push_back(Step::HangUp(peer));
                 return false;

@@ -21,7 +21,7 @@ fn description(password: String) -> Description {
 /// Tabs 1 and 2, which tab 0 can pass signals between.
 struct Trio {
     now: Instant,
-    boards: BTreeMap<SocketAddr, Signalling>,
+    nodes: BTreeMap<SocketAddr, Signalling>,
     /// Each end's connection: its own description and, once known, the peer's.
     ends: BTreeMap<SocketAddr, (Description, Option<Description>)>,
     made: usize,
@@ -31,17 +31,17 @@ struct Trio {
 
 impl Trio {
     fn new() -> Self {
-        let boards = (0..3).map(|number| (tab(number), Signalling::new(8))).collect();
-        Self { now: Instant::ZERO, boards, ends: BTreeMap::new(), made: 0, losses: 0 }
+        let nodes = (0..3).map(|number| (tab(number), Signalling::new(8))).collect();
+        Self { now: Instant::ZERO, nodes, ends: BTreeMap::new(), made: 0, losses: 0 }
     }
 
-    fn pex_cache(&mut self, of: SocketAddr) -> &mut Signalling {
-        self.boards.get_mut(&of).unwrap()
+    fn signalling(&mut self, of: SocketAddr) -> &mut Signalling {
+        self.nodes.get_mut(&of).unwrap()
     }
 
     fn connect(&mut self, from: u8, to: u8) {
         let now = self.now;
-        self.pex_cache(tab(from)).connect(now, tab(to), HELLO, Some(tab(0)));
+        self.signalling(tab(from)).connect(now, tab(to), HELLO, Some(tab(0)));
     }
 
     fn run(&mut self, span: TimeDelta) {
@@ -50,8 +50,8 @@ impl Trio {
             self.now += TimeDelta::millis(10);
             for at in (0..3).map(tab) {
                 let now = self.now;
-                self.pex_cache(at).tick(now);
-                self.pex_cache(at).poll().into_iter().for_each(|step| self.take(at, step));
+                self.signalling(at).tick(now);
+                self.signalling(at).poll().into_iter().for_each(|step| self.take(at, step));
             }
         }
     }
@@ -63,13 +63,14 @@ impl Trio {
                 self.made += 1;
                 let ours = description(format!("password{}", self.made));
                 self.ends.insert(at, (ours.clone(), offer));
-                self.pex_cache(at).on_described(now, peer, ours);
+                self.signalling(at).on_described(now, peer, ours);
             }
             Step::Answered(_, answer) => self.ends.get_mut(&at).unwrap().1 = Some(answer),
+            Step::AddSpare | Step::DropSpare => {}
             Step::HangUp(_) => _ = self.ends.remove(&at),
             Step::Send(..) | Step::Relay(..) if self.losses > 0 => self.losses -= 1,
             Step::Send(to, it) | Step::Relay(to, it) => {
-                self.pex_cache(to).on_signal(now, at, &it, |_| true)
+                self.signalling(to).on_signal(now, at, &it, |_| true)
             }
         }
     }
@@ -98,24 +99,28 @@ fn two_tabs_that_call_each_other_at_once_get_one_channel_and_both_hellos_go() {
     trio.run(TimeDelta::secs(1));
     assert!(trio.is_connected());
     for (at, peer) in [(tab(1), tab(2)), (tab(2), tab(1))] {
-        trio.pex_cache(at).on_open(Instant::ZERO, peer);
-        assert_eq!(trio.pex_cache(at).poll(), Some(Step::Send(peer, HELLO.to_vec())));
+        trio.signalling(at).on_open(Instant::ZERO, peer);
+        assert_eq!(trio.signalling(at).poll(), Some(Step::Send(peer, HELLO.to_vec())));
     }
 }
 
 #[test]
-fn a_channel_lasts_only_while_a_link_uses_it() {
+fn a_channel_outlasts_an_outage_but_not_a_long_disuse() {
     for (datagram, lasts) in [(&[9, 0], true), (&[4, 0], false)] {
         let mut trio = Trio::new();
         trio.connect(1, 2);
         trio.run(TimeDelta::secs(1));
-        trio.pex_cache(tab(1)).on_open(Instant::ZERO, tab(2));
-        for _ in 0..10 {
+        trio.signalling(tab(1)).on_open(Instant::ZERO, tab(2));
+        for _ in 0..25 {
+            assert!(
+                trio.now - Instant::ZERO > TimeDelta::secs(19)
+                    || trio.signalling(tab(1)).is_open(tab(2))
+            );
             let now = trio.now;
-            trio.pex_cache(tab(1)).on_datagram(now, tab(2), datagram);
+            trio.signalling(tab(1)).on_datagram(now, tab(2), datagram);
             trio.run(TimeDelta::secs(1));
         }
-        assert_eq!(trio.pex_cache(tab(1)).is_open(tab(2)), lasts);
+        assert_eq!(trio.signalling(tab(1)).is_open(tab(2)), lasts);
     }
 }
 
@@ -141,38 +146,35 @@ fn a_signal_cannot_smuggle_a_line_into_sdp() {
 }
 
 #[test]
-fn a_signal_goes_twice_over_a_channel_and_once_by_mail() {
+fn a_signal_goes_twice_over_a_channel_and_once_by_websocket() {
     let copies = |by_channel| {
-        let (mut pex_cache, now) = (Signalling::new(8), Instant::ZERO);
-        pex_cache.connect(now, tab(0), HELLO, Some(tab(0)));
+        let (mut signalling, now) = (Signalling::new(8), Instant::ZERO);
+        signalling.connect(now, tab(0), HELLO, Some(tab(0)));
         if by_channel {
-            pex_cache.on_open(now, tab(0));
+            signalling.on_open(now, tab(0));
         }
-        pex_cache.connect(now, tab(2), HELLO, Some(tab(0)));
-        pex_cache.on_described(now, tab(2), description("password".into()));
+        signalling.connect(now, tab(2), HELLO, Some(tab(0)));
+        signalling.on_described(now, tab(2), description("password".into()));
         let is_offer = |step: &Step| matches!(step, Step::Send(_, it) if is_signal(it));
-        std::iter::from_fn(|| pex_cache.poll()).filter(is_offer).count()
+        std::iter::from_fn(|| signalling.poll()).filter(is_offer).count()
     };
     assert_eq!([true, false].map(copies), [2, 1]);
 }
 
 proptest! {
     #[test]
-    fn any_bytes_are_refused_or_read_back_the_same(mut bytes in prop::collection::vec(0..4u8, 1..60)) {
-        if let Some(request) = Request::parse(&bytes) {
-            prop_assert_eq!(request.write(), bytes.clone());
-        }
+    fn no_bytes_are_fatal(mut bytes in prop::collection::vec(0..4u8, 1..60)) {
         bytes[0] = 15;
         Signalling::new(1).on_signal(Instant::ZERO, tab(1), &bytes, |_| true);
     }
 }
 
-/// The first thing that a switchboard with room for `sessions` does about an offer.
+/// The first thing that a node with room for `sessions` does about an offer.
 fn reaction(sessions: usize, from: SocketAddr, leg: Leg, is_welcome: bool) -> Option<Step> {
     let offer = Signal { leg, is_answer: false, session: 1, description: description("a".into()) };
-    let mut pex_cache = Signalling::new(sessions);
-    pex_cache.on_signal(Instant::ZERO, from, &offer.write(), |_| is_welcome);
-    pex_cache.poll()
+    let mut signalling = Signalling::new(sessions);
+    signalling.on_signal(Instant::ZERO, from, &offer.write(), |_| is_welcome);
+    signalling.poll()
 }
 
 #[test]
@@ -187,4 +189,69 @@ fn a_signal_is_passed_on_only_from_a_tab_or_to_one() {
     let native = ([203, 0, 113, 9], 7000).into();
     assert!(matches!(reaction(0, native, Leg::To(tab(1)), true), Some(Step::Relay(..))));
     assert_eq!(reaction(0, native, Leg::To(native), true), None);
+}
+
+#[test]
+fn a_tab_keeps_a_few_spare_connections_while_it_is_busy_and_none_once_it_is_not() {
+    let (mut signalling, mut spares) = (Signalling::in_tab(96, Instant::ZERO), 0);
+    for second in 0..90 {
+        let now = Instant::ZERO + TimeDelta::secs(second);
+        if second < 60 {
+            signalling.connect(now, tab(second as u8 + 1), HELLO, Some(tab(0)));
+        }
+        signalling.tick(now);
+        while let Some(step) = signalling.poll() {
+            match step {
+                Step::AddSpare => spares += 1,
+                Step::Connect(..) | Step::DropSpare => spares -= 1,
+                _ => {}
+            }
+            assert!((0..=16).contains(&spares));
+        }
+    }
+    assert_eq!(spares, 0);
+}
+
+fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {
+    let retry_after = TimeDelta::secs(wait_s);
+    let response = crate::wire::PeerResponse {
+        token: 0,
+        retry_after,
+        decision,
+        relays: 0,
+        swarms: Default::default(),
+        origin: None,
+        parents: vec![],
+    };
+    [&[4], &crate::wire::TrackerMessage::PeerResponse(response).write()[..]].concat()
+}
+
+#[test]
+fn a_socket_is_kept_until_the_next_announcement_is_due_and_closed_soon_after_the_last() {
+    use crate::wire::AdmissionDecision::{AnnounceAck, LastAnnounceAck};
+    let (at, mut socket) = (crate::fixtures::at, TrackerSocket::default());
+    assert_eq!(
+        [0, 300].map(|ms| socket.on_send(at(ms), &[4])),
+        [SocketAction::Open, SocketAction::Wait]
+    );
+    socket.on_open(at(400));
+    socket.on_message(at(500), &response(AnnounceAck, 15));
+    assert!(!socket.poll_close(at(15_500)));
+    socket.on_message(at(15_600), &response(LastAnnounceAck, 0));
+    assert!(socket.poll_close(at(19_000)));
+}
+
+#[test]
+fn a_socket_that_brings_no_reply_is_replaced_but_a_refusing_tracker_is_not_called_in_a_loop() {
+    let (at, mut socket) = (crate::fixtures::at, TrackerSocket::default());
+    socket.on_open(at(0));
+    assert_eq!(
+        [0, 3_000, 5_000].map(|ms| socket.on_send(at(ms), &[4])),
+        [SocketAction::Send, SocketAction::Send, SocketAction::Open]
+    );
+    socket.on_closed(at(5_010));
+    assert_eq!(
+        [5_100, 5_600].map(|ms| socket.on_send(at(ms), &[4])),
+        [SocketAction::Wait, SocketAction::Open]
+    );
 }

@@ -19,6 +19,8 @@ pub enum AdmissionDecision {
     Shed,
     /// Too few of those that it can reach have upload to spare. A parent named is only to test its NAT.
     NoPath,
+    /// The announcement is noted, and no more are wanted.
+    LastAnnounceAck,
 }
 
 wire_struct! {
@@ -47,8 +49,8 @@ impl PeerResponse {
     pub const MAX_PARENTS: usize = 16;
 }
 
-/// One byte: 0 announcement noted, 1 admitted, 2 queued, 3 full, 4 shed, 5 no path. After 2 comes one
-/// more, the expected wait in seconds, or 0 if it is unknown.
+/// One byte: 0 announcement noted, 1 admitted, 2 queued, 3 full, 4 shed, 5 no path, 6 last
+/// announcement noted. After 2 comes one more, the expected wait in seconds, or 0 if it is unknown.
 impl Field<'_> for AdmissionDecision {
     fn read(from: &mut Reader) -> Option<Self> {
         Some(match from.u8()? {
@@ -58,6 +60,7 @@ impl Field<'_> for AdmissionDecision {
             3 => Self::Full,
             4 => Self::Shed,
             5 => Self::NoPath,
+            6 => Self::LastAnnounceAck,
             _ => return None,
         })
     }
@@ -70,6 +73,7 @@ impl Field<'_> for AdmissionDecision {
             Self::Full => to.u8(3),
             Self::Shed => to.u8(4),
             Self::NoPath => to.u8(5),
+            Self::LastAnnounceAck => to.u8(6),
         };
     }
 }

@@ -28,7 +28,7 @@ pub struct Bbr {
     /// Until this much has been delivered, a sample shows the application's rate and not the path's.
     app_limited_until: u64,
     max_rates: [f64; 2],
-    min_rtt: Option<TimeDelta>,
+    pub min_rtt: Option<TimeDelta>,
     round: usize,
     round_ends: u64,
     plateau: f64,

@@ -126,6 +126,11 @@ impl Https {
         self.closing.extend(self.connections.remove(&socket).map(|_| socket));
     }
 
+    /// The least round trip seen, as `TCP_INFO` gives it.
+    pub fn min_rtt(&self, socket: Socket) -> Option<TimeDelta> {
+        self.connections.get(&socket)?.tcp.bbr.min_rtt
+    }
+
     /// How long the connection that is next in turn has been waiting for the host's budget.
     pub fn backlog(&self, now: Instant) -> TimeDelta {
         self.ready.front().map_or(TimeDelta::ZERO, |&(_, since)| now - since)

@@ -52,7 +52,7 @@ pub struct Tcp {
     unsent: VecDeque<(usize, VecDeque<u8>)>,
     unacked: VecDeque<Unacked>,
     first_unacked: u32,
-    bbr: Bbr,
+    pub bbr: Bbr,
     rtt: Option<TimeDelta>,
     /// When the latest segment that has been acknowledged was sent.
     latest_acked: Instant,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::edge::{Fetch, Response};
-use swarmcast_proto::{Event, Instant, PathEvent, Rate, ViewerStats};
+use swarmcast_proto::{Event, Instant, PathEvent, Rate, Role, ViewerStats};
 
 use super::ban_stats::BanStats;
 use super::clocked::Clocked;
@@ -99,6 +99,10 @@ where
 
     fn on_fetched(&mut self, id: u32, response: Response) {
         self.viewer.node.role_mut().on_fetched(id, response);
+    }
+
+    fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
+        self.viewer.node.role_mut().on_tracker_connected(self.viewer.clock.read(now), tracker);
     }
 
     fn on_sent_bytes(&mut self, _: Instant, sent_bytes: SentBytes) {

@@ -5,6 +5,7 @@
 
 mod channel;
 mod ice;
+mod spares;
 pub mod stand_in;
 mod tracker_links;
 mod window;
@@ -20,6 +21,8 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use self::channel::{ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
 use self::ice::{Ice, PathObserver};
+use self::spares::Spares;
+pub use self::tracker_links::Arrival;
 use self::tracker_links::TrackerLinks;
 use super::https::Https;
 use crate::network::{HostId, HostKind, World};
@@ -57,6 +60,7 @@ pub struct Tunnel {
     agent: Agent,
     pub observer: PathObserver,
     signalling: Signalling,
+    spares: Spares,
     channels: BTreeMap<SocketAddr, Channel>,
     /// The peers whose packets come from another address than the one that they are known by.
     aliases: BTreeMap<SocketAddr, SocketAddr>,
@@ -80,6 +84,14 @@ struct Agent {
     /// Every browser repeats its checks, but the repeats change nothing unless the first could have
     /// shown the peer an address that it cannot know otherwise.
     repeats_checks: bool,
+}
+
+impl Agent {
+    fn ask_address(self, wire: &mut impl Wire) {
+        for server in self.stun_servers.into_iter().flatten() {
+            wire.send(server, &[ASK_ADDRESS], STUN_BYTES);
+        }
+    }
 }
 
 impl Tunnel {
@@ -106,7 +118,12 @@ impl Tunnel {
             },
             observer: PathObserver::new(in_tab.then_some(world.host(id).nat)),
             aliases: BTreeMap::new(),
-            signalling: Signalling::new(if in_tab { MAX_CALLS.0 } else { MAX_CALLS.1 }),
+            signalling: if in_tab {
+                Signalling::in_tab(MAX_CALLS.0, now)
+            } else {
+                Signalling::new(MAX_CALLS.1)
+            },
+            spares: Spares::default(),
             channels: BTreeMap::new(),
             owed_bytes: 0,
             declared: 0,
@@ -168,14 +185,14 @@ impl Tunnel {
         None
     }
 
-    /// The next datagram for the node that has come by HTTPS, and whom it is from.
-    pub fn poll_datagram(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
+    /// The next news for the node that has come by HTTPS.
+    pub fn poll_datagram(&mut self, now: Instant) -> Option<Arrival> {
         loop {
             match self.tracker_links.poll(now)? {
-                (from, signal) if is_signal(&signal) => {
+                Arrival::Datagram(from, signal) if is_signal(&signal) => {
                     self.signalling.on_signal(now, from, &signal, |_| true)
                 }
-                datagram => return Some(datagram),
+                arrival => return Some(arrival),
             }
         }
     }
@@ -191,6 +208,8 @@ impl Tunnel {
         let real = stand_in::real(to);
         if !self.in_tab && !is_tab(to) {
             wire.send(real, datagram, omitted);
+        } else if self.tracker_links.is_open(to) && may_go_by_http(datagram) {
+            self.tracker_links.send(now, to, datagram);
         } else if let Some(channel) =
             self.channels.get_mut(&to).filter(|it| it.stage == Stage::Open)
         {
@@ -235,6 +254,9 @@ impl Tunnel {
         while let Some(step) = self.signalling.poll() {
             self.take_step(now, step, wire);
         }
+        while self.spares.poll_request(now) {
+            self.agent.ask_address(wire);
+        }
         if now >= self.due {
             for channel in self.channels.values_mut() {
                 if now >= channel.repeat_at {
@@ -246,11 +268,14 @@ impl Tunnel {
                 self.channels.values().map(Channel::next_timer).fold(Instant::NEVER, Instant::min);
         }
         let budget = &mut self.stranger_budget;
-        self.due.min(self.tracker_links.https.flush(now, |to, segment, extra| {
-            let ip_len = Transmit { to, datagram: segment, omitted: extra }.ip_len();
-            budget.as_mut().is_none_or(|it| it.take(now, ip_len))
-                && wire.send_segment(to, segment, extra)
-        }))
+        self.due.min(self.spares.next_timer()).min(self.tracker_links.https.flush(
+            now,
+            |to, segment, extra| {
+                let ip_len = Transmit { to, datagram: segment, omitted: extra }.ip_len();
+                budget.as_mut().is_none_or(|it| it.take(now, ip_len))
+                    && wire.send_segment(to, segment, extra)
+            },
+        ))
     }
 
     fn take_step(&mut self, now: Instant, step: Step, wire: &mut impl Wire) {
@@ -259,12 +284,18 @@ impl Tunnel {
                 let mut channel = Channel::new(peer, offer.is_none(), self.in_tab && is_tab(peer));
                 offer.inspect(|offer| channel.ice.on_remote_description(offer));
                 self.channels.insert(peer, channel);
-                if !self.in_tab || peer == self.origin {
+                let is_gathered = self.in_tab && peer != self.origin && self.spares.take();
+                if !self.in_tab || peer == self.origin || is_gathered {
                     self.describe(now, peer);
                     (peer, Stage::Described)
                 } else {
                     (peer, Stage::Gathering)
                 }
+            }
+            Step::AddSpare => return self.spares.add(now),
+            Step::DropSpare => {
+                self.spares.take();
+                return;
             }
             Step::Answered(peer, answer) => {
                 self.channels.entry(peer).and_modify(|it| it.ice.on_answer(now, &answer));
@@ -300,6 +331,8 @@ impl Tunnel {
             // So that the next `settle` opens our NAT to the peer.
             (channel.repeat_at, self.due) = (now, now);
             self.describe(now, peer);
+        } else if self.spares.on_address() {
+            self.reminders += REMINDERS.0;
         }
     }
 
@@ -357,10 +390,7 @@ impl Tunnel {
 fn speak(now: Instant, channel: &mut Channel, stage: Stage, agent: Agent, wire: &mut impl Wire) {
     channel.enter(now, stage);
     let flight = match stage {
-        Stage::Gathering => {
-            let servers = agent.stun_servers.into_iter().flatten();
-            return servers.for_each(|server| _ = wire.send(server, &[ASK_ADDRESS], STUN_BYTES));
-        }
+        Stage::Gathering => return agent.ask_address(wire),
         Stage::Calling(flight) => flight,
         Stage::Described if !channel.is_caller => CHECK,
         Stage::Described | Stage::Open => return,

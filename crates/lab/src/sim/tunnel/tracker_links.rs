@@ -1,29 +1,48 @@
-//! Datagrams between tabs and trackers, over HTTPS.
+//! The WebSockets between tabs and trackers.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use swarmcast_proto::webrtc::{SOCKET_IDLE_TIMEOUT, SocketAction, TrackerSocket, with_distance};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::stand_in;
 use crate::sim::https::{Event, Https, REQUEST_HEADER_BYTES, RESPONSE_HEADER_BYTES, Socket};
 
-/// A long poll's wait, and then the gateway's wait for another request.
-const IDLE_TIMEOUT: TimeDelta = TimeDelta::millis(1_800);
 /// A gateway that is this far behind its budget answers no SYN.
 const MAX_BACKLOG: TimeDelta = TimeDelta::millis(100);
+/// The header of a frame from a client, and from a server.
+const FRAME_BYTES: (usize, usize) = (8, 4);
+/// The message that carries a tab's secret.
+const SECRET_BYTES: usize = 16 + FRAME_BYTES.0;
+/// Both halves of the upgrade are headers alone.
+const UPGRADE: &[u8] = &[];
+
+/// What has come from the other end.
+pub enum Arrival {
+    /// A tab's socket to this tracker has opened.
+    Opened(SocketAddr),
+    Datagram(SocketAddr, Vec<u8>),
+}
+
+struct Link {
+    socket: Socket,
+    heard: Instant,
+    /// Used only by a tab.
+    state: TrackerSocket,
+}
 
 /// A tab's connections to trackers, or a tracker's from tabs.
 pub struct TrackerLinks {
     pub https: Https,
     is_server: bool,
-    /// By the address that the node knows, with when each last carried a request.
-    open: BTreeMap<SocketAddr, (Socket, Instant)>,
+    /// By the address that the node knows.
+    links: BTreeMap<SocketAddr, Link>,
 }
 
 impl TrackerLinks {
     pub fn new(is_server: bool) -> Self {
-        Self { https: Https::default(), is_server, open: BTreeMap::new() }
+        Self { https: Https::default(), is_server, links: BTreeMap::new() }
     }
 
     pub fn receive(&mut self, now: Instant, from: SocketAddr, packet: &[u8]) {
@@ -31,38 +50,86 @@ impl TrackerLinks {
         self.https.receive(now, from, packet, listens);
     }
 
-    /// The next datagram that has arrived, and whom it is from.
-    pub fn poll(&mut self, now: Instant) -> Option<(SocketAddr, Vec<u8>)> {
+    pub fn poll(&mut self, now: Instant) -> Option<Arrival> {
         loop {
-            match self.https.poll()? {
-                Event::Message(socket, datagram) => {
-                    self.open.insert(self.name(socket), (socket, now));
-                    return Some((self.name(socket), datagram));
+            let arrival = match self.https.poll()? {
+                Event::Message(socket, message) if self.is_server => {
+                    self.serve(now, socket, message)
                 }
+                Event::Message(socket, message) => self.on_reply(now, socket, message),
                 Event::Closed(socket) => {
-                    if self.open.get(&self.name(socket)).is_some_and(|it| it.0 == socket) {
-                        self.open.remove(&self.name(socket));
+                    let name = self.name(socket);
+                    match self.links.get_mut(&name).filter(|it| it.socket == socket) {
+                        Some(_) if self.is_server => _ = self.links.remove(&name),
+                        link => link.into_iter().for_each(|it| it.state.on_closed(now)),
                     }
+                    None
                 }
+            };
+            if arrival.is_some() {
+                return arrival;
             }
         }
     }
 
-    pub fn send(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
-        if !self.is_server && !self.open.contains_key(&to) {
-            self.open.insert(to, (self.https.connect(now, to), now));
+    fn serve(&mut self, now: Instant, socket: Socket, message: Vec<u8>) -> Option<Arrival> {
+        let (tab, link) =
+            (self.name(socket), Link { socket, heard: now, state: Default::default() });
+        if let Some(replaced) = self.links.insert(tab, link).filter(|it| it.socket != socket) {
+            self.https.close(replaced.socket);
         }
-        let headers = if self.is_server { RESPONSE_HEADER_BYTES } else { REQUEST_HEADER_BYTES };
-        if let Some(&(socket, _)) = self.open.get(&to) {
-            self.https.send(now, socket, datagram, headers);
+        if message == UPGRADE {
+            self.https.send(now, socket, UPGRADE, RESPONSE_HEADER_BYTES);
+            return None;
+        }
+        Some(Arrival::Datagram(tab, with_distance(message, self.https.min_rtt(socket)?)))
+    }
+
+    fn on_reply(&mut self, now: Instant, socket: Socket, message: Vec<u8>) -> Option<Arrival> {
+        let link = self.links.get_mut(&socket.peer)?;
+        if message == UPGRADE {
+            link.state.on_open(now);
+            return Some(Arrival::Opened(socket.peer));
+        }
+        (link.heard, _) = (now, link.state.on_message(now, &message));
+        Some(Arrival::Datagram(socket.peer, message))
+    }
+
+    /// Whether a tab has a socket to this tracker.
+    pub fn is_open(&self, tab: SocketAddr) -> bool {
+        self.is_server && self.links.contains_key(&tab)
+    }
+
+    pub fn send(&mut self, now: Instant, to: SocketAddr, datagram: &[u8]) {
+        if self.is_server {
+            let link = self.links.get(&to);
+            return link
+                .iter()
+                .for_each(|it| self.https.send(now, it.socket, datagram, FRAME_BYTES.1));
+        }
+        match self.links.get_mut(&to).map(|it| (it.state.on_send(now, datagram), it)) {
+            Some((SocketAction::Send, link)) => {
+                let secret = if link.heard == Instant::NEVER { SECRET_BYTES } else { 0 };
+                self.https.send(now, link.socket, datagram, FRAME_BYTES.0 + secret);
+            }
+            Some((SocketAction::Wait, _)) => {}
+            closed => {
+                closed.iter().for_each(|(_, link)| self.https.close(link.socket));
+                let (socket, state) = (self.https.connect(now, to), TrackerSocket::opening(now));
+                self.https.send(now, socket, UPGRADE, REQUEST_HEADER_BYTES);
+                self.links.insert(to, Link { socket, heard: Instant::NEVER, state });
+            }
         }
     }
 
     pub fn tick(&mut self, now: Instant) {
-        self.open.retain(|_, &mut (socket, used)| {
-            let is_idle = self.is_server && now - used > IDLE_TIMEOUT;
+        self.links.retain(|_, link| {
+            let is_idle = match self.is_server {
+                true => now - link.heard > SOCKET_IDLE_TIMEOUT,
+                false => link.state.poll_close(now),
+            };
             if is_idle {
-                self.https.close(socket);
+                self.https.close(link.socket);
             }
             !is_idle
         });

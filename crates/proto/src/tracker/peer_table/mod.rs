@@ -230,11 +230,18 @@ impl PeerTable {
         });
     }
 
-    /// Stops handing out a viewer's announcement at `time`.
-    pub fn withdraw_at(&mut self, address: SocketAddr, time: Instant) {
+    /// Counts a tab that no longer announces, which cannot be named, as if it had this much `room`.
+    pub fn impute(
+        &mut self,
+        now: Instant,
+        address: SocketAddr,
+        header: &RequestHeader,
+        room: u16,
+        interval: TimeDelta,
+    ) {
+        self.announce(now, address, header, Announcement { key: PeerKey([0; 32]), room }, interval);
         if let Some(id) = self.find(address) {
-            self.entries[id as usize].stale = time;
-            self.refresh_candidate(id);
+            self.remove_from_bucket(id);
         }
     }
 

@@ -106,6 +106,10 @@ impl Role for Viewer {
         self.collect(now, net);
     }
 
+    fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
+        self.all_mut().for_each(|it| it.on_tracker_connected(now, tracker));
+    }
+
     fn on_busy(&mut self, time: TimeDelta) {
         self.all_mut().for_each(|it| it.on_busy(time));
     }

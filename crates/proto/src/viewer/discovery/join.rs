@@ -144,6 +144,11 @@ impl Join {
         self.edge_use == EdgeUse::Feeding
     }
 
+    /// Whether it has been receiving, and has since lost every parent.
+    pub fn is_lost(&self) -> bool {
+        self.is_established && self.state == JoinState::Member(JoinStep::Admitted)
+    }
+
     pub fn is_established(&self) -> bool {
         self.is_established
     }

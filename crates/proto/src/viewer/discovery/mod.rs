@@ -1,5 +1,6 @@
 //! A viewer's place in the mesh: finding parents, keeping them, and letting them go.
 
+mod former_parents;
 pub(super) mod join;
 pub(super) mod nat;
 pub(super) mod pex_cache;
@@ -13,6 +14,7 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
+use self::former_parents::FormerParents;
 use self::join::{Join, JoinEvent, JoinStep};
 use self::nat::PathEvent;
 use self::pex_cache::PexCache;
@@ -55,6 +57,7 @@ pub(super) struct Mesh {
     helped: Instant,
     /// Our reach, when we last acted on it.
     reach: Reach,
+    former: FormerParents,
 }
 
 impl Mesh {
@@ -75,6 +78,7 @@ impl Mesh {
             pex_cache: PexCache::default(),
             pex: PexClient::new(now),
             helped: now,
+            former: FormerParents::default(),
         }
     }
 
@@ -277,6 +281,11 @@ impl Mesh {
     ) {
         // Silence may be our own fault, and the origin may be all that there is.
         let blameless = self.parents.get(slot).is_some_and(|it| it.is_origin() || !it.is_live(now));
+        if let Some(silent) =
+            self.parents.get(slot).filter(|it| blameless && !it.is_origin() && it.has_sent_data())
+        {
+            self.former.add(silent.contact(), silent.quiet_at() - self.parents.timers.quiet());
+        }
         let until = if blameless { now } else { now + COOLING_OFF };
         self.parents.dismiss(slot, reason, until, net);
     }

@@ -29,6 +29,11 @@ impl Mesh {
         self.follow_reach(now, net);
         self.trackers.probe_ipv6(now, header, net);
         let mut need = leases::need(&self.parents, now);
+        if self.join.is_lost() {
+            self.former.reachable(now).for_each(|it| self.parents.connect(now, it, false, net));
+            // It may be they who have gone.
+            need = leases::Need { parents: need.parents.max(FRESH_PARENTS), urgent: true };
+        }
         if self.is_stale(now) {
             need.parents = need.parents.max(FRESH_PARENTS);
         }

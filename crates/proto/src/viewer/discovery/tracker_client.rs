@@ -30,6 +30,8 @@ const ASK_PAUSE: TimeDelta = TimeDelta::millis(1_500);
 const FIRST_REPLY_TIME: TimeDelta = TimeDelta::millis(300);
 /// ...and beyond the round trip for one whose is.
 const REPLY_SLACK: TimeDelta = TimeDelta::millis(80);
+/// TCP has usually mended a loss in this time.
+const RELIABLE_REPLY_TIME: TimeDelta = TimeDelta::secs(1);
 /// How long a viewer whose ticket was turned down waits to try again.
 const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
 
@@ -47,6 +49,8 @@ pub(crate) struct TrackerClient {
     /// Requests in a row that went unanswered, and that were needed again straight after.
     unanswered: u8,
     repeats: u8,
+    /// Requests go by TCP, so a late answer is not a lost one.
+    is_reliable: bool,
     /// The last tracker to name parents asked for a rest.
     tracker_busy: bool,
     /// Until then it is taken to be in a crush.
@@ -77,6 +81,7 @@ impl TrackerClient {
             asked: Instant::LONG_AGO,
             unanswered: 0,
             repeats: 0,
+            is_reliable: false,
             tracker_busy: false,
             overload_ends: now,
             credentials: None,
@@ -139,6 +144,16 @@ impl TrackerClient {
         }
     }
 
+    /// Whatever was waiting for a tab's socket to `tracker` is said again.
+    pub fn on_connected(&mut self, now: Instant, tracker: SocketAddr) {
+        let Some(index) = self.sessions.iter().position(|it| it.address == tracker) else { return };
+        self.is_reliable = true;
+        self.sessions[index].repeat_announce(now);
+        if self.unanswered > 0 {
+            (self.current, self.next_ask, self.unanswered, self.repeats) = (index, now, 0, 0);
+        }
+    }
+
     pub fn on_cookie(
         &mut self,
         now: Instant,
@@ -156,7 +171,7 @@ impl TrackerClient {
         if !self.sessions[index].take_cookie(now, cookie) {
             return;
         }
-        if self.unanswered > 0 {
+        if self.unanswered > 0 && !(self.is_reliable && self.credentials.is_none()) {
             (self.current, self.next_ask, self.unanswered) = (index, now, 0);
         }
         if !is_tab(reflexive_address) {
@@ -234,6 +249,10 @@ impl TrackerClient {
         } else if self.is_origin(from) {
             self.qoe.wait_was_told(self.asked);
         }
+        if answer.decision == AdmissionDecision::LastAnnounceAck {
+            self.sessions.iter_mut().find(|session| session.address == from)?.stop_announcing();
+            return None;
+        }
         if let AdmissionDecision::AnnounceAck | AdmissionDecision::Shed = answer.decision {
             self.sessions
                 .iter_mut()
@@ -308,7 +327,13 @@ impl TrackerClient {
         }
         self.unanswered = self.unanswered.saturating_add(1);
         let rtt = TimeDelta::millis(4) * i64::from(header.distance);
-        let timeout = if rtt == TimeDelta::ZERO { FIRST_REPLY_TIME } else { rtt + REPLY_SLACK };
+        let timeout = if self.is_reliable {
+            RELIABLE_REPLY_TIME
+        } else if rtt == TimeDelta::ZERO {
+            FIRST_REPLY_TIME
+        } else {
+            rtt + REPLY_SLACK
+        };
         (self.asked, self.next_ask) =
             (now, now + timeout.max(TimeDelta::millis(100) * i64::from(self.unanswered.min(5))));
         let credential_request =

@@ -105,6 +105,15 @@ impl TrackerSession {
         (self.interval, self.next_announce) = (interval, self.announced + interval);
     }
 
+    /// The tracker counts us without, until we next have a socket to it anyway.
+    pub fn stop_announcing(&mut self) {
+        (self.next_announce, self.room) = (Instant::NEVER, u16::MAX);
+    }
+
+    pub fn repeat_announce(&mut self, now: Instant) {
+        self.next_announce = now;
+    }
+
     pub fn announce_soon(&mut self) {
         self.next_announce = self.next_announce.min(self.announced + ANNOUNCE_PAUSE);
     }

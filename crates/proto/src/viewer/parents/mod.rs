@@ -16,7 +16,6 @@ use crate::congestion::receive_stats::Jitter;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
-use crate::token_bucket::TokenBucket;
 use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR, TICK};
 use crate::webrtc::is_tab;
 use crate::wire::{CloseReason, Feedback, Pull, Status, Upstream};
@@ -25,10 +24,6 @@ use crate::{ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Profile, Ra
 /// How many former parents are remembered, so as not to dial them again.
 const MAX_DENYLIST: usize = 64;
 
-/// Each dial by a tab asks the origin for STUN, so without a limit a shortage there would feed itself.
-const CALLS_PER_SEC: f32 = 2.0;
-/// It may save up this many.
-const CALL_BURST: f32 = 30.0;
 /// The share of a receive budget that leases may take.
 const LEASED_SHARE: f64 = 0.95;
 /// Loss is averaged over about this many packets.
@@ -47,8 +42,6 @@ pub(super) struct Parents {
     pub in_tab: bool,
     /// Our uplink may be so slim that dials and small talk alone could fill it.
     pub is_low_bandwidth: bool,
-    /// The dials that a tab may make now.
-    calls: TokenBucket,
     /// Recent packets sent to us, and those of them that were lost.
     sent: f32,
     lost: f32,
@@ -68,7 +61,6 @@ impl Parents {
             timers: MeshTimers::default(),
             in_tab: profile.is_browser(),
             is_low_bandwidth: false,
-            calls: TokenBucket::new(CALL_BURST, Instant::LONG_AGO),
             sent: 100.0,
             lost: 5.0,
             demand: crate::tuning::LANES,
@@ -321,12 +313,8 @@ impl Parents {
         else {
             return;
         };
-        if self.in_tab && !is_origin && self.calls.fill(now, CALLS_PER_SEC, CALL_BURST) < 1.0 {
-            return;
-        }
         let Some(conn) = net.connect(contact) else { return };
         net.log(Diagnostic::ParentConnecting { peer: contact.address, is_origin });
-        self.calls.take(1.0);
         if slot.index() == self.slots.len() {
             self.slots.push(None);
         }

@@ -70,6 +70,12 @@ impl ClockSync {
         Some(nonce)
     }
 
+    /// Asks at once, if the time is wanted, since no request so far can have arrived.
+    pub fn retry_now(&mut self) {
+        self.nonces.clear();
+        self.next_request = None;
+    }
+
     /// Asks again as soon as the pause between requests allows.
     pub fn refresh(&mut self, now: Instant) {
         self.reading.iter_mut().for_each(|reading| reading.stale = now);

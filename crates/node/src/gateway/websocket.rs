@@ -1,0 +1,145 @@
+//! Carries tabs' datagrams between their WebSockets and the driver's thread.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use futures_util::{SinkExt, StreamExt};
+use hyper::body::Incoming;
+use hyper::{StatusCode, header};
+use parking_lot::Mutex;
+use swarmcast_proto::webrtc::{SOCKET_IDLE_TIMEOUT, may_go_by_http, tab_address, with_distance};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::handshake::derive_accept_key;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+
+use super::{READ_TIMEOUT, Response};
+use crate::tcp::Connection;
+
+const IDLE_TIMEOUT: Duration = Duration::from_micros(SOCKET_IDLE_TIMEOUT.as_micros() as u64);
+const MAX_DATAGRAM_BYTES: usize = 1_500;
+/// Datagrams that wait for the driver, and for one tab. More are dropped, as a full socket would.
+const MAX_INCOMING: usize = 1 << 14;
+const MAX_OUTGOING: usize = 64;
+
+/// A handle on the open WebSockets.
+#[derive(Clone)]
+pub(crate) struct WebSockets {
+    state: Arc<Mutex<State>>,
+    driver: Waker,
+}
+
+#[derive(Default)]
+struct State {
+    incoming: Vec<(SocketAddr, Vec<u8>)>,
+    outgoing: HashMap<SocketAddr, mpsc::Sender<Vec<u8>>>,
+}
+
+/// A tab's entry in [`State::outgoing`], for as long as its socket is served.
+struct Registration<'a> {
+    sockets: &'a WebSockets,
+    tab: SocketAddr,
+    outgoing: mpsc::Receiver<Vec<u8>>,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.outgoing.close();
+        let all = &mut self.sockets.state.lock().outgoing;
+        // The tab may have opened another already.
+        if all.get(&self.tab).is_some_and(mpsc::Sender::is_closed) {
+            all.remove(&self.tab);
+        }
+    }
+}
+
+/// The response that accepts a request to open a WebSocket.
+pub(super) fn accept(request: &hyper::Request<Incoming>) -> Result<Response, StatusCode> {
+    let key = request.headers().get(header::SEC_WEBSOCKET_KEY).ok_or(StatusCode::BAD_REQUEST)?;
+    hyper::Response::builder()
+        .status(StatusCode::SWITCHING_PROTOCOLS)
+        .header(header::CONNECTION, "upgrade")
+        .header(header::UPGRADE, "websocket")
+        .header(header::SEC_WEBSOCKET_ACCEPT, derive_accept_key(key.as_bytes()))
+        .body(Default::default())
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+impl WebSockets {
+    pub(super) fn new(driver: Waker) -> Self {
+        Self { state: Arc::default(), driver }
+    }
+
+    /// What tabs have sent since the last call.
+    pub fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)> {
+        std::mem::take(&mut self.state.lock().incoming)
+    }
+
+    pub fn is_open(&self, tab: SocketAddr) -> bool {
+        self.state.lock().outgoing.contains_key(&tab)
+    }
+
+    /// Queues a datagram for a tab, if there is room. Returns whether the tab has a socket.
+    pub fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool {
+        let socket = self.state.lock().outgoing.get(&tab).cloned();
+        socket.inspect(|socket| _ = socket.try_send(datagram.to_vec())).is_some()
+    }
+
+    /// Serves a connection that has been upgraded, until it closes, errs or falls idle.
+    pub(super) async fn serve(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        connection: &Connection,
+    ) -> Option<()> {
+        let config = WebSocketConfig::default()
+            .read_buffer_size(MAX_DATAGRAM_BYTES)
+            .write_buffer_size(MAX_DATAGRAM_BYTES)
+            .max_write_buffer_size(4 * MAX_DATAGRAM_BYTES)
+            .max_frame_size(Some(MAX_DATAGRAM_BYTES))
+            .max_message_size(Some(MAX_DATAGRAM_BYTES));
+        let mut socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
+        let secret = timeout(READ_TIMEOUT, socket.next()).await.ok()??.ok()?.into_data();
+        let tab = tab_address(secret[..].try_into().ok()?, connection.peer.ip());
+        let (sender, outgoing) = mpsc::channel(MAX_OUTGOING);
+        self.state.lock().outgoing.insert(tab, sender);
+        let mut registration = Registration { sockets: self, tab, outgoing };
+        let (rtt, mut deadline) = (connection.min_rtt(), Instant::now() + IDLE_TIMEOUT);
+        loop {
+            let mut replies = Vec::new();
+            let next_reply = registration.outgoing.recv_many(&mut replies, MAX_OUTGOING);
+            let received = match timeout_at(deadline, select(pin!(next_reply), socket.next())).await
+            {
+                // With none, a newer socket of the same tab has taken this one's place.
+                Ok(Either::Left((0, _)) | Either::Right((None, _))) | Err(_) => return None,
+                Ok(Either::Left(_)) => None,
+                Ok(Either::Right((Some(message), _))) => Some(message.ok()?),
+            };
+            if let Some(Message::Binary(datagram)) = received {
+                let datagram = may_go_by_http(&datagram).then(|| datagram.to_vec())?;
+                deadline = Instant::now() + IDLE_TIMEOUT;
+                self.deliver(tab, rtt.into_iter().fold(datagram, with_distance));
+            }
+            // Those that are ready share a TLS record and a segment.
+            let mut replies = futures_util::stream::iter(replies).map(|it| Ok(Message::binary(it)));
+            timeout_at(deadline, socket.send_all(&mut replies)).await.ok()?.ok()?;
+        }
+    }
+
+    fn deliver(&self, tab: SocketAddr, datagram: Vec<u8>) {
+        let incoming = &mut self.state.lock().incoming;
+        if incoming.is_empty() {
+            self.driver.wake_by_ref();
+        }
+        if incoming.len() < MAX_INCOMING {
+            incoming.push((tab, datagram));
+        }
+    }
+}

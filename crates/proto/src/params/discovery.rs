@@ -1,0 +1,13 @@
+//! Chosen in journals 96 to 98.
+
+use crate::TimeDelta;
+
+params! {
+    /// How viewers find parents, and what tabs cost a tracker meanwhile.
+    pub struct DiscoveryParams {
+        /// This many tabs go on announcing for as long as they watch, and stand for the rest.
+        panel_size: usize = 1_000,
+        /// Every tab announces for this long after it is admitted, since newcomers have the room.
+        newcomer_time: TimeDelta = TimeDelta::secs(6),
+    }
+}

@@ -1,0 +1,45 @@
+//! How many peer connections a tab makes ahead of need. See `journal/97-first-picture.md`.
+//!
+//! Each must ask a STUN server for its address, which would otherwise add a round trip to the origin
+//! at both ends of every call.
+
+use std::collections::VecDeque;
+use std::iter::repeat_n;
+
+use super::Step;
+use crate::{Instant, TimeDelta};
+
+/// Enough for a newcomer's parents.
+const AT_FIRST: usize = 16;
+/// Each one that is taken is replaced while there are fewer than this.
+const LEAST: usize = 4;
+/// A NAT may forget an idle mapping after 30 s. One that expires is not replaced, since a browser
+/// allows a page only 500.
+const LIFETIME: TimeDelta = TimeDelta::secs(25);
+
+/// When each was made, oldest first.
+pub(super) struct Spares(VecDeque<Instant>);
+
+impl Spares {
+    pub fn new(now: Instant, steps: &mut VecDeque<Step>) -> Self {
+        let mut spares = Self(VecDeque::new());
+        spares.add(now, AT_FIRST, steps);
+        spares
+    }
+
+    fn add(&mut self, now: Instant, count: usize, steps: &mut VecDeque<Step>) {
+        self.0.extend(repeat_n(now, count));
+        steps.extend(repeat_n(Step::AddSpare, count));
+    }
+
+    /// A connection has been needed. If there was no spare, more are about to be.
+    pub fn take(&mut self, now: Instant, steps: &mut VecDeque<Step>) {
+        let count = if self.0.pop_front().is_some() { (self.0.len() < LEAST).into() } else { 2 };
+        self.add(now, count, steps);
+    }
+
+    pub fn tick(&mut self, now: Instant, steps: &mut VecDeque<Step>) {
+        let expired = self.0.partition_point(|&made| now - made > LIFETIME);
+        steps.extend(self.0.drain(..expired).map(|_| Step::DropSpare));
+    }
+}

@@ -1,0 +1,130 @@
+//! A tab's WebSocket to a tracker. Its first message is the tab's secret, and each later one is a datagram.
+//!
+//! Opening one costs the tracker as much as all the rest of a join, so it is kept for as long as the
+//! tracker expects to hear more, and no longer. See `journal/96-one-websocket.md`.
+
+use super::is_signal;
+use crate::connection::unconnected_payload;
+use crate::wire::TrackerMessage;
+use crate::{Instant, TimeDelta};
+
+/// A tracker closes a WebSocket on which it has heard nothing for this long.
+pub const SOCKET_IDLE_TIMEOUT: TimeDelta = TimeDelta::secs(30);
+/// A tab closes it once it has been unused for this long, beyond any wait that the tracker has asked for.
+const LINGER: TimeDelta = TimeDelta::secs(3);
+/// A socket that takes this long to open, or to bring a reply, is replaced. After an outage, TCP
+/// would back off for longer than a new one takes.
+const PATIENCE: TimeDelta = TimeDelta::secs(4);
+/// The least time between attempts, for a tracker that refuses them.
+const RETRY: TimeDelta = TimeDelta::millis(500);
+
+/// Whether a datagram may go by WebSocket: tracker messages and signals may, but nothing of a connection.
+pub fn may_go_by_http(datagram: &[u8]) -> bool {
+    is_signal(datagram) || unconnected_payload(datagram).is_some()
+}
+
+/// Writes TCP's round trip into a request, since a new tab has yet to measure it and is matched by it.
+pub fn with_distance(datagram: Vec<u8>, rtt: TimeDelta) -> Vec<u8> {
+    let Some(mut message) = unconnected_payload(&datagram).and_then(TrackerMessage::parse) else {
+        return datagram;
+    };
+    let request = match &mut message {
+        TrackerMessage::WithCredential(_, request) => request,
+        bare => bare,
+    };
+    let (TrackerMessage::PeerRequest(header, _) | TrackerMessage::Announce(header, _)) = request
+    else {
+        return datagram;
+    };
+    header.distance = (rtt.as_millis() / 4).clamp(1, 255) as u8;
+    [&datagram[..1], &message.write()].concat()
+}
+
+/// What a driver is to do with a datagram for a tracker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SocketAction {
+    /// Send it.
+    Send,
+    /// Drop it, close any socket that there is, and open a new one. The viewer will say it again.
+    Open,
+    /// Drop it.
+    Wait,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Closed { attempted: Instant },
+    Opening { attempted: Instant },
+    Open { unanswered_since: Instant, needed_until: Instant },
+}
+
+/// When a tab opens and closes its WebSocket to one tracker.
+pub struct TrackerSocket(State);
+
+impl Default for TrackerSocket {
+    fn default() -> Self {
+        Self(State::Closed { attempted: Instant::LONG_AGO })
+    }
+}
+
+impl TrackerSocket {
+    /// One that the driver has begun to open by itself.
+    pub fn opening(now: Instant) -> Self {
+        Self(State::Opening { attempted: now })
+    }
+
+    /// The node has a datagram for the tracker.
+    pub fn on_send(&mut self, now: Instant, datagram: &[u8]) -> SocketAction {
+        match &mut self.0 {
+            State::Closed { attempted } if now < *attempted + RETRY => SocketAction::Wait,
+            State::Opening { attempted } if now < *attempted + PATIENCE => SocketAction::Wait,
+            State::Open { unanswered_since, needed_until }
+                if now - PATIENCE < *unanswered_since =>
+            {
+                // A signal is for a peer, whose silence is no fault of the socket's.
+                if !is_signal(datagram) {
+                    *unanswered_since = now.min(*unanswered_since);
+                }
+                *needed_until = now.max(*needed_until);
+                SocketAction::Send
+            }
+            _ => {
+                *self = Self::opening(now);
+                SocketAction::Open
+            }
+        }
+    }
+
+    /// The driver now sends the secret, and calls [`Viewer::on_tracker_connected`](crate::Viewer::on_tracker_connected).
+    pub fn on_open(&mut self, now: Instant) {
+        self.0 = State::Open { unanswered_since: Instant::NEVER, needed_until: now };
+    }
+
+    /// A datagram has come from the tracker.
+    pub fn on_message(&mut self, now: Instant, datagram: &[u8]) {
+        let State::Open { unanswered_since, needed_until } = &mut self.0 else { return };
+        let wait = match unconnected_payload(datagram).and_then(TrackerMessage::parse) {
+            Some(TrackerMessage::PeerResponse(response)) => response.retry_after,
+            _ => TimeDelta::ZERO,
+        };
+        let wait = if wait + LINGER < SOCKET_IDLE_TIMEOUT { wait } else { TimeDelta::ZERO };
+        (*unanswered_since, *needed_until) = (Instant::NEVER, (now + wait).max(*needed_until));
+    }
+
+    /// It has closed, or failed to open.
+    pub fn on_closed(&mut self, now: Instant) {
+        let attempted =
+            if let State::Opening { attempted } = self.0 { attempted } else { now - RETRY };
+        self.0 = State::Closed { attempted };
+    }
+
+    /// Whether the driver is to close it now. Ask every tenth of a second or so.
+    pub fn poll_close(&mut self, now: Instant) -> bool {
+        let is_idle =
+            matches!(self.0, State::Open { needed_until, .. } if now > needed_until + LINGER);
+        if is_idle {
+            self.on_closed(now);
+        }
+        is_idle
+    }
+}

@@ -1,0 +1,37 @@
+// Peer connections made ahead of need, so that each knows its public address when it is taken.
+
+export class Spares {
+  #configuration;
+  #ready = [];
+  #owed = 0;
+
+  constructor(configuration) {
+    this.#configuration = { ...configuration, iceCandidatePoolSize: 1 };
+  }
+
+  /** Each takes some milliseconds to make, so other work gets a turn in between. */
+  add() {
+    if (this.#owed++ === 0) setTimeout(() => this.#make());
+  }
+
+  /** The oldest, if there is any. */
+  take() {
+    if (this.#ready.length === 0 && this.#owed > 0) this.#owed -= 1;
+    return this.#ready.shift();
+  }
+
+  close() {
+    this.#owed = 0;
+    this.#ready.splice(0).forEach((peer) => peer.close());
+  }
+
+  #make() {
+    if (this.#owed === 0) return;
+    if (--this.#owed > 0) setTimeout(() => this.#make());
+    try {
+      this.#ready.push(new RTCPeerConnection(this.#configuration));
+    } catch {
+      // The browser's limit has been reached. A connection that is needed will report that.
+    }
+  }
+}
