@@ -13,11 +13,15 @@ const INSPECTED_CONNECTIONS = 16;
 
 const isIpv6 = (candidate) => candidate.address?.includes(":") ?? false;
 
-/** Each candidate pair, with its local candidate in place of that one's id. */
+/** Each candidate pair, with its two candidates. */
 async function candidatePairs(peer) {
   const stats = await peer.getStats();
   const pairs = [...stats.values()].filter(({ type }) => type === "candidate-pair");
-  return pairs.map((pair) => ({ ...pair, local: stats.get(pair.localCandidateId) }));
+  return pairs.map((pair) => ({
+    state: pair.state,
+    local: stats.get(pair.localCandidateId),
+    remote: stats.get(pair.remoteCandidateId),
+  }));
 }
 
 /** One for a page. `report` takes a `PathEvent`. */
@@ -34,7 +38,7 @@ export class IceObserver {
   /** Returns what a connection is to call as it goes through its steps. */
   watch(peer) {
     const versions = new Set();
-    /** The pairs that the peer's checks made before we could have sent it anything. */
+    /** The ports that the peer's checks came from before we could have sent it anything. */
     let unsolicited = [];
     let answered = Infinity;
     // Without an address from a server, there is nothing to compare a peer's with.
@@ -42,7 +46,8 @@ export class IceObserver {
     return {
       gathered: this.#gather(peer, versions),
       beforeAnswer: async () => {
-        if (isInspected()) unsolicited = (await candidatePairs(peer)).map(({ id }) => id);
+        if (isInspected())
+          unsolicited = (await candidatePairs(peer)).map(({ remote }) => remote?.port);
         answered = performance.now();
       },
       opened: () => {
@@ -82,6 +87,10 @@ export class IceObserver {
     if (mapped.length === 0 && !remapped) return;
     this.#inspected += 1;
     this.#report(mapped.length > 0 ? PathEvent.SameMapping : PathEvent.DifferentMapping);
-    if (mapped.some(({ id }) => unsolicited.includes(id))) this.#report(PathEvent.Unsolicited);
+    // An early check may have come by the local network, in which case that pair works too.
+    const isStranger = ({ remote }) =>
+      remote?.candidateType === "prflx" || unsolicited.includes(remote?.port);
+    if (mapped.length === pairs.length && mapped.some(isStranger))
+      this.#report(PathEvent.Unsolicited);
   }
 }

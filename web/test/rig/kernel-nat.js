@@ -38,7 +38,9 @@ export class KernelInternet {
     const internet = new KernelInternet();
     internet.#network = network;
     internet.#hostsFile = `${scratchFolder(network)}/hosts`;
-    writeFileSync(internet.#hostsFile, `11.1.0.2 ${SERVER_NAME}\n2a00:1::2 ${SERVER_NAME}\n`);
+    // Chromium looks a STUN server up with a dot at the end.
+    const names = `${SERVER_NAME} ${SERVER_NAME}.`;
+    writeFileSync(internet.#hostsFile, `11.1.0.2 ${names}\n2a00:1::2 ${names}\n`);
     internet.#backbone = await internet.#addHost();
     sh(
       internet.#backbone,

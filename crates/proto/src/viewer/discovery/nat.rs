@@ -57,12 +57,13 @@ impl NatDetector {
     }
 
     pub fn reach(&self) -> Reach {
+        let has_udp = self.has_ipv4 || (self.has_connected && !self.has_ipv6);
         let nat = match self.votes {
             _ if self.is_open() => Nat::Open,
             _ if self.local.is_ipv6() => Nat::Blocked,
             ..0 => Nat::Symmetric,
-            0 if self.has_failed && self.has_ipv4 => Nat::Symmetric,
-            0 if self.has_failed && (self.has_ipv6 || !self.has_connected) => Nat::Blocked,
+            0 if self.has_failed && has_udp => Nat::Symmetric,
+            0 if self.has_failed => Nat::Blocked,
             _ => Nat::Cone,
         };
         Reach { nat, ipv6: self.has_ipv6 }
