@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
 # c++, chromium, cross, emulators, kotlin,
-# ffmpeg, licences, linters, make, namespaces, players, recent-ffmpeg, routers, strace, web.
+# ffmpeg, firefox, licences, linters, make, namespaces, players, recent-ffmpeg, routers, strace, web.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
@@ -87,6 +87,7 @@ if wants ffmpeg && ! has ffmpeg; then packages+=(ffmpeg); fi
 if wants recent-ffmpeg && ! python3 -m pip --version &>/dev/null; then packages+=(python3-pip); fi
 if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
+if wants firefox && ! has firefox-esr; then packages+=(firefox-esr); fi
 if wants players && [[ $(uname) == Linux ]]; then
     has mpv || packages+=(mpv)
     has vlc || packages+=(vlc-bin vlc-plugin-base vlc-plugin-video-output)

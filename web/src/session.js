@@ -3,6 +3,7 @@
 import { isStale } from "./catch-up.js";
 import { Keys } from "./eme.js";
 import { MsePlayer, canPlay } from "./mse-player.js";
+import { QualityMenu } from "./quality.js";
 import { Sharing } from "./sharing.js";
 import { BadLink, Swarm } from "./swarm.js";
 import { describeSharing } from "./strings.js";
@@ -18,6 +19,7 @@ export class Session {
   #swarm;
   #player;
   #keys;
+  #quality;
   #sharing;
   #began = performance.now();
   /** What the core last said, and when. */
@@ -36,7 +38,9 @@ export class Session {
     };
     this.#player = new MsePlayer(view.video, view.part("canvas"), playerListener, signal);
     this.#keys = new Keys(view.video, options, () => this.#finish("no-key"), signal);
-    this.#sharing = new Sharing(view.part("select"), () => this.#applyLimit(), signal);
+    this.#sharing = new Sharing(view.part(".sharing select"), () => this.#applyLimit(), signal);
+    const pin = () => this.#swarm && (this.#swarm.pinned = this.#quality.pinned);
+    this.#quality = new QualityMenu(view.part(".quality"), pin, signal);
     view.part(".start").addEventListener("click", () => this.#player.resume(), { signal });
     for (const event of ["loadeddata", "timeupdate"]) {
       view.video.addEventListener(event, () => this.#notePicture(), { signal });
@@ -116,6 +120,7 @@ export class Session {
 
   #refresh() {
     const sample = { at: performance.now(), bytes: this.#swarm?.stats?.forwarded ?? 0 };
+    this.#quality.show(this.#swarm?.renditions ?? [], this.#swarm?.stats?.rendition);
     this.#forwarded = [sample, ...this.#forwarded.slice(0, 4)];
     this.#showSharing();
     this.#showState();

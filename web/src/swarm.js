@@ -103,13 +103,25 @@ export class Swarm {
     if (!this.#signal.aborted) this.#tab.setMaxUpload(kbps);
   }
 
+  /** A rendition's id; `undefined` to choose by the line and the swarm. */
+  set pinned(rendition) {
+    if (!this.#signal.aborted) this.#tab.pinRendition(rendition);
+  }
+
+  /** Each with its `id` and `kbps`, highest first. */
+  get renditions() {
+    const fields = this.#signal.aborted ? [] : this.#tab.renditions();
+    const read = (_, nth) => ({ id: fields[2 * nth], kbps: fields[2 * nth + 1] });
+    return Array.from({ length: fields.length / 2 }, read);
+  }
+
   get stats() {
     if (this.#signal.aborted) return undefined;
     const stats = this.#tab.stats();
-    const { received, forwarded, parents, children, uplink, lanes, lag } = stats;
+    const { received, forwarded, parents, children, uplink, lanes, lag, rendition } = stats;
     stats.free();
     const join = Array.from(this.#tab.joinTimes(), (ms) => this.#began + ms);
-    return { received, forwarded, parents, children, uplink, lanes, lag, join };
+    return { received, forwarded, parents, children, uplink, lanes, lag, rendition, join };
   }
 
   #call(method, ...details) {

@@ -33,6 +33,9 @@ pub struct ExportArgs {
     /// is never changed [default: ts, or mp4 for a FILE.mp4]
     #[arg(long)]
     format: Option<output::FormatChoice>,
+    /// Which rendition to write, counting from 0 in the order in which they came in
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    rendition: u8,
 }
 
 pub fn verify(args: &VerifyArgs) -> Result<()> {
@@ -76,6 +79,7 @@ pub fn export(args: &ExportArgs) -> Result<()> {
     let (mut last, mut flaws) = (None, 0_u64);
     let outcome = replay(&args.data, &stream, |finding| -> Result<()> {
         match finding {
+            Finding::Intact(other) if other.id().epoch.rendition != args.rendition => {}
             Finding::Intact(generation) if is_playable_after(last, &generation) => {
                 output.write_all(&remuxer.push(&generation).bytes)?;
                 last = Some(generation.id());
@@ -95,7 +99,7 @@ pub fn export(args: &ExportArgs) -> Result<()> {
     }
     ensure!(
         last.is_some(),
-        "{} holds no playable recording; check the folder",
+        "{} holds no playable recording; check the folder and --rendition",
         args.data.display()
     );
     if flaws > 0 {

@@ -7,7 +7,7 @@ use swarmcast_node::LEAST_UPLOAD_LIMIT;
 
 use crate::outputs::Callbacks;
 use crate::session::Settings;
-use crate::{Client, Error, PlayerCommand, Rate, State};
+use crate::{Client, Error, PlayerCommand, Quality, Rate, State};
 
 /// How much a client may send to other viewers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,6 +47,12 @@ impl Builder {
     /// How much it may send. The default is [`Upload::Auto`].
     pub fn upload(mut self, upload: Upload) -> Self {
         self.settings.upload = upload;
+        self
+    }
+
+    /// Which rendition to play. The default is [`Quality::Auto`].
+    pub fn quality(mut self, quality: Quality) -> Self {
+        self.settings.quality = quality;
         self
     }
 

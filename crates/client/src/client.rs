@@ -12,7 +12,7 @@ use crate::local_server::LocalServer;
 use crate::outputs::{Callbacks, Ending, Outputs};
 use crate::session::Settings;
 use crate::worker::{Command, Shared, Worker};
-use crate::{Builder, Error, Stats, Upload};
+use crate::{Builder, Error, Quality, Rendition, Stats, Upload};
 
 /// A viewer of one broadcast. Dropping it is the same as [`Self::stop`].
 ///
@@ -60,6 +60,16 @@ impl Client {
     /// How it stood a moment ago.
     pub fn stats(&self) -> Stats {
         *self.shared.stats.lock()
+    }
+
+    /// The renditions being broadcast, highest first. Empty for a stream that has only one.
+    pub fn renditions(&self) -> Vec<Rendition> {
+        self.shared.renditions.lock().clone()
+    }
+
+    /// Changes which rendition it plays, at a keyframe soon after.
+    pub fn set_quality(&self, quality: Quality) {
+        self.send(Command::Quality(quality));
     }
 
     /// Changes how much it may send.

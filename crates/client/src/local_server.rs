@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use swarmcast_node::player::{Access, HttpServer};
 
-use crate::{Error, PlayerCommand};
+use crate::{Error, PlayerCommand, Rendition};
 
 pub(crate) struct LocalServer {
     server: HttpServer,
@@ -41,6 +41,10 @@ impl LocalServer {
     }
 
     /// Tells players that the stream has ended. They can still fetch what it holds.
+    pub fn offer_renditions(&self, renditions: &[Rendition]) -> Option<u8> {
+        self.server.offer_renditions(renditions)
+    }
+
     pub fn end(&self) {
         self.server.close();
     }

@@ -12,12 +12,13 @@ use swarmcast_node::{
 use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
 use swarmcast_proto::{Event, Instant, StreamUrl, Viewer};
 
-use crate::{BootstrapError, Rate, Stats, Upload};
+use crate::{BootstrapError, Quality, Rate, Rendition, Stats, Upload};
 
 /// What the owner has chosen.
 #[derive(Clone, Copy)]
 pub(crate) struct Settings {
     pub upload: Upload,
+    pub quality: Quality,
     pub is_metered: bool,
     pub uploads_when_metered: bool,
     pub listen: Option<SocketAddr>,
@@ -28,6 +29,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             upload: Upload::Auto,
+            quality: Quality::Auto,
             is_metered: false,
             uploads_when_metered: false,
             listen: None,
@@ -59,6 +61,7 @@ pub(crate) struct Session {
     awaited_ipv4: Option<SocketAddr>,
     dns: DnsRefresh,
     port_map: Option<PortMap>,
+    pinned: Option<u8>,
 }
 
 impl Session {
@@ -82,7 +85,7 @@ impl Session {
             .flatten()
             .flatten()
             .find(|it| it.is_ipv4() && local_ip_towards(*it).is_err());
-        Ok(Self { driver, settings, waker, local, awaited_ipv4, dns, port_map })
+        Ok(Self { driver, settings, waker, local, awaited_ipv4, dns, pinned: None, port_map })
     }
 
     /// Cuts a [`Self::turn`] short.
@@ -123,6 +126,18 @@ impl Session {
             self.driver.role_mut().set_max_upload(forwarding);
         }
         self.settings = settings;
+    }
+
+    pub fn renditions(&self) -> Vec<Rendition> {
+        self.driver.role().renditions()
+    }
+
+    /// Pins the rendition that the owner wants, or else the one that a local player does.
+    pub fn follow_quality(&mut self, players_choice: Option<u8>) {
+        let pinned = self.settings.quality.pick(&self.renditions()).or(players_choice);
+        if std::mem::replace(&mut self.pinned, pinned) != pinned {
+            self.driver.role_mut().pin_rendition(pinned);
+        }
     }
 
     /// Whether the origin is still best reached from the same address. `None` if it is not reached at all.

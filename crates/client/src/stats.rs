@@ -14,6 +14,8 @@ pub struct Stats {
     pub delay: Option<Duration>,
     /// The broadcast's bound on that delay.
     pub max_delay: Duration,
+    /// The [id](crate::Rendition::id) of the rendition that it last played.
+    pub rendition: Option<u8>,
     /// Generations handed over. Each is a fraction of a second.
     pub played: u64,
     /// How often generations had to be skipped.
@@ -38,6 +40,7 @@ impl Default for Stats {
             state: State::Connecting,
             delay: None,
             max_delay: Duration::ZERO,
+            rendition: None,
             played: 0,
             gaps: 0,
             received_bytes: 0,

@@ -13,7 +13,7 @@ use crate::continuity::Continuity;
 use crate::local_server::LocalServer;
 use crate::outputs::{Ending, Outputs};
 use crate::session::{Session, Settings};
-use crate::{Error, PlayerCommand, State, Stats, Upload};
+use crate::{Error, PlayerCommand, Quality, Rendition, State, Stats, Upload};
 
 /// How often the route to the origin is looked at, and a session that could not be opened tried again.
 const NETWORK_CHECK_INTERVAL: TimeDelta = TimeDelta::secs(2);
@@ -21,6 +21,7 @@ const STATS_INTERVAL: TimeDelta = TimeDelta::millis(100);
 
 pub(crate) enum Command {
     Upload(Upload),
+    Quality(Quality),
     Metered(bool),
     NetworkChanged,
     Suspend,
@@ -32,6 +33,7 @@ pub(crate) enum Command {
 #[derive(Default)]
 pub(crate) struct Shared {
     pub stats: Mutex<Stats>,
+    pub renditions: Mutex<Vec<Rendition>>,
     /// The present session's. With none, the thread waits for commands alone.
     pub waker: Mutex<Option<Waker>>,
     pub is_finished: Mutex<bool>,
@@ -103,6 +105,9 @@ impl Worker {
                 None => self.turn(),
                 Some(Command::Stop) => break,
                 Some(Command::Upload(upload)) => self.apply(Settings { upload, ..self.settings }),
+                Some(Command::Quality(quality)) => {
+                    self.apply(Settings { quality, ..self.settings })
+                }
                 Some(Command::Metered(is_metered)) => {
                     self.apply(Settings { is_metered, ..self.settings });
                 }
@@ -141,6 +146,9 @@ impl Worker {
         if now >= self.next_stats {
             self.next_stats = now + STATS_INTERVAL;
             *self.shared.0.stats.lock() = session.add_to(self.playback.stats);
+            let (renditions, server) = (session.renditions(), &self.playback.outputs.server);
+            session.follow_quality(server.as_ref().and_then(|it| it.offer_renditions(&renditions)));
+            *self.shared.0.renditions.lock() = renditions;
         }
         if let Err(error) = session.turn(|event, now| self.playback.handle(event, now)) {
             tracing::warn!("The socket has failed, so another will be opened: {error}");
@@ -215,7 +223,8 @@ impl Playback {
 
     fn play(&mut self, command: PlayerCommand, now: Instant) {
         match command {
-            PlayerCommand::Play { ingest_time, .. } => {
+            PlayerCommand::Play { ingest_time, ref generation, .. } => {
+                self.stats.rendition = Some(generation.id().epoch.rendition);
                 self.stats.played += 1;
                 let delay_us = (now - ingest_time).as_micros().max(0);
                 self.stats.delay = Some(Duration::from_micros(delay_us as u64));

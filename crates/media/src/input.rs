@@ -10,8 +10,6 @@ use crate::packager::Packager;
 use crate::ts::{self, PcrTracker};
 use crate::{Container, flv};
 
-/// Video tracks beyond this many are left out.
-pub const MAX_RENDITIONS: usize = 8;
 /// Enough to tell the containers apart.
 const SIGNATURE_BYTES: usize = 8;
 

@@ -27,7 +27,7 @@ pub mod ts;
 
 pub use assembler::{Assembler, Segment};
 pub use health::{InputHealth, InputWarning};
-pub use input::{Damage, InputError, InputReader, MAX_RENDITIONS, Part, TsHandling};
+pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use mp4::is_fragmented_mp4;
 pub use remuxer::{Format, Output, Remuxer};
 

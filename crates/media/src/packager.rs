@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
+use swarmcast_proto::MAX_RENDITIONS;
+
 use crate::frame::{Elementary, Frame, TICKS_PER_S, millis};
 use crate::mp4::{self, TrackRun};
-use crate::{InputError, MAX_RENDITIONS, Part, aac, h264};
+use crate::{InputError, Part, aac, h264};
 
 /// A chunk waits for its last frame, and has about 200 bytes of headers. So it is closed once those
 /// are about 1% of it, or else at about the age at which a generation is. See journal 110.

@@ -2,14 +2,15 @@
 
 use swarmcast_media::{Assembler, Container, Segment};
 use swarmcast_proto::wire::{Denial, VersionMismatch};
-use swarmcast_proto::{Event, Generation, GenerationId, Instant, Refusal, State};
+use swarmcast_proto::{Event, Generation, GenerationId, Instant, Refusal, State, TimeDelta};
 
 use crate::Host;
 
 /// Outlives any one viewer, so that play stays in order when a tab starts afresh.
 #[derive(Default)]
 pub struct Screen {
-    last: Option<GenerationId>,
+    /// The last one played, and when the origin had it.
+    last: Option<(GenerationId, TimeDelta)>,
     assembler: Assembler,
 }
 
@@ -17,11 +18,11 @@ impl Screen {
     pub fn show(&mut self, now: Instant, event: Event, host: &Host) {
         match event {
             Event::Play { generation, delay, deadline } => {
-                let id = generation.id();
-                if self.last.is_some_and(|last| id <= last) || now > deadline {
+                let (id, time) = (generation.id(), generation.manifest().time);
+                if !self.is_in_order(id, time) || now > deadline {
                     return;
                 }
-                let skipped = match self.last.replace(id) {
+                let skipped = match self.last.replace((id, time)).map(|(last, _)| last) {
                     Some(last) if last.epoch != id.epoch => Some(0),
                     Some(last) if last.seq + 1 < id.seq => Some(id.seq - last.seq - 1),
                     _ => None,
@@ -39,6 +40,19 @@ impl Screen {
             Event::State(state) => host.set_state(name(state), None),
             _ => {}
         }
+    }
+
+    /// The rendition that was last played.
+    pub fn rendition(&self) -> Option<u8> {
+        self.last.map(|(id, _)| id.epoch.rendition)
+    }
+
+    /// Renditions share a clock, but not their numbers.
+    fn is_in_order(&self, id: GenerationId, time: TimeDelta) -> bool {
+        self.last.is_none_or(|(last, last_time)| match id.epoch == last.epoch {
+            true => id.seq > last.seq,
+            false => (id.epoch.run(), time) >= (last.epoch.run(), last_time),
+        })
     }
 
     fn append(&mut self, generation: &Generation, host: &Host) {

@@ -8,7 +8,7 @@ use swarmcast_proto::webrtc::{
     TrackerSocket, is_signal, may_go_by_http,
 };
 use swarmcast_proto::{
-    Instant, Params, Profile, Rate, Role, StreamUrl, TimeDelta, Viewer, ViewerConfig,
+    Instant, Params, Profile, Rate, Rendition, Role, StreamUrl, TimeDelta, Viewer, ViewerConfig,
 };
 use wasm_bindgen::prelude::wasm_bindgen;
 
@@ -46,6 +46,7 @@ pub struct Tab {
     /// The origin's comes first.
     trackers: Vec<Tracker>,
     screen: Screen,
+    pinned: Option<u8>,
 }
 
 /// A snapshot of a tab.
@@ -66,6 +67,8 @@ pub struct Stats {
     pub lanes: u8,
     /// How many seconds old a generation usually is when it has been verified.
     pub lag: f64,
+    /// The id of the rendition that it last played.
+    pub rendition: Option<u8>,
 }
 
 fn instant(millis: f64) -> Instant {
@@ -134,6 +137,7 @@ impl Tab {
             secret: *secret.first_chunk().expect("a key has 32 bytes"),
             trackers,
             screen: Screen::default(),
+            pinned: None,
         })
     }
 
@@ -232,10 +236,24 @@ impl Tab {
         self.node.role_mut().set_max_upload(self.config.max_upload);
     }
 
+    /// The id and the kbit/s of each rendition, highest first. Empty for a stream that has only one.
+    pub fn renditions(&self) -> Vec<u32> {
+        let fields = |it: Rendition| [it.id.into(), (it.bitrate.as_bytes_per_sec() / 125) as u32];
+        self.node.role().renditions().into_iter().flat_map(fields).collect()
+    }
+
+    /// Keeps to one rendition, or with none chooses by itself.
+    #[wasm_bindgen(js_name = pinRendition)]
+    pub fn pin_rendition(&mut self, rendition: Option<u8>) {
+        self.pinned = rendition;
+        self.node.role_mut().pin_rendition(rendition);
+    }
+
     /// Joins again as a new viewer, because the page's clock has stood still and cannot be trusted.
     pub fn restart(&mut self, now: f64) {
         self.leave(now);
         self.node = new_node(&mut self.config, instant(now));
+        self.pin_rendition(self.pinned);
     }
 
     /// Says goodbye to every neighbour.
@@ -257,6 +275,7 @@ impl Tab {
         Stats {
             received: stats.counters.received as f64,
             forwarded: stats.forwarded as f64,
+            rendition: self.screen.rendition(),
             parents: stats.parents as u32,
             children: stats.children as u32,
             uplink: stats.uplink.as_kbps() as u32,

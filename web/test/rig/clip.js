@@ -37,6 +37,25 @@ export function clipPath(seconds, keyframeSeconds = 2) {
   return path;
 }
 
+export const LADDER_HEIGHTS = [540, 360, 270];
+
+/** The same clip with two more video tracks: about 2, 1 and 0.5 Mbit/s, each with the sound. */
+export function ladderPath() {
+  const [top, path] = [clipPath(120), clipPath(120).replace(".ts", "-ladder.ts")];
+  const rung = (
+    nth,
+    kbps,
+  ) => `-map 0:v -c:v:${nth} libx264 -filter:v:${nth} scale=-2:${LADDER_HEIGHTS[nth]}
+    -b:v:${nth} ${kbps}k -maxrate:v:${nth} ${kbps}k -bufsize:v:${nth} ${kbps / 2}k`;
+  const command = `-nostdin -v error -y -i ${top} -c copy -map 0:v ${rung(1, 880)} ${rung(2, 380)} -map 0:a
+    -preset veryfast -tune zerolatency -threads 2 -g ${2 * FRAMES_PER_S} -sc_threshold 0 -f mpegts`;
+  if (!existsSync(path)) {
+    execFileSync("ffmpeg", [...command.split(/\s+/), `${path}.${process.pid}`]);
+    renameSync(`${path}.${process.pid}`, path);
+  }
+  return path;
+}
+
 /** The stream, cut after each frame's last packet so that tables go with the frame they precede. */
 export function loadClip(seconds, keyframeSeconds) {
   const bytes = readFileSync(clipPath(seconds, keyframeSeconds));

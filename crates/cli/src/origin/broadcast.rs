@@ -136,6 +136,7 @@ impl Broadcast {
             flow: self.flow(input),
             input,
             damage: self.damage,
+            renditions: self.driver.role().renditions(),
             input_warnings: self.ingest.iter().flat_map(Ingest::warnings).collect(),
             stats,
             audience,

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use anyhow::{Result, ensure};
 use swarmcast_media::{Damage, InputWarning};
 use swarmcast_node::Egress;
-use swarmcast_proto::{OriginStats, Rate, SwarmStats, TimeDelta};
+use swarmcast_proto::{OriginStats, Rate, Rendition, SwarmStats, TimeDelta};
 use swarmcast_server::monitor::{Access, Figure, Monitor, Reading, Warning};
 
 use crate::address;
@@ -103,12 +103,14 @@ pub struct Snapshot {
     pub input_warnings: Vec<InputWarning>,
     pub stats: OriginStats,
     pub audience: SwarmStats,
+    pub renditions: Vec<(Rendition, SwarmStats)>,
     pub max_delay: TimeDelta,
 }
 
 impl Snapshot {
     pub fn reading(&self) -> Reading {
         let warnings = [self.flow.warning(), lateness(&self.audience), shortage(&self.audience)];
+        let is_ladder = self.renditions.len() > 1;
         let of_input = self.input_warnings.iter().cloned();
         let of_input = of_input.map(|InputWarning { code, text }| Warning { code, text });
         Reading {
@@ -117,6 +119,12 @@ impl Snapshot {
             ready: self.flow == Flow::Live,
             warnings: warnings.into_iter().flatten().chain(of_input).collect(),
             figures: self.figures(),
+            renditions: self
+                .renditions
+                .iter()
+                .filter(|_| is_ladder)
+                .map(rendition_figures)
+                .collect(),
         }
     }
 
@@ -149,6 +157,16 @@ impl Snapshot {
             count("generations_total", "Generations recorded and released", stats.published),
         ]
     }
+}
+
+fn rendition_figures((rendition, swarm): &(Rendition, SwarmStats)) -> Vec<Figure> {
+    vec![
+        rate("input_bytes_per_second", "The rendition's mean rate", rendition.bitrate),
+        Figure::new("viewers", "Viewers in the rendition's swarm", swarm.watching as f64),
+        Figure::new("queued_viewers", "Viewers waiting for it", swarm.queued.round()),
+        rate("supply_bytes_per_second", "What its swarm can send", swarm.supply),
+        rate("demand_bytes_per_second", "What its viewers need", swarm.demand),
+    ]
 }
 
 fn lateness(audience: &SwarmStats) -> Option<Warning> {

@@ -10,8 +10,8 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
-use swarmcast_media::MAX_RENDITIONS;
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
+use swarmcast_proto::MAX_RENDITIONS;
 use swarmcast_server::{Ingest, IngestTimestamper, Protocol, Renditions, Rung};
 
 use crate::quantity::parse_rate;

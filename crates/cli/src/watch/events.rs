@@ -48,6 +48,7 @@ struct Line {
     generation: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     until: Option<String>,
+    rendition: Option<u8>,
     hash: Option<String>,
     bytes: Option<u16>,
     keyframe: Option<bool>,
@@ -142,6 +143,7 @@ fn describe(generation: &Generation) -> Line {
         generation: manifest.id.to_string(),
         hash: Some(hex::encode(manifest.hash)),
         bytes: Some(manifest.len),
+        rendition: Some(generation.id().epoch.rendition),
         keyframe: Some(manifest.keyframe),
         origin_ms: Some(manifest.time.as_millis()),
         ..Line::default()

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
-use swarmcast_client::{Builder, Client, Error, Rate, State, Upload};
+use swarmcast_client::{Builder, Client, Error, Quality, Rate, State, Upload};
 use swarmcast_proto::{StreamUrl, TimeDelta};
 
 use self::players::Players;
 use self::progress::Progress;
-use crate::quantity::{megabytes, parse_upload_limit};
+use crate::quantity::{megabytes, parse_rate, parse_upload_limit};
 use crate::signals::Stop;
 use crate::status::Status;
 use crate::{address, link_file};
@@ -39,6 +39,9 @@ pub struct Args {
     link: StreamUrl,
     #[command(flatten)]
     players: players::Args,
+    /// Which rendition to play: auto, best, lowest, or the one nearest to a rate such as 1Mbit
+    #[arg(long, value_name = "CHOICE", default_value = "auto", value_parser = parse_quality)]
+    quality: Quality,
     /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
     /// [default: what the line can spare]
     #[arg(long, value_name = "RATE", value_parser = parse_upload_limit)]
@@ -68,7 +71,14 @@ pub fn run(args: &Args) -> Result<()> {
 
     let mut progress = Progress::default();
     while !client.wait_timeout(POLL_INTERVAL) && !stop.is_asked() && players.lock().is_open() {
-        status.update(|elapsed| progress.describe(&client.stats(), &players.lock(), elapsed));
+        let renditions = client.renditions();
+        let players_choice = players.lock().offer_renditions(&renditions);
+        if args.quality == Quality::Auto {
+            client.set_quality(players_choice.map_or(Quality::Auto, Quality::Id));
+        }
+        status.update(|elapsed| {
+            progress.describe(&client.stats(), &renditions, &players.lock(), elapsed)
+        });
     }
     let stats = client.stats();
     let outcome = client.stop();
@@ -89,10 +99,22 @@ fn builder(args: &Args) -> Builder {
         Some(limit) => Upload::AtMost(limit),
         None => Upload::Auto,
     };
-    let builder =
-        Client::builder(args.link.to_string()).upload(upload).port_mapping(!args.no_port_mapping);
+    let builder = Client::builder(args.link.to_string())
+        .quality(args.quality)
+        .upload(upload)
+        .port_mapping(!args.no_port_mapping);
     match args.listen {
         Some(address) => builder.listen(address),
         None => builder,
+    }
+}
+
+fn parse_quality(text: &str) -> Result<Quality, &'static str> {
+    match text {
+        "auto" => Ok(Quality::Auto),
+        "best" => Ok(Quality::Best),
+        "lowest" => Ok(Quality::Lowest),
+        rate => (parse_rate(rate).map(Quality::Nearest))
+            .map_err(|_| "write auto, best, lowest, or a rate such as 1Mbit"),
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use swarmcast_node::clock;
 use swarmcast_node::player::{self, Access, HttpServer, PlayerCommand, Queue};
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Rendition, TimeDelta};
 
 use super::events::{Events, Tally};
 use super::launch::{self, Launched};
@@ -107,6 +107,11 @@ impl Players {
     /// Whether `--output` can still be written, and `--player` has not been closed.
     pub fn is_open(&mut self) -> bool {
         !self.output_thread.is_finished() && self.launched.as_mut().is_none_or(Launched::is_running)
+    }
+
+    /// Returns the one that an HLS player has chosen, if any.
+    pub fn offer_renditions(&self, renditions: &[Rendition]) -> Option<u8> {
+        self.http.offer_renditions(renditions)
     }
 
     /// What `--player` adds to the delay.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmcast_client::{Nat, Reach, Refusal, State, Stats};
+use swarmcast_client::{Nat, Reach, Refusal, Rendition, State, Stats};
 use swarmcast_proto::TimeDelta;
 
 use super::players::Players;
@@ -22,15 +22,22 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn describe(&mut self, stats: &Stats, players: &Players, elapsed: TimeDelta) -> String {
+    pub fn describe(
+        &mut self,
+        stats: &Stats,
+        renditions: &[Rendition],
+        players: &Players,
+        elapsed: TimeDelta,
+    ) -> String {
         self.connecting = if stats.state == State::Connecting {
             self.connecting + elapsed
         } else {
             TimeDelta::ZERO
         };
         format!(
-            "{}: in {} from {}, out {} to {}, {}, sent {}, {}",
+            "{}{}: in {} from {}, out {} to {}, {}, sent {}, {}",
             self.headline(stats, players.buffer_level()),
+            describe_quality(stats, renditions).unwrap_or_default(),
             megabits(self.received.read(stats.received_bytes, elapsed)),
             stats.parents,
             megabits(self.sent.read(stats.sent_bytes, elapsed)),
@@ -71,6 +78,12 @@ impl Progress {
             (State::Ended, _) => "ended".into(),
         }
     }
+}
+
+/// The best is the first.
+fn describe_quality(stats: &Stats, renditions: &[Rendition]) -> Option<String> {
+    let rank = renditions.iter().position(|it| Some(it.id) == stats.rendition)?;
+    (stats.state == State::Live).then(|| format!(", quality {} of {}", rank + 1, renditions.len()))
 }
 
 fn describe_reach(reach: Option<Reach>) -> String {

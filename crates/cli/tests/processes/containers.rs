@@ -90,9 +90,77 @@ fn rtmp_with_mp3_is_carried_as_mpeg_ts_and_a_stream_that_browsers_cannot_play_is
 }
 
 /// Where to publish, for each of an origin's inputs.
-fn publishing_urls(origin: &Process) -> Vec<String> {
+pub fn publishing_urls(origin: &Process) -> Vec<String> {
     origin.wait_to_say("Watch with");
     let said = origin.said();
     let urls = said.split("Publish to ").skip(1).map(|it| it.split(' ').next().unwrap());
     urls.map(|url| url.replace("KEY", "the-stream-key")).collect()
+}
+
+/// ffmpeg's options for two renditions of one picture and its sound, 180 and 90 lines high.
+const RUNGS: [&str; 2] = ["-b:v:0 900k", "-s:v:0 160x90 -b:v:0 300k"];
+const LIVE: &str = "-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 25 -c:a aac";
+const CAMERA: &str =
+    "-re -t 300 -f lavfi -i testsrc2=size=320x180,noise=alls=30:allf=t[out0];sine[out1]";
+
+/// Viewers who pin each end of the ladder get pictures of those heights, and nothing is amiss.
+fn assert_ladder_is_broadcast(rig: &Rig, origin: &Process) {
+    let viewers =
+        ["best", "300kbit"].map(|it| Viewer::recording(&rig.link(), &format!("--quality {it}")));
+    for ((viewer, rank), height) in viewers.iter().zip(1..).zip([180, 90]) {
+        viewer.process.wait_to_say(&format!("quality {rank} of 2"));
+        watch_on(std::slice::from_ref(viewer), 15);
+        fs::write(rig.path("played"), viewer.output()).unwrap();
+        let probe = "-v error -select_streams v -show_entries frame=height -of default=nw=1 played";
+        let mut ffprobe = Command::new("ffprobe");
+        let output = ffprobe.args(probe.split(' ')).current_dir(rig.path("")).output().unwrap();
+        assert!(output.stdout.ends_with(format!("height={height}\n").as_bytes()));
+    }
+    let recording = rig.output_of("export data --rendition 1");
+    assert!(pictures(rig, &recording).len() > 25 && !rig.logged().is_empty());
+    assert!(
+        !origin.said().contains("(unaligned_keyframes)") && !origin.said().contains("(no_sound)")
+    );
+}
+
+#[test]
+fn a_ladder_is_made_from_one_input_and_hls_lists_it() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (origin, url) = listening(&rig, &format!("{RTMP} --ladder 1Mbit,90p:300kbit"));
+    let publisher = format!("{CAMERA} {LIVE} -f flv {}", url.replace("KEY", "the-stream-key"));
+    let _encoder = go_live(&origin, || ffmpeg(&publisher));
+    assert_ladder_is_broadcast(&rig, &origin);
+
+    // A player that keeps to the second variant moves its viewer there.
+    let viewer = Viewer::recording(&rig.link(), "");
+    viewer.process.wait_to_say("quality 1 of 2");
+    let playlist = viewer.url().replace(".ts", ".m3u8");
+    let _player = Process::spawn(&mut ffmpeg(&format!("-i {playlist} -map 0:p:1 -f null -")));
+    viewer.process.wait_to_say("quality 2 of 2");
+}
+
+#[test]
+fn multitrack_rtmp_is_a_ladder() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let (origin, url) = listening(&rig, RTMP);
+    let tracks =
+        format!("-map 0:v -map 0:v -map 0:a {} {}", RUNGS[0], RUNGS[1].replace(":0", ":1"));
+    let url = url.replace("KEY", "the-stream-key");
+    let publisher = format!("{CAMERA} {tracks} {LIVE} -f flv {url}");
+    let _encoder = go_live(&origin, || recent_ffmpeg(&publisher));
+    assert_ladder_is_broadcast(&rig, &origin);
+}
+
+#[test]
+fn named_pipes_in_two_containers_are_a_ladder_whichever_is_opened_first() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let pipes = ["high", "low"].map(|it| rig.path(it));
+    Process::spawn(Command::new("mkfifo").args(&pipes)).succeeds();
+    let origin = rig.spawn(&format!("{ORIGIN} --input high --input low"));
+    let fragments = "-movflags frag_keyframe+empty_moov -frag_duration 100000 -f mp4";
+    let low = format!("{} {LIVE} {fragments} {}", RUNGS[1], pipes[1].display());
+    let high = format!("{} {LIVE} -f mpegts {}", RUNGS[0], pipes[0].display());
+    let _encoder = Process::spawn(&mut ffmpeg(&format!("-y {CAMERA} {low} {high}")));
+    origin.wait_to_say("Watch with");
+    assert_ladder_is_broadcast(&rig, &origin);
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
+use crate::containers::publishing_urls;
 use crate::ingest::{go_live, listening};
 use crate::rig::*;
 
@@ -170,4 +171,30 @@ fn launched_players_win_back_the_delay_of_a_stall() {
         watch(&seats, 4.0);
         seats.iter().filter(|seat| is_close(seat)).count() == seats.len()
     });
+}
+
+#[test]
+fn players_follow_their_viewers_to_another_rendition_when_theirs_stops() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let high = NumberedClip::encode(&rig, 0, 60);
+    let low = high.with_other_settings();
+    let inputs = "--input rtmp://127.0.0.1:0 --input rtmp://127.0.0.1:0";
+    let (origin, _) = listening(&rig, &format!("{inputs} --input-key {KEY}"));
+    let urls = publishing_urls(&origin);
+    let [top, _bottom] = [(&high, &urls[0]), (&low, &urls[1])]
+        .map(|(clip, url)| Process::spawn(&mut clip.publisher(url)));
+    let seats = PLAYERS.map(|player| Seat::with(&rig, player));
+    seats.iter().for_each(|seat| seat.viewer.process.wait_to_say("quality 1 of 2"));
+    wait_for_pictures(&seats);
+
+    drop(top);
+    origin.wait_to_say("(rendition_stopped)");
+    for seat in &seats {
+        let is_in_low = || seat.viewer.played().last().unwrap().rendition == Some(1);
+        wait_until("the viewer has switched", is_in_low);
+    }
+    watch(&seats, 4.0);
+    for (seat, seen) in seats.iter().zip(watch(&seats, 4.0)) {
+        assert!(seen.len() > 10 && seen.is_sorted_by_key(|it| it.1), "{}: {seen:?}", seat.name);
+    }
 }

@@ -1,10 +1,10 @@
 //! Demuxes H.264 and AAC from whole packets.
 
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, MAX_RENDITIONS};
 
 use super::packet::{AAC_STREAM, H264_STREAM, Packet, TICKS_MASK, read_timestamp};
 use crate::frame::{Elementary, Frame, TICKS_PER_S};
-use crate::{MAX_RENDITIONS, aac, h264};
+use crate::{aac, h264};
 
 /// A longer PES packet is dropped.
 const MAX_PES_BYTES: usize = 16 << 20;

@@ -1,5 +1,6 @@
 //! Serves the stream to media players, as one endless HTTP response each, or as HLS.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsFd;
@@ -11,11 +12,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use socket2::SockRef;
 use swarmcast_media::Format;
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, Rendition, TimeDelta};
 
 use super::hls::Segmenter;
 use super::request::{Method, Request, Resource, refuse};
 use super::sink::wait_for_room;
+use super::variants::Variants;
 use super::{Access, Cause, Outcome, PlayerCommand, Queue, Sink, queue};
 use crate::clock;
 
@@ -60,11 +62,30 @@ struct Audience {
     last_video: Option<Instant>,
     /// The first segment that is all from after the last stall.
     resumes_with: u64,
-    /// How many segments there were when a playlist was last given out.
-    listed: u64,
+    /// How many segments there were when each host was last given each playlist.
+    listed_to: BTreeMap<(IpAddr, Option<u8>), u64>,
+    variants: Variants,
+    /// When a player last got segments listed at the top address. It would not expect variants there.
+    gave_single: Option<Instant>,
 }
 
 impl Audience {
+    fn playlist(&mut self, now: Instant, host: IpAddr, variant: Option<u8>) -> Option<String> {
+        let segments = self.segments.playlist()?;
+        if variant.is_none() {
+            let must_be_single =
+                self.gave_single.is_some_and(|at| now - at < PLAYLIST_PATIENCE * 2);
+            match self.variants.playlist().filter(|_| !must_be_single) {
+                Some(variants) => return Some(variants),
+                None => self.gave_single = Some(now),
+            }
+        }
+        let listed = self.segments.next_number();
+        self.listed_to.retain(|_, earlier| *earlier == listed);
+        self.listed_to.insert((host, variant), listed);
+        Some(segments)
+    }
+
     fn is_silent(&self, now: Instant) -> bool {
         self.last_video.is_some_and(|at| now - at > STALL)
     }
@@ -111,6 +132,13 @@ impl HttpServer {
             recent.push(command.clone());
         }
         players.retain_mut(|player| player.push(command.clone()));
+    }
+
+    /// Tells HLS players of these, highest first, and returns the one that they ask for, if any.
+    pub fn offer_renditions(&self, renditions: &[Rendition]) -> Option<u8> {
+        let variants = &mut self.0.audience.lock().variants;
+        variants.renditions = renditions.into();
+        variants.wanted(clock::now())
     }
 
     /// Ends each response once its player has had what is queued.
@@ -178,11 +206,15 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
     match request.resource {
         _ if request.method == Method::Options => request.answer_preflight(&mut stream),
         Resource::Stream(format) => serve_stream(stream, &request, format, peer, shared),
-        Resource::Playlist => serve_playlist(stream, &request, shared),
+        Resource::Playlist => serve_playlist(stream, &request, peer, shared),
         Resource::Segment(number) => {
             let mut audience = shared.audience.lock();
             let segment = audience.segments.segment(number);
             audience.hls_heard = Some(clock::now());
+            request
+                .variant
+                .into_iter()
+                .for_each(|id| audience.variants.on_request(clock::now(), id));
             drop(audience);
             match segment {
                 Some(bytes) => request.answer(&mut stream, MPEG_TS, &bytes),
@@ -192,18 +224,22 @@ fn serve(mut stream: TcpStream, peer: SocketAddr, shared: &Shared) -> io::Result
     }
 }
 
-fn serve_playlist(mut stream: TcpStream, request: &Request, shared: &Shared) -> io::Result<()> {
-    let (began, listed) = (clock::now(), shared.audience.lock().listed);
+fn serve_playlist(
+    mut stream: TcpStream,
+    request: &Request,
+    peer: SocketAddr,
+    shared: &Shared,
+) -> io::Result<()> {
+    let began = clock::now();
+    let listed = shared.audience.lock().listed_to.get(&(peer.ip(), request.variant)).copied();
     let give_up = began + PLAYLIST_PATIENCE;
     loop {
         let (now, mut audience) = (clock::now(), shared.audience.lock());
         audience.hls_heard = Some(now);
-        let has_news = audience.segments.next_number() > listed || now - began > RELOAD_PATIENCE;
+        let has_news =
+            audience.segments.next_number() > listed.unwrap_or(0) || now - began > RELOAD_PATIENCE;
         let is_due = (has_news && !audience.is_stalled(now)) || now >= give_up;
-        let playlist = is_due.then(|| audience.segments.playlist()).flatten();
-        if playlist.is_some() {
-            audience.listed = audience.segments.next_number();
-        }
+        let playlist = is_due.then(|| audience.playlist(now, peer.ip(), request.variant)).flatten();
         drop(audience);
         match playlist {
             Some(text) => return request.answer(&mut stream, PLAYLIST, text.as_bytes()),

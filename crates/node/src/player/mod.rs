@@ -9,6 +9,7 @@ mod hls;
 mod http;
 mod request;
 mod sink;
+mod variants;
 mod writer;
 
 use std::ops::Range;

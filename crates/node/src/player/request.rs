@@ -19,6 +19,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub struct Request {
     pub(super) resource: Resource,
+    /// The rendition whose variant of HLS it is for.
+    pub(super) variant: Option<u8>,
     pub(super) method: Method,
     pub(super) knows_chunks: bool,
     /// The web origin that asks, which is one of those allowed.
@@ -53,6 +55,14 @@ impl Resource {
                 path.strip_prefix("/hls/")?.strip_suffix(".ts")?.parse().ok().map(Self::Segment)
             }
         }
+    }
+}
+
+/// Each variant has its playlist and segments in a folder such as `/r1`.
+fn split_variant(path: &str) -> (Option<u8>, &str) {
+    match path.as_bytes() {
+        [b'/', b'r', id @ b'0'..=b'9', b'/', ..] => (Some(id - b'0'), &path[3..]),
+        _ => (None, path),
     }
 }
 
@@ -99,9 +109,10 @@ impl Request {
             Some("OPTIONS") => Method::Options,
             _ => return Err("501 Not Implemented"),
         };
-        let resource = request.path.and_then(Resource::at).ok_or("404 Not Found")?;
+        let (variant, path) = split_variant(request.path.unwrap_or_default());
+        let resource = Resource::at(path).ok_or("404 Not Found")?;
         let (knows_chunks, origin) = (request.version > Some(0), origin.map(String::from));
-        Ok(Some(Self { resource, method, knows_chunks, origin }))
+        Ok(Some(Self { resource, variant, method, knows_chunks, origin }))
     }
 
     /// Replies with a body that is complete.

@@ -24,6 +24,15 @@ pub fn write(reading: &Reading) -> String {
             (_, None) => {}
         }
     }
+    for (nth, Figure { name, help, .. }) in reading.renditions.iter().take(1).flatten().enumerate()
+    {
+        let family = Family::<_, Gauge<f64, AtomicU64>>::default();
+        for (id, figures) in reading.renditions.iter().enumerate() {
+            let Some(value) = figures.get(nth).and_then(|it| it.value) else { continue };
+            family.get_or_create(&[("rendition", id.to_string())]).set(value);
+        }
+        registry.register(format!("rendition_{name}"), *help, family);
+    }
     let warnings = Family::<_, Gauge<f64, AtomicU64>>::default();
     for warning in &reading.warnings {
         warnings.get_or_create(&[("code", warning.code)]).set(1.0);

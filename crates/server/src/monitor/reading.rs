@@ -15,6 +15,9 @@ pub struct Reading {
     /// In JSON, each is a member under its name.
     #[serde(flatten, serialize_with = "by_name")]
     pub figures: Vec<Figure>,
+    /// The figures of each rendition, in the order of their numbers, if there are several.
+    #[serde(serialize_with = "each_by_name", skip_serializing_if = "Vec::is_empty")]
+    pub renditions: Vec<Vec<Figure>>,
     /// What it has dropped so far. In JSON, each count is under a name such as `child.timed_out`.
     #[serde(serialize_with = "by_reason")]
     pub drops: DropCounters,
@@ -51,6 +54,12 @@ fn by_name<S: Serializer>(figures: &[Figure], serializer: S) -> Result<S::Ok, S:
     let mut map = serializer.serialize_map(None)?;
     figures.iter().try_for_each(|it| map.serialize_entry(it.name, &it.value.map(Tidy)))?;
     map.end()
+}
+
+fn each_by_name<S: Serializer>(lists: &[Vec<Figure>], serializer: S) -> Result<S::Ok, S::Error> {
+    #[derive(serde::Serialize)]
+    struct Named<'a>(#[serde(serialize_with = "by_name")] &'a [Figure]);
+    serializer.collect_seq(lists.iter().map(|figures| Named(figures)))
 }
 
 fn by_reason<S: Serializer>(drops: &DropCounters, serializer: S) -> Result<S::Ok, S::Error> {

@@ -53,6 +53,15 @@ impl NumberedClip {
         Self { path, first }
     }
 
+    /// The same frames at a lower rate, in another profile and height, and with other sound.
+    pub fn with_other_settings(&self) -> Self {
+        let path = self.path.replace(".mkv", "-other.mkv");
+        let encoding = "-vf scale=iw:ih-8,setsar=1 -c:v libx264 -preset ultrafast -threads 1 -g 50 \
+            -b:v 200k -maxrate 200k -bufsize 200k -nal-hrd cbr -c:a aac -ar 48000 -ac 2";
+        Process::spawn(&mut ffmpeg(&format!("-i {} {encoding} {path}", self.path))).succeeds();
+        Self { path, first: self.first }
+    }
+
     pub fn publisher(&self, url: &str) -> Command {
         publisher(&self.path, url)
     }

@@ -21,6 +21,7 @@ pub struct Viewer {
 pub struct Event {
     pub event: String,
     pub generation: String,
+    pub rendition: Option<u8>,
     pub hash: Option<String>,
     pub bytes: Option<usize>,
     pub keyframe: Option<bool>,

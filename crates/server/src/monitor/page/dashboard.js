@@ -1,6 +1,6 @@
 // Fetches the origin's readings each second, and keeps the page up to date.
 
-import { panels } from "./panels.js";
+import { panels, renditionColumns } from "./panels.js";
 import { plot } from "./plot.js";
 
 const KEPT_MS = 3 * 3600 * 1000;
@@ -50,6 +50,20 @@ function drawPanel(panel, view) {
   timeAt.set(panel.id, plot(section.querySelector("svg"), panel, view));
 }
 
+function drawRenditions(renditions = []) {
+  const row = (tag, texts) => {
+    const cell = (textContent) => Object.assign(document.createElement(tag), { textContent });
+    const element = document.createElement("tr");
+    element.append(...texts.map(cell));
+    return element;
+  };
+  const cells = (it, id) => Object.values(renditionColumns).map((read) => read(it, id));
+  const rows = renditions.map((it, id) => row("td", cells(it, id)));
+  const table = byId("renditions").querySelector("table");
+  table.replaceChildren(row("th", Object.keys(renditionColumns)), ...rows);
+  byId("renditions").hidden = rows.length === 0;
+}
+
 function draw() {
   const locked = !byId("unlock").hidden;
   const lost = !locked && performance.now() - heard > LOST_AFTER_MS;
@@ -68,6 +82,7 @@ function draw() {
   document.title = `${warnings.length ? "⚠ " : ""}Swarmcast`;
   byId("panels").hidden = !latest;
   byId("panels").classList.toggle("stale", lost);
+  drawRenditions(latest?.renditions);
   if (latest) {
     const view = currentView();
     panels.forEach((panel) => drawPanel(panel, view));

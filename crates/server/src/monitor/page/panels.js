@@ -22,6 +22,15 @@ const spareWord = (it) =>
       : "spare";
 const several = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
+export const renditionColumns = {
+  Number: (_, id) => id,
+  Rate: (it) => rate(bits(it.input_bytes_per_second)),
+  Watching: (it) => count(it.viewers),
+  Waiting: (it) => count(it.queued_viewers),
+  "Upload needed": (it) => rate(bits(it.demand_bytes_per_second)),
+  Available: (it) => rate(bits(it.supply_bytes_per_second)),
+};
+
 // The first line of a panel is filled, and gives the headline unless the panel has its own.
 // An axis reaches at least to `least`, and starts at zero unless it hangs from a `ceiling`.
 export const panels = [

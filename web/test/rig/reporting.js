@@ -1,0 +1,81 @@
+// Viewers of three kinds that report each frame's number and height on their standard output, so
+// that one test can judge them all. Firefox needs no driver this way.
+
+import { writeFileSync } from "node:fs";
+import { createInterface } from "node:readline";
+import { SWARMCAST, scratchFolder } from "./broadcast.js";
+import { launch } from "./browser.js";
+import { BARCODE_BITS } from "./clip.js";
+
+/** Runs in the page. */
+function reportFrames(bits) {
+  const video = document.querySelector("swarmcast-player").shadowRoot.querySelector("video");
+  const context = new OffscreenCanvas(bits, 1).getContext("2d", { willReadFrequently: true });
+  let last = 0;
+  const look = () => {
+    video.requestVideoFrameCallback(look);
+    if (Date.now() - last < 100) return;
+    last = Date.now();
+    context.drawImage(video, 0, video.videoHeight - 5, video.videoWidth, 2, 0, 0, bits, 1);
+    const { data } = context.getImageData(0, 0, bits, 1);
+    let frame = 0;
+    for (let bit = 0; bit < bits; bit++) frame |= (data[4 * bit] > 128) << bit;
+    console.log(`frame ${frame} height ${video.videoHeight}`);
+  };
+  video.requestVideoFrameCallback(look);
+}
+
+export const reportingPage = (link) => `<!doctype html><script src="swarmcast.js"></script>
+  <swarmcast-player link="${link}" muted></swarmcast-player>
+  <script>(${reportFrames})(${BARCODE_BITS})</script>`;
+
+function note(sightings, line) {
+  const [, frame, height] = /frame (\d+) height (\d+)/.exec(line) ?? [];
+  if (frame) sightings.push({ at: Date.now(), frame: Number(frame), height: Number(height) });
+}
+
+const FIREFOX_PREFERENCES = {
+  "devtools.console.stdout.content": true,
+  "dom.security.https_first": false,
+  "network.proxy.type": 0,
+  "network.captive-portal-service.enabled": false,
+  "network.connectivity-service.enabled": false,
+  "network.manage-offline-status": false,
+};
+
+/** Each starts to watch on `host`, and returns a list that grows with what is seen. */
+export const VIEWERS = {
+  async Chromium(host, { url }) {
+    const [page, sightings] = [await (await launch(host)).newPage(), []];
+    page.on("console", (message) => note(sightings, message.text()));
+    await page.goto(url);
+    return Object.assign(sightings, { page });
+  },
+
+  Firefox(host, { url }) {
+    const [profile, sightings] = [scratchFolder(host.network), []];
+    const line = ([name, value]) => `user_pref("${name}", ${value});\n`;
+    writeFileSync(`${profile}/user.js`, Object.entries(FIREFOX_PREFERENCES).map(line).join(""));
+    const options = { env: { ...process.env, HOME: profile }, stdio: ["ignore", "pipe", "ignore"] };
+    const firefox = host.spawn("firefox-esr", ["--headless", "--profile", profile, url], options);
+    createInterface(firefox.stdout).on("line", (line) => note(sightings, line));
+    return sightings;
+  },
+
+  /** A decoder with no buffer, so any pause in what it is given counts as a freeze. */
+  "a native viewer"(host, { link }) {
+    const stdio = ["ignore", "pipe", "ignore"];
+    const viewer = host.spawn(SWARMCAST, ["watch", link, "--output", "-"], { stdio });
+    const command =
+      "-hide_banner -nostats -threads 1 -analyzeduration 1M -copyts -i - -vf showinfo -f null -";
+    const decoder = host.spawn("ffmpeg", command.split(" "), {
+      stdio: [viewer.stdout, "ignore", "pipe"],
+    });
+    const sightings = [];
+    createInterface(decoder.stderr).on("line", (line) => {
+      const [, frame, height] = /pts: *(\d+) .* s:\d+x(\d+)/.exec(line) ?? [];
+      note(sightings, `frame ${frame} height ${height}`);
+    });
+    return sightings;
+  },
+};
