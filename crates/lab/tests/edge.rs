@@ -79,9 +79,14 @@ fn an_outage_of_the_edge_costs_its_viewers_less_than_its_length_and_the_swarm_no
 
 #[test]
 fn with_no_edge_an_origin_with_room_serves_those_with_no_path_and_keeps_them_when_a_crowd_comes() {
-    let groups = [group("offices", 2, [3, 4], OFFICE), group("apps", 40, [20, 25], "nat = 'cone'")];
+    let groups = [
+        group("offices", 1, [3, 4], OFFICE),
+        group("desks", 1, [3, 4], "nat = 'no_udp'"),
+        group("apps", 40, [20, 25], "nat = 'cone'"),
+    ];
     let report = simulate(20_000, &groups, "");
     assert_within(&report, "groups.offices.on_time", 0.999..=1.0);
     assert_within(&report, "groups.offices.served", 0.9..=1.0);
+    assert_within(&report, "groups.desks.served", 0.9..=1.0);
     assert_within(&report, "groups.apps.on_time", 0.999..=1.0);
 }

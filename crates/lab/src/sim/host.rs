@@ -17,6 +17,7 @@ use crate::network::{
     AccessLink, Action, Change, HostId, HostKind, Protocol, Rng, RngStream, World,
 };
 use crate::prefetch;
+use crate::scenario::Nat;
 
 /// What the 4 MiB that a node asks for holds, with the kernel's overhead for each datagram.
 const SOCKET_BUFFER_DATAGRAMS: usize = 1800;
@@ -200,7 +201,8 @@ impl<'w> SimHost<'w> {
                 let launch = Launch { now, host, local, rng: &mut self.rng, ledger };
                 self.program = Some(context.factory.launch(launch));
                 let world = context.world;
-                let has_webrtc = world.has_tabs() && self.class != SenderClass::Edge;
+                let has_webrtc = (world.has_tabs() && self.class != SenderClass::Edge)
+                    || world.host(host).nat == Nat::NoUdp;
                 self.webrtc = (has_webrtc || host == HostId::ORIGIN)
                     .then(|| WebRtc::new(world, host, &self.link, now).into());
                 if let Some(edge) = world.edge().filter(|_| world.is_tab(host)) {

@@ -142,11 +142,15 @@ impl EdgeServer {
         (from, token): (SocketAddr, u64),
         rendition: u8,
         request: EdgeRequest,
-    ) -> Option<EdgeResponse> {
+    ) -> EdgeResponse {
         let holder = (from, request.holder);
         let Some(purpose) = request.purpose else {
             self.leases.iter_mut().for_each(|leases| leases.release(now, holder, request.drawn));
-            return None;
+            return EdgeResponse {
+                token,
+                retry_after: TimeDelta::ZERO,
+                decision: EdgeDecision::Released,
+            };
         };
         let decision = match self
             .feeds
@@ -159,7 +163,7 @@ impl EdgeServer {
         // A quick start is not asked for twice.
         let will_retry = !matches!(decision, EdgeDecision::Granted(_)) && purpose != Purpose::Start;
         self.refusals += u32::from(will_retry);
-        Some(EdgeResponse { token, retry_after: self.retry_after, decision })
+        EdgeResponse { token, retry_after: self.retry_after, decision }
     }
 
     fn grant(

@@ -398,14 +398,13 @@ impl Role for Origin {
             }
             Some(payload) => match payload.as_edge_request() {
                 Some((header, request, shown)) => {
-                    if self.tracker.admit_to_edge(now, from, header, shown, net)
-                        && let Some(reply) = self.edge.on_request(
+                    if self.tracker.admit_to_edge(now, from, header, shown, net) {
+                        let reply = self.edge.on_request(
                             now,
                             (from, header.token),
                             header.rendition,
                             request,
-                        )
-                    {
+                        );
                         self.tracker.send_unconnected(
                             from,
                             &TrackerMessage::EdgeResponse(reply),

@@ -149,6 +149,7 @@ impl Role for Subscription {
         self.mesh.trackers.on_connected(now, tracker);
         if tracker == self.mesh.origin() {
             self.flow.playout.clock.retry_now();
+            self.edge.iter_mut().for_each(|edge| edge.on_origin_connected(now));
         }
         self.next_tick = now;
     }

@@ -16,7 +16,7 @@ pub use address::{TabSecret, is_tab, tab_address};
 pub use signal::{Candidate, Description, is_signal};
 pub use signalling::{Signalling, Step};
 pub use websocket::{
-    SOCKET_IDLE_TIMEOUT, SocketAction, TrackerSocket, may_go_by_http, with_distance,
+    SOCKET_IDLE_TIMEOUT, SocketAction, TrackerSocket, UDP_PATIENCE, may_go_by_http, with_distance,
 };
 
 /// A tab plays this much sooner than it must, to leave time for the browser's own buffer.

@@ -5,7 +5,7 @@
 
 use super::is_signal;
 use crate::connection::unconnected_payload;
-use crate::wire::TrackerMessage;
+use crate::wire::{EdgeDecision, TrackerMessage};
 use crate::{Instant, TimeDelta};
 
 /// A tracker closes a WebSocket on which it has heard nothing for this long.
@@ -17,6 +17,9 @@ const LINGER: TimeDelta = TimeDelta::secs(3);
 const PATIENCE: TimeDelta = TimeDelta::secs(4);
 /// The least time between attempts, for a tracker that refuses them.
 const RETRY: TimeDelta = TimeDelta::millis(500);
+
+/// A native viewer that has had no reply by UDP for this long opens a WebSocket to the origin too.
+pub const UDP_PATIENCE: TimeDelta = TimeDelta::millis(1_500);
 
 /// Whether a datagram may go by WebSocket: tracker messages and signals may, but nothing of a connection.
 pub fn may_go_by_http(datagram: &[u8]) -> bool {
@@ -105,6 +108,10 @@ impl TrackerSocket {
         let State::Open { unanswered_since, needed_until } = &mut self.0 else { return };
         let wait = match unconnected_payload(datagram).and_then(TrackerMessage::parse) {
             Some(TrackerMessage::PeerResponse(response)) => response.retry_after,
+            Some(TrackerMessage::EdgeResponse(response)) => match response.decision {
+                EdgeDecision::Granted(grant) => grant.terms.duration,
+                _ => response.retry_after,
+            },
             _ => TimeDelta::ZERO,
         };
         let wait = if wait + LINGER < SOCKET_IDLE_TIMEOUT { wait } else { TimeDelta::ZERO };

@@ -65,7 +65,7 @@ wire_struct! {
         pub whole_stream: bool,
         /// Its present lease has not kept up with the stream.
         pub is_behind: bool,
-        /// `None` gives the lease back, and gets no response.
+        /// `None` gives the lease back.
         pub purpose: Option<Purpose>,
     }
 }
@@ -124,15 +124,19 @@ pub enum EdgeDecision {
     Full,
     /// There is nothing new to fetch.
     NoStream,
+    /// The lease has been given back.
+    Released,
 }
 
-/// One byte: 0 if it is granted, and then the `Grant`; 1 if the budget is spent; 2 if there is no stream.
+/// One byte: 0 if it is granted, and then the `Grant`; 1 if the budget is spent; 2 if there is no stream;
+/// 3 if it is released.
 impl Field<'_> for EdgeDecision {
     fn read(from: &mut Reader) -> Option<Self> {
         match from.u8()? {
             0 => from.field().map(Self::Granted),
             1 => Some(Self::Full),
             2 => Some(Self::NoStream),
+            3 => Some(Self::Released),
             _ => None,
         }
     }
@@ -142,6 +146,7 @@ impl Field<'_> for EdgeDecision {
             Self::Granted(grant) => grant.write(to.u8(0)),
             Self::Full => _ = to.u8(1),
             Self::NoStream => _ = to.u8(2),
+            Self::Released => _ = to.u8(3),
         }
     }
 }

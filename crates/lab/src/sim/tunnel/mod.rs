@@ -15,7 +15,8 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::connection::{EgressLimiter, Transmit};
 use swarmcast_proto::webrtc::{
-    CHANNEL_OVERHEAD, Candidate, Description, Signalling, Step, is_signal, is_tab, may_go_by_http,
+    CHANNEL_OVERHEAD, Candidate, Description, Signalling, Step, UDP_PATIENCE, is_signal, is_tab,
+    may_go_by_http,
 };
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -52,6 +53,8 @@ pub trait Wire {
 pub struct Tunnel {
     id: HostId,
     in_tab: bool,
+    /// From when a native viewer whose UDP is blocked reaches the origin as a tab does.
+    gives_up_on_udp: Instant,
     /// A tracker's allowance for HTTPS and STUN.
     stranger_budget: Option<EgressLimiter>,
     tracker_links: TrackerLinks,
@@ -105,6 +108,11 @@ impl Tunnel {
         Self {
             id,
             in_tab,
+            gives_up_on_udp: if world.host(id).nat == Nat::NoUdp {
+                now + UDP_PATIENCE
+            } else {
+                Instant::NEVER
+            },
             stranger_budget: cap.map(|cap| EgressLimiter::new(cap, now)),
             tracker_links: TrackerLinks::new(cap.is_some()),
             origin: world.server_address(HostId::ORIGIN),
@@ -206,7 +214,13 @@ impl Tunnel {
         wire: &mut impl Wire,
     ) {
         let real = stand_in::real(to);
-        if !self.in_tab && !is_tab(to) {
+        if !self.in_tab
+            && now >= self.gives_up_on_udp
+            && to == self.origin
+            && may_go_by_http(datagram)
+        {
+            self.tracker_links.send(now, to, datagram);
+        } else if !self.in_tab && !is_tab(to) {
             wire.send(real, datagram, omitted);
         } else if self.tracker_links.is_open(to) && may_go_by_http(datagram) {
             self.tracker_links.send(now, to, datagram);

@@ -135,7 +135,8 @@ impl Lease {
         response: &EdgeResponse,
         jitter: f64,
     ) -> Option<Grant> {
-        let (_, asked, (purpose, whole_stream)) = self.unanswered.take()?;
+        let (_, asked, (purpose, whole_stream)) =
+            self.unanswered.take_if(|_| response.decision != EdgeDecision::Released)?;
         self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
         let EdgeDecision::Granted(grant) = response.decision else {
             self.next_request = now + response.retry_after.max(RETRY).scaled(jitter);
