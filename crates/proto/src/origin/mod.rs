@@ -157,6 +157,7 @@ impl Origin {
         for generation in self.signer.recorded(id) {
             self.edge.push(&generation);
             let seeder = &mut self.seeders[usize::from(generation.id().epoch.rendition)];
+            seeder.recorded = Some((generation.id().epoch.run(), generation.manifest().time));
             seeder.queue.push(began + generation.manifest().time, generation);
         }
     }
@@ -216,11 +217,10 @@ impl Origin {
 
     /// The rate of each rendition, or zero for one that has stopped while others go on.
     fn live_rates(&self) -> Vec<Rate> {
-        let newest = |it: &Seeder| it.cache.newest().map(|it| (it.id.epoch.run(), it.time));
-        let latest = self.seeders.iter().filter_map(newest).max();
+        let latest = self.seeders.iter().filter_map(|it| it.recorded).max();
         let stopped = latest.map(|(epoch, time)| (epoch, time - STOPPED_AFTER));
         let rate =
-            |it: &Seeder| if newest(it) >= stopped { it.cache.bitrate() } else { Rate::ZERO };
+            |it: &Seeder| if it.recorded >= stopped { it.cache.bitrate() } else { Rate::ZERO };
         self.seeders.iter().map(rate).collect()
     }
 
@@ -429,7 +429,8 @@ impl Role for Origin {
         if now >= self.next_tick {
             self.tick(now, net);
         }
-        self.seeders.iter_mut().for_each(|it| it.on_timer(now, net));
+        let has_children = self.seeders.iter().any(|it| it.sender.leased() > 0);
+        self.seeders.iter_mut().for_each(|it| it.on_timer(now, has_children, net));
         self.tracker.on_timer(now, net);
         self.tell_time(now, net);
         // Each paces itself by all that has been sent, so the first has priority. The last is the lightest.

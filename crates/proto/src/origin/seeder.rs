@@ -14,7 +14,7 @@ use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::stream::mean_rate::MeanRate;
 use crate::tuning::{HIGH_FANOUT_STREAMS, TICK};
-use crate::{GenerationId, Instant, Lanes, Net, Rate};
+use crate::{Epoch, GenerationId, Instant, Lanes, Net, Rate, TimeDelta};
 
 /// One IP prefix may have a slot for every this many lanes: about one slot in seven.
 const LANES_PER_PREFIX_CHILD: usize = 64;
@@ -27,6 +27,8 @@ pub(super) struct Seeder {
     pub cap: Rate,
     pub mean_rate: MeanRate,
     pub published: u64,
+    /// The run and the date of its latest durable generation.
+    pub recorded: Option<(Epoch, TimeDelta)>,
     /// The oldest generation that did not get out, while there is no child to send it to.
     unseeded: Option<u32>,
     /// Recent pushes, oldest first, and when each began.
@@ -59,6 +61,7 @@ impl Seeder {
             cap: config.cap,
             mean_rate: MeanRate::default(),
             published: 0,
+            recorded: None,
             unseeded: None,
             pushed: VecDeque::new(),
             confirmed: GenerationId::default(),
@@ -80,9 +83,9 @@ impl Seeder {
         self.retransmit(now, signer);
     }
 
-    /// Publishes what is due.
-    pub fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
-        self.queue.note_children(now, self.sender.leased() > 0);
+    /// Publishes what is due. The origin `has_children` if any rendition has.
+    pub fn on_timer(&mut self, now: Instant, has_children: bool, net: &mut impl Net) {
+        self.queue.note_children(now, has_children);
         while let Some(released) = self.queue.pop(now) {
             self.publish(now, released, net);
         }

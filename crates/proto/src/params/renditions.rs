@@ -11,18 +11,22 @@ params! {
         /// Above this load, those who upload less than they watch move down.
         overload: f64 = 1.05,
         /// Strong viewers also carry a lower rendition whose swarm is above this load.
-        help_load: f64 = 0.85,
+        help_load: f64 = 0.75,
+        /// The lowest rendition is kept ready for this share of a higher one's audience to come down.
+        standby_share: f64 = 0.03,
+        /// The `gain` for helping. Too many helpers only use upload that was idle, and too few leave a queue.
+        help_urgency: f64 = 1.5,
         /// They stop once it is below this.
-        relieved_load: f64 = 0.55,
+        relieved_load: f64 = 0.5,
         /// They give it at most this share of their uplink.
         help_share: f64 = 0.5,
         /// That must carry it this many times over, since they take it once.
         help_gain: f64 = 3.0,
         /// How often a viewer considers a move, on average.
-        review_interval: TimeDelta = TimeDelta::secs(4),
+        review_interval: TimeDelta = TimeDelta::secs(2),
         /// The share of the moves that would fit that all viewers together make in one review.
         /// Loads are seconds old, so with much more the crowd would overshoot.
-        gain: f64 = 0.4,
+        gain: f64 = 0.2,
         /// The least time from one switch to a move up.
         hold_time: TimeDelta = TimeDelta::secs(10),
         /// After a move up has failed, the next waits twice as long, up to this.

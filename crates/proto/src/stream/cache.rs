@@ -53,6 +53,11 @@ impl GenerationCache {
         self.keep = keep;
     }
 
+    /// Sets the stream's rate, until a manifest does.
+    pub fn expect_bitrate(&mut self, bitrate: Rate) {
+        self.bitrate = bitrate;
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.epoch
     }

@@ -29,7 +29,7 @@ use crate::wire::{
     Upstream, Versions,
 };
 use crate::{
-    Fidelity, Generation, GenerationId, Instant, Lanes, Manifest, Net, StreamKey, TimeDelta,
+    Fidelity, Generation, GenerationId, Instant, Lanes, Manifest, Net, Rate, StreamKey, TimeDelta,
 };
 
 /// A manifest from before we tuned in, and this much older than the newest, is no news to children.
@@ -84,12 +84,14 @@ impl Flow {
         flow
     }
 
-    /// Starts from what the same viewer's flow of another rendition knows. It has wanted this one `since` then.
-    pub fn inherit(&mut self, other: &Self, since: Instant) {
+    /// Starts from what the same viewer's flow of another rendition knows. This one has about this
+    /// `bitrate`, and has been wanted `since` then.
+    pub fn inherit(&mut self, other: &Self, bitrate: Rate, since: Instant) {
+        self.receiver.cache.expect_bitrate(bitrate);
         self.max_delay = other.max_delay;
         self.receiver.cache.set_keep(self.max_delay);
         self.playout.inherit(&other.playout, since);
-        self.upload.inherit(&other.upload);
+        self.upload.inherit(&other.upload, bitrate);
     }
 
     /// When [`Self::flush`] next has something to do.

@@ -90,15 +90,18 @@ impl Upload {
     }
 
     /// Starts from the measurement that the same viewer has made for another rendition.
-    pub fn inherit(&mut self, other: &Self) {
+    pub fn inherit(&mut self, other: &Self, bitrate: Rate) {
+        self.bitrate = bitrate;
         if other.upload_lanes().is_some() {
             self.prober.skip();
             self.uplink.on_probed(other.uplink.estimate());
         }
+        self.apply();
     }
 
     pub fn set_share(&mut self, share: f64) {
         self.share = share;
+        self.apply();
     }
 
     /// What it would offer to a swarm that had all of it.

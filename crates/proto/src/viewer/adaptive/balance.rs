@@ -60,10 +60,21 @@ impl Outlook<'_> {
             .then(|| (Move::Switch(to.id), self.chance(excess / relief)))
     }
 
+    /// The demand of a lower rendition that is to be provided for.
+    fn with_standby(&self, rung: &Rung) -> Rung {
+        let is_lowest = self.ladder.live().next_back().is_some_and(|it| it.id == rung.id);
+        let standby = if is_lowest { self.own.demand * self.params.standby_share } else { 0.0 };
+        Rung { demand: rung.demand + standby, ..*rung }
+    }
+
     /// To carry the most loaded of the lower renditions, with upload that our own swarm can spare.
     pub fn start_helping(&self) -> Option<(Move, f64)> {
         let params = self.params;
-        let lower = self.ladder.live().filter(|it| it.bitrate < self.own.bitrate);
+        let lower = self
+            .ladder
+            .live()
+            .filter(|it| it.bitrate < self.own.bitrate)
+            .map(|it| self.with_standby(it));
         let to = lower.max_by(|a, b| a.load().total_cmp(&b.load()))?;
         let offer = self.uplink.scaled(params.help_share);
         let needed = -to.room(params.help_load) / to.surplus(offer);
@@ -71,12 +82,16 @@ impl Outlook<'_> {
         let is_worthwhile =
             offer.ratio(to.price()) >= params.help_gain && to.load() > self.own.load();
         is_worthwhile.then(|| {
-            (Move::Help(to.id, params.help_share), self.chance(needed.min(spared.floor())))
+            (
+                Move::Help(to.id, params.help_share),
+                self.chance((needed * params.help_urgency / params.gain).min(spared.floor())),
+            )
         })
     }
 
     /// To stop carrying a rendition whose swarm would do without us, or when our own needs us more.
     pub fn stop_helping(&self, helped: &Rung) -> Option<(Move, f64)> {
+        let helped = self.with_standby(helped);
         let given = helped.surplus(self.uplink.scaled(self.params.help_share));
         let is_relieved =
             helped.load() < self.params.relieved_load && helped.room(self.params.help_load) > given;

@@ -1,5 +1,6 @@
 //! Beginning and ending a viewer's second subscription.
 
+use super::Rendition;
 use crate::viewer::discovery::join::JoinEvent;
 use crate::viewer::{Refusal, Subscription, ViewerConfig};
 use crate::{Instant, Net};
@@ -11,13 +12,13 @@ impl Subscription {
         &self,
         now: Instant,
         config: ViewerConfig,
-        rendition: u8,
+        rendition: Rendition,
         since: Instant,
     ) -> Self {
         let mut other =
-            Self::new(ViewerConfig { origin: self.mesh.origin(), ..config }, rendition, now);
+            Self::new(ViewerConfig { origin: self.mesh.origin(), ..config }, rendition.id, now);
         other.mesh.trackers.inherit(&self.mesh.trackers);
-        other.flow.inherit(&self.flow, since);
+        other.flow.inherit(&self.flow, rendition.bitrate, since);
         other.use_credential(now);
         other
     }

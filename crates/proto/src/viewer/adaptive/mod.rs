@@ -28,6 +28,7 @@ use super::{
 };
 use crate::diagnostics::Diagnostic;
 use crate::edge::{HttpSources, Response};
+use crate::tuning::ASSUMED_BITRATE;
 use crate::wire::Reach;
 use crate::{Instant, Net, Profile, Rate, TimeDelta};
 
@@ -161,7 +162,8 @@ impl Viewer {
     fn fork(&mut self, now: Instant, rendition: u8, http: HttpSources) -> Subscription {
         let config = ViewerConfig { seed: self.rng.random(), http, ..self.config.clone() };
         let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
-        self.current.fork(now, config, rendition, since)
+        let bitrate = self.policy.ladder.get(rendition).map_or(ASSUMED_BITRATE, |it| it.bitrate);
+        self.current.fork(now, config, Rendition { id: rendition, bitrate }, since)
     }
 
     fn end(&mut self, now: Instant, mut subscription: Subscription, net: &mut impl Net) {

@@ -47,8 +47,8 @@ pub(super) struct Policy {
     /// When the origin last sent it.
     informed: Instant,
     pub pinned: Option<u8>,
-    /// What the downlink carried when it was last full.
-    downlink: Option<Rate>,
+    /// What the downlink carried when it was last full, and when that was.
+    downlink: Option<(Rate, Instant)>,
     settled: Instant,
     /// When the last switch or failed attempt was, and how long after it to wait for a move up.
     hold: (Instant, TimeDelta),
@@ -76,7 +76,7 @@ impl Policy {
 
     /// The highest rate that the downlink is known to leave room for.
     fn ceiling(&self) -> Rate {
-        self.downlink.map_or(UNLIMITED, |it| it.scaled(1.0 / self.params.downlink_headroom))
+        self.downlink.map_or(UNLIMITED, |(it, _)| it.scaled(1.0 / self.params.downlink_headroom))
     }
 
     /// Where a newcomer that has asked for `rendition` should go instead. If it has been turned away
@@ -115,8 +115,8 @@ impl Policy {
     /// A second stream has been given up. If it filled the downlink, that carried `downlink`.
     pub fn on_failed(&mut self, now: Instant, downlink: Option<Rate>) {
         self.hold = (now, (self.hold.1 * 2).min(self.params.max_hold_time));
-        if downlink.is_some() {
-            (self.downlink, self.settled) = (downlink, now + SETTLING);
+        if let Some(capacity) = downlink {
+            (self.downlink, self.settled) = (Some((capacity, now)), now + SETTLING);
         }
     }
 
@@ -155,10 +155,9 @@ impl Policy {
             return None;
         }
         self.next_review = now + params.review_interval.scaled(rng.random_range(0.5..1.5));
-        let has_improved = self.downlink.is_some_and(|it| seen.downlink.1 > it.scaled(IMPROVED));
-        if has_improved || now > self.hold.0 + params.max_hold_time {
-            self.downlink = None;
-        }
+        self.downlink.take_if(|&mut (capacity, since)| {
+            seen.downlink.1 > capacity.scaled(IMPROVED) || now - since > params.max_hold_time
+        });
 
         let outlook = Outlook { params, ladder: &self.ladder, own: &own, uplink: seen.uplink };
         let is_free = self.pinned.is_none();
@@ -181,7 +180,7 @@ impl Policy {
         let is_too_slow = seen.state.0 == State::Refused(Refusal::DownlinkTooSlow)
             || (now >= self.settled && seen.downlink.0.is_some_and(is_short));
         if is_too_slow {
-            self.downlink = seen.downlink.0.or(Some(own.bitrate));
+            self.downlink = Some((seen.downlink.0.unwrap_or(own.bitrate), now));
         }
         let is_turned_away = match seen.state {
             (State::Refused(Refusal::Shed), _) => true,
