@@ -226,7 +226,7 @@ impl Origin {
 
     /// Shares the cap among the renditions, by their rates and their audiences.
     fn share_cap(&mut self, rates: &[Rate]) {
-        let viewers = self.renditions().into_iter().map(|(_, it)| it.watching as f64);
+        let viewers = self.renditions().into_iter().map(|(_, it)| it.demand.ratio(it.demand_each));
         let (viewers, floor): (Vec<_>, _) =
             (viewers.collect(), self.config.params.renditions.origin_floor);
         let all = viewers.iter().sum::<f64>().max(1.0);

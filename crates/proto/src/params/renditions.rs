@@ -35,8 +35,6 @@ params! {
         switch_timeout: TimeDelta = TimeDelta::secs(12),
         /// A viewer that is turned away waits this long, for the edge or for its uplink's measure, before it tries a lower rendition.
         refusal_patience: TimeDelta = TimeDelta::millis(2_000),
-        /// With nothing played for this long, it tries another, in case its own has stopped.
-        stall_patience: TimeDelta = TimeDelta::secs(3),
         /// It steps down once its downlink carries less than this share of the rendition's rate.
         downlink_shortfall: f64 = 0.85,
         /// It then takes one that the downlink carries this many times over.

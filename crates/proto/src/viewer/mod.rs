@@ -52,7 +52,7 @@ struct Subscription {
     edge: Option<Box<EdgeClient>>,
     /// What its owner said that it may upload, which is all that a relay has to go by.
     max_upload: Option<Rate>,
-    /// The viewer may yet give it up, so it takes no children.
+    /// The viewer's uplink still serves another rendition, so it takes no children.
     is_on_trial: bool,
     next_tick: Instant,
 }

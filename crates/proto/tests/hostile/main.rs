@@ -6,6 +6,7 @@ mod forgeries;
 mod memory;
 mod neighbours;
 mod origin_disasters;
+mod renditions;
 mod rig;
 mod tickets;
 mod versions;

@@ -35,6 +35,9 @@ use crate::{Instant, Net, Profile, Rate, TimeDelta};
 /// With nothing played for this long, a switch does not wait for the old rendition's next keyframe.
 const SILENCE: TimeDelta = TimeDelta::millis(700);
 
+/// What a swarm keeps of the uplink of a viewer that is about to leave it.
+const LEAVING_SHARE: f64 = 0.05;
+
 /// One member of the audience.
 pub struct Viewer {
     config: ViewerConfig,
@@ -159,9 +162,14 @@ impl Viewer {
         std::iter::once(&mut self.current).chain(next).chain(&mut self.helping)
     }
 
-    fn fork(&mut self, now: Instant, rendition: u8, http: HttpSources) -> Subscription {
+    fn fork(
+        &mut self,
+        now: Instant,
+        rendition: u8,
+        since: Instant,
+        http: HttpSources,
+    ) -> Subscription {
         let config = ViewerConfig { seed: self.rng.random(), http, ..self.config.clone() };
-        let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
         let bitrate = self.policy.ladder.get(rendition).map_or(ASSUMED_BITRATE, |it| it.bitrate);
         self.current.fork(now, config, Rendition { id: rendition, bitrate }, since)
     }
@@ -182,6 +190,7 @@ impl Viewer {
             self.end(now, other, net);
         }
         self.current.flow.upload.set_share(1.0);
+        self.current.flow.playout.set_least_delay(TimeDelta::ZERO);
     }
 
     /// Plays from `subscription` from now on. The old one had been played up to the keyframe `at`.
@@ -208,7 +217,8 @@ impl Viewer {
 
     fn replace(&mut self, now: Instant, rendition: u8, net: &mut impl Net) {
         self.end_others(now, net);
-        let subscription = self.fork(now, rendition, self.config.http);
+        let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
+        let subscription = self.fork(now, rendition, since, self.config.http);
         self.make_current(now, subscription, None, net);
     }
 
@@ -261,8 +271,21 @@ impl Viewer {
         let Some(switch) = &mut self.switch else { return };
         while let Some(event) = poll_event(&mut switch.subscription) {
             match event {
-                Event::State(state) => switch.state = state,
-                Event::Play { .. } | Event::Skip { .. } => switch.hold(now, event),
+                Event::State(state) => {
+                    switch.state = state;
+                    // The uplink moves as soon as there is something to forward. If it waited for the
+                    // switch, a crowd that moved together would have nobody to feed it.
+                    if state == State::Live {
+                        switch.subscription.is_on_trial = false;
+                        self.current.flow.upload.set_share(LEAVING_SHARE);
+                    }
+                }
+                Event::Play { delay, .. } => {
+                    // Easing into a longer delay beforehand spares the player a pause at the switch.
+                    self.current.flow.playout.set_least_delay(delay);
+                    switch.hold(now, event);
+                }
+                Event::Skip { .. } => switch.hold(now, event),
                 event => self.events.push_back(event),
             }
         }
@@ -290,12 +313,11 @@ impl Viewer {
             return self.carry_every_rendition(now);
         }
         self.check_others(now, net);
-        let played = self.splicer.last_play().filter(|&(at, _)| at >= self.subscribed);
         let download = &self.current.flow.download;
         let situation = Situation {
             rendition: self.current.rendition(),
             state: (self.state.0, now - self.state.1),
-            since_play: played.map(|(at, _)| now - at),
+            has_played: self.splicer.last_play().is_some_and(|(at, _)| at >= self.subscribed),
             uplink: self.current.flow.upload.offered(),
             downlink: (download.capacity(), download.peak()),
             is_switching: self.switch.is_some(),
@@ -305,12 +327,12 @@ impl Viewer {
             Some(Decision::Replace(rendition)) => self.replace(now, rendition, net),
             Some(Decision::Make(Move::Switch(rendition))) => {
                 self.end_others(now, net);
-                let mut subscription = self.fork(now, rendition, self.config.http);
+                let mut subscription = self.fork(now, rendition, now, self.config.http);
                 subscription.is_on_trial = true;
                 self.switch = Some(Box::new(Switch::new(subscription, now)));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {
-                let mut helper = self.fork(now, rendition, HttpSources::None);
+                let mut helper = self.fork(now, rendition, now, HttpSources::None);
                 helper.flow.upload.set_share(share);
                 self.current.flow.upload.set_share(1.0 - share);
                 self.helping.push(helper);
@@ -341,7 +363,7 @@ impl Viewer {
         let total: Rate = renditions.iter().map(|it| it.bitrate).sum();
         for Rendition { id, bitrate } in renditions {
             if self.all().all(|it| it.rendition() != id) {
-                let helper = self.fork(now, id, HttpSources::None);
+                let helper = self.fork(now, id, now, HttpSources::None);
                 self.helping.push(helper);
             }
             let carrier = self.all_mut().filter(|it| it.rendition() == id);

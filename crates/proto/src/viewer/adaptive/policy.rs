@@ -23,8 +23,8 @@ pub(super) struct Situation {
     pub rendition: u8,
     /// What its subscription last reported, and for how long that has been so.
     pub state: (State, TimeDelta),
-    /// How long ago it last played, if it has in this rendition.
-    pub since_play: Option<TimeDelta>,
+    /// It has played some of this rendition.
+    pub has_played: bool,
     pub uplink: Rate,
     /// The downlink's capacity, if it has lately been full, and the fastest that packets have come.
     pub downlink: (Option<Rate>, Rate),
@@ -127,6 +127,10 @@ impl Policy {
         rng: &mut impl Rng,
     ) -> Option<Decision> {
         let own = *self.ladder.get(seen.rendition)?;
+        if own.has_stopped() {
+            let best = self.ladder.best(self.ceiling(), seen.uplink, self.params.target_load)?;
+            return Some(Decision::Replace(best.id));
+        }
         if let Some(lower) = self.escape(now, &own, seen) {
             return Some(Decision::Replace(lower));
         }
@@ -134,24 +138,11 @@ impl Policy {
             return None;
         }
         let params = self.params;
-        let is_stalled = seen.since_play.is_some_and(|it| it > params.stall_patience);
         let is_held = now < self.hold.0 + self.hold.1;
-        if own.has_stopped() {
-            return Some(Decision::Replace(
-                self.ladder.best(self.ceiling(), seen.uplink, params.target_load)?.id,
-            ));
-        }
-        if is_stalled {
-            let mut others = self.ladder.live().filter(|it| it.id != own.id);
-            let other =
-                others.clone().find(|it| it.bitrate <= own.bitrate).or(others.next_back())?;
-            self.next_review = now + params.review_interval;
-            return Some(Decision::Make(Move::Switch(other.id)));
-        }
         if let Some(pinned) = self.pinned_rung().filter(|it| it.id != own.id) {
             return (!is_held).then_some(Decision::Make(Move::Switch(pinned.id)));
         }
-        if seen.since_play.is_none() || now - self.informed > FRESH {
+        if !seen.has_played || now - self.informed > FRESH {
             return None;
         }
         self.next_review = now + params.review_interval.scaled(rng.random_range(0.5..1.5));

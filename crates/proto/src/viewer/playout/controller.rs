@@ -50,6 +50,10 @@ impl PlayoutController {
         self.playout.set_max_delay(max_delay);
     }
 
+    pub fn set_least_delay(&mut self, delay: TimeDelta) {
+        self.playout.delay.floor = delay;
+    }
+
     pub fn inherit(&mut self, other: &Self, since: Instant) {
         self.clock = other.clock.clone();
         self.set_max_delay(other.max_delay);

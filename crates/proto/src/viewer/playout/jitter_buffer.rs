@@ -11,6 +11,7 @@ const GROWTH: f64 = 0.25;
 pub(crate) struct JitterBuffer {
     params: &'static PlayoutParams,
     current: TimeDelta,
+    pub floor: TimeDelta,
     ceiling: TimeDelta,
     adjusted: Instant,
     /// The usual age of a generation when it is verified, once one has been.
@@ -26,6 +27,7 @@ impl JitterBuffer {
         Self {
             params,
             current: ceiling,
+            floor: TimeDelta::ZERO,
             ceiling,
             adjusted: now,
             usual: None,
@@ -45,7 +47,9 @@ impl JitterBuffer {
     pub fn target(&self) -> TimeDelta {
         let slowest = self.slowest[0].max(self.slowest[1]);
         let spread = (slowest - self.usual_age() - self.params.headroom).max(TimeDelta::ZERO);
-        (slowest + self.params.margin + spread.scaled(self.params.spread_margin)).min(self.ceiling)
+        (slowest + self.params.margin + spread.scaled(self.params.spread_margin))
+            .max(self.floor)
+            .min(self.ceiling)
     }
 
     pub fn usual_age(&self) -> TimeDelta {

@@ -17,7 +17,7 @@ use swarmcast_proto::*;
 pub use self::host::{Host, Program};
 use self::promises::Promises;
 use self::rogue::{Squatter, Tapped};
-pub use self::studio::{KEYFRAME_INTERVAL, Studio};
+pub use self::studio::{FRAME, KEYFRAME_INTERVAL, Studio, filmed_at, filmed_until};
 
 pub const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 pub const CAP: Rate = Rate::kbps(6_000);
@@ -223,6 +223,11 @@ impl Swarm {
     pub fn origin(&mut self) -> (&mut Tapped<Origin>, &mut Studio) {
         let Program::Origin(node, studio) = &mut self.host(ORIGIN).program else { unreachable!() };
         (node.role_mut(), studio)
+    }
+
+    pub fn viewer(&mut self, at: SocketAddr) -> &mut Viewer {
+        let Program::Viewer(node) = &mut self.host(at).program else { panic!("no viewer") };
+        &mut node.role_mut().role
     }
 
     pub fn stats(&self, viewer: SocketAddr) -> ViewerStats {

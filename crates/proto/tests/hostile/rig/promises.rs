@@ -6,14 +6,14 @@ use std::net::SocketAddr;
 use swarmcast_proto::{Event, Generation, GenerationId, Instant, Rate, TimeDelta};
 
 use super::MAX_DELAY;
-use super::studio::filmed_at;
+use super::studio::{filmed_at, filmed_until};
 
 #[derive(Default)]
 pub struct Promises {
     /// Everything that any origin has signed.
     signed: BTreeMap<GenerationId, Generation>,
     pub durable: BTreeMap<GenerationId, Generation>,
-    played: BTreeMap<SocketAddr, GenerationId>,
+    played: BTreeMap<SocketAddr, Generation>,
     /// What each origin's address has sent in the last second, and the sum.
     egress: BTreeMap<SocketAddr, (VecDeque<(Instant, u64)>, u64)>,
     /// The only addresses that may be banned.
@@ -37,7 +37,14 @@ impl Promises {
             Event::Play { generation, .. } => {
                 let id = generation.id();
                 assert_eq!(self.durable.get(&id).map(Generation::bytes), Some(generation.bytes()));
-                assert!(self.played.insert(viewer, id) < Some(id), "{id} is out of order");
+                let is_in_order =
+                    self.played.insert(viewer, generation.clone()).is_none_or(|last| {
+                        match last.id().epoch.rendition == id.epoch.rendition {
+                            true => last.id() < id,
+                            false => filmed_until(&last) < filmed_at(generation),
+                        }
+                    });
+                assert!(is_in_order, "{id} is out of order");
                 assert!(now - filmed_at(generation) <= MAX_DELAY, "{id} was played late");
             }
             Event::Verified { id, .. } => assert!(self.durable.contains_key(id)),

@@ -6,7 +6,7 @@ use swarmcast_proto::{Generation, Instant, Origin, TimeDelta};
 
 use super::promises::Promises;
 
-const FRAME: TimeDelta = TimeDelta::millis(20);
+pub const FRAME: TimeDelta = TimeDelta::millis(20);
 pub const KEYFRAME_INTERVAL: TimeDelta = TimeDelta::secs(1);
 /// 13 packets a frame is about 1 Mbit/s.
 const FRAME_LEN: usize = 13 * 188;
@@ -18,9 +18,19 @@ pub fn filmed_at(generation: &Generation) -> Instant {
     Instant::from_micros(i64::from_be_bytes(*generation.bytes().first_chunk().unwrap()))
 }
 
+/// The same for its last byte.
+pub fn filmed_until(generation: &Generation) -> Instant {
+    let last = generation.bytes().rchunks(188).next().unwrap();
+    Instant::from_micros(i64::from_be_bytes(*last.first_chunk().unwrap()))
+}
+
 #[derive(Default)]
 pub struct Studio {
     pub camera_off: bool,
+    /// The packets in a frame of each rendition after the first, or 0 while it is off.
+    pub ladder: Vec<usize>,
+    /// Each rendition's input is dated this much earlier than the last one's.
+    pub skew: TimeDelta,
     /// How long input takes to get from the camera to the origin, which is told its true date.
     pub backlog: TimeDelta,
     pub disk_stalled: bool,
@@ -44,6 +54,10 @@ impl Studio {
             frame.chunks_mut(188).for_each(|it| it[..8].copy_from_slice(&micros.to_be_bytes()));
             let is_keyframe = micros % KEYFRAME_INTERVAL.as_micros() == 0;
             origin.ingest_dated(now, came, &frame, is_keyframe);
+            for (&packets, rendition) in self.ladder.iter().zip(1..).filter(|it| *it.0 > 0) {
+                let came = came - self.skew * i64::from(rendition);
+                origin.ingest_rendition(now, rendition, came, &frame[..packets * 188], is_keyframe);
+            }
         }
         while let Some(generation) = origin.poll_record() {
             promises.on_signed(&generation);

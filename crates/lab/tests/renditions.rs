@@ -1,0 +1,53 @@
+//! Small swarms with three renditions, simulated.
+
+use std::num::NonZeroUsize;
+
+use swarmcast_lab::report::Report;
+use swarmcast_lab::sim;
+
+const WORLD: &str = "
+duration_s = 70
+stream = { bitrate_kbps = 2000, renditions_kbps = [2000, 1000, 450] }
+origin = { cap_kbps = 20_000, region = 'near' }
+network = { loss = 0.03, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = [[30, 110], [110, 50]] }
+";
+
+fn simulate(viewers: &str) -> Report {
+    let scenario = format!("{WORLD}viewers = [{viewers}]").parse().unwrap();
+    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(2), ..Default::default() };
+    let report = sim::run(&scenario, &options).unwrap();
+    assert_eq!(report.violations.total(), 0);
+    report
+}
+
+#[track_caller]
+fn assert_within(report: &Report, key: &str, range: std::ops::RangeInclusive<f64>) {
+    let figure = report.figure(key).flatten().unwrap();
+    assert!(range.contains(&figure), "{key} is {figure}");
+}
+
+#[test]
+fn a_crowd_that_cannot_carry_the_best_gets_a_softer_picture_and_takes_nothing_from_those_watching()
+{
+    let report = simulate(
+        "{ name = 'early', count = 40, join_s = [0, 8], upload_kbps = [2000, 10_000] },
+         { name = 'crowd', count = 200, join_s = [15, 35], upload_kbps = [500, 2500] }",
+    );
+    assert_within(&report, "served", 0.98..=1.0);
+    assert_within(&report, "on_time", 0.995..=1.0);
+    assert_within(&report, "groups.early.quality", 0.95..=1.0);
+    assert_within(&report, "groups.crowd.quality", 0.4..=0.8);
+    assert_within(&report, "switches_per_min", 0.0..=1.0);
+}
+
+#[test]
+fn strong_viewers_carry_the_lowest_rendition_for_thin_lines_that_cannot() {
+    let report = simulate(
+        "{ name = 'homes', count = 120, join_s = [0, 10], upload_kbps = [2000, 16_000] },
+         { name = 'thin', count = 40, join_s = [15, 35], upload_kbps = [150, 300], download_kbps = [700, 1000] }",
+    );
+    assert_within(&report, "groups.thin.served", 0.93..=1.0);
+    assert_within(&report, "groups.thin.quality", 0.2..=0.25);
+    assert_within(&report, "groups.homes.served", 0.999..=1.0);
+    assert_within(&report, "groups.homes.quality", 0.97..=1.0);
+}

@@ -1,0 +1,108 @@
+//! Switching between renditions, judged by the frames that come out.
+
+use std::net::SocketAddr;
+
+use swarmcast_proto::{Event, Generation, Instant, SkipReason, TimeDelta};
+
+use crate::rig::*;
+
+/// Six viewers of a stream in three renditions, whose dates are each `skew_ms` apart.
+fn ladder(skew_ms: i64) -> Swarm {
+    let mut swarm = Swarm::default();
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    let studio = swarm.origin().1;
+    (studio.ladder, studio.skew) = (vec![6, 3], TimeDelta::millis(skew_ms));
+    swarm.run(TimeDelta::secs(2));
+    swarm.gather(6);
+    swarm
+}
+
+fn plays(swarm: &Swarm, viewer: SocketAddr) -> Vec<(Instant, Generation)> {
+    let play = |(at, event): &(Instant, Event)| match event {
+        Event::Play { generation, .. } => Some((*at, generation.clone())),
+        _ => None,
+    };
+    swarm.hosts[&viewer].events.iter().filter_map(play).collect()
+}
+
+fn renditions(swarm: &Swarm, viewer: SocketAddr) -> Vec<u8> {
+    let mut played: Vec<_> =
+        plays(swarm, viewer).iter().map(|it| it.1.id().epoch.rendition).collect();
+    played.dedup();
+    played
+}
+
+#[test]
+fn with_upload_to_spare_everyone_watches_the_best_and_stays_there() {
+    let mut swarm = ladder(0);
+    swarm.run(TimeDelta::secs(30));
+    swarm.assert_undisturbed();
+    assert!(swarm.audience.iter().all(|&viewer| renditions(&swarm, viewer) == [0]));
+    let rates: Vec<_> = swarm.viewer(swarm.audience[0]).renditions();
+    assert_eq!(
+        rates.iter().map(|it| (it.id, it.bitrate.as_kbps() / 100)).collect::<Vec<_>>(),
+        [(0, 9), (1, 4), (2, 2)]
+    );
+}
+
+#[test]
+fn a_pinned_quality_is_reached_at_a_keyframe_with_no_frame_lost_or_repeated_and_no_pause() {
+    for skew_ms in [0, 50] {
+        let mut swarm = ladder(skew_ms);
+        let viewer = swarm.audience[2];
+        for pinned in [Some(2), Some(1), None] {
+            swarm.viewer(viewer).pin_rendition(pinned);
+            swarm.run(TimeDelta::secs(15));
+        }
+        assert_eq!(renditions(&swarm, viewer), [0, 2, 1, 0]);
+        for pair in plays(&swarm, viewer).windows(2) {
+            let [(then, before), (now, after)] = pair else { unreachable!() };
+            assert!(filmed_at(after) - filmed_until(before) <= FRAME, "{}", after.id());
+            assert!(
+                *now - *then < TimeDelta::millis(800),
+                "{} after {:?}",
+                after.id(),
+                *now - *then
+            );
+            assert!(after.id().epoch == before.id().epoch || after.manifest().keyframe);
+        }
+        swarm.assert_undisturbed();
+    }
+}
+
+#[test]
+fn viewers_of_a_rendition_that_stops_move_to_one_that_works_and_report_the_gap() {
+    let mut swarm = ladder(0);
+    for viewer in swarm.audience.clone() {
+        swarm.viewer(viewer).pin_rendition(Some(1));
+    }
+    swarm.run(TimeDelta::secs(12));
+    swarm.origin().1.ladder[0] = 0;
+    swarm.run(TimeDelta::secs(7));
+    swarm.assert_all_play();
+    for &viewer in &swarm.audience {
+        let played = renditions(&swarm, viewer);
+        assert!(matches!(played[..], [0, 1, 0 | 2]), "{played:?}");
+    }
+    let is_gap = |it: &&Event| matches!(it, Event::Skip { reason: SkipReason::Switch, from, .. } if from.epoch.rendition == 1);
+    let gaps: Vec<_> = swarm.honest_events().filter(is_gap).collect();
+    assert_eq!(gaps.len(), swarm.audience.len(), "{gaps:?}");
+}
+
+#[test]
+fn a_restart_of_the_origin_is_followed_in_every_rendition() {
+    let mut swarm = ladder(0);
+    for (viewer, rendition) in swarm.audience.clone().into_iter().zip((0..3).cycle()) {
+        swarm.viewer(viewer).pin_rendition(Some(rendition));
+    }
+    swarm.run(TimeDelta::secs(12));
+    let epoch = swarm.newest().id().epoch;
+    swarm.start_origin(ORIGIN, Some(epoch), WALL_CLOCK);
+    swarm.origin().1.ladder = vec![6, 3];
+    swarm.run(TimeDelta::secs(6));
+    swarm.assert_all_play();
+    for (viewer, rendition) in swarm.audience.iter().zip((0..3).cycle()) {
+        let latest = plays(&swarm, *viewer).pop().unwrap().1.id().epoch;
+        assert!(latest.count > epoch.count && latest.rendition == rendition, "{latest:?}");
+    }
+}
