@@ -455,6 +455,8 @@ impl Role for Tracker {
 #[cfg(test)]
 mod admission_tests;
 #[cfg(test)]
+mod ipv6_tests;
+#[cfg(test)]
 mod origin_slots_tests;
 #[cfg(test)]
 mod overload_tests;
