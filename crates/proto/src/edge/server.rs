@@ -91,7 +91,8 @@ impl EdgeServer {
             self.feeds.push(Feed { manifests, published: (Instant::LONG_AGO, false), mean_rate });
             self.store.renditions.push(Objects::new(self.secret, self.max_delay));
         }
-        let (feed, start_age) = (&mut self.feeds[rendition], self.max_delay / 2);
+        let (feed, start_age) =
+            (&mut self.feeds[rendition], self.max_delay.scaled(self.params.resume_age));
         feed.manifests
             .retain(|it| it.id.epoch == newest.id.epoch && newest.time - it.time <= start_age);
         feed.manifests.push_back(newest.clone());
@@ -214,6 +215,11 @@ impl EdgeServer {
             keys: objects.keys(),
             newest: newest.id,
             start,
+            resume: feed
+                .manifests
+                .iter()
+                .find(|it| it.keyframe)
+                .map_or(start, |it| it.id.seq.min(start)),
             interval: (newest.time - oldest.time) / generations,
         })
     }

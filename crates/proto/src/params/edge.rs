@@ -9,6 +9,8 @@ params! {
         quick_start: bool = true,
         /// A quick start begins at a keyframe with this much stream after it, for the player's buffer.
         start_buffer: TimeDelta = TimeDelta::millis(800),
+        /// After a gap, a viewer goes on from a keyframe that is at most this share of the delay bound old.
+        resume_age: f64 = 0.6,
         /// A viewer that the swarm has not started by now asks for the stream over HTTP.
         start_patience: TimeDelta = TimeDelta::millis(2_500),
         /// A generation is overdue once it is this much older than parents' usually are...

@@ -113,7 +113,7 @@ impl Role for Subscription {
                 let is_granted = matches!(response.decision, EdgeDecision::Granted(_));
                 net.log(Diagnostic::LeaseDecided { is_granted });
                 if let Some(edge) = &mut self.edge {
-                    edge.on_response(now, &response, &mut self.flow.rng);
+                    edge.on_response(now, &response, &mut self.flow);
                 }
                 self.update_edge(now, net);
             }

@@ -110,6 +110,9 @@ wire_struct! {
         pub newest: GenerationId,
         /// The generation to start at.
         pub start: u32,
+        /// An earlier keyframe if there is one, for a viewer that has missed something and would
+        /// rather play further behind than miss more.
+        pub resume: u32,
         /// The mean time between generations.
         pub interval: TimeDelta as Micros<24>,
     }

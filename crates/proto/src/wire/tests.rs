@@ -207,7 +207,7 @@ prop_compose! {
         let (duration, interval) = (TimeDelta::millis(millis.into()), TimeDelta::micros(millis.into()));
         let terms = LeaseTerms { rate: Rate::bytes_per_sec(rate.into()), burst, duration };
         let (keys, newest) = (ObjectKeys { period, current, next }, GenerationId { epoch, seq });
-        let grant = Grant { server: Server::Edge, terms, keys, newest, start, interval };
+        let grant = Grant { server: Server::Edge, terms, keys, newest, start, resume: start / 2, interval };
         let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
         TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision })
     }

@@ -80,10 +80,12 @@ impl EdgeClient {
         !self.fetches.responses.is_empty()
     }
 
-    pub fn on_response(&mut self, now: Instant, response: &EdgeResponse, rng: &mut impl Rng) {
+    pub fn on_response(&mut self, now: Instant, response: &EdgeResponse, flow: &mut Flow) {
         self.wants_quick_start = false;
-        if let Some(grant) = self.lease.on_response(now, response, rng.random_range(0.75..1.25)) {
-            self.schedule.on_grant(now, &grant);
+        if let Some(grant) =
+            self.lease.on_response(now, response, flow.rng.random_range(0.75..1.25))
+        {
+            self.schedule.on_grant(now, &grant, flow.playout.has_played());
         }
     }
 
@@ -177,7 +179,7 @@ impl EdgeClient {
         match need {
             _ if self.wants_quick_start => true,
             _ if has_lease && self.lease.needs_renewal(now) => true,
-            _ if has_lease && self.wants_failover() => true,
+            _ if has_lease && (self.wants_failover() || self.schedule.wants_keyframe) => true,
             Need::Nothing => false,
             Need::Generation(_) if has_lease && !self.lease.is_whole_stream => is_short,
             Need::Generation(id) if has_lease => {

@@ -11,8 +11,6 @@ use crate::{Fidelity, GenerationId, Instant, TimeDelta};
 
 /// For this long a grant's keyframe is good to start at.
 const START_TIME: TimeDelta = TimeDelta::secs(3);
-/// A viewer that has fallen too far behind goes on from this share of the age limit.
-const RESUME_AGE: f64 = 0.65;
 /// Bounds the search for the next generation to fetch.
 const MAX_SCAN: usize = 1_024;
 
@@ -37,6 +35,8 @@ pub(super) struct Schedule {
     start: Option<(GenerationId, Instant)>,
     /// Those before this one have been given up.
     resumed: Option<GenerationId>,
+    /// That is a guess, and a grant would name a keyframe.
+    pub wants_keyframe: bool,
     /// Parents push the generations from this one on. `None` while they give no lanes.
     fed_from: Option<GenerationId>,
     /// When they last gave any.
@@ -65,6 +65,7 @@ impl Schedule {
             interval: GENERATION_TIME,
             start: None,
             resumed: None,
+            wants_keyframe: false,
             fed_from: None,
             fed: Instant::LONG_AGO,
             due_age: params.overdue_age,
@@ -91,10 +92,15 @@ impl Schedule {
         self.due_age = usual.max(self.params.overdue_age).min(flow.max_delay / 2);
     }
 
-    pub fn on_grant(&mut self, now: Instant, grant: &Grant) {
+    pub fn on_grant(&mut self, now: Instant, grant: &Grant, has_played: bool) {
         self.interval = grant.interval.clamp(TimeDelta::millis(5), GENERATION_TIME * 4);
         self.anchor = Some((grant.newest, now - self.interval * 2));
-        self.start = Some((GenerationId { seq: grant.start, ..grant.newest }, now));
+        let seq = if has_played { grant.resume } else { grant.start };
+        let start = GenerationId { seq, ..grant.newest };
+        self.start = Some((start, now));
+        if std::mem::take(&mut self.wants_keyframe) {
+            self.resumed = Some(start);
+        }
     }
 
     /// An object that was due has not been made. So the stream has stood still, and nothing after
@@ -148,14 +154,15 @@ impl Schedule {
         let is_current = |&id: &GenerationId| {
             self.age(now, id, flow).is_some_and(|age| age < flow.playout.age_limit())
         };
-        head.or(latest.filter(is_current)).or(start).or(latest)
+        let resumed = self.resumed.filter(|it| it.epoch == cache.epoch());
+        let head = head.map(|head| resumed.map_or(head, |it| it.max(head)));
+        head.or(resumed.filter(is_current)).or(latest.filter(is_current)).or(start).or(latest)
     }
 
     /// Generations that could not be here within `fetch_time` are passed over.
     pub fn need(&mut self, present: Present, fetch_time: TimeDelta) -> Need {
         let Present { now, flow, .. } = present;
         let Some(from) = self.position(present) else { return Need::Position };
-        let from = self.resumed.filter(|it| it.epoch == from.epoch).map_or(from, |it| it.max(from));
         let last = flow.receiver.cache.newest().filter(|it| it.last && it.id.epoch == from.epoch);
         let seqs = (from.seq..=last.map_or(u32::MAX, |it| it.id.seq)).take(MAX_SCAN);
         let missing =
@@ -166,12 +173,13 @@ impl Schedule {
         let limit = flow.playout.age_limit();
         // Fetching just ahead of the deadline would lose a little of every keyframe interval.
         let jumps = !self.is_fed() && missing.peek().is_some_and(|it| it.1 >= limit - fetch_time);
-        let too_old = if jumps { limit.scaled(RESUME_AGE) } else { limit }.min(limit - fetch_time);
+        let too_old = if jumps { flow.max_delay.scaled(self.params.resume_age) } else { limit }
+            .min(limit - fetch_time);
         let Some((id, _)) = missing.find(|&(_, age)| age < too_old) else {
             return if last.is_none() { Need::Position } else { Need::Nothing };
         };
         if jumps {
-            self.resumed = Some(id);
+            (self.resumed, self.wants_keyframe) = (Some(id), true);
         }
         if self.is_overdue(id, present) { Need::Generation(id) } else { Need::Nothing }
     }
