@@ -7,7 +7,6 @@ use swarmcast_lab::sim;
 
 /// The origin can send the stream four times, so most viewers must find each other.
 const WORLD: &str = "
-    seed = 1
     duration_s = 70
     stream = { bitrate_kbps = 2000 }
     origin = { cap_kbps = 10000, region = 'near' }
@@ -17,6 +16,10 @@ const TAB: &str = "transport = 'webrtc'";
 
 /// Each group is its name, its size, and more keys.
 fn simulate(groups: &[(&str, u32, &[&str])]) -> Report {
+    simulate_seed(1, groups)
+}
+
+fn simulate_seed(seed: u32, groups: &[(&str, u32, &[&str])]) -> Report {
     let tables = groups.iter().map(|(name, count, keys)| {
         let keys = keys.join("\n");
         let join = if keys.contains("join_s") { "" } else { "join_s = [0, 15]" };
@@ -25,7 +28,7 @@ fn simulate(groups: &[(&str, u32, &[&str])]) -> Report {
              upload_kbps = [6000, 20000]\n{keys}\n"
         )
     });
-    let scenario = format!("{WORLD}{}", tables.collect::<String>()).parse().unwrap();
+    let scenario = format!("seed = {seed}{WORLD}{}", tables.collect::<String>()).parse().unwrap();
     let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
     let report = sim::run(&scenario, &options).unwrap();
     assert_eq!(report.violations.total(), 0);
@@ -73,11 +76,15 @@ fn full_cones_in_tabs_are_found_and_feed_those_with_no_other_path() {
 
 #[test]
 fn a_third_with_no_path_harm_nobody_and_whoever_of_them_starts_keeps_playing() {
-    for transport in ["", TAB] {
-        let report = simulate(&[
-            ("homes", 24, &[transport, "nat = 'cone'"]),
-            ("phones", 12, &[transport, "nat = 'symmetric'"]),
-        ]);
+    // In the last, a phone starts to play before there is any peer to test its NAT with.
+    for (transport, seed) in [("", 1), (TAB, 1), (TAB, 2)] {
+        let report = simulate_seed(
+            seed,
+            &[
+                ("homes", 24, &[transport, "nat = 'cone'"]),
+                ("phones", 12, &[transport, "nat = 'symmetric'"]),
+            ],
+        );
         assert_served(&report, "homes");
         assert!(figure(&report, "phones", "on_time").is_none_or(|on_time| on_time >= 0.99));
     }

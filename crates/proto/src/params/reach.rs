@@ -17,5 +17,8 @@ params! {
         open_probes: usize = 2,
         /// The origin keeps this many streams for seeding the swarm, before it feeds anyone alone.
         seed_streams: f64 = 2.0,
+        /// A large origin gives no more than about this share of itself to such viewers, since anyone
+        /// may claim to be one.
+        dedicated_share: f64 = 0.25,
     }
 }

@@ -7,7 +7,7 @@ use super::children::{Child, Standing};
 use crate::Lanes;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
-use crate::tuning::MAX_LANES;
+use crate::tuning::{LANES, MAX_LANES};
 
 /// Who gives way to whom, lowest first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -111,7 +111,7 @@ impl LaneAllocator {
             return MAX_LANES;
         }
         let weight = child.weight(self.of_origin) as f32 / self.weight.max(1) as f32;
-        let dedicated = self.dedicated * u32::from(MAX_LANES);
+        let dedicated = self.dedicated * u32::from(LANES);
         let share = (self.capacity * self.params.viewer_load - dedicated as f32) * weight;
         if child.is_over_quota() { 1 } else { (share as u8).clamp(self.timers.thin, MAX_LANES) }
     }

@@ -274,6 +274,7 @@ impl RequestHandler {
             return request.answer(AdmissionDecision::Shed, retry_after);
         }
         self.table.announce(now, from, header, announcement, retry_after);
+        self.reachability.on_announce(request, &self.table, &self.slots);
         let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
         answer.origin = self.invite(request);
         // The origin's children announce over their channels.

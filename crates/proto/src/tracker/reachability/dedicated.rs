@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::tuning::{LANES, MAX_LANES};
+use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::{Instant, TimeDelta};
 
 /// A place is kept for this long without a connection. A data channel can take seconds to open.
@@ -17,14 +17,12 @@ impl DedicatedSlots {
         self.0.iter().any(|&(holder, _)| holder == viewer)
     }
 
-    /// Gives `viewer` a place, if an origin of `capacity` lanes would keep `seeding` streams for others.
-    pub fn take(&mut self, now: Instant, viewer: SocketAddr, capacity: u32, seeding: f64) -> bool {
-        let places = (self.0.len() + 1) as f64;
-        let fits = places * f64::from(MAX_LANES) + seeding * f64::from(LANES) <= capacity.into();
-        // An origin is there to be watched, so however small it serves a lone viewer.
-        let is_alone = capacity > 0 && seeding == 0.0 && self.0.is_empty();
-        self.0.extend((fits || is_alone).then_some((viewer, now + GRACE)));
-        fits || is_alone
+    /// Gives `viewer` a place, unless its prefix has had its share.
+    pub fn take(&mut self, now: Instant, viewer: SocketAddr) -> bool {
+        let alike = self.0.iter().filter(|(holder, _)| IpPrefix::is_shared(viewer, &[*holder]));
+        let is_fair = alike.count() < LEAST_SHARE;
+        self.0.extend(is_fair.then_some((viewer, now + GRACE)));
+        is_fair
     }
 
     pub fn len(&self) -> usize {

@@ -15,6 +15,7 @@ use super::handler::Request;
 use super::origin_slots::{OriginSlots, SlotHolder};
 use super::peer_table::PeerTable;
 use crate::params::ReachParams;
+use crate::tuning::LANES;
 use crate::wire::{Nat, Reach, RequestHeader};
 use crate::{Instant, TimeDelta};
 
@@ -28,6 +29,11 @@ pub(super) struct Reachability {
     /// For each class of caller.
     weights: [ClassWeights; Reach::COUNT],
     dedicated: DedicatedSlots,
+}
+
+fn is_untested_at_origin(request: &Request) -> bool {
+    let header = &request.header;
+    header.fed_by_origin && header.nat_untested && request.reach() == Reach::ipv4(Nat::Cone)
 }
 
 impl Reachability {
@@ -59,31 +65,59 @@ impl Reachability {
         supply.add(reach, 1, upload.unwrap_or(0).into());
         let limit = if is_current { 1.0 } else { self.params.scarce_load };
         let load = supply.scarce_load(reach);
-        if load <= self.params.scarce_load {
+        if load <= self.params.scarce_load && !is_untested_at_origin(request) {
             self.dedicated.release(from);
         }
         if load <= limit || self.is_dedicated(from) {
             return true;
         }
 
-        // A crowd needs all of the origin, unless the caller would bring the stream to others.
-        let (audience, capacity) = (others.viewers(), origin.upload().capacity);
-        let is_worth_it = audience <= 2 * origin.slots() || !reach.is_restricted();
         let is_incumbent = is_current && header.fed_by_origin;
-        let seeding = self.seeding_reserve(audience, is_incumbent);
-        let is_dedicated =
-            is_worth_it && request.counts() && self.dedicated.take(now, from, capacity, seeding);
-        let is_starving = header.lagging && capacity > 0 && now - self.started > WARM_UP;
-        is_dedicated || (is_current && !is_starving)
+        let can_judge = origin.upload().capacity > 0 && now - self.started > WARM_UP;
+        self.dedicate(request, others.viewers(), is_incumbent, origin)
+            || (is_current && !(header.lagging && can_judge))
     }
 
-    /// The streams that the origin is to keep for an `audience` of so many others, before it feeds
-    /// one more alone. One who is watching from it already may cut a stream into that.
-    fn seeding_reserve(&self, audience: usize, is_incumbent: bool) -> f64 {
-        let dedicated = self.dedicated.len();
+    /// A viewer that began to play before there was any peer to test its NAT with may have no other
+    /// path, so the origin keeps its stream for it until that is known.
+    pub fn on_announce(&mut self, request: &Request, table: &PeerTable, origin: &OriginSlots) {
+        let is_dedicated = self.is_dedicated(request.from);
+        if !is_untested_at_origin(request) {
+            if is_dedicated
+                && table.supply().scarce_load(request.reach()) <= self.params.scarce_load
+            {
+                self.dedicated.release(request.from);
+            }
+        } else if !is_dedicated && request.header.sample.played > 0 {
+            self.dedicate(request, table.supply_without(request.from).viewers(), true, origin);
+        }
+    }
+
+    /// Gives the caller a whole stream from the origin, if an `audience` of so many others can spare
+    /// it. One who is watching from the origin already may cut a stream into what is kept for them.
+    fn dedicate(
+        &mut self,
+        request: &Request,
+        audience: usize,
+        is_incumbent: bool,
+        origin: &OriginSlots,
+    ) -> bool {
+        // A crowd needs all of the origin, unless the caller would bring the stream to its own class.
+        let is_crowd = audience > 2 * origin.slots();
+        let brings_stream = !request.reach().is_restricted() && !is_incumbent;
+        if !request.counts() || (is_crowd && !brings_stream) {
+            return false;
+        }
+        let streams = f64::from(origin.upload().capacity) / f64::from(LANES);
+        let (taken, params) = (self.dedicated.len(), self.params);
         // A swarm may yet come, however many can reach only the origin.
-        let unseeded = audience.saturating_sub(dedicated).max(dedicated.min(1)) as f64;
-        (unseeded.min(self.params.seed_streams) - f64::from(is_incumbent)).max(0.0)
+        let unseeded = audience.saturating_sub(taken).max(taken.min(1)) as f64;
+        let kept = (unseeded.min(params.seed_streams) - f64::from(is_incumbent))
+            .max((streams - 2.0 * params.seed_streams) * (1.0 - params.dedicated_share));
+        // An origin is there to be watched, so however small it serves a lone viewer.
+        let is_alone = streams > 0.0 && taken == 0 && kept <= 0.0;
+        (is_alone || (taken + 1) as f64 + kept <= streams)
+            && self.dedicated.take(request.now, request.from)
     }
 
     /// Says which classes of parent the viewer at `from` is to be named.
