@@ -5,7 +5,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::{Result, anyhow};
 use swarmcast_node::bootstrap::BootstrapError;
-pub use swarmcast_node::bootstrap::{is_private, resolve};
+pub use swarmcast_node::bootstrap::is_private;
+#[cfg(unix)]
+pub use swarmcast_node::bootstrap::resolve;
 use swarmcast_node::{FAR_AWAY, Udp, local_ip_towards};
 
 /// Reads a flag's `IP:PORT`.

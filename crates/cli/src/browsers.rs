@@ -1,5 +1,6 @@
 //! Letting browsers reach an origin or a tracker.
 
+use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
@@ -14,14 +15,20 @@ use swarmcast_proto::StreamUrl;
 use crate::address;
 use crate::status::Status;
 
+/// The files of the player page, by name. Only a released program has them.
+const BUILT_IN_PAGE: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/page.rs"));
 const CERTIFICATE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[group(id = "browsers")]
 pub struct Args {
     /// Serve the player page from this folder, which `make web` builds. It counts against --cap
+    /// [default: the page that a released program has built in]
     #[arg(long, value_name = "DIR")]
     page: Option<PathBuf>,
+    /// Serve no page, for a broadcast that plays on a site of its own
+    #[arg(long, conflicts_with = "page")]
+    no_page: bool,
     /// A PEM certificate chain for the host name in the link. Pages on HTTPS sites need it. It is read again when it changes
     #[arg(long, value_name = "FILE")]
     tls_cert: Option<PathBuf>,
@@ -43,7 +50,7 @@ impl Args {
         let (tls, page) = (self.load_tls()?, self.load_page(link)?);
         let listener = match TcpListener::bind(bound) {
             Ok(listener) => listener,
-            Err(error) if tls.is_none() && page.is_none() => {
+            Err(error) if tls.is_none() && self.page.is_none() => {
                 status.note(format!("Browsers cannot join: TCP port {}: {error}.", bound.port()));
                 return Ok(Renewals(None));
             }
@@ -69,9 +76,16 @@ impl Args {
     }
 
     fn load_page(&self, link: &StreamUrl) -> Result<Option<Page>> {
-        let Some(folder) = &self.page else { return Ok(None) };
         // Whoever opens the page must bring their own ticket.
         let link = StreamUrl { ticket: None, ..link.clone() }.to_string();
+        let Some(folder) = &self.page else {
+            let read = |name: &str| {
+                let file = BUILT_IN_PAGE.iter().find(|file| file.0 == name);
+                Ok(file.ok_or(ErrorKind::NotFound)?.1.to_vec())
+            };
+            let is_served = !self.no_page && !BUILT_IN_PAGE.is_empty();
+            return Ok(is_served.then(|| Page::read(read, &link)).transpose()?);
+        };
         Page::load(folder, &link).map(Some).map_err(|error| {
             anyhow!("cannot read the page in {}: {error}; run make web", folder.display())
         })

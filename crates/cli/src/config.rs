@@ -57,6 +57,10 @@ fn additions(
 ) -> Result<Vec<OsString>> {
     let mut added = Vec::new();
     for (name, table) in file {
+        // One file serves every platform, though Windows has no servers.
+        if cfg!(windows) && name != running {
+            continue;
+        }
         let (Some(command), Some(table)) = (program.find_subcommand(name), table.as_table()) else {
             bail!("`{name}` is not a command; put each option under one, such as [origin]");
         };

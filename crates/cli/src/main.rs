@@ -1,20 +1,29 @@
-//! The `swarmcast` command.
+//! The `swarmcast` command. On Windows it is a viewer only.
+
+#![cfg_attr(windows, allow(dead_code, reason = "the servers share some modules with the viewer"))]
 
 mod address;
+#[cfg(unix)]
 mod browsers;
 mod config;
 mod link_file;
 mod log;
 mod manual;
+#[cfg(unix)]
 mod origin;
 mod output;
 mod quantity;
+#[cfg(unix)]
 mod recording;
+#[cfg(unix)]
 mod relay;
+#[cfg(unix)]
 mod reporter;
 mod signals;
 mod status;
+#[cfg(unix)]
 mod ticket;
+#[cfg(unix)]
 mod tracker;
 mod watch;
 
@@ -35,21 +44,27 @@ const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 enum Command {
     /// Broadcast live MPEG-TS
     #[command(after_help = origin::EXAMPLE)]
+    #[cfg(unix)]
     Origin(origin::Args),
     /// Watch a broadcast, and help to carry it
     #[command(after_help = watch::EXAMPLE)]
     Watch(watch::Args),
     /// Introduce a broadcast's viewers to each other, to spare its origin the work
+    #[cfg(unix)]
     Tracker(tracker::Args),
     /// Lend a broadcast the upload of a rented machine
     #[command(after_help = relay::EXAMPLE)]
+    #[cfg(unix)]
     Relay(relay::Args),
     /// Print a link with a signed ticket: for a viewer of a paid stream, or for relays
     #[command(after_help = ticket::EXAMPLE)]
+    #[cfg(unix)]
     Ticket(ticket::Args),
     /// Check every checksum, signature and number in an origin's log
+    #[cfg(unix)]
     Verify(recording::VerifyArgs),
     /// Write out what an origin's log holds, as playable MPEG-TS
+    #[cfg(unix)]
     Export(recording::ExportArgs),
     /// Print a config file that has every option, with its default and a comment
     Config,
@@ -78,12 +93,18 @@ fn main() -> ExitCode {
         Err(error) => return bad_usage(&error),
     };
     let outcome = match command {
+        #[cfg(unix)]
         Command::Origin(args) => origin::run(&args),
         Command::Watch(args) => watch::run(&args),
+        #[cfg(unix)]
         Command::Tracker(args) => tracker::run(&args),
+        #[cfg(unix)]
         Command::Relay(args) => relay::run(&args),
+        #[cfg(unix)]
         Command::Ticket(args) => ticket::run(&args),
+        #[cfg(unix)]
         Command::Verify(args) => recording::verify(&args),
+        #[cfg(unix)]
         Command::Export(args) => recording::export(&args),
         Command::Config => print(config::COMMENTED.as_bytes()),
         Command::Manual => manual::render(program()).map_err(Into::into).and_then(|it| print(&it)),

@@ -2,16 +2,25 @@
 
 use std::fs::File;
 use std::io::{self, IsTerminal};
+#[cfg(unix)]
 use std::os::fd::AsFd;
+#[cfg(windows)]
+use std::os::windows::io::AsHandle;
 use std::path::Path;
 
 use anyhow::{Result, anyhow, ensure};
 use swarmcast_media::Format;
 
+/// A file that discards what is written to it.
+pub const NOWHERE: &str = if cfg!(windows) { "NUL" } else { "/dev/null" };
+
 /// Opens an `--output`, which must not be a screen.
 pub fn open(path: &Path) -> Result<File> {
     let file = match path.to_str() {
+        #[cfg(unix)]
         Some("-") => io::stdout().as_fd().try_clone_to_owned()?.into(),
+        #[cfg(windows)]
+        Some("-") => io::stdout().as_handle().try_clone_to_owned()?.into(),
         _ => create(path, "--output")?,
     };
     ensure!(!file.is_terminal(), "the output is a terminal; add `> FILE.ts`, or use --player");

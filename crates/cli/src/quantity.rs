@@ -2,6 +2,7 @@
 
 use swarmcast_node::LEAST_UPLOAD_LIMIT;
 use swarmcast_proto::Rate;
+#[cfg(unix)]
 use swarmcast_server::log::LEAST_RETENTION_BYTES;
 
 /// Reads a rate such as `12Mbit`.
@@ -23,6 +24,7 @@ pub fn parse_upload_limit(text: &str) -> Result<Rate, String> {
 }
 
 /// Reads a size for the log, such as `2GB`.
+#[cfg(unix)]
 pub fn parse_retention(text: &str) -> Result<u64, String> {
     let bytes = parse(text, &[("mb", 1e6), ("gb", 1e9), ("tb", 1e12)])
         .ok_or("write a number and MB, GB or TB, such as 2GB")?;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag;
 
 /// Whether a signal has asked the program to stop.
@@ -19,7 +19,8 @@ impl Stop {
             flag::register(signal, asked.clone())?;
         }
         // Unhandled, a limit on file size kills without a word. Handled, it fails the write.
-        flag::register(SIGXFSZ, Arc::default())?;
+        #[cfg(unix)]
+        flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
         Ok(Self(asked))
     }
 

@@ -6,9 +6,10 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread;
 use std::time::Duration;
 
-use serde_json::{Value, json};
+use serde_json::Value;
 use swarmcast_node::clock;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
+#[cfg(unix)]
 use swarmcast_server::monitor::{Reading, Warning};
 
 use crate::log::{self, Format};
@@ -61,6 +62,7 @@ impl Status {
     }
 
     /// Says that a warning has been `raised`, or has passed.
+    #[cfg(unix)]
     pub fn warn(&self, Warning { code, text }: &Warning, raised: bool) {
         match (raised, self.format) {
             (true, Format::Text) => tracing::warn!("Warning ({code}): {text}"),
@@ -70,9 +72,10 @@ impl Status {
     }
 
     /// Sets the figures that go with the next status.
+    #[cfg(unix)]
     pub fn attach(&mut self, reading: &Reading) {
         if self.format == Format::Json {
-            self.figures = json!(reading);
+            self.figures = serde_json::json!(reading);
         }
     }
 

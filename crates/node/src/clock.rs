@@ -2,20 +2,29 @@
 
 use std::time::{Duration, SystemTime};
 
-use rustix::time::{ClockId, clock_gettime};
 use swarmcast_proto::{Instant, TimeDelta};
 
-/// Linux stops its monotonic clock during suspend, so a laptop would wake up and play old video.
-#[cfg(any(target_os = "linux", target_os = "android"))]
-const CLOCK: ClockId = ClockId::Boottime;
-/// Every Unix has this one, and on macOS it runs through sleep.
-#[cfg(not(any(target_os = "linux", target_os = "android")))]
-const CLOCK: ClockId = ClockId::Monotonic;
-
 /// The monotonic time, which is the same for every thread and process of a host.
+#[cfg(unix)]
 pub fn now() -> Instant {
-    let time = clock_gettime(CLOCK);
+    use rustix::time::{ClockId, clock_gettime};
+
+    // Linux stops its monotonic clock during suspend, so a laptop would wake up and play old video.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    let time = clock_gettime(ClockId::Boottime);
+    // Every Unix has this one, and on macOS it runs through sleep.
+    #[cfg(not(any(target_os = "linux", target_os = "android")))]
+    let time = clock_gettime(ClockId::Monotonic);
     Instant::ZERO + TimeDelta::secs(time.tv_sec) + TimeDelta::micros(time.tv_nsec / 1_000)
+}
+
+/// The monotonic time. Windows' performance counter runs through sleep.
+#[cfg(windows)]
+pub fn now() -> Instant {
+    static FIRST: std::sync::LazyLock<std::time::Instant> =
+        std::sync::LazyLock::new(std::time::Instant::now);
+    // As on Unix, the zero is well before the process began.
+    Instant::ZERO + TimeDelta::secs(3_600) + TimeDelta::micros(FIRST.elapsed().as_micros() as i64)
 }
 
 /// How long it is until `moment`; zero if that has passed.

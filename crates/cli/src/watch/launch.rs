@@ -2,7 +2,10 @@
 
 use std::fs::File;
 use std::io::{ErrorKind, Write};
+#[cfg(unix)]
 use std::os::fd::OwnedFd;
+#[cfg(windows)]
+use std::os::windows::io::OwnedHandle as OwnedFd;
 use std::process::{Child, ChildStdin, Command, Stdio};
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
@@ -40,7 +43,7 @@ const VLC: Program = Program {
 };
 
 /// In order of preference.
-const PROGRAMS: [Program; 4] = [
+const PROGRAMS: [Program; 5] = [
     Program {
         choice: Choice::Mpv,
         path: "mpv",
@@ -50,6 +53,7 @@ const PROGRAMS: [Program; 4] = [
     },
     VLC,
     Program { path: "/Applications/VLC.app/Contents/MacOS/VLC", ..VLC },
+    Program { path: r"C:\Program Files\VideoLAN\VLC\vlc.exe", ..VLC },
     Program {
         choice: Choice::Ffplay,
         path: "ffplay",

@@ -60,7 +60,7 @@ impl Players {
         let listener = listen(args)?;
         let http_address = listener.local_addr()?;
         // With no `--output`, generations are still played, so that they are reported alike.
-        let path = args.output.as_deref().unwrap_or("/dev/null".as_ref());
+        let path = args.output.as_deref().unwrap_or(output::NOWHERE.as_ref());
         let (mut sink, format) = (output::open(path)?, output::format(args.format, path));
         let file =
             args.events.as_deref().map(|path| output::create(path, "--events")).transpose()?;

@@ -26,8 +26,13 @@ pub(super) struct File {
 impl Page {
     /// Reads the bundle in `folder`, and sets it to play `link`.
     pub fn load(folder: &Path, link: &str) -> io::Result<Self> {
+        Self::read(|name| fs::read(folder.join(name)), link)
+    }
+
+    /// The same, for a bundle whose files `read` gives by name.
+    pub fn read(read: impl Fn(&str) -> io::Result<Vec<u8>>, link: &str) -> io::Result<Self> {
         let load = |(name, media_type): (&'static str, &'static str)| {
-            let mut bytes = fs::read(folder.join(name))?;
+            let mut bytes = read(name)?;
             if name == FILES[0].0 {
                 let page = String::from_utf8_lossy(&bytes);
                 bytes = page.replace(LINK_SLOT, &format!("link=\"{link}\"")).into_bytes();

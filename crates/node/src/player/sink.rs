@@ -3,11 +3,11 @@
 
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsFd, BorrowedFd};
 use std::thread;
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fd::BorrowedFd;
 use rustix::io::Errno;
 use swarmcast_proto::Instant;
 
@@ -22,9 +22,19 @@ pub trait Sink {
     fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool>;
 }
 
+/// Windows has no simple way to ask a pipe for its room. There a write begins in time, but a player that
+/// stops reading can hold that one write past its deadline.
+#[cfg(windows)]
 impl Sink for File {
     fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool> {
-        let room = wait_for_room(self.as_fd(), bytes.len(), deadline)?;
+        if clock::now() > deadline { Ok(false) } else { self.write_all(bytes).map(|()| true) }
+    }
+}
+
+#[cfg(unix)]
+impl Sink for File {
+    fn offer(&mut self, bytes: &[u8], deadline: Instant) -> io::Result<bool> {
+        let room = wait_for_room(rustix::fd::AsFd::as_fd(self), bytes.len(), deadline)?;
         if room {
             self.write_all(bytes)?;
         }
@@ -66,14 +76,20 @@ fn pipe_fits(fd: BorrowedFd<'_>, len: usize) -> bool {
 }
 
 /// Elsewhere a pipe's capacity is not told, so it must be empty.
-#[cfg(not(target_os = "linux"))]
+#[cfg(all(unix, not(target_os = "linux")))]
 fn pipe_fits(fd: BorrowedFd<'_>, _len: usize) -> bool {
     use rustix::fs::{FileType, fstat};
     let is_pipe = fstat(fd).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode).is_fifo());
     !is_pipe || rustix::io::ioctl_fionread(fd).unwrap_or(0) == 0
 }
 
-#[cfg(test)]
+/// Only sockets are polled there.
+#[cfg(windows)]
+fn pipe_fits(_: BorrowedFd<'_>, _len: usize) -> bool {
+    true
+}
+
+#[cfg(all(test, unix))]
 mod tests {
     use std::io::Read;
     use std::os::fd::OwnedFd;

@@ -8,6 +8,7 @@ mod source;
 use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+#[cfg(unix)]
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::task::Waker;
@@ -207,6 +208,7 @@ impl Socket for Udp {
     }
 }
 
+#[cfg(unix)]
 impl AsFd for Udp {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.port.socket.as_fd()
