@@ -34,7 +34,7 @@ start_origin() {
         -c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p \
         -force_key_frames 'expr:gte(t,n_forced)' -b:v 1800k -maxrate 1800k -bufsize 900k \
         -c:a aac -ac 2 -b:a 96k -f mpegts - >"$work/input" 2>"$work/encoder.log" &
-    "$swarmcast" origin --data "$work/data" --listen 127.0.0.1:0 --cap "$1" --retain 50MB \
+    "$swarmcast" origin --data "$work/data" --listen "${listen:-127.0.0.1:0}" --cap "$1" --retain 50MB \
         "${@:3}" --input - <"$work/input" 2>"$work/origin.log" &
     origin=$!
     until [[ -s $work/data/link ]]; do
@@ -43,8 +43,8 @@ start_origin() {
     done
 }
 
-# start_viewer [FLAG...]: its log is $work/viewer-N.log, counting from 0.
+# start_viewer [FLAG...]: runs it under $wrapper, if that is set. Its log is $work/viewer-N.log, counting from 0.
 start_viewer() {
-    "$swarmcast" watch "$work/data/link" "$@" 2>"$work/viewer-${#viewers[@]}.log" &
+    ${wrapper+"${wrapper[@]}"} "$swarmcast" watch "$work/data/link" "$@" 2>"$work/viewer-${#viewers[@]}.log" &
     viewers+=($!)
 }

@@ -21,6 +21,7 @@ pub fn open(path: &Path) -> Result<File> {
         Some("-") => io::stdout().as_fd().try_clone_to_owned()?.into(),
         #[cfg(windows)]
         Some("-") => io::stdout().as_handle().try_clone_to_owned()?.into(),
+        Some(NOWHERE) => File::options().write(true).open(NOWHERE)?,
         _ => create(path, "--output")?,
     };
     ensure!(!file.is_terminal(), "the output is a terminal; add `> FILE.ts`, or use --player");

@@ -1,9 +1,10 @@
 //! Datagrams gathered so that they leave in few system calls.
 
+use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
-use quinn_udp::UdpSocketState;
+use quinn_udp::{RecvMeta, UdpSocketState};
 use swarmcast_proto::connection::Transmit;
 
 /// Keeps a run of full datagrams within what one send may carry.
@@ -14,7 +15,25 @@ pub(super) const FULL_BYTES: usize = 128 << 10;
 /// A socket, and what its kernel has been found able to do.
 pub(super) struct Port {
     pub socket: UdpSocket,
-    pub state: UdpSocketState,
+    /// `None` on a network stack that refuses `quinn-udp`'s options, as Wine's does. Datagrams then go one by one.
+    pub state: Option<UdpSocketState>,
+}
+
+impl Port {
+    /// Fills some of `buffers`, and returns how many.
+    pub fn receive(&self, buffers: &mut [IoSliceMut], metas: &mut [RecvMeta]) -> io::Result<usize> {
+        if let Some(state) = &self.state {
+            return state.recv((&self.socket).into(), buffers, metas);
+        }
+        for (filled, (buffer, meta)) in buffers.iter_mut().zip(metas).enumerate() {
+            match self.socket.recv_from(buffer) {
+                Ok((len, from)) => (meta.addr, meta.len, meta.stride) = (from, len, len),
+                Err(error) if filled == 0 => return Err(error),
+                Err(_) => return Ok(filled),
+            }
+        }
+        Ok(buffers.len())
+    }
 }
 
 /// Reuse it, and it keeps its memory.
@@ -54,7 +73,10 @@ impl Batch {
     }
 
     pub fn push(&mut self, port: &Port, from: Option<IpAddr>, to: SocketAddr, datagram: &[u8]) {
-        let (start, limit) = (self.bytes.len(), port.state.max_gso_segments().min(MAX_RUN));
+        let (start, limit) = (
+            self.bytes.len(),
+            port.state.as_ref().map_or(1, |state| state.max_gso_segments().min(MAX_RUN)),
+        );
         self.bytes.extend_from_slice(datagram);
         self.ip_bytes += Transmit::new(to, datagram).ip_len();
         let (stride, end) = (datagram.len(), self.bytes.len());
@@ -88,7 +110,10 @@ impl Batch {
             segment_size: (!run.is_single()).then_some(run.stride),
             src_ip: run.from,
         };
-        let _ = port.state.try_send((&port.socket).into(), &transmit);
+        let _ = match &port.state {
+            Some(state) => state.try_send((&port.socket).into(), &transmit),
+            None => port.socket.send_to(transmit.contents, run.to).map(drop),
+        };
     }
 
     #[cfg(not(target_os = "linux"))]

@@ -65,11 +65,14 @@ impl Udp {
         // Systems differ in whether an IPv6 socket carries IPv4 too, and a few cannot.
         let _ = address.is_ipv6().then(|| socket.set_only_v6(false));
         socket.bind(&address.into())?;
-        let socket = UdpSocket::from(socket);
-        let state = UdpSocketState::new((&socket).into())?;
+        socket.set_nonblocking(true)?;
         // Some systems refuse a size that Linux would trim. Their default will do.
-        let _ = state.set_recv_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
-        let _ = state.set_send_buffer_size((&socket).into(), KERNEL_BUFFER_BYTES);
+        let _ = socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES);
+        let _ = socket.set_send_buffer_size(KERNEL_BUFFER_BYTES);
+        let socket = UdpSocket::from(socket);
+        let state = UdpSocketState::new((&socket).into())
+            .inspect_err(|error| tracing::debug!("Sending datagrams one by one: {error}"))
+            .ok();
         #[cfg(target_os = "linux")]
         request_destinations(&socket, false);
         Ok(Self {
@@ -134,7 +137,7 @@ impl Udp {
     ) -> io::Result<()> {
         let mut buffers = slots.each_mut().map(|slot| IoSliceMut::new(slot));
         let mut metas = [RecvMeta::default(); SLOTS];
-        let outcome = self.port.state.recv((&self.port.socket).into(), &mut buffers, &mut metas);
+        let outcome = self.port.receive(&mut buffers, &mut metas);
         let filled = match outcome {
             Ok(filled) => filled,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
