@@ -35,6 +35,7 @@ fn key() -> SigningKey {
 /// An origin with an empty disk. Its cap is too small for three viewers to do without each other.
 fn origin(run: u8, wall_clock: u64, params: &'static Params, now: Instant) -> Origin {
     let config = OriginConfig {
+        partner: None,
         key: key(),
         tickets: TicketPolicy::default(),
         cap: Rate::kbps(2_500),

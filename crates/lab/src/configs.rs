@@ -8,7 +8,7 @@ use swarmcast_proto::connection::{
 use swarmcast_proto::edge::HttpSources;
 use swarmcast_proto::webrtc::PLAYER_BUFFER;
 use swarmcast_proto::{
-    Claims, Epoch, OriginConfig, Params, Profile, Rate, SigningKey, StreamKey, Ticket,
+    Claims, Epoch, OriginConfig, Params, Partner, Profile, Rate, SigningKey, StreamKey, Ticket,
     TicketPolicy, TrackerConfig, ViewerConfig,
 };
 
@@ -56,12 +56,17 @@ impl<'w> Configs<'w> {
     /// The origin, which found `last_epoch` on its disk and starts at `wall_clock` Unix seconds.
     pub fn origin(
         &self,
+        host: HostId,
         last_epoch: Option<Epoch>,
         wall_clock: u64,
         seed: [u8; 32],
     ) -> OriginConfig {
         let scenario = &self.world.scenario;
         OriginConfig {
+            partner: self.world.origins().find(|&it| it != host).map(|it| Partner {
+                address: self.world.server_address(it),
+                we_are_standby: it == HostId::ORIGIN,
+            }),
             key: self.key.clone(),
             cap: scenario.origin.cap,
             max_delay: scenario.stream.max_delay,
@@ -109,6 +114,7 @@ impl<'w> Configs<'w> {
             None => Profile::Native,
         };
         ViewerConfig {
+            standby: world.standby().map(|it| world.server_address(it)),
             http: HttpSources::None,
             profile,
             stream: self.stream(),

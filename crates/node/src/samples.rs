@@ -11,6 +11,7 @@ pub fn key() -> SigningKey {
 /// An origin that has cut one generation for each letter, and more: `K` for a keyframe.
 pub fn origin_with(script: &str) -> Origin {
     let config = OriginConfig {
+        partner: None,
         key: key(),
         cap: Rate::kbps(10_000),
         max_delay: TimeDelta::secs(8),

@@ -34,6 +34,8 @@ pub enum Diagnostic {
     ReachChanged { reach: Reach },
     /// The viewer has left one rendition for another.
     RenditionSwitched { from: u8, to: u8 },
+    /// An origin with a partner has taken over, or given way.
+    OriginActive { is_active: bool },
     /// A viewer has become our child.
     ChildAdded { peer: SocketAddr },
     /// A child was given up.

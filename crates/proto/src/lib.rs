@@ -30,7 +30,7 @@ pub mod webrtc;
 pub mod wire;
 
 pub use auth::{Claims, IssuerKey, MalformedTicket, Ticket, TicketPolicy};
-pub use origin::{Origin, OriginConfig, OriginStats};
+pub use origin::{Origin, OriginConfig, OriginStats, Partner};
 pub use params::Params;
 pub use prefix::IpPrefix;
 pub use profile::Profile;

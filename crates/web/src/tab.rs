@@ -114,6 +114,7 @@ impl Tab {
             })
             .collect();
         let mut config = ViewerConfig {
+            standby: None,
             http: Default::default(),
             profile: Profile::Browser,
             stream: link.stream,

@@ -94,6 +94,7 @@ pub fn run(args: &Args) -> Result<()> {
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
     let started = clock::now();
     let config = OriginConfig {
+        partner: None,
         key,
         cap: args.cap,
         max_delay: TimeDelta::secs(args.max_delay.into()),
@@ -170,6 +171,8 @@ fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<Stream
         Some((host, _)) => format!("{host}:{}", bound.port()),
     };
     let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
-    let text = StreamUrl { stream, origin, trackers, paid, edge: None, ticket: None }.to_string();
+    let text =
+        StreamUrl { standby: None, stream, origin, trackers, paid, edge: None, ticket: None }
+            .to_string();
     text.parse().map_err(|error| anyhow!("check --advertise and --tracker: {error}"))
 }

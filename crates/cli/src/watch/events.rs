@@ -180,6 +180,7 @@ mod tests {
 
     fn any_generation() -> Generation {
         let config = OriginConfig {
+            partner: None,
             key: SigningKey::from_bytes(&[1; 32]),
             cap: Rate::ZERO,
             max_delay: crate::MAX_DELAY,

@@ -50,6 +50,7 @@ pub struct Swarm {
 
 fn viewer(node: usize, start: u8, now: Instant) -> Viewer {
     let config = ViewerConfig {
+        standby: None,
         http: Default::default(),
         profile: Profile::Native,
         stream: crate::key().stream(),

@@ -163,7 +163,8 @@ impl Garble for TrackerMessage {
             Self::CredentialRequest(header, _request) => header.garble(rng),
             Self::WithCredential(_proof, inner) => inner.garble(rng),
             // Only the origin and trackers send these.
-            Self::TimeResponse(_)
+            Self::Heartbeat(_)
+            | Self::TimeResponse(_)
             | Self::Cookie { .. }
             | Self::PeerResponse(_)
             | Self::EdgeResponse(_)

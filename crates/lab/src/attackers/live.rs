@@ -41,6 +41,7 @@ pub fn run(options: Options) -> Result<(), Box<dyn Error>> {
     let Options { behaviour, link, listen, seconds, seed } = options;
     let socket = Udp::bind(listen)?;
     let viewer = ViewerConfig {
+        standby: None,
         stream: link.stream,
         origin: link.origin.parse()?,
         trackers: Vec::new(),

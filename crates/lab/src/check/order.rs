@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use swarmcast_proto::GenerationId;
+use swarmcast_proto::{Epoch, GenerationId};
 
 /// Follows one viewer's plays.
 #[derive(Clone, Debug, Default)]
@@ -13,11 +13,12 @@ pub struct Order {
 
 impl Order {
     /// Whether a play of `id`, the origin's `index`th generation, keeps the promise. Both must
-    /// rise, since an origin with a wrong clock could number its epochs backwards. Renditions are
-    /// numbered apart, so across a switch it is the `frames` that must.
+    /// rise, since an origin with a wrong clock could number its epochs backwards. Renditions and
+    /// origins are indexed apart, so across a change of either it is the `frames` that must.
     pub fn admits(&mut self, id: GenerationId, index: u32, frames: Range<u32>) -> bool {
         let rises = self.latest.is_none_or(|(latest, latest_index, next_frame)| {
-            if id.epoch.rendition == latest.epoch.rendition {
+            let stream = |epoch: Epoch| (epoch.rendition, epoch.is_standby());
+            if stream(id.epoch) == stream(latest.epoch) {
                 id > latest && index > latest_index
             } else {
                 id.epoch.run() >= latest.epoch.run() && frames.start >= next_frame
@@ -32,8 +33,6 @@ impl Order {
 
 #[cfg(test)]
 mod tests {
-    use swarmcast_proto::Epoch;
-
     use super::*;
 
     #[test]

@@ -101,6 +101,7 @@ fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
     let any_group = |uses: fn(&Group) -> bool| scenario.groups.iter().any(uses);
     let only_simulated = [
         ("edge", scenario.edge.is_some()),
+        ("standby", scenario.origin.standby),
         ("frames", scenario.stream.frames.is_some()),
         ("renditions_kbps", scenario.stream.renditions.len() > 1),
         ("uplink_trace", any_group(|group| group.uplink_trace.is_some())),

@@ -17,7 +17,9 @@ use crate::source::Source;
 /// What the origin issued, and when it was down.
 #[derive(Clone, Debug)]
 pub struct Ledger {
+    /// The origin's renditions, and then the standby's.
     pub(crate) renditions: Vec<Rendition>,
+    ladder_len: usize,
     pub(super) max_delay: TimeDelta,
     pub(super) end: Instant,
     pub(super) behaviours: Vec<Behaviour>,
@@ -25,16 +27,19 @@ pub struct Ledger {
     lost_frames: Vec<Range<u32>>,
     pub(crate) egress_by_second: Vec<u64>,
     pub(crate) violations: Violations,
-    pub(crate) cap: Cap,
-    durability: Durability,
+    /// These are each the origin's, and the standby's.
+    pub(crate) caps: [Cap; 2],
+    durability: [Durability; 2],
     reissue: Reissue,
 }
 
 impl Ledger {
     /// An empty ledger. `block_limit` is that of the run's `Fidelity`.
     pub fn new(scenario: &Scenario, block_limit: usize) -> Self {
+        let ladder_len = scenario.stream.renditions.len();
         Self {
-            renditions: (0..scenario.stream.renditions.len())
+            ladder_len,
+            renditions: (0..ladder_len * (1 + usize::from(scenario.origin.standby)))
                 .map(|rendition| Rendition::new(scenario, rendition, block_limit))
                 .collect(),
             max_delay: scenario.stream.max_delay,
@@ -43,8 +48,8 @@ impl Ledger {
             lost_frames: Vec::new(),
             egress_by_second: vec![0; second_of(scenario.end()) as usize + 1],
             violations: Violations::default(),
-            cap: Cap::new(scenario.origin.cap),
-            durability: Durability::default(),
+            caps: [(); 2].map(|()| Cap::new(scenario.origin.cap)),
+            durability: Default::default(),
             reissue: Reissue::default(),
         }
     }
@@ -56,42 +61,55 @@ impl Ledger {
 
     /// The same in every rendition.
     pub fn sources(&self) -> impl Iterator<Item = &Source> {
-        self.renditions.iter().map(|it| &it.source)
+        self.renditions[..self.ladder_len].iter().map(|it| &it.source)
     }
 
     /// Observations come in time order, and a generation before any viewer's mention of it.
     /// The ledger may be ahead of the viewers by any amount.
     pub fn observe(&mut self, at: Instant, seen: OriginObservation) {
+        self.observe_origin(0, at, seen);
+    }
+
+    /// The same for the standby.
+    pub fn observe_standby(&mut self, at: Instant, seen: OriginObservation) {
+        self.observe_origin(1, at, seen);
+    }
+
+    fn observe_origin(&mut self, origin: usize, at: Instant, seen: OriginObservation) {
+        // With a standby there is always somebody to take the frames.
+        let is_alone = self.renditions.len() == self.ladder_len;
+        let renditions = &mut self.renditions[origin * self.ladder_len..][..self.ladder_len];
         match seen {
             OriginObservation::Issued { id, len, bytes } => {
                 self.violations.reissued += u64::from(!self.reissue.admits(id, len, bytes));
-                self.durability.issued(id);
-                let rendition = self.renditions.get_mut(usize::from(id.epoch.rendition));
+                self.durability[origin].issued(id);
+                let rendition = renditions.get_mut(usize::from(id.epoch.rendition));
                 let is_right =
                     rendition.is_some_and(|it| it.enter(at, id, len, bytes, &self.lost_frames));
                 self.violations.wrong_bytes += u64::from(!is_right);
             }
-            OriginObservation::Durable { id } => self.durability.synced(id),
+            OriginObservation::Durable { id } => self.durability[origin].synced(id),
             OriginObservation::Released { tag, seq } => {
-                self.violations.sent_before_durable += u64::from(!self.durability.admits(tag, seq));
+                self.violations.sent_before_durable +=
+                    u64::from(!self.durability[origin].admits(tag, seq));
             }
             OriginObservation::Sent { ip_bytes } => {
-                self.violations.over_cap += u64::from(!self.cap.admits(at, ip_bytes));
+                self.violations.over_cap += u64::from(!self.caps[origin].admits(at, ip_bytes));
                 self.egress_by_second[second_of(at.min(self.end)) as usize] += u64::from(ip_bytes);
             }
             OriginObservation::Crashed => {
-                let unsynced = self.durability.crashed();
-                for (rendition, number) in self.renditions.iter_mut().zip(0..) {
+                let unsynced = self.durability[origin].crashed();
+                for (rendition, number) in renditions.iter_mut().zip(0..) {
                     rendition
                         .crashed(unsynced.iter().filter(|id| id.epoch.rendition == number).count()
                             as u32);
                 }
-                self.lost_frames.push(Source::frame_from(at)..u32::MAX);
+                self.lost_frames.extend(is_alone.then_some(Source::frame_from(at)..u32::MAX));
             }
-            OriginObservation::Away => self.lost_frames.push(Source::frame_from(at)..u32::MAX),
-            OriginObservation::Missed => {
-                self.renditions.iter_mut().for_each(|it| it.expects_gap = true)
+            OriginObservation::Away => {
+                self.lost_frames.extend(is_alone.then_some(Source::frame_from(at)..u32::MAX))
             }
+            OriginObservation::Missed => renditions.iter_mut().for_each(|it| it.expects_gap = true),
             OriginObservation::Restarted | OriginObservation::Back => {
                 let keyframe = self.source().keyframe_from(Source::frame_from(at));
                 self.lost_frames.iter_mut().for_each(|lost| lost.end = lost.end.min(keyframe));
@@ -101,7 +119,9 @@ impl Ledger {
 
     /// The index and entry of the latest generation issued as `id`.
     pub(super) fn find(&self, id: GenerationId) -> Option<(u32, &Entry)> {
-        self.renditions.get(usize::from(id.epoch.rendition))?.find(id)
+        let of_each_origin =
+            self.renditions.iter().skip(id.epoch.rendition.into()).step_by(self.ladder_len);
+        of_each_origin.rev().find_map(|it| it.find(id))
     }
 
     pub(super) fn entry(&self, index: u32) -> &Entry {

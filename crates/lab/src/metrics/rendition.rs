@@ -1,15 +1,17 @@
-//! The generations that the origin issued in one rendition.
+//! The generations that one origin issued in one rendition.
 
 use std::ops::Range;
 
-use swarmcast_proto::{GenerationId, Instant, Rate, TimeDelta};
+use swarmcast_proto::{GenerationId, Instant, MAX_RENDITIONS, Rate, TimeDelta};
 
 use crate::check;
 use crate::observation::Fingerprint;
 use crate::scenario::Scenario;
 use crate::source::Source;
 
-/// A generation's index is its rendition, shifted by this much, plus its position in the order of issue.
+/// The standby's renditions are numbered after the origin's.
+pub(crate) const MAX_STREAMS: usize = 2 * MAX_RENDITIONS;
+/// A generation's index is its rendition's number, shifted by this much, plus its position in the order of issue.
 const RENDITION_SHIFT: u32 = 24;
 
 /// The rendition and the position that make up an index.
@@ -57,12 +59,13 @@ pub(crate) struct Rendition {
 }
 
 impl Rendition {
-    pub fn new(scenario: &Scenario, rendition: usize, block_limit: usize) -> Self {
+    pub fn new(scenario: &Scenario, number: usize, block_limit: usize) -> Self {
+        let rendition = number % scenario.stream.renditions.len();
         Self {
             source: Source::of_rendition(scenario, rendition),
             bitrate: scenario.stream.renditions[rendition],
             entries: Vec::new(),
-            first_index: (rendition as u32) << RENDITION_SHIFT,
+            first_index: (number as u32) << RENDITION_SHIFT,
             block_limit,
             max_delay: scenario.stream.max_delay,
             runs: Vec::new(),

@@ -159,7 +159,8 @@ impl ViewerSession {
         }
         let (first, latest) = self.played.unwrap_or((index, index));
         let is_switch = split(latest).0 != split(index).0;
-        metrics.group(self.group).switches += u64::from(is_switch);
+        metrics.group(self.group).switches +=
+            u64::from(ledger.entry(latest).id.epoch.rendition != id.epoch.rendition);
         let passed = latest + 1..if is_switch {
             ledger.rendition_of(latest).generation_from(entry.time)
         } else {
@@ -191,8 +192,7 @@ impl ViewerSession {
             // A switch of rendition at a keyframe does not break the picture.
             let previous = self.picture_needs.replace(index + 1).map(|it| ledger.entry(it - 1));
             let is_switch = previous.is_some_and(|it| {
-                it.frames.end == entry.frames.start
-                    && it.id.epoch.rendition != entry.id.epoch.rendition
+                it.frames.end == entry.frames.start && it.id.epoch != entry.id.epoch
             });
             self.join_timer.watched(at, entry.frames.len() as u32, unbroken || is_switch);
         }

@@ -1,8 +1,9 @@
 //! The sums that sessions are added to. Nothing here rounds, so the order of adding cannot matter.
 
-use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
+use swarmcast_proto::{Instant, TimeDelta};
 
 use super::Traffic;
+use super::rendition::MAX_STREAMS;
 use super::steps::{Steps, second_of};
 use crate::check::Violations;
 use crate::histogram::Histogram;
@@ -208,8 +209,8 @@ impl Unserved {
 pub struct Timeline {
     pub wanted_by_frame: Steps,
     pub watchable_by_frame: Steps,
-    pub owed_by_generation: [Steps; MAX_RENDITIONS],
-    pub played_by_generation: [Steps; MAX_RENDITIONS],
+    pub owed_by_generation: [Steps; MAX_STREAMS],
+    pub played_by_generation: [Steps; MAX_STREAMS],
     pub connected_by_tick: Steps,
     pub queued_by_tick: Steps,
     pub received_by_second: Steps,
@@ -220,7 +221,7 @@ impl Timeline {
     fn merge(&mut self, other: &Self) {
         self.wanted_by_frame.merge(&other.wanted_by_frame);
         self.watchable_by_frame.merge(&other.watchable_by_frame);
-        for rendition in 0..MAX_RENDITIONS {
+        for rendition in 0..MAX_STREAMS {
             self.owed_by_generation[rendition].merge(&other.owed_by_generation[rendition]);
             self.played_by_generation[rendition].merge(&other.played_by_generation[rendition]);
         }

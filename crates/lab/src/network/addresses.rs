@@ -93,7 +93,9 @@ impl AddressPlan {
             }
         }
         Self {
-            hosts: next_host + u32::from(scenario.edge.is_some()),
+            hosts: next_host
+                + u32::from(scenario.edge.is_some())
+                + u32::from(scenario.origin.standby),
             host_order: Permutation { key, bits: BLOCK_BITS },
             prefix_order: Permutation { key: key >> 8, bits: BLOCK_BITS - 8 },
             sharing,

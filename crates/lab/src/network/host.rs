@@ -8,7 +8,7 @@ use crate::scenario::{Nat, Scenario};
 const TRACKER_LINK: Rate = Rate::kbps(100_000);
 const TRACKER_BUFFER: TimeDelta = TimeDelta::millis(50);
 
-/// Numbers the hosts: the origin, then the separate trackers, then the viewers, then the edge.
+/// Numbers the hosts: the origin, then the separate trackers, then the viewers, the standby and the edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct HostId(pub u32);
 
@@ -34,7 +34,7 @@ impl HostId {
 /// What runs on a host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum HostKind {
-    /// The origin. Its link has no limit, so that it must keep to its cap by itself.
+    /// The origin, or its standby. Its link has no limit, so that it must keep to its cap by itself.
     Origin,
     /// A separate tracker.
     Tracker,
@@ -88,7 +88,8 @@ pub(super) fn draw_all(scenario: &Scenario) -> Vec<Host> {
         viewer(scenario, group, member, Rng::new(scenario.seed, RngStream::Profile, nth))
     });
     let edge = scenario.edge.map(|_| server(HostKind::Edge, origin.region));
-    [origin].into_iter().chain(trackers).chain(viewers).chain(edge).collect()
+    let standby = scenario.origin.standby.then_some(origin);
+    [origin].into_iter().chain(trackers).chain(viewers).chain(standby).chain(edge).collect()
 }
 
 fn server(kind: HostKind, region: usize) -> Host {

@@ -27,7 +27,7 @@ pub use host::{Host, HostId, HostKind};
 pub use nat::Protocol;
 pub use outages::Outages;
 pub use rng::{Rng, RngStream};
-use swarmcast_proto::{Instant, Rate, SigningKey, TimeDelta};
+use swarmcast_proto::{Epoch, Instant, Rate, SigningKey, TimeDelta};
 pub use timeline::Timeline;
 pub use victims::TrafficCounters;
 
@@ -128,8 +128,24 @@ impl World {
 
     /// The viewers' hosts, group by group.
     pub fn viewers(&self) -> impl ExactSizeIterator<Item = HostId> + use<> {
-        let end = self.edge().map_or(self.hosts.len(), HostId::index);
+        let end = self.standby().or(self.edge()).map_or(self.hosts.len(), HostId::index);
         self.hosts().take(end).skip(1 + self.scenario.origin.trackers)
+    }
+
+    /// The standby's host, if there is one.
+    pub fn standby(&self) -> Option<HostId> {
+        let after = 1 + u32::from(self.scenario.edge.is_some());
+        self.scenario.origin.standby.then(|| HostId(self.hosts.len() as u32 - after))
+    }
+
+    /// The origin's host, and then the standby's.
+    pub fn origins(&self) -> impl Iterator<Item = HostId> + use<> {
+        [HostId::ORIGIN].into_iter().chain(self.standby())
+    }
+
+    /// The origin whose run `epoch` is.
+    pub fn origin_of(&self, epoch: Epoch) -> HostId {
+        self.standby().filter(|_| epoch.is_standby()).unwrap_or(HostId::ORIGIN)
     }
 
     /// The edge's host, if there is one.
@@ -212,8 +228,9 @@ impl World {
     pub fn least_delay(&self) -> TimeDelta {
         let least_rtt = self.scenario.network.rtt.iter().flatten().copied();
         let least_rtt = least_rtt.chain(self.scenario.edge.map(|edge| edge.rtt)).min();
-        // Servers have no access delay, but every packet has a viewer at one end at least.
+        // Servers have no access delay, but every packet but a heartbeat has a viewer at one end.
         let least_access = self.scenario.groups.iter().map(|group| group.access.low).min();
+        let least_access = least_access.filter(|_| !self.scenario.origin.standby);
         let least = least_rtt.unwrap_or_default() / 2 + least_access.unwrap_or_default();
         self.edge().map_or(least, |_| least.min(EDGE_TO_ORIGIN / 2)).max(LEAST_DELAY)
     }
@@ -253,7 +270,7 @@ impl World {
         });
         let rtt = match self.scenario.edge.filter(|_| self.edge() == Some(from.max(to))) {
             None => self.scenario.network.rtt[from_region][to_region],
-            Some(_) if from.min(to) == HostId::ORIGIN => EDGE_TO_ORIGIN,
+            Some(_) if self.origins().any(|it| it == from.min(to)) => EDGE_TO_ORIGIN,
             Some(edge) => edge.rtt,
         };
         (!severed).then(|| rtt / 2 + TimeDelta::micros(location.access_us.into()))

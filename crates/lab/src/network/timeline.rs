@@ -6,7 +6,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 
 use super::victims::{Candidates, LOOKBACK, TrafficCounters, share_of};
 use super::{Action, Change, HostId, Rng, RngStream, World};
-use crate::scenario::{FaultKind, Pick, Quota, ViewerFault};
+use crate::scenario::{Disk, FaultKind, Pick, Quota, ViewerFault};
 
 /// A victim that another fault has down when its moment comes is tried this often until it is back.
 const RETRY: TimeDelta = TimeDelta::secs(1);
@@ -67,6 +67,8 @@ pub struct Timeline<'w> {
     conditions: Vec<Condition>,
     /// The partitions in force.
     partitions: Vec<usize>,
+    /// An earlier crash must not bring it back.
+    is_origin_lost: bool,
     /// These two go by the scenario's faults.
     rng: Vec<Rng>,
     candidates: BTreeMap<usize, Candidates>,
@@ -84,6 +86,7 @@ impl<'w> Timeline<'w> {
             ready: VecDeque::new(),
             conditions: vec![Condition::default(); world.hosts().len()],
             partitions: Vec::new(),
+            is_origin_lost: false,
             rng: (0..scenario.faults.len()).map(rng).collect(),
             candidates: BTreeMap::new(),
         };
@@ -171,6 +174,9 @@ impl<'w> Timeline<'w> {
     }
 
     fn start(&mut self, now: Instant, host: HostId) {
+        if host == HostId::ORIGIN && self.is_origin_lost {
+            return;
+        }
         self.act(now, host, Change::Start);
         if host == HostId::ORIGIN {
             self.pause_or_resume_origin(now);
@@ -214,6 +220,10 @@ impl<'w> Timeline<'w> {
             }
             FaultKind::OriginCrash { disk } => {
                 self.crash_server(now, fault, HostId::ORIGIN, Change::CrashOrigin(disk));
+            }
+            FaultKind::OriginLost => {
+                self.is_origin_lost = true;
+                self.crash_server(now, fault, HostId::ORIGIN, Change::CrashOrigin(Disk::Empty));
             }
             FaultKind::EdgeOutage => {
                 let edge = self.world.edge().expect("the scenario was checked");

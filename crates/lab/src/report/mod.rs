@@ -189,7 +189,7 @@ impl Report {
                 .map(|paid| 1.0 - paid),
             edge_peak: scenario.edge.map(|it| edge::peak(&it, &metrics.traffic)),
             edge: scenario.edge.map(|it| EdgeBill::new(&it, scenario, metrics)),
-            origin_peak: ledger.cap.peak(),
+            origin_peak: ledger.caps[0].peak().max(ledger.caps[1].peak()),
             uplink_queue_ms: Percentiles::of(&metrics.traffic.uplink_waits, TimeDelta::millis(1)),
             tcp_share: TcpShare { up: metrics.tcp_up.value(), down: metrics.tcp_down.value() },
             supply: supply(scenario, metrics, ticks),

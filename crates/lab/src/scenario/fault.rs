@@ -38,6 +38,8 @@ pub enum FaultKind {
     },
     /// The origin is frozen, and the source's output waits for it.
     OriginPause,
+    /// The origin's machine is gone for good.
+    OriginLost,
     /// The network holds packets, and then delivers them all at once.
     Hiccup {
         /// Only packets to or from this region are held.

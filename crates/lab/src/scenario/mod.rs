@@ -90,6 +90,8 @@ pub struct OriginHost {
     pub trackers: usize,
     /// The stream is paid for, and every viewer has a ticket of its own.
     pub tickets: bool,
+    /// There is a second origin like it, which is fed the same.
+    pub standby: bool,
 }
 
 /// An HTTP cache near every viewer, filled from the origin.

@@ -203,7 +203,7 @@ impl<'w> SimHost<'w> {
                 let world = context.world;
                 let has_webrtc = (world.has_tabs() && self.class != SenderClass::Edge)
                     || world.host(host).nat == Nat::NoUdp;
-                self.webrtc = (has_webrtc || host == HostId::ORIGIN)
+                self.webrtc = (has_webrtc || world.origins().any(|it| it == host))
                     .then(|| WebRtc::new(world, host, &self.link, now).into());
                 if let Some(edge) = world.edge().filter(|_| world.is_tab(host)) {
                     self.objects(now, context).preconnect(now, world.server_address(edge));

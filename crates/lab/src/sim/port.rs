@@ -81,7 +81,7 @@ struct MeteredPort<'a>(&'a mut Meter, Port<'a>);
 
 impl WebRtc {
     pub fn new(world: &World, id: HostId, link: &AccessLink, now: Instant) -> Self {
-        let cap = (id == HostId::ORIGIN).then_some(world.scenario.origin.cap);
+        let cap = world.origins().any(|it| it == id).then_some(world.scenario.origin.cap);
         let gate = cap.or(world.relay_cap(id)).map(|cap| EgressLimiter::new(cap, now));
         Self {
             tunnel: Tunnel::new(world, id, link.local_ipv6(), now),

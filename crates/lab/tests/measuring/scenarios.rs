@@ -18,11 +18,8 @@ fn documented() -> String {
     page.split("```").find_map(|block| block.strip_prefix("toml\n")).unwrap().to_owned()
 }
 
-/// Some scenarios describe what the lab cannot simulate yet, and must be refused at that line.
-const NOT_YET_SIMULATED: [&str; 2] = ["standby", "origin_lost"];
-
 #[test]
-fn every_shipped_scenario_parses_or_names_what_is_not_yet_simulated() {
+fn every_shipped_scenario_parses() {
     let files: Vec<_> = ["scenarios", "scenarios/extra"]
         .into_iter()
         .flat_map(|folder| fs::read_dir(format!("{ROOT}/{folder}")).unwrap())
@@ -33,9 +30,7 @@ fn every_shipped_scenario_parses_or_names_what_is_not_yet_simulated() {
         let text = fs::read_to_string(path).unwrap();
         let parsed = text.parse::<Scenario>().and_then(|_| Expectation::all_in(&text));
         if let Err(error) = parsed {
-            let line = text.lines().nth(error.line - 1).unwrap();
-            let is_known = NOT_YET_SIMULATED.iter().any(|word| line.contains(word));
-            assert!(is_known, "{}: {error}", path.display());
+            panic!("{}: {error}", path.display());
         }
     }
 }

@@ -70,6 +70,7 @@ pub fn prepare(
         found.map_err(|error| tracing::info!("Doing without a tracker: {error}")).ok()
     });
     let config = ViewerConfig {
+        standby: None,
         profile: Profile::Native,
         stream: link.stream,
         origin,

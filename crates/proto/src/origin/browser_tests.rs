@@ -8,6 +8,7 @@ use crate::{Params, TicketPolicy};
 
 fn switches(paid: bool, payload: &[u8]) -> bool {
     let config = OriginConfig {
+        partner: None,
         key: key(),
         tickets: TicketPolicy { required: paid, ..TicketPolicy::default() },
         cap: Rate::kbps(12_000),

@@ -1,5 +1,6 @@
 //! What an origin is told when it starts.
 
+use super::Partner;
 use crate::{Epoch, Params, Rate, SigningKey, TicketPolicy, TimeDelta};
 
 /// What an origin is told. Its seed is a secret, so it cannot be printed.
@@ -15,6 +16,8 @@ pub struct OriginConfig {
     pub last_epoch: Option<Epoch>,
     /// Its wall clock, in Unix seconds. A wrong one costs time, never safety.
     pub wall_clock: u64,
+    /// The other origin, if the broadcast has a standby. Both take the same input.
+    pub partner: Option<Partner>,
     /// Who may watch.
     pub tickets: TicketPolicy,
     /// Fresh randomness. It must differ at every start.

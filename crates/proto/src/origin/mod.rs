@@ -1,6 +1,7 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
 mod config;
+mod failover;
 mod publish_queue;
 mod seeder;
 mod segmenter;
@@ -14,18 +15,20 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::config::OriginConfig;
+use self::failover::Failover;
+pub use self::failover::Partner;
 use self::seeder::Seeder;
 use self::signer::Signer;
 use self::time_server::TimeServer;
 use crate::auth::{CredentialIssuer, CredentialVerifier};
-use crate::diagnostics::ChildDrop;
+use crate::diagnostics::{ChildDrop, Diagnostic};
 use crate::edge::{EdgeServer, EdgeStats, ObjectStore, OriginRoom, Server};
 use crate::tracker::OriginOffer;
 use crate::tuning::TICK;
 use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
 use crate::{
-    ConnectionId, Generation, GenerationId, Instant, Lanes, MAX_RENDITIONS, Net, Rate, Rendition,
-    Role, SwarmStats, TimeDelta, Tracker, TrackerConfig,
+    ConnectionId, Epoch, Generation, GenerationId, Instant, Lanes, MAX_RENDITIONS, Net, Rate,
+    Rendition, Role, SwarmStats, TimeDelta, Tracker, TrackerConfig,
 };
 
 /// The share of the cap that the origin paces itself to, just inside the connection layer's hard gate.
@@ -42,6 +45,8 @@ const MOST_KEPT_SHARE: f64 = 0.85;
 const STOPPED_AFTER: TimeDelta = TimeDelta::secs(2);
 /// With no generation this new, viewers have no stream to expect.
 const IDLE_AFTER: TimeDelta = TimeDelta::secs(1);
+/// The partner's last generations were still being cut and sent when it was last known to be broadcasting.
+const TAKEOVER_OVERLAP: TimeDelta = TimeDelta::millis(150);
 /// How long after the end the origin goes on serving, at least.
 const LINGER: TimeDelta = TimeDelta::secs(1);
 
@@ -65,6 +70,9 @@ pub struct Origin {
     tracker: Tracker,
     time_server: TimeServer,
     edge: EdgeServer,
+    failover: Option<Failover>,
+    /// When input last came.
+    ingested: Instant,
     next_tick: Instant,
 }
 
@@ -76,7 +84,11 @@ impl Origin {
         let (wall_clock, fidelity) = (config.wall_clock, config.params.fidelity);
         let (stream, paid) = (config.key.stream(), config.tickets.required);
         let verifier = CredentialVerifier { stream, fidelity, calendar: (wall_clock, now) };
-        let seeder = Seeder::new(&config, 0, verifier, &mut rng, now);
+        let mut seeder = Seeder::new(&config, 0, verifier, &mut rng, now);
+        seeder.sender.set_passive(config.partner.is_some());
+        let failover = config.partner.map(|partner| {
+            Failover::new(&config.params.failover, partner, &config.key, rng.random(), now)
+        });
         let tracker = TrackerConfig {
             stream,
             budget,
@@ -94,6 +106,8 @@ impl Origin {
             tracker: Tracker::new(tracker, now).with_issuer(issuer),
             time_server: TimeServer::new(),
             edge: EdgeServer::new(&config, now),
+            failover,
+            ingested: Instant::LONG_AGO,
             next_tick: now,
             config,
         }
@@ -129,8 +143,11 @@ impl Origin {
     ) {
         assert!(usize::from(rendition) < MAX_RENDITIONS, "rendition {rendition}");
         for new in self.seeders.len() as u8..=rendition {
-            self.seeders.push(Seeder::new(&self.config, new, self.verifier, &mut self.rng, now));
+            let mut seeder = Seeder::new(&self.config, new, self.verifier, &mut self.rng, now);
+            seeder.sender.set_passive(!self.is_active());
+            self.seeders.push(seeder);
         }
+        self.ingested = now;
         self.signer.ingest(now, rendition, came, packets, keyframe);
     }
 
@@ -154,12 +171,27 @@ impl Origin {
     /// Every generation up to `id` is durable, and may now be sent.
     pub fn recorded(&mut self, id: GenerationId) {
         let began = self.signer.clock_began;
-        for generation in self.signer.recorded(id) {
+        // What it signed before it gave way is never sent.
+        let is_active = self.is_active();
+        let run = self.signer.epoch;
+        let is_current =
+            |it: &Generation| self.failover.is_none() || (is_active && it.id().epoch.run() == run);
+        for generation in self.signer.recorded(id).filter(is_current) {
             self.edge.push(&generation);
             let seeder = &mut self.seeders[usize::from(generation.id().epoch.rendition)];
             seeder.recorded = Some((generation.id().epoch.run(), generation.manifest().time));
             seeder.queue.push(began + generation.manifest().time, generation);
         }
+    }
+
+    /// Whether it is the one that broadcasts. An origin with no partner always is.
+    pub fn is_active(&self) -> bool {
+        self.failover.as_ref().is_none_or(|it| it.is_active)
+    }
+
+    /// Replaces the partner's address, for one that has moved.
+    pub fn set_partner(&mut self, address: SocketAddr) {
+        self.failover.iter_mut().for_each(|it| it.partner.address = address);
     }
 
     /// A snapshot.
@@ -247,6 +279,15 @@ impl Origin {
         if now - std::mem::replace(&mut self.next_tick, now + TICK) < TICK {
             self.seeders.iter_mut().for_each(|it| it.sender.detect_correlated_failure(now));
         }
+        self.tracker.is_passive = !self.is_active();
+        for seeder in self
+            .seeders
+            .iter_mut()
+            .filter(|it| it.cache.newest().is_none() && self.failover.is_some())
+        {
+            let rate = self.signer.input_rate(now, seeder.sender.rendition());
+            rate.into_iter().for_each(|rate| seeder.cache.expect_bitrate(rate));
+        }
         let rates = self.live_rates();
         self.share_cap(&rates);
         let (pace, afford) = (self.config.cap.scaled(PACED_SHARE), self.spare_egress());
@@ -285,6 +326,44 @@ impl Origin {
         self.signer.high_fanout = self.seeders.iter().all(Seeder::is_high_fanout);
         let room = OriginRoom { spare: afford, pace, other: self.tracker.egress() };
         self.edge.tick(now, room, net.sent());
+    }
+
+    /// Sends heartbeats, and takes over if it is time to.
+    fn watch_partner(&mut self, now: Instant, net: &mut impl Net) {
+        let Some(failover) = &mut self.failover else { return };
+        let params = &self.config.params.failover;
+        let has_input =
+            now - self.ingested < params.input_timeout || self.signer.finished().is_some();
+        let Some(heartbeat) = failover.poll_heartbeat(now, self.signer.epoch, has_input) else {
+            return;
+        };
+        net.send_unconnected(
+            failover.partner.address,
+            &TrackerMessage::Heartbeat(heartbeat).write(),
+        );
+
+        let progress =
+            self.seeders.iter().map(|it| it.sender.progress(now, now - params.progress_timeout));
+        let (heard, advanced) = progress.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        if let Some(since) = failover.takeover_from(now, 2 * advanced > heard)
+            && self.signer.take_over(now, since - TAKEOVER_OVERLAP, failover.highest)
+        {
+            failover.is_active = true;
+            net.log(Diagnostic::OriginActive { is_active: true });
+            self.seeders.iter_mut().for_each(|it| it.take_over(now, net));
+        }
+    }
+
+    /// A run after ours is being broadcast.
+    fn on_superseded(&mut self, now: Instant, later: Epoch, net: &mut impl Net) {
+        let Some(failover) = &mut self.failover else { return self.signer.catch_up(later) };
+        failover.highest = failover.highest.max(later);
+        if failover.is_active {
+            failover.give_way(now);
+            self.signer.give_way();
+            net.log(Diagnostic::OriginActive { is_active: false });
+            self.seeders.iter_mut().for_each(|it| it.give_way(self.config.max_delay));
+        }
     }
 
     /// Gives a new child to the rendition whose slots expect it, if one of these does.
@@ -376,7 +455,9 @@ impl Role for Origin {
             _ => None,
         };
         sender.pump(now, cache, net);
-        stale.inspect(|manifest| self.signer.catch_up(manifest));
+        if let Some(later) = stale.filter(|it| self.signer.is_superseded_by(it)) {
+            self.on_superseded(now, later.id.epoch.run(), net);
+        }
     }
 
     fn on_unconnected(
@@ -395,6 +476,12 @@ impl Role for Origin {
             {
                 self.time_server.ask(now, from, nonce);
                 self.tell_time(now, net);
+            }
+            Some(TrackerMessage::Heartbeat(heartbeat)) => {
+                let active = self.failover.as_mut().and_then(|it| it.on_heartbeat(now, &heartbeat));
+                if let Some(later) = active.filter(|&it| it > self.signer.epoch) {
+                    self.on_superseded(now, later, net);
+                }
             }
             Some(payload) => match payload.as_edge_request() {
                 Some((header, request, shown)) => {
@@ -426,6 +513,7 @@ impl Role for Origin {
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         self.signer.on_timer(now);
+        self.watch_partner(now, net);
         if now >= self.next_tick {
             self.tick(now, net);
         }
@@ -440,10 +528,15 @@ impl Role for Origin {
     }
 
     fn next_timer(&self) -> Instant {
-        [self.signer.next_timer(), self.tracker.next_timer(), self.time_server.due()]
-            .into_iter()
-            .chain(self.seeders.iter().map(Seeder::next_timer))
-            .fold(self.next_tick, Instant::min)
+        [
+            self.failover.as_ref().map_or(Instant::NEVER, Failover::next_timer),
+            self.signer.next_timer(),
+            self.tracker.next_timer(),
+            self.time_server.due(),
+        ]
+        .into_iter()
+        .chain(self.seeders.iter().map(Seeder::next_timer))
+        .fold(self.next_tick, Instant::min)
     }
 }
 

@@ -49,6 +49,16 @@ impl PublishQueue {
         self.waiting.push_front((came, generation));
     }
 
+    /// Drops what waits.
+    pub fn clear(&mut self) {
+        self.waiting.clear();
+    }
+
+    /// Holds the next keyframe until children have leased lanes, as after a restart.
+    pub fn expect_children(&mut self) {
+        self.reconnected = Some(Instant::NEVER);
+    }
+
     pub fn note_children(&mut self, now: Instant, any: bool) {
         self.reconnected = match self.reconnected {
             None => any.then_some(now),

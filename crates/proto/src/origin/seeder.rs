@@ -14,6 +14,7 @@ use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::stream::mean_rate::MeanRate;
 use crate::tuning::{HIGH_FANOUT_STREAMS, TICK};
+use crate::wire::DownstreamBody;
 use crate::{Epoch, GenerationId, Instant, Lanes, Net, Rate, TimeDelta};
 
 /// One IP prefix may have a slot for every this many lanes: about one slot in seven.
@@ -81,6 +82,21 @@ impl Seeder {
         self.sender.tick(now, net);
         self.confirm(now);
         self.retransmit(now, signer);
+    }
+
+    /// Stops broadcasting, but keeps its children.
+    pub fn give_way(&mut self, max_delay: TimeDelta) {
+        self.queue.clear();
+        (self.cache, self.recorded) = (GenerationCache::new(max_delay), None);
+        self.sender.set_passive(true);
+    }
+
+    pub fn take_over(&mut self, now: Instant, net: &mut impl Net) {
+        self.sender.set_passive(false);
+        if self.sender.children() > 0 {
+            self.queue.expect_children();
+        }
+        self.sender.tell_all(now, &DownstreamBody::Keepalive, net);
     }
 
     /// Publishes what is due. The origin `has_children` if any rendition has.

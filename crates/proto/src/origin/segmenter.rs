@@ -88,6 +88,24 @@ impl Segmenter {
         self.started = false;
     }
 
+    /// Drops the closed segments that began before `time`.
+    pub fn forget_before(&mut self, time: Instant) {
+        self.closed.retain(|it| it.began >= time);
+    }
+
+    pub fn has_keyframe_since(&self, time: Instant) -> bool {
+        self.closed.iter().chain(&self.open).any(|it| it.keyframe && it.began >= time)
+    }
+
+    /// Drops all that comes before the first keyframe from `time` on, whether or not that has come.
+    pub fn restart_at_keyframe(&mut self, time: Instant) {
+        if !self.has_keyframe_since(time) {
+            self.await_keyframe();
+        }
+        let first = self.closed.iter().position(|it| it.keyframe && it.began >= time);
+        self.closed.drain(..first.unwrap_or(self.closed.len()));
+    }
+
     pub fn pop(&mut self) -> Option<Segment> {
         self.closed.pop_front()
     }

@@ -8,13 +8,17 @@ use super::OriginConfig;
 use super::segmenter::{Segment, Segmenter};
 use crate::tuning::{ASSUMED_BITRATE, HIGH_FANOUT_STREAMS};
 use crate::wire::SignedExtensions;
-use crate::{Epoch, Fidelity, Generation, GenerationId, Instant, Manifest, SigningKey};
+use crate::{
+    Epoch, Fidelity, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta,
+};
 
 /// A run steps past a later epoch only this often, so that two origins with one key cannot
 /// leapfrog for ever. See `journal/20-epochs-and-time.md`.
 const MAX_CATCH_UPS: u8 = 8;
 /// Input is dropped while this many generations await the disk. Drivers stop reading long before.
 const MAX_BACKLOG: usize = 1_024;
+/// How much input a passive origin keeps.
+const KEPT_INPUT: TimeDelta = TimeDelta::secs(3);
 
 #[derive(Default)]
 struct Input {
@@ -35,6 +39,8 @@ pub(super) struct Signer {
     pub clock_began: Instant,
     /// See [`Manifest::small_mtu`].
     pub small_mtu: bool,
+    /// It signs nothing, and keeps the last few seconds of input in case it must take over.
+    is_passive: bool,
     /// One for each rendition.
     inputs: Vec<Input>,
     /// Signed, but not yet handed to the log.
@@ -55,9 +61,15 @@ impl Signer {
             fidelity: config.params.fidelity,
             high_fanout: config.cap.ratio(ASSUMED_BITRATE) >= HIGH_FANOUT_STREAMS,
             catch_ups: 0,
-            epoch: Epoch::draw(count, config.last_epoch, &mut rng),
+            epoch: Epoch::draw(
+                count,
+                config.partner.is_some_and(|it| it.we_are_standby),
+                config.last_epoch,
+                &mut rng,
+            ),
             clock_began: now,
             small_mtu: false,
+            is_passive: config.partner.is_some(),
             inputs: vec![Input::default()],
             unrecorded: VecDeque::new(),
             recording: VecDeque::new(),
@@ -111,7 +123,7 @@ impl Signer {
             self.ended = Some(now);
             self.inputs.iter_mut().for_each(|it| it.segmenter.close());
             self.sign_segments(now);
-            for rendition in 0..self.inputs.len() as u8 {
+            for rendition in 0..if self.is_passive { 0 } else { self.inputs.len() as u8 } {
                 let end =
                     Segment { began: now, keyframe: false, small_mtu: false, bytes: Vec::new() };
                 self.sign(now, rendition, end);
@@ -137,6 +149,12 @@ impl Signer {
     }
 
     fn sign_segments(&mut self, now: Instant) {
+        if self.is_passive {
+            return self
+                .inputs
+                .iter_mut()
+                .for_each(|it| it.segmenter.forget_before(now - KEPT_INPUT));
+        }
         for index in 0..self.inputs.len() {
             while let Some(segment) = self.inputs[index].segmenter.pop() {
                 self.sign(now, index as u8, segment);
@@ -163,18 +181,50 @@ impl Signer {
         self.unrecorded.push_back(Generation::sign(manifest, cut.bytes, &self.key, self.fidelity));
     }
 
-    /// A viewer holds a later epoch than ours, so our disk and clock were both behind. Viewers
+    /// Whether `manifest` is genuine, and of a later run than ours.
+    pub fn is_superseded_by(&self, manifest: &Manifest) -> bool {
+        manifest.id.epoch.run() > self.epoch && manifest.verify(&self.key.stream(), self.fidelity)
+    }
+
+    /// A viewer holds a `later` epoch than ours, so our disk and clock were both behind. Viewers
     /// would ignore us for ever unless we step past it.
-    pub fn catch_up(&mut self, later: &Manifest) {
-        if later.id.epoch.run() > self.epoch
-            && self.catch_ups < MAX_CATCH_UPS
-            && self.ended.is_none()
-            && later.verify(&self.key.stream(), self.fidelity)
-        {
-            let later = later.id.epoch;
-            self.epoch = Epoch::draw(later.count + 1, [later, self.epoch], &mut self.rng);
+    pub fn catch_up(&mut self, later: Epoch) {
+        if self.catch_ups < MAX_CATCH_UPS && self.ended.is_none() {
             self.catch_ups += 1;
+            self.begin_epoch_after(later);
             self.inputs.fill_with(Input::default);
         }
+    }
+
+    fn begin_epoch_after(&mut self, other: Epoch) {
+        let count = other.count.max(self.epoch.count) + 1;
+        self.epoch =
+            Epoch::draw(count, self.epoch.is_standby(), [other, self.epoch], &mut self.rng);
+        self.inputs.iter_mut().for_each(|it| it.next_seq = 0);
+    }
+
+    pub fn give_way(&mut self) {
+        self.is_passive = true;
+    }
+
+    /// Starts to sign again in an epoch after `highest`, from the first keyframe dated `since` or
+    /// later. Returns `false`, and stays passive, while there is none.
+    pub fn take_over(&mut self, now: Instant, since: Instant, highest: Epoch) -> bool {
+        if self.ended.is_some()
+            || !self.inputs.iter().any(|it| it.segmenter.has_keyframe_since(since))
+        {
+            return false;
+        }
+        self.inputs.iter_mut().for_each(|it| it.segmenter.restart_at_keyframe(since));
+        self.begin_epoch_after(highest);
+        self.is_passive = false;
+        self.sign_segments(now);
+        true
+    }
+
+    /// The recent rate of a rendition's input, if it has any.
+    pub fn input_rate(&self, now: Instant, rendition: u8) -> Option<Rate> {
+        let rate = self.inputs.get(usize::from(rendition))?.segmenter.bitrate(now);
+        (rate > Rate::ZERO).then_some(rate)
     }
 }

@@ -31,6 +31,7 @@ mod admission;
 mod congestion;
 mod discovery;
 mod edge;
+mod failover;
 mod playout;
 mod reach;
 mod renditions;
@@ -42,6 +43,7 @@ pub use self::admission::{AdmissionParams, OriginSlotParams};
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
 pub use self::discovery::DiscoveryParams;
 pub use self::edge::EdgeParams;
+pub use self::failover::FailoverParams;
 pub use self::playout::PlayoutParams;
 pub use self::reach::ReachParams;
 pub use self::renditions::RenditionParams;
@@ -75,6 +77,8 @@ params! {
         sender: SenderParams = SenderParams::DEFAULT,
         /// How the origin gets each generation into the swarm.
         seeding: SeedingParams = SeedingParams::DEFAULT,
+        /// When a standby takes over.
+        failover: FailoverParams = FailoverParams::DEFAULT,
         /// How viewers choose among renditions, and share their upload between them.
         renditions: RenditionParams = RenditionParams::DEFAULT,
         /// Who may join, and who must leave when upload runs short.

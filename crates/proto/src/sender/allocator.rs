@@ -40,6 +40,8 @@ pub(super) struct LaneAllocator {
     pub timers: MeshTimers,
     /// The uplink is the origin's.
     pub of_origin: bool,
+    /// That origin has nothing to send, since its partner is broadcasting.
+    pub is_passive: bool,
     pub among_tabs: bool,
 }
 
@@ -55,6 +57,7 @@ impl LaneAllocator {
             dedicated: 0,
             timers: MeshTimers::default(),
             of_origin: false,
+            is_passive: false,
             among_tabs: false,
         }
     }
@@ -107,6 +110,9 @@ impl LaneAllocator {
     /// No child keeps more than its weighted share, unless that is a thin lease anyway.
     #[inline]
     pub fn fair_share(&self, child: &Child) -> u8 {
+        if self.is_passive {
+            return 0;
+        }
         if child.is_dedicated {
             return MAX_LANES;
         }

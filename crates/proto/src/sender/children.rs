@@ -39,6 +39,8 @@ pub(super) struct Child {
     pub has_reported: bool,
     pub epoch: u8,
     pub wants: Wants,
+    /// When the first generation that it wants last changed.
+    pub advanced: Instant,
     /// The latest run of generations that the origin has pushed to it.
     pub seeded: Range<u32>,
     pub verify_first: bool,
@@ -134,6 +136,7 @@ impl Children {
             has_reported: false,
             epoch: 0,
             wants: Wants::default(),
+            advanced: Instant::LONG_AGO,
             seeded: 0..0,
             verify_first: false,
             newcomer: true,
@@ -165,8 +168,11 @@ impl Children {
     }
 
     /// Takes in a child's report. Returns whether it asked for other lanes than it had.
-    pub fn update(&mut self, conn: ConnectionId, report: &ReceiverReport) -> bool {
+    pub fn update(&mut self, now: Instant, conn: ConnectionId, report: &ReceiverReport) -> bool {
         let Some(Some(child)) = self.slots.get_mut(usize::from(conn.0)) else { return false };
+        if child.has_reported && child.wants.from != report.wants.from {
+            child.advanced = now;
+        }
         child.has_reported = true;
         child.epoch = report.epoch;
         child.wants = report.wants;

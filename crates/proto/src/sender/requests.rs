@@ -44,7 +44,7 @@ impl Sender {
         net: &mut impl Net,
     ) {
         let cache = source.cache();
-        let renegotiated = self.children.update(conn, report);
+        let renegotiated = self.children.update(now, conn, report);
         if report.epoch != self.scheduler.status().epoch
             && let Some(newest) = cache.newest()
         {

@@ -7,12 +7,26 @@ use swarmcast_codec::MAX_BLOCKS;
 
 use super::Sender;
 use super::children::Child;
-use crate::{Instant, Lanes};
+use crate::{Epoch, Instant, Lanes};
 
 /// Fewer children than this may well be late together by chance.
 const FEW: usize = 3;
 
 impl Sender {
+    /// A passive origin keeps its children, so that it can seed at once, but leases them nothing.
+    pub fn set_passive(&mut self, is_passive: bool) {
+        self.children.allocator.is_passive = is_passive;
+        if is_passive {
+            self.scheduler.begin_epoch(Epoch::default());
+        }
+    }
+
+    /// The children that are heard, and how many of them have got further in the stream `since` then.
+    pub fn progress(&self, now: Instant, since: Instant) -> (usize, usize) {
+        let heard = || self.children.iter().filter(|child| now < child.quiet_at);
+        (heard().count(), heard().filter(|child| child.advanced >= since).count())
+    }
+
     /// Notes which children a push of generation `seq` goes to.
     pub fn note_seeded(&mut self, now: Instant, seq: u32) {
         let epoch = self.scheduler.status().epoch;

@@ -20,7 +20,7 @@ wire_struct! {
         pub count: u64 as Bits<37>,
         /// Which rendition of the run, below [`MAX_RENDITIONS`]. Each numbers its own generations.
         pub rendition: u8 as Bits<3>,
-        /// Drawn afresh at every start.
+        /// Drawn afresh at every start, but for its highest bit, which is set by a standby.
         pub nonce: u64,
     }
 }
@@ -29,15 +29,22 @@ impl Epoch {
     /// A new epoch, whose tag cannot be taken for those of the epochs `around` it.
     pub(crate) fn draw(
         count: u64,
+        is_standby: bool,
         around: impl IntoIterator<Item = Self> + Copy,
         rng: &mut impl Rng,
     ) -> Self {
         loop {
-            let epoch = Self { count, nonce: rng.random(), rendition: 0 };
+            let nonce = rng.random::<u64>() & u64::MAX >> 1 | u64::from(is_standby) << 63;
+            let epoch = Self { count, nonce, rendition: 0 };
             if around.into_iter().all(|other| other.run().tag() != epoch.tag()) {
                 return epoch;
             }
         }
+    }
+
+    /// Whether the run is that of the origin which links name as the standby.
+    pub fn is_standby(self) -> bool {
+        self.nonce >> 63 == 1
     }
 
     /// The same run in rendition 0, which stands for all of them. They share one clock.

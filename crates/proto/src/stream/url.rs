@@ -1,4 +1,4 @@
-//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?paid&edge=URL&ticket=TICKET`.
+//! The one line that a viewer needs: `swarmcast://KEY@ORIGIN,TRACKER,...?paid&standby=HOST:PORT&edge=URL&ticket=TICKET`.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -16,6 +16,8 @@ pub struct StreamUrl {
     pub stream: StreamKey,
     /// The origin, as `host:port`.
     pub origin: String,
+    /// The origin that takes over if that one is lost.
+    pub standby: Option<String>,
     /// Trackers besides the origin's own, each as `host:port`.
     pub trackers: Vec<String>,
     /// The stream needs tickets. This is how separate trackers know.
@@ -55,9 +57,16 @@ impl fmt::Display for StreamUrl {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{SCHEME}{}@{}", hex::encode(self.stream.0), self.origin)?;
         self.trackers.iter().try_for_each(|tracker| write!(f, ",{tracker}"))?;
+        let standby = self.standby.iter().map(|standby| format!("standby={standby}"));
         let edge = self.edge.iter().map(|edge| format!("edge={edge}"));
         let ticket = self.ticket.iter().map(|ticket| format!("ticket={}", ticket.as_str()));
-        let options = self.paid.then(|| "paid".to_owned()).into_iter().chain(edge).chain(ticket);
+        let options = self
+            .paid
+            .then(|| "paid".to_owned())
+            .into_iter()
+            .chain(standby)
+            .chain(edge)
+            .chain(ticket);
         let separators = std::iter::once('?').chain(std::iter::repeat('&'));
         separators.zip(options).try_for_each(|(separator, option)| write!(f, "{separator}{option}"))
     }
@@ -78,11 +87,15 @@ impl FromStr for StreamUrl {
         if trackers.len() > MAX_TRACKERS {
             return Err(StreamUrlError::TooManyTrackers);
         }
-        let mut url = Self { stream, origin, trackers, paid: false, edge: None, ticket: None };
+        let mut url =
+            Self { stream, origin, standby: None, trackers, paid: false, edge: None, ticket: None };
         for option in options.split_terminator('&') {
             match option.strip_prefix("ticket=") {
                 Some(ticket) => url.ticket = Some(ticket.parse()?),
                 None if option == "paid" => url.paid = true,
+                None if option.starts_with("standby=") => {
+                    url.standby = Some(host_and_port(&option[8..])?)
+                }
                 None if option.starts_with("edge=") => {
                     url.edge = Some(Self::parse_edge(&option[5..])?)
                 }
@@ -148,6 +161,14 @@ mod tests {
         }
         assert_eq!(parse("a:1?ticket=a.b"), Err(MalformedTicket.into()));
         assert_eq!(parse("a:1?old=https://a.example/b&paid&new"), parse("a:1?paid"));
+    }
+
+    #[test]
+    fn a_link_names_a_standby() {
+        let url = parse("a:1,b:2?standby=[2001:db8::1]:7").unwrap();
+        assert_eq!((url.standby.as_deref(), url.trackers.len()), (Some("[2001:db8::1]:7"), 1));
+        assert_eq!(url.to_string().parse(), Ok(url));
+        assert_eq!(parse("a:1?standby=c"), Err(StreamUrlError::Address("c".into())));
     }
 
     #[test]

@@ -70,6 +70,7 @@ impl Request {
             parents: vec![],
             relays: 0,
             swarms: vec![],
+            is_passive: false,
         }
     }
 }

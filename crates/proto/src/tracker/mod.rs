@@ -84,6 +84,8 @@ pub struct Tracker {
     handlers: Vec<RequestHandler>,
     /// At the origin, each rendition's rate. It is zero for one that has stopped.
     bitrates: Vec<Rate>,
+    /// It is that of an origin whose partner is broadcasting.
+    pub(crate) is_passive: bool,
     next_tick: Instant,
 }
 
@@ -112,6 +114,7 @@ impl Tracker {
                 now,
             )],
             bitrates: Vec::new(),
+            is_passive: false,
             next_tick: now,
         }
     }
@@ -141,7 +144,7 @@ impl Tracker {
             SwarmLoad { rendition, bitrate: (*bitrate).min(Manifest::MAX_BITRATE), demand, supply }
         };
         let all = self.handlers.iter().zip(&self.bitrates).zip(0..);
-        all.filter(|_| self.bitrates.len() > 1).map(load).collect()
+        all.filter(|_| self.bitrates.len() > 1 && !self.is_passive).map(load).collect()
     }
 
     /// Lets the origin's own tracker exchange tickets for passes.
@@ -346,6 +349,7 @@ impl Tracker {
                     answer.map(|it| {
                         TrackerMessage::PeerResponse(PeerResponse {
                             swarms: self.swarm_loads(),
+                            is_passive: self.is_passive,
                             ..it
                         })
                     })

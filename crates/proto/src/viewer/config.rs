@@ -15,6 +15,8 @@ pub struct ViewerConfig {
     pub stream: StreamKey,
     /// Where the origin, and so its built-in tracker, listens.
     pub origin: SocketAddr,
+    /// The same for its standby, if it has one.
+    pub standby: Option<SocketAddr>,
     /// Where the separate trackers listen.
     pub trackers: Vec<SocketAddr>,
     /// This host's own address on the route to the origin. If others see the same, there is no NAT.

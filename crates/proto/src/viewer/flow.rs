@@ -274,6 +274,7 @@ impl Flow {
             && self.receiver.is_following()
             && cache.newest().is_some_and(is_after_outage);
         if epoch > cache.epoch() {
+            mesh.trackers.use_origin(epoch.is_standby());
             self.playout.end_epoch(now, cache);
             self.receiver.stop_following(&mut self.events);
             self.upload.sender.begin_epoch(now, &manifest, net);

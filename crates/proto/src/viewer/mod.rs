@@ -61,14 +61,20 @@ impl Subscription {
     /// Asks to watch.
     pub fn new(config: ViewerConfig, rendition: u8, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
-        let mut trackers =
-            TrackerClient::new(config.origin, &config.trackers, config.local, now, &mut rng);
+        let mut trackers = TrackerClient::new(
+            config.origin,
+            config.standby,
+            &config.trackers,
+            config.local,
+            now,
+            &mut rng,
+        );
         trackers.credentials = config.ticket.clone().map(|ticket| {
             Box::new(Credentials::new(ticket, config.stream, config.params.fidelity, &rng.random()))
         });
         Self {
             profile: config.profile,
-            mesh: Mesh::new(trackers, config.origin, config.profile, now),
+            mesh: Mesh::new(trackers, config.profile, now),
             flow: Flow::new(&config, rendition, rng, now),
             edge: EdgeClient::new(&config, rendition, now).map(Box::new),
             max_upload: config.max_upload,

@@ -215,6 +215,7 @@ fn a_tab_keeps_a_few_spare_connections_while_it_is_busy_and_none_once_it_is_not(
 fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {
     let retry_after = TimeDelta::secs(wait_s);
     let response = crate::wire::PeerResponse {
+        is_passive: false,
         token: 0,
         retry_after,
         decision,

@@ -11,6 +11,7 @@ mod downstream;
 mod edge;
 mod fields;
 pub(crate) mod format;
+mod heartbeat;
 mod peer_response;
 mod qoe;
 mod reach;
@@ -32,6 +33,7 @@ pub use edge::{
 pub use fields::{CloseReason, Have, Ranks, Timestamp, TruncatedSeq, Wants};
 pub(crate) use format::Reader;
 pub use format::{Message, SignedExtensions, Skipped};
+pub use heartbeat::Heartbeat;
 pub use peer_response::{AdmissionDecision, PeerResponse};
 pub use qoe::QoeReport;
 pub use reach::{Nat, ProvenAddress, Reach};

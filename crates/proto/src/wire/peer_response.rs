@@ -41,6 +41,8 @@ wire_struct! {
         pub parents: Vec<PeerAddress> as AtMost<16>,
         /// Every rendition's swarm, if there is more than one and the tracker is the origin's.
         pub swarms: Vec<SwarmLoad> = 5,
+        /// The tracker is that of an origin which leaves the broadcast to its partner for now.
+        pub is_passive: bool = 6,
     }
 }
 

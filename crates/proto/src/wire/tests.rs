@@ -129,7 +129,7 @@ prop_compose! {
         let (retry_after, origin) = (TimeDelta::millis(again_ms.into()), origin.map(PeerKey));
         let swarm = |rendition| SwarmLoad { rendition, bitrate: Rate::kbps(token % 9_000), demand: token as u32 >> 3, supply: (token >> 32) as u32 };
         let swarms = (0..token as u8 % 4).map(swarm).collect();
-        PeerResponse { token, decision, retry_after, origin, relays: (token % 16) as u8, parents, swarms }
+        PeerResponse {is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, parents, swarms }
     }
 }
 
@@ -219,6 +219,11 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
         any::<(u64, u64)>()
             .prop_map(|(nonce, cookie)| TrackerMessage::TimeRequest { nonce, cookie }),
         signed_time().prop_map(TrackerMessage::TimeResponse),
+        (epoch(), any::<(bool, u64, u64, [u8; 16])>()).prop_map(
+            |(epoch, (is_active, stamp, echo, mac))| {
+                TrackerMessage::Heartbeat(Heartbeat { epoch, is_active, stamp, echo, mac })
+            }
+        ),
         call(),
         edge_request(),
         edge_response(),
@@ -342,7 +347,9 @@ fn a_record_reads_back_only_under_the_key_that_signed_it() {
 #[test]
 fn a_new_epoch_never_has_the_tag_of_the_one_before() {
     let mut rng = crate::fixtures::rng();
-    assert!((0..5_000).all(|_| crate::Epoch::draw(1, [EPOCH], &mut rng).tag() != EPOCH.tag()));
+    assert!(
+        (0..5_000).all(|_| crate::Epoch::draw(1, false, [EPOCH], &mut rng).tag() != EPOCH.tag())
+    );
 }
 
 /// Spelt out from `docs/spec/messages.md`, since a round trip cannot notice both ends changing.

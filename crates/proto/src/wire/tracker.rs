@@ -8,6 +8,7 @@ use super::format::{
     AtMost, Field, Message, Micros, Reader, SignedExtensions, Skipped, read_extensions,
     signed_bytes, wire_enum, wire_struct,
 };
+use super::heartbeat::Heartbeat;
 use super::peer_response::PeerResponse;
 use super::request_header::RequestHeader;
 use super::version::Versions;
@@ -103,6 +104,8 @@ wire_enum! {
         EdgeRequest(header: RequestHeader, request: EdgeRequest) = 12,
         /// The reply.
         EdgeResponse(response: EdgeResponse) = 13,
+        /// Origin to its standby, and back.
+        Heartbeat(heartbeat: Heartbeat) = 14,
         /// Viewer to origin: give me a pass for this ticket.
         CredentialRequest(header: RequestHeader, request: Box<CredentialRequest>) = 16,
         /// The reply, after the viewer's token.

@@ -233,6 +233,7 @@ fn boasting_adverts_from_one_range_do_not_open_a_full_swarm() {
         matches!(
             reply,
             Some(TrackerMessage::PeerResponse(PeerResponse {
+                is_passive: false,
                 decision: AdmissionDecision::Queued(_),
                 ..
             }))

@@ -27,6 +27,7 @@ fn someone_was_shunned(swarm: &Swarm) -> bool {
 fn manifests_of(key: SigningKey, wall_clock: u64) -> [Manifest; 2] {
     let max_delay = MAX_DELAY;
     let config = OriginConfig {
+        partner: None,
         key,
         tickets: TicketPolicy::default(),
         cap: CAP,

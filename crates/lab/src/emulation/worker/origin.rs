@@ -57,7 +57,12 @@ impl<'w> OriginProgram<'w> {
         let folder = DataFolder::lock(&context.setup.data)?;
         let log = Log::open(folder, &context.configs.stream(), DEFAULT_RETENTION_BYTES)?;
         let wall_clock = clock::wall().as_secs();
-        let config = context.configs.origin(log.last_epoch(), wall_clock, fresh_seed()?);
+        let config = context.configs.origin(
+            crate::network::HostId::ORIGIN,
+            log.last_epoch(),
+            wall_clock,
+            fresh_seed()?,
+        );
         let origin = Origin::new(config, clock::now());
         let origin = origin.with_input_since(context.clock.on_machine(Source::time_of(0)));
         let driver = context.driver(Wiretap::new(origin), socket)?;

@@ -64,6 +64,7 @@ fn describe(fault: &Fault, scenario: &Scenario) -> String {
         }
         FaultKind::Partition { region: index } => format!("partition: {}", region(index)),
         FaultKind::OriginCrash { disk } => format!("origin crash: {disk:?} disk").to_lowercase(),
+        FaultKind::OriginLost => "origin lost".to_owned(),
         FaultKind::OriginPause => "origin pause".to_owned(),
         FaultKind::Hiccup { region: None } => "hiccup".to_owned(),
         FaultKind::Hiccup { region: Some(index) } => format!("hiccup: {}", region(index)),

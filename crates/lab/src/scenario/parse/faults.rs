@@ -36,6 +36,7 @@ enum Kind {
     Hiccup,
     OriginCrash,
     OriginPause,
+    OriginLost,
     TrackerCrash,
     EdgeOutage,
 }
@@ -60,6 +61,10 @@ pub fn check(table: &Spanned<FaultTable>, scenario: &Scenario) -> Checked<Fault>
         Kind::OriginCrash => FaultKind::OriginCrash {
             disk: keys.disk.as_ref().map_or(Disk::Kept, |disk| *disk.get_ref()),
         },
+        Kind::OriginLost if keys.back_after_s.is_some() => {
+            return reject(&keys.kind, "cannot go with `back_after_s`");
+        }
+        Kind::OriginLost => FaultKind::OriginLost,
         Kind::OriginPause => FaultKind::OriginPause,
         Kind::EdgeOutage if scenario.edge.is_none() => {
             return reject(&keys.kind, "needs an `[edge]`");

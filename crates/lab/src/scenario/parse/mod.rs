@@ -133,6 +133,8 @@ struct OriginTable {
     trackers: Whole<0, 1_000>,
     #[serde(default)]
     tickets: bool,
+    #[serde(default)]
+    standby: bool,
 }
 
 impl OriginTable {
@@ -142,6 +144,7 @@ impl OriginTable {
             region: index_of(&self.region, &network.regions)?,
             trackers: self.trackers.0 as usize,
             tickets: self.tickets,
+            standby: self.standby,
         })
     }
 }

@@ -17,7 +17,8 @@ const MAX_AGE: TimeDelta = TimeDelta::secs(60);
 const BAD_GATEWAY: u16 = 502;
 
 pub struct Cache {
-    origin: SocketAddr,
+    /// Where it fills the origin's objects from, and the standby's.
+    origins: [SocketAddr; 2],
     upstream: Client<ObjectName>,
     /// With when each came.
     objects: BTreeMap<ObjectName, (Vec<u8>, Instant)>,
@@ -26,9 +27,9 @@ pub struct Cache {
 }
 
 impl Cache {
-    pub fn new(origin: SocketAddr) -> Self {
+    pub fn new(origins: [SocketAddr; 2]) -> Self {
         let (upstream, objects, waiting) = Default::default();
-        Self { origin, upstream, objects, waiting }
+        Self { origins, upstream, objects, waiting }
     }
 
     pub fn next_timer(&self) -> Instant {
@@ -73,7 +74,7 @@ impl Cache {
         }
         let waiting = self.waiting.entry(name).or_default();
         if waiting.is_empty() {
-            let to = (self.origin, now + UPSTREAM_TIMEOUT);
+            let to = (self.origins[usize::from(name.epoch.is_standby())], now + UPSTREAM_TIMEOUT);
             self.upstream.get(now, to, &Request { name, range: None }, name, https);
         }
         waiting.push((socket, request));

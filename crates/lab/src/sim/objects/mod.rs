@@ -53,7 +53,10 @@ impl Objects {
                 let rate = world.scenario.origin.cap.scaled(ORIGIN_SHARE);
                 Role::Origin(Vec::new(), EgressLimiter::new(rate, now))
             }
-            HostKind::Edge => Role::Edge(Cache::new(world.server_address(HostId::ORIGIN))),
+            HostKind::Edge => Role::Edge(Cache::new(
+                [HostId::ORIGIN, world.standby().unwrap_or(HostId::ORIGIN)]
+                    .map(|it| world.server_address(it)),
+            )),
             _ => Role::Viewer(Client::default()),
         };
         Self { https: Https::default(), role, fidelity }
@@ -75,7 +78,7 @@ impl Objects {
         let Role::Viewer(client) = &mut self.role else { return };
         let server = match fetch.server {
             Server::Edge => world.edge().expect("a viewer is told of an edge only if there is one"),
-            Server::Origin => HostId::ORIGIN,
+            Server::Origin => world.origin_of(fetch.name.epoch),
         };
         let request = Request { name: fetch.name, range: fetch.range };
         let to = (world.server_address(server), now + FETCH_TIMEOUT);

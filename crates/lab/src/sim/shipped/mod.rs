@@ -43,7 +43,8 @@ const WALL_CLOCK_AT_START: u64 = 1_800_000_000;
 pub struct Shipped<'w, C> {
     world: &'w World,
     configs: Configs<'w>,
-    state: Mutex<OriginState>,
+    /// The origin's, and the standby's.
+    states: [Mutex<OriginState>; 2],
     fidelity: Fidelity,
     bans: BanStats<'w>,
     joins: JoinStats,
@@ -60,7 +61,8 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             configs: Configs::new(world).with_params(Box::leak(Box::new(
                 params_with(&options.overrides).clone().with_fidelity(fidelity),
             ))),
-            state: Mutex::new(OriginState::new(world)),
+            states: [HostId::ORIGIN, world.standby().unwrap_or(HostId::ORIGIN)]
+                .map(|host| Mutex::new(OriginState::new(world, host))),
             fidelity,
             bans: BanStats::new(world),
             joins: JoinStats::default(),
@@ -93,25 +95,21 @@ impl<'w, C: Cipher> Shipped<'w, C> {
     }
 
     fn origin(&self, mut launch: Launch<'_>) -> OriginProgram<'_, C> {
-        let (now, mut state) = (launch.now, self.state.lock());
+        let (host, shared) =
+            (launch.host, &self.states[usize::from(launch.host != HostId::ORIGIN)]);
+        let (now, mut state) = (launch.now, shared.lock());
         if state.has_crashed {
             state.seen.push((now, OriginObservation::Restarted));
         }
         let origin = self.node(&mut launch, |seed, own_now| {
             let wall_clock = WALL_CLOCK_AT_START + now.as_micros() as u64 / 1_000_000;
-            let config = self.configs.origin(state.log.last_epoch(), wall_clock, seed);
+            let config = self.configs.origin(host, state.log.last_epoch(), wall_clock, seed);
             let mut origin = Origin::new(config, own_now);
             origin.set_edge_budget(self.world.scenario.edge.map(|edge| edge.budget));
             Wiretap::new(origin)
         });
         let next_frame = Source::frame_from(now);
-        OriginProgram {
-            origin,
-            next_frame,
-            source_waits: false,
-            state: &self.state,
-            world: self.world,
-        }
+        OriginProgram { origin, next_frame, source_waits: false, state: shared, world: self.world }
     }
 
     fn tracker(&self, mut launch: Launch<'_>) -> Clocked<Tracker, C> {
@@ -134,7 +132,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             )
         });
         if world.ipv6_of(host).is_some() && !world.is_tab(host) {
-            for server in world.trackers().chain([HostId::ORIGIN]) {
+            for server in world.trackers().chain(world.origins()) {
                 let (ipv4, ipv6) =
                     (world.server_address(server), world.server_address_ipv6(server));
                 viewer.node.role_mut().viewer_mut().set_ipv6_route(ipv4, ipv6);
@@ -176,18 +174,21 @@ where
             };
             Purpose::ALL.map(figures).into_iter().collect()
         };
-        let [edge, origin] = self.state.lock().leases.map(by_purpose);
+        let [edge, origin] = self.states[0].lock().leases.map(by_purpose);
         serde_json::json!({ "edge": edge, "origin": origin })
     }
 
     fn update(&self, ledger: &mut Ledger) {
-        for (at, seen) in self.state.lock().seen.drain(..) {
-            ledger.observe(at, seen);
-        }
+        self.states[0].lock().seen.drain(..).for_each(|(at, seen)| ledger.observe(at, seen));
+        self.states[1]
+            .lock()
+            .seen
+            .drain(..)
+            .for_each(|(at, seen)| ledger.observe_standby(at, seen));
     }
 
     fn dashboard(&self) -> Vec<(Instant, SwarmStats)> {
-        self.state.lock().dashboard.clone()
+        self.states[0].lock().dashboard.clone()
     }
 
     fn bans(&self) -> serde_json::Value {
@@ -207,6 +208,6 @@ where
     }
 
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant> {
-        self.state.lock().last_fed[host.index()]
+        self.states.iter().filter_map(|state| state.lock().last_fed[host.index()]).max()
     }
 }

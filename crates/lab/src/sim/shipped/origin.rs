@@ -31,9 +31,9 @@ pub struct OriginState {
 }
 
 impl OriginState {
-    pub fn new(world: &World) -> Self {
+    pub fn new(world: &World, host: HostId) -> Self {
         Self {
-            log: Log::new(world.rng(RngStream::Disk, HostId::ORIGIN)),
+            log: Log::new(world.rng(RngStream::Disk, host)),
             seen: Vec::new(),
             last_fed: vec![None; world.hosts().len()],
             has_crashed: false,

@@ -97,6 +97,7 @@ impl Outlook<'_> {
             helped.load() < self.params.relieved_load && helped.room(self.params.help_load) > given;
         let is_needed = self.own.load() > helped.load().max(1.0);
         let is_idle = helped.demand < 1.5 || helped.has_stopped();
-        (is_relieved || is_needed || is_idle).then_some((Move::StopHelping, self.params.gain / 2.0))
+        (is_relieved || is_needed || is_idle)
+            .then_some((Move::StopHelping, (self.params.gain / 2.0).min(1.0)))
     }
 }

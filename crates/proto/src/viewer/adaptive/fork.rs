@@ -15,8 +15,7 @@ impl Subscription {
         rendition: Rendition,
         since: Instant,
     ) -> Self {
-        let mut other =
-            Self::new(ViewerConfig { origin: self.mesh.origin(), ..config }, rendition.id, now);
+        let mut other = Self::new(config, rendition.id, now);
         other.mesh.trackers.inherit(&self.mesh.trackers);
         other.flow.inherit(&self.flow, rendition.bitrate, since);
         other.use_credential(now);

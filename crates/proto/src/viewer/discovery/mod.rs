@@ -46,7 +46,6 @@ pub(super) struct Mesh {
     pub join: Join,
     pub parents: Parents,
     pub trackers: TrackerClient,
-    origin: SocketAddr,
     /// When any parent was last heard, if one has been since we last withdrew.
     heard: Option<Instant>,
     /// When a generation was last verified in good time.
@@ -61,18 +60,12 @@ pub(super) struct Mesh {
 }
 
 impl Mesh {
-    pub fn new(
-        trackers: TrackerClient,
-        origin: SocketAddr,
-        profile: Profile,
-        now: Instant,
-    ) -> Self {
+    pub fn new(trackers: TrackerClient, profile: Profile, now: Instant) -> Self {
         Self {
             join: Join::new(now),
             parents: Parents::new(profile),
             reach: trackers.reach(),
             trackers,
-            origin,
             heard: None,
             news: Instant::NEVER,
             pex_cache: PexCache::default(),
@@ -115,11 +108,10 @@ impl Mesh {
     }
 
     pub fn origin(&self) -> SocketAddr {
-        self.origin
+        self.trackers.origin()
     }
 
     pub fn set_origin(&mut self, origin: SocketAddr) {
-        self.origin = origin;
         self.trackers.set_origin(origin);
     }
 
@@ -148,7 +140,7 @@ impl Mesh {
     /// Whether a stranger may have us send to `address`.
     pub fn may_contact(&self, address: SocketAddr) -> bool {
         let ours = self.trackers.nat_detector.private_address();
-        may_contact(address, self.origin) || ours.is_some_and(|ours| is_on_link(address, ours))
+        may_contact(address, self.origin()) || ours.is_some_and(|ours| is_on_link(address, ours))
     }
 
     /// Punches towards `viewers`, but once into each prefix, so that a list multiplies no flood.
@@ -182,21 +174,29 @@ impl Mesh {
         answer: &PeerResponse,
         net: &mut impl Net,
     ) {
-        if let Some(key) = answer.origin.filter(|_| from == self.origin) {
+        if self.news == Instant::NEVER || self.is_stale(now) {
+            self.trackers.on_origin_state(from, answer.is_passive);
+        }
+        if let Some(key) = answer.origin.filter(|_| self.trackers.is_any_origin(from)) {
             // An origin that invites us has forgotten the connection on which it has long been silent.
             let grace = self.parents.timers.grace(false);
             self.release_all(
                 now,
-                |it| it.is_origin() && it.is_connected() && now - it.quiet_at() > grace,
+                |it| {
+                    it.is_origin()
+                        && it.contact().address == from
+                        && it.is_connected()
+                        && now - it.quiet_at() > grace
+                },
                 ParentDrop::TimedOut,
                 net,
             );
-            self.parents.connect(now, PeerAddress { address: self.origin, key }, true, net);
+            self.parents.connect(now, PeerAddress { address: from, key }, true, net);
         }
         if self.join.is_admitted() || self.parents.iter().count() < 2 {
             self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, net);
         }
-        let relays = if from == self.origin { answer.relays } else { 0 };
+        let relays = if self.trackers.is_any_origin(from) { answer.relays } else { 0 };
         for relay in answer.parents.iter().take(relays.into()) {
             let named = self.parents.iter_mut().filter(|(_, it)| it.contact() == *relay);
             named.for_each(|(_, it)| it.mark_as_relay());

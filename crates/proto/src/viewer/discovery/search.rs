@@ -38,13 +38,18 @@ impl Mesh {
             need.parents = need.parents.max(FRESH_PARENTS);
         }
         // An origin that has fallen silent may be back already, with a new key.
-        let origin = self.parents.select(|it| it.is_origin());
-        let silent = self.parents.select(|it| it.is_origin() && now >= it.quiet_at());
-        if !origin.is_empty() && origin == silent {
+        let (mut is_child, mut is_heard) = ([false; 2], [false; 2]);
+        for (_, origin) in self.parents.iter().filter(|(_, it)| it.is_origin()) {
+            let is_passive = usize::from(!self.trackers.is_origin(origin.contact().address));
+            is_child[is_passive] = true;
+            is_heard[is_passive] |= now < origin.quiet_at();
+        }
+        if is_child[0] && !is_heard[0] {
             self.trackers.call_origin_soon();
         }
+        self.trackers.is_child_of_passive = is_heard[1];
         let header = RequestHeader {
-            fed_by_origin: origin != silent,
+            fed_by_origin: is_heard[0],
             lagging: header.lagging || self.lacks_lanes(now),
             reach: self.trackers.reach(),
             nat_untested: !self.trackers.nat_detector.is_tested(),

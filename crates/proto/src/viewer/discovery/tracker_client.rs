@@ -36,8 +36,12 @@ const RELIABLE_REPLY_TIME: TimeDelta = TimeDelta::secs(1);
 const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
 
 pub(crate) struct TrackerClient {
-    /// The separate trackers, then the origin's.
+    /// The separate trackers, then the passive origin's if there is one, then the active origin's.
     sessions: Vec<TrackerSession>,
+    /// If there are two origins, whether the active one is the standby.
+    uses_standby: Option<bool>,
+    /// The passive origin keeps us as a child, in case it must take over.
+    pub is_child_of_passive: bool,
     /// The line that is asked next.
     current: usize,
     pub nat_detector: NatDetector,
@@ -62,6 +66,7 @@ pub(crate) struct TrackerClient {
 impl TrackerClient {
     pub fn new(
         origin: SocketAddr,
+        standby: Option<SocketAddr>,
         trackers: &[SocketAddr],
         local: SocketAddr,
         now: Instant,
@@ -72,8 +77,10 @@ impl TrackerClient {
             trackers.iter().cycle().skip(first).take(trackers.len().min(SEPARATE_TRACKERS));
         let session = |&address| TrackerSession::new(address, rng.random(), now);
         Self {
-            sessions: chosen.chain([&origin]).map(session).collect(),
-            current: 0,
+            sessions: chosen.chain(&standby).chain([&origin]).map(session).collect(),
+            uses_standby: standby.map(|_| false),
+            is_child_of_passive: false,
+            current: usize::from(trackers.is_empty() && standby.is_some()),
             nat_detector: NatDetector::new(local),
             asked_as: Nat::Cone,
             admitted_as: Nat::Cone,
@@ -91,7 +98,7 @@ impl TrackerClient {
 
     pub fn inherit(&mut self, other: &Self) {
         self.sessions.iter_mut().zip(&other.sessions).for_each(|(it, other)| it.inherit(other));
-        self.current = other.current;
+        (self.current, self.uses_standby) = (other.current, other.uses_standby);
         self.nat_detector = other.nat_detector.clone();
         self.credentials = other.credentials.clone();
     }
@@ -187,7 +194,7 @@ impl TrackerClient {
     /// Returns whether a denial stands. A separate tracker's clock may be wrong, so only the
     /// origin's does.
     pub fn on_denied(&mut self, now: Instant, from: SocketAddr) -> bool {
-        let stands = self.is_origin(from);
+        let stands = self.is_any_origin(from);
         if stands {
             (self.unanswered, self.next_ask) = (0, now + DENIED_PAUSE);
             self.qoe.end_wait(now);
@@ -222,9 +229,51 @@ impl TrackerClient {
         origin.send_unconnected(payload, self.credentials.as_deref(), net);
     }
 
+    /// The active origin, as far as we know.
+    pub fn origin(&self) -> SocketAddr {
+        self.sessions[self.sessions.len() - 1].address
+    }
+
     /// Zero until the origin has given us one.
     pub fn origin_cookie(&self) -> u64 {
         self.sessions.last().map_or(0, |origin| origin.cookie)
+    }
+
+    /// The index of the first session that is with an origin.
+    fn first_origin(&self) -> usize {
+        self.sessions.len() - 1 - usize::from(self.uses_standby.is_some())
+    }
+
+    /// `header` as the tracker at `index` is to see it.
+    fn header_for(&self, index: usize, header: RequestHeader) -> RequestHeader {
+        let is_passive = self.uses_standby.is_some() && index == self.first_origin();
+        let fed_by_origin =
+            if is_passive { self.is_child_of_passive } else { header.fed_by_origin };
+        self.sessions[index].sign(RequestHeader { fed_by_origin, ..header })
+    }
+
+    /// Whether `address` is an origin's, active or not.
+    pub fn is_any_origin(&self, address: SocketAddr) -> bool {
+        self.sessions[self.first_origin()..].iter().any(|it| it.address == address)
+    }
+
+    /// Takes the standby, or else the primary, for the active origin.
+    pub fn use_origin(&mut self, standby: bool) {
+        if self.uses_standby == Some(!standby) {
+            let passive = self.first_origin();
+            self.sessions.swap(passive, passive + 1);
+            self.uses_standby = Some(standby);
+            self.current = if self.current >= passive { passive + 1 } else { self.current };
+        }
+    }
+
+    /// The origin at `address` says whether it is passive. For a viewer with no stream to go by.
+    pub fn on_origin_state(&mut self, address: SocketAddr, is_passive: bool) {
+        if let Some(uses_standby) = self.uses_standby.filter(|_| self.is_any_origin(address))
+            && self.is_origin(address) == is_passive
+        {
+            self.use_origin(!uses_standby);
+        }
     }
 
     pub fn is_origin(&self, address: SocketAddr) -> bool {
@@ -232,7 +281,8 @@ impl TrackerClient {
     }
 
     pub fn set_origin(&mut self, origin: SocketAddr) {
-        self.sessions.last_mut().expect("the origin's line is always there").address = origin;
+        let primary = self.sessions.len() - 1 - usize::from(self.uses_standby == Some(true));
+        self.sessions[primary].address = origin;
     }
 
     /// Takes in a tracker's verdict, and says what it means for our `join`.
@@ -338,13 +388,15 @@ impl TrackerClient {
             (now, now + timeout.max(TimeDelta::millis(100) * i64::from(self.unanswered.min(5))));
         let credential_request =
             self.credentials.as_ref().and_then(|credentials| credentials.credential_request());
-        if credential_request.is_some() {
-            self.current = self.sessions.len() - 1;
+        if credential_request.is_some() && self.current < self.first_origin() {
+            // Either origin can give a pass, and the one that we take for active may be gone.
+            let origins = self.sessions.len() - self.first_origin();
+            self.current = self.sessions.len() - 1 - usize::from(self.unanswered / 3) % origins;
         }
         let session = &self.sessions[self.current];
         let queues_at_origin = !header.admitted && self.is_origin(session.address);
         let sample = if queues_at_origin { self.qoe.waiting(now) } else { QoeReport::default() };
-        let header = session.sign(RequestHeader { sample, ..header });
+        let header = self.header_for(self.current, RequestHeader { sample, ..header });
         self.asked_as = header.reach.nat;
         // Some will be gone, full or out of reach.
         let count = (need.parents + need.parents / 6 + usize::from(need.urgent)) as u8;
@@ -360,12 +412,16 @@ impl TrackerClient {
     /// Announces to each tracker whose turn has come, or whose idea of our room is far out.
     pub fn announce(&mut self, now: Instant, header: RequestHeader, room: u16, net: &mut impl Net) {
         let origin = self.sessions.len() - 1;
-        for (index, session) in self.sessions.iter_mut().enumerate() {
+        for index in 0..=origin {
+            let session = &mut self.sessions[index];
             if session.is_announce_due(now, room, header.upload_lanes.unwrap_or(0)) {
                 session.on_announced(now, room);
                 let sample =
                     if index == origin { self.qoe.take_playback() } else { QoeReport::default() };
-                let header = session.sign(RequestHeader { sample, ..header });
+                let (header, session) = (
+                    self.header_for(index, RequestHeader { sample, ..header }),
+                    &self.sessions[index],
+                );
                 let payload =
                     TrackerMessage::Announce(header, Announcement { key: net.key(), room });
                 session.send_unconnected(payload, self.credentials.as_deref(), net);

@@ -19,6 +19,9 @@ const SKIP_LEAD: TimeDelta = TimeDelta::millis(60);
 /// A generation dated this long after the last one played follows an outage, or a standstill.
 const DISCONTINUITY: TimeDelta = TimeDelta::millis(1_500);
 
+/// How far apart one frame's dates can seem in two origins' epochs.
+const ORIGIN_SKEW: TimeDelta = TimeDelta::millis(400);
+
 /// The window, and when its epoch began.
 #[derive(Clone, Copy)]
 pub(super) struct Timeline<'a> {
@@ -63,6 +66,9 @@ pub(super) struct Playout {
     expected: Option<GenerationId>,
     /// The date of the last one played, or never.
     last_ingested: Instant,
+    /// Another epoch's keyframe must be dated after this, or it would repeat what has been played.
+    /// Two origins are fed the same video, and their epochs overlap when one takes over.
+    frontier: Instant,
     /// The last epoch's verified generations that are still to be played, with their times.
     previous_epoch: VecDeque<(Generation, Instant)>,
     pub delay: JitterBuffer,
@@ -86,6 +92,11 @@ fn handover_limit(max_delay: TimeDelta) -> TimeDelta {
     max_delay - max_delay.scaled(WRITE_SLACK).max(HANDOVER) - HANDOVER
 }
 
+/// The earliest that a later keyframe can seem to be dated by the other origin.
+fn frontier_after(generation: &Generation, ingested: Instant) -> Instant {
+    if generation.manifest().keyframe { ingested + ORIGIN_SKEW } else { ingested - ORIGIN_SKEW }
+}
+
 impl Playout {
     pub fn new(params: &'static PlayoutParams, max_delay: TimeDelta, now: Instant) -> Self {
         let limit = handover_limit(max_delay);
@@ -94,6 +105,7 @@ impl Playout {
             phase: Phase::Tuning { asked: now },
             expected: None,
             last_ingested: Instant::NEVER,
+            frontier: Instant::LONG_AGO,
             previous_epoch: VecDeque::new(),
             delay: JitterBuffer::new(params, limit - SKIP_LEAD * 2, now),
             in_tab: false,
@@ -157,6 +169,8 @@ impl Playout {
                 }),
             );
         }
+        let queued = self.previous_epoch.iter().map(|(it, ingested)| frontier_after(it, *ingested));
+        self.frontier = queued.fold(self.frontier, Instant::max);
         self.retune(self.tuning_since().unwrap_or(now - self.limit));
     }
 
@@ -257,6 +271,7 @@ impl Playout {
         } else {
             self.delay.on_play(now, now - ingested);
             (self.expected, self.last_ingested) = (Some(next), ingested);
+            self.frontier = self.frontier.max(frontier_after(&generation, ingested));
             self.broken &= !generation.manifest().keyframe;
             events.push_back(Event::Play {
                 generation,

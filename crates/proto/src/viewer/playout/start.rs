@@ -72,7 +72,9 @@ impl Playout {
                 complete = false;
                 if impatient && seq >= cache.seqs().start { continue } else { break }
             };
-            if !fetchable(&manifest) {
+            if !fetchable(&manifest)
+                || (resume.is_none() && timeline.ingested(manifest) < self.frontier)
+            {
                 break;
             } else if manifest.keyframe && timeline.may_follow(timeline.ingested(manifest), asked) {
                 wanted = Some(manifest);

@@ -43,6 +43,7 @@ struct Rig {
 impl Rig {
     fn new(edge: Edge, cap: Rate, paid: bool, ticket: Option<Ticket>) -> Self {
         let config = OriginConfig {
+            partner: None,
             key: key(),
             tickets: TicketPolicy { required: paid, ..TicketPolicy::default() },
             cap,
@@ -53,6 +54,7 @@ impl Rig {
             params: &Params::DEFAULT,
         };
         let viewer = ViewerConfig {
+            standby: None,
             http: HttpSources::Edge,
             profile: Profile::Browser,
             stream: key().stream(),

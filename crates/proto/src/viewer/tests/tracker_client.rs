@@ -7,6 +7,7 @@ const ORIGIN: u16 = 1;
 
 fn viewer() -> Viewer {
     let config = ViewerConfig {
+        standby: None,
         http: Default::default(),
         profile: Profile::Native,
         stream: key().stream(),
@@ -44,6 +45,7 @@ fn tell(
 ) -> Option<Event> {
     let retry_after = TimeDelta::secs(2);
     let answer = PeerResponse {
+        is_passive: false,
         token,
         decision,
         retry_after,

@@ -23,6 +23,7 @@ pub const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 pub const CAP: Rate = Rate::kbps(6_000);
 pub const ORIGIN: SocketAddr = address(1, 1, 7000);
 pub const WALL_CLOCK: u64 = 1_800_000_000;
+pub const STANDBY: SocketAddr = address(99, 1, 7000);
 const LATENCY: TimeDelta = TimeDelta::millis(15);
 /// The connection layer's first byte of a tracker message.
 const UNCONNECTED: u8 = 4;
@@ -64,6 +65,8 @@ pub struct Swarm {
     /// The honest viewers, in order of arrival.
     pub audience: Vec<SocketAddr>,
     pub trackers: Vec<SocketAddr>,
+    /// Whether origins and viewers that start from now on know of an origin at [`STANDBY`].
+    pub has_standby: bool,
     /// Whether servers that start from now on ask for tickets, and what viewers bring.
     pub paid: bool,
     pub ticket: Option<Ticket>,
@@ -112,6 +115,10 @@ impl Swarm {
     pub fn start_origin(&mut self, at: SocketAddr, last_epoch: Option<Epoch>, wall_clock: u64) {
         let (seed, max_delay) = (self.seed(), self.max_delay.unwrap_or(MAX_DELAY));
         let config = OriginConfig {
+            partner: self.has_standby.then_some(Partner {
+                address: if at == ORIGIN { STANDBY } else { ORIGIN },
+                we_are_standby: at == STANDBY,
+            }),
             key: key(),
             tickets: TicketPolicy { required: self.paid, issuers: Vec::new() },
             cap: CAP,
@@ -150,6 +157,7 @@ impl Swarm {
     pub fn join_at(&mut self, local: SocketAddr, origin: SocketAddr) -> SocketAddr {
         let claims = self.ticket.as_ref().and_then(|it| it.check(&key().stream(), &[], 0).ok());
         let config = ViewerConfig {
+            standby: self.has_standby.then_some(STANDBY),
             http: Default::default(),
             profile: if claims.is_some_and(|it| it.relay) {
                 Profile::Relay

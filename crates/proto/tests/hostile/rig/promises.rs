@@ -40,7 +40,10 @@ impl Promises {
                 let is_in_order =
                     self.played.insert(viewer, generation.clone()).is_none_or(|last| {
                         match last.id().epoch.rendition == id.epoch.rendition {
-                            true => last.id() < id,
+                            true if last.id().epoch.is_standby() == id.epoch.is_standby() => {
+                                last.id() < id
+                            }
+                            true => last.id() < id && filmed_until(&last) < filmed_at(generation),
                             false => filmed_until(&last) < filmed_at(generation),
                         }
                     });

@@ -1,0 +1,21 @@
+//! What an origin and its standby tell each other.
+
+use super::format::wire_struct;
+use crate::Epoch;
+
+wire_struct! {
+    /// One origin's state. Only the holder of the stream's key can make one.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Heartbeat {
+        /// Its latest epoch. That also says which of the two it is.
+        pub epoch: Epoch,
+        /// It is broadcasting in that epoch, and has input.
+        pub is_active: bool,
+        /// Its clock in microseconds, from a random start.
+        pub stamp: u64,
+        /// The latest stamp that it has had from the other. A recent one shows that this is no replay.
+        pub echo: u64,
+        /// A keyed BLAKE3 of all the above.
+        pub mac: [u8; 16],
+    }
+}

@@ -1,0 +1,174 @@
+//! An origin and its standby. The rig checks every play for its bytes, its order and its delay.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use swarmcast_proto::wire::TrackerMessage;
+use swarmcast_proto::{Claims, Epoch, Ticket, TimeDelta};
+
+use crate::rig::*;
+
+fn pair_with(viewers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
+    let mut swarm = Swarm::default();
+    swarm.has_standby = true;
+    prepare(&mut swarm);
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.start_origin(STANDBY, None, WALL_CLOCK);
+    swarm.gather(viewers);
+    assert_eq!(active(&swarm), [ORIGIN]);
+    swarm
+}
+
+fn pair() -> Swarm {
+    pair_with(8, |_| {})
+}
+
+fn active(swarm: &Swarm) -> Vec<SocketAddr> {
+    let is_active = |at: &SocketAddr| matches!(swarm.hosts.get(at).map(|it| &it.program), Some(Program::Origin(node, _)) if node.role().role.is_active());
+    [ORIGIN, STANDBY].into_iter().filter(is_active).collect()
+}
+
+/// The epochs that a viewer has played from, in order.
+fn epochs(swarm: &Swarm, viewer: SocketAddr) -> Vec<Epoch> {
+    let mut epochs: Vec<_> = swarm.hosts[&viewer].played().map(|(_, id)| id.epoch).collect();
+    epochs.dedup();
+    epochs
+}
+
+#[track_caller]
+fn assert_all_follow(swarm: &Swarm, origin: SocketAddr) {
+    swarm.assert_all_play();
+    assert_eq!(active(swarm), [origin]);
+    for &viewer in &swarm.audience {
+        assert_eq!(epochs(swarm, viewer).last().unwrap().is_standby(), origin == STANDBY);
+    }
+}
+
+/// Drops the datagrams that `is_cut` picks, for as long as the flag that it returns is set.
+fn cut(
+    swarm: &mut Swarm,
+    is_cut: impl Fn(SocketAddr, SocketAddr) -> bool + 'static,
+) -> Rc<Cell<bool>> {
+    let in_force = Rc::new(Cell::new(true));
+    let flag = in_force.clone();
+    swarm.meddler = Some(Box::new(move |it| {
+        if flag.get() && (is_cut(it.from, it.to) || is_cut(it.to, it.from)) {
+            vec![]
+        } else {
+            vec![it]
+        }
+    }));
+    in_force
+}
+
+#[test]
+fn a_standby_that_is_not_needed_signs_nothing_and_disturbs_nobody() {
+    let mut swarm = pair();
+    swarm.run(TimeDelta::secs(30));
+    swarm.assert_undisturbed();
+    assert!(swarm.promises.durable.keys().all(|id| !id.epoch.is_standby()));
+}
+
+#[test]
+fn whenever_the_origin_is_lost_the_standbys_picture_plays_within_three_seconds() {
+    for offset_ms in (0..1_000).step_by(130) {
+        let mut swarm = pair();
+        swarm.run(TimeDelta::millis(offset_ms));
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::secs(3));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
+fn newcomers_with_tickets_join_a_broadcast_whose_origin_is_gone() {
+    let ticket = |subject: &str| {
+        let claims =
+            Claims { expires_s: WALL_CLOCK + 3_600, subject: Some(subject.into()), relay: false };
+        Ticket::mint(&claims, &key().stream(), &key()).ok()
+    };
+    let mut swarm = pair_with(3, |swarm| (swarm.paid, swarm.ticket) = (true, ticket("early")));
+    swarm.ticket = ticket("late");
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(TimeDelta::secs(4));
+    swarm.gather(3);
+    assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
+fn an_origin_that_wakes_from_a_pause_gives_way_and_can_take_over_again() {
+    let mut swarm = pair();
+    swarm.host(ORIGIN).paused = true;
+    swarm.run(TimeDelta::secs(3));
+    swarm.host(ORIGIN).paused = false;
+    swarm.run(TimeDelta::secs(10));
+    assert_all_follow(&swarm, STANDBY);
+    swarm.hosts.remove(&STANDBY);
+    swarm.run(TimeDelta::secs(3));
+    assert_all_follow(&swarm, ORIGIN);
+}
+
+#[test]
+fn an_origin_whose_encoder_stops_is_replaced() {
+    let mut swarm = pair();
+    swarm.origin().1.camera_off = true;
+    swarm.run(TimeDelta::secs(5));
+    assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
+fn an_origin_that_returns_with_an_empty_disk_and_any_clock_stays_passive() {
+    for wall_clock in [WALL_CLOCK - 3_600, WALL_CLOCK + 3_600] {
+        let mut swarm = pair();
+        swarm.hosts.remove(&ORIGIN);
+        swarm.run(TimeDelta::secs(4));
+        swarm.start_origin(ORIGIN, None, wall_clock);
+        swarm.run(TimeDelta::secs(10));
+        assert_all_follow(&swarm, STANDBY);
+        assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() == 2));
+    }
+}
+
+#[test]
+fn origins_that_cannot_hear_each_other_change_places_once_and_not_again() {
+    let mut swarm = pair();
+    let in_force = cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
+    swarm.run(TimeDelta::secs(30));
+    assert_all_follow(&swarm, STANDBY);
+    in_force.set(false);
+    swarm.run(TimeDelta::secs(10));
+    assert_all_follow(&swarm, STANDBY);
+    assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() == 2));
+}
+
+#[test]
+fn each_side_of_a_partition_keeps_an_origin_and_one_is_left_when_it_heals() {
+    let mut swarm = pair();
+    let far: Vec<_> = swarm.audience[4..].iter().copied().chain([STANDBY]).collect();
+    let in_force = cut(&mut swarm, move |from, to| far.contains(&from) && !far.contains(&to));
+    swarm.run(TimeDelta::secs(15));
+    swarm.assert_all_play();
+    assert_eq!(active(&swarm), [ORIGIN, STANDBY]);
+    in_force.set(false);
+    swarm.run(TimeDelta::secs(8));
+    assert_all_follow(&swarm, STANDBY);
+}
+
+#[test]
+fn replayed_heartbeats_do_not_keep_a_standby_from_taking_over() {
+    let (mut swarm, recorded) = (pair(), Rc::new(RefCell::new(Vec::new())));
+    let tap = recorded.clone();
+    swarm.meddler = Some(Box::new(move |it| {
+        let is_heartbeat = matches!(it.payload(), Some(TrackerMessage::Heartbeat(_)));
+        tap.borrow_mut().extend((is_heartbeat && it.from == ORIGIN).then(|| it.clone()));
+        vec![it]
+    }));
+    swarm.run(TimeDelta::secs(1));
+    swarm.hosts.remove(&ORIGIN);
+    let recorded = recorded.take();
+    assert!(recorded.len() > 10);
+    let mut replay = recorded.into_iter().cycle();
+    swarm.run_with(TimeDelta::secs(3), |swarm| swarm.inject(replay.next().unwrap()));
+    assert_all_follow(&swarm, STANDBY);
+}
