@@ -42,8 +42,6 @@ pub const THIN_LEASE: u8 = 4;
 pub const PARENTS: usize = 12;
 /// The origin ranks viewers by uplink only up to this many lanes, so that boasting wins nothing.
 pub const STRONG: u16 = 100;
-/// A parent that delivers less than this share of what it should is replaced.
-pub const POOR_DELIVERY: f32 = 0.5;
 
 /// The origin's leases are thicker, so that each of its children has something to mix at once.
 pub const SEED_LEASE: u8 = 8;

@@ -32,6 +32,7 @@ mod congestion;
 mod discovery;
 mod edge;
 mod failover;
+mod parents;
 mod playout;
 mod reach;
 mod renditions;
@@ -44,6 +45,7 @@ pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
 pub use self::discovery::DiscoveryParams;
 pub use self::edge::EdgeParams;
 pub use self::failover::FailoverParams;
+pub use self::parents::ParentParams;
 pub use self::playout::PlayoutParams;
 pub use self::reach::ReachParams;
 pub use self::renditions::RenditionParams;
@@ -73,6 +75,8 @@ params! {
         edge: EdgeParams = EdgeParams::DEFAULT,
         /// When a packet counts as lost, and how much is pulled to replace it.
         repair: RepairParams = RepairParams::DEFAULT,
+        /// Which parents a viewer keeps, and how it spreads its lanes over them.
+        parents: ParentParams = ParentParams::DEFAULT,
         /// How a parent shares its uplink among its children.
         sender: SenderParams = SenderParams::DEFAULT,
         /// How the origin gets each generation into the swarm.

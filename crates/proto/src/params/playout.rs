@@ -1,4 +1,4 @@
-//! Chosen in journals 12 and 24.
+//! Chosen in journals 12, 24 and 87.
 
 use crate::TimeDelta;
 
@@ -16,6 +16,8 @@ params! {
         /// Play may start at a keyframe from before the viewer asked, if it is at most this much
         /// older than the playout delay.
         head_start: TimeDelta = TimeDelta::millis(1_500),
+        /// How many generations must be ready before play starts. A keyframe usually fills two.
+        preroll: u32 = 2,
         /// Taken off `head_start` when parents have little to spare, since fetching the past then
         /// slows everyone's join.
         scarcity: TimeDelta = TimeDelta::millis(2_000),

@@ -135,9 +135,12 @@ impl Pulls {
 
     /// Queues as much of a pull as can go soon, and returns how much that is.
     pub fn accept(&mut self, now: Instant, request: Request, urgency: Urgency) -> u8 {
+        // A late repair is cut short, so a pull that can soon go whole is better off as best effort.
+        let goes_whole = request.count > self.params.late_repair
+            && self.bulk_room(self.params.excess_horizon) >= request.count.into();
         let (tokens, count) = if request.count <= REPAIR && self.idle_tokens.level() > 0.0 {
             (&mut self.idle_tokens, request.count)
-        } else if urgency == Urgency::Late && self.late_tokens.level() > 0.0 {
+        } else if urgency == Urgency::Late && !goes_whole && self.late_tokens.level() > 0.0 {
             (&mut self.late_tokens, request.count.min(self.params.late_repair))
         } else {
             return self.accept_bulk(now, request, urgency);

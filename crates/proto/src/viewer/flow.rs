@@ -385,6 +385,7 @@ impl Flow {
         if now >= self.receiver.poll_timeout() {
             let position = PlayoutPosition {
                 head: self.playout.head(),
+                is_playing: self.playout.is_playing(),
                 time_base: self.playout.time_base(now, &self.receiver.cache),
                 live_from: self.playout.live_from(),
                 upload_lanes: self.upload.presumed_upload_lanes(),

@@ -10,9 +10,9 @@ use crate::mesh_timers::MeshTimers;
 const LIGHT_STREAM: Rate = Rate::kbps(1_000);
 /// Watching takes about half of this, and other traffic may take the rest.
 const SLIM_UPLINK: Rate = Rate::kbps(220);
-/// A thrifty viewer opens this many channels at a time: each takes about 14 kbit/s meanwhile.
+/// Such a viewer opens this many channels at a time: each takes about 14 kbit/s meanwhile.
 pub(super) const MAX_CONNECTING: u32 = 2;
-/// In a tab, it looks for no more parents than this.
+/// It looks for no more parents than this.
 pub(super) const MOST_PARENTS: usize = 6;
 
 /// Whether a stream is light beside what its channels cost.

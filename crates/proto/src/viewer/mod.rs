@@ -74,7 +74,7 @@ impl Subscription {
         });
         Self {
             profile: config.profile,
-            mesh: Mesh::new(trackers, config.profile, now),
+            mesh: Mesh::new(trackers, config.params, config.profile, now),
             flow: Flow::new(&config, rendition, rng, now),
             edge: EdgeClient::new(&config, rendition, now).map(Box::new),
             max_upload: config.max_upload,

@@ -21,11 +21,12 @@ use self::pex_cache::PexCache;
 use self::pex_client::PexClient;
 use self::tracker_client::TrackerClient;
 use super::low_bandwidth;
-use super::parents::leases;
 use super::parents::parent::Parent;
 use super::parents::{ParentId, Parents};
+use super::parents::{leases, selection};
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
+use crate::params::Params;
 use crate::prefix::{IpPrefix, is_on_link, may_contact};
 use crate::stream::cache::GenerationCache;
 use crate::wire::{Nat, PeerResponse, Reach, Status, Upstream};
@@ -60,10 +61,15 @@ pub(super) struct Mesh {
 }
 
 impl Mesh {
-    pub fn new(trackers: TrackerClient, profile: Profile, now: Instant) -> Self {
+    pub fn new(
+        trackers: TrackerClient,
+        params: &'static Params,
+        profile: Profile,
+        now: Instant,
+    ) -> Self {
         Self {
             join: Join::new(now),
-            parents: Parents::new(profile),
+            parents: Parents::new(&params.parents, profile),
             reach: trackers.reach(),
             trackers,
             heard: None,
@@ -312,7 +318,7 @@ impl Mesh {
 
     /// Whether some of our lanes have no parent, although there has been time to find one.
     pub fn lacks_lanes(&self, now: Instant) -> bool {
-        leases::need(&self.parents, now).urgent && self.has_settled(now)
+        selection::need(&self.parents, now).urgent && self.has_settled(now)
     }
 
     /// Whether most of our parents say that they have upload to spare.
@@ -344,7 +350,7 @@ impl Mesh {
             net,
         );
         if let Some(slot) =
-            leases::dispensable(&self.parents, now).filter(|_| self.join.is_admitted())
+            selection::dispensable(&self.parents, now).filter(|_| self.join.is_admitted())
         {
             self.release(now, slot, ParentDrop::Replaced, net);
         }

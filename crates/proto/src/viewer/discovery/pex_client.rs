@@ -4,8 +4,8 @@ use rand::Rng;
 
 use super::pex_cache::MAX_PEX_ENTRIES;
 use crate::viewer::parents::Parents;
-use crate::viewer::parents::leases::Need;
 use crate::viewer::parents::parent::Parent;
+use crate::viewer::parents::selection::Need;
 use crate::wire::{PexAnnounce, Reach, Upstream};
 use crate::{ConnectionId, Instant, Net, TimeDelta};
 

@@ -3,7 +3,7 @@
 use rand::Rng;
 
 use super::{Mesh, STALE};
-use crate::viewer::parents::{ParentId, leases};
+use crate::viewer::parents::{ParentId, selection};
 use crate::wire::RequestHeader;
 use crate::{Instant, Net, PeerAddress, TimeDelta};
 
@@ -28,11 +28,11 @@ impl Mesh {
     ) {
         self.follow_reach(now, net);
         self.trackers.probe_ipv6(now, header, net);
-        let mut need = leases::need(&self.parents, now);
+        let mut need = selection::need(&self.parents, now);
         if self.join.is_lost() {
             self.former.reachable(now).for_each(|it| self.parents.connect(now, it, false, net));
             // It may be they who have gone.
-            need = leases::Need { parents: need.parents.max(FRESH_PARENTS), urgent: true };
+            need = selection::Need { parents: need.parents.max(FRESH_PARENTS), urgent: true };
         }
         if self.is_stale(now) {
             need.parents = need.parents.max(FRESH_PARENTS);
@@ -97,7 +97,7 @@ impl Mesh {
     /// Asks parents for the others that we need, if we lean on them.
     pub fn request_peers(&mut self, now: Instant, rng: &mut impl Rng, net: &mut impl Net) {
         if self.join.is_admitted() && self.leans_on_neighbours(now) {
-            let need = leases::need(&self.parents, now);
+            let need = selection::need(&self.parents, now);
             if need.parents == 0 && !self.is_stale(now) {
                 self.helped = now;
             }
@@ -107,10 +107,12 @@ impl Mesh {
 
     /// Whether neighbours are finding us parents, or soon will, so that trackers can be spared.
     fn can_spare_trackers(&self, now: Instant) -> bool {
-        let innovative = self.parents.select(|it| it.is_live(now) || leases::is_hopeful(it, now));
+        let usable = self
+            .parents
+            .select(|it| it.is_live(now) || selection::is_expected(&self.parents, it, now));
         self.join.is_admitted()
             && self.leans_on_neighbours(now)
-            && innovative.len() >= if self.trackers.is_tracker_busy() { 2 } else { MANY_PARENTS }
+            && usable.len() >= if self.trackers.is_tracker_busy() { 2 } else { MANY_PARENTS }
             && now - self.helped < NEIGHBOURS_TURN
     }
 

@@ -12,7 +12,7 @@ use crate::auth::Credentials;
 use crate::diagnostics::Diagnostic;
 use crate::tuning::{OVERLOAD_RETRY_AFTER, OVERLOAD_TIME};
 use crate::viewer::event::Refusal;
-use crate::viewer::parents::leases::Need;
+use crate::viewer::parents::selection::Need;
 use crate::webrtc::is_tab;
 use crate::wire::{
     AdmissionDecision, Announcement, EdgeRequest, Nat, PeerResponse, ProvenAddress, QoeReport,

@@ -3,6 +3,7 @@
 pub(super) mod leases;
 pub(super) mod parent;
 mod rtt;
+pub(super) mod selection;
 mod set;
 
 use std::collections::VecDeque;
@@ -15,6 +16,7 @@ use super::low_bandwidth;
 use crate::congestion::receive_stats::Jitter;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
+use crate::params::ParentParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR, TICK};
 use crate::webrtc::is_tab;
@@ -30,6 +32,7 @@ const LEASED_SHARE: f64 = 0.95;
 const LOSS_MEMORY: f32 = 3_000.0;
 
 pub(super) struct Parents {
+    params: &'static ParentParams,
     /// Which connection is in each slot, kept apart because it is searched for every packet.
     conns: [Option<ConnectionId>; MAX_PARENTS],
     slots: Vec<Option<Parent>>,
@@ -53,8 +56,9 @@ pub(super) struct Parents {
 }
 
 impl Parents {
-    pub fn new(profile: Profile) -> Self {
+    pub fn new(params: &'static ParentParams, profile: Profile) -> Self {
         Self {
+            params,
             conns: [None; MAX_PARENTS],
             slots: Vec::new(),
             due: ParentSet::EMPTY,
@@ -222,7 +226,7 @@ impl Parents {
     fn note_loss(&mut self, received: f32, lost: f32) {
         let kept = (LOSS_MEMORY / self.sent).min(1.0);
         (self.sent, self.lost) = (self.sent * kept + received + lost, self.lost * kept + lost);
-        let ideal = 32.0 / (1.0 - self.loss());
+        let ideal = 32.0 / (1.0 - self.loss()) + self.params.spare_lanes;
         if (ideal - f32::from(self.demand)).abs() > 0.7 {
             self.demand = (ideal.round() as u8).clamp(32, MAX_LANES);
         }
@@ -272,6 +276,11 @@ impl Parents {
         let lanes: u8 =
             self.iter().filter(|(_, it)| pushes(it)).map(|(_, it)| it.granted().count()).sum();
         Some(budget.less(bitrate.scaled(f64::from(lanes) / 32.0)))
+    }
+
+    /// The lanes asked of a parent before it has said what it can give.
+    fn opening_bid(&self) -> u8 {
+        self.timers.thin * 3 / 4
     }
 
     /// Those that pass `test`.
@@ -343,7 +352,7 @@ impl Parents {
         let previous = parent.on_status(now, status, self.timers.quiet(), &mut self.jitter)?;
         // A queue at the parent is news that should not wait for the next routine report.
         if parent.queuing_delay(self.jitter) > OWN_QUEUE * 2
-            && parent.sctp_lanes().is_none()
+            && parent.max_lanes() == u8::MAX
             && now - parent.reported() > TimeDelta::millis(120)
         {
             self.due.insert(slot);

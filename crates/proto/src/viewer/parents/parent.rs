@@ -293,9 +293,14 @@ impl Parent {
         }
     }
 
-    /// The most lanes that its connection can carry, if both ends are browsers.
-    pub(super) fn sctp_lanes(&self) -> Option<u8> {
-        self.sctp.as_ref().map(|sctp| sctp.lanes)
+    /// The most lanes that its connection can carry. Only one between browsers has a limit.
+    pub(super) fn max_lanes(&self) -> u8 {
+        self.sctp.as_ref().map_or(u8::MAX, |sctp| sctp.lanes)
+    }
+
+    /// The most lanes that it says it would lease to us.
+    pub(super) fn offered(&self, now: Instant) -> u8 {
+        self.status.filter(|_| self.is_live(now)).map_or(0, |status| status.limit)
     }
 
     /// Changes the lanes asked of it. A lease that starts from nothing starts at the next generation.

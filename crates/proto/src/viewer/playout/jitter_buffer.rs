@@ -67,9 +67,9 @@ impl JitterBuffer {
         (self.current, self.adjusted) = (self.target(), now);
     }
 
-    /// The stream's dates have leapt ahead. Those before the leap may have been far too early, so
-    /// the delay that they called for need not be sat out again.
-    pub fn on_discontinuity(&mut self, age: TimeDelta) {
+    /// What is this old is to be played at once, and the delay then grows back to its target. That
+    /// is so of the first picture, and of one after the stream's dates have leapt ahead.
+    pub fn shorten_to(&mut self, age: TimeDelta) {
         self.current = self.current.min(age);
     }
 

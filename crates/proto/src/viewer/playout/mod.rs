@@ -253,7 +253,7 @@ impl Playout {
         events: &mut VecDeque<Event>,
     ) -> bool {
         if ingested - self.last_ingested > DISCONTINUITY {
-            self.delay.on_discontinuity(now - ingested);
+            self.delay.shorten_to(now - ingested);
         }
         let due = ingested + self.delay.current();
         if now < due && !self.in_tab {

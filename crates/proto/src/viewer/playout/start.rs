@@ -4,8 +4,8 @@ use super::{Phase, Playout, SKIP_LEAD, Timeline};
 use crate::viewer::low_bandwidth;
 use crate::{Instant, Manifest, TimeDelta};
 
-/// How many generations must be ready before play starts, unless that takes over a second.
-const PREROLL: u32 = 3;
+/// How many generations a tab must have ready before play starts.
+const TAB_PREROLL: u32 = 3;
 /// A tab that is short of parents would only stall on so few.
 const LONG_PREROLL: u32 = 8;
 /// The origin dates its input up to this much early.
@@ -87,13 +87,12 @@ impl Playout {
             return None;
         }
         let delay = self.delay.target();
-        let start = (wanted.filter(|it| age(it) + FETCH_TIME >= delay))
+        let start = wanted
             .or(earlier.filter(|it| match plenty(it.id.seq) {
                 true if self.in_tab => age(it) <= TAB_PAST,
                 true => age(it) <= delay + self.params.head_start,
                 false => age(it) <= delay + self.params.head_start - self.params.scarcity,
             }))
-            .or(wanted)
             .or(cache.newest().filter(|it| it.last))?;
         self.phase = Phase::Starting { asked, head: start.id.seq };
         self.delay.restart(now);
@@ -108,11 +107,12 @@ impl Playout {
         let hurry =
             age > (self.delay.current() + TimeDelta::secs(1)).min(self.limit - TimeDelta::secs(1));
         let is_fetched = self.fetched_keyframe == Some(timeline.id(head));
+        let preroll = if self.in_tab { TAB_PREROLL } else { self.params.preroll };
         let needed = head..head
             + match self.in_tab {
                 true if self.underfed && !is_fetched => LONG_PREROLL,
                 false if hurry => 1,
-                _ => PREROLL,
+                _ => preroll,
             };
         let is_held = self.is_held && !is_fetched;
         let ready = |seqs: std::ops::Range<u32>| {
@@ -122,6 +122,7 @@ impl Playout {
             self.phase = Phase::Tuning { asked };
         } else if ready(needed) && (is_fetched || self.can_keep_up(now, head, timeline)) {
             self.phase = Phase::Playing { head };
+            self.delay.shorten_to(age);
         } else if let Some(later) = cache.manifests().find(|it| it.keyframe && it.id.seq > head) {
             // The stream has overtaken the fetching of its past. That past is worth a wait only if
             // the viewer asked for it.
@@ -134,10 +135,11 @@ impl Playout {
             if self.in_tab && !persists && now - timeline.ingested(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for
-                && ready(later.id.seq..later.id.seq + PREROLL)
+                && ready(later.id.seq..later.id.seq + preroll)
                 && self.can_keep_up(now, later.id.seq, timeline)
             {
                 self.phase = Phase::Playing { head: later.id.seq };
+                self.delay.shorten_to(now - timeline.ingested(later));
             }
         }
     }

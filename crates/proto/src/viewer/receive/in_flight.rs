@@ -51,18 +51,12 @@ impl Default for Query {
 #[derive(Default)]
 pub(super) struct Expected {
     pub total: usize,
-    pub by_parent: PerParent<u8>,
+    /// Those that each parent owes to pulls.
+    pub requested: PerParent<u8>,
     /// When the pushes among them will be lost, if there are any.
     pub push_timeout: Option<Instant>,
     /// Parents whose pushes have timed out.
     pub overdue: ParentSet,
-}
-
-impl Expected {
-    fn add(&mut self, id: ParentId, packets: u8) {
-        self.total += usize::from(packets);
-        self.by_parent[id] = self.by_parent[id].saturating_add(packets);
-    }
 }
 
 pub(super) struct InFlight {
@@ -72,7 +66,7 @@ pub(super) struct InFlight {
     pushes: PerParent<Push>,
     requests: Vec<Request>,
     /// When a push last raised the rank. The pushes' timer runs from here.
-    pub last_push: Instant,
+    last_push: Instant,
     /// When a packet was last found to have been overtaken or lost.
     pub last_gap: Instant,
 }
@@ -110,12 +104,15 @@ impl InFlight {
                 0 => {}
                 _ if now >= timeout => expected.overdue.insert(id),
                 left => {
-                    expected.add(id, left);
+                    expected.total += usize::from(left);
                     expected.push_timeout = Some(timeout);
                 }
             }
         }
-        self.requests.iter().for_each(|request| expected.add(request.parent, request.left));
+        for &Request { parent, left, .. } in &self.requests {
+            expected.total += usize::from(left);
+            expected.requested[parent] = expected.requested[parent].saturating_add(left);
+        }
         expected
     }
 

@@ -29,7 +29,6 @@ use crate::sender::{GenerationSource, PartialGeneration};
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::{Layout, MAX_BLOCK_LEN};
 use crate::token_bucket::TokenBucket;
-use crate::tuning::REPAIR;
 use crate::wire::{CodedPacket, Have, Ranks, TruncatedSeq, Wants};
 use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, TimeDelta};
 
@@ -37,7 +36,7 @@ use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, TimeDelta};
 #[derive(Default)]
 pub(super) struct Outcome {
     pub seq: u32,
-    /// This was the generation's first packet, or the first of a second push, and it has this many blocks.
+    /// This was the generation's first packet, and it has this many blocks.
     pub began: Option<usize>,
     pub verified: Option<Generation>,
     /// Parents proved to be polluters.
@@ -248,7 +247,6 @@ impl Receiver {
             .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
         self.counters.received += size;
-        let slowness = parents.timers.slowness;
         let within = parents.jitter.grace() + self.params.response_delay + self.params.retry;
         parents.get_mut(slot)?.on_data(now, coded.header.request_id);
         let seq = self.cache.widen(coded.header.seq).filter(|_| same_epoch);
@@ -286,9 +284,6 @@ impl Receiver {
         let (first, full) = (decoder.held() == 0 && !decoder.has_failed(), decoder.missing() == 0);
         let parent = parents.get_mut(slot)?;
         let innovative = !full && decoder.absorb(coded, slot, self.pollution.may_forward(parent));
-        let resumed = coded.header.request_id == 0
-            && now - pending.in_flight.last_push > self.params.repush_after.scaled(slowness)
-            && decoder.missing() >= REPAIR.into();
         pending.in_flight.on_packet(now, slot, parent, &coded.header, innovative, within);
         pending.ranks.on_packet(slot, coded.header.rank(), innovative);
         if !innovative {
@@ -297,7 +292,7 @@ impl Receiver {
             return None;
         }
         let outcome = self.verify(now, index, parents, rng);
-        Some(Outcome { began: (first || resumed).then_some(layout.shape.blocks()), ..outcome })
+        Some(Outcome { began: first.then_some(layout.shape.blocks()), ..outcome })
     }
 
     /// Checks a generation against its hash, if it is complete and its manifest is here.
@@ -395,20 +390,15 @@ impl Receiver {
         let rate = left.map_or(most, |left| left.min(most));
         budget.fill(now, rate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32, params.burst);
         let head = position.head.unwrap_or(u32::MAX);
-        let next_up = head..window
-            .seqs()
-            .filter(|&seq| seq >= head)
-            .take(params.partial_window)
-            .last()
-            .map_or(0, |seq| seq + 1);
-        // A browser's connections are so narrow that each generation must have all it lacks before the next.
+        let last = window.seqs().filter(|&seq| seq >= head).take(params.next_up).last();
+        let next_up = head..last.map_or(0, |seq| seq + 1);
+        // A browser's connections are so narrow that each generation must have all it lacks before the
+        // next. Others put the live stream, which their children wait for, ahead of their own backlog.
         let strict = parents.in_tab;
-        let newest_from = if params.newest_first && !strict { next_up.end } else { u32::MAX };
-        let order = (if strict { 0 } else { position.live_from }, newest_from);
+        let is_backlog = |seq| !strict && seq < position.live_from && !next_up.contains(&seq);
         let mut repair =
-            Repair { now, params, position, next_up, alert, budget, parents, rng, net };
-        window
-            .repair(now, order, strict, |pending| repair.run(pending, cache.manifest(pending.seq)));
+            Repair { now, params, position, next_up: &next_up, alert, budget, parents, rng, net };
+        window.repair(now, is_backlog, strict, |it| repair.run(it, cache.manifest(it.seq)));
         if now - self.ranks_requested >= parents.timers.keepalive && window.needs_ranks() {
             self.ranks_requested = now;
             parents.report_to(parents.select(|it| it.is_live(now)));

@@ -12,7 +12,7 @@ use super::pending::PendingGeneration;
 use super::pollution::PollutionAlert;
 use crate::params::RepairParams;
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{PULL_LIFE, REPAIR};
+use crate::tuning::REPAIR;
 use crate::viewer::parents::parent::Parent;
 use crate::viewer::parents::{ParentId, ParentSet, Parents, PerParent};
 use crate::wire::{TruncatedSeq, Upstream};
@@ -23,6 +23,7 @@ use crate::{Instant, Manifest, Net, TimeDelta};
 pub(crate) struct PlayoutPosition {
     /// The next generation to play, once a start has been chosen.
     pub head: Option<u32>,
+    pub is_playing: bool,
     /// A generation is to be played at this instant plus its manifest's time.
     pub time_base: Option<Instant>,
     /// Generations before this one are backlog, from before we joined.
@@ -65,7 +66,7 @@ pub(super) struct Repair<'a, R, N> {
     pub params: &'static RepairParams,
     pub position: PlayoutPosition,
     /// The first few of the generations that are missing and to be played.
-    pub next_up: Range<u32>,
+    pub next_up: &'a Range<u32>,
     pub alert: &'a PollutionAlert,
     /// The packets that our downlink can take now, beyond pushes.
     pub budget: &'a mut TokenBucket,
@@ -132,32 +133,44 @@ impl<R: Rng, N: Net> Repair<'_, R, N> {
             pending.pushes_cancelled = true;
             self.parents.report_to(expected.overdue);
         }
-        let deferral = self.alert.deferral(now, holders.len(), self.position.upload_lanes);
-        let is_deferred = now < pending.held_since.unwrap_or(now) + deferral;
-        let is_spent = self.budget.level() <= 0.0;
-        if (deficit > REPAIR && (is_deferred || is_spent))
-            || (is_spent && self.parents.has_budget())
-        {
+        if !self.may_pull(pending, deficit, holders) {
             return Wait::Room(self.retry());
         }
 
         let mut offers = Offers::default();
+        // While pushes are coming, a parent's part is mostly what it is about to push.
         let takes_parts = !holders_only
+            && expected.push_timeout.is_none()
             && ((deficit <= REPAIR && share_missing <= 0.5) || self.next_up.contains(&pending.seq));
-        if takes_parts {
-            let margin = expected.push_timeout.map_or(0, |_| params.rank_margin);
-            for id in (live - pending.holders).iter() {
-                let spoken_for = expected.by_parent[id].saturating_add(margin);
-                offers[id] = pending.ranks.innovative(id).saturating_sub(spoken_for).min(REPAIR);
-            }
+        for id in (live - pending.holders).iter().filter(|_| takes_parts) {
+            offers[id] =
+                pending.ranks.innovative(id).saturating_sub(expected.requested[id]).min(REPAIR);
         }
         holders.iter().for_each(|id| offers[id] = u8::MAX);
         match self.pull(pending, deficit, offers, deadline) {
             Some(()) => in_flight,
-            None if takes_parts && expected.push_timeout.is_none() => Wait::Ranks(self.retry()),
+            None if takes_parts => Wait::Ranks(self.retry()),
             None if holders.is_empty() => Wait::InFlight(self.retry()),
             None => Wait::Room(self.retry()),
         }
+    }
+
+    /// Whether the first picture is waiting for generation `seq`.
+    fn holds_up_start(&self, seq: u32) -> bool {
+        !self.position.is_playing && self.next_up.contains(&seq)
+    }
+
+    /// Only a full downlink holds up a small repair, which our children are waiting for too.
+    fn may_pull(&self, pending: &PendingGeneration, deficit: u8, holders: ParentSet) -> bool {
+        let is_spent = self.budget.level() <= 0.0;
+        if is_spent && self.parents.has_budget() {
+            return false;
+        }
+        let deferral = self.alert.deferral(self.now, holders.len(), self.position.upload_lanes);
+        let is_our_turn = self.now >= pending.held_since.unwrap_or(self.now) + deferral;
+        let will_be_played = self.position.head.is_some_and(|head| pending.seq >= head);
+        deficit <= REPAIR
+            || (will_be_played && is_our_turn && (!is_spent || self.holds_up_start(pending.seq)))
     }
 
     /// Pulls `deficit` packets, and those likely to be lost of them. With no time for a retry
@@ -170,7 +183,10 @@ impl<R: Rng, N: Net> Repair<'_, R, N> {
         deadline: Instant,
     ) -> Option<()> {
         let Self { now, params, .. } = *self;
-        let mut count = deficit + (f32::from(deficit) * self.parents.loss() + 0.3) as u8;
+        let likely_lost = f32::from(deficit) * self.parents.loss();
+        let margin = if self.holds_up_start(pending.seq) { params.start_margin } else { 0.0 };
+        let mut count =
+            deficit + (likely_lost + 0.3) as u8 + (margin * likely_lost.sqrt()).round() as u8;
         let mut timeout = now;
         while count > 0 {
             let request = self.request(pending.seq, count, &mut offers)?;
@@ -199,7 +215,8 @@ impl<R: Rng, N: Net> Repair<'_, R, N> {
         let id = self.best(|id, it| f64::from(available(id, it)) / f64::from(count))?;
         let count = count.min(std::mem::take(&mut offers[id]));
         let pull = self.parents.pull(now, id, seq, count, seq < self.position.live_from)?;
-        let service = if pull.count <= REPAIR { self.params.response_delay } else { PULL_LIFE };
+        let service =
+            if pull.count <= REPAIR { self.params.response_delay } else { self.params.bulk_delay };
         let timeout = now + self.round_trip(self.parents.get(id)?) + service;
         // A parent that has yet to send anything may be a black hole, so it gets one pull at a time.
         if let Some(parent) = self.parents.get_mut(id).filter(|it| !it.has_sent_data()) {

@@ -94,25 +94,23 @@ impl ReceiveWindow {
         self.entries.iter().any(|it| matches!(it.wait, Some(Wait::Ranks(_))))
     }
 
-    /// Runs `repair` on those that have changed or timed out: earliest deadline first, but the
-    /// backlog from before `live_from` last. If `strict`, none overtakes one that waits for room.
+    /// Runs `repair` on those that have changed or timed out, oldest first, but those that are
+    /// `deferred` last. If `strict`, none overtakes one that waits for room.
     pub fn repair(
         &mut self,
         now: Instant,
-        (live_from, newest_from): (u32, u32),
+        deferred: impl Fn(u32) -> bool,
         strict: bool,
         mut repair: impl FnMut(&mut PendingGeneration) -> Wait,
     ) {
-        let split = self.entries.partition_point(|it| it.seq < live_from);
-        let (backlog, live) = self.entries.split_at_mut(split);
-        let split = live.partition_point(|it| it.seq < newest_from);
-        let (live, newest) = live.split_at_mut(split);
         let mut blocked = None;
-        for entry in live.iter_mut().chain(newest.iter_mut().rev()).chain(backlog) {
-            if entry.timeout() <= now {
-                entry.wait = Some(blocked.unwrap_or_else(|| repair(&mut entry.pending)));
-            } else if strict && matches!(entry.wait, Some(Wait::Room(_))) {
-                blocked = blocked.or(entry.wait);
+        for pass in [false, true] {
+            for entry in self.entries.iter_mut().filter(|it| deferred(it.seq) == pass) {
+                if entry.timeout() <= now {
+                    entry.wait = Some(blocked.unwrap_or_else(|| repair(&mut entry.pending)));
+                } else if strict && matches!(entry.wait, Some(Wait::Room(_))) {
+                    blocked = blocked.or(entry.wait);
+                }
             }
         }
     }

@@ -1,7 +1,8 @@
 use crate::fixtures::{Notepad, address, at};
 use crate::tuning::{LANES, PARENTS, THIN_LEASE};
-use crate::viewer::parents::leases::{assign, dispensable, need};
+use crate::viewer::parents::leases::assign;
 use crate::viewer::parents::parent::Parent;
+use crate::viewer::parents::selection::{dispensable, need};
 use crate::viewer::parents::{ParentId, Parents};
 use crate::wire::Status;
 use crate::{Instant, Lanes, PeerAddress, PeerKey};
@@ -22,7 +23,10 @@ fn leased(limits: &[u8]) -> Parents {
 
 /// The same, before they have been asked for lanes or sent any data.
 fn connected(limits: &[u8]) -> Parents {
-    let (mut parents, mut net) = (Parents::new(crate::Profile::Native), Notepad::default());
+    let (mut parents, mut net) = (
+        Parents::new(&crate::params::ParentParams::DEFAULT, crate::Profile::Native),
+        Notepad::default(),
+    );
     for (index, &limit) in limits.iter().enumerate() {
         let contact =
             PeerAddress { address: address(index as u16), key: PeerKey([index as u8; 32]) };
@@ -106,4 +110,20 @@ fn small_differences_between_parents_move_no_lanes() {
 
     settle(&mut parents);
     assert!(parents.due().is_empty());
+}
+
+#[test]
+fn a_viewer_whose_parents_are_nearly_full_looks_for_a_reserve_though_no_lane_is_free() {
+    let lacking = need(&leased(&[3; PARENTS]), NOW);
+    assert_eq!((lacking.parents, lacking.urgent), (2, false));
+}
+
+#[test]
+fn an_idle_parent_is_let_go_only_if_the_reserve_can_spare_it() {
+    let idle_one = |count| {
+        let mut parents = leased(&vec![LANES; count]);
+        parents.get_mut(FIRST).unwrap().set_lanes(Lanes::NONE);
+        dispensable(&parents, NOW)
+    };
+    assert_eq!((idle_one(PARENTS), idle_one(PARENTS + 1)), (None, Some(FIRST)));
 }

@@ -15,7 +15,7 @@ use crate::*;
 
 const PARAMS: &RepairParams = &RepairParams::DEFAULT;
 /// The generation that is to be repaired.
-const SEQ: u32 = 1;
+const SEQ: u32 = 5;
 const PUSHER: ParentId = ParentId::new(0);
 const HOLDERS: [ParentId; 2] = [ParentId::new(1), ParentId::new(2)];
 const ROUND_TRIP: TimeDelta = TimeDelta::millis(40);
@@ -35,7 +35,8 @@ impl Bench {
     /// The pusher has brought all but `missing` packets, and has said that `owed` more will follow.
     fn lacking(missing: u8, owed: u8) -> Self {
         let (now, mut net) = (at(0) + ROUND_TRIP, Notepad::default());
-        let mut parents = Parents::new(crate::Profile::Native);
+        let mut parents =
+            Parents::new(&crate::params::ParentParams::DEFAULT, crate::Profile::Native);
         for index in 0..=HOLDERS.len() {
             let slot = ParentId::new(index);
             let contact =
@@ -48,8 +49,13 @@ impl Bench {
         let mut receiver = Receiver::new(PARAMS, MAX_DELAY, Fidelity::REAL, now);
         receiver.cache.add_manifest(full_generation(SEQ).manifest().clone());
         receiver.follow_from(now, SEQ, &parents);
-        let position =
-            PlayoutPosition { head: Some(SEQ), time_base: None, live_from: 0, upload_lanes: 0 };
+        let position = PlayoutPosition {
+            head: Some(SEQ),
+            is_playing: true,
+            time_base: None,
+            live_from: 0,
+            upload_lanes: 0,
+        };
         let mut bench = Self { now, receiver, parents, rng: rng(), position };
         (0..MAX_BLOCKS as u8 - missing).rev().for_each(|left| bench.push(SEQ, left + owed));
         bench.reports();
@@ -208,9 +214,10 @@ fn a_parent_that_sends_nothing_new_is_not_asked_again_until_its_rank_has_risen()
 
 #[test]
 fn much_is_pulled_from_parts_only_of_what_is_next_to_be_played() {
-    for (head, expected) in [(Some(SEQ), 1), (None, 0)] {
+    for (head, expected) in [(SEQ, 1), (SEQ - PARAMS.next_up as u32, 0)] {
         let mut bench = Bench::lacking(20, 0);
-        bench.position.head = head;
+        bench.position.head = Some(head);
+        bench.receiver.follow_from(bench.now, head, &bench.parents);
         bench.on_rank(HOLDERS[0], 20);
         assert_eq!(bench.pulls_within(MOMENT).len(), expected);
     }
@@ -252,4 +259,23 @@ fn a_small_pull_is_hedged_only_near_its_deadline_and_where_there_is_upload_to_sp
     assert_eq!(asked(PARAMS.slack, PARAMS.hedge_load - 1), 2);
     assert_eq!(asked(PARAMS.slack * 2, PARAMS.hedge_load - 1), 1);
     assert_eq!(asked(PARAMS.slack, PARAMS.hedge_load), 1);
+}
+
+#[test]
+fn the_first_picture_is_pulled_with_enough_to_spare_that_one_round_trip_will_do() {
+    let asked = |is_playing| {
+        let mut bench = Bench::lacking(20, 0).with_holders(0);
+        bench.position.is_playing = is_playing;
+        bench.pulls_within(MOMENT).iter().map(|(_, count)| count).sum::<u8>()
+    };
+    assert_eq!((asked(true), asked(false)), (21, 23));
+}
+
+#[test]
+fn what_lies_before_the_start_gets_small_repairs_for_the_childrens_sake_but_no_more() {
+    for (missing, pulls) in [(2, 1), (20, 0)] {
+        let mut bench = Bench::lacking(missing, 0).with_holders(0);
+        bench.position.head = Some(SEQ + 1);
+        assert_eq!(bench.pulls_within(MOMENT).len(), pulls);
+    }
 }

@@ -98,7 +98,8 @@ impl Home {
     fn busy(kbps: u64, loss: f64) -> Self {
         let mut home = Self::probed(kbps, loss);
         for conn in (0..CHILDREN).map(ConnectionId) {
-            let mut child = Parents::new(crate::Profile::Native);
+            let mut child =
+                Parents::new(&crate::params::ParentParams::DEFAULT, crate::Profile::Native);
             let contact = PeerAddress { address: address(0), key: PeerKey([0; 32]) };
             child.connect(home.now, contact, false, &mut Notepad::default());
             child.on_connected(home.now, HOME);

@@ -1,0 +1,45 @@
+//! Chosen in journals 13 and 88.
+
+use crate::TimeDelta;
+
+params! {
+    /// Which parents a viewer keeps, and how it spreads its lanes over them.
+    pub struct ParentParams {
+        /// Added to the lanes that bring one generation after loss, before they are rounded. Below
+        /// zero, pulls make up more and pushes overshoot less: 33 lanes at 5% loss, and not 34.
+        spare_lanes: f32 = -0.6,
+        /// A viewer keeps parents that could carry this many times its lanes in thin leases, so
+        /// that a lost parent's lanes can move at once.
+        reserve: f32 = 1.4,
+        /// The fewest parents, however much the origin gives.
+        fewest: usize = 3,
+        /// The most parents, however little each gives.
+        most: usize = 20,
+        /// The most that are kept for the reserve's sake, except in a tab. When upload is short
+        /// nobody has any to offer, and more connections only cost more of it.
+        most_for_reserve: usize = 14,
+        /// A new parent has this long to deliver, and half of it to speak.
+        trial: TimeDelta = TimeDelta::millis(1_200),
+        /// The same over a data channel, which is slow to open and dear to replace.
+        channel_trial: TimeDelta = TimeDelta::secs(3),
+        /// A data channel has usually opened by then, if it is going to.
+        channel_timeout: TimeDelta = TimeDelta::millis(2_200),
+        /// A parent that delivers less than this share of what it should is replaced.
+        poor_delivery: f32 = 0.5,
+        /// It must also be this far below the mean, or the fault is probably ours.
+        poor_margin: f32 = 0.2,
+        /// So is one that ignores this many pulls in a row.
+        max_timeouts: u8 = 6,
+        /// A full uplink counts against a parent as much as this many lanes already leased from it.
+        load_cost: f32 = 3.0,
+        /// Delivering nothing counts as much as this many.
+        loss_cost: f32 = 6.0,
+        /// A lane moves only for a gain of more than this many.
+        hysteresis: f32 = 0.9,
+        /// A lease that is no longer thin counts as this many more, since its last packets must wait
+        /// for the parent's rank.
+        thick_cost: f32 = 2.0,
+        /// Each second by which a parent's generations are older than the median counts as this many.
+        lag_cost: f32 = 0.0,
+    }
+}

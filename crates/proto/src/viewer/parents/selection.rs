@@ -1,0 +1,94 @@
+//! How many parents a viewer needs, and which it can do without. See `journal/88-parents.md`.
+//!
+//! One rule serves every kind of viewer: its parents could carry its lanes and a reserve, in thin
+//! leases. A dozen do for that, unless they are nearly full or their connections are narrow.
+
+use super::parent::Parent;
+use super::{MAX_PARENTS, ParentId, Parents};
+use crate::viewer::low_bandwidth;
+use crate::{Instant, Lanes};
+
+/// What a viewer lacks.
+#[derive(Clone, Copy)]
+pub(crate) struct Need {
+    /// How many more parents to look for.
+    pub parents: usize,
+    /// Some lanes have no parent.
+    pub urgent: bool,
+}
+
+/// Whether a parent has yet to speak, but probably will.
+pub(crate) fn is_expected(parents: &Parents, parent: &Parent, now: Instant) -> bool {
+    let opens_channel = parent.by_channel() && !parent.is_connected();
+    let patience =
+        if opens_channel { parents.params.channel_timeout } else { parents.params.trial / 2 };
+    parent.status().is_none() && now - parent.since() < patience
+}
+
+/// The lanes that can be counted on from a parent.
+fn capacity(parents: &Parents, parent: &Parent, now: Instant) -> u8 {
+    let thin = parents.timers.thin;
+    let offered =
+        if is_expected(parents, parent, now) { thin } else { parent.offered(now).min(thin) };
+    offered.min(parent.max_lanes())
+}
+
+/// The lanes that parents could carry beyond the reserve. What the origin gives needs none.
+fn surplus(parents: &Parents, now: Instant) -> f32 {
+    let (mut direct, mut others) = (0, 0.0);
+    for (_, parent) in parents.iter() {
+        match parent.is_origin() {
+            true => direct += parent.lanes().count(),
+            false => others += f32::from(capacity(parents, parent, now)),
+        }
+    }
+    others - parents.params.reserve * f32::from(parents.demand().count().saturating_sub(direct))
+}
+
+fn most_for_reserve(parents: &Parents) -> usize {
+    if parents.in_tab { parents.params.most } else { parents.params.most_for_reserve }
+}
+
+pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
+    let (params, thin) = (parents.params, parents.timers.thin);
+    let (mut counted, mut leased) = (0, 0);
+    for (_, parent) in parents.iter() {
+        let is_expected = is_expected(parents, parent, now);
+        counted += usize::from(is_expected || parent.is_live(now));
+        leased +=
+            usize::from(if is_expected { parents.opening_bid() } else { parent.lanes().count() });
+    }
+    let unleased = usize::from(parents.demand().count()).saturating_sub(leased);
+    let for_lanes = counted + unleased.div_ceil(thin.into());
+    let short = (-surplus(parents, now) / f32::from(thin)).round() as usize;
+    let for_reserve = (counted + short).min(most_for_reserve(parents));
+    let most = if parents.is_low_bandwidth { low_bandwidth::MOST_PARENTS } else { params.most };
+    let total = for_lanes.max(for_reserve).max(params.fewest).min(most);
+    Need {
+        parents: total.saturating_sub(counted).min(MAX_PARENTS - parents.iter().count()),
+        urgent: unleased > 0,
+    }
+}
+
+/// A parent that is better let go: one that fails where the rest do not, or is idle and either has
+/// nothing to give or is not needed.
+pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
+    let (params, count, surplus) = (parents.params, parents.iter().count(), surplus(parents, now));
+    let mean = parents.iter().map(|(_, it)| it.delivery()).sum::<f32>() / count as f32;
+    let is_poor = |it: &Parent| {
+        it.delivery() < params.poor_delivery.min(mean - params.poor_margin)
+            || it.consecutive_timeouts() >= params.max_timeouts
+    };
+    let is_spare = |it: &Parent| {
+        let is_needed = count <= params.fewest
+            || (count <= most_for_reserve(parents) && surplus < capacity(parents, it, now).into());
+        it.lanes() == Lanes::NONE && (!is_needed || it.status().is_some_and(|it| it.limit == 0))
+    };
+    let has_had_trial = |it: &Parent| {
+        let trial = if it.by_channel() { params.channel_trial } else { params.trial };
+        it.is_connected() && !it.is_origin() && now - it.since() > trial
+    };
+    let candidates =
+        parents.iter().filter(|(_, it)| has_had_trial(it) && (is_poor(it) || is_spare(it)));
+    candidates.min_by(|a, b| a.1.delivery().total_cmp(&b.1.delivery())).map(|(id, _)| id)
+}
