@@ -179,7 +179,9 @@ fn threads_change_nothing_on_lines_that_tcp_shares() {
 
 #[test]
 fn overrun_counts_what_is_sent_towards_a_viewer_even_if_it_is_lost_on_the_way() {
-    let lone = SMALL_SWARM.replace("count = 20", "count = 1, download_kbps = [8000, 8000]");
+    // It joins at the start, or how much of the past it fetched would swamp the difference.
+    let lone = SMALL_SWARM
+        .replace("20, join_s = [0, 5]", "1, join_s = [0, 0], download_kbps = [8000, 8000]");
     let overrun = |loss| {
         let report = simulate(&lone.replace("loss = 0.05", loss), Default::default());
         report.groups["all"].overrun.max.unwrap()
