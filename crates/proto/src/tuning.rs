@@ -32,7 +32,7 @@ pub const SLOW_STREAM: Rate = Rate::kbps(1_500);
 
 // Leases (journal/13-neighbours.md)
 
-/// The lanes that a viewer is taken to need: a generation's 32, and two against loss.
+/// The lanes that a viewer is taken to need: a generation's 32, and two for pushes and pulls against loss.
 pub const LANES: u8 = 34;
 /// The most that it leases, however lossy its connection.
 pub const MAX_LANES: u8 = 38;

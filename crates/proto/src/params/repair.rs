@@ -24,7 +24,7 @@ params! {
         /// A pull is hedged unless a retry of it would arrive this long before it is to be played.
         slack: TimeDelta = TimeDelta::millis(300),
         /// Only pulls of up to this many packets are hedged.
-        hedge: u8 = 1,
+        hedge: u8 = 2,
         /// A hedge goes only to a parent that has leased less than this percentage of its uplink.
         hedge_load: u8 = 88,
         /// What a fully leased uplink is taken to add to a pull's time.

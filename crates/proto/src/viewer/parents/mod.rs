@@ -30,6 +30,12 @@ const MAX_DENYLIST: usize = 64;
 const LEASED_SHARE: f64 = 0.95;
 /// Loss is averaged over about this many packets.
 const LOSS_MEMORY: f32 = 3_000.0;
+/// The loss that is assumed until it has been measured.
+const ASSUMED_LOSS: f32 = 0.05;
+
+fn ideal_lanes(params: &ParentParams, loss: f32) -> f32 {
+    32.0 / (1.0 - loss) + params.spare_lanes
+}
 
 pub(super) struct Parents {
     params: &'static ParentParams,
@@ -66,8 +72,8 @@ impl Parents {
             in_tab: profile.is_browser(),
             is_low_bandwidth: false,
             sent: 100.0,
-            lost: 5.0,
-            demand: crate::tuning::LANES,
+            lost: 100.0 * ASSUMED_LOSS,
+            demand: ideal_lanes(params, ASSUMED_LOSS).round() as u8,
             budget: None,
             departed: ParentSet::EMPTY,
             jitter: Jitter::new(),
@@ -226,7 +232,7 @@ impl Parents {
     fn note_loss(&mut self, received: f32, lost: f32) {
         let kept = (LOSS_MEMORY / self.sent).min(1.0);
         (self.sent, self.lost) = (self.sent * kept + received + lost, self.lost * kept + lost);
-        let ideal = 32.0 / (1.0 - self.loss()) + self.params.spare_lanes;
+        let ideal = ideal_lanes(self.params, self.loss());
         if (ideal - f32::from(self.demand)).abs() > 0.7 {
             self.demand = (ideal.round() as u8).clamp(32, MAX_LANES);
         }
