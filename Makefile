@@ -111,6 +111,7 @@ audit:
 soak: build
 	target/release/swarmcast-lab soak $(FIRST:%=--first %) $(COUNT:%=--count %)
 	$(if $(FIRST),,target/release/swarmcast-lab soak --first 1000000 $(COUNT:%=--count %))
+	$(if $(FIRST),,target/release/swarmcast-lab soak --first 2000000 $(COUNT:%=--count %))
 
 # make fuzz [SECONDS=600] [TARGETS="wire stun ..."]: the targets are the folders of crates/fuzz/corpus.
 fuzz:

@@ -14,6 +14,8 @@ pub const RECOVERED_S: Range<usize> = 67..76;
 const DURATION_S: usize = RECOVERED_S.end + 8;
 /// Seeds from this one on also draw bursty streams, competing TCP, hiccups and pauses of the origin.
 const FIRST_ROUGH_SEED: u64 = 1_000_000;
+/// From this one on they also draw renditions, an edge, a standby, browsers, every kind of NAT and liars.
+const FIRST_FULL_SEED: u64 = 2_000_000;
 const REGIONS: [&str; 3] = ["north", "south", "east"];
 
 /// The scenario of `seed`, as the text of a file.
@@ -22,7 +24,14 @@ const REGIONS: [&str; 3] = ["north", "south", "east"];
 /// do anything at all, and expect only that those who come afterwards are served.
 pub fn scenario(seed: u64) -> String {
     let (rng, is_rough) = (Rng::new(seed, RngStream::Mix, 0), seed >= FIRST_ROUGH_SEED);
-    let mut mix = Mix { rng, is_rough, text: String::new() };
+    let mut mix = Mix {
+        rng,
+        is_rough,
+        is_full: seed >= FIRST_FULL_SEED,
+        has_standby: false,
+        has_edge: false,
+        text: String::new(),
+    };
     let is_ordinary = seed.is_multiple_of(3);
     mix.line("# expect: groups.latecomers.served >= 0.8");
     if is_ordinary {
@@ -40,6 +49,7 @@ pub fn scenario(seed: u64) -> String {
         if is_rough {
             mix.standstills();
         }
+        mix.server_faults();
     }
     mix.text
 }
@@ -47,6 +57,9 @@ pub fn scenario(seed: u64) -> String {
 struct Mix {
     rng: Rng,
     is_rough: bool,
+    is_full: bool,
+    has_standby: bool,
+    has_edge: bool,
     text: String,
 }
 
@@ -74,8 +87,21 @@ impl Mix {
             let swing = self.one_of(&[0.1, 0.21, 0.3]);
             self.line(format!("swing = {swing}"));
         }
+        let mut cap = cap;
+        if self.is_full {
+            if bitrate >= 1000 && self.rng.chance(0.5) {
+                self.line(format!("renditions_kbps = {:?}", [bitrate, bitrate / 2, bitrate / 4]));
+                cap += cap / 2;
+            }
+            (self.has_standby, self.has_edge) = (self.rng.chance(0.5), self.rng.chance(0.4));
+        }
+        if self.has_edge {
+            let budget = bitrate * self.one_of(&[3, 15, 60]);
+            self.line(format!("\n[edge]\nbudget_kbps = {budget}"));
+        }
+        let standby = if self.has_standby { "standby = true\n" } else { "" };
         self.line(format!(
-            "\n[origin]\ncap_kbps = {cap}\nregion = \"north\"\ntrackers = {trackers}\n\
+            "\n[origin]\ncap_kbps = {cap}\nregion = \"north\"\ntrackers = {trackers}\n{standby}\
              \n[network]\nloss = 0.05\nloss_burst = {burst}\njitter_ms = {jitter}\n\
              regions = {REGIONS:?}\nrtt_ms = [[30, 110, 200], [110, 50, 170], [200, 170, 70]]"
         ));
@@ -99,7 +125,18 @@ impl Mix {
             ("blackhole", 2, "behaviour = \"blackhole\""),
             ("hog", 2, "behaviour = \"hog\""),
         ];
-        for (name, most, keys) in extras {
+        let more_extras = [
+            ("tabs", 20, "transport = \"webrtc\"\nnat = \"cone\"\nipv6 = 0.4"),
+            ("phones", 8, "nat = \"symmetric\"\nipv6 = 0.5\nper_address = 2\nper_prefix = 8"),
+            ("full_cones", 8, "nat = \"full_cone\""),
+            ("offices", 3, "transport = \"webrtc\"\nnat = \"no_udp\""),
+            ("lie_feedback", 2, "behaviour = \"lie_feedback\""),
+            ("lie_capacity", 1, "behaviour = \"lie_capacity\""),
+            ("squat", 2, "behaviour = \"squat\""),
+            ("lie_random", 2, "behaviour = \"lie_random\""),
+        ];
+        let more_extras = &more_extras[..if self.is_full { more_extras.len() } else { 0 }];
+        for &(name, most, keys) in extras.iter().chain(more_extras) {
             if self.rng.chance(0.35) {
                 let count = self.among(1..most + 1);
                 self.group(name, count, 0..35, keys);
@@ -157,6 +194,18 @@ impl Mix {
         }
     }
 
+    /// Faults of the standby's origin and of the edge, where there are such.
+    fn server_faults(&mut self) {
+        if self.has_standby && self.rng.chance(0.6) {
+            let opens = self.among(FAULTS_S);
+            self.fault("origin_lost", opens..opens, "", false);
+        }
+        if self.has_edge && self.rng.chance(0.6) {
+            let opens = self.among(FAULTS_S);
+            self.fault("edge_outage", opens..opens, "", true);
+        }
+    }
+
     /// One or two faults that hold the stream up without losing it.
     fn standstills(&mut self) {
         for _ in 0..self.among(1..3) {
@@ -207,7 +256,9 @@ mod tests {
 
     #[test]
     fn every_mix_is_a_valid_scenario() {
-        for seed in (0..1000).chain(FIRST_ROUGH_SEED..FIRST_ROUGH_SEED + 1000) {
+        for seed in
+            [0, FIRST_ROUGH_SEED, FIRST_FULL_SEED].into_iter().flat_map(|first| first..first + 1000)
+        {
             let text = scenario(seed);
             text.parse::<Scenario>().unwrap_or_else(|error| panic!("{error}\n{text}"));
         }

@@ -20,7 +20,7 @@ const RECOVERED_SERVED: f64 = 0.9;
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// The first seed. Those from 1000000 on add bursty streams, competing TCP, hiccups and origin
-    /// pauses
+    /// pauses, and those from 2000000 on renditions, an edge, a standby, browsers, more NATs and liars
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub first: u64,
     /// How many seeds

@@ -13,9 +13,9 @@ params! {
         /// Strong viewers also carry a lower rendition whose swarm is above this load.
         help_load: f64 = 0.75,
         /// The lowest rendition is kept ready for this share of a higher one's audience to come down.
-        standby_share: f64 = 0.03,
+        standby_share: f64 = 0.15,
         /// The `gain` for helping. Too many helpers only use upload that was idle, and too few leave a queue.
-        help_urgency: f64 = 1.5,
+        help_urgency: f64 = 4.0,
         /// They stop once it is below this.
         relieved_load: f64 = 0.5,
         /// They give it at most this share of their uplink.

@@ -1,0 +1,42 @@
+# A standby origin
+
+**The problem.** The origin is one machine. If it was lost the match ended until somebody acted, and if its address could not move, for good.
+
+## No election
+
+Epochs already make two origins safe: each signs only numbers of its own, and viewers follow the highest epoch that they hear of. Agreement would
+add nothing to that, and two nodes cannot have it without a third. So all that we built is a failure detector, and a wrong verdict costs only a switch.
+
+Both take the encoder's feed, and both start passive. They send each other a heartbeat every 50 ms, which echoes the other's clock so that it cannot be replayed.
+A passive origin that has not heard "I am broadcasting" for 0.6 s begins a higher epoch, at the first keyframe since it last did. An active one that hears of a higher
+epoch, from its partner or from a viewer, gives way. Nobody takes the broadcast *back*, so a return never costs a second switch.
+
+The passive origin is a tracker to which everybody announces, and it fills its slots with children who lease nothing. So it can seed one round trip after it decides to.
+
+| Passed over (argued, not built) | Why |
+|---|---|
+| Both always broadcast, and viewers choose | It doubles the origins' egress for nothing, or needs two swarms |
+| The standby goes on in the same epoch | It cannot know that the other has stopped, so one number could get two contents |
+| Judging by the children alone | Their progress ends about 1 s after the origin does, and liars among them could force a switch |
+| Going on from the very byte where the other stopped | Viewers differ in what they completed, so some would get frames twice |
+
+**When the two cannot hear each other** but viewers can hear both, a plain timeout would have them take over by turns for ever. So an origin that gave way without
+a heartbeat goes by its children instead, and stays passive while most of them advance. The places change once.
+
+**Two epochs now overlap.** After a restart, the new epoch is all later than the old. Here both have the same keyframes, so a viewer could play one twice.
+It now skips any keyframe dated within 0.4 s of one that it has played.
+
+## Measured
+
+540 viewers, simulated, one seed each. The keyframes are at 70 and 72 s.
+
+| The origin is lost at | The standby takes over at | `served` | Seconds of video lost |
+|---|---|---|---|
+| 70.0 s | 70.55 s | 0.9993 | about 0.1 |
+| 71.5 s | 72.05 s | 0.9948 | about 0.5 |
+| 70.4 s | 72.00 s | 0.9846 | about 1.6 |
+
+**What it costs.** Video from the loss to the next keyframe is lost, even if the origin had only paused. Alone, an origin that pauses for 3 s loses nothing, though the picture stands still.
+With keyframes 2 s apart, the worst case has the picture moving again a little over 3 s after the loss. Shorter keyframe intervals mend both.
+
+**Not covered.** An origin that viewers cannot reach, but its partner can, goes on saying that it is broadcasting.
