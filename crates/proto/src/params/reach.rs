@@ -3,9 +3,14 @@
 params! {
     /// Admitting and matching viewers who can reach only some others.
     pub struct ReachParams {
-        /// A class that can reach only a small part of the swarm's upload is admitted up to this
-        /// load on that part. It has nowhere else to turn when those parents leave.
-        scarce_load: f64 = 0.65,
+        /// A class that can reach only a small part of the swarm's upload is admitted until this
+        /// share of that part, over the square root of its uplinks, is left: a few may well leave
+        /// together, and the class has nowhere else to turn.
+        safety_margin: f64 = 2.8,
+        /// Whatever their number, it is admitted up to at least this load on them...
+        least_load: f64 = 0.65,
+        /// ...and at most this.
+        most_load: f64 = 0.85,
         /// A viewer is named parents that others need more with at least this weight, which keeps
         /// the classes in one mesh.
         least_weight: f32 = 0.03,

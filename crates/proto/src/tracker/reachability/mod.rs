@@ -63,12 +63,11 @@ impl Reachability {
         // Its own upload relieves its parents only if it has some.
         let upload = header.upload_lanes.filter(|_| others.audience_share(reach) > 0.0);
         supply.add(reach, 1, upload.unwrap_or(0).into());
-        let limit = if is_current { 1.0 } else { self.params.scarce_load };
-        let load = supply.scarce_load(reach);
-        if load <= self.params.scarce_load && !is_untested_at_origin(request) {
+        let has_room = supply.has_room(reach, self.params);
+        if has_room && !is_untested_at_origin(request) {
             self.dedicated.release(from);
         }
-        if load <= limit || self.is_dedicated(from) {
+        if has_room || (is_current && !supply.is_short(reach)) || self.is_dedicated(from) {
             return true;
         }
 
@@ -83,9 +82,7 @@ impl Reachability {
     pub fn on_announce(&mut self, request: &Request, table: &PeerTable, origin: &OriginSlots) {
         let is_dedicated = self.is_dedicated(request.from);
         if !is_untested_at_origin(request) {
-            if is_dedicated
-                && table.supply().scarce_load(request.reach()) <= self.params.scarce_load
-            {
+            if is_dedicated && table.supply().has_room(request.reach(), self.params) {
                 self.dedicated.release(request.from);
             }
         } else if !is_dedicated && request.header.sample.played > 0 {

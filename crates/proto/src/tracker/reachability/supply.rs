@@ -63,10 +63,23 @@ impl Supply {
         self.upload.iter().zip(weights).map(|(&lanes, weight)| lanes as f32 * weight).sum()
     }
 
-    /// The greatest load among the scarce sets that a viewer of class `reach` is in.
-    pub fn scarce_load(&self, reach: Reach) -> f64 {
-        let sets = Reach::all().filter(|&it| reach.is_within(it) && self.is_scarce(it));
-        sets.map(|class| self.load(class)).fold(0.0, f64::max)
+    /// The scarce sets that a viewer of class `reach` is in.
+    fn scarce_sets(&self, reach: Reach) -> impl Iterator<Item = Reach> {
+        Reach::all().filter(move |&it| reach.is_within(it) && self.is_scarce(it))
+    }
+
+    /// Whether the upload that `reach` can get covers the demand on it, with a safety margin.
+    pub fn has_room(&self, reach: Reach, params: &ReachParams) -> bool {
+        self.scarce_sets(reach).all(|class| {
+            let uplinks = self.viewers_where(|it| class.can_reach(it)).max(1.0);
+            let limit = 1.0 - params.safety_margin / uplinks.sqrt();
+            self.load(class) <= limit.max(params.least_load).min(params.most_load)
+        })
+    }
+
+    /// Whether it does not cover the demand at all.
+    pub fn is_short(&self, reach: Reach) -> bool {
+        self.scarce_sets(reach).any(|class| self.load(class) > 1.0)
     }
 
     /// The share of the audience that a viewer of class `reach` could forward to.
@@ -113,6 +126,7 @@ impl Supply {
 mod tests {
     use super::*;
 
+    const PARAMS: &ReachParams = &ReachParams::DEFAULT;
     const OPEN: Reach = Reach::ipv4(Nat::Open);
     const CONE: Reach = Reach::ipv4(Nat::Cone);
     const SYMMETRIC: Reach = Reach::ipv4(Nat::Symmetric);
@@ -131,15 +145,22 @@ mod tests {
     #[test]
     fn only_the_upload_that_a_class_can_reach_counts_for_it() {
         let supply = supply(&[(OPEN, 10, 2), (CONE, 1000, 2), (SYMMETRIC, 30, 9)]);
-        assert_eq!(supply.scarce_load(SYMMETRIC), 1.5);
-        assert_eq!(supply.scarce_load(CONE), 0.0);
+        assert!(supply.is_short(SYMMETRIC) && supply.has_room(CONE, PARAMS));
+    }
+
+    #[test]
+    fn many_uplinks_may_be_loaded_further_than_a_few() {
+        let three_quarters = |n: u32| supply(&[(OPEN, 4 * n, 1), (SYMMETRIC, 3 * n, 0)]);
+        assert!(!three_quarters(10).has_room(SYMMETRIC, PARAMS));
+        assert!(three_quarters(1000).has_room(SYMMETRIC, PARAMS));
     }
 
     #[test]
     fn classes_that_share_parents_are_loaded_together() {
         let classes =
             [(OPEN, 10, 2), (CONE, 99, 2), (SYMMETRIC, 10, 0), (SYMMETRIC_AND_IPV6, 20, 0)];
-        assert_eq!(supply(&classes).scarce_load(SYMMETRIC), 1.5);
+        assert!(supply(&classes[..3]).has_room(SYMMETRIC, PARAMS));
+        assert!(supply(&classes).is_short(SYMMETRIC));
     }
 
     #[test]
@@ -147,7 +168,7 @@ mod tests {
         let crowd = [(OPEN, 10, 4), (CONE, 100, 9), (CONE_AND_IPV6, 100, 9)];
         let weights = |phones| {
             let classes = [&crowd[..], &[(SYMMETRIC, phones, 0)]].concat();
-            supply(&classes).weights(&ReachParams::DEFAULT)
+            supply(&classes).weights(PARAMS)
         };
         assert_eq!(weights(0)[CONE.index()][OPEN.index()], 1.0);
         let crowded = weights(30);
