@@ -50,6 +50,8 @@ pub struct Driver<R: Role, S> {
     drops: DropCounters,
     /// When the last turn stopped waiting.
     woke: Instant,
+    /// The last turn received something.
+    is_active: bool,
 }
 
 impl<R: Role, S: Socket> Driver<R, S> {
@@ -60,12 +62,16 @@ impl<R: Role, S: Socket> Driver<R, S> {
             socket,
             drops: DropCounters::default(),
             woke: clock::now(),
+            is_active: false,
         }
     }
 
     /// Waits for a datagram, the role's timer, a wake-up or `latest`, and then [polls](Self::poll).
     pub fn turn(&mut self, latest: Instant, drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
         let (began, due) = (clock::now(), self.next_timer().min(latest));
+        // A datagram does not say how long it has waited to be read, so only a timeout can be seen to overrun.
+        let due =
+            if std::mem::take(&mut self.is_active) { due.min(began + LATE_WAKE) } else { due };
         self.socket.wait(clock::until(due).min(LONGEST_WAIT))?;
         let now = clock::now();
         // A wait that overran was a wait for a processor.
@@ -80,11 +86,12 @@ impl<R: Role, S: Socket> Driver<R, S> {
     /// `drain` follows every call into the role, with that call's time, to collect its events.
     /// Each call gets a new reading of the clock, since the process can be paused at any point.
     pub fn poll(&mut self, mut drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
-        let (Self { node, socket, .. }, mut outbox) = (&mut *self, OUTBOX.take());
+        let (Self { node, socket, is_active, .. }, mut outbox) = (&mut *self, OUTBOX.take());
         let mut introductions = Vec::new();
         socket.receive(|from, datagram| {
             let (now, queued) = (clock::now(), outbox.iter().len());
             node.handle_datagram(now, from, datagram, &mut outbox);
+            *is_active = true;
             let dials = outbox.iter().skip(queued).filter(|it| is_handshake_init(it.datagram));
             introductions.extend(dials.map(|hello| (hello.to, from)));
             drain(node.role_mut(), now);

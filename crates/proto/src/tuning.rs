@@ -72,12 +72,8 @@ pub const OVERDUE_AGE: TimeDelta = TimeDelta::millis(1_300);
 
 // Uplink (journal/11-uplink.md)
 
-/// What an uplink is taken for until it has been measured.
-pub const UNMEASURED_UPLINK: Rate = Rate::kbps(300);
-/// A queue this long, seen by several children, is our own.
+/// A child reports a queue of twice this length to its parent at once.
 pub const OWN_QUEUE: TimeDelta = TimeDelta::millis(30);
-/// Bursts leave this much faster than the estimate, which is how it finds more room.
-pub const PACE_GAIN: f64 = 1.08;
 
 // Pollution (journal/16-pollution.md)
 

@@ -149,3 +149,24 @@ fn a_viewer_short_of_processor_time_forwards_less_and_plays_on() {
         swarm.assert_played_on(&mut viewer, 0);
     });
 }
+
+#[test]
+fn an_origin_whose_line_is_slower_than_its_cap_keeps_within_the_line() {
+    Internet::run(2, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("20mbit"));
+        let mut command = server.adopt(&rig.command("origin --data data --cap 100Mbit"));
+        let mut origin = Process::spawn(command.stdin(Stdio::piped()));
+        origin.wait_to_say("Watch with");
+        let _encoder = Encoder::start(&mut origin);
+        // They want half as much again as the line carries.
+        let _viewers =
+            [(); 14].map(|()| internet.server("12mbit").viewer(&rig.link(), "--no-upload"));
+        sleep(Duration::from_secs(15));
+        let (sent, dropped) = server.queue_packets();
+        sleep(Duration::from_secs(10));
+        let after = server.queue_packets();
+        let (sent, dropped) = (after.0 - sent, after.1 - dropped);
+        println!("{dropped} packets dropped, {sent} sent");
+        assert!(sent > 10_000 && dropped * 10 < sent, "{dropped} packets dropped, {sent} sent");
+    });
+}

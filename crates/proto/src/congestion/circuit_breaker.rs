@@ -29,7 +29,8 @@ pub(crate) struct CircuitBreaker {
 impl CircuitBreaker {
     pub fn new(params: &'static DownlinkParams) -> Self {
         // A newcomer has no video in hand to ride out a shortfall with.
-        let (backlog, wait) = (params.breaker_backlog, params.breaker_min_wait);
+        let (backlog, wait) =
+            (params.breaker_backlog - params.trial_backlog, params.breaker_min_wait);
         Self { params, state: BreakerState::Closed, backlog, wait }
     }
 
@@ -37,10 +38,9 @@ impl CircuitBreaker {
         self.state
     }
 
-    pub fn tick(&mut self, now: Instant) {
-        if matches!(self.state, BreakerState::Open { until } if now >= until) {
-            self.state = BreakerState::HalfOpen;
-        }
+    /// Whether it waits only to see the line saturated.
+    pub fn is_about_to_open(&self) -> bool {
+        self.backlog >= self.params.breaker_backlog - self.params.trial_backlog
     }
 
     /// Returns the new state, if the sample changes it.
@@ -50,11 +50,15 @@ impl CircuitBreaker {
         sample: DownlinkSample,
         bitrate: Rate,
     ) -> Option<BreakerState> {
+        if matches!(self.state, BreakerState::Open { until } if now >= until) {
+            self.state = BreakerState::HalfOpen;
+        }
         let limit = self.params.breaker_backlog;
-        // Data that parents fail to send adds no backlog, and only data that arrives removes any.
-        let needed = bitrate.scaled(self.params.breaker_headroom);
+        // Data that parents fail to send adds no backlog, and only the whole stream removes any.
+        let needed = bitrate.scaled(self.params.headroom);
         let change = match sample.capacity {
             Some(capacity) if capacity < needed => 1.0 - capacity.ratio(needed),
+            _ if sample.delivered.scaled(self.params.headroom) < bitrate => 0.0,
             _ => -sample.delivered.ratio(bitrate),
         };
         self.backlog =
@@ -63,6 +67,7 @@ impl CircuitBreaker {
         self.state = match self.state {
             BreakerState::Open { .. } => return None,
             _ if sample.is_saturated && self.backlog == limit => {
+                self.backlog = limit - self.params.trial_backlog;
                 let until = now + self.wait;
                 self.wait = (self.wait * 2).min(self.params.breaker_max_wait);
                 BreakerState::Open { until }

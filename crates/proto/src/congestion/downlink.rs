@@ -6,9 +6,9 @@
 //! arrive slower than they were sent, and they arrive evenly spaced, as they leave a link that is
 //! never idle. The capacity is then a windowed maximum of the delivery rate, as in BBR.
 
-use super::quantile::weighted_quantile;
+use super::vote::weighted_quantile;
 use crate::params::DownlinkParams;
-use crate::{Instant, Rate, TimeDelta};
+use crate::{CONNECTION_OVERHEAD, Instant, Rate, TimeDelta, UDP_OVERHEAD};
 
 /// The intervals in the maximum's window. They span a keyframe, whose burst tests the line.
 const WINDOW: usize = 7;
@@ -36,16 +36,22 @@ pub(crate) struct DownlinkSample {
     pub capacity: Option<Rate>,
 }
 
-/// A moment, and the payload bytes received until then.
+/// A moment, and the bytes received until then: stream payload, and control messages.
 #[derive(Clone, Copy)]
 struct Mark {
     at: Instant,
     received: u64,
+    control: u64,
 }
 
 impl Mark {
     fn rate_since(self, earlier: Self) -> Rate {
         Rate::of(self.received - earlier.received, self.at - earlier.at)
+    }
+
+    fn total_rate_since(self, earlier: Self) -> Rate {
+        let bytes = |it: Self| it.received + it.control;
+        Rate::of(bytes(self) - bytes(earlier), self.at - earlier.at)
     }
 }
 
@@ -67,6 +73,8 @@ pub(crate) struct DownlinkEstimator {
     arrivals: [Mark; RUN],
     interval_began: Mark,
     packets: u32,
+    /// The bytes of all control messages so far.
+    control: u64,
     /// The highest rate of any run in this interval, and in the last.
     peaks: [Rate; 2],
     /// The latest intervals' delivery rates, newest first.
@@ -78,12 +86,13 @@ pub(crate) struct DownlinkEstimator {
 
 impl DownlinkEstimator {
     pub fn new(params: &'static DownlinkParams, now: Instant) -> Self {
-        let start = Mark { at: now, received: 0 };
+        let start = Mark { at: now, received: 0, control: 0 };
         Self {
             params,
             arrivals: [start; RUN],
             interval_began: start,
             packets: 0,
+            control: 0,
             peaks: [Rate::ZERO; 2],
             delivered: [Rate::ZERO; WINDOW],
             flooded: 0,
@@ -111,16 +120,23 @@ impl DownlinkEstimator {
         Some(capacity.scaled((probe - drain).max(0.5)))
     }
 
+    /// On a thin line these fill a third of the time, which would otherwise seem idle.
+    #[inline]
+    pub fn on_control(&mut self, len: usize) {
+        self.control += (len + CONNECTION_OVERHEAD + UDP_OVERHEAD) as u64;
+    }
+
     /// A packet has brought the running total of payload bytes to `received`.
     #[inline]
     pub fn on_packet(&mut self, now: Instant, received: u64) {
-        let arrival = Mark { at: now, received };
-        // The silence before the first packet must not pass for spare capacity.
+        let arrival = Mark { at: now, received, control: self.control };
+        // The silence before the first packet has emptied any queue, and says nothing of capacity.
         if self.arrivals[0].received == 0 || now - self.arrivals[0].at > MAX_INTERVAL {
             (self.interval_began, self.packets) = (arrival, 0);
+            self.limit.iter_mut().for_each(|it| it.excess = TimeDelta::ZERO);
         }
         self.packets += 1;
-        self.peaks[0] = self.peaks[0].max(arrival.rate_since(self.arrivals[RUN - 1]));
+        self.peaks[0] = self.peaks[0].max(arrival.total_rate_since(self.arrivals[RUN - 1]));
         self.arrivals.copy_within(..RUN - 1, 1);
         self.arrivals[0] = arrival;
     }
@@ -155,7 +171,7 @@ impl DownlinkEstimator {
         self.delivered[0] = delivered;
 
         let ratio = weighted_quantile(paths, 0.5).unwrap_or(1.0);
-        let utilisation = delivered.ratio(self.peaks[0].max(self.peaks[1]));
+        let utilisation = end.total_rate_since(began).ratio(self.peaks[0].max(self.peaks[1]));
         self.flooded = if ratio < self.params.flooded_below { self.flooded + 1 } else { 0 };
         let is_saturated = self.is_plateau()
             || (ratio < self.params.saturated_below && utilisation > self.params.min_utilisation);
@@ -175,7 +191,10 @@ impl DownlinkEstimator {
         };
         if let Some(limit) = &mut self.limit {
             let sent = delivered.ratio(limit.capacity) / ratio.max(MIN_RATIO);
-            limit.excess = (limit.excess + duration.scaled(sent - 1.0))
+            // Until the line saturates again, the queue can only drain.
+            let growth =
+                if is_saturated { sent - self.params.target_load } else { (sent - 1.0).min(0.0) };
+            limit.excess = (limit.excess + duration.scaled(growth))
                 .clamp(TimeDelta::ZERO, self.params.drain_time);
         }
         DownlinkSample { duration, delivered, is_saturated, capacity: self.capacity() }

@@ -1,16 +1,17 @@
-//! Congestion control: measuring what an uplink or a path can carry, and pacing to it.
+//! Congestion control: measuring what a line or a path can carry, and keeping within it.
+//!
+//! Each path's delivery rate is measured apart. What most paths have in common is put down to the
+//! node's own line (`vote`), in either direction (`uplink`, `downlink`).
 
 pub(crate) mod circuit_breaker;
 pub(crate) mod downlink;
-pub(crate) mod estimator;
 pub(crate) mod pacer;
+mod path;
 pub(crate) mod probe;
 pub(crate) mod probe_receiver;
 pub(crate) mod processor;
-mod quantile;
 pub(crate) mod receive_stats;
-pub(crate) mod relay;
-pub(crate) mod reprobe;
 pub(crate) mod sctp_model;
-pub(crate) mod spurious;
-pub(crate) mod votes;
+mod send_history;
+pub(crate) mod uplink;
+pub(crate) mod vote;

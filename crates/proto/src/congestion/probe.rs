@@ -27,6 +27,8 @@ const TAB_RETRIES: u8 = 2;
 /// Below about 100 kbit/s, packets are too far apart to be taken for a train, and none is timed.
 const MOST_UNTIMED: u8 = 3;
 const TIMEOUT: TimeDelta = TimeDelta::millis(700);
+/// A vague measurement is repeated after this long, and then at doubling intervals.
+const REPEAT_AFTER: TimeDelta = TimeDelta::secs(10);
 
 pub(crate) struct Prober {
     /// The length of the next train, until the uplink has been measured.
@@ -37,7 +39,11 @@ pub(crate) struct Prober {
     /// The connection that a train is on, and when to give up on it.
     pending: Option<(ConnectionId, Instant)>,
     /// The last train was too uneven, or too slow, to be sure of.
-    pub was_vague: bool,
+    was_vague: bool,
+    /// When the last train was sent.
+    sent: Instant,
+    /// How often the whole measurement has been repeated.
+    repeats: u8,
     fidelity: Fidelity,
     /// A browser sends only its first window back to back, so a tab's trains are of that length.
     pub in_tab: bool,
@@ -54,6 +60,8 @@ impl Prober {
             untimed: 0,
             pending: None,
             was_vague: false,
+            sent: Instant::LONG_AGO,
+            repeats: 0,
             fidelity,
             in_tab: false,
             tab_gap: None,
@@ -63,11 +71,25 @@ impl Prober {
 
     /// The uplink is known by other means.
     pub fn skip(&mut self) {
-        (self.length, self.pending) = (None, None);
+        (self.length, self.pending, self.was_vague) = (None, None, false);
     }
 
     pub fn restart(&mut self, uploads: bool) {
         (self.length, self.tab_gap) = (uploads.then_some(SHORT_TRAIN), None);
+    }
+
+    /// An estimate that starts far too low draws too few children to be corrected by their feedback.
+    pub fn repeat_if_vague(&mut self, now: Instant) {
+        let is_due = now >= self.sent + REPEAT_AFTER * (1 << self.repeats.min(4));
+        if self.was_vague && self.is_done() && is_due && !self.in_tab {
+            self.repeats = self.repeats.saturating_add(1);
+            self.restart(true);
+        }
+    }
+
+    /// Whether there is an earlier measurement, which this one may only improve on.
+    pub fn is_repeat(&self) -> bool {
+        self.repeats > 0
     }
 
     pub fn is_done(&self) -> bool {
@@ -92,7 +114,7 @@ impl Prober {
     pub fn send(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         self.train = self.train.wrapping_add(1);
         self.untimed = self.untimed.saturating_add(1);
-        self.pending = Some((conn, now + TIMEOUT));
+        (self.pending, self.sent) = (Some((conn, now + TIMEOUT)), now);
         let filler = FILLER.min(self.fidelity.block_limit);
         let length = if self.in_tab { FIRST_WINDOW } else { self.length.unwrap_or(0) };
         for left in (0..length).rev() {

@@ -21,6 +21,7 @@ use self::seeder::Seeder;
 use self::signer::Signer;
 use self::time_server::TimeServer;
 use crate::auth::{CredentialIssuer, CredentialVerifier};
+use crate::congestion::uplink::UplinkEstimator;
 use crate::diagnostics::{ChildDrop, Diagnostic};
 use crate::edge::{EdgeServer, EdgeStats, ObjectStore, OriginRoom, Server};
 use crate::tracker::OriginOffer;
@@ -41,6 +42,8 @@ const KEPT_STREAMS: f64 = 3.0;
 const LEAST_KEPT_SHARE: f64 = 0.35;
 /// ...and at most this.
 const MOST_KEPT_SHARE: f64 = 0.85;
+/// The origin receives no stream to measure the paths' random loss by, so it allows for this much.
+const USUAL_LOSS: f64 = 0.1;
 /// A rendition this far behind another has stopped.
 const STOPPED_AFTER: TimeDelta = TimeDelta::secs(2);
 /// With no generation this new, viewers have no stream to expect.
@@ -65,6 +68,8 @@ pub struct Origin {
     signer: Signer,
     /// One for each rendition.
     seeders: Vec<Seeder>,
+    /// Finds out if the line is slower than the cap.
+    uplink: UplinkEstimator,
     verifier: CredentialVerifier,
     rng: ChaCha8Rng,
     tracker: Tracker,
@@ -101,6 +106,7 @@ impl Origin {
         Self {
             signer: Signer::new(&config, rng, now),
             seeders: vec![seeder],
+            uplink: UplinkEstimator::new(&config.params.congestion.server_uplink, config.cap, now),
             verifier,
             rng: ChaCha8Rng::from_seed(blake3::derive_key("swarmcast renditions", &config.seed)),
             tracker: Tracker::new(tracker, now).with_issuer(issuer),
@@ -290,8 +296,12 @@ impl Origin {
         }
         let rates = self.live_rates();
         self.share_cap(&rates);
-        let (pace, afford) = (self.config.cap.scaled(PACED_SHARE), self.spare_egress());
-        let capacity = pace.less(self.tracker.egress());
+        self.uplink.update(now, USUAL_LOSS);
+        // Whatever its children say, the origin goes on sending the stream.
+        let least = rates.iter().copied().sum::<Rate>().scaled(KEPT_STREAMS);
+        let bounded = |rate: Rate| rate.max(least).min(self.config.cap.scaled(PACED_SHARE));
+        let (pace, afford) = (bounded(self.uplink.pace()), self.spare_egress());
+        let capacity = bounded(self.uplink.estimate()).less(self.tracker.egress());
         for (seeder, rate) in self.seeders.iter_mut().zip(rates) {
             seeder.sender.scheduler.set_share(now, seeder.cap.ratio(self.config.cap));
             seeder.tick(
@@ -442,6 +452,13 @@ impl Role for Origin {
 
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         let Some(up) = Upstream::receive(message, conn, net) else { return };
+        self.uplink.record_sent(now, net.sent());
+        if let Upstream::Report(report) = &up
+            && let Some((voter, feedback)) =
+                self.seeder_of(conn).sender.check_feedback(conn, report.feedback)
+        {
+            self.uplink.on_feedback(now, conn, voter, feedback);
+        }
         let Seeder { sender, cache, .. } = self.seeder_of(conn);
         sender.on_message(now, conn, &up, cache, net);
         if let Some(rendition) = sender.take_misdirected() {
@@ -512,6 +529,7 @@ impl Role for Origin {
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        self.uplink.record_sent(now, net.sent());
         self.signer.on_timer(now);
         self.watch_partner(now, net);
         if now >= self.next_tick {

@@ -5,6 +5,10 @@ use crate::{Rate, TimeDelta};
 params! {
     /// Measuring a line in both directions, and staying within it.
     pub struct CongestionParams {
+        /// A viewer's uplink.
+        uplink: UplinkParams = UplinkParams::DEFAULT,
+        /// A relay's or the origin's.
+        server_uplink: UplinkParams = UplinkParams::SERVER,
         /// The downlink's capacity, and the circuit breaker.
         downlink: DownlinkParams = DownlinkParams::DEFAULT,
         /// Forwarding less when the processor is short.
@@ -27,15 +31,21 @@ params! {
         /// The receive budget's first rise after saturation. Each further rise is twice the last...
         probe_step: f64 = 0.02,
         /// ...up to this multiple of the most that has been delivered.
-        probe_gain: f64 = 1.4,
-        /// What was sent in excess of the capacity is taken out of the budget over this time.
+        probe_gain: f64 = 1.25,
+        /// What was sent beyond this share of the capacity...
+        target_load: f64 = 0.9,
+/// x
+floor: f64 = 0.0,
+        /// ...is taken out of the budget over this time.
         drain_time: TimeDelta = TimeDelta::secs(3),
         /// A line must carry this multiple of the stream, since some packets are of no use.
-        breaker_headroom: f64 = 1.1,
+        headroom: f64 = 1.1,
         /// The circuit breaker opens once a saturated line has fallen this far behind the stream.
         breaker_backlog: TimeDelta = TimeDelta::millis(2_500),
+        /// A newcomer, or a line on trial, has no video in hand, and may fall only this far behind.
+        trial_backlog: TimeDelta = TimeDelta::millis(100),
         /// It stays open this long at first, and twice as long after each failed trial...
-        breaker_min_wait: TimeDelta = TimeDelta::secs(8),
+        breaker_min_wait: TimeDelta = TimeDelta::secs(10),
         /// ...up to this long.
         breaker_max_wait: TimeDelta = TimeDelta::secs(60),
     }
@@ -53,4 +63,61 @@ params! {
         /// The limit is multiplied by this after each second in which it was not.
         increase: f64 = 1.25,
     }
+}
+
+params! {
+    /// Chosen in journal 90. The defaults are for a household's line.
+    pub struct UplinkParams {
+        /// A path's sample covers at least this much sending, or jitter would swamp it.
+        min_sample: TimeDelta = TimeDelta::millis(80),
+        /// A burst is timed over one, two and three times this long.
+        burst: TimeDelta = TimeDelta::millis(130),
+        /// A sample votes for this long, which spans two reports.
+        sample_life: TimeDelta = TimeDelta::millis(700),
+        /// With fewer voters than this, the paths are taken to be clear.
+        quorum: usize = 1,
+        /// A queue is our own unless this share of the paths do not see it.
+        dissent: f64 = 0.33,
+        /// The delivery rate is the one that this share of the paths have seen.
+        rate_rank: f64 = 0.33,
+        /// Our own queue is congestion once it is this long.
+        queue_target: TimeDelta = TimeDelta::millis(12),
+        /// So is this much loss beyond the usual, which is how a short queue shows.
+        loss_threshold: f64 = 0.15,
+        /// Loss is reckoned as if this many more packets had all arrived, so that a few count for little.
+        loss_prior: f64 = 20.0,
+        /// Congestion must outlast calm by this long before anything is done about it.
+        patience: TimeDelta = TimeDelta::ZERO,
+        /// Each tick of congestion leaves at least this share of the estimate...
+        least_cut: f64 = 0.5,
+        /// ...and at least this much.
+        floor: Rate = Rate::kbps(40),
+        /// The pace is then set to empty the queue in this time...
+        drain_time: TimeDelta = TimeDelta::millis(600),
+        /// ...and to at most this share of the estimate.
+        drain_gain: f64 = 0.92,
+        /// At other times it is this multiple, which is how the estimate rises (journal 11).
+        pacing_gain: f64 = 1.08,
+        /// `t` seconds after a cut, the estimate regains `t` times this share of its highest value a second...
+        recovery: f64 = 0.04,
+        /// ...until it has this share. Beyond that, the rate must be seen to be delivered.
+        recovery_limit: f64 = 0.7,
+    }
+}
+
+impl UplinkParams {
+    /// A server's owner has stated its rate, and the whole swarm depends on it. So it takes much more
+    /// to lower the estimate, and the cut is taken back in full.
+    pub const SERVER: Self = Self {
+        quorum: 5,
+        dissent: 0.2,
+        queue_target: TimeDelta::millis(40),
+        loss_threshold: 0.1,
+        rate_rank: 0.5,
+        patience: TimeDelta::secs(1),
+        least_cut: 0.9,
+        recovery: 0.002,
+        recovery_limit: 1.0,
+        ..Self::DEFAULT
+    };
 }

@@ -41,7 +41,7 @@ mod seeding;
 mod sender;
 
 pub use self::admission::{AdmissionParams, OriginSlotParams};
-pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams};
+pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams, UplinkParams};
 pub use self::discovery::DiscoveryParams;
 pub use self::edge::EdgeParams;
 pub use self::failover::FailoverParams;

@@ -21,7 +21,7 @@ pub(crate) use self::recode::{GenerationSource, PartialGeneration};
 use self::scheduler::SendScheduler;
 use crate::auth::PeerAuthorizer;
 use crate::congestion::probe_receiver::Trains;
-use crate::congestion::votes::Voter;
+use crate::congestion::vote::Voter;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
 use crate::prefix::{IpPrefix, Principal};

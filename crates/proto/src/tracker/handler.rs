@@ -257,6 +257,10 @@ impl RequestHandler {
     pub fn on_announce(&mut self, request: &Request, announcement: Announcement) -> PeerResponse {
         let Request { now, from, ref header, .. } = *request;
         self.note(request);
+        if !header.admitted && header.sample.missed > 0 {
+            // It has left the swarm, and only says what it is missing.
+            return request.answer(AdmissionDecision::AnnounceAck, self.announce_interval());
+        }
         if request.is_relay() {
             let retry_after = self.relays.on_announce(now, from, header, announcement);
             let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);

@@ -69,13 +69,16 @@ impl Role for Subscription {
 
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         self.wake(now, net);
-        match self.mesh.parents.slot_of(conn) {
-            Some(slot) => Downstream::receive(message, conn, net)
-                .into_iter()
-                .for_each(|down| self.on_parent_message(now, slot, down, net)),
-            None => Upstream::receive(message, conn, net)
-                .into_iter()
-                .for_each(|up| self.on_child_message(now, conn, &up, net)),
+        if let Some(slot) = self.mesh.parents.slot_of(conn) {
+            if let Some(down) = Downstream::receive(message, conn, net) {
+                if !matches!(down.body, DownstreamBody::Coded(_)) {
+                    self.flow.download.on_control(message.len());
+                }
+                self.on_parent_message(now, slot, down, net);
+            }
+        } else if let Some(up) = Upstream::receive(message, conn, net) {
+            self.flow.download.on_control(message.len());
+            self.on_child_message(now, conn, &up, net);
         }
         self.flush(now, net);
     }

@@ -1,6 +1,5 @@
 //! Keeps what a viewer asks for within its downlink, and says when that cannot carry the stream.
 
-use super::parents::Parents;
 use crate::congestion::circuit_breaker::{BreakerState, CircuitBreaker};
 use crate::congestion::downlink::{DownlinkEstimator, DownlinkSample};
 use crate::diagnostics::Diagnostic;
@@ -8,6 +7,7 @@ use crate::params::DownlinkParams;
 use crate::{Instant, Net, Rate, TimeDelta};
 
 pub(super) struct Download {
+    params: &'static DownlinkParams,
     downlink: DownlinkEstimator,
     breaker: CircuitBreaker,
     /// What HTTP has shown of the line since the last tick.
@@ -18,7 +18,7 @@ impl Download {
     pub fn new(params: &'static DownlinkParams, now: Instant) -> Self {
         let (downlink, breaker) =
             (DownlinkEstimator::new(params, now), CircuitBreaker::new(params));
-        Self { downlink, breaker, fetched: None }
+        Self { params, downlink, breaker, fetched: None }
     }
 
     /// The most stream payload that the line carries. `None` if it has carried all that was asked.
@@ -37,13 +37,34 @@ impl Download {
     }
 
     /// Whether it is to receive nothing for now.
-    pub fn is_stopped(&self) -> bool {
-        matches!(self.breaker.state(), BreakerState::Open { .. })
+    pub fn is_stopped(&self, now: Instant) -> bool {
+        matches!(self.breaker.state(), BreakerState::Open { until } if now < until)
     }
 
     /// Whether our own line keeps us from following a stream of this `bitrate`, perhaps only briefly.
     pub fn is_bottleneck(&self, bitrate: Rate) -> bool {
-        self.is_too_slow() || self.downlink.budget().is_some_and(|budget| budget < bitrate)
+        self.is_too_slow() || self.capacity().is_some_and(|capacity| capacity < bitrate)
+    }
+
+    /// The most payload to ask of all parents together, if the line limits that.
+    pub fn budget(&self, bitrate: Rate) -> Option<Rate> {
+        let (budget, needed) = (self.downlink.budget()?, bitrate.scaled(self.params.headroom));
+        let least = if self.capacity()? >= needed {
+            // Only catching up is cut back to drain a queue.
+            needed.scaled(self.params.floor)
+        } else if self.breaker.is_about_to_open() {
+            // Either the line saturates at this rate, or it proves fast enough.
+            needed.scaled(self.params.probe_gain)
+        } else {
+            Rate::ZERO
+        };
+        Some(budget.max(least))
+    }
+
+    /// A message of `len` bytes has come that is not stream data.
+    #[inline]
+    pub fn on_control(&mut self, len: usize) {
+        self.downlink.on_control(len);
     }
 
     /// A packet has brought the running total of payload bytes to `received`.
@@ -59,27 +80,28 @@ impl Download {
         self.fetched = Some(DownlinkSample { duration, delivered, is_saturated, capacity });
     }
 
-    /// Sets the receive budget. Returns the circuit breaker's state if that has changed.
-    pub fn tick(
+    /// Whether it is time to [sample](Self::sample).
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.downlink.is_due(now) || self.fetched.is_some()
+    }
+
+    /// Takes each path's delivery ratio and weight. Returns the circuit breaker's new state, if any.
+    pub fn sample(
         &mut self,
         now: Instant,
         bitrate: Rate,
-        parents: &mut Parents,
+        paths: &mut [(f64, f64)],
         net: &mut impl Net,
     ) -> Option<BreakerState> {
-        self.breaker.tick(now);
-        let sample = match self.downlink.is_due(now) {
-            true => self.downlink.sample(now, &mut parents.delivery_ratios()),
-            false => self.fetched.take()?,
-        };
-        parents.set_downlink(self.downlink.budget(), bitrate);
+        let fetched = self.fetched.take().filter(|_| !self.downlink.is_due(now));
+        let sample = fetched.unwrap_or_else(|| self.downlink.sample(now, paths));
+        let change = self.breaker.on_sample(now, sample, bitrate);
         if let Some(capacity) = sample.capacity.filter(|_| sample.is_saturated) {
             net.log(Diagnostic::DownlinkSaturated { capacity });
         }
-        let change = self.breaker.on_sample(now, sample, bitrate)?;
-        if let BreakerState::Open { until } = change {
+        if let Some(BreakerState::Open { until }) = change {
             net.log(Diagnostic::CircuitBreakerOpened { retry_after: until - now });
         }
-        Some(change)
+        change
     }
 }

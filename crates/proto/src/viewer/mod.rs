@@ -292,7 +292,17 @@ impl Subscription {
     /// Follows the downlink's capacity, and leaves the swarm while that is below the stream's rate.
     fn check_downlink(&mut self, now: Instant, net: &mut impl Net) {
         let bitrate = self.flow.receiver.cache.bitrate();
-        match self.flow.download.tick(now, bitrate, &mut self.mesh.parents, net) {
+        let is_out = self.flow.download.is_too_slow() && !self.mesh.join.is_established();
+        if is_out && self.flow.playout.has_played() {
+            self.mesh.trackers.qoe.note_outage(TICK, bitrate);
+        }
+        let (download, parents) = (&mut self.flow.download, &mut self.mesh.parents);
+        if !download.is_due(now) {
+            return;
+        }
+        let change = download.sample(now, bitrate, &mut parents.delivery_ratios(), net);
+        parents.set_downlink(download.budget(bitrate), bitrate);
+        match change {
             Some(BreakerState::Open { until }) => {
                 self.mesh.trackers.leave(until);
                 self.disconnect_all(now, net);

@@ -2,18 +2,18 @@
 
 use super::low_bandwidth;
 use super::overheads;
-use crate::congestion::estimator::BandwidthEstimator;
 use crate::congestion::probe::Prober;
 use crate::congestion::processor::ProcessorLimit;
-use crate::congestion::relay::RelayRateController;
-use crate::congestion::reprobe::ReprobeTimer;
+use crate::congestion::uplink::UplinkEstimator;
 use crate::diagnostics::Diagnostic;
 use crate::mesh_timers::MeshTimers;
 use crate::sender::Sender;
-use crate::tuning::LANES;
+use crate::tuning::{ASSUMED_BITRATE, LANES};
 use crate::wire::{Feedback, ProbeResult};
 use crate::{ConnectionId, Fidelity, Instant, Lanes, Net, Params, Rate, TimeDelta};
 
+/// What an uplink is taken for until it has been measured.
+const UNMEASURED: Rate = Rate::kbps(300);
 /// Of the owner's limit, what is planned for. The rest covers the pacer's bursts.
 const LIMIT_SHARE: f64 = 0.95;
 /// A tab whose uplink is slower than the stream leaves this share of the stream's rate unused. Once
@@ -26,14 +26,13 @@ const SPARE_CHILDREN: usize = 6;
 
 pub(super) struct Upload {
     pub sender: Sender,
-    uplink: BandwidthEstimator,
+    params: &'static Params,
+    uplink: UplinkEstimator,
     processor: ProcessorLimit,
     prober: Prober,
-    reprobe: ReprobeTimer,
-    /// The probe under way is not the first, so the estimate holds meanwhile and can only rise.
-    is_reprobing: bool,
-    /// Only a relay has one.
-    relay_rate: Option<Box<RelayRateController>>,
+    /// What the probe found, or what a relay's owner said.
+    probed: Rate,
+    is_relay: bool,
     limit: Rate,
     /// The share of the uplink that is this rendition's.
     share: f64,
@@ -56,15 +55,15 @@ impl Upload {
     ) -> Self {
         Self {
             sender: Sender::new(&params.sender, LANES_PER_PREFIX_CHILD, seed, now),
-            uplink: BandwidthEstimator::new(now),
+            params,
+            uplink: UplinkEstimator::new(&params.congestion.uplink, UNMEASURED, now),
             processor: ProcessorLimit::new(&params.congestion.processor, now),
             prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
-            reprobe: ReprobeTimer::new(now),
-            is_reprobing: false,
-            relay_rate: None,
+            probed: UNMEASURED,
+            is_relay: false,
             limit: planned(limit),
             share: 1.0,
-            bitrate: crate::tuning::ASSUMED_BITRATE,
+            bitrate: ASSUMED_BITRATE,
             in_tab: false,
             among_tabs: false,
         }
@@ -72,19 +71,18 @@ impl Upload {
 
     pub fn enter_tab(&mut self) {
         (self.in_tab, self.prober.in_tab) = (true, true);
-        self.uplink.enter_tab();
     }
 
     pub fn set_limit(&mut self, limit: Option<Rate>) {
         if std::mem::replace(&mut self.limit, planned(limit)) == Rate::ZERO {
             self.prober.restart(limit != Some(Rate::ZERO));
         }
-        if let Some(relay_rate) = &mut self.relay_rate {
+        if self.is_relay {
             // A relay has nothing but its owner's word to go by, so it keeps the last if none is given.
-            let uplink = limit.unwrap_or(self.uplink.probed());
-            relay_rate.set_promised(planned(Some(uplink)));
+            self.probed = limit.unwrap_or(self.probed);
+            self.limit = planned(Some(self.probed));
             self.prober.skip();
-            self.uplink.on_probed(uplink);
+            self.uplink.reset(self.probed);
         }
         self.apply();
     }
@@ -94,7 +92,8 @@ impl Upload {
         self.bitrate = bitrate;
         if other.upload_lanes().is_some() {
             self.prober.skip();
-            self.uplink.on_probed(other.uplink.estimate());
+            self.probed = other.probed;
+            self.uplink.reset(other.uplink.estimate());
         }
         self.apply();
     }
@@ -117,12 +116,12 @@ impl Upload {
     pub fn needs_low_bandwidth(&self) -> bool {
         self.among_tabs
             && low_bandwidth::is_light(self.bitrate)
-            && (low_bandwidth::is_slim(self.uplink.probed()) || !self.prober.is_done())
+            && (low_bandwidth::is_slim(self.probed) || !self.prober.is_done())
     }
 
     /// The uplink in lanes, once it has been measured.
     pub fn upload_lanes(&self) -> Option<u16> {
-        (self.prober.is_done() || self.is_reprobing).then(|| self.sender.capacity() as u16)
+        (self.prober.is_done() || self.prober.is_repeat()).then(|| self.sender.capacity() as u16)
     }
 
     /// The same for parents, who give an unmeasured viewer the benefit of the doubt.
@@ -138,16 +137,14 @@ impl Upload {
     /// Call before anything is sent.
     #[inline]
     pub fn note(&mut self, now: Instant, net: &impl Net) {
-        self.uplink.note(now, net.sent());
+        self.uplink.record_sent(now, net.sent());
     }
 
-    /// Starts from the owner's word, since no probe can resolve a relay's uplink. From then on
-    /// only the [`RelayRateController`] corrects it.
+    /// Starts from the owner's word, since no probe can resolve a relay's uplink.
     pub fn assume(&mut self, now: Instant, uplink: Rate) {
-        self.relay_rate = Some(Box::new(RelayRateController::new(self.limit, now)));
-        self.prober.skip();
-        self.uplink.on_probed(uplink);
-        self.apply();
+        self.uplink = UplinkEstimator::new(&self.params.congestion.server_uplink, uplink, now);
+        self.is_relay = true;
+        self.set_limit(Some(uplink));
     }
 
     pub fn wants_to_probe(&self, now: Instant) -> bool {
@@ -157,10 +154,7 @@ impl Upload {
     /// Sends a probe train to a parent, unless the trains themselves seem to choke the uplink.
     pub fn probe(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         if let Some(rate) = self.prober.give_up() {
-            if !std::mem::take(&mut self.is_reprobing) {
-                self.uplink.on_probed(rate);
-            }
-            return self.apply();
+            return self.on_probed(rate);
         }
         self.prober.send(now, conn, net);
     }
@@ -180,25 +174,26 @@ impl Upload {
         net: &mut impl Net,
     ) -> bool {
         let Some(rate) = self.prober.on_measured(conn, timing) else { return false };
-        if !self.is_reprobing || (self.prober.is_done() && rate > self.uplink.estimate()) {
-            self.uplink.on_probed(rate);
-        }
-        self.is_reprobing &= !self.prober.is_done();
         self.bitrate = bitrate;
-        self.apply();
+        self.on_probed(rate);
         if !self.prober.is_done() {
             self.probe(now, conn, net);
         }
         self.prober.is_done()
     }
 
-    pub fn on_feedback(&mut self, now: Instant, conn: ConnectionId, feedback: Feedback) {
-        let Some((voter, feedback)) = self.sender.check_feedback(conn, feedback) else { return };
-        match &mut self.relay_rate {
-            Some(relay_rate) => relay_rate.on_feedback(voter, feedback),
-            None => self.uplink.on_feedback(now, voter, feedback, self.sender.children()),
+    fn on_probed(&mut self, rate: Rate) {
+        if !self.prober.is_repeat() || (self.prober.is_done() && rate > self.uplink.estimate()) {
+            self.probed = rate;
+            self.uplink.reset(rate);
         }
         self.apply();
+    }
+
+    pub fn on_feedback(&mut self, now: Instant, conn: ConnectionId, feedback: Feedback) {
+        if let Some((voter, feedback)) = self.sender.check_feedback(conn, feedback) {
+            self.uplink.on_feedback(now, conn, voter, feedback);
+        }
     }
 
     pub fn on_busy(&mut self, time: TimeDelta) {
@@ -209,35 +204,18 @@ impl Upload {
     pub fn tick(&mut self, now: Instant, bitrate: Rate, loss: f32, net: &mut impl Net) {
         self.bitrate = bitrate;
         self.sender.scheduler.set_share(now, self.share);
-        self.uplink.expect_loss(loss);
-        if let Some(relay_rate) = &mut self.relay_rate {
-            self.limit = relay_rate.limit(now, net.sent());
-        }
-        if self.sender.leased() == 0 {
-            self.uplink.idle();
-        }
+        self.uplink.update(now, loss.into());
         if let Some(limit) = self.processor.tick(now, net.sent(), self.uplink.estimate()) {
             net.log(Diagnostic::ProcessorOverloaded { limit });
         }
-        self.consider_reprobe(now);
+        if self.uplink.estimate() < self.limit && !self.needs_low_bandwidth() {
+            self.prober.repeat_if_vague(now);
+        }
         if self.limit == Rate::ZERO {
             self.sender.dismiss_all(now, net);
         }
         self.apply();
         self.sender.tick(now, net);
-    }
-
-    fn consider_reprobe(&mut self, now: Instant) {
-        let can_probe = self.prober.is_done()
-            && self.relay_rate.is_none()
-            && !self.in_tab
-            && !self.needs_low_bandwidth();
-        let doubtful = self.prober.was_vague || self.uplink.has_collapsed();
-        let estimate = self.uplink.estimate();
-        if self.reprobe.is_due(now, estimate, can_probe && doubtful && estimate < self.limit) {
-            self.prober.restart(true);
-            self.is_reprobing = true;
-        }
     }
 
     fn apply(&mut self) {

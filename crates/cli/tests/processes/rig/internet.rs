@@ -189,6 +189,13 @@ impl Host {
         ));
     }
 
+    /// The packets that its uplink's queue has sent, and those that it has dropped.
+    pub fn queue_packets(&self) -> (u64, u64) {
+        let queues = self.sh("tc -json -stats qdisc show dev wan");
+        let queues: serde_json::Value = serde_json::from_str(&queues).unwrap();
+        (queues[0]["packets"].as_u64().unwrap(), queues[0]["drops"].as_u64().unwrap())
+    }
+
     /// Its site's public IPv4 address.
     pub fn public_ip(&self) -> String {
         format!("11.{}.0.2", self.site)

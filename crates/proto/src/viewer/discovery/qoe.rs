@@ -1,12 +1,16 @@
 //! What a viewer notes for the origin's dashboard between one tracker message and the next.
 
+use crate::stream::generation::MAX_GENERATION_LEN;
+use crate::tuning::GENERATION_TIME;
 use crate::viewer::event::{Event, SkipReason};
 use crate::wire::QoeReport;
-use crate::{Instant, TimeDelta};
+use crate::{Instant, Rate, TimeDelta};
 
 pub(crate) struct QoeStats {
     played: u32,
     missed: u32,
+    /// Time out of the swarm that has yet to be counted as generations missed.
+    outage: TimeDelta,
     /// The delays of those played, summed.
     delays: TimeDelta,
     /// When the origin was last told of our wait, and up to what moment.
@@ -16,7 +20,14 @@ pub(crate) struct QoeStats {
 
 impl QoeStats {
     pub fn new(now: Instant) -> Self {
-        Self { played: 0, missed: 0, delays: TimeDelta::ZERO, asked: now, told_until: now }
+        Self {
+            played: 0,
+            missed: 0,
+            outage: TimeDelta::ZERO,
+            delays: TimeDelta::ZERO,
+            asked: now,
+            told_until: now,
+        }
     }
 
     /// What a viewer misses while it is paused or cut off says nothing about the swarm.
@@ -33,6 +44,19 @@ impl QoeStats {
             }
             _ => {}
         }
+    }
+
+    /// Our line has kept us out of the swarm for this `time`, in which we hear of no generation to skip.
+    pub fn note_outage(&mut self, time: TimeDelta, bitrate: Rate) {
+        let each =
+            bitrate.time_for(MAX_GENERATION_LEN as u64).min(GENERATION_TIME).as_micros().max(1);
+        let outage = (self.outage + time).as_micros();
+        self.missed = self.missed.saturating_add((outage / each) as u32);
+        self.outage = TimeDelta::micros(outage % each);
+    }
+
+    pub fn has_misses(&self) -> bool {
+        self.missed > 0
     }
 
     /// For an announcement. If that is lost, so is the sample, which favours no outcome.

@@ -67,6 +67,9 @@ impl Mesh {
         if header.provisional || is_isolated || !self.can_spare_trackers(now) {
             self.trackers.ask(now, need, header, net);
         }
+        if !header.admitted && self.trackers.qoe.has_misses() {
+            self.trackers.announce(now, header, 0, net);
+        }
         if !self.join.is_admitted() || header.provisional {
             return;
         }

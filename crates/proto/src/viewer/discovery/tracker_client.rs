@@ -412,7 +412,9 @@ impl TrackerClient {
     /// Announces to each tracker whose turn has come, or whose idea of our room is far out.
     pub fn announce(&mut self, now: Instant, header: RequestHeader, room: u16, net: &mut impl Net) {
         let origin = self.sessions.len() - 1;
-        for index in 0..=origin {
+        // A viewer that has left has only its misses to tell, and only to the origin.
+        let first = if header.admitted { 0 } else { origin };
+        for index in first..=origin {
             let session = &mut self.sessions[index];
             if session.is_announce_due(now, room, header.upload_lanes.unwrap_or(0)) {
                 session.on_announced(now, room);

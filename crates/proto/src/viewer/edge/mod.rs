@@ -124,7 +124,7 @@ impl EdgeClient {
         } else if now - self.needed.1 > self.params.idle_time {
             self.release(now, mesh, net);
         }
-        mesh.join.set_edge_use(if flow.download.is_stopped() {
+        mesh.join.set_edge_use(if flow.download.is_stopped(now) {
             EdgeUse::None
         } else if now - self.fetches.brought < flow.max_delay / 2 {
             EdgeUse::Feeding
@@ -141,7 +141,7 @@ impl EdgeClient {
         let is_cut_out =
             || !self.schedule.is_fed() && (mesh.join.is_unreachable() || self.carries_stream(now));
         (self.has_edge || is_cut_out())
-            && !(flow.playout.has_ended() || mesh.join.is_barred() || flow.download.is_stopped())
+            && !(flow.playout.has_ended() || mesh.join.is_barred() || flow.download.is_stopped(now))
     }
 
     /// Returns what is still needed, and whether that is for want of tokens.

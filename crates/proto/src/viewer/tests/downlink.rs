@@ -3,10 +3,10 @@
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::congestion::circuit_breaker::{BreakerState, CircuitBreaker};
-use crate::congestion::downlink::DownlinkEstimator;
-use crate::fixtures::{at, rng};
+use crate::congestion::circuit_breaker::BreakerState;
+use crate::fixtures::{Notepad, at, rng};
 use crate::params::DownlinkParams;
+use crate::viewer::download::Download;
 use crate::{Instant, Rate, TimeDelta};
 
 const STREAM: Rate = Rate::kbps(2_000);
@@ -18,8 +18,8 @@ struct Line {
     now: Instant,
     capacity: Rate,
     random_loss: f64,
-    downlink: DownlinkEstimator,
-    breaker: CircuitBreaker,
+    download: Download,
+    is_open_until: Instant,
     /// The packets sent to it so far, and those received.
     packets: (u64, u64),
     rng: ChaCha8Rng,
@@ -31,8 +31,8 @@ impl Line {
             now: at(0),
             capacity: Rate::kbps(kbps),
             random_loss: 0.0,
-            downlink: DownlinkEstimator::new(&DownlinkParams::DEFAULT, at(0)),
-            breaker: CircuitBreaker::new(&DownlinkParams::DEFAULT),
+            download: Download::new(&DownlinkParams::DEFAULT, at(0)),
+            is_open_until: at(0),
             packets: (0, 0),
             rng: rng(),
         }
@@ -45,8 +45,8 @@ impl Line {
         for step in 0..secs * 10_000 {
             self.now += TimeDelta::micros(100);
             let wanted = STREAM.scaled(1.1);
-            let rate = self.downlink.budget().map_or(wanted, |budget| budget.min(wanted));
-            let is_open = matches!(self.breaker.state(), BreakerState::Open { .. });
+            let rate = self.download.budget(STREAM).map_or(wanted, |budget| budget.min(wanted));
+            let is_open = self.now < self.is_open_until;
             // Each generation comes in the first half of its 100 ms.
             if step % 1_000 < 500 && !is_open {
                 due += 2e-4 * rate.as_bytes_per_sec() as f64 / PACKET as f64;
@@ -59,14 +59,20 @@ impl Line {
             if queued > 0 && self.now >= link_free {
                 (queued, link_free) = (queued - 1, self.now + self.capacity.time_for(PACKET));
                 self.packets.1 += 1;
-                self.downlink.on_packet(self.now, self.packets.1 * PACKET);
+                self.download.on_packet(self.now, self.packets.1 * PACKET);
             }
-            self.breaker.tick(self.now);
-            if step % 1_000 == 0 && self.downlink.is_due(self.now) {
+            if step % 1_000 == 0 && self.download.is_due(self.now) {
                 let before = std::mem::replace(&mut sampled, self.packets);
                 let ratio = (sampled.1 - before.1) as f64 / (sampled.0 - before.0) as f64;
-                let sample = self.downlink.sample(self.now, &mut [(ratio, 1.0)]);
-                self.breaker.on_sample(self.now, sample, STREAM);
+                let change = self.download.sample(
+                    self.now,
+                    STREAM,
+                    &mut [(ratio, 1.0)],
+                    &mut Notepad::default(),
+                );
+                if let Some(BreakerState::Open { until }) = change {
+                    self.is_open_until = until;
+                }
             }
         }
         Rate::of((self.packets.0 - began) * PACKET, TimeDelta::secs(secs))
@@ -78,7 +84,7 @@ fn random_loss_on_a_fast_line_sets_no_limit() {
     let mut line = Line { random_loss: 0.2, ..Line::of(10_000) };
     for _ in 0..30 {
         line.run(1);
-        assert_eq!(line.downlink.capacity(), None);
+        assert_eq!(line.download.capacity(), None);
     }
 }
 
@@ -87,7 +93,7 @@ fn a_line_that_is_too_slow_is_measured_and_then_left_almost_idle() {
     for kbps in [500, 1_000, 1_700] {
         let mut line = Line::of(kbps);
         assert!(line.run(10) < line.capacity, "at {kbps} kbit/s");
-        let measured = line.downlink.capacity().unwrap().ratio(line.capacity);
+        let measured = line.download.capacity().unwrap().ratio(line.capacity);
         assert!((0.9..1.1).contains(&measured), "{measured} of {kbps} kbit/s");
         assert!(line.run(120) < line.capacity.scaled(0.2), "at {kbps} kbit/s");
     }
@@ -99,13 +105,13 @@ fn a_viewer_rides_out_a_short_dip_without_leaving() {
     line.run(5);
     line.capacity = Rate::kbps(1_000);
     line.run(3);
-    assert!(line.downlink.budget().unwrap() < STREAM);
+    assert!(line.download.budget(STREAM).unwrap() < STREAM);
     line.capacity = Rate::kbps(10_000);
     for _ in 0..15 {
         line.run(1);
-        assert_eq!(line.breaker.state(), BreakerState::Closed);
+        assert!(!line.download.is_too_slow());
     }
-    assert_eq!(line.downlink.budget(), None);
+    assert_eq!(line.download.budget(STREAM), None);
 }
 
 #[test]
@@ -114,8 +120,8 @@ fn a_viewer_comes_back_within_about_a_minute_of_its_line() {
     line.run(5);
     line.capacity = Rate::kbps(800);
     line.run(600);
-    assert_ne!(line.breaker.state(), BreakerState::Closed);
+    assert!(line.download.is_too_slow());
     line.capacity = Rate::kbps(10_000);
     line.run(70);
-    assert_eq!(line.breaker.state(), BreakerState::Closed);
+    assert!(!line.download.is_too_slow());
 }

@@ -1,0 +1,165 @@
+//! The uplink's capacity, for viewers, relays and the origin alike. See journal 90.
+//!
+//! The paths to all children are coupled into one estimate and one pacing rate, as in RFC 8699.
+//! While most of them show a queue or unusual loss, the estimate is their delivery rate, and the pace
+//! is below it. So a viewer yields to a transfer that keeps the queue full, as LEDBAT does. At other
+//! times a delivery rate is only a lower bound, and can only raise the estimate, as in BBR.
+
+use super::path::{Path, PathSample};
+use super::send_history::SendHistory;
+use super::vote::{Voter, weighted_quantile};
+use crate::params::UplinkParams;
+use crate::wire::Feedback;
+use crate::{ConnectionId, Instant, MAX_MESSAGE, Rate, TimeDelta};
+
+pub(crate) struct UplinkEstimator {
+    params: &'static UplinkParams,
+    history: SendHistory,
+    /// Sorted by voter.
+    paths: Vec<(Voter, Path)>,
+    estimate: Rate,
+    /// The highest estimate since the last reset.
+    ceiling: Rate,
+    pace: Rate,
+    updated: Instant,
+    /// Time congested less time clear, up to the patience.
+    congested_for: TimeDelta,
+    /// When the estimate was last cut.
+    cut_at: Instant,
+}
+
+/// What the paths have in common.
+struct Consensus {
+    queue: TimeDelta,
+    /// The share of packets delivered, over the usual share.
+    delivered: f64,
+    rate: Rate,
+}
+
+impl UplinkEstimator {
+    pub fn new(params: &'static UplinkParams, initial: Rate, now: Instant) -> Self {
+        Self {
+            params,
+            history: SendHistory::new(now),
+            paths: Vec::new(),
+            estimate: initial,
+            ceiling: initial,
+            pace: initial,
+            updated: now,
+            congested_for: TimeDelta::ZERO,
+            cut_at: now,
+        }
+    }
+
+    /// What to plan for, in IP bytes.
+    pub fn estimate(&self) -> Rate {
+        self.estimate
+    }
+
+    /// How fast to send: above the estimate to find more room, below it to drain a queue.
+    pub fn pace(&self) -> Rate {
+        self.pace
+    }
+
+    /// Starts again from a rate that is known by other means.
+    pub fn reset(&mut self, rate: Rate) {
+        (self.estimate, self.ceiling, self.pace) = (rate, rate, rate);
+    }
+
+    /// Records the node's running total of bytes `sent`. Call it before sending more.
+    #[inline]
+    pub fn record_sent(&mut self, now: Instant, sent: u64) {
+        self.history.record(now, sent);
+    }
+
+    /// The first child to speak for a `voter` holds its vote until that child falls silent.
+    pub fn on_feedback(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        voter: Voter,
+        feedback: Feedback,
+    ) {
+        if feedback.received == 0 {
+            return;
+        }
+        match self.paths.binary_search_by_key(&voter, |&(voter, _)| voter) {
+            Ok(index) if self.paths[index].1.conn == conn => {
+                self.paths[index].1.on_feedback(
+                    now,
+                    feedback,
+                    &self.history,
+                    self.ceiling,
+                    self.params,
+                );
+            }
+            Ok(_) => {}
+            Err(index) => self.paths.insert(index, (voter, Path::new(now, conn, feedback))),
+        }
+    }
+
+    /// Call it every tick. `usual_loss` is what paths lose whatever is sent.
+    pub fn update(&mut self, now: Instant, usual_loss: f64) {
+        let params = self.params;
+        let elapsed = now - std::mem::replace(&mut self.updated, now);
+        self.paths.retain(|(_, path)| !path.is_stale(now));
+        let Consensus { queue, delivered, rate } = self.consensus(now, usual_loss);
+        // On a slow link even a lone packet takes a while.
+        let target = params.queue_target + self.estimate.time_for(MAX_MESSAGE as u64);
+        let is_congested = queue > target || delivered < 1.0 - params.loss_threshold;
+        let congested_for =
+            if is_congested { self.congested_for + elapsed } else { self.congested_for - elapsed };
+        self.congested_for = congested_for.clamp(TimeDelta::ZERO, params.patience);
+        if self.congested_for == TimeDelta::ZERO && !is_congested {
+            self.estimate = self.estimate.max(rate).max(self.recovered(now, elapsed));
+            self.ceiling = self.ceiling.max(self.estimate);
+            self.pace = self.estimate.scaled(params.pacing_gain);
+        } else if self.congested_for == params.patience && is_congested {
+            self.cut_at = now;
+            self.estimate = rate
+                .max(self.estimate.scaled(params.least_cut))
+                .max(params.floor)
+                .min(self.ceiling);
+            let drain = queue.as_secs_f64() / params.drain_time.as_secs_f64();
+            self.pace = self.estimate.scaled((1.0 - drain).clamp(0.5, params.drain_gain));
+        }
+    }
+
+    /// A sender with little to send proves nothing, so an old cut is taken back without proof. As in
+    /// H-TCP, the rise is the faster the longer there has been no congestion.
+    fn recovered(&self, now: Instant, elapsed: TimeDelta) -> Rate {
+        let step = self.params.recovery * (now - self.cut_at).as_secs_f64() * elapsed.as_secs_f64();
+        self.ceiling
+            .scaled((self.estimate.ratio(self.ceiling) + step).min(self.params.recovery_limit))
+    }
+
+    fn consensus(&self, now: Instant, usual_loss: f64) -> Consensus {
+        let params = self.params;
+        let samples = self.paths.iter().filter_map(|(_, path)| path.sample);
+        let samples: Vec<_> = samples.filter(|it| now - it.taken < params.sample_life).collect();
+        if samples.len() < params.quorum {
+            return Consensus { queue: TimeDelta::ZERO, delivered: 1.0, rate: Rate::ZERO };
+        }
+        let mut votes = Vec::with_capacity(samples.len());
+        let mut quantile = |rank, value: &dyn Fn(&PathSample) -> f64| {
+            votes.clear();
+            votes.extend(samples.iter().map(|it| (value(it), 1.0)));
+            weighted_quantile(&mut votes, rank).unwrap_or(0.0)
+        };
+        let beyond_usual = |delivered: f64| (delivered / (1.0 - usual_loss)).min(1.0);
+
+        // One path's few packets say little about loss, so it is pooled, in a winsorised mean.
+        let least = -quantile(0.5, &|it| -it.delivered) - params.loss_threshold;
+        let packets: f64 = samples.iter().map(|it| it.packets).sum();
+        let lost: f64 = samples.iter().map(|it| it.packets * (1.0 - it.delivered.max(least))).sum();
+        let delivered = beyond_usual(1.0 - lost / (packets + params.loss_prior));
+        let rate = -quantile(params.rate_rank, &|it| {
+            -(it.rate.as_bytes_per_sec() as f64) * beyond_usual(it.delivered)
+        });
+        Consensus {
+            queue: TimeDelta::from_secs_f64(quantile(params.dissent, &|it| it.queue.as_secs_f64())),
+            delivered,
+            rate: Rate::bytes_per_sec(rate as u64),
+        }
+    }
+}
