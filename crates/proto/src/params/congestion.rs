@@ -34,8 +34,6 @@ params! {
         probe_gain: f64 = 1.25,
         /// What was sent beyond this share of the capacity...
         target_load: f64 = 0.9,
-/// x
-floor: f64 = 0.0,
         /// ...is taken out of the budget over this time.
         drain_time: TimeDelta = TimeDelta::secs(3),
         /// A line must carry this multiple of the stream, since some packets are of no use.

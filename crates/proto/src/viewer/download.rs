@@ -51,7 +51,7 @@ impl Download {
         let (budget, needed) = (self.downlink.budget()?, bitrate.scaled(self.params.headroom));
         let least = if self.capacity()? >= needed {
             // Only catching up is cut back to drain a queue.
-            needed.scaled(self.params.floor)
+            bitrate
         } else if self.breaker.is_about_to_open() {
             // Either the line saturates at this rate, or it proves fast enough.
             needed.scaled(self.params.probe_gain)
