@@ -33,9 +33,9 @@ params! {
         /// ...up to this multiple of the most that has been delivered.
         probe_gain: f64 = 1.25,
         /// What was sent beyond this share of the capacity...
-        target_load: f64 = 0.9,
+        target_load: f64 = 0.8,
         /// ...is taken out of the budget over this time.
-        drain_time: TimeDelta = TimeDelta::secs(3),
+        drain_time: TimeDelta = TimeDelta::secs(2),
         /// A line must carry this multiple of the stream, since some packets are of no use.
         headroom: f64 = 1.1,
         /// The circuit breaker opens once a saturated line has fallen this far behind the stream.
@@ -79,11 +79,11 @@ params! {
         /// The delivery rate is the one that this share of the paths have seen.
         rate_rank: f64 = 0.33,
         /// Our own queue is congestion once it is this long.
-        queue_target: TimeDelta = TimeDelta::millis(12),
+        queue_target: TimeDelta = TimeDelta::millis(15),
         /// So is this much loss beyond the usual, which is how a short queue shows.
         loss_threshold: f64 = 0.15,
         /// Loss is reckoned as if this many more packets had all arrived, so that a few count for little.
-        loss_prior: f64 = 20.0,
+        loss_prior: f64 = 60.0,
         /// Congestion must outlast calm by this long before anything is done about it.
         patience: TimeDelta = TimeDelta::ZERO,
         /// Each tick of congestion leaves at least this share of the estimate...
