@@ -24,8 +24,8 @@ pub(crate) struct UplinkEstimator {
     updated: Instant,
     /// Time congested less time clear, up to the patience.
     congested_for: TimeDelta,
-    /// When the estimate was last cut.
-    cut_at: Instant,
+    /// Since when there has been neither congestion nor much of a queue.
+    calm_since: Instant,
 }
 
 /// What the paths have in common.
@@ -47,7 +47,7 @@ impl UplinkEstimator {
             pace: initial,
             updated: now,
             congested_for: TimeDelta::ZERO,
-            cut_at: now,
+            calm_since: now,
         }
     }
 
@@ -107,6 +107,10 @@ impl UplinkEstimator {
         // On a slow link even a lone packet takes a while.
         let target = params.queue_target + self.estimate.time_for(MAX_MESSAGE as u64);
         let is_congested = queue > target || delivered < 1.0 - params.loss_threshold;
+        // A short queue that a transfer keeps full may never reach the target.
+        if is_congested || queue > target / 2 {
+            self.calm_since = now;
+        }
         let congested_for =
             if is_congested { self.congested_for + elapsed } else { self.congested_for - elapsed };
         self.congested_for = congested_for.clamp(TimeDelta::ZERO, params.patience);
@@ -115,7 +119,6 @@ impl UplinkEstimator {
             self.ceiling = self.ceiling.max(self.estimate);
             self.pace = self.estimate.scaled(params.pacing_gain);
         } else if self.congested_for == params.patience && is_congested {
-            self.cut_at = now;
             self.estimate = rate
                 .max(self.estimate.scaled(params.least_cut))
                 .max(params.floor)
@@ -128,7 +131,8 @@ impl UplinkEstimator {
     /// A sender with little to send proves nothing, so an old cut is taken back without proof. As in
     /// H-TCP, the rise is the faster the longer there has been no congestion.
     fn recovered(&self, now: Instant, elapsed: TimeDelta) -> Rate {
-        let step = self.params.recovery * (now - self.cut_at).as_secs_f64() * elapsed.as_secs_f64();
+        let step =
+            self.params.recovery * (now - self.calm_since).as_secs_f64() * elapsed.as_secs_f64();
         self.ceiling
             .scaled((self.estimate.ratio(self.ceiling) + step).min(self.params.recovery_limit))
     }

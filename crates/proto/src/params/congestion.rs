@@ -79,11 +79,11 @@ params! {
         /// The delivery rate is the one that this share of the paths have seen.
         rate_rank: f64 = 0.33,
         /// Our own queue is congestion once it is this long.
-        queue_target: TimeDelta = TimeDelta::millis(15),
+        queue_target: TimeDelta = TimeDelta::millis(12),
         /// So is this much loss beyond the usual, which is how a short queue shows.
         loss_threshold: f64 = 0.15,
         /// Loss is reckoned as if this many more packets had all arrived, so that a few count for little.
-        loss_prior: f64 = 60.0,
+        loss_prior: f64 = 30.0,
         /// Congestion must outlast calm by this long before anything is done about it.
         patience: TimeDelta = TimeDelta::ZERO,
         /// Each tick of congestion leaves at least this share of the estimate...
@@ -96,7 +96,7 @@ params! {
         drain_gain: f64 = 0.92,
         /// At other times it is this multiple, which is how the estimate rises (journal 11).
         pacing_gain: f64 = 1.08,
-        /// `t` seconds after a cut, the estimate regains `t` times this share of its highest value a second...
+        /// After `t` seconds with no queue, the estimate regains `t` times this share of its highest value a second...
         recovery: f64 = 0.04,
         /// ...until it has this share. Beyond that, the rate must be seen to be delivered.
         recovery_limit: f64 = 0.7,
