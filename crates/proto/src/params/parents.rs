@@ -39,7 +39,5 @@ params! {
         /// A lease that is no longer thin counts as this many more, since its last packets must wait
         /// for the parent's rank.
         thick_cost: f32 = 2.0,
-        /// Each second by which a parent's generations are older than the median counts as this many.
-        lag_cost: f32 = 0.0,
     }
 }

@@ -7,13 +7,10 @@ use crate::params::ParentParams;
 use crate::{Instant, Lanes};
 
 /// How bad it is for a parent's `nth` lane to be with it. One unit is one more lane there.
-fn cost(params: &ParentParams, parent: &Parent, nth: u8, (thin, usual_lag): (u8, f32)) -> f32 {
+fn cost(params: &ParentParams, parent: &Parent, nth: u8, thin: u8) -> f32 {
     let Some(status) = parent.status() else { return f32::from(nth) + params.thick_cost };
-    let lag =
-        f32::from(status.lag) * 0.032 - usual_lag + parent.min_rtt().as_secs_f64() as f32 / 2.0;
     let load = params.load_cost * f32::from(status.load) / 100.0;
-    let loss =
-        params.loss_cost * (1.0 - parent.delivery()) + params.lag_cost * lag.clamp(-0.5, 0.5);
+    let loss = params.loss_cost * (1.0 - parent.delivery());
     if parent.is_origin() {
         -1.0
     } else if parent.is_relay() {
@@ -39,7 +36,7 @@ fn limit(parents: &Parents, parent: &Parent, now: Instant, connecting: bool) -> 
 
 /// Gives back what parents will not grant, finds homes for free lanes, and moves a few to better ones.
 pub(crate) fn assign(parents: &mut Parents, now: Instant) {
-    let (params, lag) = (parents.params, parents.usual_lag().as_secs_f64() as f32);
+    let params = parents.params;
     let connecting =
         parents.iter().any(|(_, it)| !it.is_connected() && now - it.since() < params.trial / 3);
     let (demand, thin) = (parents.demand(), parents.timers.thin);
@@ -60,13 +57,12 @@ pub(crate) fn assign(parents: &mut Parents, now: Instant) {
     let seeds = of_origin.map(|(slot, it)| limits[slot] - it.lanes().count()).max();
     for _ in 0..free.count() + thin.max(seeds.unwrap_or(0)) {
         let open = parents.iter().filter(|(slot, it)| it.lanes().count() < limits[*slot]);
-        let offers =
-            open.map(|(slot, it)| (slot, cost(params, it, it.lanes().count() + 1, (thin, lag))));
+        let offers = open.map(|(slot, it)| (slot, cost(params, it, it.lanes().count() + 1, thin)));
         let Some((best, best_cost)) = offers.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
         if free == Lanes::NONE {
             let held = parents.iter_mut().filter(|(_, it)| it.lanes() != Lanes::NONE);
-            let costs = held
-                .map(|(slot, it)| (slot, cost(params, it, it.lanes().count(), (thin, lag)), it));
+            let costs =
+                held.map(|(slot, it)| (slot, cost(params, it, it.lanes().count(), thin), it));
             let worst = costs.max_by(|a, b| a.1.total_cmp(&b.1));
             let Some((slot, _, worst)) = worst.filter(|it| it.1 > best_cost + params.hysteresis)
             else {

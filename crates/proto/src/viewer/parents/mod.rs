@@ -23,7 +23,7 @@ use crate::webrtc::is_tab;
 use crate::wire::{CloseReason, Feedback, Pull, Status, Upstream};
 use crate::{ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Profile, Rate, TimeDelta};
 
-/// How many former parents are remembered, so as not to dial them again.
+/// How many former parents are remembered, so as not to connect to them again.
 const MAX_DENYLIST: usize = 64;
 
 /// The share of a receive budget that leases may take.
@@ -49,7 +49,7 @@ pub(super) struct Parents {
     pub jitter: Jitter,
     pub timers: MeshTimers,
     pub in_tab: bool,
-    /// Our uplink may be so slim that dials and small talk alone could fill it.
+    /// Our uplink may be so slim that handshakes and reports alone could fill it.
     pub is_low_bandwidth: bool,
     /// Recent packets sent to us, and those of them that were lost.
     sent: f32,
@@ -132,7 +132,7 @@ impl Parents {
         self.iter().map(|(_, it)| it.granted().count()).sum()
     }
 
-    /// How old generations usually are when the middling parent has verified them.
+    /// How old generations usually are when the median parent has verified them.
     pub fn usual_lag(&self) -> TimeDelta {
         let mut lags: Vec<u8> = self.iter().filter_map(|(_, it)| Some(it.status()?.lag)).collect();
         lags.sort_unstable();
@@ -307,7 +307,7 @@ impl Parents {
             && self.select(|it| !it.is_connected()).len() >= low_bandwidth::MAX_CONNECTING as usize
     }
 
-    /// Dials a parent, unless it is one already or is best avoided.
+    /// Connects to a parent, unless it is one already or is best avoided.
     pub fn connect(
         &mut self,
         now: Instant,
@@ -366,7 +366,7 @@ impl Parents {
         Some(previous)
     }
 
-    /// Forgets a parent, and does not dial it again before `until`.
+    /// Forgets a parent, and does not connect to it again before `until`.
     pub fn remove(&mut self, slot: ParentId, until: Instant) -> Option<Parent> {
         let parent = self.slots.get_mut(slot.index())?.take()?;
         self.conns[slot.index()] = None;

@@ -21,9 +21,9 @@ pub(crate) struct Parent {
     is_origin: bool,
     /// The origin has named it as one of the broadcaster's relays, or it has proved to be one.
     is_relay: bool,
-    /// The dial has gone through.
+    /// The handshake has completed.
     is_connected: bool,
-    /// When it was dialled or, once linked, when that happened.
+    /// When the handshake began or, once connected, when it ended.
     since: Instant,
     /// When it will have been silent for too long to be counted on.
     quiet_at: Instant,
@@ -56,14 +56,14 @@ pub(crate) struct Parent {
     pulls: Vec<Pull>,
     request_id: u8,
     stats: ReceiveStats,
-    /// One end is in a browser, so the dial waits for a data channel.
+    /// One end is in a browser, so the handshake waits for a data channel.
     by_channel: bool,
     /// Both ends are, so the connection has limits of its own.
     sctp: Option<Box<SctpModel>>,
 }
 
 impl Parent {
-    /// One that has just been dialled, and may stay `quiet` for a while.
+    /// One that we have just begun to connect to, and may stay `quiet` for a while.
     pub fn new(
         conn: ConnectionId,
         contact: PeerAddress,

@@ -34,7 +34,7 @@ pub(crate) struct GenerationDecoder {
 
 /// What a digest showed.
 pub(crate) struct Finding {
-    /// The parents that vouched for a bad packet, if the digest is honest.
+    /// The parents that marked a bad packet as verified, if the digest is honest.
     pub accused: ParentSet,
     /// Bad data came by way of a trusted parent's recoding, so it is spreading through the mesh.
     pub spreading: bool,
@@ -46,7 +46,7 @@ fn each_row(rows: u32) -> impl Iterator<Item = usize> {
 }
 
 impl GenerationDecoder {
-    /// An empty assembly, in the memory of a `spare` one if there is one.
+    /// An empty decoder, in the memory of a `spare` one if there is one.
     pub fn new(layout: Layout, spare: Option<Self>) -> Self {
         let decoder = spare.map_or_else(
             || Decoder::new(layout.shape),
@@ -136,7 +136,7 @@ impl GenerationDecoder {
         self.evidence.retain(|item| item.sender != slot);
     }
 
-    /// Decodes a full assembly and checks it.
+    /// Decodes a complete generation and checks it.
     pub fn verify(&mut self, manifest: &Manifest, fidelity: Fidelity) -> Option<Generation> {
         let mut blocks = vec![0; self.layout.shape.len()];
         self.decoder.decode(&mut blocks);
@@ -151,7 +151,7 @@ impl GenerationDecoder {
         self.failures = self.failures % MAX_FAILURES + 1;
     }
 
-    /// The parent that vouched for every row of a failed assembly, which proves it a polluter.
+    /// The parent that marked every row of a failed generation as verified, which proves it a polluter.
     pub fn sole_culprit(&self) -> Option<ParentId> {
         let sender = self.senders[0];
         let alone = each_row(self.rows()).all(|row| self.senders[row] == sender);
@@ -201,7 +201,7 @@ impl GenerationDecoder {
         finding
     }
 
-    /// The parents that vouched for a packet which the true generation contradicts.
+    /// The parents that marked as verified a packet which the true generation contradicts.
     pub fn convict(&self, truth: &Generation) -> ParentSet {
         let Some((layout, blocks)) = truth.blocks() else { return ParentSet::EMPTY };
         let lied = |item: &&Evidence| {
