@@ -20,12 +20,6 @@ const MIN_RTT: TimeDelta = TimeDelta::millis(10);
 /// The packets that a connection may have unacknowledged: when it is new, and at least.
 pub(crate) const FIRST_WINDOW: u8 = 10;
 const LEAST_WINDOW: f32 = 3.0;
-/// A wait this long in a connection's send buffer means that it is asked for too much.
-const LONG_QUEUE: TimeDelta = TimeDelta::millis(150);
-/// What each tick does to the window, with such a wait and without.
-const DECREASE: f32 = 0.93;
-const INCREASE: f32 = 0.1;
-const MOST_WINDOW: f32 = 45.0;
 
 pub(crate) struct SctpModel {
     /// The least that has been seen.
@@ -34,26 +28,12 @@ pub(crate) struct SctpModel {
     pub lanes: u8,
     /// Packets that may be pulled now.
     pulls: TokenBucket,
-    /// The window that the path's queuing delay has shown, if it is measured and not modelled.
-    measured: Option<f32>,
 }
 
 impl SctpModel {
     pub fn new(now: Instant) -> Self {
         let pulls = TokenBucket::new(FIRST_WINDOW.into(), now);
-        Self { rtt: TimeDelta::millis(300), lanes: 3, pulls, measured: None }
-    }
-
-    /// Call it every tick to follow the path's own delay. It starts from the model.
-    pub fn on_queue(&mut self, queue: TimeDelta, loss: f32) {
-        let window = self.measured.unwrap_or(loss.max(LEAST_LOSS).sqrt().recip());
-        let is_in_use = self.pulls.level() < window;
-        let window = if queue > LONG_QUEUE {
-            window * DECREASE
-        } else {
-            window + INCREASE * f32::from(is_in_use)
-        };
-        self.measured = Some(window.clamp(LEAST_WINDOW, MOST_WINDOW));
+        Self { rtt: TimeDelta::millis(300), lanes: 3, pulls }
     }
 
     pub fn has_room(&self) -> bool {
@@ -72,7 +52,6 @@ impl SctpModel {
         self.rtt = self.rtt.min(rtt.max(MIN_RTT));
         // Reno's mean window, which is what Chromium was measured to keep.
         let window = loss.max(LEAST_LOSS).sqrt().recip().max(LEAST_WINDOW);
-        let window = self.measured.unwrap_or(window);
         let per_sec = window / self.rtt.as_secs_f64() as f32;
         let lane_per_sec =
             bitrate.as_bytes_per_sec() as f32 / (MAX_BLOCKS * max_block_len(true)) as f32;

@@ -240,9 +240,9 @@ impl Parents {
 
     /// Works out afresh what each connection between browsers can carry.
     pub fn update_sctp_models(&mut self, now: Instant, bitrate: Rate) {
-        let (loss, in_tab, jitter) = (self.loss(), self.in_tab, self.jitter);
+        let (loss, in_tab) = (self.loss(), self.in_tab);
         for (_, it) in self.iter_mut().take_while(|_| in_tab) {
-            it.update_sctp_model(now, loss, bitrate, jitter);
+            it.update_sctp_model(now, loss, bitrate);
         }
     }
 

@@ -285,17 +285,10 @@ impl Parent {
         !self.pulls.is_empty()
     }
 
-    pub(super) fn update_sctp_model(
-        &mut self,
-        now: Instant,
-        loss: f32,
-        bitrate: Rate,
-        jitter: Jitter,
-    ) {
+    pub(super) fn update_sctp_model(&mut self, now: Instant, loss: f32, bitrate: Rate) {
         if let Some((sctp, status)) = self.sctp.as_mut().zip(self.status) {
             // A parent that verifies first pushes nothing, which leaves the whole connection to pulls.
             let pushed = if status.verify_first > 0 { 0 } else { self.lanes.count() };
-            sctp.on_queue(self.stats.queue(jitter), loss);
             sctp.review(now, self.rtt.min(), loss, pushed, bitrate);
         }
     }
