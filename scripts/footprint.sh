@@ -2,6 +2,7 @@
 # Measures what a viewer process costs, in a swarm of 30 that carries nearly all its own traffic.
 # So the mean viewer takes 2 Mbit/s in and sends about as much out. Then it measures one that is
 # queued, and one whose origin is silent. Linux only.
+# The targets for a viewer are 1.5% of a core and 30 MB.
 #
 # Each viewer has a line that the kernel shapes, in a network from which nothing can leave.
 # With the argument `loopback` they have none, and packets arrive in bursts, which is cheaper.
@@ -64,19 +65,23 @@ listen=$origin_ip:7350 start_origin 12Mbit
 for _ in {1..30}; do start_on_a_line; done
 sleep $settle_s
 measure watching $measure_s "${viewers[@]}"
-tail -qn 1 "$work"/viewer-*.log | awk '/^live/ { live++; sub(/.*, out /, ""); out += $1 }
-    END { printf "%d of 30 are playing, and send %.1f Mbit/s each (targets: 1.5%% and 30 MB)\n", live, out / 30 }'
+tail -qn 1 "$work"/viewer-*.log | awk '/^live/ { live++; delay += $2; sub(/.*, out /, ""); out += $1 }
+    END { printf "%d of 30 are playing, %.2f s behind, and send %.1f Mbit/s each\n", live, delay / 30, out / 30 }'
 
-# With the others gone, the origin has room for only a few who give nothing.
-kill "${viewers[@]}"
+# A new origin has room for only a few of those who give nothing.
+kill "${viewers[@]}" "$origin"
+wait
+rm -r "$work"/{data,input}
+listen=$origin_ip:7350 start_origin 6Mbit
 for _ in {1..10}; do start_on_a_line --no-upload; done
 sleep $settle_s
 waiting=()
 for n in {30..39}; do
     if tail -n 1 "$work/viewer-$n.log" | grep -qE '^(queued|the swarm)'; then waiting+=("${viewers[n]}"); fi
 done
-measure "queued (${#waiting[@]})" 8 "${waiting[@]}"
+measure "${#waiting[@]} queued" 8 "${waiting[@]}"
 
-kill -KILL "$origin"
+kill -STOP "$origin"
 sleep $settle_s
 measure "with no origin" 8 "${viewers[@]:30}"
+kill -CONT "$origin"

@@ -7,12 +7,20 @@ use std::time::Duration;
 
 use swarmcast_node::bootstrap::{self, DnsRefresh, is_private};
 use swarmcast_node::{
-    Driver, Forward, PortMap, Throttled, Udp, WebRtc, clock, fresh_seed, local_ip_towards,
+    ArrivalClock, Driver, Forward, PortMap, Throttled, Udp, Wakeups, WebRtc, clock, fresh_seed,
+    local_ip_towards,
 };
 use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
-use swarmcast_proto::{Event, Instant, StreamUrl, Viewer};
+use swarmcast_proto::{Event, Instant, StreamUrl, TimeDelta, Viewer, ViewerStats};
 
-use crate::{BootstrapError, Quality, Rate, Rendition, Stats, Upload};
+use crate::{BootstrapError, Quality, Rate, Rendition, State, Stats, Upload};
+
+/// This long after the last video or admission, and with no peer, nothing is urgent but a tracker's reply.
+const IDLE_AFTER: TimeDelta = TimeDelta::secs(5);
+
+/// On trial: `SWARMCAST_PROMPT` wakes for every datagram instead.
+static COALESCES: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var_os("SWARMCAST_PROMPT").is_none());
 
 /// What the owner has chosen.
 #[derive(Clone, Copy)]
@@ -55,6 +63,8 @@ pub(crate) struct Session {
     driver: Driver<Viewer, WebRtc<Throttled<Udp>>>,
     settings: Settings,
     waker: Waker,
+    arrivals: Option<ArrivalClock>,
+    last_progress: Instant,
     /// This host's address on the route to the origin.
     local: SocketAddr,
     /// The origin's IPv4 address, if there was no route to it. IPv6 often comes up first on a new network.
@@ -66,8 +76,9 @@ pub(crate) struct Session {
 
 impl Session {
     pub fn open(link: &StreamUrl, settings: Settings) -> Result<Self, BootstrapError> {
-        let (mut config, socket, ipv6) = bootstrap::prepare(link, settings.listen, None)?;
+        let (mut config, mut socket, ipv6) = bootstrap::prepare(link, settings.listen, None)?;
         let (local, origin, waker) = (config.local, config.origin, socket.waker());
+        let (arrivals, last_progress) = (socket.arrival_clock(), clock::now());
         let socket = Throttled::new(socket, settings.limit());
         config.max_upload = settings.forwarding(&socket);
         let (stream, seed) = (config.stream, fresh_seed()?);
@@ -85,7 +96,18 @@ impl Session {
             .flatten()
             .flatten()
             .find(|it| it.is_ipv4() && local_ip_towards(*it).is_err());
-        Ok(Self { driver, settings, waker, local, awaited_ipv4, dns, pinned: None, port_map })
+        Ok(Self {
+            driver,
+            settings,
+            waker,
+            arrivals,
+            last_progress,
+            local,
+            awaited_ipv4,
+            dns,
+            pinned: None,
+            port_map,
+        })
     }
 
     /// Cuts a [`Self::turn`] short.
@@ -95,9 +117,14 @@ impl Session {
 
     /// Waits for the network or a timer, and hands over what came of it.
     pub fn turn(&mut self, mut handle: impl FnMut(Event, Instant)) -> io::Result<()> {
+        let wakeups = self.wakeups();
+        self.driver.set_wakeups(wakeups);
         self.driver.turn(Instant::NEVER, |viewer, now| {
             while let Some(event) = viewer.poll_event() {
                 self.dns.observe(&event, now);
+                if let Event::Play { .. } | Event::State(State::Live) = event {
+                    self.last_progress = now;
+                }
                 handle(event, now);
             }
         })?;
@@ -112,6 +139,18 @@ impl Session {
         }
         self.dns.follow(self.driver.role_mut());
         Ok(())
+    }
+
+    fn wakeups(&mut self) -> Wakeups {
+        let is_quiet = clock::now() - self.last_progress > IDLE_AFTER;
+        let is_alone = |stats: ViewerStats| stats.parents + stats.children == 0;
+        match &self.arrivals {
+            // What a data channel carries is handed over after its batch, without its time of arrival.
+            _ if self.driver.socket_mut().has_channels() => Wakeups::Prompt,
+            _ if is_quiet && is_alone(self.driver.role().stats()) => Wakeups::Idle,
+            Some(arrivals) if *COALESCES => Wakeups::Coalesced(arrivals.clone()),
+            _ => Wakeups::Prompt,
+        }
     }
 
     /// Takes new limits on upload.

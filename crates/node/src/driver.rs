@@ -1,19 +1,38 @@
 //! The loop that joins a role to a socket and the clock.
 
 use std::cell::Cell;
-use std::io;
 use std::time::Duration;
+use std::{io, thread};
 
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox, is_handshake_init};
 use swarmcast_proto::diagnostics::{Diagnostic, DropCounters};
 use swarmcast_proto::{Instant, Role, TimeDelta};
 
-use crate::{Socket, clock};
+use crate::{ArrivalClock, Socket, clock};
 
 /// Timeouts stand still while the machine sleeps, so the clock is looked at this often regardless.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
 /// A host with a processor free wakes a thread sooner than this.
 const LATE_WAKE: TimeDelta = TimeDelta::millis(10);
+
+/// Under the pacer's longest burst, so that no upload is lost by it. See journal 123.
+const COALESCING_INTERVAL: TimeDelta = TimeDelta::millis(8);
+/// A read that gives this many datagrams may have left more, and has paid for its wake-up anyway.
+const FULL_READ: usize = 32;
+const IDLE_INTERVAL: TimeDelta = TimeDelta::millis(500);
+
+/// How eagerly [`Driver::turn`] wakes. Waking costs a viewer more than all the work that it wakes for.
+#[derive(Clone, Default)]
+pub enum Wakeups {
+    /// For every datagram and every timer.
+    #[default]
+    Prompt,
+    /// Every few milliseconds at most. The role is told when each datagram really arrived, so its
+    /// measurements of delay and bandwidth stay true.
+    Coalesced(ArrivalClock),
+    /// For every datagram, but for timers only twice a second.
+    Idle,
+}
 
 thread_local! {
     /// It is empty between calls, so a thread's drivers share one, which stays in its cache.
@@ -50,8 +69,11 @@ pub struct Driver<R: Role, S> {
     drops: DropCounters,
     /// When the last turn stopped waiting.
     woke: Instant,
-    /// The last turn received something.
-    is_active: bool,
+    wakeups: Wakeups,
+    /// How many datagrams the last poll received.
+    received: usize,
+    /// The latest time that the role has been told.
+    told: Instant,
 }
 
 impl<R: Role, S: Socket> Driver<R, S> {
@@ -62,7 +84,9 @@ impl<R: Role, S: Socket> Driver<R, S> {
             socket,
             drops: DropCounters::default(),
             woke: clock::now(),
-            is_active: false,
+            wakeups: Wakeups::Prompt,
+            received: 0,
+            told: clock::now(),
         }
     }
 
@@ -70,9 +94,7 @@ impl<R: Role, S: Socket> Driver<R, S> {
     pub fn turn(&mut self, latest: Instant, drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
         let (began, due) = (clock::now(), self.next_timer().min(latest));
         // A datagram does not say how long it has waited to be read, so only a timeout can be seen to overrun.
-        let due =
-            if std::mem::take(&mut self.is_active) { due.min(began + LATE_WAKE) } else { due };
-        self.socket.wait(clock::until(due).min(LONGEST_WAIT))?;
+        let due = self.wait(if self.received > 0 { due.min(began + LATE_WAKE) } else { due })?;
         let now = clock::now();
         // A wait that overran was a wait for a processor.
         let idle = if now - due.max(began) > LATE_WAKE { TimeDelta::ZERO } else { now - began };
@@ -81,17 +103,50 @@ impl<R: Role, S: Socket> Driver<R, S> {
         self.poll(drain)
     }
 
+    /// Changes how eagerly it wakes.
+    pub fn set_wakeups(&mut self, wakeups: Wakeups) {
+        self.wakeups = wakeups;
+    }
+
+    /// Returns when it meant to wake, at the latest.
+    fn wait(&mut self, mut due: Instant) -> io::Result<Instant> {
+        let mut longest = LONGEST_WAIT;
+        match self.wakeups {
+            Wakeups::Coalesced(_) if self.received < FULL_READ => {
+                let earliest = self.woke + COALESCING_INTERVAL;
+                thread::sleep(clock::until(earliest));
+                // While datagrams flow, more have come, and asking first would only add system calls.
+                if self.received > 0 {
+                    return Ok(earliest);
+                }
+                due = due.max(earliest);
+            }
+            Wakeups::Idle => {
+                due = self.woke + IDLE_INTERVAL;
+                longest = Duration::MAX;
+            }
+            _ => {}
+        }
+        self.socket.wait(clock::until(due).min(longest)).map(|()| due)
+    }
+
     /// Handles a batch of datagrams, and the timer if it is due, without blocking.
     ///
     /// `drain` follows every call into the role, with that call's time, to collect its events.
     /// Each call gets a new reading of the clock, since the process can be paused at any point.
     pub fn poll(&mut self, mut drain: impl FnMut(&mut R, Instant)) -> io::Result<()> {
-        let (Self { node, socket, is_active, .. }, mut outbox) = (&mut *self, OUTBOX.take());
+        let (Self { node, socket, wakeups, received, told, .. }, mut outbox) =
+            (&mut *self, OUTBOX.take());
         let mut introductions = Vec::new();
+        *received = 0;
         socket.receive(|from, datagram| {
-            let (now, queued) = (clock::now(), outbox.iter().len());
+            let (mut now, queued) = (clock::now(), outbox.iter().len());
+            if let Wakeups::Coalesced(arrival) = wakeups {
+                // After a pause, the role must learn the true time before it judges what is late.
+                now = arrival.get().max(now - COALESCING_INTERVAL * 2).max(*told).min(now);
+            }
+            (*told, *received) = (now, *received + 1);
             node.handle_datagram(now, from, datagram, &mut outbox);
-            *is_active = true;
             let dials = outbox.iter().skip(queued).filter(|it| is_handshake_init(it.datagram));
             introductions.extend(dials.map(|hello| (hello.to, from)));
             drain(node.role_mut(), now);
@@ -99,6 +154,7 @@ impl<R: Role, S: Socket> Driver<R, S> {
         introductions.into_iter().for_each(|(peer, by)| socket.introduce(peer, by));
         let now = clock::now();
         if node.next_timer() <= now {
+            *told = now;
             node.handle_timer(now, &mut outbox);
             drain(node.role_mut(), now);
         }
@@ -157,5 +213,70 @@ impl<R: Role, S: Socket> Driver<R, S> {
     /// The socket.
     pub fn socket_mut(&mut self) -> &mut S {
         &mut self.socket
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::{SocketAddr, UdpSocket};
+
+    use swarmcast_proto::{ConnectionId, Net, StreamKey};
+
+    use super::*;
+    use crate::Udp;
+
+    /// Notes when it is told that each datagram came.
+    struct Stopwatch(Vec<Instant>);
+
+    impl Role for Stopwatch {
+        fn on_unconnected(&mut self, now: Instant, _: SocketAddr, _: &[u8], _: &mut impl Net) {
+            self.0.push(now);
+        }
+        fn should_accept(&self, _: SocketAddr) -> bool {
+            false
+        }
+        fn on_accepted(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
+        fn on_connected(&mut self, _: Instant, _: ConnectionId, _: SocketAddr, _: &mut impl Net) {}
+        fn on_closed(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
+        fn on_message(&mut self, _: Instant, _: ConnectionId, _: &[u8], _: &mut impl Net) {}
+        fn on_timer(&mut self, _: Instant, _: &mut impl Net) {}
+        fn next_timer(&self) -> Instant {
+            Instant::NEVER
+        }
+    }
+
+    /// The times told of two datagrams that are sent `gap` apart and read together, after `pause`;
+    /// and when the reading began.
+    fn read_together(gap: Duration, pause: Duration) -> (Instant, Instant, Instant) {
+        let mut socket = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (to, arrivals) = (socket.local_addr().unwrap(), socket.arrival_clock().unwrap());
+        let config =
+            NodeConfig { stream: StreamKey([1; 32]), seed: [2; 32], cap: None, max_connections: 0 };
+        let mut driver = Driver::new(Stopwatch(Vec::new()), config, socket);
+        driver.set_wakeups(Wakeups::Coalesced(arrivals));
+        for wait in [gap, pause] {
+            UdpSocket::bind("127.0.0.1:0").unwrap().send_to(&[4, 0], to).unwrap();
+            thread::sleep(wait);
+        }
+        let began = clock::now();
+        while driver.role().0.len() < 2 {
+            driver.poll(|_, _| {}).unwrap();
+        }
+        (driver.role().0[0], driver.role().0[1], began)
+    }
+
+    #[test]
+    fn datagrams_that_are_read_together_keep_their_spacing() {
+        // On a busy machine a try may be held up for longer than the driver will look back.
+        assert!((0..200).any(|_| {
+            let (first, second, began) = read_together(Duration::from_millis(3), Duration::ZERO);
+            second - first >= TimeDelta::millis(3) && second < began
+        }));
+    }
+
+    #[test]
+    fn after_a_pause_the_role_is_not_told_the_old_time_of_a_datagram_that_waited() {
+        let (first, _, began) = read_together(Duration::ZERO, Duration::from_millis(100));
+        assert!(began - first <= COALESCING_INTERVAL * 2);
     }
 }

@@ -22,10 +22,10 @@ mod throttle;
 mod udp;
 mod webrtc;
 
-pub use driver::{Driver, fresh_seed};
+pub use driver::{Driver, Wakeups, fresh_seed};
 pub use egress::Egress;
 pub use port_map::{Forward, PortMap};
 pub use socket::Socket;
 pub use throttle::{LEAST_UPLOAD_LIMIT, Throttled};
-pub use udp::{FAR_AWAY, Udp, any_port_like, local_ip_towards};
+pub use udp::{ArrivalClock, FAR_AWAY, Udp, any_port_like, local_ip_towards};
 pub use webrtc::WebRtc;

@@ -1,5 +1,6 @@
 //! A UDP socket that moves datagrams in batches.
 
+mod arrival;
 mod batch;
 mod poller;
 mod send_thread;
@@ -16,9 +17,10 @@ use std::time::Duration;
 
 use quinn_udp::{RecvMeta, UdpSocketState};
 use socket2::{Domain, Type};
-use swarmcast_proto::Rate;
 use swarmcast_proto::connection::Transmit;
+use swarmcast_proto::{Rate, TimeDelta};
 
+pub use self::arrival::ArrivalClock;
 use self::batch::{Batch, FULL_BYTES, Port};
 use self::poller::Poller;
 use self::send_thread::{HELD_BYTES, SendThread};
@@ -56,6 +58,7 @@ pub struct Udp {
     maybe_readable: bool,
     send_thread: Option<SendThread>,
     sources: Option<SourceAddresses>,
+    arrivals: Option<ArrivalClock>,
 }
 
 impl Udp {
@@ -82,6 +85,7 @@ impl Udp {
             maybe_readable: false,
             send_thread: None,
             sources: None,
+            arrivals: None,
         })
     }
 
@@ -117,6 +121,12 @@ impl Udp {
         Ok(())
     }
 
+    /// From now on it tells when each datagram arrived, if the kernel tells it.
+    pub fn arrival_clock(&mut self) -> Option<ArrivalClock> {
+        let is_stamped = ArrivalClock::IS_SUPPORTED && self.port.state.is_some();
+        is_stamped.then(|| self.arrivals.get_or_insert_default().clone())
+    }
+
     /// Whether the last [`Socket::receive`] may have left datagrams behind.
     pub fn may_have_more(&self) -> bool {
         self.maybe_readable
@@ -149,11 +159,16 @@ impl Udp {
         };
         self.maybe_readable = filled >= SLOTS.min(quinn_udp::BATCH_SIZE);
         let now = clock::now();
+        let arrivals = self.arrivals.as_ref().map(|arrivals| (arrivals, clock::wall()));
         for (meta, buffer) in metas.iter().zip(&mut buffers).take(filled) {
             let mut from = meta.addr;
             from.set_ip(from.ip().to_canonical());
             if let Some((sources, local)) = self.sources.as_mut().zip(meta.dst_ip) {
                 sources.on_received(now, from, local.to_canonical());
+            }
+            if let Some((arrivals, wall)) = arrivals {
+                let age = wall.saturating_sub(meta.timestamp.unwrap_or(wall));
+                arrivals.set(now - TimeDelta::micros(age.as_micros() as i64));
             }
             for datagram in buffer[..meta.len].chunks_mut(meta.stride.max(1)) {
                 deliver(from, datagram);

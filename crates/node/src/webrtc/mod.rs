@@ -93,6 +93,11 @@ impl<S: Socket> WebRtc<S> {
         self.channels.identity.candidates = addresses.into_iter().map(Into::into).collect();
     }
 
+    /// Whether any browser is connected, or connecting.
+    pub fn has_channels(&self) -> bool {
+        !self.channels.is_empty()
+    }
+
     /// The socket beneath.
     pub fn beneath(&mut self) -> &mut S {
         &mut self.socket
