@@ -10,9 +10,6 @@ use swarmcast_proto::Instant;
 pub struct ArrivalClock(Arc<AtomicI64>);
 
 impl ArrivalClock {
-    /// Only Linux stamps datagrams for us.
-    pub(crate) const IS_SUPPORTED: bool = cfg!(any(target_os = "linux", target_os = "android"));
-
     pub(crate) fn set(&self, arrival: Instant) {
         self.0.store(arrival.as_micros(), Ordering::Relaxed);
     }

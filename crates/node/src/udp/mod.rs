@@ -76,7 +76,7 @@ impl Udp {
         let state = UdpSocketState::new((&socket).into())
             .inspect_err(|error| tracing::debug!("Sending datagrams one by one: {error}"))
             .ok();
-        #[cfg(target_os = "linux")]
+        #[cfg(any(target_os = "linux", target_os = "android"))]
         request_destinations(&socket, false);
         Ok(Self {
             poller: Poller::new(&socket)?,
@@ -113,7 +113,7 @@ impl Udp {
     /// This is for servers. A viewer that changes networks must not cling to its old address.
     pub fn answer_from_called_address(&mut self) -> io::Result<()> {
         if self.local_addr()?.ip().is_unspecified() {
-            #[cfg(target_os = "linux")]
+            #[cfg(any(target_os = "linux", target_os = "android"))]
             request_destinations(&self.port.socket, true);
             let defaults = FAR_AWAY.iter().filter_map(|&ip| local_ip_towards((ip, 1).into()).ok());
             self.sources = Some(SourceAddresses::new(defaults.collect()));
@@ -121,9 +121,12 @@ impl Udp {
         Ok(())
     }
 
-    /// From now on it tells when each datagram arrived, if the kernel tells it.
+    /// From now on it tells when each datagram arrived, if the kernel tells it. This is for viewers,
+    /// and cannot be combined with [`Self::answer_from_called_address`].
     pub fn arrival_clock(&mut self) -> Option<ArrivalClock> {
-        let is_stamped = ArrivalClock::IS_SUPPORTED && self.port.state.is_some();
+        let is_stamped = self.sources.is_none()
+            && self.port.state.is_some()
+            && request_timestamps(&self.port.socket);
         is_stamped.then(|| self.arrivals.get_or_insert_default().clone())
     }
 
@@ -178,8 +181,9 @@ impl Udp {
     }
 }
 
-/// `quinn-udp` asks for each datagram's destination and congestion mark. We never read the mark.
-#[cfg(target_os = "linux")]
+/// `quinn-udp` asks for each datagram's destination, congestion mark and timestamp. We never read the
+/// mark, and its buffer has no room for both of the others on a socket that carries both versions of IP.
+#[cfg(any(target_os = "linux", target_os = "android"))]
 fn request_destinations(socket: &UdpSocket, wanted: bool) {
     use nix::sys::socket::{setsockopt, sockopt};
     // Each family refuses some of these.
@@ -187,6 +191,19 @@ fn request_destinations(socket: &UdpSocket, wanted: bool) {
     let _ = setsockopt(socket, sockopt::IpRecvTos, &false);
     let _ = setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &wanted);
     let _ = setsockopt(socket, sockopt::Ipv6RecvTClass, &false);
+    let _ = setsockopt(socket, sockopt::ReceiveTimestampns, &false);
+}
+
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn request_timestamps(socket: &UdpSocket) -> bool {
+    use nix::sys::socket::{setsockopt, sockopt};
+    setsockopt(socket, sockopt::ReceiveTimestampns, &true).is_ok()
+}
+
+/// `quinn-udp` reads them only on Linux.
+#[cfg(not(any(target_os = "linux", target_os = "android")))]
+fn request_timestamps(_: &UdpSocket) -> bool {
+    false
 }
 
 impl Socket for Udp {
