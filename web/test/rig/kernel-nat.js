@@ -95,6 +95,8 @@ export class KernelInternet {
     );
     plugIn(computer, "192.168.1.", ipv6 && `2a00:${n}:0:1::`);
     sh(this.#backbone, `ip route add 2a00:${n}::/48 via 2a00:${n}::2`);
-    return computer;
+    const shapeDownlink = (rate) =>
+      sh(router, `tc qdisc replace dev lan root tbf rate ${rate} burst 5k latency 200ms`);
+    return Object.assign(computer, { shapeDownlink });
   }
 }

@@ -1,7 +1,7 @@
 // Hosts in network namespaces of their own, joined by router.py. Nothing can leave them.
 // Run under `unshare --map-root-user --net`, so that no privilege is needed.
 
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
@@ -20,27 +20,6 @@ export class Host {
       ["--net", "--mount", `--wd=${process.cwd()}`, "--target", this.pid, command, ...args],
       options,
     );
-  }
-
-  #run(script) {
-    execFileSync("nsenter", ["--net", "--target", this.pid, "sh", "-ec", script]);
-  }
-
-  /** Makes this host a home router with the kernel's NAT, and returns the computer behind it. */
-  async addHome() {
-    const home = new Host(this.network, "192.168.1.2", await this.network.addNamespace());
-    this.#run(`ip link add lan type veth peer name eth0 netns ${home.pid}
-      ip addr add 192.168.1.1/24 dev lan; ip link set lan up
-      echo 1 > /proc/sys/net/ipv4/ip_forward
-      nft 'table ip home {
-        chain out { type nat hook postrouting priority 100; oif eth0 masquerade; }
-        chain in { type filter hook input priority 0; iif eth0 drop; }
-      }'`);
-    home.#run(`ip addr add ${home.ip}/24 dev eth0; ip link set eth0 up; ip link set lo up
-      ip route add default via 192.168.1.1`);
-    home.shapeDownlink = (rate) =>
-      this.#run(`tc qdisc replace dev lan root tbf rate ${rate} burst 5k latency 200ms`);
-    return home;
   }
 
   /** IP bytes: `sent` in all, and the `peak` of any sliding second. */
@@ -65,16 +44,10 @@ export class Network {
   async addHost(link = {}) {
     // The range set aside for benchmarks, which nodes take for the public internet.
     const ip = `198.18.${++this.#hosts}.2`;
-    const pid = await this.addNamespace();
-    await this.ask({ verb: "add", ip, pid, ...link });
-    return new Host(this, ip, pid);
-  }
-
-  /** Returns the process that holds it. */
-  async addNamespace() {
     const holder = this.spawn("unshare", ["--net", "--mount", "sh", "-c", "echo; exec cat"]);
     await once(holder.stdout, "data");
-    return holder.pid;
+    await this.ask({ verb: "add", ip, pid: holder.pid, ...link });
+    return new Host(this, ip, holder.pid);
   }
 
   spawn(command, args, options = {}) {

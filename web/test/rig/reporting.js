@@ -5,7 +5,7 @@ import { writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { SWARMCAST, scratchFolder } from "./broadcast.js";
 import { launch } from "./browser.js";
-import { BARCODE_BITS } from "./clip.js";
+import { BARCODE_BITS, FRAMES_PER_S } from "./clip.js";
 
 /** Runs in the page. */
 function reportFrames(bits) {
@@ -62,20 +62,23 @@ export const VIEWERS = {
     return sightings;
   },
 
-  /** A decoder with no buffer, so any pause in what it is given counts as a freeze. */
+  /** mpv, with the flags of `--player`. Its time stands in for the frame's number. */
   "a native viewer"(host, { link }) {
     const stdio = ["ignore", "pipe", "ignore"];
     const viewer = host.spawn(SWARMCAST, ["watch", link, "--output", "-"], { stdio });
-    const command =
-      "-hide_banner -nostats -threads 1 -analyzeduration 1M -copyts -i - -vf showinfo -f null -";
-    const decoder = host.spawn("ffmpeg", command.split(" "), {
-      stdio: [viewer.stdout, "ignore", "pipe"],
+    const flags =
+      "--no-config --vo=null --ao=null --cache-pause=no --demuxer-lavf-analyzeduration=0.5 -";
+    const status = "--term-status-msg=time ${=time-pos} height ${video-params/h}";
+    const mpv = host.spawn("mpv", [status, ...flags.split(" ")], {
+      stdio: [viewer.stdout, "pipe", "pipe"],
     });
     const sightings = [];
-    createInterface(decoder.stderr).on("line", (line) => {
-      const [, frame, height] = /pts: *(\d+) .* s:\d+x(\d+)/.exec(line) ?? [];
-      note(sightings, `frame ${frame} height ${height}`);
-    });
+    const onStatus = (line) => {
+      const [, seconds, height] = /time ([\d.]+) height (\d+)/.exec(line) ?? [];
+      const frame = Math.round(seconds * FRAMES_PER_S);
+      if (frame !== sightings.at(-1)?.frame) note(sightings, `frame ${frame} height ${height}`);
+    };
+    [mpv.stdout, mpv.stderr].forEach((it) => createInterface(it).on("line", onStatus));
     return sightings;
   },
 };

@@ -25,6 +25,8 @@ const PLATEAU: usize = 4;
 const PLATEAU_FLATNESS: f64 = 0.8;
 /// The peak arrival rate is taken over runs of this many packets.
 const RUN: usize = 5;
+/// A shaper lets a few packets through at any speed, so only a train of this many shows spare capacity.
+const TRAIN: usize = 12;
 
 /// What the downlink did in one interval. Rates count stream payload, as the stream's bitrate does.
 #[derive(Clone, Copy)]
@@ -70,17 +72,21 @@ struct Limit {
 pub(crate) struct DownlinkEstimator {
     params: &'static DownlinkParams,
     /// The latest arrivals, newest first.
-    arrivals: [Mark; RUN],
+    arrivals: [Mark; TRAIN],
     interval_began: Mark,
     packets: u32,
     /// The bytes of all control messages so far.
     control: u64,
     /// The highest rate of any run in this interval, and in the last.
     peaks: [Rate; 2],
+    /// The same for trains.
+    trains: [Rate; 2],
     /// The latest intervals' delivery rates, newest first.
     delivered: [Rate; WINDOW],
     /// The intervals in a row in which most paths delivered far less than they were sent.
     flooded: usize,
+    /// The intervals in a row in which the line was saturated.
+    saturated: usize,
     limit: Option<Limit>,
 }
 
@@ -89,13 +95,15 @@ impl DownlinkEstimator {
         let start = Mark { at: now, received: 0, control: 0 };
         Self {
             params,
-            arrivals: [start; RUN],
+            arrivals: [start; TRAIN],
             interval_began: start,
             packets: 0,
             control: 0,
             peaks: [Rate::ZERO; 2],
+            trains: [Rate::ZERO; 2],
             delivered: [Rate::ZERO; WINDOW],
             flooded: 0,
+            saturated: 0,
             limit: None,
         }
     }
@@ -105,9 +113,16 @@ impl DownlinkEstimator {
         self.limit.map(|limit| limit.capacity)
     }
 
-    /// The highest rate of any run of packets in the last interval.
+    /// The same, but without what it carried before a lasting spell of saturation began.
+    pub fn present_capacity(&self) -> Option<Rate> {
+        let spell = &self.delivered[..self.saturated.min(WINDOW)];
+        let is_lasting = spell.len() >= self.params.sustained_intervals;
+        spell.iter().copied().max().filter(|_| is_lasting).or(self.capacity())
+    }
+
+    /// The highest rate of any train of packets in the last interval.
     pub fn peak(&self) -> Rate {
-        self.peaks[1]
+        self.trains[1]
     }
 
     /// The most payload to ask of all parents together, by lease and by pull.
@@ -137,13 +152,14 @@ impl DownlinkEstimator {
         }
         self.packets += 1;
         self.peaks[0] = self.peaks[0].max(arrival.total_rate_since(self.arrivals[RUN - 1]));
-        self.arrivals.copy_within(..RUN - 1, 1);
+        self.trains[0] = self.trains[0].max(arrival.rate_since(self.arrivals[TRAIN - 1]));
+        self.arrivals.copy_within(..TRAIN - 1, 1);
         self.arrivals[0] = arrival;
     }
 
     /// Takes in what TCP has `delivered` while no packets came, and the `capacity` if that was it.
     pub fn on_transfer(&mut self, delivered: Rate, capacity: Option<Rate>) {
-        self.peaks = [Rate::ZERO, delivered];
+        [self.peaks, self.trains] = [[Rate::ZERO, delivered]; 2];
         let found = capacity.map(|capacity| Limit { capacity, age: 0, excess: TimeDelta::ZERO });
         self.limit = found.or(self.limit.filter(|limit| delivered <= limit.capacity));
     }
@@ -175,6 +191,8 @@ impl DownlinkEstimator {
         self.flooded = if ratio < self.params.flooded_below { self.flooded + 1 } else { 0 };
         let is_saturated = self.is_plateau()
             || (ratio < self.params.saturated_below && utilisation > self.params.min_utilisation);
+        self.trains = [Rate::ZERO, self.trains[0]];
+        self.saturated = if is_saturated { self.saturated + 1 } else { 0 };
         (self.packets, self.peaks) = (0, [Rate::ZERO, self.peaks[0]]);
 
         self.limit = if is_saturated {

@@ -28,6 +28,9 @@ params! {
         min_utilisation: f64 = 0.7,
         /// Below this share, a level delivery rate will do in place of evenly spaced packets.
         flooded_below: f64 = 0.6,
+        /// After this many saturated intervals in a row, the line is taken to have slowed for good,
+        /// as far as choosing a rendition goes. See journal 112.
+        sustained_intervals: usize = 2,
         /// The receive budget's first rise after saturation. Each further rise is twice the last...
         probe_step: f64 = 0.02,
         /// ...up to this multiple of the most that has been delivered.

@@ -37,6 +37,12 @@ params! {
         refusal_patience: TimeDelta = TimeDelta::millis(2_000),
         /// It steps down once its downlink carries less than this share of the rendition's rate.
         downlink_shortfall: f64 = 0.85,
+        /// It takes about this long to see that the downlink has slowed, so a viewer that could step
+        /// down keeps at least this much in hand.
+        least_delay: TimeDelta = TimeDelta::millis(1_200),
+        /// Having stepped down, it starts from no older a keyframe than this. A line that is nearly
+        /// full brings the next one sooner than it can fetch the past. See journal 112.
+        look_back: TimeDelta = TimeDelta::millis(750),
         /// It then takes one that the downlink carries this many times over.
         downlink_headroom: f64 = 1.25,
         /// The origin shares its cap by each rendition's rate, times its share of the audience plus this.

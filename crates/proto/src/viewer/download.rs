@@ -26,6 +26,11 @@ impl Download {
         self.downlink.capacity()
     }
 
+    /// The same, but it follows a fall within a second.
+    pub fn present_capacity(&self) -> Option<Rate> {
+        self.downlink.present_capacity()
+    }
+
     /// The fastest that packets have lately arrived, which the line's capacity is not much below.
     pub fn peak(&self) -> Rate {
         self.downlink.peak()

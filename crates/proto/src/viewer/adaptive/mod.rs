@@ -218,7 +218,11 @@ impl Viewer {
     fn replace(&mut self, now: Instant, rendition: u8, net: &mut impl Net) {
         self.end_others(now, net);
         let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
-        let subscription = self.fork(now, rendition, since, self.config.http);
+        let mut subscription = self.fork(now, rendition, since, self.config.http);
+        if self.current.flow.download.capacity().is_some() && self.splicer.last_play().is_some() {
+            let look_back = self.config.params.renditions.look_back;
+            subscription.flow.playout.start_no_earlier(since.max(now - look_back));
+        }
         self.make_current(now, subscription, None, net);
     }
 
@@ -313,13 +317,16 @@ impl Viewer {
             return self.carry_every_rendition(now);
         }
         self.check_others(now, net);
+        if self.switch.is_none() && self.policy.ladder.live().nth(1).is_some() {
+            self.current.flow.playout.set_least_delay(self.config.params.renditions.least_delay);
+        }
         let download = &self.current.flow.download;
         let situation = Situation {
             rendition: self.current.rendition(),
             state: (self.state.0, now - self.state.1),
             has_played: self.splicer.last_play().is_some_and(|(at, _)| at >= self.subscribed),
             uplink: self.current.flow.upload.offered(),
-            downlink: (download.capacity(), download.peak()),
+            downlink: (download.present_capacity(), download.peak()),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };

@@ -60,6 +60,12 @@ impl PlayoutController {
         self.playout.retune(since);
     }
 
+    /// The player is running dry on a full line, so play starts with the first keyframe after `since`.
+    pub fn start_no_earlier(&mut self, since: Instant) {
+        self.playout.retune(since);
+        self.playout.skips_past = true;
+    }
+
     pub fn enter_tab(&mut self) {
         self.playout.in_tab = true;
     }

@@ -78,6 +78,8 @@ pub(super) struct Playout {
     pub underfed: bool,
     /// It is not to start yet, since nobody may be able to go on feeding it.
     pub is_held: bool,
+    /// It starts at no keyframe from before it asked, and as soon as that has come.
+    skips_past: bool,
     /// A keyframe that was fetched to start at. What follows it is on its way too.
     fetched_keyframe: Option<GenerationId>,
     /// Something has been skipped since the last keyframe.
@@ -111,6 +113,7 @@ impl Playout {
             in_tab: false,
             underfed: false,
             is_held: false,
+            skips_past: false,
             fetched_keyframe: None,
             broken: false,
             limit,
@@ -252,7 +255,7 @@ impl Playout {
         gap: SkipReason,
         events: &mut VecDeque<Event>,
     ) -> bool {
-        if ingested - self.last_ingested > DISCONTINUITY {
+        if self.skips_past || ingested - self.last_ingested > DISCONTINUITY {
             self.delay.shorten_to(now - ingested);
         }
         let due = ingested + self.delay.current();
@@ -272,6 +275,7 @@ impl Playout {
             self.delay.on_play(now, now - ingested);
             (self.expected, self.last_ingested) = (Some(next), ingested);
             self.frontier = self.frontier.max(frontier_after(&generation, ingested));
+            self.skips_past = false;
             self.broken &= !generation.manifest().keyframe;
             events.push_back(Event::Play {
                 generation,

@@ -79,7 +79,7 @@ impl Playout {
             } else if manifest.keyframe && timeline.may_follow(timeline.ingested(manifest), asked) {
                 wanted = Some(manifest);
             } else if manifest.keyframe {
-                earlier = Some(manifest);
+                earlier = Some(manifest).filter(|_| !self.skips_past);
                 break;
             }
         }
@@ -110,6 +110,7 @@ impl Playout {
         let preroll = if self.in_tab { TAB_PREROLL } else { self.params.preroll };
         let needed = head..head
             + match self.in_tab {
+                _ if self.skips_past => 1,
                 true if self.underfed && !is_fetched => LONG_PREROLL,
                 false if hurry => 1,
                 _ => preroll,
