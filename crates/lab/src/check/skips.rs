@@ -31,7 +31,9 @@ impl Skips {
             skip.contains(id) || (is_switch && *id >= skip.start)
         };
         let quiet = passed.filter(|id| !self.reported.iter().any(|skip| covers(skip, id))).count();
-        self.reported.retain(|skip| skip.end > id);
+        // A tab reports a skip while it is still showing what came before, perhaps of another rendition.
+        let is_ahead = |skip: &Range<GenerationId>| skip.start.epoch == id.epoch && skip.start > id;
+        self.reported.retain(|skip| skip.end > id || is_ahead(skip));
         quiet as u64
     }
 }
