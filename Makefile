@@ -23,7 +23,7 @@ demo: web
 	@exec scripts/demo.sh
 
 test:
-	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces players routers linters
+	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces nginx players routers linters
 	$(CARGO) fmt --all --check
 	scripts/spec.py --check
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
@@ -80,7 +80,7 @@ minimum-rust:
 
 .PHONY: browser-rig browser-test
 browser-rig: web
-	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces
+	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces nginx
 	@$(CARGO) build --locked --package swarmcast
 
 browser-test: browser-rig

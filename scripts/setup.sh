@@ -88,6 +88,7 @@ if wants recent-ffmpeg && ! python3 -m pip --version &>/dev/null; then packages+
 if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants firefox && ! has firefox-esr; then packages+=(firefox-esr); fi
+if wants nginx && ! PATH=$PATH:/usr/sbin has nginx; then packages+=(nginx); fi
 if wants players && [[ $(uname) == Linux ]]; then
     has mpv || packages+=(mpv)
     has vlc || packages+=(vlc-bin vlc-plugin-base vlc-plugin-video-output)

@@ -1,11 +1,13 @@
 // `make compare`: Swarmcast and p2p-media-loader in turn, on the same video, browsers and links.
 
+import { readFileSync } from "node:fs";
 import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { SERVER, cpuSeconds, gather, homeLink, summarise, watch } from "../test/rig/audience.js";
 import { DIST, Origin, startSite } from "../test/rig/broadcast.js";
 import { loadClip } from "../test/rig/clip.js";
 import { Network } from "../test/rig/network.js";
+import { Nginx } from "../test/rig/nginx.js";
 import * as rival from "./rival/index.js";
 
 const VIEWERS = 16;
@@ -16,7 +18,16 @@ const LEAD_MS = 9000;
 const SYSTEMS = {
   "p2p-media-loader": rival,
   swarmcast: { buildPage: () => DIST, startOrigin: Origin.start },
+  "swarmcast with an edge": { buildPage: () => DIST, startOrigin: startWithEdge },
 };
+
+/** The edge is on the origin's host, so that what both send is counted together. */
+async function startWithEdge(host, frames) {
+  const flags = ["--edge", `http://${host.ip}:8080`, "--edge-budget", "30Mbit"];
+  const origin = await Origin.start(host, frames, flags);
+  await Nginx.start(host, readFileSync(`${origin.data}/edge-nginx.conf`, "utf8"));
+  return origin;
+}
 
 // A segment must begin with a keyframe, so both get one every second.
 const frames = loadClip(120, 1);

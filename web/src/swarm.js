@@ -3,6 +3,7 @@
 import init, { Tab } from "../core/core.js";
 import { Timer } from "./timer.js";
 import { Connection } from "./connection.js";
+import { fetchObject, preconnectEdge } from "./edge.js";
 import { IceObserver } from "./ice.js";
 import { Spares } from "./spares.js";
 import { TrackerSocket } from "./tracker-socket.js";
@@ -45,6 +46,7 @@ export class Swarm {
 
   static async join(options) {
     const early = preconnect(options);
+    preconnectEdge(options.link);
     loading ??= init({ module_or_path: MODULE }).catch((error) => {
       // The next player on the page tries the download again.
       loading = undefined;
@@ -73,6 +75,8 @@ export class Swarm {
         if (isEarly) early = undefined;
       },
       sendToTracker: (tracker, bytes) => this.#sockets[tracker].send(bytes),
+      fetch: async (id, ...request) =>
+        this.#call("onFetched", id, ...(await fetchObject(...request))),
       closeSocket: (tracker) => this.#sockets[tracker].close(),
       hangUp: (channel) => {
         this.#connections.get(channel).close();
@@ -118,10 +122,11 @@ export class Swarm {
   get stats() {
     if (this.#signal.aborted) return undefined;
     const stats = this.#tab.stats();
-    const { received, forwarded, parents, children, uplink, lanes, lag, rendition } = stats;
+    const { received, fetched, forwarded, parents, children, uplink, lanes, lag, rendition } =
+      stats;
     stats.free();
     const join = Array.from(this.#tab.joinTimes(), (ms) => this.#began + ms);
-    return { received, forwarded, parents, children, uplink, lanes, lag, rendition, join };
+    return { received, fetched, forwarded, parents, children, uplink, lanes, lag, rendition, join };
   }
 
   #call(method, ...details) {

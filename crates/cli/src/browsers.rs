@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use swarmcast_node::WebRtc;
-use swarmcast_node::gateway::{GatewayConfig, Page, Tls};
+use swarmcast_node::gateway::{GatewayConfig, Objects, Page, Tls};
 use swarmcast_proto::StreamUrl;
 
 use crate::address;
@@ -43,14 +43,18 @@ impl Args {
         &self,
         socket: &mut WebRtc,
         name: &str,
-        link: &StreamUrl,
+        (link, objects): (&StreamUrl, Option<Objects>),
         status: &Status,
     ) -> Result<Renewals> {
         let bound = socket.beneath().local_addr()?;
         let (tls, page) = (self.load_tls()?, self.load_page(link)?);
         let listener = match TcpListener::bind(bound) {
             Ok(listener) => listener,
-            Err(error) if tls.is_none() && self.page.is_none() => {
+            Err(error)
+                if tls.is_none()
+                    && self.page.is_none()
+                    && (link.edge.is_none() || objects.is_none()) =>
+            {
                 status.note(format!("Browsers cannot join: TCP port {}: {error}.", bound.port()));
                 return Ok(Renewals(None));
             }
@@ -65,7 +69,7 @@ impl Args {
         public.retain(|_| is_named);
         public.sort_by_key(SocketAddr::is_ipv6);
         public.dedup_by_key(|address| address.is_ipv6());
-        socket.open_gateway(GatewayConfig { listener, public, tls: tls.clone(), page })?;
+        socket.open_gateway(GatewayConfig { listener, public, tls: tls.clone(), page, objects })?;
         Ok(Renewals(tls.map(watch_certificate)))
     }
 

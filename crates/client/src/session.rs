@@ -6,6 +6,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use swarmcast_node::bootstrap::{self, DnsRefresh, is_private};
+use swarmcast_node::http_client::{Fetcher, HttpThread, Tunnelled};
 use swarmcast_node::{
     ArrivalClock, Driver, Forward, PortMap, Throttled, Udp, Wakeups, WebRtc, clock, fresh_seed,
     local_ip_towards,
@@ -60,7 +61,8 @@ impl Settings {
 }
 
 pub(crate) struct Session {
-    driver: Driver<Viewer, WebRtc<Throttled<Udp>>>,
+    driver: Driver<Viewer, WebRtc<Tunnelled<Throttled<Udp>>>>,
+    fetcher: Fetcher,
     settings: Settings,
     waker: Waker,
     arrivals: Option<ArrivalClock>,
@@ -83,7 +85,11 @@ impl Session {
         config.max_upload = settings.forwarding(&socket);
         let (stream, seed) = (config.stream, fresh_seed()?);
         let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
+        let thread = HttpThread::default();
+        let socket = Tunnelled::new(socket, (link, origin), thread.clone(), waker.clone())?;
         let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
+        let fetcher = Fetcher::new(link, thread, waker.clone());
+        config.http = fetcher.sources();
         let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
         ipv6.apply(&mut driver, local.port());
         let dns = DnsRefresh::new(&link.origin, origin, clock::now());
@@ -98,6 +104,7 @@ impl Session {
             .find(|it| it.is_ipv4() && local_ip_towards(*it).is_err());
         Ok(Self {
             driver,
+            fetcher,
             settings,
             waker,
             arrivals,
@@ -125,9 +132,13 @@ impl Session {
                 if let Event::Play { .. } | Event::State(State::Live) = event {
                     self.last_progress = now;
                 }
-                handle(event, now);
+                match event {
+                    Event::Fetch(fetch) => self.fetcher.fetch(fetch),
+                    event => handle(event, now),
+                }
             }
         })?;
+        self.fetcher.deliver(self.driver.role_mut());
         if let Some(forward) = self.port_map.as_ref().and_then(PortMap::poll) {
             self.driver.role_mut().set_local(forward.map_or(self.local, |it| it.public));
             match forward {
@@ -155,7 +166,7 @@ impl Session {
 
     /// Takes new limits on upload.
     pub fn apply(&mut self, settings: Settings) {
-        let (old, socket) = (self.settings, self.driver.socket_mut().beneath());
+        let (old, socket) = (self.settings, self.driver.socket_mut().beneath().beneath());
         let was = old.forwarding(socket);
         if settings.limit() != old.limit() {
             socket.set_limit(settings.limit());
@@ -208,6 +219,6 @@ impl Session {
     /// Says goodbye to every peer.
     pub fn close(mut self) {
         self.driver.shut_down();
-        self.driver.socket_mut().beneath().drain();
+        self.driver.socket_mut().beneath().beneath().drain();
     }
 }

@@ -45,6 +45,17 @@ extern "C" {
     #[wasm_bindgen(method, js_name = closeSocket)]
     pub fn close_socket(this: &Host, tracker: usize);
 
+    /// Makes a GET request, and gives up on it beyond `most_bytes` or `timeout_ms`.
+    #[wasm_bindgen(method)]
+    pub fn fetch(
+        this: &Host,
+        id: u32,
+        url: &str,
+        range: Option<String>,
+        most_bytes: usize,
+        timeout_ms: u32,
+    );
+
     /// A verified generation is played, `delay` seconds behind the origin at most. Its video has
     /// just been appended, as far as it is complete.
     #[wasm_bindgen(method)]

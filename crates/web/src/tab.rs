@@ -3,12 +3,14 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
+use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response, Server};
 use swarmcast_proto::webrtc::{
     ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Signalling, SocketAction, Step, TabSecret,
     TrackerSocket, is_signal, may_go_by_http,
 };
 use swarmcast_proto::{
-    Instant, Params, Profile, Rate, Rendition, Role, StreamUrl, TimeDelta, Viewer, ViewerConfig,
+    Event, Instant, Params, Profile, Rate, Rendition, Role, StreamUrl, TimeDelta, Viewer,
+    ViewerConfig,
 };
 use wasm_bindgen::prelude::wasm_bindgen;
 
@@ -45,6 +47,7 @@ pub struct Tab {
     secret: TabSecret,
     /// The origin's comes first.
     trackers: Vec<Tracker>,
+    edge: Option<String>,
     screen: Screen,
     pinned: Option<u8>,
 }
@@ -55,6 +58,8 @@ pub struct Tab {
 pub struct Stats {
     /// Payload bytes received.
     pub received: f64,
+    /// Those of them that came over HTTP.
+    pub fetched: f64,
     /// Payload bytes forwarded.
     pub forwarded: f64,
     /// Neighbours that it receives from.
@@ -115,7 +120,7 @@ impl Tab {
             .collect();
         let mut config = ViewerConfig {
             standby: None,
-            http: Default::default(),
+            http: if link.edge.is_some() { HttpSources::Edge } else { HttpSources::Origin },
             profile: Profile::Browser,
             stream: link.stream,
             origin: trackers[0].address,
@@ -137,6 +142,7 @@ impl Tab {
             channels: Channels::default(),
             secret: *secret.first_chunk().expect("a key has 32 bytes"),
             trackers,
+            edge: link.edge,
             screen: Screen::default(),
             pinned: None,
         })
@@ -201,6 +207,14 @@ impl Tab {
     #[wasm_bindgen(js_name = onSocketClosed)]
     pub fn on_socket_closed(&mut self, now: f64, index: usize) {
         self.trackers[index].socket.on_closed(instant(now));
+    }
+
+    /// A fetch has ended, with status 0 if it failed.
+    #[wasm_bindgen(js_name = onFetched)]
+    pub fn on_fetched(&mut self, now: f64, id: u32, status: u16, body: Vec<u8>) {
+        self.node.role_mut().on_fetched(id, Response { status, body });
+        self.node.handle_timer(instant(now), &mut self.outbox);
+        self.settle(instant(now), None);
     }
 
     /// Our end of a connection is ready.
@@ -275,6 +289,7 @@ impl Tab {
         let stats = self.node.role().stats();
         Stats {
             received: stats.counters.received as f64,
+            fetched: stats.fetched as f64,
             forwarded: stats.forwarded as f64,
             rendition: self.screen.rendition(),
             parents: stats.parents as u32,
@@ -320,8 +335,20 @@ impl Tab {
             self.take_step(now, step);
         }
         while let Some(event) = self.node.role_mut().poll_event() {
-            self.screen.show(now, event, &self.host);
+            match event {
+                Event::Fetch(fetch) => self.fetch(&fetch),
+                event => self.screen.show(now, event, &self.host),
+            }
         }
+    }
+
+    fn fetch(&self, fetch: &Fetch) {
+        let url = match self.edge.as_ref().filter(|_| fetch.server == Server::Edge) {
+            Some(edge) => format!("{edge}{}", fetch.name),
+            None => format!("//{}{}", self.trackers[0].authority, fetch.name),
+        };
+        let timeout_ms = FETCH_TIMEOUT.as_millis() as u32;
+        self.host.fetch(fetch.id, &url, fetch.range_header(), Fetch::MAX_BODY_LEN, timeout_ms);
     }
 
     fn take_step(&mut self, now: Instant, step: Step) {

@@ -3,7 +3,7 @@
 import { readFileSync, readdirSync, readlinkSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { launch, newProfile, open, read } from "./browser.js";
-import { FRAMES_PER_S } from "./clip.js";
+import { ageOf } from "./clip.js";
 
 export const LOSS = 0.05;
 /** A server's link: no limit of its own, and near the middle of the network. */
@@ -85,7 +85,7 @@ export function summarise(visits, began) {
   const spells = visits.flatMap(({ sightings, closedAt }) =>
     sightings.map(({ at, frame }, index) => {
       const until = sightings[index + 1]?.at ?? closedAt;
-      return { ms: until - at, age: (until - began) / 1000 - frame / FRAMES_PER_S };
+      return { ms: until - at, age: ageOf({ at: until, frame }, began) };
     }),
   );
   const stalls = spells.filter(({ ms }) => ms > STALL_MS);

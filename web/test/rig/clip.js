@@ -13,6 +13,9 @@ export const RECENT_FFMPEG = here("../../../target/tools/ffmpeg");
 const VIDEO_PID = 0x100;
 const TS_PACKET = 188;
 
+/** How many seconds ago the origin was given the frame that a page has shown. */
+export const ageOf = ({ at, frame }, began) => (at - began) / 1000 - frame / FRAMES_PER_S;
+
 function encode(path, seconds, keyframeSeconds) {
   const bit = (index) =>
     `drawbox=x=iw*${index}/${BARCODE_BITS}:y=ih-16:w=iw/${BARCODE_BITS}:h=16:c=white:t=fill` +

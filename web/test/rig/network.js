@@ -40,7 +40,7 @@ export class Network {
   #hosts = 0;
   #cleanUps = [];
 
-  /** `link` may have `kbps` up, `delay_ms` each way, `loss`, and `filters` like a home router's. */
+  /** `link` may have `kbps` up, `delay_ms` each way, `loss`, `filters` like a home router's, and `blocks_udp`. */
   async addHost(link = {}) {
     // The range set aside for benchmarks, which nodes take for the public internet.
     const ip = `198.18.${++this.#hosts}.2`;

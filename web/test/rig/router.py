@@ -23,12 +23,13 @@ QUEUE_S = 0.2
 
 
 class Host:
-    def __init__(self, pid, ip, kbps=None, delay_ms=0, loss=0, filters=False):
+    def __init__(self, pid, ip, kbps=None, delay_ms=0, loss=0, filters=False, blocks_udp=False):
         self.bytes_per_s = kbps * 125 if kbps else float("inf")
         self.delay_s, self.loss, self.cut = delay_ms / 1000, loss, False
         # Like a home router, it may let in only replies.
         self.sent_to = set() if filters else None
         self.free_at = 0
+        self.blocks_udp = blocks_udp
         self.sent = self.peak = self.in_last_second = 0
         self.last_second = collections.deque()
         self.tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
@@ -75,7 +76,7 @@ class Router:
 
     def forward(self, sender, packet):
         receiver = self.by_ip.get(packet[16:20]) if packet[0] == 0x45 else None
-        if receiver is None:
+        if receiver is None or (sender.blocks_udp and packet[9] == socket.IPPROTO_UDP):
             return
         leaves = sender.send(time.monotonic(), len(packet))
         if sender.sent_to is not None:

@@ -2,11 +2,13 @@
 
 use anyhow::Result;
 use swarmcast_media::Damage;
+use swarmcast_node::gateway::Objects;
 use swarmcast_node::{Driver, WebRtc, clock};
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 use swarmcast_server::{Ingest, Input, Recorder};
 
 use super::dashboard::{Flow, Snapshot};
+use super::edge::EdgeMeter;
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
 use crate::reporter::Reporter;
@@ -22,6 +24,7 @@ pub struct Broadcast {
     ingest: Option<Ingest>,
     recorder: Recorder,
     renewals: Renewals,
+    objects: Objects,
     cap: Rate,
     damage: Damage,
     read_bytes: u64,
@@ -34,7 +37,7 @@ impl Broadcast {
         driver: Driver<Origin, WebRtc>,
         ingest: Ingest,
         recorder: Recorder,
-        renewals: Renewals,
+        (renewals, objects): (Renewals, Objects),
         cap: Rate,
     ) -> Self {
         let (damage, read, sent) = Default::default();
@@ -43,6 +46,7 @@ impl Broadcast {
             ingest: Some(ingest),
             recorder,
             renewals,
+            objects,
             cap,
             damage,
             read_bytes: 0,
@@ -66,7 +70,7 @@ impl Broadcast {
     }
 
     fn serve(&mut self, stop: &Stop, status: &mut Status, reporter: &mut Reporter) -> Result<()> {
-        let mut input = Meter::default();
+        let (mut input, mut edge) = (Meter::default(), EdgeMeter::default());
         while !stop.is_asked() && !self.driver.role().is_done(clock::now()) {
             let more_waiting = self.take_input()?;
             self.exchange()?;
@@ -75,12 +79,17 @@ impl Broadcast {
             self.exchange()?;
             let spare = self.driver.role().spare_egress();
             self.driver.socket_mut().egress().set_stranger_budget(spare);
+            self.objects.follow(self.driver.role().objects());
             self.renewals.report(status);
             reporter.update(
                 status,
                 (self.driver.sent(), self.cap),
                 self.driver.drops(),
-                |elapsed| self.snapshot(input.read(self.read_bytes, elapsed)).reading(),
+                |elapsed| {
+                    let mut reading = self.snapshot(input.read(self.read_bytes, elapsed)).reading();
+                    edge.read(elapsed, self.driver.role(), self.driver.sent(), &mut reading);
+                    reading
+                },
             );
             self.ingest.iter().flat_map(Ingest::notices).for_each(|notice| status.note(notice));
             status.update(|elapsed| self.describe(elapsed));

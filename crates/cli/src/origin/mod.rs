@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod dashboard;
+mod edge;
 mod input;
 
 use std::net::{IpAddr, SocketAddr, TcpListener};
@@ -66,6 +67,8 @@ pub struct Args {
     #[command(flatten)]
     browsers: browsers::Args,
     #[command(flatten)]
+    edge: edge::Args,
+    #[command(flatten)]
     tickets: ticket::PolicyArgs,
     #[command(flatten)]
     dashboard: dashboard::Args,
@@ -90,6 +93,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let ingest = input::start(&args.input, &args.data, host, stdin, &mut socket, &status)?;
 
+    let objects = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
     let stop = Stop::on_signals()?;
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
     let started = clock::now();
@@ -119,10 +123,13 @@ pub fn run(args: &Args) -> Result<()> {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
     let recorder = Recorder::start(log, socket.beneath().waker());
-    let renewals = args.browsers.open(&mut socket, &link.origin, &link, &status)?;
-    let origin = Origin::new(config, started).with_input_since(ingest.earliest());
+    let renewals =
+        args.browsers.open(&mut socket, &link.origin, (&link, Some(objects.clone())), &status)?;
+    let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
+    origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
-    Broadcast::new(driver, ingest, recorder, renewals, args.cap).run(&stop, status, reporter)
+    Broadcast::new(driver, ingest, recorder, (renewals, objects), args.cap)
+        .run(&stop, status, reporter)
 }
 
 /// A key is made only for a new stream: beside a log, a missing key is a mistake.
@@ -171,8 +178,15 @@ fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<Stream
         Some((host, _)) => format!("{host}:{}", bound.port()),
     };
     let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
-    let text =
-        StreamUrl { standby: None, stream, origin, trackers, paid, edge: None, ticket: None }
-            .to_string();
+    let text = StreamUrl {
+        standby: None,
+        stream,
+        origin,
+        trackers,
+        paid,
+        edge: args.edge.edge.clone(),
+        ticket: None,
+    }
+    .to_string();
     text.parse().map_err(|error| anyhow!("check --advertise and --tracker: {error}"))
 }

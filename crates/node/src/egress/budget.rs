@@ -22,7 +22,9 @@ const PREFIX_WEIGHT: f64 = 1.0 / 8.0;
 /// A kind of traffic that strangers can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Class {
-    /// The player's files.
+    /// Objects for the broadcaster's own cache. It is no stranger, so only the stream comes before it.
+    Edge,
+    /// The player's files, and objects.
     Download,
     /// All else on a TCP connection, and the offers and answers that it has us relay.
     Signalling,
@@ -43,6 +45,7 @@ impl Class {
     /// A prefix that is busy downloading can still signal.
     fn ceiling(self) -> f64 {
         match self {
+            Self::Edge => f64::INFINITY,
             Self::Unconnected => 0.3,
             Self::Tracker => 0.5,
             Self::Download => 0.8,
@@ -148,6 +151,9 @@ impl Budget {
     }
 
     pub fn spend(&mut self, now: Instant, account: Account, bytes: usize) {
+        if account.class == Class::Edge {
+            return;
+        }
         self.bucket.take(now, bytes);
         self.classes[account.class as usize].add(now, bytes);
         self.count_against_prefix(now, account, bytes);

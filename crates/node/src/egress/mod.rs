@@ -69,7 +69,7 @@ impl Limits {
 
     fn allows(&mut self, now: Instant, account: Account, bytes: usize) -> bool {
         let load = self.strangers.load(now, account);
-        self.strangers.allows(now, load, bytes)
+        (account.class == Class::Edge || self.strangers.allows(now, load, bytes))
             && self.total.has(now, bytes, STREAM_FLOOR + load / 2.0)
     }
 }

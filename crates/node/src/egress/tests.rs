@@ -44,6 +44,13 @@ fn the_stream_comes_first() {
 }
 
 #[test]
+fn the_edge_is_filled_in_full_whatever_strangers_ask_for() {
+    let flood = |prefix| (from(Class::Download, prefix), 20_000);
+    let got = granted([flood(1), flood(2), flood(3), (None, 7_000), (from(Class::Edge, 1), 2_500)]);
+    assert_eq!(got[3..], [7_000, 2_500]);
+}
+
+#[test]
 fn a_prefix_may_use_most_of_the_budget_but_only_what_lighter_ones_leave() {
     let flood = (from(Class::Signalling, 1), 20_000);
     assert!(granted([flood])[0] > 3_900);

@@ -1,5 +1,6 @@
 //! Where a tab first reaches a tracker: a WebSocket, with or without TLS, on threads of their own.
 
+mod objects;
 mod page;
 mod tls;
 mod websocket;
@@ -13,12 +14,14 @@ use std::time::Duration;
 
 use http_body_util::Full;
 use hyper::body::{Bytes, Incoming};
-use hyper::{Method, StatusCode, header};
+use hyper::{HeaderMap, Method, StatusCode, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use swarmcast_proto::edge::ObjectName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
+pub use self::objects::Objects;
 pub use self::page::Page;
 pub use self::tls::Tls;
 pub(crate) use self::websocket::WebSockets;
@@ -31,8 +34,8 @@ const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// Encrypted bytes that may wait for the budget. The default of 64 KiB would be most of the
 /// memory that a stalled download holds.
 const TLS_BUFFER_BYTES: usize = 8 << 10;
-/// A connection outlasts a file just long enough for the page to ask for the next.
-const IDLE_TIMEOUT: Duration = Duration::from_millis(800);
+/// A connection outlasts a response just long enough for the stream's next object to be asked for.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// For the first byte, a TLS handshake or a tab's secret.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least that an honest connection costs, in bytes for each second that it is open. A cap can
@@ -53,23 +56,26 @@ pub struct GatewayConfig {
     pub tls: Option<Tls>,
     /// With this, it serves the player too.
     pub page: Option<Page>,
+    /// With this, it serves the stream as objects too.
+    pub objects: Option<Objects>,
 }
 
 pub(crate) struct Gateway {
     sockets: WebSockets,
     tls: Option<Tls>,
     page: Option<Page>,
+    objects: Option<Objects>,
 }
 
 impl Gateway {
     /// Serves until the process ends, sending within `egress` and waking the `driver` for datagrams.
     pub fn start(
-        GatewayConfig { listener, tls, page, .. }: GatewayConfig,
+        GatewayConfig { listener, tls, page, objects, .. }: GatewayConfig,
         egress: Egress,
         driver: Waker,
     ) -> io::Result<WebSockets> {
         let sockets = WebSockets::new(driver);
-        let gateway = Arc::new(Self { sockets: sockets.clone(), tls, page });
+        let gateway = Arc::new(Self { sockets: sockets.clone(), tls, page, objects });
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
         let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
@@ -103,12 +109,18 @@ impl Gateway {
             let response = match (request.method(), request.uri().path()) {
                 (&Method::GET, _) if is_signalling => websocket::accept(&request)
                     .inspect(|_| *upgrade.lock() = Some(hyper::upgrade::on(&mut request))),
+                (&Method::GET | &Method::HEAD, path) if path.starts_with(ObjectName::PREFIX) => {
+                    self.object(path, request.headers(), connection).await
+                }
                 (&Method::GET | &Method::HEAD, path) => self.file(path),
                 _ => Err(StatusCode::NOT_FOUND),
             };
             let mut response = response.unwrap_or_else(|status| {
                 let mut refusal = Response::default();
                 *refusal.status_mut() = status;
+                // What is not there yet may be there in a moment.
+                let no_store = header::HeaderValue::from_static("no-store");
+                refusal.headers_mut().insert(header::CACHE_CONTROL, no_store);
                 refusal
             });
             let anyone = header::HeaderValue::from_static("*");
@@ -131,6 +143,22 @@ impl Gateway {
         connection.extend_life();
         self.sockets.serve(stream, connection).await;
         Ok(())
+    }
+
+    async fn object(
+        &self,
+        path: &str,
+        headers: &HeaderMap,
+        connection: &Connection,
+    ) -> Result<Response, StatusCode> {
+        let objects = self.objects.as_ref().ok_or(StatusCode::NOT_FOUND)?;
+        if objects.is_from_edge(headers) {
+            connection.set_class(Class::Edge);
+        }
+        let response = objects.get(path, headers).await?;
+        // Only those with a lease know its name, and they will go on asking.
+        connection.extend_life();
+        Ok(response)
     }
 
     fn file(&self, path: &str) -> Result<Response, StatusCode> {

@@ -168,7 +168,7 @@ impl Connection {
         let mut counts = self.counts.lock();
         let segment = &bytes[..bytes.len().min(SEGMENT_BYTES / counts.mss * counts.mss)];
         let (cost, class) = (counts.ip_bytes(segment.len()), counts.class);
-        let is_paid = self.shared.has_window(self.prefix)
+        let is_paid = (class == Class::Edge || self.shared.has_window(self.prefix))
             && egress.admit(now, Account { class, prefix: self.prefix }, cost)
             && egress.take(now, cost);
         if !is_paid {

@@ -40,6 +40,8 @@ function listItem(text, className = "") {
 
 function drawPanel(panel, view) {
   const section = byId(panel.id);
+  section.hidden = panel.isShown?.(view.readings.at(-1)) === false;
+  if (section.hidden) return;
   const reading = view.pointed || view.readings.at(-1);
   const text = ({ read }) => (read(reading) === null ? "–" : panel.format(read(reading)));
   section.querySelector("strong").textContent = panel.headline?.(reading) ?? text(panel.lines[0]);

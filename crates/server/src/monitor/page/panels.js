@@ -99,6 +99,28 @@ export const panels = [
     ],
   },
   {
+    id: "edge",
+    title: "Edge",
+    format: rate,
+    least: 4e6,
+    isShown: (it) => "edge_budget_bytes_per_second" in it,
+    aside: (it) =>
+      `to ${several(it.edge_viewers, "viewer")}` +
+      (it.offload_ratio === null ? "" : `; the swarm carries ${percent(it.offload_ratio)}`),
+    lines: [
+      { name: "Drawn", colour: "blue", read: (it) => bits(it.edge_bytes_per_second) },
+      { name: "No path", colour: "violet", read: (it) => bits(it.edge_no_path_bytes_per_second) },
+      { name: "Starts", colour: "green", read: (it) => bits(it.edge_start_bytes_per_second) },
+      { name: "Repairs", colour: "amber", read: (it) => bits(it.edge_repair_bytes_per_second) },
+      {
+        name: "Budget",
+        colour: "grey",
+        limit: true,
+        read: (it) => bits(it.edge_budget_bytes_per_second),
+      },
+    ],
+  },
+  {
     id: "input",
     title: "Input",
     format: rate,

@@ -1,0 +1,177 @@
+//! The origin's edge: its flags, the files that set a cache up, and its figures.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use swarmcast_node::gateway::Objects;
+use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server};
+use swarmcast_proto::{Origin, Params, Rate, SigningKey, StreamUrl, TimeDelta};
+use swarmcast_server::monitor::{Figure, Reading, Warning};
+
+use crate::quantity::{megabits, parse_rate};
+use crate::reporter::rate;
+use crate::status::{Meter, Status};
+
+const KEY_FILE: &str = "edge-key";
+const NGINX_FILE: &str = "edge-nginx.conf";
+const NGINX_TEMPLATE: &str = include_str!("../../../../deploy/nginx/edge.conf");
+/// Of the requests that ten seconds of the budget allow, nginx takes this share at once. Viewers all
+/// ask for an object as soon as it is made.
+const BURST_SHARE: f64 = 0.08;
+/// Viewers say what they have drawn when they renew a lease, so rates are taken over longer than one.
+const RATE_WINDOW: TimeDelta = TimeDelta::secs(30);
+
+#[derive(clap::Args)]
+#[group(id = "edge_args")]
+pub struct Args {
+    /// An HTTP cache or CDN in front of this origin, for those whom the swarm does not reach in time
+    #[arg(long, value_name = "URL", requires = "edge_budget", value_parser = StreamUrl::parse_edge)]
+    pub edge: Option<String>,
+    /// The most that viewers will draw from the edge in any ten seconds, in kbit, Mbit or Gbit
+    #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_rate)]
+    pub edge_budget: Option<Rate>,
+}
+
+/// Writes what a cache needs to know, if an edge is named.
+pub fn prepare(
+    args: &Args,
+    key: &SigningKey,
+    (folder, link): (&Path, &StreamUrl),
+    status: &Status,
+) -> Result<Objects> {
+    // It follows from the stream's key, so a standby or a restart needs no change at the cache.
+    let secret = blake3::derive_key("swarmcast edge key", &key.sign(b"edge key"));
+    let secret = hex::encode(&secret[..16]);
+    if let Some((url, budget)) = args.edge.as_ref().zip(args.edge_budget) {
+        write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
+        write_secret(&folder.join(NGINX_FILE), &nginx_config(url, budget, &link.origin, &secret))?;
+        status.note(format!(
+            "Viewers will draw at most {} from {url}. For nginx there, use {}",
+            megabits(budget),
+            folder.join(NGINX_FILE).display()
+        ));
+    }
+    Ok(Objects::new(&secret))
+}
+
+fn write_secret(path: &Path, text: &str) -> Result<()> {
+    let mut options = OpenOptions::new();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    let file = options.write(true).create(true).truncate(true).open(path);
+    file.and_then(|mut it| it.write_all(text.as_bytes()))
+        .with_context(|| path.display().to_string())
+}
+
+fn nginx_config(url: &str, budget: Rate, origin: &str, secret: &str) -> String {
+    let (scheme, rest) = url.split_once("://").unwrap_or_default();
+    let (authority, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
+    let port = authority.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    let port: u16 = port.unwrap_or(if scheme == "https" { 443 } else { 80 });
+    let cost = Fetch::MAX_BODY_LEN as f64 * Params::DEFAULT.edge.overhead;
+    let requests = budget.bytes_in(TimeDelta::secs(10)) as f64 / cost;
+    let (burst, per_minute) = (requests * BURST_SHARE, requests * (1.0 - BURST_SHARE) * 6.0);
+    // Even under a small budget, one address must have room for one viewer's start.
+    let whole = |number: f64, least: f64| number.max(least).floor().to_string();
+    let values = [
+        ("requests_per_minute", whole(per_minute, 1.0)),
+        ("requests_per_minute_each", whole(per_minute / 3.0, 200.0)),
+        ("burst", whole(burst - 1.0, 1.0)),
+        ("burst_each", whole(burst / 3.0, 10.0)),
+        ("origin", origin.into()),
+        ("port", port.to_string()),
+        ("path", path.into()),
+        ("key", secret.into()),
+    ];
+    let fill =
+        |text: String, (name, value): (_, String)| text.replace(&format!("{{{{{name}}}}}"), &value);
+    values.into_iter().fold(NGINX_TEMPLATE.to_owned(), fill)
+}
+
+/// Turns the origin's counts into rates.
+#[derive(Default)]
+pub struct EdgeMeter {
+    last: EdgeStats,
+    sent: Meter,
+    /// In bytes a second, by purpose.
+    rates: [f64; Purpose::ALL.len()],
+}
+
+impl EdgeMeter {
+    /// Adds the edge's figures and warning to `reading`. The origin has `sent` this much in all.
+    pub fn read(&mut self, elapsed: TimeDelta, origin: &Origin, sent: u64, reading: &mut Reading) {
+        let [edge, own] = [Server::Edge, Server::Origin].map(|server| origin.edge_stats(server));
+        let before = std::mem::replace(&mut self.last, edge);
+        let kept = (-elapsed.as_secs_f64() / RATE_WINDOW.as_secs_f64()).exp();
+        for (index, rate) in self.rates.iter_mut().enumerate() {
+            let bytes = edge.drawn[index].saturating_sub(before.drawn[index]);
+            *rate = *rate * kept + bytes as f64 / RATE_WINDOW.as_secs_f64();
+        }
+        let [repair, no_path, start] = self.rates.map(|rate| Rate::bytes_per_sec(rate as u64));
+        let (drawn, egress) = (repair + no_path + start, self.sent.read(sent, elapsed));
+        // Those with no path are in no swarm, and are taken to play the best rendition.
+        let outside =
+            [edge, own].map(|it| it.leases[Purpose::NoPath as usize] as usize).iter().sum();
+        let viewers = std::iter::once(outside).chain(std::iter::repeat(0));
+        let played = origin.renditions().into_iter().zip(viewers);
+        let played: Rate = played
+            .map(|((it, swarm), more)| it.bitrate.scaled((swarm.watching + more) as f64))
+            .sum();
+        let offload =
+            (played > Rate::ZERO).then(|| (1.0 - (egress + drawn).ratio(played)).max(0.0));
+        let count = |name, help, count: u64| Figure::new(name, help, count as f64);
+        let refused = |it: &EdgeStats| {
+            it.refused[Purpose::Repair as usize] + it.refused[Purpose::NoPath as usize]
+        };
+        reading.figures.extend([
+            Figure::new(
+                "offload_ratio",
+                "What viewers play that the origin and edge did not send",
+                offload,
+            ),
+            count(
+                "http_viewers",
+                "Viewers fetching from the origin's own port",
+                own.leases.iter().sum::<u32>().into(),
+            ),
+        ]);
+        if edge.budget > Rate::ZERO {
+            reading.figures.extend([
+                rate("edge_budget_bytes_per_second", "The most that viewers may draw", edge.budget),
+                rate(
+                    "edge_granted_bytes_per_second",
+                    "The most that their leases allow",
+                    edge.granted,
+                ),
+                rate("edge_bytes_per_second", "What they say that they draw", drawn),
+                rate("edge_repair_bytes_per_second", "Of that, for repairs", repair),
+                rate("edge_no_path_bytes_per_second", "For viewers with no other path", no_path),
+                rate("edge_start_bytes_per_second", "For quick starts", start),
+                count(
+                    "edge_bytes_total",
+                    "What they say that they have drawn",
+                    edge.drawn.iter().sum(),
+                ),
+                count(
+                    "edge_viewers",
+                    "Viewers who hold a lease",
+                    edge.leases.iter().sum::<u32>().into(),
+                ),
+                count(
+                    "edge_refusals_total",
+                    "Leases refused, other than for quick starts",
+                    refused(&edge),
+                ),
+            ]);
+        }
+        let warning = (refused(&edge) > refused(&before)).then(|| Warning {
+            code: "edge_budget_spent",
+            text:
+                "The edge's budget is spent, and viewers are waiting for it. Raise --edge-budget."
+                    .into(),
+        });
+        reading.warnings.extend(warning);
+    }
+}

@@ -1,0 +1,80 @@
+//! Serving the stream as immutable objects, to a cache or straight to viewers.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use hyper::body::Bytes;
+use hyper::{HeaderMap, StatusCode, header};
+use swarmcast_proto::edge::{HOLD_TIME, Lookup, ObjectName, ObjectStore};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::Response;
+
+/// The header in which a cache shows that it is the broadcaster's.
+const KEY_HEADER: &str = "swarmcast-edge-key";
+const HOLD: Duration = Duration::from_micros(HOLD_TIME.as_micros() as u64);
+
+/// The origin's objects, as its gateway sees them. Clones share them.
+#[derive(Clone)]
+pub struct Objects {
+    store: watch::Sender<ObjectStore>,
+    /// Hashes compare in constant time.
+    edge_key: blake3::Hash,
+}
+
+impl Objects {
+    /// None yet. A cache that shows `edge_key` is served ahead of strangers.
+    pub fn new(edge_key: &str) -> Self {
+        Self { store: watch::Sender::default(), edge_key: blake3::hash(edge_key.as_bytes()) }
+    }
+
+    /// Takes a copy of `store`, if it has changed.
+    pub fn follow(&self, store: &ObjectStore) {
+        if self.store.borrow().version() != store.version() {
+            self.store.send_replace(store.clone());
+        }
+    }
+
+    pub(super) fn is_from_edge(&self, headers: &HeaderMap) -> bool {
+        headers.get(KEY_HEADER).is_some_and(|key| blake3::hash(key.as_bytes()) == self.edge_key)
+    }
+
+    pub(super) async fn get(
+        &self,
+        path: &str,
+        headers: &HeaderMap,
+    ) -> Result<Response, StatusCode> {
+        let name: ObjectName = path.parse().map_err(|_| StatusCode::NOT_FOUND)?;
+        let mut store = self.store.subscribe();
+        let _ = timeout(HOLD, store.wait_for(|store| store.get(&name) != Lookup::Soon)).await;
+        let object = match store.borrow().get(&name) {
+            Lookup::Found(object) => Bytes::from_owner(object),
+            Lookup::Soon | Lookup::NotYet => return Err(StatusCode::NOT_FOUND),
+            Lookup::Gone => return Err(StatusCode::GONE),
+        };
+        let response = hyper::Response::builder()
+            .header(header::CONTENT_TYPE, "application/octet-stream")
+            .header(header::CACHE_CONTROL, "public, max-age=60, immutable")
+            .header(header::ACCEPT_RANGES, "bytes");
+        let response = match byte_range(headers, object.len()) {
+            None => response.body(object.into()),
+            Some(range) if range.is_empty() => return Err(StatusCode::RANGE_NOT_SATISFIABLE),
+            Some(Range { start, end }) => response
+                .status(StatusCode::PARTIAL_CONTENT)
+                .header(
+                    header::CONTENT_RANGE,
+                    format!("bytes {start}-{}/{}", end - 1, object.len()),
+                )
+                .body(object.slice(start..end).into()),
+        };
+        response.map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+    }
+}
+
+/// The one range that viewers ask for, within `len`. Any other form is ignored, as RFC 9110 allows.
+fn byte_range(headers: &HeaderMap, len: usize) -> Option<Range<usize>> {
+    let range = headers.get(header::RANGE)?.to_str().ok()?;
+    let (first, last) = range.strip_prefix("bytes=")?.split_once('-')?;
+    Some(first.parse().ok()?..last.parse::<usize>().ok()?.saturating_add(1).min(len))
+}

@@ -1,0 +1,107 @@
+//! Makes a viewer's fetches, over connections that are kept for the next.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::body::Bytes;
+use hyper::client::conn::http1::{SendRequest, handshake};
+use hyper::{Request, Uri, header};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response, Server};
+use swarmcast_proto::{StreamUrl, Viewer};
+use tokio::time::timeout;
+
+use super::HttpThread;
+use super::connect::{connect, origin_url};
+
+const TIMEOUT: Duration = Duration::from_micros(FETCH_TIMEOUT.as_micros() as u64);
+
+/// An HTTP client for one viewer.
+pub struct Fetcher {
+    thread: HttpThread,
+    edge: Option<String>,
+    origin: String,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    idle: Mutex<Vec<(Server, SendRequest<Empty<Bytes>>)>>,
+    ended: Mutex<Vec<(u32, Response)>>,
+    driver: Waker,
+}
+
+impl Fetcher {
+    /// It wakes the `driver` whenever a fetch ends.
+    pub fn new(link: &StreamUrl, thread: HttpThread, driver: Waker) -> Self {
+        let shared = Arc::new(Shared { idle: Mutex::default(), ended: Mutex::default(), driver });
+        Self { thread, edge: link.edge.clone(), origin: origin_url(&link.origin), shared }
+    }
+
+    /// What to tell the viewer.
+    pub fn sources(&self) -> HttpSources {
+        if self.edge.is_some() { HttpSources::Edge } else { HttpSources::Origin }
+    }
+
+    /// Begins one.
+    pub fn fetch(&self, fetch: Fetch) {
+        let edge = self.edge.as_ref().filter(|_| fetch.server == Server::Edge);
+        let url = format!("{}{}", edge.unwrap_or(&self.origin), fetch.name);
+        let shared = self.shared.clone();
+        self.thread.spawn(async move {
+            let outcome = timeout(TIMEOUT, shared.get(&url, &fetch)).await;
+            let response = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            let response = response.inspect_err(|error| tracing::debug!("A fetch failed: {error}"));
+            shared.ended.lock().push((fetch.id, response.unwrap_or_default()));
+            shared.driver.wake_by_ref();
+        });
+    }
+
+    /// Hands over those that have ended.
+    pub fn deliver(&self, viewer: &mut Viewer) {
+        self.shared
+            .ended
+            .lock()
+            .drain(..)
+            .for_each(|(id, response)| viewer.on_fetched(id, response));
+    }
+}
+
+impl Shared {
+    async fn get(
+        &self,
+        url: &str,
+        fetch: &Fetch,
+    ) -> Result<Response, Box<dyn Error + Send + Sync>> {
+        let url: Uri = url.parse()?;
+        let mut connection = match self.take_idle(fetch.server) {
+            Some(connection) => connection,
+            None => {
+                let (connection, task) = handshake(TokioIo::new(connect(&url).await?)).await?;
+                tokio::spawn(task);
+                connection
+            }
+        };
+        let host = url.authority().map_or("", |authority| authority.as_str());
+        let request = Request::get(url.path()).header(header::HOST, host);
+        let request = fetch
+            .range_header()
+            .into_iter()
+            .fold(request, |it, range| it.header(header::RANGE, range));
+        connection.ready().await?;
+        let (head, body) = connection.send_request(request.body(Empty::new())?).await?.into_parts();
+        let body = Limited::new(body, Fetch::MAX_BODY_LEN).collect().await?.to_bytes().into();
+        self.idle.lock().push((fetch.server, connection));
+        Ok(Response { status: head.status.as_u16(), body })
+    }
+
+    fn take_idle(&self, server: Server) -> Option<SendRequest<Empty<Bytes>>> {
+        let mut idle = self.idle.lock();
+        idle.retain(|(_, connection)| !connection.is_closed());
+        let index = idle.iter().rposition(|(to, _)| *to == server)?;
+        Some(idle.remove(index).1)
+    }
+}

@@ -1,0 +1,47 @@
+//! A viewer's ways round the swarm: fetching objects, and reaching the origin where UDP is blocked.
+//!
+//! Both run on one thread, which is started only when either is first needed.
+
+mod connect;
+mod fetcher;
+mod tunnel;
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use tokio::runtime::{Builder, Runtime};
+
+pub use self::fetcher::Fetcher;
+pub use self::tunnel::Tunnelled;
+
+/// Clones share the thread, which ends with the last of them.
+#[derive(Clone, Default)]
+pub struct HttpThread(Arc<OnceLock<io::Result<Detached>>>);
+
+/// A runtime that is not waited for when it is dropped, since it may be looking up a name.
+struct Detached(Option<Runtime>);
+
+impl Drop for Detached {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl HttpThread {
+    /// If the thread cannot be started, `task` is dropped.
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let start = || {
+            let mut builder = Builder::new_multi_thread();
+            builder
+                .worker_threads(1)
+                .thread_name("http")
+                .enable_all()
+                .build()
+                .map(Some)
+                .map(Detached)
+        };
+        if let Ok(Detached(Some(runtime))) = self.0.get_or_init(start) {
+            runtime.spawn(task);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+//! Reaching the origin's tracker by WebSocket, as a tab does, from a network that blocks UDP.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Duration;
+
+use futures_util::future::{Either, select};
+use futures_util::{SinkExt, StreamExt};
+use parking_lot::Mutex;
+use swarmcast_proto::connection::{Transmit, unconnected_payload};
+use swarmcast_proto::webrtc::{SocketAction, TabSecret, TrackerSocket, UDP_PATIENCE};
+use swarmcast_proto::{Instant, StreamUrl};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_tungstenite::client_async_with_config;
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+
+use super::HttpThread;
+use super::connect::{connect, origin_url};
+use crate::{Socket, clock, fresh_seed};
+
+const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_DATAGRAM_BYTES: usize = 1_500;
+/// Datagrams that may wait in each direction. More are dropped.
+const MAX_QUEUED: usize = 64;
+
+/// A socket that falls back on TCP for the origin's tracker, for as long as no datagram has ever come.
+pub struct Tunnelled<S> {
+    socket: S,
+    thread: HttpThread,
+    driver: Waker,
+    origin: (SocketAddr, String),
+    secret: TabSecret,
+    /// Never, once UDP has been seen to work.
+    falls_back: Instant,
+    state: TrackerSocket,
+    /// Dropping it closes the WebSocket.
+    link: Option<Link>,
+}
+
+struct Link {
+    outgoing: mpsc::Sender<Vec<u8>>,
+    incoming: Arc<Mutex<Vec<Vec<u8>>>>,
+}
+
+impl<S> Tunnelled<S> {
+    /// The viewer knows the link's origin as `origin`.
+    pub fn new(
+        socket: S,
+        (link, origin): (&StreamUrl, SocketAddr),
+        thread: HttpThread,
+        driver: Waker,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            socket,
+            thread,
+            driver,
+            origin: (origin, origin_url(&link.origin)),
+            secret: *fresh_seed()?.first_chunk().expect("a seed has 32 bytes"),
+            falls_back: clock::now() + UDP_PATIENCE,
+            state: TrackerSocket::default(),
+            link: None,
+        })
+    }
+
+    /// The socket beneath.
+    pub fn beneath(&mut self) -> &mut S {
+        &mut self.socket
+    }
+
+    fn send_by_tcp(&mut self, now: Instant, datagram: &[u8]) {
+        if self.link.as_ref().is_some_and(|link| link.outgoing.is_closed()) {
+            self.link = None;
+            self.state.on_closed(now);
+        }
+        if self.state.on_send(now, datagram) == SocketAction::Open {
+            self.open();
+            // What is written meanwhile waits its turn, so it can count as open from now.
+            self.state.on_open(now);
+        }
+        self.link.iter().for_each(|link| _ = link.outgoing.try_send(datagram.to_vec()));
+    }
+
+    fn open(&mut self) {
+        let (outgoing, queue) = mpsc::channel(MAX_QUEUED);
+        let _ = outgoing.try_send(self.secret.to_vec());
+        let (incoming, driver) = (Arc::<Mutex<Vec<_>>>::default(), self.driver.clone());
+        self.link = Some(Link { outgoing, incoming: incoming.clone() });
+        let deliver = move |datagram| {
+            let mut incoming = incoming.lock();
+            if incoming.len() < MAX_QUEUED {
+                incoming.push(datagram);
+            }
+            driver.wake_by_ref();
+        };
+        let url = self.origin.1.clone();
+        self.thread.spawn(async move { _ = carry(&url, queue, deliver).await });
+    }
+}
+
+/// Runs one WebSocket, until it fails or `queue` is closed.
+async fn carry(
+    origin: &str,
+    mut queue: mpsc::Receiver<Vec<u8>>,
+    deliver: impl Fn(Vec<u8>),
+) -> Option<()> {
+    let open = async {
+        let stream = connect(&origin.parse().ok()?).await.ok()?;
+        let config = WebSocketConfig::default().max_message_size(Some(MAX_DATAGRAM_BYTES));
+        let config = config.max_frame_size(Some(MAX_DATAGRAM_BYTES));
+        let url = format!("{}/signal", origin.replacen("http", "ws", 1));
+        client_async_with_config(url, stream, Some(config)).await.ok()
+    };
+    let (mut socket, _) = timeout(OPEN_TIMEOUT, open).await.ok()??;
+    loop {
+        let datagram = match select(pin!(queue.recv()), socket.next()).await {
+            Either::Left((datagram, _)) => datagram?,
+            Either::Right((message, _)) => {
+                deliver(message?.ok()?.into_data().into());
+                continue;
+            }
+        };
+        timeout(OPEN_TIMEOUT, socket.send(Message::binary(datagram))).await.ok()?.ok()?;
+    }
+}
+
+impl<S: Socket> Socket for Tunnelled<S> {
+    fn wait(&mut self, timeout: Duration) -> io::Result<()> {
+        self.socket.wait(timeout)
+    }
+
+    fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
+        self.socket.receive(|from, datagram| {
+            if from == self.origin.0 {
+                (self.falls_back, self.link) = (Instant::NEVER, None);
+            }
+            deliver(from, datagram);
+        })?;
+        let Some(link) = &self.link else { return Ok(()) };
+        let (now, arrivals) = (clock::now(), std::mem::take(&mut *link.incoming.lock()));
+        for mut datagram in arrivals.into_iter().filter(|it| unconnected_payload(it).is_some()) {
+            self.state.on_message(now, &datagram);
+            deliver(self.origin.0, &mut datagram);
+        }
+        if self.state.poll_close(now) {
+            self.link = None;
+        }
+        Ok(())
+    }
+
+    fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
+        if self.falls_back == Instant::NEVER {
+            return self.socket.send(datagrams);
+        }
+        let (now, datagrams) = (clock::now(), datagrams.collect::<Vec<_>>());
+        for Transmit { to, datagram, .. } in &datagrams {
+            if now >= self.falls_back
+                && *to == self.origin.0
+                && unconnected_payload(datagram).is_some()
+            {
+                self.send_by_tcp(now, datagram);
+            }
+        }
+        self.socket.send(datagrams.into_iter());
+    }
+
+    fn introduce(&mut self, tab: SocketAddr, by: SocketAddr) {
+        self.socket.introduce(tab, by);
+    }
+
+    fn take_overhead(&mut self) -> u64 {
+        self.socket.take_overhead()
+    }
+}

@@ -1,0 +1,41 @@
+// Fetching the stream's objects, from an edge or from the origin. The core decides what and when.
+
+const FAILED = [0, new Uint8Array()];
+
+/** Opens a connection to the link's edge, if it has one, while the origin is being asked for a lease. */
+export function preconnectEdge(link) {
+  const [, href] = /[?&]edge=(https?:[^&]+)/.exec(link) ?? [];
+  if (!href) return;
+  const hint = { rel: "preconnect", href, crossOrigin: "anonymous" };
+  const element = document.head.appendChild(Object.assign(document.createElement("link"), hint));
+  setTimeout(() => element.remove(), 3000);
+}
+
+/** Resolves to the status and the body. The status is 0 if it failed, or took or brought too much. */
+export async function fetchObject(url, range, mostBytes, timeoutMs) {
+  const aborter = new AbortController();
+  const timer = setTimeout(() => aborter.abort(), timeoutMs);
+  try {
+    // The browser's own cache would keep a corrupt copy, and write the whole stream to disk.
+    const response = await fetch(url, {
+      headers: range ? { Range: range } : {},
+      cache: "no-store",
+      credentials: "omit",
+      referrerPolicy: "no-referrer",
+      signal: aborter.signal,
+    });
+    const [body, reader] = [new Uint8Array(mostBytes), response.body.getReader()];
+    for (let length = 0; ;) {
+      const { done, value } = await reader.read();
+      if (done) return [response.status, body.subarray(0, length)];
+      // It throws if there is no room.
+      body.set(value, length);
+      length += value.length;
+    }
+  } catch {
+    aborter.abort();
+    return FAILED;
+  } finally {
+    clearTimeout(timer);
+  }
+}

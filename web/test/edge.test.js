@@ -1,0 +1,183 @@
+// Viewers whose networks let out only TCP, and a real nginx with the shipped configuration.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, readdirSync, statSync, writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { DIST, SWARMCAST, scratchFolder } from "./rig/broadcast.js";
+import { read, until } from "./rig/browser.js";
+import { ageOf } from "./rig/clip.js";
+import { Nginx } from "./rig/nginx.js";
+import { Stage, expectMotion } from "./rig/stage.js";
+
+const OFFICE = { blocks_udp: true };
+const BUDGET_MBIT = 30;
+
+/** An origin that is too small to serve objects itself, behind the edge that it asks for. */
+async function broadcast(stage) {
+  const host = await stage.host();
+  const edge = ["--edge", `http://${host.ip}:8080/live`, "--edge-budget", `${BUDGET_MBIT}Mbit`];
+  const origin = await stage.origin("--cap", "5Mbit", ...edge);
+  const nginx = await Nginx.start(host, readFileSync(`${origin.data}/edge-nginx.conf`, "utf8"));
+  return { origin, nginx };
+}
+
+/** Every picture that was seen is under 8 s old, and they came in order. */
+function expectTimely({ sightings }, origin) {
+  const ages = sightings.map((it) => ageOf(it, origin.began));
+  assert(Math.max(...ages) < 8 && Math.min(...ages) > 0, `${ages}`);
+}
+
+function expectBudgetKept(log) {
+  const from = (first) => log.filter(({ at }) => at >= first.at && at <= first.at + 10);
+  const peak = Math.max(...log.map((first) => from(first).reduce((sum, it) => sum + it.bytes, 0)));
+  const share = (peak * 8) / (BUDGET_MBIT * 1e7);
+  assert(share <= 1, `the edge sent ${share} of its budget`);
+  return share;
+}
+
+/** Runs `swarmcast watch`, and returns a function that reads what it has put out. */
+function watch(host, link, env = {}) {
+  const options = { stdio: ["ignore", "pipe", "ignore"], env: { ...process.env, ...env } };
+  const child = host.spawn(
+    SWARMCAST,
+    ["watch", link, "--output", "-", "--no-port-mapping"],
+    options,
+  );
+  const chunks = [];
+  child.stdout.on("data", (chunk) => chunks.push(chunk));
+  return () => Buffer.concat(chunks);
+}
+
+async function expectOutput(output, origin) {
+  const [before, began] = [output().length, Date.now()];
+  while (output().length < before + 500_000) {
+    assert(Date.now() - began < 30_000, "the native viewer plays");
+    await sleep(200);
+  }
+  // A transport packet's counter and time stamps make every run of them unique.
+  const [clip, played] = [Buffer.concat(origin.frames), output()];
+  for (let at = 0; at + 188 <= played.length; at += 188 * 50)
+    assert(clip.includes(played.subarray(at, at + 188)), `byte ${at} is the origin's`);
+}
+
+test("with UDP blocked, tabs and apps play through nginx, and nothing wrong when it fails", async (t) => {
+  const stage = new Stage(t);
+  const { origin, nginx } = await broadcast(stage);
+  const url = `${await stage.site()}/#${origin.link}`;
+  const pages = [await stage.visit(url, OFFICE), await stage.visit(url, OFFICE)];
+  const output = watch(await stage.host(OFFICE), origin.link);
+  const expectAll = () => Promise.all([...pages.map(expectMotion), expectOutput(output, origin)]);
+  await expectAll();
+  await expectAll();
+  assert.equal((await read(pages[0])).state, "live");
+
+  const log = nginx.log();
+  const misses = log.filter((it) => it.cache === "MISS" && it.status < 300).map((it) => it.path);
+  assert.equal(new Set(misses).size, misses.length, "each object came from the origin once");
+  assert(log.filter((it) => it.cache === "HIT").length > misses.length / 2);
+
+  // Each object's last byte is changed as soon as it is in the cache.
+  const spoiled = new Set();
+  const spoiler = setInterval(() => {
+    for (const name of readdirSync(`${nginx.folder}/swarmcast`)) {
+      const path = `${nginx.folder}/swarmcast/${name}`;
+      if (name.includes(".") || spoiled.has(name) || !statSync(path).isFile()) continue;
+      const bytes = readFileSync(path);
+      for (let at = 2_000; at < bytes.length; at += 997) bytes[at] ^= 0xff;
+      writeFileSync(path, bytes, { flag: "r+" });
+      spoiled.add(name);
+    }
+  }, 2);
+  await sleep(5_000);
+  clearInterval(spoiler);
+  const refetched = nginx
+    .log()
+    .slice(log.length)
+    .map((it) => it.path);
+  const times = refetched.map((path) => refetched.filter((it) => it === path).length);
+  assert(Math.max(...times) > 2 * 3, "the three viewers rejected what was spoiled");
+  await expectAll();
+
+  await nginx.kill();
+  await Promise.all(pages.map((page) => until(page, (it) => it.state !== "live")));
+  await nginx.resume();
+  await expectAll();
+
+  for (const page of pages) expectTimely(await read(page), origin);
+  expectBudgetKept(nginx.log());
+  assert((await origin.host.traffic()).peak <= 5e6 / 8);
+});
+
+test("nginx holds to the budget viewers who ignore it, and strangers get nothing", async (t) => {
+  const stage = new Stage(t);
+  const { origin, nginx } = await broadcast(stage);
+  await expectOutput(watch(await stage.host(OFFICE), origin.link), origin);
+  const base = `http://${nginx.host.ip}:8080`;
+  const { path } = nginx.log().findLast((it) => it.status === 200);
+  const wrongKey = path.replace(/-\w{16}\.bin$/, "-0000000000000000.bin");
+  const unmade = path.replace(/\/\d+-(\w+\.bin)$/, "/200-$1");
+  const cheat = `
+    const get = (path) => fetch("${base}" + path).then((it) => it.arrayBuffer());
+    for (const path of ${JSON.stringify([wrongKey, unmade, unmade])}) await get(path);
+    const ends = Date.now() + 12_000;
+    const loop = async () => { while (Date.now() < ends) await get("${path}?" + Math.random()); };
+    await Promise.all([loop(), loop()]);`;
+  const cheats = [];
+  for (let count = 0; count < 5; count++) {
+    const child = (await stage.host()).spawn(process.execPath, [
+      "--input-type=module",
+      "-e",
+      cheat,
+    ]);
+    cheats.push(once(child, "exit"));
+  }
+  await Promise.all(cheats);
+  await sleep(1_500);
+
+  const log = nginx.log();
+  assert(expectBudgetKept(log) > 0.3 && log.some((it) => it.status === 429));
+  const answers = (path) => log.filter((it) => it.path === path && it.status !== 429);
+  assert(answers(wrongKey).length > 0 && answers(wrongKey).every((it) => it.status === 410));
+  assert(answers(unmade).every((it) => it.status === 404 && it.cache === "MISS"));
+  assert.equal(answers(path).filter((it) => it.cache === "MISS").length, 1);
+});
+
+test("with no edge, a tab and an app play from the origin through a reverse proxy on port 443", async (t) => {
+  const stage = new Stage(t);
+  const [host, folder] = [await stage.host(), scratchFolder(stage.network)];
+  const request = `req -x509 -newkey rsa:2048 -nodes -subj /CN=test -keyout key.pem -out cert.pem
+    -addext subjectAltName=IP:${host.ip} -addext basicConstraints=critical,CA:FALSE`;
+  execFileSync("openssl", request.split(/\s+/), { cwd: folder, stdio: "ignore" });
+  // All who come through the proxy count as one network, which gets a third of the room.
+  const origin = await stage.origin(
+    "--cap",
+    "40Mbit",
+    "--page",
+    DIST,
+    "--advertise",
+    `${host.ip}:443`,
+  );
+  await Nginx.start(
+    host,
+    `server {
+       listen 443 ssl;
+       ssl_certificate ${folder}/cert.pem;
+       ssl_certificate_key ${folder}/key.pem;
+       location / {
+         proxy_pass http://${origin.host.ip}:7350;
+         proxy_http_version 1.1;
+         proxy_set_header Upgrade $http_upgrade;
+         proxy_set_header Connection $http_connection;
+       }
+     }`,
+  );
+  const page = await stage.visit(`https://${host.ip}/`, OFFICE);
+  const output = watch(await stage.host(OFFICE), origin.link, {
+    SSL_CERT_FILE: `${folder}/cert.pem`,
+  });
+  await Promise.all([expectMotion(page), expectOutput(output, origin)]);
+  expectTimely(await expectMotion(page), origin);
+});
