@@ -28,14 +28,30 @@ second parser of strangers' datagrams inside the origin's own process, where a p
 complaints against it are mended: refusals are read from the handshake and not from its messages, and the passphrase goes in by a pipe
 and not by its arguments.
 
+## CMAF
+
+A stream that is carried as [CMAF](110-cmaf.md) is mended at the viewer instead, for every kind of player. The origin's shift remains for
+encoders whose streams stay MPEG-TS.
+
 ## HLS
 
-After a 12 s absence VLC on HLS stood still for 3.3 and 3.4 s, since it hears of a segment only at its next poll. Now a request
-for the playlist is held while the stream has stalled, and answered when video comes.
+VLC was the hard case. It polls once in each target duration, and after running dry it waits again for as long as it was late.
+
+| VLC's longest freeze | Replaced at once | After 12 s |
+|---|---|---|
+| Segments of 2 s | 1.5 to 1.6 s | 3.3 to 3.4 s |
+| A request for the playlist is held while the stream has stalled (`cffa57d`) | 1.7 to 1.9 s | 1.3 to 3.2 s |
+| CMAF, with no discontinuity marked | 2.2 to 2.6 s | 5.7 to 6.8 s |
+| Marked, and followed by four short segments | 2.6 to 4.8 s | 2.7 to 3.6 s |
+| Marked, with segments of 1 s | 1.6 s | 2.7 to 3.2 s |
+| The same, and the request is held until there is a whole segment of new video | 1.6 to 2.8 s | 2.0 to 2.6 s |
+
+We kept the last, and also hold for up to a second a poll that would bring nothing new. With keyframes 2 s apart, every other segment
+now begins without one, and a player that starts there waits for the next.
 
 ## Measured
 
-The longest freeze after the encoder's return, in seconds, by RTMP / SRT. One run, on a busy machine.
+The longest freeze after the encoder's return, in seconds, by RTMP / SRT. One run of MPEG-TS with segments of 2 s, on a busy machine.
 
 | | Replaced at once | After 10 to 12 s |
 |---|---|---|
