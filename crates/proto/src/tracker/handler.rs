@@ -216,7 +216,7 @@ impl RequestHandler {
             return None;
         } else if self.reachability.is_dedicated(request.from) {
             return self.slots.expect(now, request.prefix());
-        } else if !self.table.supply().can_seed(request.reach()) {
+        } else if !self.reachability.can_seed(request.reach()) {
             return None;
         }
         let age = now - self.table.first_seen(request.from)?;

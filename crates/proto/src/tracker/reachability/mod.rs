@@ -28,6 +28,7 @@ pub(super) struct Reachability {
     relays: Supply,
     /// For each class of caller.
     weights: [ClassWeights; Reach::COUNT],
+    seeds: [bool; Reach::COUNT],
     dedicated: DedicatedSlots,
 }
 
@@ -39,12 +40,25 @@ fn is_untested_at_origin(request: &Request) -> bool {
 impl Reachability {
     pub fn new(params: &'static ReachParams, now: Instant) -> Self {
         let (relays, dedicated) = (Supply::default(), DedicatedSlots::default());
-        Self { params, started: now, relays, weights: relays.weights(params), dedicated }
+        Self {
+            params,
+            started: now,
+            relays,
+            weights: relays.weights(params),
+            seeds: [true; Reach::COUNT],
+            dedicated,
+        }
     }
 
     pub fn tick(&mut self, viewers: &PeerTable, relays: Supply) {
         self.relays = relays;
         self.weights = viewers.supply().with_upload_of(&relays).weights(self.params);
+        self.seeds = viewers.supply().seeds(&self.weights);
+    }
+
+    /// Whether a viewer of class `reach` is worth one of the origin's slots.
+    pub fn can_seed(&self, reach: Reach) -> bool {
+        self.seeds[reach.index()]
     }
 
     /// Whether the origin feeds `viewer` a whole stream.
@@ -132,7 +146,7 @@ impl Reachability {
     }
 
     /// Takes the origin's dedicated children out of `children`, and returns how many they are.
-    /// Of the rest, those who have turned out to reach few are to be the first to lose their slots.
+    /// Of the rest, those who now forward to few are to be the first to lose their slots.
     pub fn review(
         &mut self,
         now: Instant,
@@ -143,7 +157,7 @@ impl Reachability {
         let all = children.len();
         children.retain(|child| !self.is_dedicated(child.address));
         for child in children.iter_mut() {
-            if table.reach_of(child.address).is_some_and(|reach| !table.supply().can_seed(reach)) {
+            if table.reach_of(child.address).is_some_and(|reach| !self.can_seed(reach)) {
                 child.upload_lanes = 0;
             }
         }

@@ -6,7 +6,7 @@
 
 use crate::params::ReachParams;
 use crate::tuning::LANES;
-use crate::wire::{Nat, Reach};
+use crate::wire::Reach;
 
 /// How much each class of parent is to be named to one caller, by [`Reach::index`].
 pub(in crate::tracker) type ClassWeights = [f32; Reach::COUNT];
@@ -96,9 +96,15 @@ impl Supply {
         upload.min((demand / (self.viewers_where(Reach::is_restricted) + 1.0)) as u16)
     }
 
-    /// Whether a viewer could pass on what the origin sends it to most of the audience.
-    pub fn can_seed(&self, reach: Reach) -> bool {
-        reach.nat <= Nat::Cone || self.audience_share(reach) >= 0.5
+    /// Which classes would pass on what the origin sends them to much of the audience, by
+    /// [`Reach::index`]. Those that few can reach would not, nor those kept for a few by `weights`.
+    pub fn seeds(&self, weights: &[ClassWeights; Reach::COUNT]) -> [bool; Reach::COUNT] {
+        let audience: [f32; Reach::COUNT] = std::array::from_fn(|parent| {
+            self.viewers.iter().zip(weights).map(|(&count, it)| count as f32 * it[parent]).sum()
+        });
+        let uploaders = audience.iter().zip(self.upload).filter(|&(_, upload)| upload > 0);
+        let widest = uploaders.map(|(&audience, _)| audience).fold(0.0, f32::max);
+        audience.map(|audience| 2.0 * audience >= widest)
     }
 
     /// Weights for each class of caller. A class of parent weighs less the more of it is needed by
@@ -125,6 +131,7 @@ impl Supply {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::wire::Nat;
 
     const PARAMS: &ReachParams = &ReachParams::DEFAULT;
     const OPEN: Reach = Reach::ipv4(Nat::Open);
@@ -161,6 +168,18 @@ mod tests {
             [(OPEN, 10, 2), (CONE, 99, 2), (SYMMETRIC, 10, 0), (SYMMETRIC_AND_IPV6, 20, 0)];
         assert!(supply(&classes[..3]).has_room(SYMMETRIC, PARAMS));
         assert!(supply(&classes).is_short(SYMMETRIC));
+    }
+
+    #[test]
+    fn the_origin_seeds_neither_phones_nor_the_open_viewers_that_are_kept_for_them() {
+        let seeds = |cones, phones| {
+            let supply = supply(&[(OPEN, 10, 4), (CONE, cones, 2), (SYMMETRIC, phones, 9)]);
+            let seeds = supply.seeds(&supply.weights(PARAMS));
+            [OPEN, CONE, SYMMETRIC].map(|class| seeds[class.index()])
+        };
+        assert_eq!(seeds(500, 2), [true, true, false]);
+        assert_eq!(seeds(500, 25), [false, true, false]);
+        assert!(seeds(0, 25)[0]);
     }
 
     #[test]
