@@ -62,11 +62,15 @@ fn native_viewers_behind_symmetric_nats_reach_each_other_by_ipv6() {
 }
 
 #[test]
-fn full_cones_in_tabs_are_found_and_feed_those_with_no_other_path() {
+fn full_cones_are_found_and_feed_those_with_no_other_path() {
+    ["", TAB].into_iter().for_each(assert_full_cones_feed_phones);
+}
+
+fn assert_full_cones_feed_phones(transport: &str) {
     let report = simulate(&[
-        ("homes", 20, &[TAB, "nat = 'cone'"]),
-        ("full_cones", 10, &[TAB, "nat = 'full_cone'"]),
-        ("phones", 8, &[TAB, "nat = 'symmetric'", "behaviour = 'freeload'"]),
+        ("homes", 20, &[transport, "nat = 'cone'"]),
+        ("full_cones", 10, &[transport, "nat = 'full_cone'"]),
+        ("phones", 8, &[transport, "nat = 'symmetric'", "behaviour = 'freeload'"]),
     ]);
     ["homes", "full_cones"].iter().for_each(|group| assert_served(&report, group));
     // The first phones wait for the first full cones.

@@ -120,6 +120,9 @@ pub trait Role {
     /// A tab's socket to `tracker` has opened. What was sent there before it did has been dropped.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
 
+    /// A punch has come from `peer`, whether or not we are dialling it.
+    fn on_punch(&mut self, _peer: PeerAddress) {}
+
     /// The driver has sent this many bytes on top of the role's own.
     fn on_overhead(&mut self, _bytes: u64) {}
 

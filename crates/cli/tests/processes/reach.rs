@@ -87,3 +87,25 @@ fn viewers_behind_symmetric_nats_play_by_ipv6_in_one_swarm_with_those_who_have_o
         assert_all_ends_well(encoder, &mut viewers);
     });
 }
+
+#[test]
+fn a_full_cone_is_told_from_an_ordinary_one() {
+    Internet::run(0, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("20mbit"));
+        let homes = [(); 8].map(|()| internet.home("20mbit", CONE));
+        homes[7].router.sh(
+            "nft add rule inet filter prerouting iif wan meta l4proto udp dnat ip to 192.168.1.2
+            nft add rule inet filter miniupnpd ct status dnat accept",
+        );
+        let mut origin = origin_on(&server, &rig, "--cap 9Mbit");
+        let _encoder = Encoder::start(&mut origin);
+        let swarm: Vec<_> = homes[..6].iter().map(|home| viewer_in(home, &rig)).collect();
+        watch_on(&swarm, 30);
+        let cone = viewer_in(&homes[6], &rig);
+        watch_on(std::slice::from_ref(&cone), 10);
+        let full_cone = viewer_in(&homes[7], &rig);
+        full_cone.process.wait_to_say("port open");
+        cone.process.wait_to_say("port closed");
+        assert!(!cone.process.said().contains("port open"));
+    });
+}

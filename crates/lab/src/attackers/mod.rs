@@ -27,7 +27,8 @@ use squatter::Squatter;
 use swarmcast_proto::edge::Response;
 use swarmcast_proto::wire::TrackerMessage;
 use swarmcast_proto::{
-    ConnectionId, Event, Instant, Net, Profile, Rate, Role, Viewer, ViewerConfig, ViewerStats,
+    ConnectionId, Event, Instant, Net, PeerAddress, Profile, Rate, Role, Viewer, ViewerConfig,
+    ViewerStats,
 };
 use sybil::Sybil;
 use tactic::{Tactic, Tampered};
@@ -119,6 +120,10 @@ macro_rules! call {
 impl Role for Actor {
     fn profile(&self) -> Profile {
         self.viewer.profile()
+    }
+
+    fn on_punch(&mut self, peer: PeerAddress) {
+        self.viewer.on_punch(peer);
     }
 
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {

@@ -135,7 +135,9 @@ impl<C: Cipher> Endpoint<'_, C> {
         let Setup { versions, cipher, secrets, initiator, responder } = &mut **setup;
         match packet {
             Handshake::Punch(key) => {
-                initiator.on_punch(PeerAddress { address: from, key }, secrets, egress)
+                let peer = PeerAddress { address: from, key };
+                role.on_punch(peer);
+                initiator.on_punch(peer, secrets, egress)
             }
             Handshake::Retry(token, cookie) => initiator.on_retry(token, cookie, egress),
             Handshake::Init(_) if !role.should_accept(from) => {

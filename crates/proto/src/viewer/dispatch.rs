@@ -8,7 +8,7 @@ use super::discovery::join::JoinEvent;
 use super::parents::ParentId;
 use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, EdgeDecision, TrackerMessage, Upstream, Versions};
-use crate::{ConnectionId, Instant, Net, Profile, Role, TimeDelta};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta};
 
 impl Role for Subscription {
     fn profile(&self) -> Profile {
@@ -146,6 +146,10 @@ impl Role for Subscription {
 
     fn on_busy(&mut self, time: TimeDelta) {
         self.flow.upload.on_busy(time);
+    }
+
+    fn on_punch(&mut self, peer: PeerAddress) {
+        self.mesh.on_punch(peer);
     }
 
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {

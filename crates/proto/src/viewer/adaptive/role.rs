@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::Viewer;
 use crate::viewer::Subscription;
 use crate::wire::{AdmissionDecision, TrackerMessage, Versions};
-use crate::{ConnectionId, Instant, Net, Profile, Role, TimeDelta};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta};
 
 impl Viewer {
     /// A new child is the current subscription's until it names another rendition.
@@ -104,6 +104,10 @@ impl Role for Viewer {
         // Each knows its own by the token or the nonce.
         self.all_mut().for_each(|it| it.on_unconnected(now, from, payload, net));
         self.collect(now, net);
+    }
+
+    fn on_punch(&mut self, peer: PeerAddress) {
+        self.all_mut().for_each(|it| it.on_punch(peer));
     }
 
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {

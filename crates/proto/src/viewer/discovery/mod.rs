@@ -1,5 +1,6 @@
 //! A viewer's place in the mesh: finding parents, keeping them, and letting them go.
 
+mod filter_test;
 mod former_parents;
 pub(super) mod join;
 pub(super) mod nat;
@@ -14,6 +15,7 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
+use self::filter_test::FilterTest;
 use self::former_parents::FormerParents;
 use self::join::{Join, JoinEvent, JoinStep};
 use self::nat::PathEvent;
@@ -58,6 +60,7 @@ pub(super) struct Mesh {
     /// Our reach, when we last acted on it.
     reach: Reach,
     former: FormerParents,
+    filter_test: FilterTest,
 }
 
 impl Mesh {
@@ -78,6 +81,7 @@ impl Mesh {
             pex: PexClient::new(now),
             helped: now,
             former: FormerParents::default(),
+            filter_test: FilterTest::default(),
         }
     }
 
@@ -160,6 +164,13 @@ impl Mesh {
 
     /// Dials at `most` this many of `contacts`.
     fn connect(&mut self, now: Instant, contacts: &[PeerAddress], most: usize, net: &mut impl Net) {
+        if self.parents.in_tab
+            || self.trackers.nat_detector.is_tested()
+                && matches!(self.filter_test, FilterTest::Ready)
+        {
+            self.filter_test = FilterTest::Over;
+        }
+        let contacts = self.filter_test.hold_one(now, contacts);
         let enough = self.parents.iter().count() + most;
         for &contact in contacts {
             let count = self.parents.iter().count();
@@ -236,6 +247,12 @@ impl Mesh {
             detector.on_seen_by_peer(reflexive_address);
         }
         self.assign_lanes(now);
+    }
+
+    pub fn on_punch(&mut self, peer: PeerAddress) {
+        if self.filter_test.on_punch(peer) {
+            self.trackers.nat_detector.on_event(PathEvent::Unsolicited);
+        }
     }
 
     /// A handshake has gone unanswered.
@@ -343,6 +360,9 @@ impl Mesh {
         let timers = if is_low_bandwidth { low_bandwidth::timers(usual) } else { usual };
         self.parents.timers = timers;
         self.parents.update_sctp_models(now, bitrate);
+        if let Some(held) = self.filter_test.take_due(now).filter(|_| self.join.is_admitted()) {
+            self.connect(now, &[held], 1, net);
+        }
         self.release_all(
             now,
             |it| it.is_connected() && now - it.quiet_at() > timers.grace(it.is_origin()),
