@@ -17,7 +17,7 @@ version lets them.
 | Cone | A peer sees the address that the tracker saw | The working pair's local candidate is server-reflexive |
 | Symmetric | A peer sees another | It is peer-reflexive |
 | Symmetric, presumed | Handshakes fail, and none has succeeded | ICE fails likewise |
-| Open | The tracker sees its own address | A peer's check arrives before we sent it anything |
+| Open, or a full cone | The tracker sees its own address; or a parent's punch arrives while we put off calling it | A peer's check arrives before we sent it anything |
 | Blocked | It has only IPv6 | It fails, and no STUN server ever answered |
 
 - A newcomer is taken for a cone, as most are, so they lose no time. Two of its parents are open, and tell it at once if it is not.
@@ -36,7 +36,12 @@ version lets them.
 
 ## Results
 
-RESULTS
+| `carriers.toml` | `on_time` | Open viewers' `served` | Phones' `served` | Phones' `on_time` | `wasted` |
+|---|---|---|---|---|---|
+| Before, seed 1 | 0.989 | 0.897 | 0.002 | 0.109 | 0.076 |
+| Now, seeds 1 to 3 | 1.000 | 1.000 | 0.033 to 0.038 | 1.000 | 0.026 to 0.028 |
+
+The repair and uplink code changed between the two rows as well.
 
 On the kernel's NATs (`processes::reach`, `web/test/reach.test.js`), viewers with symmetric IPv4 and firewalled IPv6 play 99%, natively
 and in Chromium; so do two housemates with no hairpin, and a swarm of IPv4-only, IPv6-only and dual-stack homes.
@@ -44,7 +49,7 @@ and in Chromium; so do two housemates with no hairpin, and a swarm of IPv4-only,
 ## What went wrong on the way
 
 - **Refused viewers played.** Play was held only while a viewer was admitted, so at its refusal it played the three generations that it
-  had, and was owed the rest. Phones' `on_time` was 0.92 to 0.96, and *worse* with fewer admitted, which is what gave it away.
+  had, and was owed the rest. Phones' `on_time` was 0.92 to 0.96, and no better with fewer admitted.
 - **Two viewers who fail to connect cannot tell whose fault it is.** On the kernel's NAT a cone presumed itself symmetric and was sent
   away from the origin that was feeding it. One who is playing from the origin now keeps its stream ([79](79-scarce-paths.md)).
 - **Chromium renames a candidate pair** when a peer-reflexive candidate turns out to be a signalled one, so full cones were never
@@ -53,5 +58,5 @@ and in Chromium; so do two housemates with no hairpin, and a swarm of IPv4-only,
 
 ## Still missing
 
-A native viewer does not find out that it is behind a full cone, and one behind a symmetric NAT cannot reach a tab by IPv4, since it
-sends no ICE checks. Open IPv6 is treated as firewalled. Viewers learn of their IPv6 only if the origin's name has an IPv6 record.
+A native viewer behind a symmetric NAT cannot reach a tab by IPv4, since it sends no ICE checks. One restarted on a fixed port may take
+its NAT's old flows for a full cone, and a public address behind a firewall passes for open. Open IPv6 is treated as firewalled. Viewers learn of their IPv6 only if the origin's name has an IPv6 record.

@@ -11,12 +11,12 @@ if each scarce set that it is in stays under a limit. A current viewer is sent a
 
 The limit was the real trade-off. These are the phones' figures; the second scenario is `carriers.toml` with a fifth of the crowd:
 
-| Limit | `few-open`, 200 open: `served` | 75 open: `served` | `on_time` |
+| Limit | `few-open`, 200 open: `served` | 75 open, three seeds: `served` | `on_time` |
 |---|---|---|---|
-| 0.65 | 0.780 | 0.150 | 1.000 |
-| 0.80 | 0.942 | 0.187 | **0.961** |
-| 0.92 | 0.999 | 0.102 | **0.572** |
-| `1 − 2.8/√uplinks`, from 0.65 to 0.85 (shipped) | 0.931 | as 0.65 | |
+| 0.65 | 0.780 | 0.15 to 0.19 | 1.000 |
+| 0.80 | 0.942 | 0.19 to 0.24 | **0.961** to 1.000 |
+| 0.92 | 0.999 | 0.10 to 0.26 | **0.57 to 0.92** |
+| `1 − 2.8/√uplinks`, from 0.65 to 0.85 (shipped) | 0.931 | The limit is about 0.65 | |
 
 No one limit suits both: what a few uplinks add up to swings as they leave, and the queue refills every peak. The square root is the
 usual form of a safety margin, but its factor rests on these two sizes alone.
@@ -28,14 +28,20 @@ at 0.1 over the limit sent 79 phones away, for an `on_time` of 0.79; at 0.3 over
 
 A class of parent is named less to a caller, the more of it is needed by viewers who lack one of the caller's paths. Against equal
 weights (`--set reach.least_weight=1`) this gains little: phones' `served` is 0.991 against 0.986 in `few-ipv6`, and no different in
-`few-open`, where open parents already make other children give way ([15](15-nat.md)). It stays because nothing else keeps IPv6 parents.
+`few-open`, where open parents already make other children give way ([15](15-nat.md)). It stays because nothing else keeps IPv6 parents, and
+because the weights also say whom the origin should seed.
 
 It also replaces a rule that sent open viewers to symmetric parents four times as often, though only open viewers can feed those.
 Testing a newcomer's NAT no longer counts against an open parent's room, which a hundred newcomers a second would use up.
 
 ## The origin
 
-Its slots go only to viewers who can forward to half the audience. But in a small audience it may be a phone's only path, and a slot is
+Its slots go only to classes that serve at least half as much of the audience as the widest does, counting each viewer by the weights above.
+At first that rule counted whoever *could* connect, and so kept the open viewers. They had come first and held the slots, while giving their upload
+to phones: in `carriers.toml` they played everything while the swarm's worst ten seconds fell to 0.94, and to 0.45 at a limit of 0.8. With the
+weights it is 1.000 on three seeds. (Other changes landed between those runs, so the cause is inferred.)
+
+In a small audience the origin may be a phone's only path, and a slot is
 a quarter of a stream. So it gives a few viewers a whole stream, ahead of the others' shares. With a 10 Mbit/s origin and no open viewer:
 
 | Audience | Before: phones' `served`, `on_time` | Now |
