@@ -9,6 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { DIST, SWARMCAST, scratchFolder } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
 import { ageOf } from "./rig/clip.js";
+import { here } from "./rig/network.js";
 import { Nginx } from "./rig/nginx.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
@@ -16,10 +17,10 @@ const OFFICE = { blocks_udp: true };
 const BUDGET_MBIT = 30;
 
 /** An origin that is too small to serve objects itself, behind the edge that it asks for. */
-async function broadcast(stage) {
+async function broadcast(stage, flags = ["--cap", "5Mbit"]) {
   const host = await stage.host();
   const edge = ["--edge", `http://${host.ip}:8080/live`, "--edge-budget", `${BUDGET_MBIT}Mbit`];
-  const origin = await stage.origin("--cap", "5Mbit", ...edge);
+  const origin = await stage.origin(...flags, ...edge);
   const nginx = await Nginx.start(host, readFileSync(`${origin.data}/edge-nginx.conf`, "utf8"));
   return { origin, nginx };
 }
@@ -180,4 +181,34 @@ test("with no edge, a tab and an app play from the origin through a reverse prox
   });
   await Promise.all([expectMotion(page), expectOutput(output, origin)]);
   expectTimely(await expectMotion(page), origin);
+});
+
+test("stock hls.js and ffmpeg play low-latency HLS through nginx", async (t) => {
+  const stage = new Stage(t);
+  const { origin, nginx } = await broadcast(stage, ["--cap", "20Mbit", "--hls"]);
+  const playlist = `http://${nginx.host.ip}:8080/live/hls/stream.m3u8`;
+  const folder = scratchFolder(stage.network);
+  writeFileSync(
+    `${folder}/index.html`,
+    `<video muted autoplay></video><script src="hls.min.js"></script><script>
+       const hls = new Hls();
+       hls.attachMedia(document.querySelector("video"));
+       hls.loadSource("${playlist}");
+     </script>`,
+  );
+  const site = await stage.site(folder, here("../../node_modules/hls.js/dist"));
+  await sleep(7_000);
+  const page = await stage.visit(`${site}/`, OFFICE);
+  const decode = ["-v", "fatal", "-xerror", "-i", playlist, "-t", "8", "-f", "null", "-"];
+  const options = { stdio: "inherit", env: { ...process.env, http_proxy: "" } };
+  const ffmpeg = once((await stage.host(OFFICE)).spawn("ffmpeg", decode, options), "exit");
+  for (let round = 0; round < 5; round++) await expectMotion(page);
+  assert.equal((await ffmpeg)[0], 0);
+  const seen = await read(page);
+  expectTimely(seen, origin);
+  t.diagnostic(`the picture is ${ageOf(seen.sightings.at(-1), origin.began).toFixed(1)} s old`);
+  assert(
+    nginx.log().filter(({ path }) => /\/\d+\.\d+\.ts$/.test(path)).length > 10,
+    "it took parts",
+  );
 });

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
-use swarmcast_node::gateway::{GatewayConfig, Objects};
+use swarmcast_node::gateway::{GatewayConfig, Hls, Objects};
 use swarmcast_node::{Socket, Udp, WebRtc};
 
 /// Longer than any of the gateway's own timeouts for a request.
@@ -19,12 +19,14 @@ fn start_gateway() -> (WebRtc, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     let mut node = WebRtc::new(Udp::bind((address.ip(), 0).into()).unwrap(), 0, None).unwrap();
+    let mut objects = Objects::new("key");
+    objects.hls = Some(Hls::default());
     node.open_gateway(GatewayConfig {
         listener,
         public: Vec::new(),
         tls: None,
         page: None,
-        objects: Some(Objects::new("key")),
+        objects: Some(objects),
     })
     .unwrap();
     (node, address)

@@ -12,6 +12,7 @@ pub mod clock;
 mod driver;
 mod egress;
 pub mod gateway;
+mod hls;
 pub mod http_client;
 pub mod player;
 mod port_map;

@@ -5,7 +5,7 @@ use swarmcast_media::Damage;
 use swarmcast_node::gateway::Objects;
 use swarmcast_node::{Driver, WebRtc, clock};
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
-use swarmcast_server::{Ingest, Input, Recorder};
+use swarmcast_server::{Ingest, Input, Progress, Recorder};
 
 use super::dashboard::{Flow, Snapshot};
 use super::edge::EdgeMeter;
@@ -98,7 +98,11 @@ impl Broadcast {
     }
 
     fn exchange(&mut self) -> Result<()> {
-        Ok(self.recorder.exchange(self.driver.role_mut(), |_| {})?)
+        Ok(self.recorder.exchange(self.driver.role_mut(), |progress| {
+            if let (Progress::Durable(generation), Some(hls)) = (progress, &self.objects.hls) {
+                hls.push(generation);
+            }
+        })?)
     }
 
     /// Returns whether it stopped with input perhaps left over.

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use swarmcast_node::gateway::Objects;
+use swarmcast_node::gateway::{Hls, Objects};
 use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server};
 use swarmcast_proto::{Origin, Params, Rate, SigningKey, StreamUrl, TimeDelta};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
@@ -32,6 +32,9 @@ pub struct Args {
     /// The most that viewers will draw from the edge in any ten seconds, in kbit, Mbit or Gbit
     #[arg(long, value_name = "RATE", requires = "edge", value_parser = parse_rate)]
     pub edge_budget: Option<Rate>,
+    /// Also serve low-latency HLS, to anyone. Its players verify nothing, and are outside --edge-budget
+    #[arg(long, conflicts_with = "require_tickets")]
+    hls: bool,
 }
 
 /// Writes what a cache needs to know, if an edge is named.
@@ -53,7 +56,13 @@ pub fn prepare(
             folder.join(NGINX_FILE).display()
         ));
     }
-    Ok(Objects::new(&secret))
+    let mut objects = Objects::new(&secret);
+    if args.hls {
+        objects.hls = Some(Hls::default());
+        let server = args.edge.clone().unwrap_or(format!("http://{}", link.origin));
+        status.note(format!("Watch on a screen that can run no peer: {server}{}", Hls::PLAYLIST));
+    }
+    Ok(objects)
 }
 
 fn write_secret(path: &Path, text: &str) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Where a tab first reaches a tracker: a WebSocket, with or without TLS, on threads of their own.
 
+mod hls;
 mod objects;
 mod page;
 mod tls;
@@ -14,13 +15,14 @@ use std::time::Duration;
 
 use http_body_util::Full;
 use hyper::body::{Bytes, Incoming};
-use hyper::{HeaderMap, Method, StatusCode, header};
+use hyper::{HeaderMap, Method, StatusCode, Uri, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use swarmcast_proto::edge::ObjectName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
+pub use self::hls::Hls;
 pub use self::objects::Objects;
 pub use self::page::Page;
 pub use self::tls::Tls;
@@ -112,6 +114,9 @@ impl Gateway {
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(ObjectName::PREFIX) => {
                     self.object(path, request.headers(), connection).await
                 }
+                (&Method::GET | &Method::HEAD, path) if path.starts_with(Hls::PREFIX) => {
+                    self.hls(request.uri()).await
+                }
                 (&Method::GET | &Method::HEAD, path) => self.file(path),
                 _ => Err(StatusCode::NOT_FOUND),
             };
@@ -159,6 +164,11 @@ impl Gateway {
         // Only those with a lease know its name, and they will go on asking.
         connection.extend_life();
         Ok(response)
+    }
+
+    async fn hls(&self, uri: &Uri) -> Result<Response, StatusCode> {
+        let hls = self.objects.as_ref().and_then(|it| it.hls.as_ref());
+        hls.ok_or(StatusCode::NOT_FOUND)?.get(uri).await
     }
 
     fn file(&self, path: &str) -> Result<Response, StatusCode> {

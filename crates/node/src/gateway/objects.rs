@@ -9,7 +9,7 @@ use swarmcast_proto::edge::{HOLD_TIME, Lookup, ObjectName, ObjectStore};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Response;
+use super::{Hls, Response};
 
 /// The header in which a cache shows that it is the broadcaster's.
 const KEY_HEADER: &str = "swarmcast-edge-key";
@@ -21,12 +21,15 @@ pub struct Objects {
     store: watch::Sender<ObjectStore>,
     /// Hashes compare in constant time.
     edge_key: blake3::Hash,
+    /// With this, the stream is open to any HLS player too.
+    pub hls: Option<Hls>,
 }
 
 impl Objects {
     /// None yet. A cache that shows `edge_key` is served ahead of strangers.
     pub fn new(edge_key: &str) -> Self {
-        Self { store: watch::Sender::default(), edge_key: blake3::hash(edge_key.as_bytes()) }
+        let edge_key = blake3::hash(edge_key.as_bytes());
+        Self { store: watch::Sender::default(), edge_key, hls: None }
     }
 
     /// Takes a copy of `store`, if it has changed.

@@ -14,12 +14,12 @@ use socket2::SockRef;
 use swarmcast_media::Format;
 use swarmcast_proto::{Instant, Rendition, TimeDelta};
 
-use super::hls::Segmenter;
 use super::request::{Method, Request, Resource, refuse};
 use super::sink::wait_for_room;
 use super::variants::Variants;
 use super::{Access, Cause, Outcome, PlayerCommand, Queue, Sink, queue};
 use crate::clock;
+use crate::hls::Segmenter;
 
 const MAX_CONNECTIONS: usize = 32;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);

@@ -5,7 +5,6 @@
 
 mod access;
 mod catch_up;
-mod hls;
 mod http;
 mod request;
 mod sink;

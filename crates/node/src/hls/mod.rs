@@ -1,6 +1,8 @@
 //! Cuts the stream into HLS segments (RFC 8216), for phones and televisions. Each segment is a run
 //! of MPEG-TS packets, as the endless stream has them, and as a rule begins at a keyframe.
 
+mod low_latency;
+
 use std::collections::VecDeque;
 use std::fmt::Write;
 use std::sync::Arc;
@@ -10,6 +12,9 @@ use swarmcast_proto::{Generation, GenerationId};
 
 use swarmcast_media::ts::{PAT_PID, Packet, PcrStep, PcrTracker};
 use swarmcast_media::{Container, Remuxer};
+
+pub use self::low_latency::PartNumber;
+use self::low_latency::Parts;
 
 /// A playlist's target duration must never change (section 6.2.1), and we cannot know how far apart
 /// later keyframes will be. So it is fixed, and segments are cut to fit. Players poll at this
@@ -33,16 +38,25 @@ struct Segment {
     /// How many breaks in the timeline come before its first byte.
     breaks: u64,
     follows_break: bool,
+    /// How long the segments before it take to play.
+    start: Duration,
     duration: Duration,
-    bytes: Arc<Vec<u8>>,
+    bytes: Arc<[u8]>,
+    parts: Parts,
 }
 
 /// The newest segments, and the one that is growing.
 #[derive(Default)]
 pub struct Segmenter {
+    /// The number of the first segment, and of the first break.
+    first: u64,
     done: VecDeque<Segment>,
     open: Vec<u8>,
     open_duration: Duration,
+    /// `None` if no parts are cut.
+    open_parts: Option<Parts>,
+    /// The last step of the program clock.
+    frame: Duration,
     remuxer: Remuxer,
     /// The last generation, and whether any has been missed since the last packets.
     last: Option<GenerationId>,
@@ -91,6 +105,9 @@ impl Segmenter {
         if keyframe && self.open_duration >= MIN_DURATION {
             self.cut();
         }
+        if let Some(parts) = self.open_parts.as_mut().filter(|_| self.open.is_empty()) {
+            parts.begins_at_keyframe = keyframe;
+        }
         for (packet, step) in packets.zip(steps) {
             if self.open.len() >= MAX_BYTES
                 || (packet.pid() == PAT_PID && self.open_duration >= OVERDUE)
@@ -98,6 +115,11 @@ impl Segmenter {
                 self.cut();
             }
             self.advance(step);
+            if let Some(parts) = self.open_parts.as_mut().filter(|_| packet.pcr().is_some())
+                && parts.is_due(self.open_duration, self.frame)
+            {
+                parts.cut(&self.open, self.open_duration);
+            }
             self.open.extend_from_slice(packet.0);
         }
     }
@@ -108,6 +130,7 @@ impl Segmenter {
             self.cut();
         }
         self.open_duration += step;
+        self.frame = step;
     }
 
     fn cut(&mut self) {
@@ -115,8 +138,13 @@ impl Segmenter {
             return;
         }
         let follows_break = std::mem::take(&mut self.broken);
-        let (number, breaks) = (self.next_number(), self.done.back().map_or(0, |it| it.breaks));
+        let (number, start) = (self.next_number(), self.next_start());
+        let breaks = self.done.back().map_or(self.first, |it| it.breaks);
         let duration = std::mem::take(&mut self.open_duration);
+        let parts = self.open_parts.as_mut().map_or_else(Parts::default, |parts| {
+            parts.cut(&self.open, duration);
+            std::mem::take(parts)
+        });
         if self.done.len() == 2 * LISTED {
             self.done.pop_front();
         }
@@ -125,14 +153,20 @@ impl Segmenter {
             number,
             breaks,
             follows_break,
+            start,
             duration,
             bytes: bytes.into(),
+            parts,
         });
     }
 
     /// The number of the segment that is growing.
     pub fn next_number(&self) -> u64 {
-        self.done.back().map_or(0, |segment| segment.number + 1)
+        self.done.back().map_or(self.first, |segment| segment.number + 1)
+    }
+
+    fn next_start(&self) -> Duration {
+        self.done.back().map_or(Duration::ZERO, |segment| segment.start + segment.duration)
     }
 
     /// There will be no more.
@@ -141,18 +175,24 @@ impl Segmenter {
         self.ended = true;
     }
 
-    /// The playlist, once there is enough to play.
-    pub fn playlist(&self) -> Option<String> {
+    /// The segments to list and the lines that go before them, once there is enough to play.
+    fn playlist_head(&self, version: u8) -> Option<(impl Iterator<Item = &Segment>, String)> {
         let listed = self.done.range(self.done.len().saturating_sub(LISTED)..);
         let first =
             listed.clone().next().filter(|_| self.ended || listed.len() >= ENOUGH_TO_START)?;
-        let mut text = format!(
-            "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:{}\n\
+        let text = format!(
+            "#EXTM3U\n#EXT-X-VERSION:{version}\n#EXT-X-TARGETDURATION:{}\n\
              #EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
             TARGET_DURATION.as_secs(),
             first.number,
             first.breaks - u64::from(first.follows_break),
         );
+        Some((listed, text))
+    }
+
+    /// The playlist, once there is enough to play.
+    pub fn playlist(&self) -> Option<String> {
+        let (listed, mut text) = self.playlist_head(3)?;
         for Segment { number, follows_break, duration, .. } in listed {
             let mark = if *follows_break { "#EXT-X-DISCONTINUITY\n" } else { "" };
             let _ = write!(text, "{mark}#EXTINF:{:.3},\nhls/{number}.ts\n", duration.as_secs_f64());
@@ -160,7 +200,7 @@ impl Segmenter {
         Some(text + if self.ended { "#EXT-X-ENDLIST\n" } else { "" })
     }
 
-    pub fn segment(&self, number: u64) -> Option<Arc<Vec<u8>>> {
+    pub fn segment(&self, number: u64) -> Option<Arc<[u8]>> {
         self.done.iter().find(|it| it.number == number).map(|it| it.bytes.clone())
     }
 }
@@ -226,6 +266,30 @@ mod tests {
         let script = "Kp".repeat(5) + &"p".repeat(80);
         assert_eq!(target(&script), target(&"Kp".repeat(5)));
         assert_eq!(outline(&segmented(&script)), "1.250,".repeat(LISTED));
+    }
+
+    #[test]
+    fn parts_make_up_their_segments_and_are_listed_as_they_come() {
+        let mut segmenter = Segmenter::low_latency(100);
+        for seq in 0..5 * 25 + 14 {
+            let id = GenerationId { epoch: Epoch::default(), seq };
+            segmenter.push_bytes(id, seq % 25 == 0, &clock_reading(u64::from(seq) * 40 * 90));
+        }
+        let parts: Vec<_> = (0..).map_while(|index| segmenter.part((104, index))).collect();
+        assert_eq!(parts.concat(), *segmenter.segment(104).unwrap());
+        let playlist = segmenter.low_latency_playlist("run", std::time::UNIX_EPOCH).unwrap();
+        let ending = r#"
+#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:04.000Z
+#EXT-X-PART:DURATION=0.480,URI="run/104.0.ts",INDEPENDENT=YES
+#EXT-X-PART:DURATION=0.480,URI="run/104.1.ts"
+#EXT-X-PART:DURATION=0.040,URI="run/104.2.ts"
+#EXTINF:1.000,
+run/104.ts
+#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:05.000Z
+#EXT-X-PART:DURATION=0.480,URI="run/105.0.ts",INDEPENDENT=YES
+#EXT-X-PRELOAD-HINT:TYPE=PART,URI="run/105.1.ts"
+"#;
+        assert!(playlist.ends_with(ending), "{playlist}");
     }
 
     #[test]

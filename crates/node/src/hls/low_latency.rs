@@ -1,0 +1,117 @@
+//! What low-latency HLS adds: parts of segments, and a playlist that lists them.
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use super::{Segmenter, TARGET_DURATION};
+
+/// No part is longer. nginx wakes those who wait for the same file only this often.
+const PART_TARGET: Duration = Duration::from_millis(500);
+/// How far behind the newest part players are told to stay.
+const PART_HOLD_BACK: Duration = Duration::from_secs(2);
+/// The newest segments, whose parts are listed.
+const LISTED_IN_PARTS: u64 = 4;
+
+/// A part's place: its segment's number, and its own within that.
+pub type PartNumber = (u64, usize);
+
+pub(super) struct Part {
+    duration: Duration,
+    bytes: Arc<[u8]>,
+}
+
+/// The parts of one segment.
+#[derive(Default)]
+pub(super) struct Parts {
+    done: Vec<Part>,
+    pub begins_at_keyframe: bool,
+}
+
+impl Parts {
+    /// Ends a part of a segment that has grown to `bytes` and `duration`.
+    pub fn cut(&mut self, bytes: &[u8], duration: Duration) {
+        let bytes = &bytes[self.done.iter().map(|it| it.bytes.len()).sum()..];
+        if !bytes.is_empty() {
+            self.done.push(Part { duration: duration - self.duration(), bytes: bytes.into() });
+        }
+    }
+
+    /// Whether a segment of `duration` must not put another `frame` in its last part.
+    pub fn is_due(&self, duration: Duration, frame: Duration) -> bool {
+        duration - self.duration() + frame > PART_TARGET
+    }
+
+    fn duration(&self) -> Duration {
+        self.done.iter().map(|it| it.duration).sum()
+    }
+
+    fn list(&self, text: &mut String, segment: u64, folder: &str) {
+        for (index, Part { duration, .. }) in self.done.iter().enumerate() {
+            let mark = if index == 0 && self.begins_at_keyframe { ",INDEPENDENT=YES" } else { "" };
+            let duration = duration.min(&PART_TARGET).as_secs_f64();
+            let uri = format!("{folder}/{segment}.{index}.ts");
+            let _ = writeln!(text, "#EXT-X-PART:DURATION={duration:.3},URI=\"{uri}\"{mark}");
+        }
+    }
+}
+
+impl Segmenter {
+    /// One that cuts parts too, and numbers segments and breaks from `first`.
+    pub fn low_latency(first: u64) -> Self {
+        Self { first, open_parts: Some(Parts::default()), ..Self::default() }
+    }
+
+    /// The part that is growing.
+    pub fn next_part(&self) -> PartNumber {
+        (self.next_number(), self.open_parts.as_ref().map_or(0, |it| it.done.len()))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended
+    }
+
+    pub fn part(&self, (number, index): PartNumber) -> Option<Arc<[u8]>> {
+        let parts = match self.done.iter().find(|it| it.number == number) {
+            Some(segment) => Some(&segment.parts),
+            None => self.open_parts.as_ref().filter(|_| number == self.next_number()),
+        };
+        Some(parts?.done.get(index)?.bytes.clone())
+    }
+
+    /// The playlist, whose files are in `folder`, of a stream that `began` then.
+    pub fn low_latency_playlist(&self, folder: &str, began: SystemTime) -> Option<String> {
+        let (listed, mut text) = self.playlist_head(6)?;
+        let _ = writeln!(
+            text,
+            "#EXT-X-PART-INF:PART-TARGET={:.3}\n\
+             #EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,HOLD-BACK={},PART-HOLD-BACK={}",
+            PART_TARGET.as_secs_f64(),
+            4 * TARGET_DURATION.as_secs(),
+            PART_HOLD_BACK.as_secs(),
+        );
+        let (next, index) = self.next_part();
+        let begin = |text: &mut String, follows_break: bool, start: Duration| {
+            let mark = if follows_break { "#EXT-X-DISCONTINUITY\n" } else { "" };
+            let date = humantime::format_rfc3339_millis(began + start);
+            let _ = writeln!(text, "{mark}#EXT-X-PROGRAM-DATE-TIME:{date}");
+        };
+        for segment in listed {
+            begin(&mut text, segment.follows_break, segment.start);
+            if segment.number + LISTED_IN_PARTS >= next {
+                segment.parts.list(&mut text, segment.number, folder);
+            }
+            let (duration, number) = (segment.duration.as_secs_f64(), segment.number);
+            let _ = writeln!(text, "#EXTINF:{duration:.3},\n{folder}/{number}.ts");
+        }
+        if self.ended {
+            return Some(text + "#EXT-X-ENDLIST\n");
+        }
+        if let Some(parts) = self.open_parts.as_ref().filter(|_| index > 0) {
+            begin(&mut text, self.broken, self.next_start());
+            parts.list(&mut text, next, folder);
+        }
+        let hint = format!("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{folder}/{next}.{index}.ts\"\n");
+        Some(text + &hint)
+    }
+}
