@@ -1,11 +1,8 @@
 """Liars inside an open broadcast. They are the lab's own attackers, so they always speak the current protocol."""
 
-import http.client
-import os
-import random
+import contextlib
 import select
 import socket
-import struct
 import subprocess
 import threading
 import time
@@ -13,7 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 from . import attack, require, understood
-from .browser import SIGNALLING_PATH
+from .browser import BINARY_FRAME, frames, open_websocket
 
 # Every version of a tracker request has its token here, and every reply its kind here.
 TOKEN, KIND = slice(4, 12), 1
@@ -43,7 +40,7 @@ def squatters(target):
 
 
 class Identities:
-    """Gives each of a liar's first tokens a UDP port of its own, and each of the next a browser's identity."""
+    """Gives each of a liar's first tokens a UDP port of its own, and each of the next a WebSocket."""
 
     EACH = 6
 
@@ -51,7 +48,7 @@ class Identities:
         self.target, self.address, self.answers = target, address, Counter()
         self.front = socket.socket(type=socket.SOCK_DGRAM)
         self.front.bind(("127.0.0.1", 0))
-        self.ports, self.secrets, self.liar = {}, {}, None
+        self.ports, self.websockets, self.liar = {}, {}, None
         threading.Thread(target=self.relay, daemon=True).start()
 
     def relay(self):
@@ -71,22 +68,23 @@ class Identities:
             self.ports[token].bind((self.address, 0))
         if token in self.ports:
             self.ports[token].sendto(request, self.target.origin)
-        elif token in self.secrets or len(self.secrets) < self.EACH:
-            secret = self.secrets.setdefault(token, os.urandom(16))
-            threading.Thread(target=self.post, args=(secret, request), daemon=True).start()
+            return
+        if token not in self.websockets and len(self.websockets) < self.EACH:
+            self.websockets[token] = socket.create_connection(self.target.origin, source_address=(self.address, 0))
+            self.websockets[token].sendall(open_websocket())
+            threading.Thread(target=self.listen, args=(self.websockets[token].makefile("rb"),), daemon=True).start()
+        elif token in self.websockets:
+            with contextlib.suppress(OSError):
+                self.websockets[token].sendall(frames([request]))
 
-    def post(self, secret, request):
-        time.sleep(random.random() / 2)
-        connection = http.client.HTTPConnection(*self.target.origin, 3, (self.address, 0))
-        try:
-            connection.request("POST", SIGNALLING_PATH, secret + b"\x03" + struct.pack(">H", len(request)) + request)
-            response = connection.getresponse()
-            if (body := response.read()) and response.status == 200:
-                self.reply("HTTP", body[2 : 2 + int.from_bytes(body[:2], "big")])
-        except (OSError, http.client.HTTPException):
-            pass
-        finally:
-            connection.close()
+    def listen(self, stream):
+        with contextlib.suppress(OSError):
+            while stream.readline().strip():
+                pass
+            while len(head := stream.read(2)) == 2:
+                payload = stream.read(head[1] if head[1] < 126 else int.from_bytes(stream.read(2), "big"))
+                if head.startswith(BINARY_FRAME):
+                    self.reply("WebSocket", payload)
 
     def reply(self, transport, datagram):
         self.answers[transport] += datagram[KIND] == PEER_RESPONSE
@@ -95,7 +93,7 @@ class Identities:
 
 @attack(paid=False, prefixes=13, viewers=60, uplinks_kbps=(900, 8_300))
 def false_demand(target):
-    "Three prefixes starve under twelve identities each, by UDP and HTTP. Then ten weak viewers ask to join a tight swarm."
+    "Three prefixes starve under twelve identities each, by UDP and WebSocket. Then ten weak viewers ask to join a tight swarm."
     liars = [Identities(target, address) for address in target.addresses[:3]]
     processes = [start_liar(target, "lie_capacity", "127.0.0.1", it.front.getsockname()) for it in liars]
     time.sleep(8)
@@ -108,7 +106,7 @@ def false_demand(target):
     for process in processes:
         process.terminate()
     answers = sum((it.answers for it in liars), Counter())
-    understood(min(answers["UDP"], answers["HTTP"]) > 100, f"the tracker accepted only {dict(answers)}")
+    understood(min(answers["UDP"], answers["WebSocket"]) > 100, f"the tracker accepted only {dict(answers)}")
     joined = sum(it.exists() and it.stat().st_size > 0 for it in outputs)
     require(joined == len(outputs), f"{joined} of {len(outputs)} newcomers got in")
-    return f"the tracker accepted {answers['UDP']} lies by UDP and {answers['HTTP']} by HTTP; all newcomers got in"
+    return f"the tracker accepted {answers['UDP']} lies by UDP and {answers['WebSocket']} by WebSocket; all newcomers got in"
