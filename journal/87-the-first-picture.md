@@ -65,3 +65,6 @@ in `tight`, `served` went from 0.975 to 0.980 on three seeds.
 
 **A wire cost of 1.20 was not reached.** Loss and headers alone make 1.147. Reports and manifests add about 1.2% each by our arithmetic, and overshoot 1.9%. With no hedging at all
 a shorter rehearsal saved 0.006, for 0.07 s of delay. What is left to try is routine reports half as often, and one copy of each manifest.
+
+**Not explained.** In `short.toml`, `on_time` was 0.9990 at `1a4f317`, 0.9968 with these rules and single-packet hedges, and 0.992 at `449f466`, on one seed each. Renditions
+and the uplink estimate changed between those runs too, and we did not separate the causes. Its slowest joins went from 13.5 s to 5.4 and 6.7 s.
