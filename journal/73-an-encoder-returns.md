@@ -44,9 +44,10 @@ VLC was the hard case. It polls once in each target duration, and after running 
 | CMAF, with no discontinuity marked | 2.2 to 2.6 s | 5.7 to 6.8 s |
 | Marked, and followed by four short segments | 2.6 to 4.8 s | 2.7 to 3.6 s |
 | Marked, with segments of 1 s | 1.6 s | 2.7 to 3.2 s |
-| The same, and the request is held until there is a whole segment of new video | 1.6 to 2.8 s | 2.0 to 2.6 s |
+| The same, and the request is held until there is a whole segment of new video | 1.6 to 2.8 s | 2.0 to 3.4 s |
+| The same, that segment is only 0.1 s, and a poll that would bring nothing new waits up to a second | 1.6 s | 2.0 to 2.6 s |
 
-We kept the last, and also hold for up to a second a poll that would bring nothing new. With keyframes 2 s apart, every other segment
+VLC's log showed why the last works: it throws away what it fetched together with a discontinuity, and starts on its next poll. With keyframes 2 s apart, every other segment
 now begins without one, and a player that starts there waits for the next.
 
 ## Measured

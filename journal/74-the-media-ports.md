@@ -15,7 +15,10 @@ We wrote our own: 400 lines with no I/O and no recursion, and a fuzz target. One
 in its table, and handshake replies, are shared fairly among prefixes, the last publisher's first. `make audit` replaces the encoder
 during floods of 3,000 silent connections a second and of 1,000 handshakes a second.
 
-The stream paused for 0.5 and 0.3 s. But the kernel's answers to those SYNs took the wire to 136% and 110% of the cap.
+At first the kernel's answers to those SYNs took the wire to 136% and 110% of the cap. So each connection is now charged to the
+[strangers' budget](70-one-budget-for-strangers.md), and a prefix that is over its share is filtered out. The fullest second is
+95% of the cap, and the stream pauses for 0.1 s. The port keeps its own accept loop, since the common one makes a newcomer wait for
+a free place, where the encoder must displace somebody.
 
 A flood from the encoder's own prefix can still keep it out. A firewall rule is the remedy for that.
 

@@ -22,6 +22,9 @@ use self::low_latency::Parts;
 const TARGET_DURATION: Duration = Duration::from_secs(1);
 /// A keyframe sooner than this does not begin a segment.
 const MIN_DURATION: Duration = Duration::from_millis(400);
+/// The first segment after a discontinuity is this short. A player restarts its decoder on it, and
+/// polls again just as the next is ready.
+const FIRST_DURATION: Duration = Duration::from_millis(100);
 /// With no keyframe by now, the next segment begins at the next program tables.
 const OVERDUE: Duration = Duration::from_millis(1_050);
 /// Any longer would round to more than the target, so a segment is cut here at any packet.
@@ -109,8 +112,9 @@ impl Segmenter {
             parts.begins_at_keyframe = keyframe;
         }
         for (packet, step) in packets.zip(steps) {
+            let enough = if self.broken { FIRST_DURATION } else { OVERDUE };
             if self.open.len() >= MAX_BYTES
-                || (packet.pid() == PAT_PID && self.open_duration >= OVERDUE)
+                || (packet.pid() == PAT_PID && self.open_duration >= enough)
             {
                 self.cut();
             }
