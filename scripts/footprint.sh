@@ -20,7 +20,8 @@ origin_ip=10.0.0.1
 
 mount -n -t tmpfs none /run
 ip link set lo up
-ip link add switch up type bridge
+# Without an address of its own, a bridge changes it as ports are added, and the first viewers lose the origin.
+ip link add switch address 02:00:00:00:00:01 up type bridge
 ip addr add $origin_ip/16 dev switch
 
 # start_on_a_line [FLAG...]: 20 Mbit/s down and 6 up, one datagram to a packet as on a real wire.
