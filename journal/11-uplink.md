@@ -1,5 +1,7 @@
 # Finding an uplink that nobody has measured
 
+*The probe still stands. The estimate that follows it was replaced in [entry 90](90-uplink.md).*
+
 **The problem.** Uplinks range from 0.5 to 20 Mbit/s, lose up to half to other traffic at any moment,
 and drop 5% of packets whatever is sent. A newcomer must know its own within a second, and must not
 fill the household's queue. How the rivals are built is in [entry 10](10-scheduling.md).

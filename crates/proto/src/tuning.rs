@@ -72,8 +72,8 @@ pub const OVERDUE_AGE: TimeDelta = TimeDelta::millis(1_300);
 
 // Uplink (journal/11-uplink.md)
 
-/// A child reports a queue of twice this length to its parent at once.
-pub const OWN_QUEUE: TimeDelta = TimeDelta::millis(30);
+/// A child reports a queue this long to its parent at once.
+pub const URGENT_QUEUE: TimeDelta = TimeDelta::millis(60);
 
 // Pollution (journal/16-pollution.md)
 

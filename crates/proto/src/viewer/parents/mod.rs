@@ -18,7 +18,7 @@ use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::params::ParentParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
-use crate::tuning::{MAX_LANES, OWN_QUEUE, REPAIR, TICK};
+use crate::tuning::{MAX_LANES, REPAIR, TICK, URGENT_QUEUE};
 use crate::webrtc::is_tab;
 use crate::wire::{CloseReason, Feedback, Pull, Status, Upstream};
 use crate::{ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Profile, Rate, TimeDelta};
@@ -357,7 +357,7 @@ impl Parents {
         let parent = self.slots.get_mut(slot.index())?.as_mut()?;
         let previous = parent.on_status(now, status, self.timers.quiet(), &mut self.jitter)?;
         // A queue at the parent is news that should not wait for the next routine report.
-        if parent.queuing_delay(self.jitter) > OWN_QUEUE * 2
+        if parent.queuing_delay(self.jitter) > URGENT_QUEUE
             && parent.max_lanes() == u8::MAX
             && now - parent.reported() > TimeDelta::millis(120)
         {
