@@ -40,7 +40,7 @@ params! {
         /// ...is taken out of the budget over this time.
         drain_time: TimeDelta = TimeDelta::secs(2),
         /// A line must carry this multiple of the stream, since some packets are of no use.
-        headroom: f64 = 1.1,
+        headroom: f64 = 1.15,
         /// The circuit breaker opens once a saturated line has fallen this far behind the stream.
         breaker_backlog: TimeDelta = TimeDelta::millis(2_500),
         /// A newcomer, or a line on trial, has no video in hand, and may fall only this far behind.
