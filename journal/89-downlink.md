@@ -20,9 +20,10 @@ The receiver owns the budget, so the receiver measures (`congestion/downlink.rs`
 |---|---|---|---|---|
 | No estimate, seeds 1 and 2 | 8.73, 8.86 | 1.50, 1.50 | 2.8, 3.2 | 0.9994, 0.9995 |
 | As first shipped (`3b9d44e`) | 1.10, 1.09 | 1.20, 1.20 | 2.4, 2.5 | 0.9997, 0.9997 |
-@LINES@
+| On a later core, needing 1.1 times the stream, seeds 1 to 3 | 1.07, 1.09, just over 1.1 | 1.20, 1.19, 1.20 | 2.7, 3.0, 2.6 | 1.0000 |
+| As shipped, needing 1.15 times, seeds 1 to 4 | 1.06, 1.05, 1.04, 0.69 | 1.20 | 2.7, 3.0, 2.7, 2.9 | 0.9999 or more |
 
-The bound is 1.1, so the margin is thin. The median slow viewer has about 0.45. The tail is lines that can just carry a quiet
+The bound is 1.1, so the margin is thin. The median slow viewer has about half of that. The tail is lines that can just carry a quiet
 passage, and so run full for as long as it lasts.
 
 Over 20 freshly drawn rough scenarios, the first version raised `served` for everyone *else* from 0.889 to 0.914, and cut wire cost
@@ -35,7 +36,7 @@ when the line is mended (`crates/cli/tests/processes/lines.rs`).
   `lines.toml`. Most of a flood is the first second of catching up, before anything can be known.
 - **Then we were too quick.** With no grace, 60 viewers on lines of 2.5 to 4 Mbit/s had `served` 0.949, less than the 0.961 that they
   had with no estimate at all. A tenth of a second gave 0.983: a line that is far too slow uses it up in one sample, and a
-  marginal one has time to show its rate. They now have about 0.98. Never draining their excess gave 0.998, but an overrun of 1.28.
+  marginal one has time to show its rate. With the higher need they now have 0.965. Never draining their excess gave 0.998, but an overrun of 1.28.
 - **"Half of it is lost" blamed the wrong line.** That rule was for radio links, whose packets are never evenly spaced. It stopped
   viewers whose *parents* had been throttled, and 3 of 1,775 healthy tabs. It now also needs a level delivery rate (`8554a72`).
   The lab has no such link, so that half of the test for saturation is unmeasured.
