@@ -93,7 +93,7 @@ crowd: browser-rig
 	$(SEALED) node web/test/crowd.js
 	$(SEALED) node web/test/crowd.js 6
 
-# make compare [ROUNDS=3] [DURATION=75]: the same crowd, against p2p-media-loader.
+# make compare [ROUNDS=3] [DURATION=75] [VIEWERS=16]: the same crowd, against p2p-media-loader.
 compare: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/compare.js

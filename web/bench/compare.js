@@ -10,7 +10,7 @@ import { Network } from "../test/rig/network.js";
 import { Nginx } from "../test/rig/nginx.js";
 import * as rival from "./rival/index.js";
 
-const VIEWERS = 16;
+const VIEWERS = Number(process.env.VIEWERS ?? 16);
 const ROUNDS = Number(process.env.ROUNDS ?? 3);
 const SECONDS = Number(process.env.DURATION ?? 75);
 /** HLS needs some segments before anyone can join. */

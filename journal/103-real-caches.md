@@ -1,0 +1,24 @@
+# Real caches and real players
+
+## Holding cheats to the budget
+
+Stock nginx can limit requests in all, and bytes only for each connection. But no object is over 152 kB, so a limit on requests is a limit on bytes. The origin
+writes the configuration with the numbers filled in. `web/test/edge.test.js` runs it against five hosts that fetch as fast as they can, and checks
+every ten seconds of nginx's own log. The price is that small objects meet the limit early; [the guide](../docs/edge.md#viewers-who-ignore-their-leases) says what to do then.
+
+The cache's fill must not compete with a flood of strangers, or an attack on the origin's port would starve everyone on the edge. Its address
+cannot be known behind a CDN, so it shows a secret header, and is then second only to the stream.
+
+## What nginx taught us
+
+- Those who wait for an object that another is fetching look again only every 500 ms. So followers get it up to that much late, and HLS parts are no shorter.
+- A corrupt copy stays in the cache. Viewers reject it, ask again until it falls due, and go on from the next keyframe.
+- Behind a reverse proxy everyone has one address, and so one prefix's third. Our first test of that had room for one viewer, and the second waited.
+
+## HLS
+
+The origin reuses the segmenter that `watch` has for televisions, and cuts parts at frames. MPEG-TS parts work for any input; CMAF parts would save a few percent, and need a second
+path for streams that are carried as MPEG-TS. With a cap of 20 Mbit/s, stock hls.js stayed 3.1 s behind for the whole test. With 12 Mbit/s and ffmpeg fetching the segments too, the two
+copies did not fit in what the cap could spare, and it slid from 3.8 to 5.9 s.
+
+HLS requests are strangers' even when they come through the edge. Anyone can invent playlist queries, and each is a miss.
