@@ -90,6 +90,7 @@ export class Swarm {
       throw new BadLink(problem);
     }
     const [origin, ...trackers] = this.#tab.authorities();
+    // A second server, the standby or a tracker, keeps connections coming if the origin is lost.
     const builtIn = [origin, trackers[entropy[0] % trackers.length]].filter(Boolean);
     const urls = stun ?? builtIn.map((authority) => `stun:${authority}`);
     this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };

@@ -86,7 +86,7 @@ impl Session {
         let (stream, seed) = (config.stream, fresh_seed()?);
         let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
         let thread = HttpThread::default();
-        let socket = Tunnelled::new(socket, (link, origin), thread.clone(), waker.clone())?;
+        let socket = Tunnelled::new(socket, (link, &config), thread.clone(), waker.clone())?;
         let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
         let fetcher = Fetcher::new(link, thread, waker.clone());
         config.http = fetcher.sources();

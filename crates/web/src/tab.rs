@@ -45,9 +45,9 @@ pub struct Tab {
     signalling: Signalling,
     channels: Channels,
     secret: TabSecret,
-    /// The origin's comes first.
+    /// The origin's comes first, and then any standby's.
     trackers: Vec<Tracker>,
-    edge: Option<String>,
+    link: StreamUrl,
     screen: Screen,
     pinned: Option<u8>,
 }
@@ -111,7 +111,9 @@ impl Tab {
         host: Host,
     ) -> Result<Tab, String> {
         let link = link.parse::<StreamUrl>().map_err(|error| error.to_string())?;
-        let trackers: Vec<_> = (std::iter::once(link.origin).chain(link.trackers).enumerate())
+        let origins = std::iter::once(&link.origin).chain(&link.standby);
+        let first_separate = origins.clone().count();
+        let trackers: Vec<_> = (origins.chain(&link.trackers).cloned().enumerate())
             .map(|(index, authority)| Tracker {
                 address: tracker_address(index, &authority),
                 authority,
@@ -119,16 +121,16 @@ impl Tab {
             })
             .collect();
         let mut config = ViewerConfig {
-            standby: None,
+            standby: link.standby.as_ref().map(|_| trackers[1].address),
             http: if link.edge.is_some() { HttpSources::Edge } else { HttpSources::Origin },
             profile: Profile::Browser,
             stream: link.stream,
             origin: trackers[0].address,
-            trackers: trackers[1..].iter().map(|tracker| tracker.address).collect(),
+            trackers: trackers[first_separate..].iter().map(|tracker| tracker.address).collect(),
             local: (Ipv4Addr::UNSPECIFIED, 0).into(),
             player_buffer: PLAYER_BUFFER,
             max_upload: upload_limit(max_upload_kbps),
-            ticket: link.ticket,
+            ticket: link.ticket.clone(),
             seed: blake3::derive_key("swarmcast tab seed", entropy),
             params: &Params::DEFAULT,
         };
@@ -142,7 +144,7 @@ impl Tab {
             channels: Channels::default(),
             secret: *secret.first_chunk().expect("a key has 32 bytes"),
             trackers,
-            edge: link.edge,
+            link,
             screen: Screen::default(),
             pinned: None,
         })
@@ -343,9 +345,9 @@ impl Tab {
     }
 
     fn fetch(&self, fetch: &Fetch) {
-        let url = match self.edge.as_ref().filter(|_| fetch.server == Server::Edge) {
+        let url = match self.link.edge.as_ref().filter(|_| fetch.server == Server::Edge) {
             Some(edge) => format!("{edge}{}", fetch.name),
-            None => format!("//{}{}", self.trackers[0].authority, fetch.name),
+            None => format!("//{}{}", self.link.origin_of(fetch.name.epoch), fetch.name),
         };
         let timeout_ms = FETCH_TIMEOUT.as_millis() as u32;
         self.host.fetch(fetch.id, &url, fetch.range_header(), Fetch::MAX_BODY_LEN, timeout_ms);
@@ -354,7 +356,8 @@ impl Tab {
     fn take_step(&mut self, now: Instant, step: Step) {
         match step {
             Step::Connect(peer, offer) => {
-                self.channels.connect(peer, offer, peer != self.config.origin, &self.host);
+                let is_origin = peer == self.config.origin || Some(peer) == self.config.standby;
+                self.channels.connect(peer, offer, !is_origin, &self.host);
             }
             Step::AddSpare => self.host.add_spare(),
             Step::DropSpare => self.host.drop_spare(),

@@ -29,8 +29,8 @@ export async function start(host, args) {
 }
 
 export class Origin {
-  static async start(host, frames, flags = []) {
-    const origin = Object.assign(new Origin(), { host, frames, flags });
+  static async start(host, frames, flags = [], began = undefined) {
+    const origin = Object.assign(new Origin(), { host, frames, flags, began });
     origin.data = scratchFolder(host.network);
     await origin.resume();
     origin.link = readFileSync(`${origin.data}/link`, "utf8").trim();

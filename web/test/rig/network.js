@@ -30,6 +30,11 @@ export class Host {
   setCut(cut) {
     return this.network.ask({ verb: "cut", ip: this.ip, cut });
   }
+
+  /** Loses all that passes between this host and one `other`. With none, that ends. */
+  partFrom(other) {
+    return this.network.ask({ verb: "part", ip: this.ip, other: other?.ip ?? null });
+  }
 }
 
 export class Network {

@@ -29,6 +29,7 @@ class Host:
         # Like a home router, it may let in only replies.
         self.sent_to = set() if filters else None
         self.free_at = 0
+        self.parted_from = None
         self.blocks_udp = blocks_udp
         self.sent = self.peak = self.in_last_second = 0
         self.last_second = collections.deque()
@@ -72,6 +73,8 @@ class Router:
         host = self.by_ip[socket.inet_aton(ip)]
         if verb == "cut":
             host.cut = details["cut"]
+        if verb == "part":
+            host.parted_from = details["other"] and self.by_ip[socket.inet_aton(details["other"])]
         return {"sent": host.sent, "peak": host.peak}
 
     def forward(self, sender, packet):
@@ -81,7 +84,8 @@ class Router:
         leaves = sender.send(time.monotonic(), len(packet))
         if sender.sent_to is not None:
             sender.sent_to.add(packet[16:24])
-        if leaves is None or sender.cut or self.dice.random() < min(sender.loss, receiver.loss):
+        is_cut = sender.cut or sender.parted_from is receiver or receiver.parted_from is sender
+        if leaves is None or is_cut or self.dice.random() < min(sender.loss, receiver.loss):
             return
         arrives = leaves + sender.delay_s + receiver.delay_s
         heapq.heappush(self.flights, (arrives, next(self.order), receiver, packet))

@@ -9,6 +9,7 @@ use swarmcast_server::{Ingest, Input, Progress, Recorder};
 
 use super::dashboard::{Flow, Snapshot};
 use super::edge::EdgeMeter;
+use super::standby::PartnerWatch;
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
 use crate::reporter::Reporter;
@@ -25,6 +26,7 @@ pub struct Broadcast {
     recorder: Recorder,
     renewals: Renewals,
     objects: Objects,
+    partner: Option<PartnerWatch>,
     cap: Rate,
     damage: Damage,
     read_bytes: u64,
@@ -47,12 +49,17 @@ impl Broadcast {
             recorder,
             renewals,
             objects,
+            partner: None,
             cap,
             damage,
             read_bytes: 0,
             read,
             sent,
         }
+    }
+
+    pub fn with_partner(self, partner: Option<PartnerWatch>) -> Self {
+        Self { partner, ..self }
     }
 
     pub fn run(mut self, stop: &Stop, mut status: Status, mut reporter: Reporter) -> Result<()> {
@@ -81,6 +88,7 @@ impl Broadcast {
             self.driver.socket_mut().egress().set_stranger_budget(spare);
             self.objects.follow(self.driver.role().objects());
             self.renewals.report(status);
+            self.partner.iter_mut().for_each(|it| it.update(self.driver.role_mut(), status));
             reporter.update(
                 status,
                 (self.driver.sent(), self.cap),
@@ -88,6 +96,7 @@ impl Broadcast {
                 |elapsed| {
                     let mut reading = self.snapshot(input.read(self.read_bytes, elapsed)).reading();
                     edge.read(elapsed, self.driver.role(), self.driver.sent(), &mut reading);
+                    self.partner.iter().for_each(|it| it.read(self.driver.role(), &mut reading));
                     reading
                 },
             );
@@ -137,6 +146,7 @@ impl Broadcast {
             None => Flow::Ending,
             _ if !self.recorder.has_room() => Flow::SlowDisk,
             _ if input == Rate::ZERO => Flow::NoInput,
+            _ if !self.driver.role().is_active() => Flow::StandingBy,
             _ if self.driver.role().stats().published == 0 => Flow::NoKeyframe,
             _ if input > self.cap => Flow::OverCap,
             _ => Flow::Live,

@@ -58,6 +58,7 @@ pub fn start(args: &Args, egress: &Egress, status: &Status) -> Result<Reporter> 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flow {
     Live,
+    StandingBy,
     NoInput,
     NoKeyframe,
     SlowDisk,
@@ -69,6 +70,7 @@ impl Flow {
     pub fn name(self) -> &'static str {
         match self {
             Self::Live => "live",
+            Self::StandingBy => "standing by",
             Self::NoInput => "waiting for input",
             Self::NoKeyframe => "waiting for a keyframe",
             Self::SlowDisk => "waiting for the disk",
@@ -79,7 +81,7 @@ impl Flow {
 
     fn warning(self) -> Option<Warning> {
         let (code, text) = match self {
-            Self::Live | Self::Ending => return None,
+            Self::Live | Self::StandingBy | Self::Ending => return None,
             Self::NoInput => ("no_input", "No video is coming in. Check the encoder."),
             Self::NoKeyframe => {
                 ("no_keyframe", "The input has no keyframes. Have the encoder make one every 2 s.")
@@ -116,7 +118,7 @@ impl Snapshot {
         Reading {
             drops: Default::default(),
             state: self.flow.name(),
-            ready: self.flow == Flow::Live,
+            ready: matches!(self.flow, Flow::Live | Flow::StandingBy),
             warnings: warnings.into_iter().flatten().chain(of_input).collect(),
             figures: self.figures(),
             renditions: self

@@ -49,7 +49,7 @@ pub fn prepare(
     let secret = hex::encode(&secret[..16]);
     if let Some((url, budget)) = args.edge.as_ref().zip(args.edge_budget) {
         write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
-        write_secret(&folder.join(NGINX_FILE), &nginx_config(url, budget, &link.origin, &secret))?;
+        write_secret(&folder.join(NGINX_FILE), &nginx_config(url, budget, link, &secret))?;
         status.note(format!(
             "Viewers will draw at most {} from {url}. For nginx there, use {}",
             megabits(budget),
@@ -74,7 +74,7 @@ fn write_secret(path: &Path, text: &str) -> Result<()> {
         .with_context(|| path.display().to_string())
 }
 
-fn nginx_config(url: &str, budget: Rate, origin: &str, secret: &str) -> String {
+fn nginx_config(url: &str, budget: Rate, link: &StreamUrl, secret: &str) -> String {
     let (scheme, rest) = url.split_once("://").unwrap_or_default();
     let (authority, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
     let port = authority.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
@@ -89,7 +89,8 @@ fn nginx_config(url: &str, budget: Rate, origin: &str, secret: &str) -> String {
         ("requests_per_minute_each", whole(per_minute / 3.0, 200.0)),
         ("burst", whole(burst - 1.0, 1.0)),
         ("burst_each", whole(burst / 3.0, 10.0)),
-        ("origin", origin.into()),
+        ("origin", link.origin.clone()),
+        ("standby", link.standby.as_ref().unwrap_or(&link.origin).clone()),
         ("port", port.to_string()),
         ("path", path.into()),
         ("key", secret.into()),

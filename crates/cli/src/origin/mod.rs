@@ -4,6 +4,7 @@ mod broadcast;
 mod dashboard;
 mod edge;
 mod input;
+mod standby;
 
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
@@ -27,6 +28,8 @@ pub const EXAMPLE: &str = "\
 Examples:
   swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935
   swarmcast origin --data match --cap 12Mbit --input match.mp4 --ladder
+  swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935 --standby b.example.org:7350
+  swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935 --standby-for a.example.org:7350
   ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
 
 The broadcast ends when a file or pipe does; an encoder may leave and come back.
@@ -69,6 +72,8 @@ pub struct Args {
     #[command(flatten)]
     edge: edge::Args,
     #[command(flatten)]
+    standby: standby::Args,
+    #[command(flatten)]
     tickets: ticket::PolicyArgs,
     #[command(flatten)]
     dashboard: dashboard::Args,
@@ -85,10 +90,12 @@ pub fn run(args: &Args) -> Result<()> {
     let log = Log::open(folder, &stream, args.retain)?;
     let mut socket = listen(args)?;
     socket.answer_from_called_address()?;
-    let link = make_link(args, stream, socket.local_addr()?)?;
+    let name = own_name(args, socket.local_addr()?);
+    let link = make_link(args, stream, name.clone())?;
+    let (partner, partner_watch) = args.standby.find(socket.local_addr()?).unzip();
     link_file::write(&args.data, &link)?;
     let status = Status::start_as(args.log.log_format);
-    let host = args.advertise.as_ref().and(link.origin.rsplit_once(':')).map(|(host, _port)| host);
+    let host = args.advertise.as_ref().and(name.rsplit_once(':')).map(|(host, _port)| host);
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let ingest = input::start(&args.input, &args.data, host, stdin, &mut socket, &status)?;
@@ -98,7 +105,7 @@ pub fn run(args: &Args) -> Result<()> {
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
     let started = clock::now();
     let config = OriginConfig {
-        partner: None,
+        partner,
         key,
         cap: args.cap,
         max_delay: TimeDelta::secs(args.max_delay.into()),
@@ -124,11 +131,12 @@ pub fn run(args: &Args) -> Result<()> {
     }
     let recorder = Recorder::start(log, socket.beneath().waker());
     let renewals =
-        args.browsers.open(&mut socket, &link.origin, (&link, Some(objects.clone())), &status)?;
+        args.browsers.open(&mut socket, &name, (&link, Some(objects.clone())), &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
     Broadcast::new(driver, ingest, recorder, (renewals, objects), args.cap)
+        .with_partner(partner_watch)
         .run(&stop, status, reporter)
 }
 
@@ -142,6 +150,9 @@ fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
             args.data.display(),
             path.display()
         ),
+        None if args.standby.is_standby() => {
+            bail!("a standby needs the origin's key; copy DIR/key from there to {}", path.display())
+        }
         None => Ok(key_file::create(&path)?),
     }
 }
@@ -149,7 +160,9 @@ fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
 /// Asked for any port, it takes the one in the old link if it can, so that the link stays good.
 fn listen(args: &Args) -> Result<Udp> {
     let reclaim = || {
-        let port = link_file::read(&args.data).ok()?.origin.rsplit_once(':')?.1.parse().ok()?;
+        let link = link_file::read(&args.data).ok()?;
+        let name = link.standby.filter(|_| args.standby.is_standby()).unwrap_or(link.origin);
+        let port = name.rsplit_once(':')?.1.parse().ok()?;
         Udp::bind(SocketAddr::new(args.listen.ip(), port)).ok()
     };
     let reclaimed = if args.listen.port() == 0 { reclaim() } else { None };
@@ -170,16 +183,21 @@ fn listen_beside_tcp(address: SocketAddr) -> Result<Udp> {
     }
 }
 
-fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<StreamUrl> {
-    let origin = match args.advertise.as_deref().map(|host| (host, host.parse::<IpAddr>())) {
+/// What viewers know this host as.
+fn own_name(args: &Args, bound: SocketAddr) -> String {
+    match args.advertise.as_deref().map(|host| (host, host.parse::<IpAddr>())) {
         None => address::reachable(bound).to_string(),
         Some((_, Ok(ip))) => SocketAddr::new(ip, bound.port()).to_string(),
         Some((host_and_port, _)) if host_and_port.contains(':') => host_and_port.to_owned(),
         Some((host, _)) => format!("{host}:{}", bound.port()),
-    };
+    }
+}
+
+fn make_link(args: &Args, stream: StreamKey, own_name: String) -> Result<StreamUrl> {
+    let (origin, standby) = args.standby.names(own_name);
     let (trackers, paid) = (args.trackers.clone(), args.tickets.require_tickets);
     let text = StreamUrl {
-        standby: None,
+        standby,
         stream,
         origin,
         trackers,
@@ -188,5 +206,5 @@ fn make_link(args: &Args, stream: StreamKey, bound: SocketAddr) -> Result<Stream
         ticket: None,
     }
     .to_string();
-    text.parse().map_err(|error| anyhow!("check --advertise and --tracker: {error}"))
+    text.parse().map_err(|error| anyhow!("check --advertise, --tracker and --standby: {error}"))
 }

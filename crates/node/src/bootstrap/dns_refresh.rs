@@ -1,6 +1,6 @@
 //! Follows an origin that has moved to another machine, by looking its name up again.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 
 use swarmcast_proto::{Event, Instant, TimeDelta, Viewer};
@@ -34,8 +34,13 @@ impl DnsRefresh {
     /// While video comes, the origin is where it was.
     pub fn observe(&mut self, event: &Event, now: Instant) {
         if let Event::Play { .. } = event {
-            self.next_lookup = now + INTERVAL;
+            self.postpone(now);
         }
+    }
+
+    /// The origin has been heard from, so there is no need to look it up for now.
+    pub fn postpone(&mut self, now: Instant) {
+        self.next_lookup = now + INTERVAL;
     }
 
     /// Tells `viewer` if the origin has moved. It never blocks.
@@ -48,14 +53,17 @@ impl DnsRefresh {
     }
 
     /// The origin's new address, and any second one, if its name no longer stands for the old one.
-    fn poll(&mut self, now: Instant) -> Option<(SocketAddr, Option<SocketAddr>)> {
+    pub fn poll(&mut self, now: Instant) -> Option<(SocketAddr, Option<SocketAddr>)> {
         if self.lookup.is_none() && now >= self.next_lookup {
             let name = self.name.clone();
             let look_up = move || name.to_socket_addrs().into_iter().flatten().collect();
             (self.lookup, self.next_lookup) = (Some(thread::spawn(look_up)), now + INTERVAL);
         }
         let found = self.lookup.take_if(|lookup| lookup.is_finished())?.join().ok()?;
-        let usable = found.iter().find(|it| it.is_ipv4() == self.address.is_ipv4());
+        let is_usable = |it: &&SocketAddr| {
+            it.is_ipv4() == self.address.is_ipv4() || self.address.ip() == Ipv6Addr::UNSPECIFIED
+        };
+        let usable = found.iter().find(is_usable);
         self.address = *usable.filter(|_| !found.contains(&self.address))?;
         Some((self.address, second_route(self.address, &found)))
     }

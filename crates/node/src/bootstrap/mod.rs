@@ -58,8 +58,8 @@ pub fn prepare(
                 .map_err(|source| BootstrapError::NoRoute { origin, source })?,
         );
     }
-    // No tracker is needed, so one that cannot be found is no reason to stay away.
-    let trackers = link.trackers.iter().filter_map(|name| {
+    // Neither a tracker nor a standby is needed, so one that cannot be found is no reason to stay away.
+    let mut find = |name: &String| {
         let found = resolve(name, Some(bound)).and_then(|addresses| {
             // Every tracker must see us at the same address.
             let alike = addresses.iter().find(|it| it.is_ipv4() == origin.is_ipv4());
@@ -67,14 +67,14 @@ pub fn prepare(
             routes.add(tracker, &addresses);
             Ok(tracker)
         });
-        found.map_err(|error| tracing::info!("Doing without a tracker: {error}")).ok()
-    });
+        found.map_err(|error| tracing::info!("Doing without a server: {error}")).ok()
+    };
     let config = ViewerConfig {
-        standby: None,
+        standby: link.standby.as_ref().and_then(&mut find),
         profile: Profile::Native,
         stream: link.stream,
         origin,
-        trackers: trackers.collect(),
+        trackers: link.trackers.iter().filter_map(find).collect(),
         local,
         player_buffer: TimeDelta::ZERO,
         max_upload,

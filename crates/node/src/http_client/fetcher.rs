@@ -23,13 +23,12 @@ const TIMEOUT: Duration = Duration::from_micros(FETCH_TIMEOUT.as_micros() as u64
 /// An HTTP client for one viewer.
 pub struct Fetcher {
     thread: HttpThread,
-    edge: Option<String>,
-    origin: String,
+    link: StreamUrl,
     shared: Arc<Shared>,
 }
 
 struct Shared {
-    idle: Mutex<Vec<(Server, SendRequest<Empty<Bytes>>)>>,
+    idle: Mutex<Vec<(String, SendRequest<Empty<Bytes>>)>>,
     ended: Mutex<Vec<(u32, Response)>>,
     driver: Waker,
 }
@@ -38,21 +37,21 @@ impl Fetcher {
     /// It wakes the `driver` whenever a fetch ends.
     pub fn new(link: &StreamUrl, thread: HttpThread, driver: Waker) -> Self {
         let shared = Arc::new(Shared { idle: Mutex::default(), ended: Mutex::default(), driver });
-        Self { thread, edge: link.edge.clone(), origin: origin_url(&link.origin), shared }
+        Self { thread, link: link.clone(), shared }
     }
 
     /// What to tell the viewer.
     pub fn sources(&self) -> HttpSources {
-        if self.edge.is_some() { HttpSources::Edge } else { HttpSources::Origin }
+        if self.link.edge.is_some() { HttpSources::Edge } else { HttpSources::Origin }
     }
 
     /// Begins one.
     pub fn fetch(&self, fetch: Fetch) {
-        let edge = self.edge.as_ref().filter(|_| fetch.server == Server::Edge);
-        let url = format!("{}{}", edge.unwrap_or(&self.origin), fetch.name);
+        let edge = self.link.edge.clone().filter(|_| fetch.server == Server::Edge);
+        let server = edge.unwrap_or_else(|| origin_url(self.link.origin_of(fetch.name.epoch)));
         let shared = self.shared.clone();
         self.thread.spawn(async move {
-            let outcome = timeout(TIMEOUT, shared.get(&url, &fetch)).await;
+            let outcome = timeout(TIMEOUT, shared.get(server, &fetch)).await;
             let response = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()));
             let response = response.inspect_err(|error| tracing::debug!("A fetch failed: {error}"));
             shared.ended.lock().push((fetch.id, response.unwrap_or_default()));
@@ -73,11 +72,11 @@ impl Fetcher {
 impl Shared {
     async fn get(
         &self,
-        url: &str,
+        server: String,
         fetch: &Fetch,
     ) -> Result<Response, Box<dyn Error + Send + Sync>> {
-        let url: Uri = url.parse()?;
-        let mut connection = match self.take_idle(fetch.server) {
+        let url: Uri = format!("{server}{}", fetch.name).parse()?;
+        let mut connection = match self.take_idle(&server) {
             Some(connection) => connection,
             None => {
                 let (connection, task) = handshake(TokioIo::new(connect(&url).await?)).await?;
@@ -94,14 +93,14 @@ impl Shared {
         connection.ready().await?;
         let (head, body) = connection.send_request(request.body(Empty::new())?).await?.into_parts();
         let body = Limited::new(body, Fetch::MAX_BODY_LEN).collect().await?.to_bytes().into();
-        self.idle.lock().push((fetch.server, connection));
+        self.idle.lock().push((server, connection));
         Ok(Response { status: head.status.as_u16(), body })
     }
 
-    fn take_idle(&self, server: Server) -> Option<SendRequest<Empty<Bytes>>> {
+    fn take_idle(&self, server: &str) -> Option<SendRequest<Empty<Bytes>>> {
         let mut idle = self.idle.lock();
         idle.retain(|(_, connection)| !connection.is_closed());
-        let index = idle.iter().rposition(|(to, _)| *to == server)?;
+        let index = idle.iter().rposition(|(to, _)| to == server)?;
         Some(idle.remove(index).1)
     }
 }

@@ -12,7 +12,7 @@ use futures_util::{SinkExt, StreamExt};
 use parking_lot::Mutex;
 use swarmcast_proto::connection::{Transmit, unconnected_payload};
 use swarmcast_proto::webrtc::{SocketAction, TabSecret, TrackerSocket, UDP_PATIENCE};
-use swarmcast_proto::{Instant, StreamUrl};
+use swarmcast_proto::{Instant, StreamUrl, ViewerConfig};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_tungstenite::client_async_with_config;
@@ -31,12 +31,18 @@ const MAX_QUEUED: usize = 64;
 /// A socket that falls back on TCP for the origin's tracker, for as long as no datagram has ever come.
 pub struct Tunnelled<S> {
     socket: S,
-    thread: HttpThread,
-    driver: Waker,
-    origin: (SocketAddr, String),
-    secret: TabSecret,
     /// Never, once UDP has been seen to work.
     falls_back: Instant,
+    /// To the origin, and to its standby.
+    tunnels: Vec<Tunnel>,
+}
+
+struct Tunnel {
+    thread: HttpThread,
+    driver: Waker,
+    address: SocketAddr,
+    url: String,
+    secret: TabSecret,
     state: TrackerSocket,
     /// Dropping it closes the WebSocket.
     link: Option<Link>,
@@ -48,31 +54,48 @@ struct Link {
 }
 
 impl<S> Tunnelled<S> {
-    /// The viewer knows the link's origin as `origin`.
+    /// For a viewer that has found the servers of `link` where `config` says.
     pub fn new(
         socket: S,
-        (link, origin): (&StreamUrl, SocketAddr),
+        (link, config): (&StreamUrl, &ViewerConfig),
         thread: HttpThread,
         driver: Waker,
     ) -> io::Result<Self> {
-        Ok(Self {
-            socket,
-            thread,
-            driver,
-            origin: (origin, origin_url(&link.origin)),
-            secret: *fresh_seed()?.first_chunk().expect("a seed has 32 bytes"),
-            falls_back: clock::now() + UDP_PATIENCE,
+        let secret = *fresh_seed()?.first_chunk().expect("a seed has 32 bytes");
+        let standby = config.standby.zip(link.standby.as_ref());
+        let tunnels = [(config.origin, &link.origin)].into_iter().chain(standby);
+        let tunnels = tunnels.map(|(address, name)| Tunnel {
+            thread: thread.clone(),
+            driver: driver.clone(),
+            address,
+            url: origin_url(name),
+            secret,
             state: TrackerSocket::default(),
             link: None,
-        })
+        });
+        Ok(Self { socket, falls_back: clock::now() + UDP_PATIENCE, tunnels: tunnels.collect() })
     }
 
     /// The socket beneath.
     pub fn beneath(&mut self) -> &mut S {
         &mut self.socket
     }
+}
 
-    fn send_by_tcp(&mut self, now: Instant, datagram: &[u8]) {
+impl Tunnel {
+    fn receive(&mut self, deliver: &mut impl FnMut(SocketAddr, &mut [u8])) {
+        let Some(link) = &self.link else { return };
+        let (now, arrivals) = (clock::now(), std::mem::take(&mut *link.incoming.lock()));
+        for mut datagram in arrivals.into_iter().filter(|it| unconnected_payload(it).is_some()) {
+            self.state.on_message(now, &datagram);
+            deliver(self.address, &mut datagram);
+        }
+        if self.state.poll_close(now) {
+            self.link = None;
+        }
+    }
+
+    fn send(&mut self, now: Instant, datagram: &[u8]) {
         if self.link.as_ref().is_some_and(|link| link.outgoing.is_closed()) {
             self.link = None;
             self.state.on_closed(now);
@@ -97,7 +120,7 @@ impl<S> Tunnelled<S> {
             }
             driver.wake_by_ref();
         };
-        let url = self.origin.1.clone();
+        let url = self.url.clone();
         self.thread.spawn(async move { _ = carry(&url, queue, deliver).await });
     }
 }
@@ -135,20 +158,13 @@ impl<S: Socket> Socket for Tunnelled<S> {
 
     fn receive(&mut self, mut deliver: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<()> {
         self.socket.receive(|from, datagram| {
-            if from == self.origin.0 {
-                (self.falls_back, self.link) = (Instant::NEVER, None);
+            if self.tunnels.iter().any(|it| it.address == from) {
+                self.falls_back = Instant::NEVER;
+                self.tunnels.clear();
             }
             deliver(from, datagram);
         })?;
-        let Some(link) = &self.link else { return Ok(()) };
-        let (now, arrivals) = (clock::now(), std::mem::take(&mut *link.incoming.lock()));
-        for mut datagram in arrivals.into_iter().filter(|it| unconnected_payload(it).is_some()) {
-            self.state.on_message(now, &datagram);
-            deliver(self.origin.0, &mut datagram);
-        }
-        if self.state.poll_close(now) {
-            self.link = None;
-        }
+        self.tunnels.iter_mut().for_each(|it| it.receive(&mut deliver));
         Ok(())
     }
 
@@ -159,10 +175,10 @@ impl<S: Socket> Socket for Tunnelled<S> {
         let (now, datagrams) = (clock::now(), datagrams.collect::<Vec<_>>());
         for Transmit { to, datagram, .. } in &datagrams {
             if now >= self.falls_back
-                && *to == self.origin.0
                 && unconnected_payload(datagram).is_some()
+                && let Some(tunnel) = self.tunnels.iter_mut().find(|it| it.address == *to)
             {
-                self.send_by_tcp(now, datagram);
+                tunnel.send(now, datagram);
             }
         }
         self.socket.send(datagrams.into_iter());

@@ -29,6 +29,8 @@ pub(super) struct Failover {
     partner_stamp: u64,
     next_heartbeat: Instant,
     pub is_active: bool,
+    /// When a fresh heartbeat last came.
+    heard: Instant,
     /// The partner was broadcasting at this time or later.
     partner_active: Instant,
     /// It was alive but passive at this time or later.
@@ -56,6 +58,7 @@ impl Failover {
             partner_stamp: 0,
             next_heartbeat: now,
             is_active: false,
+            heard: Instant::LONG_AGO,
             partner_active: now,
             partner_passive: Instant::LONG_AGO,
             hears_partner: false,
@@ -92,6 +95,10 @@ impl Failover {
         Some(Heartbeat { mac: *self.mac(&heartbeat).as_bytes().first_chunk()?, ..heartbeat })
     }
 
+    pub fn is_partner_alive(&self, now: Instant) -> bool {
+        now - self.heard < self.params.timeout
+    }
+
     pub fn next_timer(&self) -> Instant {
         self.next_heartbeat
     }
@@ -108,14 +115,12 @@ impl Failover {
         let age = self.stamp(now).wrapping_sub(heartbeat.echo);
         let is_fresh = age < self.params.timeout.as_micros() as u64;
         // A replay must not displace the stamp of a partner that is being heard.
-        if is_fresh
-            || now - self.partner_active.max(self.partner_passive)
-                > self.params.heartbeat_interval * 3
-        {
+        if is_fresh || now - self.heard > self.params.heartbeat_interval * 3 {
             self.partner_stamp = heartbeat.stamp;
         }
         self.highest = self.highest.max(heartbeat.epoch);
         let sent_after = is_fresh.then(|| now - TimeDelta::micros(age as i64))?;
+        self.heard = now;
         let latest =
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);

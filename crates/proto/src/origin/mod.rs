@@ -195,6 +195,11 @@ impl Origin {
         self.failover.as_ref().is_none_or(|it| it.is_active)
     }
 
+    /// Whether its partner's heartbeats are arriving.
+    pub fn hears_partner(&self, now: Instant) -> bool {
+        self.failover.as_ref().is_some_and(|it| it.is_partner_alive(now))
+    }
+
     /// Replaces the partner's address, for one that has moved.
     pub fn set_partner(&mut self, address: SocketAddr) {
         self.failover.iter_mut().for_each(|it| it.partner.address = address);

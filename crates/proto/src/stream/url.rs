@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
 
-use crate::{MalformedTicket, StreamKey, Ticket};
+use crate::{Epoch, MalformedTicket, StreamKey, Ticket};
 
 const SCHEME: &str = "swarmcast://";
 const MAX_TRACKERS: usize = 32;
@@ -108,6 +108,11 @@ impl FromStr for StreamUrl {
 }
 
 impl StreamUrl {
+    /// The origin whose run `epoch` is.
+    pub fn origin_of(&self, epoch: Epoch) -> &str {
+        self.standby.as_ref().filter(|_| epoch.is_standby()).unwrap_or(&self.origin)
+    }
+
     /// Checks an edge's URL, which must need no escaping in a link, and drops a trailing slash.
     pub fn parse_edge(text: &str) -> Result<String, StreamUrlError> {
         let rest = text.strip_prefix("https://").or(text.strip_prefix("http://")).unwrap_or("");

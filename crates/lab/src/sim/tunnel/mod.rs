@@ -58,7 +58,8 @@ pub struct Tunnel {
     /// A tracker's allowance for HTTPS and STUN.
     stranger_budget: Option<EgressLimiter>,
     tracker_links: TrackerLinks,
-    origin: SocketAddr,
+    /// The origin, and any standby.
+    origins: Vec<SocketAddr>,
     ipv6: Option<SocketAddr>,
     agent: Agent,
     pub observer: PathObserver,
@@ -82,8 +83,8 @@ pub struct Tunnel {
 /// How this host takes part in ICE.
 #[derive(Clone, Copy)]
 struct Agent {
-    /// The origin, by each version of IP that this host has.
-    stun_servers: [Option<SocketAddr>; 2],
+    /// The origin and any standby, by each version of IP that this host has.
+    stun_servers: [Option<SocketAddr>; 4],
     /// Every browser repeats its checks, but the repeats change nothing unless the first could have
     /// shown the peer an address that it cannot know otherwise.
     repeats_checks: bool,
@@ -115,12 +116,14 @@ impl Tunnel {
             },
             stranger_budget: cap.map(|cap| EgressLimiter::new(cap, now)),
             tracker_links: TrackerLinks::new(cap.is_some()),
-            origin: world.server_address(HostId::ORIGIN),
+            origins: world.origins().map(|it| world.server_address(it)).collect(),
             ipv6,
             agent: Agent {
                 stun_servers: [
                     Some(world.server_address(HostId::ORIGIN)),
                     ipv6.map(|_| world.server_address_ipv6(HostId::ORIGIN)),
+                    world.standby().map(|it| world.server_address(it)),
+                    ipv6.and(world.standby()).map(|it| world.server_address_ipv6(it)),
                 ],
                 repeats_checks: in_tab && world.host(id).nat == Nat::Symmetric,
             },
@@ -216,7 +219,7 @@ impl Tunnel {
         let real = stand_in::real(to);
         if !self.in_tab
             && now >= self.gives_up_on_udp
-            && to == self.origin
+            && self.origins.contains(&to)
             && may_go_by_http(datagram)
         {
             self.tracker_links.send(now, to, datagram);
@@ -245,7 +248,7 @@ impl Tunnel {
             self.due = self.due.min(channel.next_timer());
         } else if !may_go_by_http(datagram) {
             self.signalling.connect(now, to, datagram, cause);
-        } else if !self.in_tab || (!is_tab(to) && real.port() == self.origin.port()) {
+        } else if !self.in_tab || (!is_tab(to) && real.port() == self.origins[0].port()) {
             self.tracker_links.send(now, to, datagram);
         }
     }
@@ -298,8 +301,7 @@ impl Tunnel {
                 let mut channel = Channel::new(peer, offer.is_none(), self.in_tab && is_tab(peer));
                 offer.inspect(|offer| channel.ice.on_remote_description(offer));
                 self.channels.insert(peer, channel);
-                let is_gathered = self.in_tab && peer != self.origin && self.spares.take();
-                if !self.in_tab || peer == self.origin || is_gathered {
+                if !self.in_tab || self.origins.contains(&peer) || self.spares.take() {
                     self.describe(now, peer);
                     (peer, Stage::Described)
                 } else {
@@ -393,7 +395,7 @@ impl Tunnel {
         self.due = self.due.min(channel.next_timer());
         if channel.stage == Stage::Open && !self.signalling.is_open(peer) {
             self.signalling.on_open(now, peer);
-            if peer != self.origin {
+            if !self.origins.contains(&peer) {
                 self.observer.on_open(source);
             }
         }
