@@ -128,8 +128,9 @@ mod tests {
         Node::new(origin_with("KppKp"), config, NOW)
     }
 
+    /// Runs its next timer, since generations are released at a pace.
     fn published(origin: &mut Node<Origin>) -> u64 {
-        origin.handle_timer(NOW, &mut Outbox::default());
+        origin.handle_timer(origin.next_timer().max(NOW), &mut Outbox::default());
         origin.role().stats().published
     }
 
