@@ -36,6 +36,15 @@ It now skips any keyframe dated within 0.4 s of one that it has played.
 | 71.5 s | 72.05 s | 0.9948 | about 0.5 |
 | 70.4 s | 72.00 s | 0.9846 | about 1.6 |
 
+`failover.toml` at full size, three seeds: `served` 0.9965 to 0.9966.
+
+**With real processes, Chromium and nginx** (`web/test/standby.test.js`; emulated links, keyframes 2 s apart). When the origin's link went dead, two tabs never stood still for over 0.25 s,
+since they had video in hand. A tab with only the edge stood still for 4.7 s: it hears no manifests, so it learns of the loss only when its fetches time out.
+
+Parting the two origins found a fault that the simulator could not. In 4 runs of 10 a tab froze for 2 to 6 s. We suspected the takeover, but the core had handed over the new keyframe in time.
+The page starts its demuxer afresh after a gap. The sound's first packet often comes a generation after the keyframe, so the page saw the same gap again, and waited for another keyframe.
+Any skip of over 2 s could do this. Since the mend, the longest freeze in ten runs is 0.65 s.
+
 **What it costs.** Video from the loss to the next keyframe is lost, even if the origin had only paused. Alone, an origin that pauses for 3 s loses nothing, though the picture stands still.
 With keyframes 2 s apart, the worst case has the picture moving again a little over 3 s after the loss. Shorter keyframe intervals mend both.
 
