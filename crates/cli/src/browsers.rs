@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use swarmcast_node::WebRtc;
-use swarmcast_node::gateway::{GatewayConfig, Objects, Page, Tls};
 use swarmcast_proto::StreamUrl;
+use swarmcast_server::gateway::{Gateway, GatewayConfig, Objects, Page, Tls};
 
 use crate::address;
 use crate::status::Status;
@@ -69,7 +69,7 @@ impl Args {
         public.retain(|_| is_named);
         public.sort_by_key(SocketAddr::is_ipv6);
         public.dedup_by_key(|address| address.is_ipv6());
-        socket.open_gateway(GatewayConfig { listener, public, tls: tls.clone(), page, objects })?;
+        Gateway::open(socket, GatewayConfig { listener, public, tls: tls.clone(), page, objects })?;
         Ok(Renewals(tls.map(watch_certificate)))
     }
 

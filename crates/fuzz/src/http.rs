@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
-use swarmcast_node::gateway::{GatewayConfig, Hls, Objects};
 use swarmcast_node::{Socket, Udp, WebRtc};
+use swarmcast_server::gateway::{Gateway, GatewayConfig, Hls, Objects};
 
 /// Longer than any of the gateway's own timeouts for a request.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
@@ -21,13 +21,16 @@ fn start_gateway() -> (WebRtc, SocketAddr) {
     let mut node = WebRtc::new(Udp::bind((address.ip(), 0).into()).unwrap(), 0, None).unwrap();
     let mut objects = Objects::new("key");
     objects.hls = Some(Hls::default());
-    node.open_gateway(GatewayConfig {
-        listener,
-        public: Vec::new(),
-        tls: None,
-        page: None,
-        objects: Some(objects),
-    })
+    Gateway::open(
+        &mut node,
+        GatewayConfig {
+            listener,
+            public: Vec::new(),
+            tls: None,
+            page: None,
+            objects: Some(objects),
+        },
+    )
     .unwrap();
     (node, address)
 }

@@ -6,6 +6,7 @@
 //! input → Ingest → Driver<Origin> ⇄ Recorder → log
 //! ```
 
+pub mod gateway;
 mod ingest;
 pub mod key_file;
 pub mod log;

@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use swarmcast_media::Damage;
-use swarmcast_node::gateway::Objects;
 use swarmcast_node::{Driver, WebRtc, clock};
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
+use swarmcast_server::gateway::Objects;
 use swarmcast_server::{Ingest, Input, Progress, Recorder};
 
 use super::dashboard::{Flow, Snapshot};

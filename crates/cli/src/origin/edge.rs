@@ -5,9 +5,9 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use swarmcast_node::gateway::{Hls, Objects};
 use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server};
 use swarmcast_proto::{Origin, Params, Rate, SigningKey, StreamUrl, TimeDelta};
+use swarmcast_server::gateway::{Hls, Objects};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use crate::quantity::{megabits, parse_rate};

@@ -21,7 +21,7 @@ const PREFIX_WEIGHT: f64 = 1.0 / 8.0;
 
 /// A kind of traffic that strangers can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Class {
+pub enum Class {
     /// Objects for the broadcaster's own cache. It is no stranger, so only the stream comes before it.
     Edge,
     /// The player's files, and objects.

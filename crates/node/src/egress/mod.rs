@@ -11,8 +11,9 @@ use parking_lot::{Mutex, MutexGuard};
 use swarmcast_proto::{Instant, Rate};
 
 use self::bucket::TokenBucket;
+pub(crate) use self::budget::Account;
 use self::budget::Budget;
-pub(crate) use self::budget::{Account, Class};
+pub use self::budget::Class;
 use crate::clock;
 use crate::tcp::ListenerFilters;
 
@@ -97,7 +98,8 @@ impl Egress {
         self.state.lock().limits.as_mut().map(action)
     }
 
-    pub(crate) fn cap(&self) -> Option<Rate> {
+    /// The most that may be sent in a second.
+    pub fn cap(&self) -> Option<Rate> {
         self.with_limits(|it| it.cap)
     }
 

@@ -67,10 +67,12 @@ impl Segmenter {
         (self.next_number(), self.open_parts.as_ref().map_or(0, |it| it.done.len()))
     }
 
+    /// Whether the stream has ended.
     pub fn has_ended(&self) -> bool {
         self.ended
     }
 
+    /// The part with this number, while it is kept.
     pub fn part(&self, (number, index): PartNumber) -> Option<Arc<[u8]>> {
         let parts = match self.done.iter().find(|it| it.number == number) {
             Some(segment) => Some(&segment.parts),

@@ -73,6 +73,7 @@ pub struct Segmenter {
 }
 
 impl Segmenter {
+    /// Takes the next generation that is played.
     pub fn push(&mut self, generation: &Generation) {
         let keyframe = generation.manifest().keyframe;
         self.push_bytes(generation.id(), keyframe, generation.bytes());
@@ -204,6 +205,7 @@ impl Segmenter {
         Some(text + if self.ended { "#EXT-X-ENDLIST\n" } else { "" })
     }
 
+    /// The segment with this number, while it is kept.
     pub fn segment(&self, number: u64) -> Option<Arc<[u8]>> {
         self.done.iter().find(|it| it.number == number).map(|it| it.bytes.clone())
     }

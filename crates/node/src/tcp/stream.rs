@@ -86,7 +86,7 @@ impl Connection {
     }
 
     /// Says what is written from now on.
-    pub(crate) fn set_class(&self, class: Class) {
+    pub fn set_class(&self, class: Class) {
         self.counts.lock().class = class;
     }
 

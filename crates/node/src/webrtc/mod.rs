@@ -28,7 +28,6 @@ use self::send_queue::SendQueue;
 use self::stun::Binding;
 use self::stun_server::StunServer;
 use crate::egress::{Account, Class};
-use crate::gateway::{Gateway, GatewayConfig, WebSockets};
 use crate::{Egress, Socket, Udp, clock};
 
 // First bytes, as RFC 7983 shares them out. A signal's lies just beyond ours.
@@ -40,6 +39,18 @@ const MAX_DATAGRAM_BYTES: usize = 1_500;
 /// How often channels' timers are looked at.
 const TICK: TimeDelta = TimeDelta::millis(25);
 
+/// The WebSockets by which tabs reach a server, apart from their data channels.
+pub trait TabSockets: Send {
+    /// What tabs have sent since the last call.
+    fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)>;
+
+    /// Whether this tab has one.
+    fn is_open(&self, tab: SocketAddr) -> bool;
+
+    /// Queues a datagram for a tab, if there is room. Returns whether the tab has a socket.
+    fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool;
+}
+
 /// A socket, with data channels on the same port and, for a tracker, a gateway beside it.
 pub struct WebRtc<S = Udp> {
     socket: S,
@@ -47,24 +58,13 @@ pub struct WebRtc<S = Udp> {
     channels: Channels,
     signalling: Signalling,
     /// What only an origin or a tracker has.
-    gateway: Option<(WebSockets, StunServer)>,
+    gateway: Option<(Box<dyn TabSockets>, StunServer)>,
     recent_peers: RecentPeers,
     /// The tabs that the node is about to connect to, each with whoever named it.
     introductions: Vec<(SocketAddr, SocketAddr)>,
     /// IP bytes that the node knows of.
     counted: u64,
     next_tick: Instant,
-}
-
-impl WebRtc<Udp> {
-    /// Lets tabs make first contact here, by HTTP and STUN.
-    pub fn open_gateway(&mut self, config: GatewayConfig) -> io::Result<()> {
-        self.set_candidates(config.public.clone());
-        let (egress, waker) = (self.queue.egress.clone(), self.socket.waker());
-        let sockets = Gateway::start(config, egress.clone(), waker)?;
-        self.gateway = Some((sockets, StunServer::new(egress)));
-        Ok(())
-    }
 }
 
 impl<S: Socket> WebRtc<S> {
@@ -96,6 +96,11 @@ impl<S: Socket> WebRtc<S> {
     /// Whether any browser is connected, or connecting.
     pub fn has_channels(&self) -> bool {
         !self.channels.is_empty()
+    }
+
+    /// Lets tabs make first contact here, by these `sockets` and by STUN.
+    pub fn accept_tabs(&mut self, sockets: impl TabSockets + 'static) {
+        self.gateway = Some((Box::new(sockets), StunServer::new(self.queue.egress.clone())));
     }
 
     /// The socket beneath.

@@ -10,7 +10,6 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::task::Waker;
 use std::time::Duration;
 
 use http_body_util::Full;
@@ -18,6 +17,7 @@ use hyper::body::{Bytes, Incoming};
 use hyper::{HeaderMap, Method, StatusCode, Uri, header};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use swarmcast_node::{Class, WebRtc};
 use swarmcast_proto::edge::ObjectName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
@@ -26,9 +26,7 @@ pub use self::hls::Hls;
 pub use self::objects::Objects;
 pub use self::page::Page;
 pub use self::tls::Tls;
-pub(crate) use self::websocket::WebSockets;
-use crate::Egress;
-use crate::egress::Class;
+use self::websocket::WebSockets;
 use crate::tcp::{self, Connection};
 
 /// For a request's head.
@@ -62,7 +60,8 @@ pub struct GatewayConfig {
     pub objects: Option<Objects>,
 }
 
-pub(crate) struct Gateway {
+/// A server's TCP port.
+pub struct Gateway {
     sockets: WebSockets,
     tls: Option<Tls>,
     page: Option<Page>,
@@ -70,20 +69,20 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    /// Serves until the process ends, sending within `egress` and waking the `driver` for datagrams.
-    pub fn start(
-        GatewayConfig { listener, tls, page, objects, .. }: GatewayConfig,
-        egress: Egress,
-        driver: Waker,
-    ) -> io::Result<WebSockets> {
-        let sockets = WebSockets::new(driver);
+    /// Lets tabs make first contact with the node on `socket`, by HTTP and STUN. It has a thread of its own.
+    pub fn open(socket: &mut WebRtc, config: GatewayConfig) -> io::Result<()> {
+        let GatewayConfig { listener, public, tls, page, objects } = config;
+        let (egress, sockets) =
+            (socket.egress().clone(), WebSockets::new(socket.beneath().waker()));
         let gateway = Arc::new(Self { sockets: sockets.clone(), tls, page, objects });
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
         let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
         let handle = move |connection| gateway.clone().accept(connection);
         tcp::serve("gateway", listener, egress, max_connections, handle)?;
-        Ok(sockets)
+        socket.set_candidates(public);
+        socket.accept_tabs(sockets);
+        Ok(())
     }
 
     async fn accept(self: Arc<Self>, connection: Arc<Connection>) -> io::Result<()> {

@@ -12,6 +12,7 @@ use futures_util::{SinkExt, StreamExt};
 use hyper::body::Incoming;
 use hyper::{StatusCode, header};
 use parking_lot::Mutex;
+use swarmcast_node::TabSockets;
 use swarmcast_proto::webrtc::{SOCKET_IDLE_TIMEOUT, may_go_by_http, tab_address, with_distance};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
@@ -32,7 +33,7 @@ const MAX_OUTGOING: usize = 64;
 
 /// A handle on the open WebSockets.
 #[derive(Clone)]
-pub(crate) struct WebSockets {
+pub(super) struct WebSockets {
     state: Arc<Mutex<State>>,
     driver: Waker,
 }
@@ -73,24 +74,24 @@ pub(super) fn accept(request: &hyper::Request<Incoming>) -> Result<Response, Sta
         .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }
 
-impl WebSockets {
-    pub(super) fn new(driver: Waker) -> Self {
-        Self { state: Arc::default(), driver }
-    }
-
-    /// What tabs have sent since the last call.
-    pub fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)> {
+impl TabSockets for WebSockets {
+    fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)> {
         std::mem::take(&mut self.state.lock().incoming)
     }
 
-    pub fn is_open(&self, tab: SocketAddr) -> bool {
+    fn is_open(&self, tab: SocketAddr) -> bool {
         self.state.lock().outgoing.contains_key(&tab)
     }
 
-    /// Queues a datagram for a tab, if there is room. Returns whether the tab has a socket.
-    pub fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool {
+    fn send(&self, tab: SocketAddr, datagram: &[u8]) -> bool {
         let socket = self.state.lock().outgoing.get(&tab).cloned();
         socket.inspect(|socket| _ = socket.try_send(datagram.to_vec())).is_some()
+    }
+}
+
+impl WebSockets {
+    pub(super) fn new(driver: Waker) -> Self {
+        Self { state: Arc::default(), driver }
     }
 
     /// Serves a connection that has been upgraded, until it closes, errs or falls idle.

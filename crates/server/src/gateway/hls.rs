@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::Response;
-use crate::hls::{PartNumber, Segmenter};
+use swarmcast_node::hls::{PartNumber, Segmenter};
 
 /// How long a request waits for what is about to be made: three target durations.
 const HOLD: Duration = Duration::from_secs(3);
