@@ -19,5 +19,7 @@ esac
 if ! [[ -d $(rustc --print target-libdir --target "$target") ]]; then
     export PATH=$PWD/target/tools/bin:/usr/bin:$PATH RUSTC=/usr/bin/rustc RUSTC_BOOTSTRAP=1
     command+=(-Zbuild-std)
+    # It lacks the tool that strips Apple's executables.
+    if [[ $target == *-apple-* ]]; then export CARGO_PROFILE_DIST_STRIP=false; fi
 fi
 exec cargo "${command[@]}" --locked "$@"

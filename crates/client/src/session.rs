@@ -19,10 +19,6 @@ use crate::{BootstrapError, Quality, Rate, Rendition, State, Stats, Upload};
 /// This long after the last video or admission, and with no peer, nothing is urgent but a tracker's reply.
 const IDLE_AFTER: TimeDelta = TimeDelta::secs(5);
 
-/// On trial: `SWARMCAST_PROMPT` wakes for every datagram instead.
-static COALESCES: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("SWARMCAST_PROMPT").is_none());
-
 /// What the owner has chosen.
 #[derive(Clone, Copy)]
 pub(crate) struct Settings {
@@ -159,7 +155,7 @@ impl Session {
             // What a data channel carries is handed over after its batch, without its time of arrival.
             _ if self.driver.socket_mut().has_channels() => Wakeups::Prompt,
             _ if is_quiet && is_alone(self.driver.role().stats()) => Wakeups::Idle,
-            Some(arrivals) if *COALESCES => Wakeups::Coalesced(arrivals.clone()),
+            Some(arrivals) => Wakeups::Coalesced(arrivals.clone()),
             _ => Wakeups::Prompt,
         }
     }
