@@ -5,11 +5,10 @@
 //! and take. That is exact and immediate, but any prefix can claim hundreds of viewers. *Measured*,
 //! it is the room left on the median uplink. Invented viewers cannot move that, but it is seconds
 //! late. So the declared figure is used, and where it rests on [doubted](super::prefix_totals)
-//! claims, the measured one decides. See journals 14 and 81.
-
-use std::collections::BTreeMap;
+//! claims, the measured one decides. See journals 14, 81 and 83.
 
 use super::prefix_totals::PrefixTotals;
+use super::recent_demand::RecentDemand;
 use crate::params::AdmissionParams;
 use crate::prefix::Principal;
 use crate::tuning::{LANES, TICK};
@@ -33,10 +32,7 @@ pub(super) struct Admission {
     /// Those who are turned away can watch that instead.
     pub has_lower_rendition: bool,
     own: OwnUpload,
-    /// Demand that was admitted too lately to show in the measured room, in lanes, by prefix.
-    recent: BTreeMap<Principal, f64>,
-    /// The sum of that, with at most one viewer's from each prefix.
-    recent_believed: f64,
+    recent: RecentDemand,
     /// Viewers' upload, averaged over the time that browsers take to connect to a new parent.
     warm: f64,
     browser_share: f64,
@@ -51,8 +47,7 @@ impl Admission {
             params,
             has_lower_rendition: false,
             own: OwnUpload::default(),
-            recent: BTreeMap::new(),
-            recent_believed: 0.0,
+            recent: RecentDemand::default(),
             warm: 0.0,
             browser_share: 0.0,
             short_since: None,
@@ -87,8 +82,8 @@ impl Admission {
     fn measured_spare(&self, prefix: Principal, totals: &PrefixTotals) -> f64 {
         let balance = totals.balance();
         let room = totals.summary().room_share * balance.capacity as f64 + f64::from(self.own.room);
-        let recent = self.recent.get(&prefix).unwrap_or(&0.0) * balance.crowds.max(1) as f64;
-        room - self.recent_believed - recent - self.lag_penalty(totals)
+        let recent = self.recent.believed() + self.recent.of(prefix) * balance.crowds.max(1) as f64;
+        room - recent - self.lag_penalty(totals)
     }
 
     /// Whether the swarm can carry a newcomer.
@@ -116,12 +111,15 @@ impl Admission {
         let declared = self.declared_spare(totals) - cold * (2.0 * self.browser_share).min(1.0)
             + extra_share * self.capacity(totals);
         let balance = totals.balance();
-        let least = match totals.is_full(prefix) {
-            true => f64::MIN,
-            false => declared - balance.doubted_deficit as f64,
-        };
+        let least = declared - balance.doubted_deficit as f64;
         let most = declared + balance.doubted_surplus as f64;
-        self.measured_spare(prefix, totals).clamp(least, most) >= deficit
+        let measured = self.measured_spare(prefix, totals);
+        // Parents limit what they give to one prefix, so what is spare may not be there for a crowd.
+        let ceiling = match totals.balance_of(prefix).crowds {
+            0 => f64::MAX,
+            _ => measured + self.params.probe_share * self.capacity(totals),
+        };
+        measured.clamp(least, most).min(ceiling) >= deficit
     }
 
     /// A newcomer has been let in.
@@ -131,12 +129,7 @@ impl Admission {
         header: &RequestHeader,
         totals: &PrefixTotals,
     ) {
-        let deficit = totals.deficit(prefix, header.upload_lanes.unwrap_or(0));
-        if deficit > 0.0 {
-            let recent = self.recent.entry(prefix).or_default();
-            self.recent_believed += deficit.min(f64::from(LANES) - *recent).max(0.0);
-            *recent += deficit;
-        }
+        self.recent.add(prefix, totals.deficit(prefix, header.upload_lanes.unwrap_or(0)));
     }
 
     /// Whether a current viewer must go, so that the others can watch.
@@ -173,13 +166,7 @@ impl Admission {
         self.browser_share = browser_share;
         self.own = own;
         // A newcomer shows in the measured room once it has found parents and they have announced.
-        let kept = 1.0 - TICK.as_secs_f64() / (2.0 * announce_interval.as_secs_f64());
-        self.recent_believed = 0.0;
-        self.recent.retain(|_, lanes| {
-            *lanes *= kept;
-            self.recent_believed += lanes.min(LANES.into());
-            *lanes >= 1.0
-        });
+        self.recent.tick(now, announce_interval * 3);
 
         let is_short = self.is_short(totals.balance().doubted_deficit, totals);
         self.short_since = is_short.then(|| self.short_since.unwrap_or(now));

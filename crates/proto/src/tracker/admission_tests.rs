@@ -163,8 +163,9 @@ fn a_crowd_in_one_prefix_gets_the_room_that_there_is_and_no_more() {
         swarm.totals.add(prefix(CROWD), Claims { viewers: 1, ..Claims::default() });
         admitted += 1;
     }
-    let fitting = 10.0 * f64::from(VIEWERS) * (PARAMS.usable_share / 0.85 - 1.0);
-    assert!((0.7 * fitting..fitting).contains(&f64::from(admitted)), "{admitted} of {fitting}");
+    let fitting = |share: f64| 10.0 * f64::from(VIEWERS) * (share / 0.85 - 1.0);
+    let (least, most) = (PARAMS.usable_share - 0.02, PARAMS.usable_share + PARAMS.probe_share);
+    assert!((fitting(least)..fitting(most) + 1.0).contains(&f64::from(admitted)), "{admitted}");
 }
 
 #[test]

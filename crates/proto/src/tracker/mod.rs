@@ -20,6 +20,7 @@ mod punch_batches;
 mod qoe;
 mod queue;
 mod reachability;
+mod recent_demand;
 mod relays;
 mod tabs;
 mod totals;

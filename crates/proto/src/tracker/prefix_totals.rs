@@ -4,7 +4,7 @@
 //! tracker cannot tell which. So every sum here has a *believed* part, to which one prefix can add
 //! only about what one viewer does, and a *doubted* part, which is the rest. See journal 81.
 
-use std::collections::BTreeMap;
+use indexmap::IndexMap;
 
 use crate::params::AdmissionParams;
 use crate::prefix::Principal;
@@ -20,6 +20,8 @@ const MIN_PREFIXES: usize = 20;
 /// Shares are taken as if there were this many more viewers with nothing to report.
 const PRIOR_VIEWERS: f64 = 10.0;
 const SUMMARY_INTERVAL: TimeDelta = TimeDelta::millis(500);
+/// A summary is of about this many prefixes, so that it costs the same for any audience.
+const SAMPLE: usize = 4_096;
 
 /// What one viewer has said, or the sum for several. Upload is in lanes.
 #[derive(Clone, Copy, Default)]
@@ -53,7 +55,7 @@ pub(super) struct Balance {
     pub doubted_surplus: i64,
     /// Demand beyond that of one viewer for each prefix.
     pub doubted_deficit: i64,
-    /// The prefixes that have a doubted deficit.
+    /// The prefixes that have a doubted deficit, or more viewers than are counted.
     pub crowds: i64,
     /// The upload that is believed.
     pub capacity: i64,
@@ -82,7 +84,8 @@ pub(super) struct Summary {
 
 pub(super) struct PrefixTotals {
     params: &'static AdmissionParams,
-    prefixes: BTreeMap<Principal, Claims>,
+    /// Each with its part of the balance, as it was last weighed.
+    prefixes: IndexMap<Principal, (Claims, Balance)>,
     all: Claims,
     balance: Balance,
     /// The most upload that one prefix is believed to bring.
@@ -91,19 +94,21 @@ pub(super) struct PrefixTotals {
     deliverable: f64,
     summary: Summary,
     next_summary: Instant,
+    summaries: usize,
 }
 
 impl PrefixTotals {
     pub fn new(params: &'static AdmissionParams) -> Self {
         Self {
             params,
-            prefixes: BTreeMap::new(),
+            prefixes: IndexMap::new(),
             all: Claims::default(),
             balance: Balance::default(),
             outlier_fence: MAX_CLAIM.into(),
             deliverable: MAX_CLAIM.into(),
             summary: Summary::default(),
             next_summary: Instant::LONG_AGO,
+            summaries: 0,
         }
     }
 
@@ -122,7 +127,7 @@ impl PrefixTotals {
     }
 
     pub fn balance_of(&self, prefix: Principal) -> Balance {
-        self.prefixes.get(&prefix).map_or_else(Balance::default, |&claims| self.weigh(claims))
+        self.prefixes.get(&prefix).map_or_else(Balance::default, |it| it.1)
     }
 
     pub fn summary(&self) -> Summary {
@@ -131,32 +136,32 @@ impl PrefixTotals {
 
     /// Counts a viewer's claims, unless its prefix is full.
     pub fn add(&mut self, prefix: Principal, viewer: Claims) -> bool {
-        let claims = self.prefixes.entry(prefix).or_default();
+        let entry = self.prefixes.entry(prefix);
+        let (index, (claims, _)) = (entry.index(), entry.or_default());
         if claims.viewers >= MAX_PREFIX_VIEWERS {
             return false;
         }
-        let (before, after) = (*claims, claims.combine(viewer, u32::wrapping_add));
-        *claims = after;
+        *claims = claims.combine(viewer, u32::wrapping_add);
         self.all = self.all.combine(viewer, u32::wrapping_add);
-        self.reweigh(before, after);
+        self.reweigh(index);
         true
     }
 
     /// Undoes [`Self::add`].
     pub fn remove(&mut self, prefix: Principal, viewer: Claims) {
-        let claims = self.prefixes.get_mut(&prefix).expect("it was added");
-        let (before, after) = (*claims, claims.combine(viewer, u32::wrapping_sub));
-        *claims = after;
-        if after.viewers == 0 {
-            self.prefixes.remove(&prefix);
-        }
+        let (index, _, (claims, _)) = self.prefixes.get_full_mut(&prefix).expect("it was added");
+        *claims = claims.combine(viewer, u32::wrapping_sub);
         self.all = self.all.combine(viewer, u32::wrapping_sub);
-        self.reweigh(before, after);
+        self.reweigh(index);
+        if self.prefixes[index].0.viewers == 0 {
+            self.prefixes.swap_remove_index(index);
+        }
     }
 
-    fn reweigh(&mut self, before: Claims, after: Claims) {
-        self.balance.add(self.weigh(before), -1);
-        self.balance.add(self.weigh(after), 1);
+    fn reweigh(&mut self, index: usize) {
+        let balance = self.weigh(self.prefixes[index].0);
+        self.balance.add(std::mem::replace(&mut self.prefixes[index].1, balance), -1);
+        self.balance.add(balance, 1);
     }
 
     fn usable(&self, capacity: u32) -> f64 {
@@ -165,13 +170,8 @@ impl PrefixTotals {
 
     /// The lanes that one more viewer in `prefix` would take, beyond those that it brings.
     pub fn deficit(&self, prefix: Principal, upload_lanes: u16) -> f64 {
-        let capacity = self.prefixes.get(&prefix).map_or(0, |it| it.capacity);
+        let capacity = self.prefixes.get(&prefix).map_or(0, |it| it.0.capacity);
         f64::from(LANES) + self.usable(capacity) - self.usable(capacity + u32::from(upload_lanes))
-    }
-
-    /// Whether further viewers in `prefix` would go uncounted.
-    pub fn is_full(&self, prefix: Principal) -> bool {
-        self.prefixes.get(&prefix).is_some_and(|it| it.viewers >= MAX_PREFIX_VIEWERS)
     }
 
     /// A prefix's upload pays for its own viewers in full, since a lie there changes nothing for others.
@@ -183,7 +183,7 @@ impl PrefixTotals {
             believed,
             doubted_surplus: (net - believed).max(0),
             doubted_deficit: (believed - net).max(0),
-            crowds: (net < believed).into(),
+            crowds: (net < believed || claims.viewers >= MAX_PREFIX_VIEWERS).into(),
             capacity: i64::from(claims.capacity).min(self.outlier_fence),
         }
     }
@@ -194,11 +194,14 @@ impl PrefixTotals {
             return;
         }
         self.next_summary = now + SUMMARY_INTERVAL;
-        let prefixes = || self.prefixes.values();
+        self.summaries += 1;
+        let step = self.prefixes.len() / SAMPLE + 1;
+        let sample = (self.summaries % step..self.prefixes.len()).step_by(step);
+        let prefixes = || sample.clone().map(|index| &self.prefixes[index].0);
         let viewers = f64::from(self.all.viewers);
         let share = |count: fn(&Claims) -> u32| {
             let votes: f64 = prefixes().map(|it| ratio(count(it), it.viewers)).sum();
-            votes / self.prefixes.len().max(1) as f64 * viewers / (viewers + PRIOR_VIEWERS)
+            votes / sample.len().max(1) as f64 * viewers / (viewers + PRIOR_VIEWERS)
         };
         // A very weak uplink has too few lanes for its room to say much.
         let uploaders = || prefixes().filter(|it| it.capacity >= u32::from(LANES) / 2);
@@ -214,9 +217,8 @@ impl PrefixTotals {
         self.outlier_fence = ((fence * self.params.outlier_factor) as i64).max(least);
         let demand = viewers * f64::from(LANES);
         self.deliverable = (demand * self.params.prefix_share).max(3.0 * f64::from(MAX_CLAIM));
-        let mut balance = Balance::default();
-        self.prefixes.values().for_each(|&claims| balance.add(self.weigh(claims), 1));
-        self.balance = balance;
+        // The others are weighed again when they next announce.
+        sample.for_each(|index| self.reweigh(index));
     }
 }
 

@@ -1,0 +1,110 @@
+//! Who gets in and who is shed, in simulated swarms of the shipped core.
+
+use std::num::NonZeroUsize;
+
+use swarmcast_lab::report::Report;
+use swarmcast_lab::sim;
+use tempfile::NamedTempFile;
+
+const STREAM: &str = "stream = { bitrate_kbps = 2000 }";
+const REGULARS: &str =
+    "{ name = 'regulars', count = 80, join_s = [0, 5], upload_kbps = [500, 20_000] }";
+
+fn simulate(duration_s: u32, rtt_ms: u32, tables: &str) -> Report {
+    let scenario = format!(
+        "duration_s = {duration_s}
+        origin = {{ cap_kbps = 20_000, region = 'here' }}
+        network = {{ loss = 0.05, regions = ['here'], rtt_ms = [[{rtt_ms}]] }}
+        {tables}"
+    );
+    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
+    let report = sim::run(&scenario.parse().unwrap(), &options).unwrap();
+    assert_eq!(report.violations.total(), 0);
+    report
+}
+
+/// A crowd with these keys arrives among the regulars.
+fn with_crowd(keys: &str) -> Report {
+    let crowd = format!("{{ name = 'crowd', join_s = [15, 25], {keys} }}");
+    simulate(45, 80, &format!("{STREAM}\nviewers = [{REGULARS}, {crowd}]"))
+}
+
+#[track_caller]
+fn assert_at_least(report: &Report, key: &str, least: f64) {
+    let figure = report.figure(key).flatten().unwrap();
+    assert!(figure >= least, "{key} is {figure}");
+}
+
+#[track_caller]
+fn assert_regulars_undisturbed(report: &Report) {
+    assert_eq!(report.figure("viewers.shed").flatten(), Some(0.0));
+    assert_at_least(report, "groups.regulars.on_time", 0.99);
+}
+
+#[test]
+fn nobody_is_shed_when_the_encoder_sends_five_times_its_rate_for_three_seconds() {
+    let frame = |index| {
+        let (is_keyframe, rate) = (index % 50 == 0, if index < 425 { 1 } else { 5 });
+        format!("{},{}\n", rate * if is_keyframe { 75_000 } else { 8_673 }, u8::from(is_keyframe))
+    };
+    let frames = NamedTempFile::new().unwrap();
+    std::fs::write(&frames, (0..500).map(frame).collect::<String>()).unwrap();
+    let stream =
+        format!("stream = {{ bitrate_kbps = 3200, frames = '{}' }}", frames.path().display());
+    // Thirty uplinks, spread evenly on a log scale, carry 1.9 times the mean rate between them.
+    let viewer = |index| {
+        let kbps = (500.0 * 40f64.powf((f64::from(index) + 0.5) / 30.0)).round();
+        format!(
+            "{{ name = 'v{index}', count = 1, join_s = [0, 7], upload_kbps = [{kbps}, {kbps}] }},"
+        )
+    };
+    let viewers: String = (0..30).map(viewer).collect();
+    let report = simulate(70, 2, &format!("{stream}\nviewers = [{viewers}]"));
+    assert_eq!(report.figure("viewers.shed").flatten(), Some(0.0));
+    assert_at_least(&report, "served", 0.99);
+}
+
+#[test]
+fn nobody_in_a_full_swarm_is_shed_for_a_hiccup_or_a_pause_of_the_origin() {
+    let viewers = REGULARS.replace("[500, 20_000]", "[500, 7_000]");
+    for kind in ["hiccup", "origin_pause"] {
+        let fault = format!("{{ kind = '{kind}', during_s = [20, 20], back_after_s = [2, 2] }}");
+        let tables = format!("{STREAM}\nviewers = [{viewers}]\nfaults = [{fault}]");
+        assert_regulars_undisturbed(&simulate(50, 80, &tables));
+    }
+}
+
+#[test]
+fn however_many_upload_nothing_those_watching_keep_watching() {
+    for transport in ["udp", "webrtc"] {
+        let report = with_crowd(&format!(
+            "count = 250, upload_kbps = [5000, 5000], behaviour = 'freeload', transport = '{transport}'"
+        ));
+        assert_regulars_undisturbed(&report);
+        assert_at_least(&report, "groups.crowd.on_time", 0.99);
+        assert_at_least(&report, "groups.crowd.served", 0.1);
+    }
+}
+
+#[test]
+fn a_weak_crowd_behind_one_carriers_prefix_gets_the_room_that_there_is() {
+    let report = with_crowd(
+        "count = 200, upload_kbps = [300, 1000], nat = 'cone', per_address = 20, per_prefix = 200",
+    );
+    assert_regulars_undisturbed(&report);
+    assert_at_least(&report, "groups.crowd.served", 0.3);
+}
+
+#[test]
+fn one_prefix_in_ten_that_lies_disturbs_nobody_and_keeps_nobody_out() {
+    for behaviour in ["squat", "lie_capacity", "lie_feedback", "lie_random"] {
+        let liars = format!(
+            "{{ name = 'liars', count = 10, join_s = [0, 3], upload_kbps = [5000, 20_000], behaviour = '{behaviour}' }}"
+        );
+        let late = "{ name = 'late', count = 10, join_s = [20, 22], upload_kbps = [500, 1000] }";
+        let report =
+            simulate(40, 80, &format!("{STREAM}\nviewers = [{REGULARS}, {liars}, {late}]"));
+        assert_regulars_undisturbed(&report);
+        assert_at_least(&report, "groups.late.served", 0.99);
+    }
+}
