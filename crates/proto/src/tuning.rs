@@ -101,7 +101,6 @@ pub const HANDOVER: TimeDelta = TimeDelta::millis(125);
 
 // A crush at the tracker (journal/33-introductions.md)
 
-/// A tracker that admits a viewer and asks for this long a rest has named it only a few parents...
-pub const OVERLOAD_RETRY_AFTER: TimeDelta = TimeDelta::millis(1_200);
-/// ...and for this long the viewer asks its neighbours first. Their choice is poorer, so no longer.
+/// After an overloaded tracker's answer, a viewer asks its neighbours first for this long. Their choice
+/// is poorer, so no longer.
 pub const OVERLOAD_TIME: TimeDelta = TimeDelta::secs(6);

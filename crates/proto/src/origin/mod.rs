@@ -427,7 +427,9 @@ impl Origin {
                 now - self.signer.clock_began,
                 &self.config,
             );
-            askers.into_iter().for_each(|to| self.tracker.send_unconnected(to, &time, net));
+            for to in askers {
+                self.tracker.send_unconnected(to, &time, net);
+            }
         }
     }
 }

@@ -6,9 +6,9 @@ params! {
     /// Who may join, and who must leave when upload runs short. Shares are of the swarm's upload.
     pub struct AdmissionParams {
         /// The share of viewers' declared upload that newcomers may fill.
-        usable_share: f64 = 0.93,
+        usable_share: f64 = 0.91,
         /// A browser's uplink counts for this share, since browsers keep a wider reserve.
-        browser_discount: f64 = 0.9,
+        browser_discount: f64 = 0.92,
         /// One prefix can meet this share of the audience's demand, since a viewer takes few parents from it.
         prefix_share: f64 = 0.1,
         /// Browsers take about this long to connect to a new parent, so its upload counts only then.
@@ -23,7 +23,7 @@ params! {
         /// their variations cancel out.
         safety_margin: f64 = 0.8,
         /// The share that is held back if every viewer is lagging, and in proportion if fewer are.
-        lag_penalty: f64 = 0.6,
+        lag_penalty: f64 = 0.4,
         /// A prefix is believed to bring at most this many times the upload of the 90th percentile.
         outlier_factor: f64 = 1.5,
         /// Viewers are shed only while the swarm is short by more than this share.

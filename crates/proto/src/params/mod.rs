@@ -39,6 +39,7 @@ mod renditions;
 mod repair;
 mod seeding;
 mod sender;
+mod shedder;
 
 pub use self::admission::{AdmissionParams, OriginSlotParams};
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams, UplinkParams};
@@ -52,6 +53,7 @@ pub use self::renditions::RenditionParams;
 pub use self::repair::RepairParams;
 pub use self::seeding::SeedingParams;
 pub use self::sender::SenderParams;
+pub use self::shedder::ShedderParams;
 
 params! {
     /// Every tunable. Products run with [`Self::DEFAULT`]; the lab overrides values to compare them.
@@ -87,6 +89,8 @@ params! {
         renditions: RenditionParams = RenditionParams::DEFAULT,
         /// Who may join, and who must leave when upload runs short.
         admission: AdmissionParams = AdmissionParams::DEFAULT,
+        /// How a tracker saves when it is overloaded.
+        shedder: ShedderParams = ShedderParams::DEFAULT,
         /// Which viewers the origin sends to.
         origin_slots: OriginSlotParams = OriginSlotParams::DEFAULT,
     }

@@ -5,33 +5,27 @@ use std::net::SocketAddr;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::TrackerStats;
 use super::admission::{Admission, OwnUpload};
-use super::browser_join_limit::BrowserJoinLimiter;
+use super::load::Load;
 use super::load_shedder::Priority;
 use super::origin_slots::OriginSlots;
-use super::overload::Overload;
 use super::panel::Panel;
 use super::peer_table::{Entry, PeerTable};
 use super::qoe::{QoeAggregator, SwarmStats};
 use super::queue::QueueEstimator;
 use super::reachability::{Paths, Reachability, Route};
 use super::relays::Relays;
-use super::{TrackerStats, tabs};
 use crate::prefix::Principal;
-use crate::tuning::{LANES, OVERLOAD_RETRY_AFTER, PARENTS};
+use crate::tuning::{LANES, PARENTS};
 use crate::webrtc::{SOCKET_IDLE_TIMEOUT, is_tab};
 use crate::wire::{AdmissionDecision, Announcement, Nat, PeerResponse, Reach, RequestHeader};
 use crate::{Instant, Params, PeerAddress, PeerKey, Rate, TimeDelta};
 
-/// Replies to announcements take this share of the budget, and so do replies to queued viewers.
-const ROUTINE_SHARE: f64 = 0.08;
-/// About the size of such a reply.
-const ROUTINE_REPLY_LEN: u64 = 45;
-/// However large the budget, announcements are asked for no faster than this, a second.
-const MAX_ROUTINE_RATE: f64 = 40_000.0;
 /// For this many seconds, an admitted viewer that has only failed to connect is named another cone.
 const RETEST_S: u16 = 10;
-
+/// In an audience smaller than this, a queued browser is named all its parents at once.
+const SMALL_AUDIENCE: usize = 32;
 const LEAST_ANNOUNCE_INTERVAL: TimeDelta = TimeDelta::secs(2);
 
 /// Who is calling, and when.
@@ -40,6 +34,7 @@ pub(super) struct Request {
     pub from: SocketAddr,
     pub header: RequestHeader,
     pub priority: Priority,
+    pub load: Load,
 }
 
 impl Request {
@@ -69,6 +64,7 @@ impl Request {
             origin: None,
             parents: vec![],
             relays: 0,
+            overloaded: self.load.is_overloaded(),
             swarms: vec![],
             is_passive: false,
         }
@@ -76,7 +72,6 @@ impl Request {
 }
 
 pub(super) struct RequestHandler {
-    budget: Rate,
     hash_key: [u8; 16],
     params: &'static Params,
     pub table: PeerTable,
@@ -86,24 +81,15 @@ pub(super) struct RequestHandler {
     qoe: QoeAggregator,
     pub admission: Admission,
     queue: QueueEstimator,
-    overload: Overload,
     pub slots: OriginSlots,
     pub reachability: Reachability,
-    pub browser_joins: BrowserJoinLimiter,
     answered: u64,
     rng: ChaCha8Rng,
 }
 
 impl RequestHandler {
-    pub fn new(
-        budget: Rate,
-        hash_key: [u8; 16],
-        params: &'static Params,
-        rng: ChaCha8Rng,
-        now: Instant,
-    ) -> Self {
+    pub fn new(hash_key: [u8; 16], params: &'static Params, rng: ChaCha8Rng, now: Instant) -> Self {
         Self {
-            budget,
             hash_key,
             params,
             table: PeerTable::of_viewers(hash_key, &params.admission),
@@ -113,10 +99,8 @@ impl RequestHandler {
             qoe: QoeAggregator::new(),
             admission: Admission::new(&params.admission),
             queue: QueueEstimator::default(),
-            overload: Overload::default(),
             slots: OriginSlots::new(&params.origin_slots, hash_key, now),
             reachability: Reachability::new(&params.reach, now),
-            browser_joins: BrowserJoinLimiter::default(),
             answered: 0,
             rng,
         }
@@ -124,7 +108,7 @@ impl RequestHandler {
 
     /// An empty one, for another rendition's swarm.
     pub fn sibling(&mut self, now: Instant) -> Self {
-        Self::new(self.budget, self.hash_key, self.params, ChaCha8Rng::from_rng(&mut self.rng), now)
+        Self::new(self.hash_key, self.params, ChaCha8Rng::from_rng(&mut self.rng), now)
     }
 
     /// The lanes that viewers take, and the lanes that they may. Only the lowest rendition has a queue.
@@ -158,9 +142,9 @@ impl RequestHandler {
         }
     }
 
-    pub fn is_audience_small(&self) -> bool {
+    fn is_audience_small(&self) -> bool {
         let totals = self.table.totals();
-        totals.viewers + totals.expected < tabs::SMALL_AUDIENCE
+        totals.viewers + totals.expected < SMALL_AUDIENCE
     }
 
     fn own_upload(&self) -> OwnUpload {
@@ -171,34 +155,26 @@ impl RequestHandler {
         }
     }
 
-    pub fn tick(&mut self, now: Instant) {
+    pub fn tick(&mut self, now: Instant, load: Load) {
         self.table.sweep(now);
         self.relays.table.sweep(now);
         self.panel.tick(now);
         self.qoe.tick();
-        self.overload.tick(self.budget);
         self.queue.tick();
         self.reachability.tick(&self.table, self.relays.table.supply());
-        let (own, interval) = (self.own_upload(), self.announce_interval());
+        let (own, interval) = (self.own_upload(), self.announce_interval(load));
         let totals = self.table.totals();
         let browsers = totals.tabs as f64 / (totals.viewers + totals.expected).max(1) as f64;
         self.admission.tick(now, self.table.prefix_totals(), own, interval, browsers);
     }
 
-    /// How often `callers` may each call, so that answering them all stays cheap.
-    fn routine_interval(&self, callers: f64, least: TimeDelta) -> TimeDelta {
-        let per_sec = self.budget.scaled(ROUTINE_SHARE).as_bytes_per_sec() / ROUTINE_REPLY_LEN;
-        TimeDelta::from_secs_f64(callers / (per_sec as f64).clamp(1.0, MAX_ROUTINE_RATE))
-            .clamp(least, TimeDelta::secs(60))
-    }
-
-    fn announce_interval(&self) -> TimeDelta {
-        self.routine_interval(self.table.totals().viewers as f64, LEAST_ANNOUNCE_INTERVAL)
+    fn announce_interval(&self, load: Load) -> TimeDelta {
+        load.routine_interval(self.table.totals().viewers as f64, LEAST_ANNOUNCE_INTERVAL)
     }
 
     fn note(&mut self, request: &Request) {
         if request.priority == Priority::Proven {
-            self.qoe.note(&request.header, self.announce_interval());
+            self.qoe.note(&request.header, self.announce_interval(request.load));
         }
     }
 
@@ -259,7 +235,8 @@ impl RequestHandler {
         self.note(request);
         if !header.admitted && header.sample.missed > 0 {
             // It has left the swarm, and only says what it is missing.
-            return request.answer(AdmissionDecision::AnnounceAck, self.announce_interval());
+            return request
+                .answer(AdmissionDecision::AnnounceAck, self.announce_interval(request.load));
         }
         if request.is_relay() {
             let retry_after = self.relays.on_announce(now, from, header, announcement);
@@ -270,8 +247,8 @@ impl RequestHandler {
         let is_new = self.table.first_seen(from).is_none_or(|it| now - it < self.newcomer_time);
         let retry_after = match is_tab(from) {
             true if is_new => LEAST_ANNOUNCE_INTERVAL,
-            true => self.announce_interval().min(SOCKET_IDLE_TIMEOUT / 2),
-            false => self.announce_interval(),
+            true => self.announce_interval(request.load).min(SOCKET_IDLE_TIMEOUT / 2),
+            false => self.announce_interval(request.load),
         };
         if self.admission.sheds(request.prefix(), header, self.table.prefix_totals()) {
             self.table.remove(from);
@@ -302,13 +279,12 @@ impl RequestHandler {
         answer
     }
 
-    /// Answers a request for `count` parents, when `spent` is the share of the budget in use.
+    /// Answers a request for `count` parents.
     /// Those that it names are returned too, since some must be told to expect the caller.
     pub fn on_peer_request(
         &mut self,
         request: &Request,
         count: usize,
-        spent: f64,
     ) -> (PeerResponse, Vec<(Entry, Route)>) {
         self.note(request);
         self.answered += 1;
@@ -317,23 +293,20 @@ impl RequestHandler {
         }
         let is_known =
             request.is_relay() || self.table.has_place_for(request.from, &request.header);
-        let needs_turn = is_tab(request.from) && !is_known && !request.header.admitted;
-        if needs_turn && !self.browser_joins.is_open() {
-            return (self.turn_away(request, AdmissionDecision::Queued(0), true).0, Vec::new());
+        if is_tab(request.from)
+            && !is_known
+            && !request.header.admitted
+            && !request.load.takes_browsers()
+        {
+            return (self.turn_away(request, AdmissionDecision::Queued(0)).0, Vec::new());
         }
         let decision = if is_known { AdmissionDecision::Admitted } else { self.judge(request) };
-        if needs_turn && decision == AdmissionDecision::Admitted {
-            self.browser_joins.pass();
-        }
-        let saving = tabs::needs_low_bandwidth(request.from, self.table.totals(), spent);
         let (mut answer, count) = match decision {
-            AdmissionDecision::Admitted => self.let_in(request, count, saving, spent),
-            _ => self.turn_away(request, decision, saving),
+            AdmissionDecision::Admitted => (self.let_in(request), count),
+            _ => self.turn_away(request, decision),
         };
+        let count = count.min(request.load.max_parents());
         let parents = self.name_parents(request, count, &mut answer);
-        if request.counts() {
-            self.overload.note(&parents);
-        }
         // With no viewer to probe, a strong newcomer could never show that it is one.
         if count > 0 && parents.is_empty() && request.header.upload_lanes.is_none() {
             answer.origin =
@@ -343,26 +316,12 @@ impl RequestHandler {
         (answer, parents)
     }
 
-    /// Returns the answer so far, and how many of the `count` parents asked for are to be named.
-    fn let_in(
-        &mut self,
-        request: &Request,
-        count: usize,
-        saving: bool,
-        spent: f64,
-    ) -> (PeerResponse, usize) {
+    fn let_in(&mut self, request: &Request) -> PeerResponse {
         if !request.is_relay() {
             self.table.reserve(request.now, request.from, &request.header);
         }
-        let (retry_after, most) = match self.overload.most_parents(spent) {
-            _ if saving => (tabs::ADMITTED_REST, tabs::few_parents(spent)),
-            _ if self.is_audience_small() => (TimeDelta::ZERO, PeerResponse::MAX_PARENTS),
-            Some(few) => (OVERLOAD_RETRY_AFTER, few),
-            None => (tabs::TOKEN_REST, PeerResponse::MAX_PARENTS),
-        };
-        let mut answer = request.answer(AdmissionDecision::Admitted, retry_after);
-        answer.origin = self.invite(request);
-        (answer, count.min(most))
+        let answer = request.answer(AdmissionDecision::Admitted, request.load.retry_after());
+        PeerResponse { origin: self.invite(request), ..answer }
     }
 
     /// Returns the answer so far, and how many parents are to be named for the caller to probe.
@@ -370,18 +329,13 @@ impl RequestHandler {
         &mut self,
         request: &Request,
         decision: AdmissionDecision,
-        saving: bool,
     ) -> (PeerResponse, usize) {
-        let (cost, patience, to_probe) = match saving {
-            true => (tabs::REFUSAL_COST, tabs::QUEUED_REST, 2),
-            false => {
-                (1.0, TimeDelta::millis(100) * i64::from(request.header.age_s.clamp(3, 50)), 2)
-            }
-        };
         // Channels are slow to open, so where it is cheap a tab opens them all while it is measured.
-        let is_cheap = !saving && is_tab(request.from) && self.is_audience_small();
-        let to_probe = if is_cheap { PARENTS } else { to_probe };
-        let retry_after = self.routine_interval(self.queue.len() * cost, patience);
+        let to_probe = if is_tab(request.from) && self.is_audience_small() { PARENTS } else { 2 };
+        let patience = TimeDelta::millis(100) * i64::from(request.header.age_s.clamp(3, 50));
+        let least =
+            if is_tab(request.from) { patience.max(request.load.retry_after()) } else { patience };
+        let retry_after = request.load.routine_interval(self.queue.len(), least);
         if request.counts() {
             self.queue.on_turned_away(retry_after);
         }

@@ -1,30 +1,37 @@
-//! Whom a tracker answers when its budget cannot answer everyone. See `journal/21-open-internet.md`.
+//! A tracker's one defence against overload. See journals 21 and 93.
 //!
-//! There is one budget, and the better a caller's standing the deeper it may draw on it. So a flood
-//! gets only what those above it leave, and with no flood nobody is held back.
+//! Over seconds, it measures a [`Load`], which decides how much each request gets. Over milliseconds,
+//! it ignores what a token bucket cannot pay for. The higher a request's priority the deeper it may draw
+//! on that, so a flood gets only what those above it leave, and with no flood nobody is held back.
 
 use std::net::SocketAddr;
 
+use super::load::Load;
+use crate::params::ShedderParams;
 use crate::prefix::IpPrefix;
 use crate::token_bucket::TokenBucket;
 use crate::tuning::TICK;
+use crate::webrtc::is_tab;
 use crate::wire::Message;
 use crate::{Instant, Rate};
 
 /// The budget may be saved up for this share of a second.
 const BURST_S: f32 = 0.025;
-/// Each standing may draw at least this much deeper than the last: more than any one answer takes.
+/// Each priority may draw at least this much deeper than the last: more than any one answer takes.
 const LEAST_STEP_BYTES: f32 = 2_000.0;
 /// Prefixes are counted in this many cells. Those that share a cell share its allowance.
 const CELLS: usize = 4_096;
-/// A prefix's fair share is this many recent answers...
-const FAIR_ANSWERS: f32 = 8.0;
-/// ...and this part of them all.
-const FAIR_SHARE: f32 = 1.0 / 64.0;
+/// Any answer counts against its prefix's share as this many bytes, besides its own.
+const ANSWER_BYTES: f32 = 300.0;
 /// What is left of the counts after each tick, so that "recent" is the last 0.8 s.
 const FADE: f32 = 0.875;
 /// Room to remember who was ignored: for about a second, in a flood of 50,000 a second.
 const IGNORED: usize = 1 << 17;
+
+/// What the driver sends to pass on the offer and the answer of a connection to a browser.
+pub(super) const CALL_BYTES: usize = 500;
+/// What it sends to open a browser's TLS connection.
+pub(super) const HANDSHAKE_BYTES: usize = 5_500;
 
 /// What a caller has shown, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,41 +46,65 @@ pub(crate) enum Priority {
     Relay,
 }
 
+/// A rate of bytes, averaged over about eight ticks.
+#[derive(Default)]
+struct Meter {
+    bytes: u64,
+    rate: Rate,
+}
+
+impl Meter {
+    fn tick(&mut self) {
+        let latest = Rate::of(std::mem::take(&mut self.bytes), TICK).as_bytes_per_sec();
+        self.rate = Rate::bytes_per_sec((7 * self.rate.as_bytes_per_sec() + latest) / 8);
+    }
+}
+
 pub(super) struct LoadShedder {
+    params: &'static ShedderParams,
+    /// For its own messages.
     budget: Rate,
-    pull_tokens: TokenBucket,
-    /// Bytes sent since the last tick, and the smoothed rate before that.
-    spent: u64,
-    egress: Rate,
-    /// Recent answers that went ahead of strangers, by prefix and in all.
+    /// For those and for what the driver adds to them. At the origin, it is what the stream can spare.
+    pub total_budget: Rate,
+    tokens: TokenBucket,
+    own: Meter,
+    total: Meter,
+    /// The cost of proven requests that were within their prefixes' shares.
+    proven: Meter,
+    /// Recent bytes that went ahead of strangers, by prefix.
     favoured: Vec<f32>,
-    all_favoured: f32,
     /// Fingerprints of unproven addresses that got no answer. Empty until one does not.
     ignored: Vec<u16>,
     key: [u8; 32],
 }
 
 impl LoadShedder {
-    pub fn new(budget: Rate, key: [u8; 32], now: Instant) -> Self {
+    pub fn new(params: &'static ShedderParams, budget: Rate, key: [u8; 32], now: Instant) -> Self {
         Self {
+            params,
             budget,
-            pull_tokens: TokenBucket::new(0.0, now),
-            spent: 0,
-            egress: Rate::ZERO,
+            total_budget: budget,
+            tokens: TokenBucket::new(0.0, now),
+            own: Meter::default(),
+            total: Meter::default(),
+            proven: Meter::default(),
             favoured: vec![0.0; CELLS],
-            all_favoured: 0.0,
             ignored: Vec::new(),
             key,
         }
     }
 
-    pub fn budget(&self) -> Rate {
-        self.budget
+    pub fn load(&self) -> Load {
+        let used = self.total.rate.ratio(self.total_budget);
+        let proven = self.proven.rate.ratio(self.budget.min(self.total_budget));
+        let level =
+            used.max(self.own.rate.ratio(self.budget)).min(self.params.flood_factor * proven);
+        Load { params: self.params, budget: self.budget, level, used }
     }
 
     /// What has been sent lately.
     pub fn egress(&self) -> Rate {
-        self.egress
+        self.total.rate
     }
 
     /// Keyed, so that nobody can aim at another's cell.
@@ -82,14 +113,14 @@ impl LoadShedder {
         u32::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) as usize
     }
 
-    /// The allowance, and how much deeper each standing may draw on it.
+    /// The allowance, and how much deeper each priority may draw on it.
     fn level_and_step(&mut self, now: Instant) -> (f32, f32) {
         let per_sec = self.budget.as_bytes_per_sec() as f32;
-        let level = self.pull_tokens.fill(now, per_sec, per_sec * BURST_S);
+        let level = self.tokens.fill(now, per_sec, per_sec * BURST_S);
         (level, (per_sec * BURST_S / 2.0).max(LEAST_STEP_BYTES))
     }
 
-    /// The caller's standing, if it is to be answered. Those that are not will ask again.
+    /// The caller's priority, if it is to be answered. Those that are not will ask again.
     pub fn admit(&mut self, now: Instant, from: SocketAddr, proven: bool) -> Option<Priority> {
         let (level, step) = self.level_and_step(now);
         let claim = match proven {
@@ -98,20 +129,24 @@ impl LoadShedder {
             false if self.was_ignored(from) => Priority::Persistent,
             false => return None,
         };
-        // Forged sources are counted apart, so that they cannot use up a prefix's proven share.
-        let cell =
-            IpPrefix::of(from).map(|prefix| (self.hash(&prefix.0) + usize::from(proven)) % CELLS);
-        let fair = FAIR_ANSWERS + FAIR_SHARE * self.all_favoured;
+        let cell = self.cell(from, proven);
+        let share = self.budget.scaled(self.params.prefix_share).as_bytes_per_sec();
+        let fair = self.params.prefix_bytes + share as f32;
         let greedy = cell.is_some_and(|cell| self.favoured[cell] >= fair);
         let priority = if greedy { Priority::Stranger } else { claim };
-        if level < -step * f32::from(priority as u8) {
+        // A browser that is ignored opens another connection, which costs far more than an answer.
+        if level < -step * f32::from(priority as u8) && (greedy || !is_tab(from)) {
             return None;
         }
         if let Some(cell) = cell.filter(|_| !greedy) {
-            self.favoured[cell] += 1.0;
-            self.all_favoured += 1.0;
+            self.favoured[cell] += ANSWER_BYTES;
         }
         Some(priority)
+    }
+
+    /// Forged sources are counted apart, so that they cannot use up a prefix's proven share.
+    fn cell(&self, from: SocketAddr, proven: bool) -> Option<usize> {
+        IpPrefix::of(from).map(|prefix| (self.hash(&prefix.0) + usize::from(proven)) % CELLS)
     }
 
     /// Notes that `from` has called while the budget was short, and says if it had before.
@@ -122,27 +157,29 @@ impl LoadShedder {
         std::mem::replace(&mut self.ignored[hash % IGNORED], address_hash) == address_hash
     }
 
+    /// The tracker has sent a message.
     pub fn spend(&mut self, bytes: usize) {
-        self.pull_tokens.take(bytes as f32);
-        self.spent += bytes as u64;
+        self.tokens.take(bytes as f32);
+        self.own.bytes += bytes as u64;
+        self.total.bytes += bytes as u64;
     }
 
-    /// Counts the driver's own bytes towards [`Self::egress`]. The driver rations those itself.
+    /// The driver has sent bytes of its own, which it rations itself.
     pub fn note_overhead(&mut self, bytes: u64) {
-        self.spent += bytes;
+        self.total.bytes += bytes;
     }
 
-    /// Sets aside what the driver is going to send on account of an answer.
-    pub fn set_aside(&mut self, bytes: usize) {
-        self.pull_tokens.take(bytes as f32);
+    /// Notes what a request has cost in our `own` bytes, and will cost in the `driver`'s.
+    pub fn attribute(&mut self, from: SocketAddr, priority: Priority, own: usize, driver: usize) {
+        if priority >= Priority::Proven {
+            self.proven.bytes += (own + driver) as u64;
+            self.cell(from, true).into_iter().for_each(|cell| self.favoured[cell] += own as f32);
+        }
     }
 
     pub fn tick(&mut self) {
-        let latest = Rate::of(std::mem::take(&mut self.spent), TICK);
-        self.egress = Rate::bytes_per_sec(
-            (7 * self.egress.as_bytes_per_sec() + latest.as_bytes_per_sec()) / 8,
-        );
-        for count in self.favoured.iter_mut().chain([&mut self.all_favoured]) {
+        [&mut self.own, &mut self.total, &mut self.proven].into_iter().for_each(Meter::tick);
+        for count in self.favoured.iter_mut() {
             // Left to fade, it would become a subnormal number, which is slow to multiply.
             *count = if *count < 0.1 { 0.0 } else { *count * FADE };
         }

@@ -1,28 +1,25 @@
 //! The tracker: tells viewers who has upload to spare, and whether there is enough to let them in.
 //!
-//! This file is its door, which checks cookies and passes and keeps to the budget. Callers that get
-//! through are served at the [`RequestHandler`].
+//! This file checks cookies and credentials, and asks the [`LoadShedder`] whether to reply. Requests
+//! that pass go to the [`RequestHandler`] of their rendition.
 
 mod admission;
-mod browser_join_limit;
 mod buckets;
 mod cookies;
 mod handler;
 mod index;
+mod load;
 mod load_shedder;
 mod origin_slots;
-mod overload;
 mod panel;
 mod peer_table;
 mod prefix_limit;
 mod prefix_totals;
-mod punch_batches;
 mod qoe;
 mod queue;
 mod reachability;
 mod recent_demand;
 mod relays;
-mod tabs;
 mod totals;
 
 use std::net::SocketAddr;
@@ -32,7 +29,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::cookies::Cookies;
 use self::handler::{Request, RequestHandler};
-use self::load_shedder::{LoadShedder, Priority};
+use self::load_shedder::{CALL_BYTES, HANDSHAKE_BYTES, LoadShedder, Priority};
 pub(crate) use self::origin_slots::{OriginOffer, SlotHolder};
 pub use self::qoe::SwarmStats;
 use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
@@ -101,6 +98,7 @@ impl Tracker {
         Self {
             versions: config.params.versions,
             shedder: LoadShedder::new(
+                &config.params.shedder,
                 config.budget,
                 blake3::derive_key("swarmcast ration", &secret),
                 now,
@@ -108,7 +106,6 @@ impl Tracker {
             cookies: Cookies { key: blake3::keyed_hash(&secret, &config.stream.0).into() },
             authorizer: TrackerAuthorizer::new(verifier, config.paid, now),
             handlers: vec![RequestHandler::new(
-                config.budget,
                 *index_key.first_chunk().expect("a key has 32 bytes"),
                 config.params,
                 rng,
@@ -180,7 +177,7 @@ impl Tracker {
         let index = usize::from(rendition.id);
         self.bitrates.resize(self.bitrates.len().max(index + 1), Rate::ZERO);
         self.bitrates[index] = rendition.bitrate;
-        let egress = self.shedder.egress();
+        self.shedder.total_budget = offer.afford;
         let has_lower = self.bitrates.iter().any(|&it| Rate::ZERO < it && it < rendition.bitrate);
         let handler = self.handler(now, rendition.id);
         let dedicated = handler.reachability.review(now, &mut children, &handler.table);
@@ -188,7 +185,6 @@ impl Tracker {
         let width = (offer.slots * usize::from(LANES)).div_ceil(offer.capacity.max(1) as usize);
         let offer = OriginOffer { slots: offer.slots.saturating_sub(dedicated * width), ..offer };
         handler.admission.has_lower_rendition = has_lower;
-        handler.browser_joins.tick(now, offer.afford, egress);
         let audience = handler.table.prefix_totals().summary();
         handler.slots.tick(now, offer, children, audience)
     }
@@ -219,17 +215,19 @@ impl Tracker {
         self.shedder.admit(now, to, proven).is_some()
     }
 
+    /// Returns the IP bytes that it took.
     pub(crate) fn send_unconnected(
         &mut self,
         to: SocketAddr,
         payload: &TrackerMessage,
         net: &mut impl Net,
-    ) {
+    ) -> usize {
         let mut message = Message::default();
         payload.write_to(&mut message);
         net.send_unconnected(to, &message);
-        self.shedder.spend(message.len() + 1 + UDP_OVERHEAD);
-        self.shedder.set_aside(if is_tab(to) { tabs::HTTP_MESSAGE_BYTES } else { 0 });
+        let bytes = message.len() + 1 + UDP_OVERHEAD;
+        self.shedder.spend(bytes);
+        bytes
     }
 
     /// Whether `payload` is a request from a node that speaks none of our versions. If so, it gets
@@ -287,9 +285,16 @@ impl Tracker {
             return net.log(overloaded);
         };
         if is_proven {
-            self.serve(Request { now, from, header, priority }, payload, shown.as_deref(), net);
+            let load = self.shedder.load();
+            self.serve(
+                Request { now, from, header, priority, load },
+                payload,
+                shown.as_deref(),
+                net,
+            );
         }
         if let Err(cookie) = proof {
+            self.shedder.attribute(from, priority, 0, HANDSHAKE_BYTES * usize::from(is_tab(from)));
             self.send_unconnected(
                 from,
                 &TrackerMessage::Cookie { token: header.token, cookie, reflexive_address: from },
@@ -332,7 +337,7 @@ impl Tracker {
         shown: Option<&CredentialProof>,
         net: &mut impl Net,
     ) {
-        let Request { now, from, header, priority } = request;
+        let Request { now, from, header, priority, .. } = request;
         let denied = |why| TrackerMessage::Denied(header.token, why);
         let reply = match payload {
             TrackerMessage::CredentialRequest(_, credential_request) => {
@@ -345,7 +350,7 @@ impl Tracker {
             _ => match self.authorizer.admit(now, from, header.cookie, shown) {
                 Some(Ok(relay)) => {
                     let priority = if relay { Priority::Relay } else { priority };
-                    let request = Request { now, from, header, priority };
+                    let request = Request { priority, ..request };
                     let answer = self.answer(&request, &payload, net);
                     answer.map(|it| {
                         TrackerMessage::PeerResponse(PeerResponse {
@@ -362,7 +367,8 @@ impl Tracker {
         if let Some(reason) = ViewerRefusal::of(reply.as_ref()) {
             net.log(Diagnostic::ViewerRefused { viewer: from, reason });
         }
-        reply.inspect(|reply| self.send_unconnected(from, reply, net));
+        let bytes = reply.map_or(0, |reply| self.send_unconnected(from, &reply, net));
+        self.shedder.attribute(from, priority, bytes, 0);
     }
 
     fn answer(
@@ -383,21 +389,18 @@ impl Tracker {
             TrackerMessage::PeerRequest(_, count) => count.into(),
             _ => return None,
         };
-        let spent = self.shedder.egress().ratio(self.shedder.budget());
-        let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count, spent);
+        let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count);
+        let (mut punch_bytes, mut calls) = (0, 0);
         for (parent, route) in parents {
             if is_tab(request.from) || is_tab(parent.contact.address) {
-                self.shedder.set_aside(tabs::CALL_BYTES);
-            } else if route.needs_punch
-                && let Some(batch) = self.handler(now, rendition).table.batches.join(
-                    request.now,
-                    &parent,
-                    route.child,
-                )
-            {
-                self.send_unconnected(batch.target, &batch.introduction(), net);
+                calls += 1;
+            } else if route.needs_punch {
+                let (token, viewers) = (parent.token, vec![route.child]);
+                let punch = TrackerMessage::PunchRequest { token, viewers };
+                punch_bytes += self.send_unconnected(parent.contact.address, &punch, net);
             }
         }
+        self.shedder.attribute(request.from, request.priority, punch_bytes, calls * CALL_BYTES);
         Some(answer)
     }
 }
@@ -437,23 +440,19 @@ impl Role for Tracker {
         self.shedder.note_overhead(bytes);
     }
 
-    fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
-        let due: Vec<_> =
-            self.handlers.iter_mut().flat_map(|it| it.table.batches.take_due(now)).collect();
-        for batch in due {
-            self.send_unconnected(batch.target, &batch.introduction(), net);
-        }
+    fn on_timer(&mut self, now: Instant, _: &mut impl Net) {
         if now < self.next_tick {
             return;
         }
         self.next_tick = now + TICK;
         self.shedder.tick();
         self.authorizer.tick(now);
-        self.handlers.iter_mut().for_each(|it| it.tick(now));
+        let load = self.shedder.load();
+        self.handlers.iter_mut().for_each(|it| it.tick(now, load));
     }
 
     fn next_timer(&self) -> Instant {
-        self.handlers.iter().map(|it| it.table.batches.due()).fold(self.next_tick, Instant::min)
+        self.next_tick
     }
 }
 
@@ -462,9 +461,9 @@ mod admission_tests;
 #[cfg(test)]
 mod ipv6_tests;
 #[cfg(test)]
-mod origin_slots_tests;
+mod load_tests;
 #[cfg(test)]
-mod overload_tests;
+mod origin_slots_tests;
 #[cfg(test)]
 mod peer_table_tests;
 #[cfg(test)]

@@ -27,8 +27,13 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
             upload_lanes: Some(upload_lanes),
             ..RequestHeader::default()
         };
-        let request =
-            Request { now: at(0), from: address(host), header, priority: Priority::Proven };
+        let request = Request {
+            now: at(0),
+            from: address(host),
+            header,
+            priority: Priority::Proven,
+            load: tracker.shedder.load(),
+        };
         tracker.handlers[0]
             .on_announce(&request, Announcement { key: PeerKey([host as u8; 32]), room: 9 });
     }
@@ -61,18 +66,18 @@ fn in_a_small_audience_a_queued_tab_may_open_all_its_channels_while_it_is_measur
 
 /// Has each of `tabs` announce at `second`, as it was last asked to. Returns those that are to go on.
 fn announce_all(tracker: &mut Tracker, tabs: &[u16], second: i64, lagging: bool) -> Vec<u16> {
-    let now = at(1_000 * second);
+    let (now, load) = (at(1_000 * second), tracker.shedder.load());
     let mut goes_on = |&number: &u16| {
         let [high, low] = number.to_be_bytes();
         let from = tab_address(&[0; 16], [11, high, low, 1].into());
         let header = RequestHeader { upload_lanes: Some(50), lagging, ..RequestHeader::default() };
-        let request = Request { now, from, header, priority: Priority::Proven };
+        let request = Request { now, from, header, priority: Priority::Proven, load };
         let answer = tracker.handlers[0]
             .on_announce(&request, Announcement { key: PeerKey([1; 32]), room: 9 });
         answer.decision == AdmissionDecision::AnnounceAck
     };
     let going_on = tabs.iter().copied().filter(|it| goes_on(it)).collect();
-    (0..20).for_each(|tenth| tracker.handlers[0].tick(now + TICK * tenth));
+    (0..20).for_each(|tenth| tracker.handlers[0].tick(now + TICK * tenth, load));
     going_on
 }
 

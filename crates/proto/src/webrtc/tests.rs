@@ -220,6 +220,7 @@ fn response(decision: crate::wire::AdmissionDecision, wait_s: i64) -> Vec<u8> {
         retry_after,
         decision,
         relays: 0,
+        overloaded: false,
         swarms: Default::default(),
         origin: None,
         parents: vec![],

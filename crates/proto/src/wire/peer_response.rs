@@ -35,6 +35,8 @@ wire_struct! {
         pub decision: AdmissionDecision,
         /// The first this many parents, below 16, are the broadcaster's relays.
         pub relays: u8 as Bits<4>,
+        /// The tracker is short of bytes, so parents are to be asked for more parents before it is.
+        pub overloaded: bool,
         /// The origin's key, if the viewer should connect to it.
         pub origin: Option<PeerKey>,
         /// At most [`PeerResponse::MAX_PARENTS`] viewers with room.

@@ -129,7 +129,7 @@ prop_compose! {
         let (retry_after, origin) = (TimeDelta::millis(again_ms.into()), origin.map(PeerKey));
         let swarm = |rendition| SwarmLoad { rendition, bitrate: Rate::kbps(token % 9_000), demand: token as u32 >> 3, supply: (token >> 32) as u32 };
         let swarms = (0..token as u8 % 4).map(swarm).collect();
-        PeerResponse {is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, parents, swarms }
+        PeerResponse {is_passive: false, token, decision, retry_after, origin, relays: (token % 16) as u8, overloaded: token & 16 > 0, parents, swarms }
     }
 }
 

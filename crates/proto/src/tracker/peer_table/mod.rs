@@ -8,7 +8,6 @@ use super::buckets::{Buckets, Candidate, bucket_of};
 use super::index::{AddressHash, Index};
 use super::prefix_limit::PrefixLimit;
 use super::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
-use super::punch_batches::PunchBatches;
 use super::reachability::Supply;
 use super::reachability::{Caller, Paths, Route};
 use super::totals::SwarmTotals;
@@ -21,7 +20,7 @@ use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
 /// Bounds the table. Beyond it, it is a sample.
 const MAX_VIEWERS: usize = 1 << 20;
 /// Each time that an announcement is handed out, it is taken to lose this many lanes.
-pub(super) const DEBIT: u16 = 3;
+const DEBIT: u16 = 3;
 /// An admitted viewer that has not announced in this time is taken to have gone.
 const RESERVATION: TimeDelta = TimeDelta::secs(3);
 const TAB_RESERVATION: TimeDelta = TimeDelta::secs(6);
@@ -97,7 +96,6 @@ pub(super) struct PeerTable {
     offer_limit: Option<PrefixLimit>,
     params: &'static AdmissionParams,
     swept: usize,
-    pub batches: PunchBatches,
 }
 
 impl PeerTable {
@@ -114,7 +112,6 @@ impl PeerTable {
             offer_limit: Some(PrefixLimit::default()),
             params,
             swept: 0,
-            batches: PunchBatches::default(),
         }
     }
 

@@ -54,15 +54,6 @@ impl PeerTable {
             let Some(id) = samples.pop_front().and_then(|it| self.choose(now, it, fresh)) else {
                 continue;
             };
-            let is_free = |it: &Entry| now < it.stale && it.bucket_index.is_some() && fresh(it);
-            let entry = &self.entries[id as usize];
-            let stand_in = |route: Route| {
-                self.batches.stand_ins(entry, route.child, rng).find_map(|target| {
-                    self.find(target).filter(|&id| is_free(&self.entries[id as usize]))
-                })
-            };
-            let punched = entry.route_from(caller).filter(|route| route.needs_punch);
-            let id = punched.and_then(stand_in).unwrap_or(id);
             // Every newcomer tests its NAT, which must not take the open parents off offer.
             let is_probe = attempt < bucket_weights.opens;
             drawn.extend(self.hand_out(id, caller, lease && !is_probe));

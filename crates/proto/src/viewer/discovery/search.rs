@@ -9,7 +9,7 @@ use crate::{Instant, Net, PeerAddress, TimeDelta};
 
 /// While we lean on neighbours, trackers are asked only when no new parent has been named for this long.
 const NEIGHBOURS_TURN: TimeDelta = TimeDelta::millis(2_500);
-/// Until it has this many parents, a viewer also asks a tracker that is not busy.
+/// Until it has this many parents, a viewer also asks a tracker that is not overloaded.
 const MANY_PARENTS: usize = 8;
 /// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
 const ENOUGH_TO_GIVE: u8 = 6;
@@ -115,7 +115,8 @@ impl Mesh {
             .select(|it| it.is_live(now) || selection::is_expected(&self.parents, it, now));
         self.join.is_admitted()
             && self.leans_on_neighbours(now)
-            && usable.len() >= if self.trackers.is_tracker_busy() { 2 } else { MANY_PARENTS }
+            && usable.len()
+                >= if self.trackers.is_tracker_overloaded(now) { 2 } else { MANY_PARENTS }
             && now - self.helped < NEIGHBOURS_TURN
     }
 

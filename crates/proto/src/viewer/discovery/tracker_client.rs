@@ -10,7 +10,7 @@ use super::qoe::QoeStats;
 use super::tracker_session::TrackerSession;
 use crate::auth::Credentials;
 use crate::diagnostics::Diagnostic;
-use crate::tuning::{OVERLOAD_RETRY_AFTER, OVERLOAD_TIME};
+use crate::tuning::OVERLOAD_TIME;
 use crate::viewer::event::Refusal;
 use crate::viewer::parents::selection::Need;
 use crate::webrtc::is_tab;
@@ -55,9 +55,7 @@ pub(crate) struct TrackerClient {
     repeats: u8,
     /// Requests go by TCP, so a late answer is not a lost one.
     is_reliable: bool,
-    /// The last tracker to name parents asked for a rest.
-    tracker_busy: bool,
-    /// Until then it is taken to be in a crush.
+    /// Until then the last tracker to name parents is taken to be overloaded.
     overload_ends: Instant,
     pub credentials: Option<Box<Credentials>>,
     pub qoe: QoeStats,
@@ -89,7 +87,6 @@ impl TrackerClient {
             unanswered: 0,
             repeats: 0,
             is_reliable: false,
-            tracker_busy: false,
             overload_ends: now,
             credentials: None,
             qoe: QoeStats::new(now),
@@ -124,10 +121,6 @@ impl TrackerClient {
     /// The tracker that a tracker message with `token` comes from, whatever its source says.
     pub fn sender(&self, token: u64) -> Option<SocketAddr> {
         self.sessions.iter().find(|session| session.token == token).map(|session| session.address)
-    }
-
-    pub fn is_tracker_busy(&self) -> bool {
-        self.tracker_busy
     }
 
     pub fn is_tracker_overloaded(&self, now: Instant) -> bool {
@@ -309,10 +302,8 @@ impl TrackerClient {
                 .find(|session| session.address == from)?
                 .on_announce_ack(retry_after);
         } else {
-            (self.unanswered, self.tracker_busy) = (0, answer.retry_after > TimeDelta::ZERO);
-            let is_overloaded = answer.decision == AdmissionDecision::Admitted
-                && retry_after >= OVERLOAD_RETRY_AFTER;
-            self.overload_ends = if is_overloaded { now + OVERLOAD_TIME } else { now };
+            self.unanswered = 0;
+            self.overload_ends = if answer.overloaded { now + OVERLOAD_TIME } else { now };
             self.next_ask =
                 now + retry_after.max(URGENT_ASK_PAUSE * (1 + i64::from(self.repeats) / 4));
         }

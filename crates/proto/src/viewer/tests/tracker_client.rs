@@ -52,6 +52,7 @@ fn tell(
         origin: None,
         parents: vec![],
         relays: 0,
+        overloaded: false,
         swarms: vec![],
     };
     let payload = TrackerMessage::PeerResponse(answer).write();

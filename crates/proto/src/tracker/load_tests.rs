@@ -3,23 +3,27 @@ use std::net::SocketAddr;
 
 use super::{Tracker, TrackerConfig};
 use crate::fixtures::{Notepad, address, at, key};
-use crate::prefix::IpPrefix;
-use crate::tuning::{OVERLOAD_RETRY_AFTER, PARENTS};
-use crate::wire::{Announcement, Nat, PeerResponse, Reach, RequestHeader, TrackerMessage};
+use crate::tuning::PARENTS;
+use crate::webrtc::{is_tab, tab_address};
+use crate::wire::{
+    AdmissionDecision, Announcement, Nat, PeerResponse, Reach, RequestHeader, TrackerMessage,
+};
 use crate::{Instant, Params, PeerKey, Rate, Role, TimeDelta};
 
 /// Parents are the hosts below this, and each one's token is its number.
 const POOL: u16 = 20_000;
 const WIDE: Rate = Rate::kbps(1_000_000);
 
-/// A tracker whose pool is all behind routers. Even hosts have much room, and odd ones less.
-struct Office {
+/// A tracker whose pool is all behind routers.
+struct Harness {
     tracker: Tracker,
     net: Notepad,
     now: Instant,
+    /// What callers say.
+    admitted: bool,
 }
 
-impl Office {
+impl Harness {
     fn new(budget: Rate) -> Self {
         let stream = key().stream();
         let config = TrackerConfig {
@@ -32,16 +36,13 @@ impl Office {
         };
         let mut tracker = Tracker::new(config, at(0));
         for host in 0..POOL {
-            let room = if host.is_multiple_of(2) { 60 } else { 30 };
-            // Alike in appeal, which goes by room³ over strength².
-            let upload_lanes = Some(if room == 60 { 170 } else { 60 });
             let header = RequestHeader {
                 token: host.into(),
                 reach: Reach::ipv4(Nat::Cone),
-                upload_lanes,
+                upload_lanes: Some(170),
                 ..RequestHeader::default()
             };
-            let announcement = Announcement { key: PeerKey([0; 32]), room };
+            let announcement = Announcement { key: PeerKey([0; 32]), room: 60 };
             tracker.handlers[0].table.announce(
                 at(0),
                 address(host),
@@ -50,7 +51,7 @@ impl Office {
                 TimeDelta::secs(60),
             );
         }
-        Self { tracker, net: Notepad::default(), now: at(0) }
+        Self { tracker, net: Notepad::default(), now: at(0), admitted: true }
     }
 
     fn wait(&mut self, span: TimeDelta) {
@@ -67,15 +68,19 @@ impl Office {
         for (&from, token) in callers.iter().zip(0..) {
             self.wait(pause);
             let cookie = self.tracker.cookies.check(self.now, from, 0).unwrap_err();
+            // A browser is answered at its first request.
+            let cookie = if is_tab(from) { 0 } else { cookie };
             let header = RequestHeader {
                 cookie,
                 token,
                 reach: Reach::ipv4(Nat::Cone),
-                admitted: true,
+                admitted: self.admitted,
                 ..RequestHeader::default()
             };
             let ask = TrackerMessage::PeerRequest(header, PARENTS as u8);
             self.tracker.handle(self.now, from, ask, &mut self.net);
+            // As a driver would report it: the TLS handshake.
+            self.tracker.on_overhead(if is_tab(from) { 5_500 } else { 0 });
         }
         let answer = |payload: &TrackerMessage| match payload {
             TrackerMessage::PeerResponse(answer) => Some(answer.clone()),
@@ -111,70 +116,52 @@ fn named(answers: &[PeerResponse], callers: &[SocketAddr]) -> BTreeSet<(SocketAd
     pairs.collect()
 }
 
-fn is_roomy(parent: SocketAddr) -> bool {
-    matches!(parent, SocketAddr::V4(it) if it.ip().octets()[2].is_multiple_of(2))
-}
-
 #[test]
-fn in_a_rush_every_parent_is_soon_told_of_every_viewer_and_the_roomy_of_several_at_once() {
-    let (mut office, callers) = (Office::new(WIDE), crowd(6_000));
-    let named = named(&office.serve(&callers, TimeDelta::micros(50)), &callers);
-    assert_eq!(named.len(), PARENTS * callers.len());
-    office.wait(TimeDelta::millis(25));
-    assert_eq!(office.introduced(), named);
-    let payloads = office.introductions().filter(|(to, _)| is_roomy(*to)).count();
-    assert!(3 * payloads < named.iter().filter(|(to, _)| is_roomy(*to)).count(), "{payloads}");
-}
-
-#[test]
-fn outside_a_rush_no_introduction_waits() {
-    let (mut office, callers) = (Office::new(WIDE), crowd(1_000));
-    let named = named(&office.serve(&callers, TimeDelta::micros(250)), &callers);
-    assert_eq!(office.introduced(), named);
-    assert!(office.introductions().all(|(_, viewers)| viewers.len() == 1));
-}
-
-#[test]
-fn claiming_much_room_wins_no_more_viewers_in_a_rush_than_at_other_times() {
-    let callers = crowd(2_000);
-    let [calm, rush] = [TimeDelta::millis(10), TimeDelta::micros(50)].map(|pause| {
-        let named = named(&Office::new(WIDE).serve(&callers, pause), &callers);
-        named.iter().filter(|(it, _)| is_roomy(*it)).count() as f64 / named.len() as f64
-    });
-    assert!((0.1..0.9).contains(&calm) && rush < calm + 0.03, "{rush} against {calm}");
-}
-
-#[test]
-fn viewers_in_one_range_are_introduced_apart() {
-    let neighbours = |it: SocketAddr| [it, SocketAddr::new(it.ip(), it.port() + 1)];
-    let callers: Vec<_> = crowd(1_000).into_iter().flat_map(neighbours).collect();
-    let mut office = Office::new(WIDE);
-    let named = named(&office.serve(&callers, TimeDelta::micros(50)), &callers);
-    office.wait(TimeDelta::millis(25));
-    assert_eq!(office.introduced(), named);
-    for (_, viewers) in office.introductions() {
-        assert!((1..viewers.len()).all(|nth| !IpPrefix::is_shared(viewers[nth], &viewers[..nth])));
-    }
+fn every_parent_behind_a_nat_is_told_at_once_of_each_viewer_that_it_is_named_to() {
+    let (mut harness, callers) = (Harness::new(WIDE), crowd(1_000));
+    let named = named(&harness.serve(&callers, TimeDelta::micros(250)), &callers);
+    assert_eq!(harness.introduced(), named);
+    assert!(harness.introductions().all(|(_, viewers)| viewers.len() == 1));
 }
 
 #[test]
 fn a_small_budget_answers_a_crowd_with_fewer_parents_each_and_recovers_afterwards() {
     // That pays for seven parents, and their introductions, for each of 150 callers a second.
-    let (mut office, callers) = (Office::new(Rate::kbps(800)), crowd(900));
-    let answers = office.serve(&callers, TimeDelta::micros(6_667));
+    let (mut harness, callers) = (Harness::new(Rate::kbps(800)), crowd(900));
+    let answers = harness.serve(&callers, TimeDelta::micros(6_667));
     let late: Vec<_> = answers.iter().filter(|it| it.token >= 450).collect();
     assert_eq!(late.len(), 450, "after three seconds nobody is ignored");
+    assert!(late.iter().all(|it| (6..=8).contains(&it.parents.len())
+        && it.overloaded
+        && it.retry_after > TimeDelta::secs(1)));
+    let after = harness.serve(&callers[..1], TimeDelta::secs(2)).pop().unwrap();
     assert!(
-        late.iter().all(|it| (6..=8).contains(&it.parents.len()) && it.retry_after >= OVERLOAD_RETRY_AFTER)
+        after.parents.len() == PARENTS && !after.overloaded && after.retry_after == TimeDelta::ZERO
     );
-    let after = office.serve(&callers[..1], TimeDelta::secs(2)).pop().unwrap();
-    assert!(after.parents.len() == PARENTS && after.retry_after < OVERLOAD_RETRY_AFTER);
 }
 
 #[test]
-fn one_range_cannot_bring_on_a_crush() {
+fn one_prefix_cannot_make_a_tracker_say_that_it_is_overloaded() {
     let from = |port| SocketAddr::new(address(POOL).ip(), port);
     let callers: Vec<_> = (1..=900).map(from).collect();
-    let answers = Office::new(Rate::kbps(800)).serve(&callers, TimeDelta::micros(6_667));
-    assert!(answers.len() > 300 && answers.iter().all(|it| it.retry_after < OVERLOAD_RETRY_AFTER));
+    let answers = Harness::new(Rate::kbps(800)).serve(&callers, TimeDelta::micros(6_667));
+    assert!(answers.len() > 300 && answers.iter().all(|it| !it.overloaded));
+}
+
+#[test]
+fn browsers_beyond_the_budget_are_all_answered_and_newcomers_told_when_to_try_again() {
+    let tabs: Vec<_> = crowd(900).iter().map(|it| tab_address(&[0; 16], it.ip())).collect();
+    for (admitted, decision) in
+        [(true, AdmissionDecision::Admitted), (false, AdmissionDecision::Queued(0))]
+    {
+        let mut harness = Harness { admitted, ..Harness::new(Rate::kbps(800)) };
+        let answers = harness.serve(&tabs, TimeDelta::micros(6_667));
+        assert_eq!(answers.len(), tabs.len());
+        assert!(
+            answers
+                .iter()
+                .all(|it| it.token < 450 || it.decision == decision && it.parents.len() <= 4)
+        );
+        assert!(answers[450..].iter().all(|it| it.retry_after > TimeDelta::secs(1)));
+    }
 }

@@ -1,0 +1,27 @@
+//! Chosen in journal 93.
+
+use crate::TimeDelta;
+
+params! {
+    /// How a tracker saves as its load, the share of its budget that is in use, rises.
+    pub struct ShedderParams {
+        /// Above this load it says that it is overloaded, and names ever fewer parents.
+        overload: f64 = 0.5,
+        /// At this load it names the fewest.
+        full_load: f64 = 1.0,
+        /// With fewer than this many, a viewer would rest too much on its neighbours' word.
+        fewest_parents: u8 = 4,
+        /// Above this load, browsers queue: each goes on costing bytes after it has been answered.
+        queue_load: f64 = 0.85,
+        /// An overloaded tracker asks not to be asked again for this long.
+        retry_after: TimeDelta = TimeDelta::millis(1_200),
+        /// The load is at most this many times what proven requests cost, so a flood alone raises none.
+        flood_factor: f64 = 2.0,
+        /// A prefix's requests go ahead of strangers' until they have lately cost this many bytes, about one join's...
+        prefix_bytes: f32 = 3_000.0,
+        /// ...and this share of a second's budget.
+        prefix_share: f64 = 0.005,
+        /// Replies to announcements take this share of the budget, and so do replies to queued viewers.
+        routine_share: f64 = 0.08,
+    }
+}

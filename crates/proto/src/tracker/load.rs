@@ -1,0 +1,56 @@
+//! What a tracker can afford to give each request, at its present load. See journal 93.
+//!
+//! It degrades before it refuses: it names fewer parents, and neighbours name the rest.
+
+use crate::params::ShedderParams;
+use crate::tuning::PARENTS;
+use crate::wire::PeerResponse;
+use crate::{Rate, TimeDelta};
+
+/// About the size of a reply that names nobody, in IP bytes.
+const ROUTINE_REPLY_LEN: u64 = 45;
+/// However large the budget, routine requests are asked for no faster than this, a second.
+const MAX_ROUTINE_RATE: f64 = 40_000.0;
+const MAX_RETRY_AFTER: TimeDelta = TimeDelta::secs(60);
+
+#[derive(Clone, Copy)]
+pub(super) struct Load {
+    pub params: &'static ShedderParams,
+    pub budget: Rate,
+    /// The share of the budget that is in use, as far as proven requests account for it.
+    pub level: f64,
+    /// The share that is in use, whatever the cause.
+    pub used: f64,
+}
+
+impl Load {
+    pub fn is_overloaded(self) -> bool {
+        self.level > self.params.overload
+    }
+
+    pub fn max_parents(self) -> usize {
+        if !self.is_overloaded() {
+            return PeerResponse::MAX_PARENTS;
+        }
+        let ShedderParams { overload, full_load, fewest_parents, .. } = *self.params;
+        let ease = ((full_load - self.level) / (full_load - overload)).max(0.0);
+        let fewest = f64::from(fewest_parents);
+        (fewest + (PARENTS as f64 - fewest) * ease).round() as usize
+    }
+
+    pub fn takes_browsers(self) -> bool {
+        self.used < self.params.queue_load
+    }
+
+    /// The least time until a viewer may ask for parents again.
+    pub fn retry_after(self) -> TimeDelta {
+        self.params.retry_after * self.is_overloaded().into()
+    }
+
+    /// How often each of `viewers` may make a routine request, so that answering them all stays cheap.
+    pub fn routine_interval(self, viewers: f64, least: TimeDelta) -> TimeDelta {
+        let bytes_per_sec = self.budget.scaled(self.params.routine_share).as_bytes_per_sec();
+        let per_sec = ((bytes_per_sec / ROUTINE_REPLY_LEN) as f64).clamp(1.0, MAX_ROUTINE_RATE);
+        TimeDelta::from_secs_f64(viewers / per_sec).clamp(least, MAX_RETRY_AFTER)
+    }
+}
