@@ -30,7 +30,7 @@ version lets them.
 ## Options not built
 
 - **A second STUN port** (RFC 5780) would give the NAT's kind in one round trip, with no open peer. But every broadcaster would have
-  to open it, and the fallback would be needed anyway. Without it, a viewer with no open peer is told after 2 s, or 5 to 7 in a tab.
+  to open it, and the fallback would be needed anyway. Without it, a viewer with no open peer is told after 2 s, or 8 in a tab.
 - **Guessing a symmetric NAT's ports** takes about a thousand packets and 256 mappings for each of twelve parents, on a carrier's
   shared table, and a browser cannot do it at all.
 

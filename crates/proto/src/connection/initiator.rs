@@ -7,7 +7,7 @@ use super::egress::Egress;
 use super::packet::{Cookie, Handshake, INITS_PER_PUNCH, Init, Parameters, Token};
 use super::secrets::Secrets;
 use super::table::Connection;
-use crate::webrtc::is_tab;
+use crate::webrtc::{CHANNEL_SETUP_TIME, is_tab};
 use crate::wire::Versions;
 use crate::{ConnectionId, Instant, PeerAddress, PeerKey, Profile, TimeDelta};
 
@@ -20,7 +20,6 @@ const REPEATS: [TimeDelta; 4] = [
 ];
 const GIVE_UP: TimeDelta = TimeDelta::secs(2);
 /// A dial through a data channel waits for that to open, so it goes on for longer, at a steady pace.
-const CHANNEL_GIVE_UP: TimeDelta = TimeDelta::secs(4);
 const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(250);
 /// The contact's address, and those of the latest punches.
 const MAX_ROUTES: usize = 4;
@@ -75,7 +74,7 @@ impl<C: Cipher> Attempt<C> {
     }
 
     fn deadline(&self) -> Instant {
-        self.started + if self.by_channel { CHANNEL_GIVE_UP } else { GIVE_UP }
+        self.started + if self.by_channel { CHANNEL_SETUP_TIME } else { GIVE_UP }
     }
 
     /// Credits a punch to the route it came by, and returns that route's place.

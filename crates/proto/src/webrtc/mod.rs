@@ -14,6 +14,7 @@ mod websocket;
 pub(crate) use address::{TAB_PREFIX, prefix_of_tab};
 pub use address::{TabSecret, is_tab, tab_address};
 pub use signal::{Candidate, Description, is_signal};
+pub(crate) use signalling::CHANNEL_SETUP_TIME;
 pub use signalling::{Signalling, Step};
 pub use websocket::{
     SOCKET_IDLE_TIMEOUT, SocketAction, TrackerSocket, UDP_PATIENCE, may_go_by_http, with_distance,

@@ -18,8 +18,9 @@ use crate::{Instant, TimeDelta};
 const HTTP_REPEAT: TimeDelta = TimeDelta::millis(1_200);
 /// ...and this often over connections, which lose more and cost less.
 const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(300);
-/// How long a channel may take to open.
-const SETUP_TIME: TimeDelta = TimeDelta::secs(5);
+/// How long a channel may take to open. That is up to seven round trips, and a download beside us
+/// can make each take most of a second. See journal 95.
+pub(crate) const CHANNEL_SETUP_TIME: TimeDelta = TimeDelta::secs(7);
 /// Connections speak several times a second, so a channel that is silent this long carries none.
 const UNUSED_TIME: TimeDelta = TimeDelta::secs(2);
 /// Each connection asks the origin for STUN, so without a limit a shortage there would feed itself.
@@ -298,7 +299,7 @@ impl Signalling {
         self.spares.iter_mut().for_each(|spares| spares.tick(now, &mut self.steps));
         self.sessions.retain(|&peer, session| {
             let patience =
-                if session.stage == Stage::Open { CHANNEL_IDLE_TIME } else { SETUP_TIME };
+                if session.stage == Stage::Open { CHANNEL_IDLE_TIME } else { CHANNEL_SETUP_TIME };
             if now - session.heard > patience {
                 self.steps.push_back(Step::HangUp(peer));
                 return false;
