@@ -12,6 +12,7 @@ pub mod observation;
 pub mod overrides;
 mod prefetch;
 pub mod report;
+pub mod rig;
 pub mod scenario;
 pub mod sim;
 pub mod soak;

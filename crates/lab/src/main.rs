@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use swarmcast_lab::emulation::machines::{self, Share};
 use swarmcast_lab::job::{self, HostFaults, Job};
-use swarmcast_lab::{attackers, emulation, sim, soak};
+use swarmcast_lab::{attackers, emulation, rig, sim, soak};
 use swarmcast_proto::Params;
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page
@@ -50,6 +50,11 @@ enum Command {
         #[command(flatten)]
         faults: HostFaults,
     },
+    /// Print a scenario's hosts, links and faults as JSON, for the rig (see docs/rig.md)
+    Plan(rig::Setup),
+    /// Carry IP packets between the rig's machines, with the scenario's delay and loss
+    #[cfg(target_os = "linux")]
+    Tunnel(rig::tunnel::Options),
     /// Simulate many small swarms under random faults, and say how to replay any that fails
     Soak(soak::Options),
     /// Print the scenario that `soak` draws from a seed
@@ -89,6 +94,18 @@ fn main() -> ExitCode {
             let text = || std::fs::read_to_string(&job.scenario);
             job.execute(|scenario| Ok(emulation::run(scenario, &text()?, &options)?)).into()
         }
+        Command::Plan(setup) => match setup.plan() {
+            Ok(plan) => {
+                println!("{plan}");
+                ExitCode::SUCCESS
+            }
+            Err(error) => job::complain(&*error, job::Outcome::BadInput).into(),
+        },
+        #[cfg(target_os = "linux")]
+        Command::Tunnel(options) => match rig::tunnel::run(&options) {
+            Ok(()) => ExitCode::SUCCESS,
+            Err(error) => job::complain(&*error, job::Outcome::Failed).into(),
+        },
         Command::Soak(options) => {
             let failed = soak::run(&options, |failure| println!("{failure}"));
             println!("{failed} of {} seeds failed", options.count);

@@ -191,6 +191,11 @@ impl AccessLink {
         Sent { waited: Some(departure.waited), towards, flight }
     }
 
+    /// When a packet that has left a real uplink reaches its host's downlink, unless it is lost.
+    pub fn propagate(&mut self, world: &World, leaves: Instant, to: SocketAddr) -> Option<Instant> {
+        self.fly(world, leaves, self.local(), to, Protocol::Udp).map(|flight| flight.arrives)
+    }
+
     /// Takes a packet down the link, and says when it reaches the NAT. Call it in order of arrival.
     #[inline]
     pub fn download(&mut self, arrives: Instant, ip_len: usize) -> Option<Instant> {
