@@ -20,17 +20,30 @@ export function homeLink(index, count) {
   return { kbps: 500 * 40 ** spread(7), delay_ms: 5 + 20 * spread(3), loss: LOSS, filters: true };
 }
 
-/** CPU seconds used so far by every process on these hosts. */
-export function cpuSeconds(hosts) {
-  const namespaces = new Set(hosts.map(({ pid }) => readlinkSync(`/proc/${pid}/ns/net`)));
-  const ticks = readdirSync("/proc").flatMap((pid) => {
+/** What `read` gives for each running process. One that ends meanwhile is left out. */
+function readEach(pids, read) {
+  return pids.flatMap((pid) => {
     try {
-      if (!Number(pid) || !namespaces.has(readlinkSync(`/proc/${pid}/ns/net`))) return [];
-      return readFileSync(`/proc/${pid}/stat`, "utf8").split(") ").at(-1).split(" ").slice(11, 15);
+      return read(pid);
     } catch {
       return [];
     }
   });
+}
+
+/** The ids of every process on these hosts. */
+export function processesOf(hosts) {
+  const namespaceOf = (pid) => readlinkSync(`/proc/${pid}/ns/net`);
+  const namespaces = new Set(hosts.map(({ pid }) => namespaceOf(pid)));
+  const pids = readdirSync("/proc").map(Number).filter(Boolean);
+  return readEach(pids, (pid) => (namespaces.has(namespaceOf(pid)) ? [pid] : []));
+}
+
+/** CPU seconds used so far by every process on these hosts. */
+export function cpuSeconds(hosts) {
+  const ticks = readEach(processesOf(hosts), (pid) =>
+    readFileSync(`/proc/${pid}/stat`, "utf8").split(") ").at(-1).split(" ").slice(11, 15),
+  );
   return ticks.reduce((sum, it) => sum + Number(it), 0) / 100;
 }
 

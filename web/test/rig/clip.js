@@ -10,13 +10,22 @@ export const FRAMES_PER_S = 25;
 export const BARCODE_BITS = 16;
 /** It can write encrypted fragments, which Debian 12's cannot. */
 export const RECENT_FFMPEG = here("../../../target/tools/ffmpeg");
-const VIDEO_PID = 0x100;
-const TS_PACKET = 188;
+export const VIDEO_PID = 0x100;
+export const TS_PACKET = 188;
 
 /** How many seconds ago the origin was given the frame that a page has shown. */
 export const ageOf = ({ at, frame }, began) => (at - began) / 1000 - frame / FRAMES_PER_S;
 
-function encode(path, seconds, keyframeSeconds) {
+/** Picture and sound for a stream of about `kbps` in all. A slow one has a small picture. */
+function encoderFlags(kbps) {
+  const [size, sound] = kbps >= 1000 ? ["960x540", 96] : ["320x180", 24];
+  // Packet headers take a share, and tables and each frame's padding a fixed amount.
+  const picture = kbps === 2000 ? 1820 : Math.round(0.97 * (kbps - 50) - sound);
+  return { size, picture, sound };
+}
+
+export function encode(path, seconds, keyframeSeconds, kbps = 2000) {
+  const { size, picture, sound } = encoderFlags(kbps);
   const bit = (index) =>
     `drawbox=x=iw*${index}/${BARCODE_BITS}:y=ih-16:w=iw/${BARCODE_BITS}:h=16:c=white:t=fill` +
     `:enable='mod(floor(n/${2 ** index}),2)'`;
@@ -24,10 +33,11 @@ function encode(path, seconds, keyframeSeconds) {
     "drawbox=y=ih-16:c=black:t=fill",
     ...Array.from({ length: BARCODE_BITS }, (_, it) => bit(it)),
   ];
-  const command = `-nostdin -loglevel error -y -f lavfi -i testsrc2=size=960x540:rate=${FRAMES_PER_S}
+  const command = `-nostdin -loglevel error -y -f lavfi -i testsrc2=size=${size}:rate=${FRAMES_PER_S}
     -f lavfi -i sine -t ${seconds} -vf ${barcode.join(",")} -c:v libx264 -preset veryfast -threads 4
     -tune zerolatency -pix_fmt yuv420p -g ${keyframeSeconds * FRAMES_PER_S} -sc_threshold 0
-    -b:v 1820k -maxrate 1820k -bufsize 900k -c:a aac -ac 2 -b:a 96k -f mpegts`;
+    -b:v ${picture}k -maxrate ${picture}k -bufsize ${Math.round(0.495 * picture)}k
+    -c:a aac -ac 2 -b:a ${sound}k -f mpegts`;
   execFileSync("ffmpeg", [...command.split(/\s+/), `${path}.${process.pid}`]);
   renameSync(`${path}.${process.pid}`, path);
 }
@@ -59,9 +69,11 @@ export function ladderPath() {
   return path;
 }
 
+export const loadClip = (seconds, keyframeSeconds) =>
+  splitFrames(readFileSync(clipPath(seconds, keyframeSeconds)));
+
 /** The stream, cut after each frame's last packet so that tables go with the frame they precede. */
-export function loadClip(seconds, keyframeSeconds) {
-  const bytes = readFileSync(clipPath(seconds, keyframeSeconds));
+export function splitFrames(bytes) {
   const frames = [];
   let [start, end] = [0, 0];
   for (let at = 0; at < bytes.length; at += TS_PACKET) {

@@ -37,13 +37,33 @@ export class Host {
   }
 }
 
-export class Network {
-  #children = [];
+/** Programs and scratch files that all go at once. */
+export class Processes {
+  #children = new Set();
+  #cleanUps = [];
+
+  spawn(command, args, options = {}) {
+    const child = spawn("setpriv", ["--pdeathsig", "KILL", command, ...args], options);
+    child.stdin?.on("error", () => {});
+    this.#children.add(child.on("exit", () => this.#children.delete(child)));
+    return child;
+  }
+
+  onClose(cleanUp) {
+    this.#cleanUps.push(cleanUp);
+  }
+
+  async close() {
+    this.#children.forEach((child) => child.kill("SIGKILL"));
+    await Promise.allSettled(this.#cleanUps.map(async (cleanUp) => cleanUp()));
+  }
+}
+
+export class Network extends Processes {
   #router = this.spawn("python3", [here("router.py")], { stdio: ["pipe", "pipe", "inherit"] });
   #replies = createInterface(this.#router.stdout)[Symbol.asyncIterator]();
   #turn = Promise.resolve();
   #hosts = 0;
-  #cleanUps = [];
 
   /** `link` may have `kbps` up, `delay_ms` each way, `loss`, `filters` like a home router's, and `blocks_udp`. */
   async addHost(link = {}) {
@@ -55,26 +75,10 @@ export class Network {
     return new Host(this, ip, holder.pid);
   }
 
-  spawn(command, args, options = {}) {
-    const child = spawn("setpriv", ["--pdeathsig", "KILL", command, ...args], options);
-    child.stdin?.on("error", () => {});
-    this.#children.push(child);
-    return child;
-  }
-
   ask(command) {
     return (this.#turn = this.#turn.then(async () => {
       this.#router.stdin.write(`${JSON.stringify(command)}\n`);
       return JSON.parse((await this.#replies.next()).value);
     }));
-  }
-
-  onClose(cleanUp) {
-    this.#cleanUps.push(cleanUp);
-  }
-
-  async close() {
-    this.#children.forEach((child) => child.kill("SIGKILL"));
-    await Promise.allSettled(this.#cleanUps.map(async (cleanUp) => cleanUp()));
   }
 }

@@ -1,14 +1,15 @@
-// A static web site: `node site.js FOLDER...`.
+// A static web site: `node site.js FOLDER...`. With a key and certificate in $SITE_PEM, it is HTTP/2.
 
 import { existsSync, readFileSync } from "node:fs";
 import { createServer } from "node:http";
+import { createSecureServer } from "node:http2";
 import { extname, join, normalize } from "node:path";
 import { gzipSync } from "node:zlib";
 
 const COMPRESSED = { ".html": "text/html", ".js": "text/javascript", ".wasm": "application/wasm" };
 const gzipped = new Map();
 
-createServer((request, response) => {
+function respond(request, response) {
   const name = normalize(request.url.split("?")[0]).replace(/^\/$/, "index.html");
   const path = process.argv
     .slice(2)
@@ -25,4 +26,8 @@ createServer((request, response) => {
     "Cache-Control": "max-age=600",
   };
   response.writeHead(200, headers).end(gzipped.get(path));
-}).listen(80, () => console.log("ready"));
+}
+
+const pem = process.env.SITE_PEM && readFileSync(process.env.SITE_PEM);
+const server = pem ? createSecureServer({ key: pem, cert: pem }, respond) : createServer(respond);
+server.listen(pem ? 443 : 80, () => console.log("ready"));
