@@ -68,6 +68,9 @@ Means of 12 small scenarios and two seeds, on the first draft. The old estimator
 - **A hiccup first raised the estimate by 75%.** Held packets arrive together. A sample may now exceed its sending rate only up to the highest estimate so far.
 - **A queue of 20 ms hid below the target.** At 15 ms, CUBIC kept 0.47, because we took cuts back while it held the queue at 12 to 16.
   Nothing in the simulator showed this.
+- **Cuts were taken back in steps sized for the old rate.** When every uplink fell to 4%, that flooded what was left: with an edge, `served`
+  was 0.585 against the old estimator's 0.613. Steps now scale with the geometric mean of the old rate and the new, which gives 0.607.
+  It cost 0.012 in a small `collapse.toml` and 0.006 over 14 runs that include it. The tables above are from before this change.
 - **The origin first sat at 30% over its line,** dropping a quarter of its packets. It wanted a second of unbroken congestion, and a queue of
   80 ms that children who join during one cannot see.
 - **The model of a browser's window stays.** Following each connection's own delay (`63b900f`) gave `served` 0.879 against 0.872 over six runs:

@@ -133,8 +133,9 @@ impl UplinkEstimator {
     fn recovered(&self, now: Instant, elapsed: TimeDelta) -> Rate {
         let step =
             self.params.recovery * (now - self.calm_since).as_secs_f64() * elapsed.as_secs_f64();
-        self.ceiling
-            .scaled((self.estimate.ratio(self.ceiling) + step).min(self.params.recovery_limit))
+        // After a deep fall, steps sized for the old rate would flood what is left of the line.
+        let share = self.estimate.ratio(self.ceiling);
+        self.ceiling.scaled((share + step * share.sqrt()).min(self.params.recovery_limit))
     }
 
     fn consensus(&self, now: Instant, usual_loss: f64) -> Consensus {

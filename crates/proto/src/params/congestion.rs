@@ -99,9 +99,10 @@ params! {
         drain_gain: f64 = 0.92,
         /// At other times it is this multiple, which is how the estimate rises (journal 11).
         pacing_gain: f64 = 1.08,
-        /// After `t` seconds with no queue, the estimate regains `t` times this share of its highest value a second...
+        /// After `t` seconds with no queue, the estimate rises each second by `t` times this share of the
+        /// geometric mean of itself and its highest value...
         recovery: f64 = 0.04,
-        /// ...until it has this share. Beyond that, the rate must be seen to be delivered.
+        /// ...until it has this share of that. Beyond that, the rate must be seen to be delivered.
         recovery_limit: f64 = 0.7,
     }
 }
