@@ -1,8 +1,9 @@
 //! What the shipped programs cost, over loopback. Linux only.
 //!
-//! `cargo bench --bench cost -- [packed] [origin] [tracker]`, after `cargo build --release`.
+//! `cargo bench --bench cost -- [packed] [origin] [tracker] [browsers]`, after `cargo build --release`.
 //! `scripts/footprint.sh` measures a viewer that has a process to itself.
 
+mod browser_joins;
 mod origin;
 mod packed;
 mod server;
@@ -21,6 +22,9 @@ fn main() -> Fallible {
     }
     if is_chosen("tracker") {
         tracker::measure()?;
+    }
+    if is_chosen("browsers") {
+        browser_joins::measure()?;
     }
     Ok(())
 }

@@ -25,8 +25,9 @@ use std::{io, thread};
 use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 use socket2::SockRef;
-use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
+use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
 use tokio::net::TcpListener;
+use tokio::runtime::Builder;
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
@@ -55,6 +56,8 @@ const BACKLOG: (usize, usize) = (128, 4_096);
 const MAX_CONNECTIONS_PER_PREFIX: usize = 4_096;
 /// For the peer to acknowledge the last bytes.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// One thread can do the TLS handshakes that this much pays for.
+const CAP_PER_THREAD: Rate = Rate::kbps(150_000);
 const RECEIVE_BUFFER_BYTES: usize = 16 << 10;
 
 /// What a listener and its connections have in common.
@@ -107,7 +110,14 @@ pub fn serve<F: Future + Send + 'static>(
     handle: impl Fn(Arc<Connection>) -> F + Send + Sync + 'static,
 ) -> io::Result<()> {
     configure((&listener).into(), &egress)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let threads = egress.cap().map_or(1.0, |cap| cap.ratio(CAP_PER_THREAD)) as usize;
+    let threads =
+        threads.min(thread::available_parallelism().map_or(1, |cores| cores.get() * 3 / 4));
+    let mut builder = match threads {
+        ..2 => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    let runtime = builder.worker_threads(threads.max(1)).thread_name(name).enable_all().build()?;
     let listener = Arc::new(Listener {
         socket: runtime.block_on(async { TcpListener::from_std(listener) })?,
         shared: Arc::new(Shared { egress, max_connections, held: Mutex::default() }),
