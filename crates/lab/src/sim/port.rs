@@ -154,6 +154,8 @@ impl Wire for MeteredPort<'_> {
     }
 
     fn send_segment(&mut self, to: SocketAddr, datagram: &[u8], extra: usize) -> bool {
-        self.send_by(Protocol::Tcp, &Transmit { to, datagram, omitted: extra }).is_some()
+        // As in the real driver, strangers leave part of the burst to the stream.
+        self.0.gate.as_mut().is_none_or(|gate| gate.has_slack(self.1.now))
+            && self.send_by(Protocol::Tcp, &Transmit { to, datagram, omitted: extra }).is_some()
     }
 }

@@ -25,6 +25,11 @@ impl EgressLimiter {
         Self(ExactTokenBucket::empty(peak - burst, burst, now))
     }
 
+    /// Whether over half of the burst is left, so that traffic of low priority may use some.
+    pub fn has_slack(&mut self, now: Instant) -> bool {
+        self.0.is_over_half_full(now)
+    }
+
     /// Whether `bytes` may be sent now. If so, they are counted.
     #[inline]
     pub fn take(&mut self, now: Instant, bytes: usize) -> bool {

@@ -24,9 +24,10 @@ pub const RESPONSE_HEADER_BYTES: usize = 130;
 const PACKET_HEADER_BYTES: usize = 52;
 /// What TLS 1.3 adds to a record, less the four bytes that delimit a message here.
 const RECORD_BYTES: usize = 22 - 4;
-/// Each end's flights: the SYN, then a hello with a post-quantum key share, then the client's Finished.
+/// Each end's flights: the SYN, then a hello with a post-quantum key share, then the client's
+/// Finished. With the server's certificates they come to 5 kB.
 const CLIENT_FLIGHTS: [usize; 3] = [4, 1_800, 60];
-const SERVER_FLIGHTS: [usize; 2] = [4, 5_000];
+const SERVER_FLIGHTS: [usize; 2] = [4, 3_140];
 /// Closing takes TLS's alert with a FIN, and an acknowledgement of the other end's.
 const CLOSE_BYTES: usize = 24 + PACKET_HEADER_BYTES;
 /// How soon a host that was out of budget tries again.

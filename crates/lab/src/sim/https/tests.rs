@@ -85,7 +85,11 @@ fn a_request_follows_two_round_trips_and_five_kilobytes() {
     let mut pair = Pair::new(0.0);
     pair.request();
     assert!((ONE_WAY * 5..ONE_WAY * 6).contains(&(pair.now - Instant::ZERO)), "{:?}", pair.now);
-    assert!((5_200..5_500).contains(&pair.sent_bytes[SERVER]), "{:?}", pair.sent_bytes);
+    assert!(
+        (5_700..6_300).contains(&pair.sent_bytes.iter().sum::<usize>()),
+        "{:?}",
+        pair.sent_bytes
+    );
 }
 
 #[test]

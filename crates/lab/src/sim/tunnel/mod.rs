@@ -7,13 +7,14 @@ mod channel;
 mod ice;
 mod spares;
 pub mod stand_in;
+mod stranger_budget;
 mod tracker_links;
 mod window;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use swarmcast_proto::connection::{EgressLimiter, Transmit};
+use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::webrtc::{
     CHANNEL_OVERHEAD, Candidate, Description, Signalling, Step, UDP_PATIENCE, is_signal, is_tab,
     may_go_by_http,
@@ -23,6 +24,7 @@ use swarmcast_proto::{Instant, TimeDelta};
 use self::channel::{ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
 use self::ice::{Ice, PathObserver};
 use self::spares::Spares;
+use self::stranger_budget::StrangerBudget;
 pub use self::tracker_links::Arrival;
 use self::tracker_links::TrackerLinks;
 use super::https::Https;
@@ -39,7 +41,7 @@ const REMINDERS: (usize, usize) = (9, 48);
 const FLIGHT_BYTES: usize = 600;
 /// The share of its cap that the origin's stream leaves for HTTPS and STUN, and that a separate
 /// tracker has for them.
-const STRANGER_SHARE: (f64, f64) = (0.6, 0.9);
+const STRANGER_SHARE: (f64, f64) = (0.55, 0.9);
 
 /// The way out to a host's link.
 pub trait Wire {
@@ -56,7 +58,7 @@ pub struct Tunnel {
     /// From when a native viewer whose UDP is blocked reaches the origin as a tab does.
     gives_up_on_udp: Instant,
     /// A tracker's allowance for HTTPS and STUN.
-    stranger_budget: Option<EgressLimiter>,
+    stranger_budget: Option<StrangerBudget>,
     tracker_links: TrackerLinks,
     /// The origin, and any standby.
     origins: Vec<SocketAddr>,
@@ -114,7 +116,7 @@ impl Tunnel {
             } else {
                 Instant::NEVER
             },
-            stranger_budget: cap.map(|cap| EgressLimiter::new(cap, now)),
+            stranger_budget: cap.map(|cap| StrangerBudget::new(cap, now)),
             tracker_links: TrackerLinks::new(cap.is_some()),
             origins: world.origins().map(|it| world.server_address(it)).collect(),
             ipv6,
@@ -289,7 +291,7 @@ impl Tunnel {
             now,
             |to, segment, extra| {
                 let ip_len = Transmit { to, datagram: segment, omitted: extra }.ip_len();
-                budget.as_mut().is_none_or(|it| it.take(now, ip_len))
+                budget.as_mut().is_none_or(|it| it.take_for_tcp(now, ip_len))
                     && wire.send_segment(to, segment, extra)
             },
         ))
@@ -333,7 +335,7 @@ impl Tunnel {
     }
 
     fn tell_address(&mut self, now: Instant, to: SocketAddr, wire: &mut impl Wire) {
-        if self.stranger_budget.as_mut().is_some_and(|it| it.take(now, 2 * STUN_BYTES)) {
+        if self.stranger_budget.as_mut().is_some_and(|it| it.take_for_stun(now, 2 * STUN_BYTES)) {
             wire.send(to, &[TELL_ADDRESS], STUN_BYTES);
         }
     }
