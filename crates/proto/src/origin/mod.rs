@@ -39,7 +39,7 @@ const TRACKER_SHARE: f64 = 0.35;
 /// Tabs are let in only while the stream keeps this many times its own rate...
 const KEPT_STREAMS: f64 = 3.0;
 /// ...but at least this share of the pace...
-const LEAST_KEPT_SHARE: f64 = 0.35;
+const LEAST_KEPT_SHARE: f64 = 0.42;
 /// ...and at most this.
 const MOST_KEPT_SHARE: f64 = 0.85;
 /// The origin receives no stream to measure the paths' random loss by, so it allows for this much.

@@ -42,6 +42,8 @@ pub(super) struct LaneAllocator {
     pub of_origin: bool,
     /// That origin has nothing to send, since its partner is broadcasting.
     pub is_passive: bool,
+    /// The origin feeds us, so what we push is at first all that our part of the swarm has.
+    pub is_seed: bool,
     pub among_tabs: bool,
 }
 
@@ -58,6 +60,7 @@ impl LaneAllocator {
             timers: MeshTimers::default(),
             of_origin: false,
             is_passive: false,
+            is_seed: false,
             among_tabs: false,
         }
     }

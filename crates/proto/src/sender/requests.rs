@@ -87,10 +87,11 @@ impl Sender {
         let accepted = match cache.widen(pull.seq).filter(|&seq| can_serve(source, seq, count)) {
             Some(seq) => {
                 // New generations cannot wait for old ones where they travel by pulls too, nor at
-                // the origin, whose pushes nobody else can make up for.
+                // the origin and its children, whose pushes nobody else can make up for.
                 let can_wait = self.scheduler.status().verify_first == 0
                     && !child.verify_first
-                    && !allocator.of_origin;
+                    && !allocator.of_origin
+                    && !allocator.is_seed;
                 let overdue_age = allocator.timers.overdue_age;
                 let urgency = if pull.backlog {
                     Urgency::Backlog

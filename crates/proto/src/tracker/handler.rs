@@ -305,7 +305,7 @@ impl RequestHandler {
             AdmissionDecision::Admitted => (self.let_in(request), count),
             _ => self.turn_away(request, decision),
         };
-        let count = count.min(request.load.max_parents());
+        let count = count.min(request.load.max_parents(is_tab(request.from)));
         let parents = self.name_parents(request, count, &mut answer);
         // With no viewer to probe, a strong newcomer could never show that it is one.
         if count > 0 && parents.is_empty() && request.header.upload_lanes.is_none() {

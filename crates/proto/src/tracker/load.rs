@@ -28,13 +28,14 @@ impl Load {
         self.level > self.params.overload
     }
 
-    pub fn max_parents(self) -> usize {
+    pub fn max_parents(self, for_browser: bool) -> usize {
         if !self.is_overloaded() {
             return PeerResponse::MAX_PARENTS;
         }
-        let ShedderParams { overload, full_load, fewest_parents, .. } = *self.params;
+        let ShedderParams { overload, full_load, fewest_parents, fewest_for_browser, .. } =
+            *self.params;
         let ease = ((full_load - self.level) / (full_load - overload)).max(0.0);
-        let fewest = f64::from(fewest_parents);
+        let fewest = f64::from(if for_browser { fewest_for_browser } else { fewest_parents });
         (fewest + (PARENTS as f64 - fewest) * ease).round() as usize
     }
 

@@ -160,7 +160,7 @@ fn browsers_beyond_the_budget_are_all_answered_and_newcomers_told_when_to_try_ag
         assert!(
             answers
                 .iter()
-                .all(|it| it.token < 450 || it.decision == decision && it.parents.len() <= 4)
+                .all(|it| it.token < 450 || it.decision == decision && it.parents.len() <= 7)
         );
         assert!(answers[450..].iter().all(|it| it.retry_after > TimeDelta::secs(1)));
     }

@@ -326,6 +326,7 @@ impl Flow {
             self.playout.lag(),
             self.receiver.pollution.level(now),
         );
+        self.upload.sender.set_fed_by_origin(mesh.parents.iter().any(|(_, it)| it.is_origin()));
         self.upload.among_tabs = mesh.parents.are_among_tabs();
         self.upload.tick(now, self.receiver.cache.bitrate(), mesh.parents.loss(), net);
         self.ask_time(now, mesh, net);

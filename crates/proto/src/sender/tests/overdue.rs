@@ -76,3 +76,8 @@ fn the_origins_pushes_never_wait_for_a_large_late_pull() {
 fn what_came_before_the_child_joined_is_never_late() {
     assert!(!overtakes(|rig| rig.pulls_backlog = true));
 }
+
+#[test]
+fn a_child_of_the_origin_lets_no_late_pull_hold_up_its_pushes() {
+    assert!(!overtakes(|rig| rig.sender.set_fed_by_origin(true)));
+}
