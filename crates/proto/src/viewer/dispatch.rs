@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use super::Subscription;
 use super::discovery::Mesh;
-use super::discovery::join::JoinEvent;
 use super::parents::ParentId;
 use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::wire::{Downstream, DownstreamBody, EdgeDecision, TrackerMessage, Upstream, Versions};
@@ -193,8 +192,7 @@ impl Subscription {
         self.flow.upload.note(now, net);
         if self.mesh.is_lost(now) {
             self.disconnect_all(now, net);
-            self.mesh.join.handle(now, JoinEvent::Lost);
-            self.mesh.trackers.ask_soon(now);
+            self.mesh.on_lost(now);
         }
     }
 

@@ -24,7 +24,7 @@ pub(crate) const CHANNEL_SETUP_TIME: TimeDelta = TimeDelta::secs(7);
 /// Connections speak several times a second, so a channel that is silent this long carries none.
 const UNUSED_TIME: TimeDelta = TimeDelta::secs(2);
 /// Each connection asks the origin for STUN, so without a limit a shortage there would feed itself.
-const OFFERS_PER_SEC: f32 = 2.0;
+const OFFERS_PER_SEC: f32 = 1.0;
 const OFFER_BURST: f32 = 30.0;
 /// A new offer replaces a channel only after this much silence. Sooner, it is a stale one.
 const SUSPECT_TIME: TimeDelta = TimeDelta::secs(1);

@@ -144,9 +144,13 @@ impl Join {
         self.edge_use == EdgeUse::Feeding
     }
 
+    pub fn awaits_first_parent(&self) -> bool {
+        self.state == JoinState::Member(JoinStep::Admitted)
+    }
+
     /// Whether it has been receiving, and has since lost every parent.
     pub fn is_lost(&self) -> bool {
-        self.is_established && self.state == JoinState::Member(JoinStep::Admitted)
+        self.is_established && self.awaits_first_parent()
     }
 
     pub fn is_established(&self) -> bool {

@@ -10,6 +10,7 @@ pub(super) mod qoe;
 mod search;
 pub(super) mod tracker_client;
 pub(super) mod tracker_session;
+mod watchdog;
 
 use std::net::SocketAddr;
 
@@ -22,6 +23,7 @@ use self::nat::PathEvent;
 use self::pex_cache::PexCache;
 use self::pex_client::PexClient;
 use self::tracker_client::TrackerClient;
+use self::watchdog::Watchdog;
 use super::low_bandwidth;
 use super::parents::parent::Parent;
 use super::parents::{ParentId, Parents};
@@ -31,7 +33,7 @@ use crate::mesh_timers::MeshTimers;
 use crate::params::Params;
 use crate::prefix::{IpPrefix, is_on_link, may_contact};
 use crate::stream::cache::GenerationCache;
-use crate::wire::{Nat, PeerResponse, Reach, Status, Upstream};
+use crate::wire::{AdmissionDecision, Nat, PeerResponse, Reach, Status, Upstream};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
@@ -55,8 +57,7 @@ pub(super) struct Mesh {
     news: Instant,
     pub pex_cache: PexCache,
     pex: PexClient,
-    /// When we last dialled someone, or needed nobody.
-    helped: Instant,
+    watchdog: Watchdog,
     /// Our reach, when we last acted on it.
     reach: Reach,
     former: FormerParents,
@@ -79,7 +80,7 @@ impl Mesh {
             news: Instant::NEVER,
             pex_cache: PexCache::default(),
             pex: PexClient::new(now),
-            helped: now,
+            watchdog: Watchdog::new(now),
             former: FormerParents::default(),
             filter_test: FilterTest::default(),
         }
@@ -94,6 +95,7 @@ impl Mesh {
     /// bridge that is far too thin for the stream.
     pub fn on_news(&mut self, now: Instant) {
         self.news = now;
+        self.watchdog.on_timely_generation(now);
     }
 
     /// Viewers that were cut off together fill each other's lanes with nothing, and lack no parent.
@@ -147,6 +149,12 @@ impl Mesh {
         self.join.is_admitted() && self.join.age(now) > SETTLING
     }
 
+    pub fn on_lost(&mut self, now: Instant) {
+        self.join.handle(now, JoinEvent::Lost);
+        self.watchdog.on_lost(now);
+        self.trackers.ask_soon(now);
+    }
+
     /// Whether a stranger may have us send to `address`.
     pub fn may_contact(&self, address: SocketAddr) -> bool {
         let ours = self.trackers.nat_detector.private_address();
@@ -176,9 +184,6 @@ impl Mesh {
             let count = self.parents.iter().count();
             if count < enough && self.may_contact(contact.address) {
                 self.parents.connect(now, contact, false, net);
-                if self.parents.iter().count() > count {
-                    self.helped = now;
-                }
             }
         }
     }
@@ -212,6 +217,9 @@ impl Mesh {
         }
         if self.join.is_admitted() || self.parents.iter().count() < 2 {
             self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, net);
+        }
+        if answer.decision == AdmissionDecision::Admitted {
+            self.watchdog.on_parents_named(now);
         }
         let relays = if self.trackers.is_any_origin(from) { answer.relays } else { 0 };
         for relay in answer.parents.iter().take(relays.into()) {
@@ -304,12 +312,15 @@ impl Mesh {
     ) {
         // Silence may be our own fault, and the origin may be all that there is.
         let blameless = self.parents.get(slot).is_some_and(|it| it.is_origin() || !it.is_live(now));
-        if let Some(silent) =
-            self.parents.get(slot).filter(|it| blameless && !it.is_origin() && it.has_sent_data())
-        {
+        if let Some(silent) = self.parents.get(slot).filter(|it| {
+            matches!(reason, ParentDrop::TimedOut | ParentDrop::Leaving)
+                && !it.is_origin()
+                && it.status().is_some()
+        }) {
             self.former.add(silent.contact(), silent.quiet_at() - self.parents.timers.quiet());
         }
-        let until = if blameless { now } else { now + COOLING_OFF };
+        let until =
+            if blameless || reason == ParentDrop::Leaving { now } else { now + COOLING_OFF };
         self.parents.dismiss(slot, reason, until, net);
     }
 

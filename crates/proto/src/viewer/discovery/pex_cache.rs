@@ -1,6 +1,6 @@
 //! The parents that a viewer can name to its children. See `journal/43-neighbours-as-trackers.md`.
 //!
-//! A tracker can reach a tab only just after it announces, and pays dearly for every call that it
+//! A tracker can reach only the tabs that have a socket to it, and pays dearly for every call that it
 //! puts through. A neighbour can reach it at any time, knows its room as it is now, and is near it.
 
 use std::net::SocketAddr;
@@ -24,6 +24,8 @@ const MOST_ROOM: f32 = 60.0;
 const DEBIT: f32 = 1.5;
 /// A parent tells only its load, and all its children name it, so it counts as an uplink this small.
 const USUAL_UPLINK: f32 = 20.0;
+/// A parent that has leased this percentage is not named, so that a shortage causes no futile calls.
+const FULL_LOAD: u8 = 80;
 /// Neighbours nearer than this are all alike.
 const NEAR: TimeDelta = TimeDelta::millis(70);
 
@@ -80,7 +82,11 @@ impl PexCache {
         let address = net.address(child);
         let ours = parents.iter().filter_map(|(_, it)| {
             let status = it.status().filter(|status| status.limit > status.granted)?;
-            (it.is_live(now) && it.has_verified_data() && !it.is_origin()).then(|| PexEntry {
+            (status.load < FULL_LOAD
+                && it.is_live(now)
+                && it.has_verified_data()
+                && !it.is_origin())
+            .then(|| PexEntry {
                 conn: it.conn(),
                 contact: it.contact(),
                 reach: Reach::ipv4(status.nat),

@@ -9,13 +9,7 @@ use crate::viewer::parents::selection::Need;
 use crate::wire::{PexAnnounce, Reach, Upstream};
 use crate::{ConnectionId, Instant, Net, TimeDelta};
 
-/// How many parents are followed from one referral, when trackers are merely no help.
-const FEW: u8 = 3;
-/// The least time between such requests when lanes have no parent...
-const URGENT_PAUSE: TimeDelta = TimeDelta::millis(600);
-/// ...and otherwise.
-const PAUSE: TimeDelta = TimeDelta::secs(3);
-/// Among tabs, no one parent names more than this, lest it surround us with its friends...
+/// No one parent names more than this, lest it surround us with its friends...
 const MANY: usize = 6;
 /// ...or is asked again this soon.
 const PARENT_PAUSE: TimeDelta = TimeDelta::secs(2);
@@ -41,7 +35,6 @@ struct PendingRequest {
 
 pub(crate) struct PexClient {
     recent: Vec<PendingRequest>,
-    next_fallback: Instant,
     next_notice: Instant,
 }
 
@@ -58,7 +51,7 @@ fn near_parent<'s>(
 
 impl PexClient {
     pub fn new(now: Instant) -> Self {
-        Self { recent: Vec::new(), next_fallback: now, next_notice: now }
+        Self { recent: Vec::new(), next_notice: now }
     }
 
     fn send(
@@ -72,23 +65,6 @@ impl PexClient {
         self.recent.retain(|it| it.conn != conn && now - it.sent < PARENT_PAUSE);
         self.recent.push(PendingRequest { conn, sent: now, wanted });
         net.send(conn, &Upstream::PexRequest(reach, (wanted + EXTRA).min(MAX_PEX_ENTRIES)).write());
-    }
-
-    pub fn may_fall_back(&self, now: Instant) -> bool {
-        now >= self.next_fallback
-    }
-
-    /// Asks `conn` for a few parents, because trackers are no help.
-    pub fn fall_back(
-        &mut self,
-        now: Instant,
-        conn: ConnectionId,
-        reach: Reach,
-        need: Need,
-        net: &mut impl Net,
-    ) {
-        self.next_fallback = now + if need.urgent { URGENT_PAUSE } else { PAUSE };
-        self.send(now, conn, reach, FEW, net);
     }
 
     /// Asks a parent for what we `need`, less what others have just been asked for.

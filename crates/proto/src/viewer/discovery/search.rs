@@ -2,15 +2,13 @@
 
 use rand::Rng;
 
-use super::{Mesh, STALE};
+use super::Mesh;
 use crate::viewer::parents::{ParentId, selection};
 use crate::wire::RequestHeader;
-use crate::{Instant, Net, PeerAddress, TimeDelta};
+use crate::{Instant, Net, PeerAddress};
 
-/// While we lean on neighbours, trackers are asked only when no new parent has been named for this long.
-const NEIGHBOURS_TURN: TimeDelta = TimeDelta::millis(2_500);
-/// Until it has this many parents, a viewer also asks a tracker that is not overloaded.
-const MANY_PARENTS: usize = 8;
+/// With fewer parents than this, there are too few to ask for more.
+const FEWEST_TO_ASK: usize = 2;
 /// Recoded, this many lanes are new to each of many children, so a viewer can start to give.
 const ENOUGH_TO_GIVE: u8 = 6;
 /// A viewer whose stream has gone stale looks for this many parents, even if it lacks none.
@@ -29,8 +27,10 @@ impl Mesh {
         self.follow_reach(now, net);
         self.trackers.probe_ipv6(now, header, net);
         let mut need = selection::need(&self.parents, now);
-        if self.join.is_lost() {
+        if self.join.awaits_first_parent() {
             self.former.reachable(now).for_each(|it| self.parents.connect(now, it, false, net));
+        }
+        if self.join.is_lost() {
             // It may be they who have gone.
             need = selection::Need { parents: need.parents.max(FRESH_PARENTS), urgent: true };
         }
@@ -62,9 +62,7 @@ impl Mesh {
             ..header
         };
         self.request_peers(now, rng, net);
-        // Parents that are as cut off as we are can name nobody better.
-        let is_isolated = self.is_stale(now) && now - self.helped > STALE;
-        if header.provisional || is_isolated || !self.can_spare_trackers(now) {
+        if !header.admitted || header.provisional || self.may_ask_tracker(now) {
             self.trackers.ask(now, need, header, net);
         }
         if !header.admitted && self.trackers.qoe.has_misses() {
@@ -83,13 +81,6 @@ impl Mesh {
                 self.pex.give_notice(now, &self.parents, offer, rng, net);
             }
         }
-        if self.trackers.is_stuck()
-            && need.parents > 0
-            && self.pex.may_fall_back(now)
-            && let Some(conn) = self.any_parent(now, rng)
-        {
-            self.pex.fall_back(now, conn, self.trackers.reach(), need, net);
-        }
     }
 
     /// Whether trackers are too dear to be asked first.
@@ -97,27 +88,26 @@ impl Mesh {
         self.parents.are_among_tabs() || self.trackers.is_tracker_overloaded(now)
     }
 
-    /// Asks parents for the others that we need, if we lean on them.
+    /// Asks parents for the others that we need, if trackers are dear or are no help.
     pub fn request_peers(&mut self, now: Instant, rng: &mut impl Rng, net: &mut impl Net) {
-        if self.join.is_admitted() && self.leans_on_neighbours(now) {
+        if self.join.is_admitted() && (self.leans_on_neighbours(now) || self.trackers.is_stuck()) {
             let need = selection::need(&self.parents, now);
-            if need.parents == 0 && !self.is_stale(now) {
-                self.helped = now;
-            }
             self.pex.ask(now, &self.parents, (self.trackers.reach(), need), rng, net);
         }
     }
 
-    /// Whether neighbours are finding us parents, or soon will, so that trackers can be spared.
-    fn can_spare_trackers(&self, now: Instant) -> bool {
-        let usable = self
+    /// A tab that no longer announces has closed its socket, and another would cost a TLS handshake.
+    fn spares_tracker(&self, now: Instant) -> bool {
+        self.trackers.is_tracker_overloaded(now) || self.trackers.has_stopped_announcing()
+    }
+
+    fn may_ask_tracker(&self, now: Instant) -> bool {
+        let neighbours = self
             .parents
             .select(|it| it.is_live(now) || selection::is_expected(&self.parents, it, now));
-        self.join.is_admitted()
-            && self.leans_on_neighbours(now)
-            && usable.len()
-                >= if self.trackers.is_tracker_overloaded(now) { 2 } else { MANY_PARENTS }
-            && now - self.helped < NEIGHBOURS_TURN
+        !self.spares_tracker(now)
+            || self.watchdog.has_expired(now)
+            || (neighbours.len() < FEWEST_TO_ASK && !self.join.is_lost())
     }
 
     pub fn on_pex_response(

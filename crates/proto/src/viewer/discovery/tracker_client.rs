@@ -55,6 +55,7 @@ pub(crate) struct TrackerClient {
     repeats: u8,
     /// Requests go by TCP, so a late answer is not a lost one.
     is_reliable: bool,
+    has_stopped_announcing: bool,
     /// Until then the last tracker to name parents is taken to be overloaded.
     overload_ends: Instant,
     pub credentials: Option<Box<Credentials>>,
@@ -87,6 +88,7 @@ impl TrackerClient {
             unanswered: 0,
             repeats: 0,
             is_reliable: false,
+            has_stopped_announcing: false,
             overload_ends: now,
             credentials: None,
             qoe: QoeStats::new(now),
@@ -121,6 +123,10 @@ impl TrackerClient {
     /// The tracker that a tracker message with `token` comes from, whatever its source says.
     pub fn sender(&self, token: u64) -> Option<SocketAddr> {
         self.sessions.iter().find(|session| session.token == token).map(|session| session.address)
+    }
+
+    pub fn has_stopped_announcing(&self) -> bool {
+        self.has_stopped_announcing
     }
 
     pub fn is_tracker_overloaded(&self, now: Instant) -> bool {
@@ -294,6 +300,7 @@ impl TrackerClient {
         }
         if answer.decision == AdmissionDecision::LastAnnounceAck {
             self.sessions.iter_mut().find(|session| session.address == from)?.stop_announcing();
+            self.has_stopped_announcing = true;
             return None;
         }
         if let AdmissionDecision::AnnounceAck | AdmissionDecision::Shed = answer.decision {
