@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { SERVER, gather, homeLink, summarise, watch } from "./rig/audience.js";
+import { SERVER, gather, homeLink, joinSteps, summarise, watch } from "./rig/audience.js";
 import { DIST, Origin, scratchFolder, start, startSite } from "./rig/broadcast.js";
 import { loadClip } from "./rig/clip.js";
 import { Network } from "./rig/network.js";
@@ -42,6 +42,9 @@ try {
     .flatMap((_, it) => readFileSync(`${folder}/${it}`, "utf8").trim().split("\n"));
   const nativePlayed = events.filter((line) => line.includes('"played"')).length / events.length;
   console.table(visits.map((it) => tabulate(it, origin.began)));
+  const isFirst = (it) => visits.find(({ link }) => link === it.link) === it;
+  const [first, reopened] = [true, false].map((want) => visits.filter((it) => isFirst(it) === want));
+  console.table({ first: joinSteps(first), reopened: joinSteps(reopened) });
   console.log(figures, natives ? { native_played: nativePlayed } : "");
 
   assert.deepEqual(

@@ -14,10 +14,15 @@ const CHURN_MS = 5000;
 const AWAY_MS = 2000;
 const STALL_MS = 500;
 
-/** Uplinks spread log-evenly from 0.5 to 20 Mbit/s and delays from 5 to 25 ms, in a mixed order. */
+/** The longest round trip between two viewers. */
+const LONGEST_RTT_MS = Number(process.env.LONGEST_RTT_MS ?? 100);
+const JOIN_STEPS = ["admitted", "connected", "subscribed", "receiving", "playing"];
+
+/** Uplinks spread log-evenly from 0.5 to 20 Mbit/s and delays evenly from 5 ms, in a mixed order. */
 export function homeLink(index, count) {
   const spread = (step) => ((index * step + 5) % count) / (count - 1);
-  return { kbps: 500 * 40 ** spread(7), delay_ms: 5 + 20 * spread(3), loss: LOSS, filters: true };
+  const delay_ms = 5 + (LONGEST_RTT_MS / 4 - 5) * spread(3);
+  return { kbps: 500 * 40 ** spread(7), delay_ms, loss: LOSS, filters: true };
 }
 
 /** What `read` gives for each running process. One that ends meanwhile is left out. */
@@ -87,6 +92,17 @@ function percentiles(values) {
   const sorted = [...values].sort((a, b) => a - b);
   const at = (share) => Number(sorted[Math.floor(share * (sorted.length - 1))]?.toFixed(2));
   return { p50: at(0.5), p90: at(0.9), max: at(1) };
+}
+
+/** The median seconds from opening the tab to each step of its join. */
+export function joinSteps(visits) {
+  const median = (of) => percentiles(visits.map((it) => (of(it) ?? Infinity) / 1000)).p50;
+  return {
+    tabs: visits.length,
+    loaded: median((it) => it.playerAt - it.openedAt),
+    ...Object.fromEntries(JOIN_STEPS.map((step, nth) => [step, median((it) => it.join?.[nth])])),
+    picture: median((it) => (it.sightings[0]?.at ?? Infinity) - it.openedAt),
+  };
 }
 
 /** Figures from what was on screen, for a clip whose first frame went in at `began`. */
