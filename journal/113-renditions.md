@@ -42,4 +42,9 @@ served pulls with the bandwidth that the last one needed for pushes.
 **A rule that we took out.** A viewer with nothing to play for 3 s used to try another rendition. But the usual cause is the origin, so every restart sent the whole
 audience down the ladder. Now the origin says which renditions have stopped.
 
+**Thin lines are thin upwards.** We assumed that the downlink decides the rendition. But a tab spends about 180 kbit/s on acknowledging a 2 Mbit/s stream, and the thin lines of
+`world-ladder.toml` have 50 to 350. Those below 160 lost their parents as fast as they found them, and never stepped down, since their downlinks were idle. A tab that has stalled now steps down
+if its uplink's probe explains why. On 240 viewers with no edge, thin tabs' `served` rose from 0.74 to 0.88, and their `quality` fell from 0.54 to 0.31. What is still lost is a join of about 10 s,
+since a dozen DTLS handshakes take seconds on such a line. They also spoil the probe, so most go to the lowest rendition when the middle would do. Probing again later did not help (0.27 to 0.34).
+
 **A crowd that moves together** had nobody to feed it, since a rendition on trial took no children. The uplink now moves as soon as the new one is fed.

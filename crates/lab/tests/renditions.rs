@@ -51,3 +51,13 @@ fn strong_viewers_carry_the_lowest_rendition_for_thin_lines_that_cannot() {
     assert_within(&report, "groups.homes.served", 0.999..=1.0);
     assert_within(&report, "groups.homes.quality", 0.97..=1.0);
 }
+
+#[test]
+fn tabs_whose_uplinks_cannot_acknowledge_the_best_rendition_take_a_lower_one() {
+    let report = simulate(
+        "{ name = 'homes', count = 50, join_s = [0, 10], upload_kbps = [4000, 16_000] },
+         { name = 'slim', count = 12, join_s = [12, 18], upload_kbps = [85, 110], transport = 'webrtc', nat = 'cone' }",
+    );
+    assert_within(&report, "groups.slim.served", 0.75..=1.0);
+    assert_within(&report, "groups.slim.on_time", 0.95..=1.0);
+}

@@ -21,6 +21,8 @@ const LEAST_GAP: TimeDelta = TimeDelta::micros(200);
 const LEAST_TAB_GAP: TimeDelta = TimeDelta::micros(500);
 /// One parent does the timing, so it must not be able to rule out uploading for good.
 const MOST_GAP: TimeDelta = TimeDelta::millis(60);
+/// A tab must also tell the uplinks that can acknowledge a middle rendition from those that cannot.
+const MOST_TAB_GAP: TimeDelta = TimeDelta::millis(100);
 /// An uplink found to be this fast gives more than its tab takes, even if it is really faster.
 const AMPLE_GAP: TimeDelta = TimeDelta::millis(3);
 const TAB_RETRIES: u8 = 2;
@@ -107,7 +109,10 @@ impl Prober {
             self.skip();
             // The trains may only have been lost.
             (self.untimed, self.retries, self.was_vague) = (0, 0, true);
-            Rate::of(PACKET, *self.tab_gap.get_or_insert(MOST_GAP))
+            Rate::of(
+                PACKET,
+                *self.tab_gap.get_or_insert(if self.in_tab { MOST_TAB_GAP } else { MOST_GAP }),
+            )
         })
     }
 
@@ -133,7 +138,7 @@ impl Prober {
         let (gap, error) =
             (TimeDelta::micros(timing.gap_us.into()), TimeDelta::micros(timing.error_us.into()));
         if self.in_tab {
-            return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_GAP), error);
+            return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_TAB_GAP), error);
         }
         let vague = error * 5 > gap;
         self.was_vague = vague || gap >= MOST_GAP;

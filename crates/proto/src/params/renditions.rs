@@ -35,6 +35,8 @@ params! {
         switch_timeout: TimeDelta = TimeDelta::secs(12),
         /// A viewer that is turned away waits this long, for the edge or for its uplink's measure, before it tries a lower rendition.
         refusal_patience: TimeDelta = TimeDelta::millis(2_000),
+        /// It steps down after this long with nothing to play, if its uplink is too slim for the rendition.
+        stall_patience: TimeDelta = TimeDelta::millis(2_000),
         /// It steps down once its downlink carries less than this share of the rendition's rate.
         downlink_shortfall: f64 = 0.85,
         /// It takes about this long to see that the downlink has slowed, so a viewer that could step

@@ -24,6 +24,11 @@ pub(super) fn worth(upload_lanes: u16, loss: f32) -> u16 {
     (f32::from(upload_lanes) * (1.0 - discount)) as u16
 }
 
+/// The fastest stream that a tab can acknowledge over `uplink`.
+pub(super) fn acknowledgeable(uplink: Rate) -> Rate {
+    uplink.less(CONTROL_RATE).scaled(ACKS.recip())
+}
+
 /// What is left of an `uplink` to be leased at the usual price, when its connections are channels.
 pub(super) fn leasable(uplink: Rate, bitrate: Rate, in_tab: bool) -> Rate {
     let uplink = if in_tab { uplink.less(bitrate.scaled(ACKS)).less(CONTROL_RATE) } else { uplink };

@@ -119,6 +119,11 @@ impl Upload {
             && (low_bandwidth::is_slim(self.probed) || !self.prober.is_done())
     }
 
+    /// The fastest stream that the uplink has room to acknowledge, if that could be a limit.
+    pub fn acknowledgeable(&self) -> Option<Rate> {
+        (self.in_tab && self.prober.is_done()).then(|| overheads::acknowledgeable(self.probed))
+    }
+
     /// The uplink in lanes, once it has been measured.
     pub fn upload_lanes(&self) -> Option<u16> {
         (self.prober.is_done() || self.prober.is_repeat()).then(|| self.sender.capacity() as u16)

@@ -321,12 +321,16 @@ impl Viewer {
             self.current.flow.playout.set_least_delay(self.config.params.renditions.least_delay);
         }
         let download = &self.current.flow.download;
+        let last_play =
+            self.splicer.last_play().map(|(at, _)| at).filter(|&at| at >= self.subscribed);
         let situation = Situation {
             rendition: self.current.rendition(),
             state: (self.state.0, now - self.state.1),
-            has_played: self.splicer.last_play().is_some_and(|(at, _)| at >= self.subscribed),
+            has_played: last_play.is_some(),
             uplink: self.current.flow.upload.offered(),
             downlink: (download.present_capacity(), download.peak()),
+            acknowledgeable: self.current.flow.upload.acknowledgeable(),
+            stalled: now - last_play.unwrap_or(self.subscribed),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };

@@ -28,6 +28,10 @@ pub(super) struct Situation {
     pub uplink: Rate,
     /// The downlink's capacity, if it has lately been full, and the fastest that packets have come.
     pub downlink: (Option<Rate>, Rate),
+    /// The fastest stream that the uplink seems able to acknowledge.
+    pub acknowledgeable: Option<Rate>,
+    /// How long it has had nothing to play from this rendition.
+    pub stalled: TimeDelta,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -49,6 +53,8 @@ pub(super) struct Policy {
     pub pinned: Option<u8>,
     /// What the downlink carried when it was last full, and when that was.
     downlink: Option<(Rate, Instant)>,
+    /// The same for what the uplink could acknowledge.
+    uplink: Option<(Rate, Instant)>,
     settled: Instant,
     /// When the last switch or failed attempt was, and how long after it to wait for a move up.
     hold: (Instant, TimeDelta),
@@ -63,6 +69,7 @@ impl Policy {
             informed: now,
             pinned: None,
             downlink: None,
+            uplink: None,
             settled: now,
             hold: (Instant::LONG_AGO, params.hold_time),
             next_review: now,
@@ -74,9 +81,10 @@ impl Policy {
         self.informed = now;
     }
 
-    /// The highest rate that the downlink is known to leave room for.
+    /// The highest rate that the line is known to leave room for.
     fn ceiling(&self) -> Rate {
-        self.downlink.map_or(UNLIMITED, |(it, _)| it.scaled(1.0 / self.params.downlink_headroom))
+        let down = self.downlink.map(|(it, _)| it.scaled(1.0 / self.params.downlink_headroom));
+        down.into_iter().chain(self.uplink.map(|(it, _)| it)).fold(UNLIMITED, Rate::min)
     }
 
     /// Where a newcomer that has asked for `rendition` should go instead. If it has been turned away
@@ -150,6 +158,8 @@ impl Policy {
             seen.downlink.1 > capacity.scaled(IMPROVED) || now - since > params.max_hold_time
         });
 
+        self.uplink.take_if(|&mut (_, since)| now - since > params.max_hold_time);
+
         let outlook = Outlook { params, ladder: &self.ladder, own: &own, uplink: seen.uplink };
         let is_free = self.pinned.is_none();
         let mut moves = Vec::new();
@@ -164,7 +174,7 @@ impl Policy {
         Some(Decision::Make(chosen))
     }
 
-    /// A lower rendition, if the downlink cannot carry this one or its swarm has turned us away.
+    /// A lower rendition, if the line cannot carry this one or its swarm has turned us away.
     fn escape(&mut self, now: Instant, own: &Rung, seen: &Situation) -> Option<u8> {
         let params = self.params;
         let is_short = |capacity: Rate| capacity < own.bitrate.scaled(params.downlink_shortfall);
@@ -173,14 +183,22 @@ impl Policy {
         if is_too_slow {
             self.downlink = Some((seen.downlink.0.unwrap_or(own.bitrate), now));
         }
+        // The probe errs low beside a transfer, so it only explains a stall and never causes a move.
+        let is_stalled = seen.stalled >= params.stall_patience;
+        let slim = seen.acknowledgeable.filter(|&it| is_stalled && it < own.bitrate);
+        self.uplink = slim.map(|it| (it, now)).or(self.uplink);
         let is_turned_away = match seen.state {
             (State::Refused(Refusal::Shed), _) => true,
+            // One that the edge has been feeding says this when it is merely cut off.
+            (State::Refused(Refusal::NoPath), waited) if now - self.informed > waited + FRESH => {
+                false
+            }
             (State::Queued { .. } | State::Refused(Refusal::Full | Refusal::NoPath), waited) => {
                 waited >= params.refusal_patience
             }
             _ => false,
         };
-        if self.pinned_rung().is_some() || !(is_too_slow || is_turned_away) {
+        if self.pinned_rung().is_some() || !(is_too_slow || is_turned_away || slim.is_some()) {
             return None;
         }
         self.below(own, seen.uplink).map(|it| it.id)
