@@ -90,3 +90,12 @@ fn with_no_edge_an_origin_with_room_serves_those_with_no_path_and_keeps_them_whe
     assert_within(&report, "groups.desks.served", 0.9..=1.0);
     assert_within(&report, "groups.apps.on_time", 0.999..=1.0);
 }
+
+#[test]
+fn tabs_on_lines_with_room_for_little_but_the_stream_fall_back_on_the_edge_alone() {
+    let thin = group("thin", 15, [10, 15], "transport = 'webrtc', download_kbps = [2700, 3200]");
+    let groups =
+        [group("apps", 30, [0, 5], "nat = 'cone'"), thin.replace("[5000, 20000]", "[150, 300]")];
+    let report = simulate(12_000, &groups, "edge.budget_kbps = 100_000");
+    assert_within(&report, "groups.thin.served", 0.83..=1.0);
+}

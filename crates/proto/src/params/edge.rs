@@ -21,6 +21,16 @@ params! {
         repair_patience: TimeDelta = TimeDelta::millis(500),
         /// A lease that has not been used for this long is given back.
         idle_time: TimeDelta = TimeDelta::millis(1_500),
+        /// A viewer whose line is too full for both takes the stream from the edge alone for this long...
+        min_fallback: TimeDelta = TimeDelta::secs(40),
+        /// ...and twice as long each time, up to this.
+        max_fallback: TimeDelta = TimeDelta::secs(320),
+        /// It does so after this many slow fetches in a row.
+        slow_fetches: u32 = 3,
+        /// Failures count as slow if the origin took this long to grant the lease.
+        slow_answer: TimeDelta = TimeDelta::millis(800),
+        /// One that has been in the swarm for this long has shown that its line can take it.
+        proving_time: TimeDelta = TimeDelta::secs(12),
         /// A first lease lasts this long. Each renewal lasts as long as the viewer has held one...
         min_lease: TimeDelta = TimeDelta::secs(5),
         /// ...up to this, which is how long a crashed viewer's share of the budget lies idle.

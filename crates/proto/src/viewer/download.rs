@@ -21,6 +21,11 @@ impl Download {
         Self { params, downlink, breaker, fetched: None }
     }
 
+    /// Forgets what it has learnt of the line.
+    pub fn restart(&mut self, now: Instant) {
+        *self = Self::new(self.params, now);
+    }
+
     /// The most stream payload that the line carries. `None` if it has carried all that was asked.
     pub fn capacity(&self) -> Option<Rate> {
         self.downlink.capacity()

@@ -296,6 +296,9 @@ impl Subscription {
         if is_out && self.flow.playout.has_played() {
             self.mesh.trackers.qoe.note_outage(TICK, bitrate);
         }
+        if self.falls_back(now, false, net) {
+            return;
+        }
         let (download, parents) = (&mut self.flow.download, &mut self.mesh.parents);
         if !download.is_due(now) {
             return;
@@ -303,6 +306,7 @@ impl Subscription {
         let change = download.sample(now, bitrate, &mut parents.delivery_ratios(), net);
         parents.set_downlink(download.budget(bitrate), bitrate);
         match change {
+            Some(BreakerState::Open { .. }) if self.falls_back(now, true, net) => {}
             Some(BreakerState::Open { until }) => {
                 self.mesh.trackers.leave(until);
                 self.disconnect_all(now, net);
@@ -311,6 +315,23 @@ impl Subscription {
             Some(BreakerState::Closed) => self.mesh.join.on_downlink_recovered(),
             Some(BreakerState::HalfOpen) | None => {}
         }
+    }
+
+    /// Leaves the swarm for a while, if the edge alone may get through where both cannot.
+    fn falls_back(&mut self, now: Instant, is_too_slow: bool, net: &mut impl Net) -> bool {
+        // A slow edge must not be able to draw parents out of the swarm.
+        let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
+        let edge = self.edge.as_mut().filter(|_| is_free && self.profile.is_browser());
+        let Some(until) = edge.and_then(|it| it.falls_back(now, is_too_slow, &self.mesh.join))
+        else {
+            return false;
+        };
+        self.flow.download.restart(now);
+        self.mesh.trackers.leave(until);
+        self.disconnect_all(now, net);
+        self.mesh.join.handle(now, JoinEvent::Refused(Refusal::NoPath));
+        self.mesh.join.on_downlink_recovered();
+        true
     }
 
     fn tick(&mut self, now: Instant, net: &mut impl Net) {

@@ -34,6 +34,7 @@ pub(super) struct Fetches {
     pub health: Health,
     /// When one last brought something.
     pub brought: Instant,
+    cleared: Instant,
 }
 
 impl Fetches {
@@ -47,7 +48,14 @@ impl Fetches {
             next_id: now.as_micros() as u32 % (1 << 24),
             health: Health::new(now),
             brought: Instant::LONG_AGO,
+            cleared: now,
         }
+    }
+
+    /// The line has been cleared, so how fetches have gone so far says nothing of it.
+    pub fn forget_pace(&mut self, now: Instant) {
+        self.health = Health::new(now);
+        self.cleared = now;
     }
 
     pub fn count(&self) -> usize {
@@ -141,7 +149,9 @@ impl Fetches {
                 }
             };
             // Parents' packets say more of the line than a fetch does.
-            if !schedule.is_fed() {
+            if began < self.cleared {
+                self.health = Health::new(now);
+            } else if !schedule.is_fed() {
                 flow.download.on_fetch(now - began, rate, capacity);
             }
         }

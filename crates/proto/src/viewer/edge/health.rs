@@ -9,6 +9,8 @@ const FIRST_PAUSE: TimeDelta = TimeDelta::millis(125);
 const DOUBLINGS: (u32, u32) = (1, 6);
 /// After this many failures in a row, the other server is asked for.
 const FAILOVER: u32 = 3;
+/// After an outage, a viewer needs this long for a new connection and a keyframe's worth of stream.
+const RECOVERY_TIME: TimeDelta = TimeDelta::millis(2_500);
 /// One slow fetch may have waited for its object or for a lost packet, but not this many in a row.
 const SLOW_FETCHES: u32 = 3;
 
@@ -33,7 +35,12 @@ impl Health {
 
     /// How long to allow for a fetch.
     pub fn fetch_time(&self) -> TimeDelta {
-        self.fetch_time * 2
+        (self.fetch_time * 2).max(if self.failures > 1 { RECOVERY_TIME } else { TimeDelta::ZERO })
+    }
+
+    /// How many in a row have been slower than the stream.
+    pub fn slow_streak(&self, counts_failures: bool) -> u32 {
+        self.slow.0.max(if counts_failures { self.failures } else { 0 })
     }
 
     /// Whether to try the other server. It says so once for each run of failures.

@@ -25,6 +25,8 @@ pub(super) struct Lease {
     next_request: Instant,
     /// It asked for want of another path, and the budget is spent.
     pub is_refused: bool,
+    /// How long the origin took to answer, the last time.
+    pub round_trip: TimeDelta,
 }
 
 impl Lease {
@@ -40,6 +42,7 @@ impl Lease {
             unanswered: None,
             next_request: now,
             is_refused: false,
+            round_trip: TimeDelta::ZERO,
         }
     }
 
@@ -137,6 +140,7 @@ impl Lease {
     ) -> Option<Grant> {
         let (_, asked, (purpose, whole_stream)) =
             self.unanswered.take_if(|_| response.decision != EdgeDecision::Released)?;
+        self.round_trip = now - asked;
         self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
         let EdgeDecision::Granted(grant) = response.decision else {
             self.next_request = now + response.retry_after.max(RETRY).scaled(jitter);

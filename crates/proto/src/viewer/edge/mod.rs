@@ -4,6 +4,7 @@
 //! parents every generation is overdue, so a quick start, a viewer with no path and a repair differ
 //! only in the lease that they ask for.
 
+mod fallback;
 mod fetches;
 mod health;
 mod lease;
@@ -12,14 +13,15 @@ mod schedule;
 
 use rand::Rng;
 
+use self::fallback::HttpFallback;
 use self::fetches::Fetches;
 use self::lease::Lease;
 use self::schedule::{Need, Present, Schedule};
 use super::ViewerConfig;
 use super::discovery::Mesh;
-use super::discovery::join::EdgeUse;
+use super::discovery::join::{EdgeUse, Join};
 use super::flow::Flow;
-use crate::edge::{HttpSources, Purpose, Response, Server};
+use crate::edge::{FETCH_TIMEOUT, HttpSources, Purpose, Response, Server};
 use crate::params::EdgeParams;
 use crate::wire::{EdgeResponse, RequestHeader};
 use crate::{Instant, Net, TimeDelta};
@@ -37,6 +39,7 @@ pub(super) struct EdgeClient {
     lease: Lease,
     schedule: Schedule,
     fetches: Fetches,
+    fallback: HttpFallback,
     /// Since when something has been needed without a break, and when it last was.
     needed: (Instant, Instant),
 }
@@ -58,6 +61,7 @@ impl EdgeClient {
             ),
             schedule: Schedule::new(params),
             fetches: Fetches::new(config, now),
+            fallback: HttpFallback::new(params),
             needed: (now, now),
         })
     }
@@ -65,6 +69,21 @@ impl EdgeClient {
     /// Whether the viewer can go on following the stream with no parent at all.
     pub fn carries_stream(&self, now: Instant) -> bool {
         self.lease.current(now).is_some() && self.lease.is_whole_stream
+    }
+
+    /// Whether to leave the swarm to the edge alone, and until when. `is_too_slow` is the verdict on the downlink.
+    pub fn falls_back(&mut self, now: Instant, is_too_slow: bool, join: &Join) -> Option<Instant> {
+        // Timeouts may be the edge's fault, but not if the origin is slow to answer too.
+        let is_distant = self.lease.round_trip > self.params.slow_answer;
+        let is_choked = self.fetches.health.slow_streak(is_distant) >= self.params.slow_fetches;
+        // A choked line may have let its lease lapse.
+        let has_lease =
+            self.lease.current(now - FETCH_TIMEOUT).is_some_and(|it| it.server == Server::Edge);
+        let is_proven = join.is_established() && join.age(now) > self.params.proving_time;
+        if !(has_lease && (is_too_slow || is_choked && join.is_admitted() && !is_proven)) {
+            return None;
+        }
+        self.fallback.enter(now).inspect(|_| self.fetches.forget_pace(now))
     }
 
     pub fn drawn(&self) -> u64 {
@@ -110,6 +129,10 @@ impl EdgeClient {
             true => self.fetch_overdue(now, flow, mesh, net),
             false => (Need::Nothing, false),
         };
+
+        if self.fallback.has_failed(now, self.fetches.brought) && !flow.download.is_stopped(now) {
+            mesh.trackers.leave(now);
+        }
 
         let is_needed = need != Need::Nothing || self.fetches.count() > 0;
         // After a pause, the swarm has as long as ever to do without us.

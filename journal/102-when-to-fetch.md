@@ -1,0 +1,39 @@
+# When a viewer fetches
+
+## One rule
+
+Quick starts, repairs and viewers with no path began as three designs. They are one: *a generation that is overdue is fetched*. With no parents,
+everything is overdue. With parents, a generation is overdue when it is 0.7 s older than theirs usually are, and at least 2 s old, so that
+a parent who fetches does not drive its children to. The three differ only in the lease that they ask for. Native viewers start from the swarm
+in a second, so only tabs ask for a quick start.
+
+A tenth of `world-edge.toml` for 110 s, one seed, when the rule was new:
+
+| | No edge | Edge |
+|---|---|---|
+| Tabs' median join, s | 2.86 | 1.04 |
+| Phones served | 0.943 | 0.990 |
+| Offices served | 0.07 | 0.82 |
+| Thin lines served | 0.13 | 0.15 |
+
+## Thin lines
+
+We expected the edge to serve thin lines by repairs. But their uplinks are 90 to 500 kbit/s, and a dozen DTLS handshakes fill those for seconds, so that
+TCP's acknowledgements do not get out either. Kept off the swarm altogether, they were served 0.46, against 0.17 on the same code. So a tab whose fetches are slow while it
+tries to join now leaves the swarm for 40 s, doubling, and lives on the edge: HTTP fallback. The same tenth:
+
+| Falls back after | Thin lines served | Other tabs served | Offload |
+|---|---|---|---|
+| Never | 0.13 | 0.998 | 0.908 |
+| 2 slow fetches | 0.37 | 0.992 | 0.878 |
+| **3** | **0.31** | **0.998** | 0.890 |
+| 4 | 0.32 | 0.997 | 0.891 |
+
+At 2 it also caught tabs that share a fast line with a download. They do better in the swarm, since one TCP connection gets too little beside another.
+A tab with children stays unless its own downlink is proved too slow, and one that gets nothing from the edge goes back within seconds. So a slow edge cannot take the swarm apart.
+
+## After an outage
+
+Our first viewer went on from the oldest generation that could still arrive in time. It then ran along its deadline, and lost the end of every keyframe interval.
+It now jumps to a keyframe that the origin names, at most 60% of the delay bound old. Ten seconds of outage cost 8 to 10 s of picture: a fetch takes 3 s to fail,
+and is paid for as if it had all come.
