@@ -28,7 +28,7 @@ The last changes nothing in admission, which still sees one entry for each viewe
 At 128 joins a second, returns included, the origin sends about 1.3 MB/s of TCP and 0.37 of STUN: over half of its cap.
 
 We first charged the server all 5 kB of the handshake, and the client 1.9 more. That is more than the scenario format says, and
-more than a chain of ECDSA certificates takes. The 5 kB are now shared, 3.1 from the server. The figures above are from before that.
+more than a chain of ECDSA certificates takes. The 5 kB are now shared, 3.1 from the server. The first table is from before that.
 
 Naming fewer parents saves 560 bytes each, and is dear. With the origin's bytes free, twelve gave `served` 0.935 and `on_time` 0.9985
 on 6,700 tabs in 60 s, and six gave 0.911 and 0.9953. An overloaded tracker names a tab seven.

@@ -18,7 +18,7 @@ of 150 s, with STUN taking half of all that the origin could spare.
   the lab assumes, and has not been measured in a browser.
 
 **Not done:** peer exchange that is always on for native viewers. A tracker costs them one datagram, and
-[entry 33](33-introductions.md) found that its choices are better. They are among tabs too, as [entry 96](96-one-websocket.md) shows:
-a newcomer's first parents are mostly newcomers, who know few others.
+[entry 33](33-introductions.md) found that its choices are better. Tabs too do better the more parents a tracker names
+([entry 96](96-one-websocket.md)), perhaps because a newcomer's first parents are mostly newcomers, who know few others.
 
 Keeping fewer parents did harm: with no reserve and at most 14, `on_time` was 0.993 against 0.9985.
