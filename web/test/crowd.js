@@ -43,7 +43,9 @@ try {
   const nativePlayed = events.filter((line) => line.includes('"played"')).length / events.length;
   console.table(visits.map((it) => tabulate(it, origin.began)));
   const isFirst = (it) => visits.find(({ link }) => link === it.link) === it;
-  const [first, reopened] = [true, false].map((want) => visits.filter((it) => isFirst(it) === want));
+  const [first, reopened] = [true, false].map((want) =>
+    visits.filter((it) => isFirst(it) === want),
+  );
   console.table({ first: joinSteps(first), reopened: joinSteps(reopened) });
   console.log(figures, natives ? { native_played: nativePlayed } : "");
 
