@@ -84,7 +84,7 @@ browser-rig: web
 	@$(CARGO) build --locked --package swarmcast
 
 browser-test: browser-rig
-	@scripts/setup.sh firefox players routers
+	@scripts/setup.sh firefox players prometheus routers
 	cd web && npm run lint
 	$(SEALED) node --test --test-concurrency=3 web/test/*.test.js
 

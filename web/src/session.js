@@ -3,12 +3,16 @@
 import { isStale } from "./catch-up.js";
 import { Keys } from "./eme.js";
 import { MsePlayer, canPlay } from "./mse-player.js";
+import { Picture, PictureWatch } from "./picture.js";
 import { QualityMenu } from "./quality.js";
 import { Sharing } from "./sharing.js";
 import { BadLink, Swarm } from "./swarm.js";
 import { describeSharing } from "./strings.js";
 
 const REFRESH_MS = 500;
+const LOOK_MS = 100;
+/** A player that cannot decode stays in the swarm for this long, so that the broadcaster hears of it. */
+const LAST_REPORT_MS = 3000;
 /** How long the picture may stand still, a tracker be silent, and no channel open, unremarked. */
 const PATIENCE_MS = { picture: 2500, tracker: 6000, peer: 15000 };
 
@@ -25,6 +29,7 @@ export class Session {
   /** What the core last said, and when. */
   #standing = { state: "connecting", since: this.#began };
   #needsTap = false;
+  #isFinished = false;
   #moved;
   #forwarded = [];
   #generations = { played: 0, skipped: 0 };
@@ -46,8 +51,11 @@ export class Session {
       view.video.addEventListener(event, () => this.#notePicture(), { signal });
     }
     const refresher = setInterval(() => this.#refresh(), REFRESH_MS);
+    const watch = new PictureWatch(view.video);
+    const watcher = setInterval(() => this.#reportPicture(watch.look()), LOOK_MS);
     signal.addEventListener("abort", () => {
-      clearInterval(refresher);
+      [refresher, watcher].forEach(clearInterval);
+      this.#isFinished = true;
       this.#membership.abort();
     });
     this.#refresh();
@@ -81,7 +89,14 @@ export class Session {
     const { signal } = this.#membership;
     try {
       const maxUpload = this.#sharing.limit;
-      this.#swarm = await Swarm.join({ ...options, maxUpload, listener, signal });
+      this.#swarm = await Swarm.join({
+        ...options,
+        asked: this.#began,
+        maxUpload,
+        listener,
+        signal,
+      });
+      this.#reportPicture(Picture.Still);
       this.#applyLimit();
     } catch (error) {
       if (error instanceof BadLink) this.#finish("bad-link", error.message);
@@ -100,8 +115,11 @@ export class Session {
 
   /** Nothing will change any more. */
   #finish(state, detail) {
-    if (this.#membership.signal.aborted) return;
-    this.#membership.abort();
+    if (this.#isFinished) return;
+    this.#isFinished = true;
+    const isUndecodable = this.#swarm && (state === "no-video" || state === "no-key");
+    if (isUndecodable) setTimeout(() => this.#membership.abort(), LAST_REPORT_MS);
+    else this.#membership.abort();
     this.#view.showSharing("");
     this.#announce(state, detail);
   }
@@ -118,6 +136,11 @@ export class Session {
     this.#showState();
   }
 
+  #reportPicture(seen) {
+    const picture = this.#needsTap ? Picture.NeedsTap : seen;
+    this.#swarm?.onPicture(this.#isFinished ? Picture.Undecodable : picture, this.#player.delay);
+  }
+
   #refresh() {
     const sample = { at: performance.now(), bytes: this.#swarm?.stats?.forwarded ?? 0 };
     this.#quality.show(this.#swarm?.renditions ?? [], this.#swarm?.stats?.rendition);
@@ -127,7 +150,7 @@ export class Session {
   }
 
   #showSharing() {
-    if (this.#membership.signal.aborted) return;
+    if (this.#isFinished) return;
     const [latest, earliest] = [this.#forwarded[0], this.#forwarded.at(-1)];
     const rate =
       (8000 * Math.max(0, latest.bytes - earliest.bytes)) / (latest.at - earliest.at || 1);
@@ -135,7 +158,7 @@ export class Session {
   }
 
   #showState() {
-    if (this.#membership.signal.aborted) return;
+    if (this.#isFinished) return;
     const { state, detail } = this.#standing;
     const isAdmitted = state === "connecting" || state === "live";
     this.#announce(...(isAdmitted ? [this.#diagnose()] : [state, detail]));

@@ -61,7 +61,7 @@ export class Swarm {
     return new Swarm(options, certificate, early);
   }
 
-  constructor({ link, stun, maxUpload, listener, signal }, certificate, early) {
+  constructor({ link, asked, stun, maxUpload, listener, signal }, certificate, early) {
     const host = {
       ...listener,
       connect: (...details) => this.#connect(...details),
@@ -85,7 +85,7 @@ export class Swarm {
     };
     const entropy = crypto.getRandomValues(new Uint8Array(32));
     try {
-      this.#tab = new Tab(performance.now(), link, entropy, maxUpload, host);
+      this.#tab = new Tab(performance.now(), asked, link, entropy, maxUpload, host);
     } catch (problem) {
       throw new BadLink(problem);
     }
@@ -111,6 +111,11 @@ export class Swarm {
   /** A rendition's id; `undefined` to choose by the line and the swarm. */
   set pinned(rendition) {
     if (!this.#signal.aborted) this.#tab.pinRendition(rendition);
+  }
+
+  /** What is on the screen, and how many seconds that is behind the origin. */
+  onPicture(picture, age) {
+    if (!this.#signal.aborted) this.#tab.onPicture(performance.now(), picture, age);
   }
 
   /** Each with its `id` and `kbps`, highest first. */

@@ -46,6 +46,10 @@ impl Reporter {
         Self { monitor, alarms: Alarms::default(), sent: Meter::default(), taken: clock::now() }
     }
 
+    pub fn is_due(&self) -> bool {
+        clock::now() - self.taken >= INTERVAL
+    }
+
     /// Takes a reading if one is due, and adds what every server has: bytes `sent` under a `cap`,
     /// and `drops`.
     /// `read` is told how old the last one is.

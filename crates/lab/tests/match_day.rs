@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use swarmcast_lab::report::{Report, Second};
 use swarmcast_lab::sim;
-use swarmcast_proto::{SwarmStats, TimeDelta};
+use swarmcast_proto::wire::Viewing;
+use swarmcast_proto::{Start, SwarmStats, TimeDelta};
 
 /// 150 viewers with upload to spare, and then 250 with hardly any.
 fn overloaded(origin: &str, more: &str) -> Report {
@@ -43,8 +44,8 @@ fn mean(values: impl Iterator<Item = f64>) -> f64 {
 
 fn shown(report: &Report, seconds: Range<usize>, read: impl Fn(&SwarmStats) -> f64) -> f64 {
     let second = |at: swarmcast_proto::Instant| (at.as_micros() / 1_000_000) as usize;
-    let during = report.run.dashboard.iter().filter(|(at, _)| seconds.contains(&second(*at)));
-    mean(during.map(|(_, audience)| read(audience)))
+    let during = report.run.dashboard.iter().filter(|(at, ..)| seconds.contains(&second(*at)));
+    mean(during.map(|(_, audience, _)| read(audience)))
 }
 
 fn truth(report: &Report, seconds: Range<usize>, read: impl Fn(&Second) -> f64) -> f64 {
@@ -75,6 +76,25 @@ fn the_dashboard_is_within_a_tenth_of_the_truth_in_a_swarm_with_a_queue() {
             |it| it.delay_p50_s.unwrap(),
         );
     }
+}
+
+#[test]
+fn the_sample_of_screens_tells_who_has_a_picture_and_why_the_others_have_none() {
+    let report = overloaded("trackers = 2", "");
+    let sample = &report.run.dashboard[45].2.respondents;
+    let count =
+        |state| sample.iter().filter(|it| it.is_present && it.report.viewing == state).count();
+    let (playing, queued) = (count(Viewing::Playing) as f64, count(Viewing::Queued) as f64);
+    assert_within_a_tenth("playing", playing, truth(&report, 42..45, |it| it.playing as f64));
+    assert_within_a_tenth("queued", queued, truth(&report, 42..45, |it| it.queued as f64));
+    // A failure is known at the viewer's next request, and it takes turns among three trackers.
+    let sample = &report.run.dashboard[58].2.respondents;
+    let failed = sample.iter().filter(|it| it.start == Some(Start::Failed(Viewing::Queued)));
+    assert_within_a_tenth(
+        "failed",
+        failed.count() as f64,
+        truth(&report, 37..40, |it| it.queued as f64),
+    );
 }
 
 #[test]

@@ -43,9 +43,9 @@ pub use stream::id::{Epoch, GenerationId, MAX_RENDITIONS};
 pub use stream::keys::{Signature, SigningKey, StreamKey};
 pub use stream::lanes::Lanes;
 pub use stream::url::{StreamUrl, StreamUrlError};
-pub use tracker::{SwarmStats, Tracker, TrackerConfig, TrackerStats};
+pub use tracker::{Respondent, Sample, Start, SwarmStats, Tracker, TrackerConfig, TrackerStats};
 pub use units::{Instant, Rate, TimeDelta};
 pub use viewer::{
-    Event, JoinState, JoinStep, PathEvent, ReceiveCounters, Refusal, Rendition, SkipReason, State,
-    Viewer, ViewerConfig, ViewerStats,
+    Event, JoinState, JoinStep, PathEvent, Picture, ReceiveCounters, Refusal, Rendition,
+    SkipReason, State, Viewer, ViewerConfig, ViewerStats,
 };

@@ -7,6 +7,7 @@
 mod channels;
 mod host;
 mod path_event;
+mod picture;
 mod screen;
 mod sdp;
 mod tab;

@@ -16,6 +16,7 @@ use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
 use crate::path_event::PathEvent;
+use crate::picture::Picture;
 use crate::screen::Screen;
 use crate::{Host, sdp};
 
@@ -91,20 +92,21 @@ fn tracker_address(index: usize, authority: &str) -> SocketAddr {
 }
 
 /// Makes a node, and moves the config's seed on so that the next is a stranger to it.
-fn new_node(config: &mut ViewerConfig, now: Instant) -> Node<Viewer> {
+fn new_node(config: &mut ViewerConfig, asked: Instant, now: Instant) -> Node<Viewer> {
     let seed = blake3::derive_key("swarmcast tab link seed", &config.seed);
     config.seed = blake3::derive_key("swarmcast tab viewer seed", &config.seed);
     let links =
         NodeConfig { stream: config.stream, seed, cap: None, max_connections: 2 * MAX_CHANNELS };
-    Node::new(Viewer::new(config.clone(), now), links, now)
+    Node::new(Viewer::new(config.clone(), now).waiting_since(asked), links, now)
 }
 
 #[wasm_bindgen]
 impl Tab {
-    /// Asks to watch. Throws a line of text if the link is bad.
+    /// Asks to watch, for a page that was `asked` to earlier. Throws a line of text if the link is bad.
     #[wasm_bindgen(constructor)]
     pub fn new(
         now: f64,
+        asked: f64,
         link: &str,
         entropy: &[u8],
         max_upload_kbps: Option<u32>,
@@ -137,7 +139,7 @@ impl Tab {
         let secret = blake3::derive_key("swarmcast tab secret", entropy);
         Ok(Self {
             host,
-            node: new_node(&mut config, instant(now)),
+            node: new_node(&mut config, instant(asked), instant(now)),
             config,
             outbox: Outbox::default(),
             signalling: Signalling::in_tab(MAX_CHANNELS, instant(now)),
@@ -246,6 +248,12 @@ impl Tab {
         self.node.role_mut().on_path_event(event.into());
     }
 
+    /// The page has looked at its screen, where a picture would be `age` seconds behind the origin.
+    #[wasm_bindgen(js_name = onPicture)]
+    pub fn on_picture(&mut self, now: f64, picture: Picture, age: f64) {
+        self.node.role_mut().on_picture(instant(now), picture.aged(age));
+    }
+
     /// Limits upload, WebRTC's headers included. With 0 it forwards nothing.
     #[wasm_bindgen(js_name = setMaxUpload)]
     pub fn set_max_upload(&mut self, kbps: Option<u32>) {
@@ -269,7 +277,7 @@ impl Tab {
     /// Joins again as a new viewer, because the page's clock has stood still and cannot be trusted.
     pub fn restart(&mut self, now: f64) {
         self.leave(now);
-        self.node = new_node(&mut self.config, instant(now));
+        self.node = new_node(&mut self.config, instant(now), instant(now));
         self.pin_rendition(self.pinned);
     }
 

@@ -5,10 +5,12 @@ use swarmcast_media::Damage;
 use swarmcast_node::{Driver, WebRtc, clock};
 use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
 use swarmcast_server::gateway::Objects;
+use swarmcast_server::monitor::ScreenTotals;
 use swarmcast_server::{Ingest, Input, Progress, Recorder};
 
 use super::dashboard::{Flow, Snapshot};
 use super::edge::EdgeMeter;
+use super::screens;
 use super::standby::PartnerWatch;
 use crate::browsers::Renewals;
 use crate::quantity::{megabits, megabytes};
@@ -78,6 +80,7 @@ impl Broadcast {
 
     fn serve(&mut self, stop: &Stop, status: &mut Status, reporter: &mut Reporter) -> Result<()> {
         let (mut input, mut edge) = (Meter::default(), EdgeMeter::default());
+        let screen_totals = ScreenTotals::default();
         while !stop.is_asked() && !self.driver.role().is_done(clock::now()) {
             let more_waiting = self.take_input()?;
             self.exchange()?;
@@ -89,17 +92,17 @@ impl Broadcast {
             self.objects.follow(self.driver.role().objects());
             self.renewals.report(status);
             self.partner.iter_mut().for_each(|it| it.update(self.driver.role_mut(), status));
-            reporter.update(
-                status,
-                (self.driver.sent(), self.cap),
-                self.driver.drops(),
-                |elapsed| {
+            if reporter.is_due() {
+                let sample = self.driver.role_mut().poll_screens(clock::now());
+                let (origin, sent) = (self.driver.role(), self.driver.sent());
+                reporter.update(status, (sent, self.cap), self.driver.drops(), |elapsed| {
                     let mut reading = self.snapshot(input.read(self.read_bytes, elapsed)).reading();
-                    edge.read(elapsed, self.driver.role(), self.driver.sent(), &mut reading);
-                    self.partner.iter().for_each(|it| it.read(self.driver.role(), &mut reading));
+                    screens::read(&screen_totals, &sample, &mut reading);
+                    edge.read(elapsed, origin, sent, &mut reading);
+                    self.partner.iter().for_each(|it| it.read(origin, &mut reading));
                     reading
-                },
-            );
+                });
+            }
             self.ingest.iter().flat_map(Ingest::notices).for_each(|notice| status.note(notice));
             status.update(|elapsed| self.describe(elapsed));
         }

@@ -117,6 +117,7 @@ impl Snapshot {
         let of_input = of_input.map(|InputWarning { code, text }| Warning { code, text });
         Reading {
             drops: Default::default(),
+            screens: None,
             state: self.flow.name(),
             ready: matches!(self.flow, Flow::Live | Flow::StandingBy),
             warnings: warnings.into_iter().flatten().chain(of_input).collect(),

@@ -4,6 +4,7 @@ mod broadcast;
 mod dashboard;
 mod edge;
 mod input;
+mod screens;
 mod standby;
 
 use std::net::{IpAddr, SocketAddr, TcpListener};

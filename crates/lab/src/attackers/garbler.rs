@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use swarmcast_proto::wire::{
     Announcement, CodedPacket, Downstream, DownstreamBody, Feedback, Have, Nat, PacketHeader,
     PexAnnounce, Probe, ProbeResult, Pull, QoeReport, Ranks, Reach, ReceiverReport, RequestHeader,
-    Status, Timestamp, TrackerMessage, TruncatedSeq, Upstream, Wants,
+    ScreenReport, Status, Timestamp, TrackerMessage, TruncatedSeq, Upstream, Wants,
 };
 use swarmcast_proto::{ConnectionId, Instant, Lanes, PeerAddress};
 
@@ -97,9 +97,10 @@ garble_fields! {
     PexAnnounce { reach, room, distance; except key }
     RequestHeader {
         rendition, cookie, token, reach, nat_untested, distance, upload_lanes, age_s, admitted, provisional,
-        fed_by_origin, lagging, sample, private_address;
+        fed_by_origin, lagging, sample, private_address, screen;
         except versions, ipv6_address
     }
+    ScreenReport { nat, is_browser, session, first_picture, frozen, picture_age; except viewing, path, rendition }
     QoeReport { played, missed, delay, waited_cs }
     Announcement { room; except key }
 }

@@ -1,7 +1,7 @@
 //! How a run was made.
 
 use serde::Serialize;
-use swarmcast_proto::{Instant, SwarmStats};
+use swarmcast_proto::{Instant, Sample, SwarmStats};
 
 /// How a run was made, and what it cost.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
@@ -22,7 +22,7 @@ pub struct Run {
     pub warnings: Vec<String>,
     /// What a simulated origin's dashboard showed each second. No figure is worked out from it.
     #[serde(skip)]
-    pub dashboard: Vec<(Instant, SwarmStats)>,
+    pub dashboard: Vec<(Instant, SwarmStats, Sample)>,
     /// Whatever else the mode has to say about itself.
     #[serde(flatten)]
     pub details: serde_json::Map<String, serde_json::Value>,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use swarmcast_proto::connection::Outbox;
 use swarmcast_proto::edge::{Fetch, ObjectStore, Response};
 use swarmcast_proto::simulation::Fidelity;
-use swarmcast_proto::{Instant, PathEvent, Rate, SwarmStats, ViewerStats};
+use swarmcast_proto::{Instant, PathEvent, Rate, Sample, SwarmStats, ViewerStats};
 
 use crate::metrics::{Ledger, Metrics};
 use crate::network::{Change, HostId, Rng};
@@ -135,7 +135,7 @@ pub trait NodeFactory: Sync {
     fn update(&self, ledger: &mut Ledger);
 
     /// What the origin made of its swarm, second by second.
-    fn dashboard(&self) -> Vec<(Instant, SwarmStats)> {
+    fn dashboard(&self) -> Vec<(Instant, SwarmStats, Sample)> {
         Vec::new()
     }
 

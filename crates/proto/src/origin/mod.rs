@@ -29,7 +29,7 @@ use crate::tuning::TICK;
 use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
 use crate::{
     ConnectionId, Epoch, Generation, GenerationId, Instant, Lanes, MAX_RENDITIONS, Net, Rate,
-    Rendition, Role, SwarmStats, TimeDelta, Tracker, TrackerConfig,
+    Rendition, Role, Sample, SwarmStats, TimeDelta, Tracker, TrackerConfig,
 };
 
 /// The share of the cap that the origin paces itself to, just inside the connection layer's hard gate.
@@ -249,6 +249,11 @@ impl Origin {
             .unwrap_or_default()
     }
 
+    /// What a sample of the audience sees. Call it about once a second.
+    pub fn poll_screens(&mut self, now: Instant) -> Sample {
+        self.tracker.survey.poll(now)
+    }
+
     /// The renditions being broadcast, each with how its swarm is doing.
     pub fn renditions(&self) -> Vec<(Rendition, SwarmStats)> {
         let describe = |(seeder, id): (&Seeder, u8)| {
@@ -291,6 +296,9 @@ impl Origin {
             self.seeders.iter_mut().for_each(|it| it.sender.detect_correlated_failure(now));
         }
         self.tracker.is_passive = !self.is_active();
+        let newest = self.seeders.iter().filter_map(|it| it.cache.newest()).map(|it| it.time).max();
+        let is_on_air = newest.is_some_and(|it| now - self.signer.clock_began - it < STOPPED_AFTER);
+        self.tracker.survey.set_on_air(now, is_on_air);
         for seeder in self
             .seeders
             .iter_mut()
@@ -516,11 +524,13 @@ impl Role for Origin {
                             header.rendition,
                             request,
                         );
-                        self.tracker.send_unconnected(
-                            from,
-                            &TrackerMessage::EdgeResponse(reply),
-                            net,
-                        );
+                        let (reply, survey) =
+                            (TrackerMessage::EdgeResponse(reply), &mut self.tracker.survey);
+                        if let Some(place) = header.screen.and_then(|it| survey.note(now, from, it))
+                        {
+                            survey.on_reply(now, place, &reply);
+                        }
+                        self.tracker.send_unconnected(from, &reply, net);
                     }
                 }
                 None => self.tracker.handle(now, from, payload, net),

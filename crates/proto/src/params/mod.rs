@@ -40,6 +40,7 @@ mod repair;
 mod seeding;
 mod sender;
 mod shedder;
+mod survey;
 
 pub use self::admission::{AdmissionParams, OriginSlotParams};
 pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams, UplinkParams};
@@ -54,6 +55,7 @@ pub use self::repair::RepairParams;
 pub use self::seeding::SeedingParams;
 pub use self::sender::SenderParams;
 pub use self::shedder::ShedderParams;
+pub use self::survey::SurveyParams;
 
 params! {
     /// Every tunable. Products run with [`Self::DEFAULT`]; the lab overrides values to compare them.
@@ -91,6 +93,8 @@ params! {
         admission: AdmissionParams = AdmissionParams::DEFAULT,
         /// How a tracker saves when it is overloaded.
         shedder: ShedderParams = ShedderParams::DEFAULT,
+        /// Measuring what people see.
+        survey: SurveyParams = SurveyParams::DEFAULT,
         /// Which viewers the origin sends to.
         origin_slots: OriginSlotParams = OriginSlotParams::DEFAULT,
     }

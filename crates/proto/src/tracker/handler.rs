@@ -35,6 +35,8 @@ pub(super) struct Request {
     pub header: RequestHeader,
     pub priority: Priority,
     pub load: Load,
+    /// The caller's place in the dashboard's sample, if it has one.
+    pub surveyed: Option<u64>,
 }
 
 impl Request {
@@ -265,8 +267,11 @@ impl RequestHandler {
             && !is_new
             && !self.panel.keeps(now, (from, *header), self.table.totals().tabs, &mut self.rng)
         {
-            self.table.impute(now, from, header, announcement.room, retry_after);
-            return request.answer(AdmissionDecision::LastAnnounceAck, TimeDelta::ZERO);
+            if request.surveyed.is_none() {
+                self.table.impute(now, from, header, announcement.room, retry_after);
+                return request.answer(AdmissionDecision::LastAnnounceAck, TimeDelta::ZERO);
+            }
+            self.panel.remove(from);
         }
         for follower in self.panel.followers(from) {
             let (RequestHeader { lagging, sample, .. }, upload_lanes) =

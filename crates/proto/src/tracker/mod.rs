@@ -20,6 +20,7 @@ mod queue;
 mod reachability;
 mod recent_demand;
 mod relays;
+mod survey;
 mod totals;
 
 use std::net::SocketAddr;
@@ -32,6 +33,8 @@ use self::handler::{Request, RequestHandler};
 use self::load_shedder::{CALL_BYTES, HANDSHAKE_BYTES, LoadShedder, Priority};
 pub(crate) use self::origin_slots::{OriginOffer, SlotHolder};
 pub use self::qoe::SwarmStats;
+use self::survey::Survey;
+pub use self::survey::{Respondent, Sample, Start};
 use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::prefix::Principal;
@@ -77,6 +80,8 @@ pub struct Tracker {
     versions: Versions,
     shedder: LoadShedder,
     cookies: Cookies,
+    /// Viewers report only to the origin, so it stays empty elsewhere.
+    pub(crate) survey: Survey,
     authorizer: TrackerAuthorizer,
     /// One for each rendition that it has heard of.
     handlers: Vec<RequestHandler>,
@@ -104,6 +109,11 @@ impl Tracker {
                 now,
             ),
             cookies: Cookies { key: blake3::keyed_hash(&secret, &config.stream.0).into() },
+            survey: Survey::new(
+                &config.params.survey,
+                blake3::derive_key("swarmcast survey", &secret),
+                now,
+            ),
             authorizer: TrackerAuthorizer::new(verifier, config.paid, now),
             handlers: vec![RequestHandler::new(
                 *index_key.first_chunk().expect("a key has 32 bytes"),
@@ -286,8 +296,9 @@ impl Tracker {
         };
         if is_proven {
             let load = self.shedder.load();
+            let surveyed = header.screen.and_then(|it| self.survey.note(now, from, it));
             self.serve(
-                Request { now, from, header, priority, load },
+                Request { now, from, header, priority, load, surveyed },
                 payload,
                 shown.as_deref(),
                 net,
@@ -364,6 +375,9 @@ impl Tracker {
                 None => None,
             },
         };
+        if let Some((place, reply)) = request.surveyed.zip(reply.as_ref()) {
+            self.survey.on_reply(now, place, reply);
+        }
         if let Some(reason) = ViewerRefusal::of(reply.as_ref()) {
             net.log(Diagnostic::ViewerRefused { viewer: from, reason });
         }
@@ -466,5 +480,7 @@ mod load_tests;
 mod origin_slots_tests;
 #[cfg(test)]
 mod peer_table_tests;
+#[cfg(test)]
+mod survey_tests;
 #[cfg(test)]
 mod tab_tests;

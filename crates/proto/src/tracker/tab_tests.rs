@@ -32,6 +32,7 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
             from: address(host),
             header,
             priority: Priority::Proven,
+            surveyed: None,
             load: tracker.shedder.load(),
         };
         tracker.handlers[0]
@@ -71,7 +72,8 @@ fn announce_all(tracker: &mut Tracker, tabs: &[u16], second: i64, lagging: bool)
         let [high, low] = number.to_be_bytes();
         let from = tab_address(&[0; 16], [11, high, low, 1].into());
         let header = RequestHeader { upload_lanes: Some(50), lagging, ..RequestHeader::default() };
-        let request = Request { now, from, header, priority: Priority::Proven, load };
+        let request =
+            Request { now, from, header, priority: Priority::Proven, load, surveyed: None };
         let answer = tracker.handlers[0]
             .on_announce(&request, Announcement { key: PeerKey([1; 32]), room: 9 });
         answer.decision == AdmissionDecision::AnnounceAck

@@ -23,7 +23,7 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::adaptive::{Rendition, Viewer};
+pub use self::adaptive::{Picture, Rendition, Viewer};
 pub use self::config::ViewerConfig;
 use self::discovery::Mesh;
 use self::discovery::join::JoinEvent;
@@ -34,13 +34,14 @@ use self::edge::EdgeClient;
 pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, ViewerStats};
 use self::flow::Flow;
 use self::parents::ParentId;
+use self::parents::parent::Parent;
 use crate::auth::Credentials;
 use crate::congestion::circuit_breaker::BreakerState;
 use crate::edge::Response;
 use crate::tuning::TICK;
 use crate::wire::{
-    AdmissionDecision, Credential, Denial, DownstreamBody, PeerResponse, ProbeResult, Reach,
-    RequestHeader,
+    AdmissionDecision, Credential, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
+    Reach, RequestHeader,
 };
 use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
 
@@ -127,6 +128,22 @@ impl Subscription {
     pub fn reach(&self) -> Option<Reach> {
         let detector = &self.mesh.trackers.nat_detector;
         detector.has_public_address().then(|| detector.reach())
+    }
+
+    /// Where the video comes from.
+    fn path(&self) -> DeliveryPath {
+        let has = |test: fn(&Parent) -> bool| {
+            self.mesh.parents.iter().any(|(_, it)| test(it) && it.has_sent_data())
+        };
+        if self.mesh.join.is_fed_by_edge() {
+            DeliveryPath::Edge
+        } else if has(Parent::is_origin) {
+            DeliveryPath::Origin
+        } else if has(Parent::is_relay) {
+            DeliveryPath::Relay
+        } else {
+            DeliveryPath::Peers
+        }
     }
 
     /// How far behind the origin a generation may be handed to the player.

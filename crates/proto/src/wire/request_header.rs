@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use super::format::wire_struct;
 use super::qoe::QoeReport;
 use super::reach::{ProvenAddress, Reach};
+use super::screen::ScreenReport;
 use super::version::Versions;
 
 wire_struct! {
@@ -43,5 +44,7 @@ wire_struct! {
         pub private_address: Option<SocketAddr> = 9,
         /// The rendition whose swarm it speaks of.
         pub rendition: u8 = 16,
+        /// For the dashboard. Only the active origin is told.
+        pub screen: Option<ScreenReport> = 24,
     }
 }

@@ -33,6 +33,7 @@ pub fn write(reading: &Reading) -> String {
         }
         registry.register(format!("rendition_{name}"), *help, family);
     }
+    reading.screens.iter().for_each(|it| it.totals.clone().register(&mut registry));
     let warnings = Family::<_, Gauge<f64, AtomicU64>>::default();
     for warning in &reading.warnings {
         warnings.get_or_create(&[("code", warning.code)]).set(1.0);

@@ -12,7 +12,7 @@ use crate::clock;
 /// Three hours of them.
 const KEPT_FOR_A_PAGE: usize = 3 * 3_600;
 
-#[derive(serde::Serialize)]
+#[derive(Clone, serde::Serialize)]
 pub(super) struct Entry {
     /// When it was taken, in Unix milliseconds.
     pub time_ms: u64,
@@ -44,6 +44,9 @@ impl History {
         let taken = clock::now();
         let time_ms = self.started_ms + (taken - self.started).as_millis() as u64;
         let mut entries = self.entries.lock();
+        if let Some(last) = entries.back_mut().filter(|it| it.reading.screens.is_some()) {
+            Arc::make_mut(last).reading.screens = None;
+        }
         if entries.len() == self.limit {
             entries.pop_front();
         }

@@ -6,6 +6,7 @@ mod exposition;
 mod history;
 mod reading;
 mod routes;
+mod screens;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use hyper_util::service::TowerToHyperService;
 use self::history::History;
 pub use self::reading::{Figure, Reading, Warning};
 pub use self::routes::Access;
+pub use self::screens::{ScreenFigures, ScreenTotals, Screens};
 use crate::Egress;
 use crate::tcp::{self, Connection};
 

@@ -3,6 +3,8 @@
 use serde::ser::{Serialize, SerializeMap, Serializer};
 use swarmcast_proto::diagnostics::DropCounters;
 
+use super::Screens;
+
 /// How a server stands.
 #[derive(Clone, Debug, Default, serde::Serialize)]
 pub struct Reading {
@@ -18,6 +20,9 @@ pub struct Reading {
     /// The figures of each rendition, in the order of their numbers, if there are several.
     #[serde(serialize_with = "each_by_name", skip_serializing_if = "Vec::is_empty")]
     pub renditions: Vec<Vec<Figure>>,
+    /// What people see, in detail. Only the latest reading keeps it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub screens: Option<Screens>,
     /// What it has dropped so far. In JSON, each count is under a name such as `child.timed_out`.
     #[serde(serialize_with = "by_reason")]
     pub drops: DropCounters,
@@ -50,7 +55,7 @@ pub struct Warning {
     pub text: String,
 }
 
-fn by_name<S: Serializer>(figures: &[Figure], serializer: S) -> Result<S::Ok, S::Error> {
+pub(super) fn by_name<S: Serializer>(figures: &[Figure], serializer: S) -> Result<S::Ok, S::Error> {
     let mut map = serializer.serialize_map(None)?;
     figures.iter().try_for_each(|it| map.serialize_entry(it.name, &it.value.map(Tidy)))?;
     map.end()

@@ -22,7 +22,7 @@ use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::edge::{EdgeStats, HttpSources, Purpose};
 use swarmcast_proto::simulation::Fidelity;
-use swarmcast_proto::{Instant, Origin, Role, SwarmStats, Tracker, ViewerConfig};
+use swarmcast_proto::{Instant, Origin, Role, Sample, SwarmStats, Tracker, ViewerConfig};
 use viewer::ViewerProgram;
 
 use super::program::{Launch, NoProgram, NodeFactory, Program};
@@ -187,7 +187,7 @@ where
             .for_each(|(at, seen)| ledger.observe_standby(at, seen));
     }
 
-    fn dashboard(&self) -> Vec<(Instant, SwarmStats)> {
+    fn dashboard(&self) -> Vec<(Instant, SwarmStats, Sample)> {
         self.states[0].lock().dashboard.clone()
     }
 

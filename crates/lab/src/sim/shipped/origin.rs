@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use parking_lot::Mutex;
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::edge::{EdgeStats, ObjectStore, Server};
-use swarmcast_proto::{Instant, Origin, Rate, SwarmStats};
+use swarmcast_proto::{Instant, Origin, Rate, Sample, SwarmStats};
 
 use super::clocked::Clocked;
 use super::disk::Log;
@@ -25,7 +25,7 @@ pub struct OriginState {
     pub last_fed: Vec<Option<Instant>>,
     pub has_crashed: bool,
     /// What the origin made of its swarm, second by second.
-    pub dashboard: Vec<(Instant, SwarmStats)>,
+    pub dashboard: Vec<(Instant, SwarmStats, Sample)>,
     /// Its leases on the edge and on its own port, when they were last read.
     pub leases: [EdgeStats; 2],
 }
@@ -137,8 +137,9 @@ where
     }
 
     fn sample(&mut self, now: Instant, _: Rate, _: &mut Outputs<'_>) {
-        let (mut state, origin) = (self.state.lock(), &self.origin.node.role().role);
-        state.dashboard.push((now, origin.audience()));
+        let (mut state, own_now) = (self.state.lock(), self.origin.clock.read(now));
+        let origin = &mut self.origin.node.role_mut().role;
+        state.dashboard.push((now, origin.audience(), origin.poll_screens(own_now)));
         state.leases = [Server::Edge, Server::Origin].map(|server| origin.edge_stats(server));
     }
 

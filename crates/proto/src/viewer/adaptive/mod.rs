@@ -9,6 +9,7 @@ mod fork;
 mod ladder;
 mod policy;
 mod role;
+mod screen;
 mod splicer;
 mod switch;
 
@@ -21,6 +22,8 @@ use rand_chacha::ChaCha8Rng;
 use self::balance::Move;
 pub use self::ladder::Rendition;
 use self::policy::{Decision, Policy, Situation};
+pub use self::screen::Picture;
+use self::screen::ScreenMeter;
 use self::splicer::{Position, Splicer};
 use self::switch::Switch;
 use super::{
@@ -28,8 +31,8 @@ use super::{
 };
 use crate::diagnostics::Diagnostic;
 use crate::edge::{HttpSources, Response};
-use crate::tuning::ASSUMED_BITRATE;
-use crate::wire::Reach;
+use crate::tuning::{ASSUMED_BITRATE, TICK};
+use crate::wire::{Reach, ScreenReport};
 use crate::{Instant, Net, Profile, Rate, TimeDelta};
 
 /// With nothing played for this long, a switch does not wait for the old rendition's next keyframe.
@@ -52,6 +55,9 @@ pub struct Viewer {
     helping: Vec<Subscription>,
     policy: Policy,
     splicer: Splicer,
+    screen: ScreenMeter,
+    /// When the report of it was last brought up to date.
+    screen_reported: Instant,
     events: VecDeque<Event>,
     /// What the user was last told.
     told: State,
@@ -72,6 +78,8 @@ impl Viewer {
             helping: Vec::new(),
             policy: Policy::new(&config.params.renditions, now),
             splicer: Splicer::default(),
+            screen: ScreenMeter::new(&config.params.survey, now),
+            screen_reported: Instant::LONG_AGO,
             events: VecDeque::new(),
             told: State::Connecting,
             past: ViewerStats::default(),
@@ -122,6 +130,41 @@ impl Viewer {
     /// Takes in what a browser's ICE agent has found.
     pub fn on_path_event(&mut self, event: PathEvent) {
         self.all_mut().for_each(|it| it.on_path_event(event));
+    }
+
+    /// Says what is on the screen, for the origin's dashboard. A driver that can see it calls this
+    /// about ten times a second from the start.
+    pub fn on_picture(&mut self, now: Instant, picture: Picture) {
+        if self.screen.on_picture(now, picture) && picture == Picture::Undecodable {
+            // It is about to leave.
+            self.screen_reported = Instant::LONG_AGO;
+            self.current.mesh.trackers.call_origin_soon();
+        }
+    }
+
+    /// The wait for a first picture is counted from `asked`, which is before the viewer was made.
+    pub fn waiting_since(mut self, asked: Instant) -> Self {
+        self.screen.backdate(asked);
+        self
+    }
+
+    /// Gives each subscription the report that is to go with whatever it next sends to the origin.
+    fn report_screen(&mut self, now: Instant) {
+        if now - self.screen_reported < TICK / 2 || self.config.profile == Profile::Relay {
+            return;
+        }
+        self.screen_reported = now;
+        let (current, last_play) = (&self.current, self.splicer.last_play());
+        self.screen.on_feed(now, last_play);
+        let standing = (self.told, last_play.map(|(at, _)| at));
+        let report = ScreenReport {
+            path: current.path(),
+            nat: current.mesh.trackers.reach().nat,
+            rendition: current.rendition(),
+            is_browser: self.config.profile == Profile::Browser,
+            ..self.screen.report(now, standing, current.flow.playout.clock.rtt() / 2)
+        };
+        self.all_mut().for_each(|it| it.mesh.trackers.screen = Some(report));
     }
 
     /// Changes [`ViewerConfig::max_upload`]. Children that no longer fit are let go.

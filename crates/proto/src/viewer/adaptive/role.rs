@@ -119,6 +119,7 @@ impl Role for Viewer {
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
+        self.report_screen(now);
         self.all_mut().for_each(|it| it.on_timer(now, net));
         self.collect(now, net);
         if self.policy.ladder.get(self.current.rendition()).is_some()

@@ -16,7 +16,7 @@ use crate::viewer::parents::selection::Need;
 use crate::webrtc::is_tab;
 use crate::wire::{
     AdmissionDecision, Announcement, EdgeRequest, Nat, PeerResponse, ProvenAddress, QoeReport,
-    Reach, RequestHeader, TrackerMessage,
+    Reach, RequestHeader, ScreenReport, TrackerMessage,
 };
 use crate::{Instant, Net, TimeDelta};
 
@@ -60,6 +60,7 @@ pub(crate) struct TrackerClient {
     overload_ends: Instant,
     pub credentials: Option<Box<Credentials>>,
     pub qoe: QoeStats,
+    pub screen: Option<ScreenReport>,
 }
 
 impl TrackerClient {
@@ -92,6 +93,7 @@ impl TrackerClient {
             overload_ends: now,
             credentials: None,
             qoe: QoeStats::new(now),
+            screen: None,
         }
     }
 
@@ -221,7 +223,7 @@ impl TrackerClient {
     ) {
         let origin = self.sessions.last().expect("the origin's session is always there");
         let (cookie, token) = (origin.cookie, origin.token);
-        let header = RequestHeader { cookie, token, ..header };
+        let header = RequestHeader { cookie, token, screen: self.screen, ..header };
         let EdgeRequest { purpose, whole_stream, .. } = request;
         net.log(Diagnostic::LeaseRequested { purpose, whole_stream });
         let payload = TrackerMessage::EdgeRequest(header, request);
@@ -248,7 +250,8 @@ impl TrackerClient {
         let is_passive = self.uses_standby.is_some() && index == self.first_origin();
         let fed_by_origin =
             if is_passive { self.is_child_of_passive } else { header.fed_by_origin };
-        self.sessions[index].sign(RequestHeader { fed_by_origin, ..header })
+        let screen = self.screen.filter(|_| index == self.sessions.len() - 1);
+        self.sessions[index].sign(RequestHeader { fed_by_origin, screen, ..header })
     }
 
     /// Whether `address` is an origin's, active or not.

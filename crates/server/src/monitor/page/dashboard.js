@@ -1,6 +1,6 @@
 // Fetches the origin's readings each second, and keeps the page up to date.
 
-import { panels, renditionColumns } from "./panels.js";
+import { groupColumns, panels, reasonColumns, renditionColumns } from "./panels.js";
 import { plot } from "./plot.js";
 
 const KEPT_MS = 3 * 3600 * 1000;
@@ -52,18 +52,25 @@ function drawPanel(panel, view) {
   timeAt.set(panel.id, plot(section.querySelector("svg"), panel, view));
 }
 
-function drawRenditions(renditions = []) {
+function drawTable(id, columns, items = []) {
   const row = (tag, texts) => {
     const cell = (textContent) => Object.assign(document.createElement(tag), { textContent });
     const element = document.createElement("tr");
     element.append(...texts.map(cell));
     return element;
   };
-  const cells = (it, id) => Object.values(renditionColumns).map((read) => read(it, id));
-  const rows = renditions.map((it, id) => row("td", cells(it, id)));
-  const table = byId("renditions").querySelector("table");
-  table.replaceChildren(row("th", Object.keys(renditionColumns)), ...rows);
-  byId("renditions").hidden = rows.length === 0;
+  const cells = (it, nth) => Object.values(columns).map((read) => read(it, nth));
+  const rows = items.map((it, nth) => row("td", cells(it, nth)));
+  const table = byId(id).querySelector("table");
+  table.replaceChildren(row("th", Object.keys(columns)), ...rows);
+  byId(id).hidden = rows.length === 0;
+}
+
+function reasons({ screens, sampled_viewers }) {
+  return Object.entries(screens?.states ?? {})
+    .filter(([state]) => state !== "playing")
+    .map(([state, count]) => ({ state, count, share: count / sampled_viewers }))
+    .sort((a, b) => b.count - a.count);
 }
 
 function draw() {
@@ -84,7 +91,9 @@ function draw() {
   document.title = `${warnings.length ? "⚠ " : ""}Swarmcast`;
   byId("panels").hidden = !latest;
   byId("panels").classList.toggle("stale", lost);
-  drawRenditions(latest?.renditions);
+  drawTable("reasons", reasonColumns, latest && reasons(latest));
+  drawTable("groups", groupColumns, latest?.screens?.groups);
+  drawTable("renditions", renditionColumns, latest?.renditions);
   if (latest) {
     const view = currentView();
     panels.forEach((panel) => drawPanel(panel, view));
@@ -101,6 +110,7 @@ async function fetchReadings() {
   const fresh = response.ok ? await response.json() : [];
   if (fresh.length || response.status === 401) heard = performance.now();
   if (fresh.length) {
+    delete readings.at(-1)?.screens;
     readings = readings.concat(fresh).filter((it) => it.time_ms > fresh.at(-1).time_ms - KEPT_MS);
   }
 }

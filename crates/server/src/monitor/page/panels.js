@@ -31,9 +31,90 @@ export const renditionColumns = {
   Available: (it) => rate(bits(it.supply_bytes_per_second)),
 };
 
+const known = (format, value) => (value === null ? "–" : format(value));
+const pair = (median, tail) => `${known(seconds, median)} / ${known(seconds, tail)}`;
+
+const GROUPS = {
+  client: { browser: "In a browser", native: "Native" },
+  nat: { open: "No NAT", cone: "Cone NAT", symmetric: "Symmetric NAT", blocked: "No UDP" },
+  path: {
+    peers: "From peers",
+    relay: "From a relay",
+    origin: "From the origin",
+    edge: "From the edge",
+  },
+};
+
+export const groupColumns = {
+  Who: (it) => GROUPS[it.by]?.[it.value] ?? `Rendition ${it.value}`,
+  Sampled: (it) => count(it.sampled_viewers),
+  Playing: (it) => known(percent, it.playing_ratio),
+  Frozen: (it) => known(percent, it.frozen_ratio),
+  "Failed starts": (it) => known(percent, it.failed_start_ratio),
+  "First picture, median / 95%": (it) =>
+    pair(it.first_picture_median_seconds, it.first_picture_p95_seconds),
+  "Age, median / 95%": (it) => pair(it.picture_age_median_seconds, it.picture_age_p95_seconds),
+};
+
+const REASONS = {
+  connecting: "Still connecting",
+  no_data: "Frozen: no video arrives",
+  player_stalled: "Video arrives, but is not shown",
+  needs_tap: "The browser wants a tap",
+  undecodable: "The player cannot decode it",
+  queued: "In the queue",
+  no_path: "No path through their NAT",
+  slow_line: "Their line is too slow",
+  ticket: "Ticket refused",
+};
+
+export const reasonColumns = {
+  Reason: (it) => REASONS[it.state] ?? "Something else",
+  Sampled: (it) => count(it.count),
+  Share: (it) => percent(it.share),
+};
+
 // The first line of a panel is filled, and gives the headline unless the panel has its own.
 // An axis reaches at least to `least`, and starts at zero unless it hangs from a `ceiling`.
 export const panels = [
+  {
+    id: "frozen",
+    title: "Frozen pictures",
+    format: percent,
+    least: 0.04,
+    aside: (it) => `of the time, in a sample of ${count(it.sampled_viewers)}`,
+    lines: [
+      { name: "Frozen", colour: "red", read: (it) => it.frozen_ratio },
+      {
+        name: "Not playing, for any reason",
+        colour: "amber",
+        read: (it) => (it.playing_ratio === null ? null : 1 - it.playing_ratio),
+      },
+    ],
+  },
+  {
+    id: "first-picture",
+    title: "First picture",
+    format: seconds,
+    least: 4,
+    aside: (it) => `to start; ${known(percent, it.failed_start_ratio)} of starts fail`,
+    lines: [
+      { name: "Median", colour: "blue", read: (it) => it.first_picture_median_seconds },
+      { name: "Slowest 5%", colour: "violet", read: (it) => it.first_picture_p95_seconds },
+    ],
+  },
+  {
+    id: "picture-age",
+    title: "Age of the picture",
+    format: seconds,
+    least: 8,
+    aside: () => "behind the origin",
+    lines: [
+      { name: "Median", colour: "blue", read: (it) => it.picture_age_median_seconds },
+      { name: "Oldest 5%", colour: "violet", read: (it) => it.picture_age_p95_seconds },
+      { name: "Limit", colour: "grey", limit: true, read: (it) => it.max_delay_seconds },
+    ],
+  },
   {
     id: "audience",
     title: "Audience",
@@ -47,7 +128,7 @@ export const panels = [
   },
   {
     id: "on-time",
-    title: "Played on time",
+    title: "Delivered on time",
     format: percent,
     least: 0.02,
     ceiling: 1,
@@ -59,7 +140,7 @@ export const panels = [
   },
   {
     id: "delay",
-    title: "Delay",
+    title: "Delivery delay",
     format: seconds,
     least: 8,
     aside: () => "behind the origin",

@@ -1,0 +1,200 @@
+//! What people see, from the origin's sample of them: figures, breakdowns and histograms.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+use swarmcast_proto::wire::{Nat, ScreenReport, Viewing};
+use swarmcast_proto::{Respondent, Sample, Start};
+
+use super::Figure;
+use super::reading::by_name;
+
+const FIRST_PICTURE_BUCKETS: [f64; 10] = [0.5, 1.0, 1.5, 2.0, 3.0, 4.0, 6.0, 8.0, 12.0, 20.0];
+const AGE_BUCKETS: [f64; 9] = [0.5, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 8.0, 15.0];
+const RENDITIONS: [&str; 8] = ["0", "1", "2", "3", "4", "5", "6", "7"];
+
+type Label = (&'static str, &'static str);
+type Labels = Vec<Label>;
+type Seconds = Family<Labels, Counter<f64, AtomicU64>>;
+
+fn labels(report: &ScreenReport) -> Labels {
+    let nat = match report.nat {
+        Nat::Open => "open",
+        Nat::Cone => "cone",
+        Nat::Symmetric => "symmetric",
+        Nat::Blocked => "blocked",
+    };
+    vec![
+        ("client", if report.is_browser { "browser" } else { "native" }),
+        ("nat", nat),
+        ("path", report.path.into()),
+        ("rendition", RENDITIONS[usize::from(report.rendition)]),
+    ]
+}
+
+/// The age of its picture, in seconds, if it is watching.
+fn picture_age(it: &Respondent) -> Option<f64> {
+    let age = ScreenReport::UNIT * i64::from(it.report.picture_age);
+    // What a viewer reported before it left is still being counted.
+    let is_counted = it.is_present || it.frozen > 0.0;
+    (is_counted && it.report.first_picture.is_some()).then(|| age.as_secs_f64())
+}
+
+/// Running totals since the origin started. Clones share them.
+#[derive(Clone, Debug)]
+pub struct ScreenTotals {
+    viewing: Seconds,
+    watched: Seconds,
+    frozen: Seconds,
+    failed_starts: Family<Labels, Counter>,
+    first_picture: Family<Labels, Histogram>,
+    picture_age: Family<Labels, Histogram>,
+}
+
+impl Default for ScreenTotals {
+    fn default() -> Self {
+        Self {
+            viewing: Family::default(),
+            watched: Family::default(),
+            frozen: Family::default(),
+            failed_starts: Family::default(),
+            first_picture: Family::new_with_constructor(|| Histogram::new(FIRST_PICTURE_BUCKETS)),
+            picture_age: Family::new_with_constructor(|| Histogram::new(AGE_BUCKETS)),
+        }
+    }
+}
+
+impl ScreenTotals {
+    /// Adds the latest sample, and describes it.
+    pub fn add(&self, sample: &Sample) -> Screens {
+        let seconds = sample.interval.as_secs_f64();
+        let (mut groups, mut states) = (BTreeMap::<Label, Vec<_>>::new(), BTreeMap::new());
+        for it in &sample.respondents {
+            let labels = labels(&it.report);
+            let with = |name, state: Viewing| [&labels[..], &[(name, state.into())]].concat();
+            if it.is_present {
+                self.viewing.get_or_create(&with("state", it.report.viewing)).inc_by(seconds);
+                *states.entry(it.report.viewing.into()).or_default() += 1;
+            }
+            if let Some(age) = picture_age(it) {
+                self.watched.get_or_create(&labels).inc_by(seconds);
+                self.frozen.get_or_create(&labels).inc_by(seconds * it.frozen);
+                self.picture_age.get_or_create(&labels).observe(age);
+            }
+            match it.start.filter(|_| it.is_new_start) {
+                Some(Start::Shown(wait)) => {
+                    self.first_picture.get_or_create(&labels).observe(wait.as_secs_f64());
+                }
+                Some(Start::Failed(why)) => {
+                    self.failed_starts.get_or_create(&with("state", why)).inc();
+                }
+                None => {}
+            }
+            labels.into_iter().for_each(|label| groups.entry(label).or_default().push(*it));
+        }
+        let group = |((by, value), members): (Label, Vec<_>)| Group {
+            by,
+            value,
+            figures: ScreenFigures::of(&members).list(),
+        };
+        Screens { groups: groups.into_iter().map(group).collect(), states, totals: self.clone() }
+    }
+
+    pub(super) fn register(self, registry: &mut Registry) {
+        let help = "Time that sampled viewers have spent in each state";
+        registry.register("viewing_seconds", help, self.viewing);
+        registry.register("watched_seconds", "Their time since a first picture", self.watched);
+        registry.register("frozen_seconds", "The part of that with a frozen picture", self.frozen);
+        let help = "Their starts that gave no picture, by the state that they ended in";
+        registry.register("failed_starts", help, self.failed_starts);
+        registry.register("first_picture_seconds", "Their waits for a picture", self.first_picture);
+        let help = "How old their pictures are, once a second";
+        registry.register("picture_age_seconds", help, self.picture_age);
+    }
+}
+
+/// The sample in detail.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Screens {
+    groups: Vec<Group>,
+    /// How many are in each state.
+    states: BTreeMap<&'static str, usize>,
+    #[serde(skip)]
+    pub(super) totals: ScreenTotals,
+}
+
+/// Those whose label `by` has this `value`.
+#[derive(Clone, Debug, serde::Serialize)]
+struct Group {
+    by: &'static str,
+    value: &'static str,
+    #[serde(flatten, serialize_with = "by_name")]
+    figures: Vec<Figure>,
+}
+
+/// How some respondents are doing. Each has one vote in each figure.
+pub struct ScreenFigures {
+    /// How many are present.
+    pub sampled: usize,
+    /// How many starts are known, and the share of them that failed.
+    pub starts: (usize, Option<f64>),
+    /// The share of watching that is frozen.
+    pub frozen: Option<f64>,
+    playing: Option<f64>,
+    /// In seconds, sorted.
+    first_pictures: Vec<f64>,
+    ages: Vec<f64>,
+}
+
+impl ScreenFigures {
+    /// Sums up `respondents`.
+    pub fn of(respondents: &[Respondent]) -> Self {
+        let all = || respondents.iter();
+        let share = |part: f64, whole: usize| (whole > 0).then(|| part / whole as f64);
+        let sorted = |read: fn(&Respondent) -> Option<f64>| {
+            let mut values: Vec<_> = all().filter_map(read).collect();
+            values.sort_by(f64::total_cmp);
+            values
+        };
+        let first_pictures = sorted(|it| match it.start? {
+            Start::Shown(wait) => Some(wait.as_secs_f64()),
+            Start::Failed(_) => None,
+        });
+        let (ages, starts) = (sorted(picture_age), all().filter_map(|it| it.start).count());
+        let present = || all().filter(|it| it.is_present);
+        let playing = present().filter(|it| it.report.viewing == Viewing::Playing).count();
+        Self {
+            sampled: present().count(),
+            starts: (starts, share((starts - first_pictures.len()) as f64, starts)),
+            frozen: share(all().map(|it| it.frozen).sum(), ages.len()).map(|it| it.min(1.0)),
+            playing: share(playing as f64, present().count()),
+            first_pictures,
+            ages,
+        }
+    }
+
+    /// As the dashboard and the metrics name them.
+    pub fn list(&self) -> Vec<Figure> {
+        let quantile = |values: &[f64], share: f64| {
+            values.get((values.len() as f64 * share).ceil().max(1.0) as usize - 1).copied()
+        };
+        let (waits, ages) = (&self.first_pictures, &self.ages);
+        [
+            ("sampled_viewers", "Viewers in the sample, one a prefix", Some(self.sampled as f64)),
+            ("sampled_starts", "Starts in the sample, one a prefix", Some(self.starts.0 as f64)),
+            ("playing_ratio", "Those with a moving picture, of all who want one", self.playing),
+            ("frozen_ratio", "Time with a frozen picture, of time spent watching", self.frozen),
+            ("failed_start_ratio", "Starts that gave no picture", self.starts.1),
+            ("first_picture_median_seconds", "The median wait for one", quantile(waits, 0.5)),
+            ("first_picture_p95_seconds", "The wait of the slowest 5%", quantile(waits, 0.95)),
+            ("picture_age_median_seconds", "The age of the median picture", quantile(ages, 0.5)),
+            ("picture_age_p95_seconds", "The age of the oldest 5%", quantile(ages, 0.95)),
+        ]
+        .map(|(name, help, value)| Figure { name, help, value })
+        .into()
+    }
+}

@@ -1,0 +1,29 @@
+//! What the page finds on its screen.
+
+use swarmcast_proto::{self as proto, TimeDelta};
+use wasm_bindgen::prelude::wasm_bindgen;
+
+/// The page's name for each [`proto::Picture`].
+#[wasm_bindgen]
+#[derive(Clone, Copy)]
+pub enum Picture {
+    /// A new frame.
+    Moving,
+    /// The same frame, or none.
+    Still,
+    /// The browser waits for a tap.
+    NeedsTap,
+    /// The player has given up.
+    Undecodable,
+}
+
+impl Picture {
+    pub(crate) fn aged(self, seconds: f64) -> proto::Picture {
+        match self {
+            Self::Moving => proto::Picture::Moving(TimeDelta::from_secs_f64(seconds)),
+            Self::Still => proto::Picture::Still,
+            Self::NeedsTap => proto::Picture::NeedsTap,
+            Self::Undecodable => proto::Picture::Undecodable,
+        }
+    }
+}

@@ -1,0 +1,27 @@
+// What is on the screen, as the broadcaster's dashboard is told it.
+
+import { Picture } from "../core/core.js";
+
+export { Picture };
+
+/** Looks at a video element, and says whether its picture has changed since the last look. */
+export class PictureWatch {
+  #video;
+  #last = {};
+
+  constructor(video) {
+    this.#video = video;
+  }
+
+  look() {
+    const video = this.#video;
+    const { totalVideoFrames, droppedVideoFrames } = video.getVideoPlaybackQuality();
+    const now = { frames: totalVideoFrames - droppedVideoFrames, time: video.currentTime };
+    const [last] = [this.#last, (this.#last = now)];
+    if (video.readyState < video.HAVE_CURRENT_DATA || video.paused) return Picture.Still;
+    // The clock runs on with the sound when frames stop, but a hidden page decodes no frames.
+    const showsFrames = !document.hidden && video.videoWidth > 0;
+    const hasMoved = now.time !== last.time && (now.frames !== last.frames || !showsFrames);
+    return hasMoved ? Picture.Moving : Picture.Still;
+  }
+}
