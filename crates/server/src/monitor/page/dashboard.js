@@ -63,7 +63,6 @@ function drawTable(id, columns, items = []) {
   const rows = items.map((it, nth) => row("td", cells(it, nth)));
   const table = byId(id).querySelector("table");
   table.replaceChildren(row("th", Object.keys(columns)), ...rows);
-  byId(id).hidden = rows.length === 0;
 }
 
 function reasons({ screens, sampled_viewers }) {
@@ -93,6 +92,7 @@ function draw() {
   byId("panels").classList.toggle("stale", lost);
   drawTable("reasons", reasonColumns, latest && reasons(latest));
   drawTable("groups", groupColumns, latest?.screens?.groups);
+  byId("renditions").hidden = !latest?.renditions;
   drawTable("renditions", renditionColumns, latest?.renditions);
   if (latest) {
     const view = currentView();
@@ -135,6 +135,7 @@ for (const { id, title } of panels) {
   };
   byId("panels").append(section);
 }
+byId("picture-age").after(byId("reasons"), byId("groups"));
 byId("unlock").onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.token = byId("token").value;

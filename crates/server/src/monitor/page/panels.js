@@ -187,7 +187,7 @@ export const panels = [
     isShown: (it) => "edge_budget_bytes_per_second" in it,
     aside: (it) =>
       `to ${several(it.edge_viewers, "viewer")}` +
-      (it.offload_ratio === null ? "" : `; the swarm carries ${percent(it.offload_ratio)}`),
+      (it.offload_ratio === null ? "" : `; ${percent(it.offload_ratio)} offload`),
     lines: [
       { name: "Drawn", colour: "blue", read: (it) => bits(it.edge_bytes_per_second) },
       { name: "No path", colour: "violet", read: (it) => bits(it.edge_no_path_bytes_per_second) },
