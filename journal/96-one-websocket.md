@@ -57,3 +57,22 @@ When some were held up, the others' few dimensions flooded the swarm and used up
 | Both, and a generation's first packets are held twice as long | 0.918 | 0.9998 | 8% |
 
 The rule about vacancies stays, though it was not the cure: before it, a slot went to whoever called first, measured or not.
+
+## It is put off, not cured
+
+That table is of a shorter storm, and weak tabs then kept back 7% of their uplink, where now they keep 14%. The whole of `tabs.toml` still fails:
+
+| | Seed | `served` | `on_time` | Median join | `wire_cost` |
+|---|---|---|---|---|---|
+| As shipped | 2 | 0.52 | 0.81 | 13.6 s | 2.07 |
+| As shipped | 3 | 0.65 | 0.89 | 15.6 s | 1.83 |
+| First packets held twice as long | 1 | 0.58 | 0.78 | | |
+| That, later repairs, and a larger reserve at the origin | 1 | 0.39 | 0.55 | | |
+
+On seed 3, `on_time` stays above 0.998 until about 4,800 tabs play, while a generation's median time to be ready climbs from 1.25 to 2.95 s.
+Then the swarm collapses, again and again. Those already watching suffer, which breaks the third promise.
+
+With the origin's HTTPS for nothing, that time stays near 1.2 s at 6,000 tabs. So we think the cause is thin seeding: the deeper a swarm
+that hangs on a dozen children, the more of its packets are dependent. A tab's wire cost of 1.43 leaves no margin for them.
+Left to try: a first contact without TLS, a lighter tab, and better mixing below the origin's children.
+The quick way to see it is 1,400 tabs on an origin of 8.5 Mbit/s. `final-tabs.toml` has not been run.
