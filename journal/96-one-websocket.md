@@ -64,6 +64,7 @@ That table is of a shorter storm, and weak tabs then kept back 7% of their uplin
 
 | | Seed | `served` | `on_time` | Median join | `wire_cost` |
 |---|---|---|---|---|---|
+| As shipped | 1 | 0.71 | 0.90 | 10.0 s | 1.85 |
 | As shipped | 2 | 0.52 | 0.81 | 13.6 s | 2.07 |
 | As shipped | 3 | 0.65 | 0.89 | 15.6 s | 1.83 |
 | First packets held twice as long | 1 | 0.58 | 0.78 | | |
