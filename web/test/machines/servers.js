@@ -31,7 +31,7 @@ export const Edge = {
     const tls = `listen 443 ssl http2; listen [::]:443 ssl http2;
       ssl_certificate ${pem}; ssl_certificate_key ${pem};`;
     const settings = folder.text("edge-nginx.conf").replace("listen 443;", tls);
-    const nginx = await Nginx.start(server, settings);
+    const nginx = await Nginx.start(server, settings, "auto");
     let isDown = false;
     return {
       start: () => isDown && nginx.resume(),

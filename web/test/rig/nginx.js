@@ -7,13 +7,14 @@ import { scratchFolder } from "./broadcast.js";
 
 export class Nginx {
   /** `config` goes in the `http` block. Its files are kept in a scratch folder, and not under /var. */
-  static async start(host, config) {
+  static async start(host, config, workers = 1) {
     const nginx = Object.assign(new Nginx(), { host, folder: scratchFolder(host.network) });
     const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     writeFileSync(
       `${nginx.folder}/nginx.conf`,
       `daemon off; user root root; pid nginx.pid; error_log error.log;
-       events {}
+       worker_processes ${workers}; worker_rlimit_nofile 16384;
+       events { worker_connections 8192; }
        http {
          access_log off;
          ${temporary.map((kind) => `${kind}_temp_path ${kind};`).join(" ")}
