@@ -49,3 +49,6 @@ Any skip of over 2 s could do this. Since the mend, the longest freeze in ten ru
 With keyframes 2 s apart, the worst case has the picture moving again a little over 3 s after the loss. Shorter keyframe intervals mend both.
 
 **Not covered.** An origin that viewers cannot reach, but its partner can, goes on saying that it is broadcasting.
+
+**Real machines found that the standby went first** when both origins were started before the encoder. Its patience had run out while neither had any input.
+It now counts from when its own input began, which also keeps the origin in its place when an encoder comes back to both.

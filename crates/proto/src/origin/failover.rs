@@ -35,6 +35,8 @@ pub(super) struct Failover {
     partner_active: Instant,
     /// It was alive but passive at this time or later.
     partner_passive: Instant,
+    /// When we last had no input. The partner may have had none either.
+    lacked_input: Instant,
     /// Heartbeats have shown it broadcasting since we became passive. Otherwise we go by our children.
     hears_partner: bool,
     /// The highest epoch that we have heard of.
@@ -61,6 +63,7 @@ impl Failover {
             heard: Instant::LONG_AGO,
             partner_active: now,
             partner_passive: Instant::LONG_AGO,
+            lacked_input: Instant::LONG_AGO,
             hears_partner: false,
             highest: Epoch::default(),
         }
@@ -89,6 +92,9 @@ impl Failover {
             return None;
         }
         self.next_heartbeat = now + self.params.heartbeat_interval;
+        if !has_input {
+            self.lacked_input = now;
+        }
         let (is_active, stamp, echo) =
             (self.is_active && has_input, self.stamp(now), self.partner_stamp);
         let heartbeat = Heartbeat { epoch, is_active, stamp, echo, mac: [0; 16] };
@@ -144,7 +150,7 @@ impl Failover {
             (true, true) => self.params.timeout * 8,
             (false, _) => self.params.timeout,
         };
-        let is_due = !self.is_active && now - self.partner_active > patience;
+        let is_due = !self.is_active && now - self.partner_active.max(self.lacked_input) > patience;
         (is_due && (self.hears_partner || !children_advance)).then_some(self.partner_active)
     }
 }

@@ -118,6 +118,25 @@ fn an_origin_whose_encoder_stops_is_replaced() {
 }
 
 #[test]
+fn the_origin_goes_first_when_the_encoder_comes_late_or_comes_back() {
+    let set_camera_off = |swarm: &mut Swarm, at, is_off| {
+        let Program::Origin(_, studio) = &mut swarm.host(at).program else { unreachable!() };
+        studio.camera_off = is_off;
+    };
+    let mut swarm = Swarm::default();
+    swarm.has_standby = true;
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK);
+    swarm.start_origin(STANDBY, None, WALL_CLOCK);
+    for _ in 0..2 {
+        [ORIGIN, STANDBY].into_iter().for_each(|at| set_camera_off(&mut swarm, at, true));
+        swarm.run(TimeDelta::secs(20));
+        [ORIGIN, STANDBY].into_iter().for_each(|at| set_camera_off(&mut swarm, at, false));
+        swarm.gather(2);
+        assert_all_follow(&swarm, ORIGIN);
+    }
+}
+
+#[test]
 fn an_origin_that_returns_with_an_empty_disk_and_any_clock_stays_passive() {
     for wall_clock in [WALL_CLOCK - 3_600, WALL_CLOCK + 3_600] {
         let mut swarm = pair();
