@@ -4,6 +4,7 @@
 
 import { execFile } from "node:child_process";
 import { once } from "node:events";
+import { constants, setPriority } from "node:os";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import { Host } from "../rig/network.js";
@@ -71,6 +72,11 @@ export class Backbone {
     const flags = [...folder.setup, ...tunnelFlags, "--namespace", `/proc/${namespace.pid}/ns/net`];
     const stdio = ["ignore", "pipe", "inherit"];
     const tunnel = processes.spawn(LAB, ["tunnel", ...flags], { stdio });
+    try {
+      setPriority(tunnel.pid, constants.priority.PRIORITY_HIGH);
+    } catch {
+      // Only root may put the network ahead of the viewers. The report counts late packets.
+    }
     const lines = createInterface(tunnel.stdout).on("line", (line) => onCounters(JSON.parse(line)));
     await Promise.race([once(lines, "line"), once(tunnel, "exit")]);
     // Even a packet between two of this machine's hosts goes by way of the tunnel.

@@ -85,6 +85,6 @@ function describeRun(plan, { machine, ready = [], finished = [], change = [], er
 function simulate(folder) {
   const path = folder.path("forecast.json");
   if (!existsSync(path)) spawnSync(LAB, ["sim", folder.path("scenario.toml"), "--report", path]);
-  const { series, ...figures } = JSON.parse(folder.text("forecast.json"));
-  return figures;
+  const { diagnosis, ...figures } = JSON.parse(folder.text("forecast.json"));
+  return { ...figures, unserved: diagnosis };
 }
