@@ -81,7 +81,7 @@ minimum-rust:
 .PHONY: browser-rig browser-test
 browser-rig: web
 	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces nginx
-	@$(CARGO) build --locked --package swarmcast
+	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 
 browser-test: browser-rig
 	@scripts/setup.sh firefox players prometheus routers
@@ -92,6 +92,12 @@ browser-test: browser-rig
 crowd: browser-rig
 	$(SEALED) node web/test/crowd.js
 	$(SEALED) node web/test/crowd.js 6
+
+# One tab meets three hours' worth of peers, in about ten minutes.
+.PHONY: match
+match: browser-rig
+	@scripts/setup.sh routers
+	$(SEALED) node web/test/match.js
 
 # make compare [ROUNDS=3] [DURATION=75] [VIEWERS=16]: the same crowd, against p2p-media-loader.
 compare: browser-rig
