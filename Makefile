@@ -71,7 +71,7 @@ dist-test:
 advisories:
 	@scripts/setup.sh licences web
 	$(CARGO) deny --locked check advisories
-	cd web && npm audit --omit=dev
+	cd web && npm audit
 
 MINIMUM_RUST := $(shell sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 minimum-rust:

@@ -1,22 +1,30 @@
 #!/usr/bin/env bash
-# Builds the player into web/dist. `scripts/setup.sh web` installs what it needs.
+# Builds the player into web/dist, and its ES modules into web/lib.
+# `scripts/setup.sh web` installs what it needs.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/rust-path.sh
 
 target=wasm32-unknown-unknown
-build=(build --locked --profile wasm --target "$target" --package swarmcast-web)
-flags="-C target-feature=+simd128"
-if [[ -d $(rustc --print target-libdir --target "$target") ]]; then
-    RUSTFLAGS=$flags cargo "${build[@]}"
-else
-    # Debian's Rust has no such target either, but it has the sources to build one from.
-    linker=$(compgen -c wasm-ld | sort -V | tail -1)
-    PATH=/usr/bin:$PATH RUSTC=/usr/bin/rustc RUSTC_BOOTSTRAP=1 RUSTFLAGS="$flags -C linker=$linker" \
-        /usr/bin/cargo "${build[@]}" -Zbuild-std=std,panic_abort
-fi
-cargo run --quiet --locked --package swarmcast-web --example bindgen -- \
-    "${CARGO_TARGET_DIR:-target}/$target/wasm/swarmcast_web.wasm" web/core
+
+# core PROFILE FLAGS FOLDER
+core() {
+    local build=(build --locked --profile "$1" --target "$target" --package swarmcast-web)
+    if [[ -d $(rustc --print target-libdir --target "$target") ]]; then
+        RUSTFLAGS=$2 cargo "${build[@]}"
+    else
+        # Debian's Rust has no such target either, but it has the sources to build one from.
+        linker=$(compgen -c wasm-ld | sort -V | tail -1)
+        PATH=/usr/bin:$PATH RUSTC=/usr/bin/rustc RUSTC_BOOTSTRAP=1 RUSTFLAGS="$2 -C linker=$linker" \
+            /usr/bin/cargo "${build[@]}" -Zbuild-std=std,panic_abort
+    fi
+    cargo run --quiet --locked --package swarmcast-web --example bindgen -- \
+        "${CARGO_TARGET_DIR:-target}/$target/$1/swarmcast_web.wasm" "$3"
+}
+core wasm "-C target-feature=+simd128" web/core
+core wasm-portable "" web/core/portable
+# One copy of the JavaScript glue serves both.
+cmp web/core/core.js web/core/portable/core.js
 
 cd web
 [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --no-audit --no-fund

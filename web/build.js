@@ -1,26 +1,50 @@
-// Bundles the player into dist/, and fails if a viewer would have to download too much.
+// Bundles the player: into dist/ for a script tag, and into lib/ as ES modules. It fails if a viewer
+// would have to download too much.
 
-import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { gzipSync } from "node:zlib";
 import { build } from "esbuild";
 import { notices } from "./notices.js";
 
 const MOST_GZIPPED_BYTES = 400_000;
 
-await build({
-  entryPoints: ["src/element.js"],
-  outfile: "dist/swarmcast.js",
+const { version } = JSON.parse(readFileSync("package.json"));
+if (!readFileSync("../Cargo.toml", "utf8").includes(`\nversion = "${version}"`)) {
+  throw new Error("package.json and Cargo.toml must have the same version");
+}
+
+const common = {
   bundle: true,
-  minify: true,
   target: "es2022",
-  loader: { ".css": "text", ".html": "text" },
+  loader: { ".css": "text", ".html": "text", ".wasm": "binary", ".gz": "binary" },
   banner: {
     js: "/*! Swarmcast (MIT or Apache-2.0), with mpegts.js (Apache-2.0) and others: see notices.txt */",
   },
-  // The glue's fallback address for the module, which we never use.
-  define: { "import.meta.url": '""' },
+};
+// Its fallback address for the core is never used, but a site's bundler would look for the file.
+const glue = readFileSync("core/core.js", "utf8");
+writeFileSync("core/core.js", glue.replace(/new URL\(.*import\.meta\.url\)/, "undefined"));
+
+await build({
+  ...common,
+  entryPoints: ["src/script.js"],
+  outfile: "dist/swarmcast.js",
+  minify: true,
+  conditions: ["script-tag"],
 });
+writeFileSync("core/core_bg.wasm.gz", gzipSync(readFileSync("core/core_bg.wasm"), { level: 9 }));
+rmSync("lib", { recursive: true, force: true });
+await build({
+  ...common,
+  entryPoints: ["src/index.js", "src/element.js"],
+  outdir: "lib",
+  format: "esm",
+  splitting: true,
+});
+for (const name of ["index.d.ts", "element.d.ts"]) copyFileSync(`src/${name}`, `lib/${name}`);
+for (const name of ["LICENSE-MIT", "LICENSE-APACHE"]) copyFileSync(`../${name}`, `lib/${name}`);
 copyFileSync("core/core_bg.wasm", "dist/swarmcast.wasm");
+copyFileSync("core/portable/core_bg.wasm", "dist/swarmcast-portable.wasm");
 copyFileSync("index.html", "dist/index.html");
 writeFileSync("dist/notices.txt", notices());
 

@@ -19,7 +19,9 @@ function crateFolders() {
     .map((it) => dirname(it.manifest_path));
 }
 
-const npmFolders = () => lines("npm", ["ls", "--omit=dev", "--all", "--parseable"]).slice(1);
+/** The packages that are bundled. Whoever installs ours needs no other. */
+const BUNDLED = '[name="mpegts.js"], [name="mpegts.js"] *';
+const npmFolders = () => JSON.parse(lines("npm", ["query", BUNDLED]).join("")).map((it) => it.path);
 
 /** Each licence's text once, under the packages that it covers. */
 export function notices() {

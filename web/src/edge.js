@@ -3,18 +3,20 @@
 const FAILED = [0, new Uint8Array()];
 
 /** Opens a connection to the link's edge, if it has one, while the origin is being asked for a lease. */
-export function preconnectEdge(link) {
+export function preconnectEdge(link, signal) {
   const [, href] = /[?&]edge=(https?:[^&]+)/.exec(link) ?? [];
   if (!href) return;
   const hint = { rel: "preconnect", href, crossOrigin: "anonymous" };
   const element = document.head.appendChild(Object.assign(document.createElement("link"), hint));
-  setTimeout(() => element.remove(), 3000);
+  signal.addEventListener("abort", () => element.remove());
 }
 
 /** Resolves to the status and the body. The status is 0 if it failed, or took or brought too much. */
-export async function fetchObject(url, range, mostBytes, timeoutMs) {
+export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
   const aborter = new AbortController();
-  const timer = setTimeout(() => aborter.abort(), timeoutMs);
+  const abort = () => aborter.abort();
+  const timer = setTimeout(abort, timeoutMs);
+  signal.addEventListener("abort", abort);
   try {
     // The browser's own cache would keep a corrupt copy, and write the whole stream to disk.
     const response = await fetch(url, {
@@ -33,9 +35,10 @@ export async function fetchObject(url, range, mostBytes, timeoutMs) {
       length += value.length;
     }
   } catch {
-    aborter.abort();
+    abort();
     return FAILED;
   } finally {
     clearTimeout(timer);
+    signal.removeEventListener("abort", abort);
   }
 }

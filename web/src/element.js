@@ -1,65 +1,92 @@
-// <swarmcast-player link="swarmcast://…">, which docs/browser.md describes.
+// <swarmcast-player link="swarmcast://…">: the library with controls. docs/browser.md describes it.
 
-import { Session } from "./session.js";
+import { Swarmcast } from "./index.js";
+import { QualityMenu } from "./quality.js";
+import { Sharing } from "./sharing.js";
+import { describeSharing } from "./strings.js";
 import { View } from "./view.js";
 
 const ATTRIBUTES = ["link", "ticket", "stun", "key-system", "license-url"];
 
-class SwarmcastPlayer extends HTMLElement {
+// A server has no elements.
+export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
   static observedAttributes = ATTRIBUTES;
 
   #view = new View(this.attachShadow({ mode: "open" }));
-  #session;
+  #player;
   #viewing;
-  #shown = [];
+
+  /** The library's player, while the element is in a document. */
+  get player() {
+    return this.#player;
+  }
 
   /** The name of what is shown, such as "queued" or "live". */
   get state() {
-    return this.#shown[0];
+    return this.#player?.state;
   }
 
   get stats() {
-    return this.#session?.stats;
+    return this.#player?.stats;
   }
 
   connectedCallback() {
-    this.#viewing?.abort();
-    this.#viewing = new AbortController();
-    this.#view.video.muted = this.hasAttribute("muted");
-    const announce = (state, detail) => this.#show(state, detail);
-    this.#session = new Session(this.#view, this.#options(), announce, this.#viewing.signal);
-  }
-
-  disconnectedCallback() {
-    this.#viewing.abort();
-    this.#viewing = undefined;
-  }
-
-  attributeChangedCallback(_, before, after) {
-    if (this.#viewing && before !== after) this.connectedCallback();
-  }
-
-  #options() {
+    this.disconnectedCallback();
+    const [view, { signal }] = [this.#view, (this.#viewing = new AbortController())];
     const [link, ticket, stun, keySystem, licenseUrl] = ATTRIBUTES.map((it) =>
       this.getAttribute(it)?.trim(),
     );
-    const suffix = ticket ? `${link?.includes("?") ? "&" : "?"}ticket=${ticket}` : "";
-    return {
-      link: (link ?? "") + suffix,
+    const player = (this.#player = new Swarmcast({
+      ticket,
       stun: stun ? stun.split(/[\s,]+/) : undefined,
       keySystem,
       licenseUrl,
-    };
+      // The menu sees to that, and lets the viewer overrule it.
+      uploadOnMetered: true,
+    }));
+    this.#connectMenus(player, signal);
+    player.on("reset", () => view.keepLastFrame());
+    player.on("stalechange", ({ isStale }) => view.showStale(isStale));
+    player.on("statechange", (change) => {
+      view.showState(change);
+      this.dispatchEvent(new CustomEvent("statechange", { detail: change.state }));
+    });
+    view.part(".start").addEventListener("click", () => player.play(), { signal });
+    view.video.muted = this.hasAttribute("muted");
+    player.attachMedia(view.video);
+    player.loadSource(link ?? "");
+    // The browser may pause it, and there is no button to go on with.
+    view.video.addEventListener("pause", () => player.play(), { signal });
   }
 
-  #show(state, detail) {
-    if (state === this.#shown[0] && detail === this.#shown[1]) return;
-    this.#shown = [state, detail];
-    this.#view.showState(state, detail);
-    this.dispatchEvent(new CustomEvent("statechange", { detail: state }));
+  disconnectedCallback() {
+    this.#viewing?.abort();
+    this.#player?.destroy();
+    this.#player = undefined;
+  }
+
+  attributeChangedCallback(_, before, after) {
+    if (this.#player && before !== after) this.connectedCallback();
+  }
+
+  #connectMenus(player, signal) {
+    const show = () => {
+      const { children, uploadRate, canUpload } = player.stats ?? {};
+      this.#view.showSharing(canUpload ? describeSharing(sharing, children, uploadRate) : "");
+      quality.show(player.levels, player.currentLevel);
+    };
+    const apply = () => {
+      [player.maxUpload, player.pinnedLevel] = [sharing.limit, quality.pinned];
+      show();
+    };
+    const sharing = new Sharing(this.#view.part(".sharing select"), apply, signal);
+    const quality = new QualityMenu(this.#view.part(".quality"), apply, signal);
+    player.on("stats", show);
+    player.on("statechange", show);
+    apply();
   }
 }
 
-if (!customElements.get("swarmcast-player")) {
+if (globalThis.customElements && !customElements.get("swarmcast-player")) {
   customElements.define("swarmcast-player", SwarmcastPlayer);
 }

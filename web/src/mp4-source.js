@@ -1,7 +1,7 @@
 // Feeds a video element CMAF chunks, straight through Media Source Extensions.
 
-/** An iPhone has only the managed kind. */
-const Source = globalThis.MediaSource ?? globalThis.ManagedMediaSource;
+import { mediaSourceClass } from "./media-source.js";
+
 /** Once this much has been shown and is still held, the older half goes. In seconds. */
 const MAX_BEHIND_S = 30;
 /** A tab that has never been seen may not open its source, and chunks must not pile up there. */
@@ -22,7 +22,7 @@ export class Mp4Source {
   /** `init` has `bytes` and a `type`. `onError(isUnsupported)` is called if it can go no further. */
   constructor(video, init, onError) {
     [this.#video, this.#onError, this.#type] = [video, onError, init.type];
-    const source = new Source();
+    const source = new (mediaSourceClass())();
     const open = () => {
       try {
         this.#buffer = source.addSourceBuffer(init.type);
@@ -56,8 +56,7 @@ export class Mp4Source {
    * A browser that meets a gap in the sound drops the picture up to the next keyframe, even if it has
    * just had one. So at a keyframe that `isSplice`, it is first made to forget where both had got to.
    */
-  append(chunk, offset, isSplice) {
-    const bytes = chunk.slice();
+  append(bytes, offset, isSplice) {
     this.#enqueue((buffer) => {
       if (isSplice) buffer.abort();
       if (buffer.timestampOffset !== offset) buffer.timestampOffset = offset;

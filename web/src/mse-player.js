@@ -2,10 +2,9 @@
 
 import { isStale, steer } from "./catch-up.js";
 import { DiscontinuityDetector } from "./discontinuity.js";
+import { prepare } from "./media-source.js";
 import { Mp4Source } from "./mp4-source.js";
 import { TsSource } from "./ts-source.js";
-
-export { canPlay } from "./ts-source.js";
 
 /** The least in hand is taken over this many steps, which come this often: about three seconds. */
 const MEMORY = 30;
@@ -15,8 +14,8 @@ const seconds = () => performance.now() / 1000;
 
 export class MsePlayer {
   #video;
-  #still;
   #listener;
+  #signal;
   #source;
   /** The source can go no further, and another is made at the next keyframe. */
   #broken = true;
@@ -26,12 +25,17 @@ export class MsePlayer {
   #bufferLevels = [];
   /** When the newest generation, and the frame on screen, left the origin. In seconds. */
   #ingestTime = {};
+  /** The viewer has paused it, or has yet to start it. */
+  isPaused;
 
-  /** `still` is a canvas over the video. `listener` has `needsTap()` and `undecodable()`. */
-  constructor(video, still, listener, signal) {
-    [this.#video, this.#still, this.#listener] = [video, still, listener];
+  /** `listener` has `needsTap()`, `undecodable()`, `stale(isStale)` and `reset()`. */
+  constructor(video, listener, signal) {
+    [this.#video, this.#listener, this.#signal] = [video, listener, signal];
+    prepare(video, signal);
+    this.isPaused = video.paused && !video.autoplay;
+    video.addEventListener("pause", () => (this.isPaused = video.paused), { signal });
+    video.addEventListener("play", () => this.#onPlay(), { signal });
     video.addEventListener("loadedmetadata", () => this.#step(), { signal });
-    video.addEventListener("loadeddata", () => (still.hidden = true), { signal });
     video.addEventListener("error", () => this.#onError(false), { signal });
     const stepper = setInterval(() => this.#step(), STEP_MS);
     signal.addEventListener("abort", () => {
@@ -58,8 +62,8 @@ export class MsePlayer {
   }
 
   appendInit(bytes, type) {
-    this.#init = { bytes: bytes.slice(), type };
-    this.#broken ||= !this.#source.accepts?.(this.#init);
+    this.#init = { bytes, type };
+    this.#broken ||= !this.#source?.accepts?.(this.#init);
     if (!this.#broken) this.#source.appendInit(this.#init);
   }
 
@@ -81,17 +85,27 @@ export class MsePlayer {
     this.#discontinuities = new DiscontinuityDetector();
   }
 
-  /** While a new source starts, the last frame stays up. */
   #append(keyframe, createSource, ...media) {
-    if (this.#broken && !keyframe) return;
+    // A live picture has nowhere to wait, so after a long pause it starts afresh.
+    this.#broken ||= this.isPaused && isStale(this.delay);
+    if (this.#broken && (!keyframe || (this.isPaused && this.#source))) return;
+    if (this.#broken && !this.#signal.aborted) this.#listener.reset();
+    if (this.#signal.aborted) return;
     if (this.#broken) {
       this.#stop();
       [this.#broken, this.#bufferLevels] = [false, []];
       this.#source = createSource((isUnsupported) => this.#onError(isUnsupported));
-      this.resume();
+      if (!this.isPaused) this.resume();
     }
     this.#source.append(...media);
     this.#hasAppended = true;
+  }
+
+  #onPlay() {
+    this.isPaused = false;
+    // What is left from before a long pause is too old to play.
+    if (this.#broken && isStale(this.delay)) this.#video.currentTime += this.bufferLevel;
+    else this.#step();
   }
 
   #onError(isUnsupported) {
@@ -100,13 +114,8 @@ export class MsePlayer {
   }
 
   #stop() {
-    const [video, still] = [this.#video, this.#still];
-    if (video.readyState >= video.HAVE_CURRENT_DATA && video.videoWidth > 0) {
-      Object.assign(still, { width: video.videoWidth, height: video.videoHeight, hidden: false });
-      still.getContext("2d").drawImage(video, 0, 0);
-    }
     this.#source?.close();
-    this.#source = undefined;
+    [this.#source, this.#broken] = [undefined, true];
   }
 
   #step() {
@@ -123,19 +132,18 @@ export class MsePlayer {
       this.#ingestTime.shown = this.#ingestTime.newest - bufferLevel;
       this.#bufferLevels = [bufferLevel, ...this.#bufferLevels.slice(0, MEMORY)];
       const { jump, rate } = steer(this.delay, bufferLevel, Math.min(...this.#bufferLevels));
-      if (jump > 0) {
+      if (jump > 0 && !this.isPaused) {
         video.currentTime += jump;
         [this.#ingestTime.shown, this.#bufferLevels] = [this.#ingestTime.shown + jump, []];
       }
       if (video.playbackRate !== rate) video.playbackRate = rate;
-      // The browser may pause it, and a live picture has nowhere to wait.
-      if (video.paused && !this.#broken) this.resume();
     }
-    video.parentElement.classList.toggle("stale", isStale(this.delay));
+    this.#listener.stale(isStale(this.delay));
   }
 
   /** Plays with sound if the browser allows, or else without. */
   async resume() {
+    this.isPaused = false;
     try {
       await this.#video.play();
     } catch ({ name }) {

@@ -1,6 +1,6 @@
 // The menu with which a viewer pins a rendition.
 
-const describe = (kbps) => `${(kbps / 1000).toFixed(1)} Mbit/s`;
+const describe = (bitrate) => `${(bitrate / 1e6).toFixed(1)} Mbit/s`;
 
 /** Keeps a `<select>`, whose values are "auto" or a rendition's id, and calls `changed` when it does. */
 export class QualityMenu {
@@ -18,15 +18,15 @@ export class QualityMenu {
     return this.#select.value === "auto" ? undefined : Number(this.#select.value);
   }
 
-  /** `renditions` have an `id` and `kbps`, highest first. With fewer than two there is no menu. */
-  show(renditions, playing) {
+  /** `renditions` have an `id` and `bitrate`, highest first. With fewer than two there is no menu. */
+  show(renditions, current) {
     const select = this.#select;
     select.hidden = renditions.length < 2;
     // It is left alone while it is open.
     if (select.matches(":focus") && select.length === 1 + renditions.length) return;
-    const [pinned, current] = [this.pinned, renditions.find(({ id }) => id === playing)];
-    const auto = current && pinned === undefined ? `Auto (${describe(current.kbps)})` : "Auto";
-    const options = renditions.map(({ id, kbps }) => new Option(describe(kbps), id));
+    const { pinned } = this;
+    const auto = current && pinned === undefined ? `Auto (${describe(current.bitrate)})` : "Auto";
+    const options = renditions.map(({ id, bitrate }) => new Option(describe(bitrate), id));
     select.replaceChildren(new Option(auto, "auto"), ...options);
     if (pinned === undefined) return;
     // A rendition that has stopped is still wanted when it returns.

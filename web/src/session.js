@@ -2,14 +2,15 @@
 
 import { isStale } from "./catch-up.js";
 import { Keys } from "./eme.js";
-import { MsePlayer, canPlay } from "./mse-player.js";
+import { canPlay } from "./media-source.js";
+import { MsePlayer } from "./mse-player.js";
 import { Picture, PictureWatch } from "./picture.js";
-import { QualityMenu } from "./quality.js";
-import { Sharing } from "./sharing.js";
-import { BadLink, Swarm } from "./swarm.js";
-import { describeSharing } from "./strings.js";
+import { BadLink, Swarm, hasWebRtc } from "./swarm.js";
+import { loadTransmuxer } from "./ts-source.js";
 
-const REFRESH_MS = 500;
+/** The upload rate is taken over this many refreshes. */
+const RATE_SAMPLES = 5;
+const NO_STATS = { received: 0, fetched: 0, forwarded: 0, parents: 0, children: 0 };
 const LOOK_MS = 100;
 /** A player that cannot decode stays in the swarm for this long, so that the broadcaster hears of it. */
 const LAST_REPORT_MS = 3000;
@@ -17,14 +18,13 @@ const LAST_REPORT_MS = 3000;
 const PATIENCE_MS = { picture: 2500, tracker: 6000, peer: 15000 };
 
 export class Session {
-  #view;
-  #announce;
+  #video;
+  #listener;
   #membership = new AbortController();
   #swarm;
   #player;
   #keys;
-  #quality;
-  #sharing;
+  #settings = {};
   #began = performance.now();
   /** What the core last said, and when. */
   #standing = { state: "connecting", since: this.#began };
@@ -33,41 +33,74 @@ export class Session {
   #moved;
   #forwarded = [];
   #generations = { played: 0, skipped: 0 };
+  /** The totals outlast the membership. */
+  #lastStats = NO_STATS;
+  #ending;
 
-  /** Runs until `signal` aborts. `announce(state, detail)` may be called with no change. */
-  constructor(view, options, announce, signal) {
-    [this.#view, this.#announce] = [view, announce];
+  /**
+   * Runs until `signal` aborts. `listener` has `state(state, detail)` and `stale(isStale)`, which may
+   * be called with no change, and `reset()`.
+   */
+  constructor(video, options, listener, signal) {
+    [this.#video, this.#listener] = [video, listener];
     const playerListener = {
+      ...listener,
       needsTap: () => (this.#needsTap = true),
       undecodable: () => this.#finish("no-video"),
     };
-    this.#player = new MsePlayer(view.video, view.part("canvas"), playerListener, signal);
-    this.#keys = new Keys(view.video, options, () => this.#finish("no-key"), signal);
-    this.#sharing = new Sharing(view.part(".sharing select"), () => this.#applyLimit(), signal);
-    const pin = () => this.#swarm && (this.#swarm.pinned = this.#quality.pinned);
-    this.#quality = new QualityMenu(view.part(".quality"), pin, signal);
-    view.part(".start").addEventListener("click", () => this.#player.resume(), { signal });
+    this.#player = new MsePlayer(video, playerListener, signal);
+    this.#keys = new Keys(video, options, () => this.#finish("no-key"), signal);
     for (const event of ["loadeddata", "timeupdate"]) {
-      view.video.addEventListener(event, () => this.#notePicture(), { signal });
+      video.addEventListener(event, () => this.#notePicture(), { signal });
     }
-    const refresher = setInterval(() => this.#refresh(), REFRESH_MS);
-    const watch = new PictureWatch(view.video);
+    const watch = new PictureWatch(video);
     const watcher = setInterval(() => this.#reportPicture(watch.look()), LOOK_MS);
     signal.addEventListener("abort", () => {
-      [refresher, watcher].forEach(clearInterval);
+      clearTimeout(this.#ending);
+      clearInterval(watcher);
       this.#isFinished = true;
       this.#membership.abort();
     });
-    this.#refresh();
-    this.#join(options);
+    // By then it has been configured, or a framework that was only rehearsing has dropped it.
+    queueMicrotask(() => signal.aborted || this.#join(options));
   }
 
   get stats() {
-    return { ...this.#swarm?.stats, ...this.#generations, delay: this.#player.delay };
+    const [latest, earliest] = [this.#forwarded[0], this.#forwarded.at(-1)];
+    const uploadRate = (8000 * (latest?.bytes - earliest?.bytes)) / (latest?.at - earliest?.at);
+    return {
+      ...(this.#swarm?.stats ?? { ...this.#lastStats, parents: 0, children: 0 }),
+      ...this.#generations,
+      uploadRate: uploadRate > 0 ? uploadRate : 0,
+      canUpload: hasWebRtc() && !this.#isFinished,
+      delay: this.#player.delay,
+      buffered: this.#player.bufferLevel,
+    };
+  }
+
+  get levels() {
+    return this.#swarm?.renditions ?? [];
+  }
+
+  /** `settings` has `maxUpload` and `pinned`. */
+  configure(settings) {
+    this.#settings = settings;
+    if (this.#swarm) Object.assign(this.#swarm, settings);
+  }
+
+  play() {
+    return this.#player.resume();
+  }
+
+  /** Is called about twice a second. */
+  refresh() {
+    this.#lastStats = this.#swarm?.stats ?? this.#lastStats;
+    const sample = { at: performance.now(), bytes: this.#lastStats.forwarded };
+    this.#forwarded = [sample, ...this.#forwarded].slice(0, RATE_SAMPLES);
+    this.#showState();
   }
 
   async #join(options) {
-    if (typeof RTCPeerConnection !== "function") return this.#finish("no-webrtc");
     if (!canPlay()) return this.#finish("no-video");
     const listener = {
       appendTs: (...media) => this.#player.appendTs(...media),
@@ -84,20 +117,15 @@ export class Session {
         this.#generations.skipped += generations;
         this.#player.skip();
       },
-      setState: (state, detail) => queueMicrotask(() => this.#onState(state, detail)),
+      setState: (state, detail) => this.#onState(state, detail),
     };
     const { signal } = this.#membership;
     try {
-      const maxUpload = this.#sharing.limit;
-      this.#swarm = await Swarm.join({
-        ...options,
-        asked: this.#began,
-        maxUpload,
-        listener,
-        signal,
-      });
+      const { maxUpload } = this.#settings;
+      const details = { ...options, asked: this.#began, maxUpload, listener, signal };
+      this.#swarm = await Swarm.join(details, loadTransmuxer());
       this.#reportPicture(Picture.Still);
-      this.#applyLimit();
+      this.configure(this.#settings);
     } catch (error) {
       if (error instanceof BadLink) this.#finish("bad-link", error.message);
       else if (!signal.aborted) this.#finish("no-core");
@@ -107,8 +135,10 @@ export class Session {
   #onState(state, detail) {
     if (/^(ticket|version)-/.test(state)) return this.#finish(state);
     // The end of a broadcast is still to be shown when the core has finished with it.
-    if (state === "ended")
-      return setTimeout(() => this.#finish(state), 1000 * this.#player.bufferLevel);
+    if (state === "ended") {
+      this.#ending = setTimeout(() => this.#finish(state), 1000 * this.#player.bufferLevel);
+      return;
+    }
     this.#standing = { state, detail, since: performance.now() };
     this.#showState();
   }
@@ -118,50 +148,31 @@ export class Session {
     if (this.#isFinished) return;
     this.#isFinished = true;
     const isUndecodable = this.#swarm && (state === "no-video" || state === "no-key");
-    if (isUndecodable) setTimeout(() => this.#membership.abort(), LAST_REPORT_MS);
+    if (isUndecodable) this.#ending = setTimeout(() => this.#membership.abort(), LAST_REPORT_MS);
     else this.#membership.abort();
-    this.#view.showSharing("");
-    this.#announce(state, detail);
-  }
-
-  #applyLimit() {
-    if (this.#swarm) this.#swarm.maxUpload = this.#sharing.limit;
-    this.#showSharing();
+    this.#listener.state(state, detail);
   }
 
   #notePicture() {
-    const { readyState, HAVE_CURRENT_DATA, paused } = this.#view.video;
+    const { readyState, HAVE_CURRENT_DATA, paused } = this.#video;
     if (readyState >= HAVE_CURRENT_DATA) this.#moved = performance.now();
     this.#needsTap &&= paused;
     this.#showState();
   }
 
   #reportPicture(seen) {
-    const picture = this.#needsTap ? Picture.NeedsTap : seen;
+    // A viewer's own pause is no fault of the broadcast.
+    const picture = this.#needsTap || this.#player.isPaused ? Picture.NeedsTap : seen;
     this.#swarm?.onPicture(this.#isFinished ? Picture.Undecodable : picture, this.#player.delay);
-  }
-
-  #refresh() {
-    const sample = { at: performance.now(), bytes: this.#swarm?.stats?.forwarded ?? 0 };
-    this.#quality.show(this.#swarm?.renditions ?? [], this.#swarm?.stats?.rendition);
-    this.#forwarded = [sample, ...this.#forwarded.slice(0, 4)];
-    this.#showSharing();
-    this.#showState();
-  }
-
-  #showSharing() {
-    if (this.#isFinished) return;
-    const [latest, earliest] = [this.#forwarded[0], this.#forwarded.at(-1)];
-    const rate =
-      (8000 * Math.max(0, latest.bytes - earliest.bytes)) / (latest.at - earliest.at || 1);
-    this.#view.showSharing(describeSharing(this.#sharing, this.#swarm?.stats.children ?? 0, rate));
   }
 
   #showState() {
     if (this.#isFinished) return;
     const { state, detail } = this.#standing;
     const isAdmitted = state === "connecting" || state === "live";
-    this.#announce(...(isAdmitted ? [this.#diagnose()] : [state, detail]));
+    const shown = isAdmitted ? this.#diagnose() : state;
+    const isCutOut = shown === "no-path" || shown === "blocked";
+    this.#listener.state(isCutOut && !hasWebRtc() ? "no-webrtc" : shown, detail);
   }
 
   /** The state of a viewer that nobody has turned away. */
@@ -169,6 +180,7 @@ export class Session {
     const now = performance.now();
     const reached = this.#swarm?.reached;
     if (this.#needsTap) return "tap";
+    if (this.#moved && this.#player.isPaused) return "paused";
     if (isStale(this.#player.delay)) return "waiting";
     if (this.#moved) return now - this.#moved < PATIENCE_MS.picture ? "live" : "waiting";
     if (!reached) return "connecting";

@@ -1,11 +1,8 @@
 // How much the viewer lets the page upload.
 
-const STORAGE_KEY = "swarmcast-upload";
+import { isMetered } from "./metered.js";
 
-function isMetered() {
-  const { saveData, metered, type } = navigator.connection ?? {};
-  return Boolean(saveData || metered || type === "cellular");
-}
+const STORAGE_KEY = "swarmcast-upload";
 
 /** Storage may be forbidden, and then the choice lasts only as long as the page. */
 function withStorage(use) {
@@ -47,8 +44,8 @@ export class Sharing {
     this.#select.value ||= "auto";
   }
 
-  /** In kbit/s, or `undefined` for whatever the line can spare. */
+  /** In bit/s, or `Infinity` for whatever the line can spare. */
   get limit() {
-    return this.#select.value === "auto" ? undefined : Number(this.#select.value);
+    return this.#select.value === "auto" ? Infinity : 1000 * Number(this.#select.value);
   }
 }

@@ -4,9 +4,11 @@ const ASK = "Ask the broadcaster for a new link.";
 const ticket = (heading) => ["stopped", "No entry", heading, ASK];
 
 const STATES = {
+  idle: ["ended", "Off", "", ""],
   connecting: ["busy", "Connecting", "Connecting…", "Finding other viewers to watch with."],
   queued: ["busy", "In line", "You’re in line", "The picture will start as soon as there is room."],
   live: ["live", "Live", "", ""],
+  paused: ["tap", "Paused", "Paused", "The broadcast goes on, and you’ll rejoin it live."],
   tap: ["tap", "Live", "The broadcast is on", "Tap to watch."],
   waiting: ["busy", "Waiting", "Waiting for the picture…", "It will carry on by itself."],
   full: [
@@ -70,9 +72,9 @@ const STATES = {
   "bad-link": ["stopped", "Error", "This link doesn’t work", ASK],
   "no-webrtc": [
     "stopped",
-    "Error",
+    "No route",
     "This browser has no WebRTC",
-    "The video comes from other viewers through it. Turn it on, or try another browser.",
+    "Few can watch without it. Turn it on, try another browser, or keep this page open to wait for a place.",
   ],
   "no-video": [
     "stopped",

@@ -1,6 +1,7 @@
 // The protocol core, joined to the browser's connections and clocks.
 
-import init, { Tab } from "../core/core.js";
+import { Tab } from "../core/core.js";
+import { loadCore } from "./core.js";
 import { Timer } from "./timer.js";
 import { Connection } from "./connection.js";
 import { fetchObject, preconnectEdge } from "./edge.js";
@@ -8,11 +9,13 @@ import { IceObserver } from "./ice.js";
 import { Spares } from "./spares.js";
 import { TrackerSocket } from "./tracker-socket.js";
 
-const MODULE = new URL("swarmcast.wasm", document.currentScript?.src || location.href);
 /** If the wall clock gains this much on the page's, the machine has slept. */
 const SLEEP_MS = 500;
 
-let loading;
+export const hasWebRtc = () => typeof RTCPeerConnection === "function";
+
+/** The core counts in kbit/s, and has no limit for `undefined`. */
+const toKbps = (rate) => (!hasWebRtc() ? 0 : rate < 2 ** 40 ? Math.floor(rate / 1000) : undefined);
 
 /** Opens a socket to the link's origin while the core is still loading. */
 function preconnect({ link, signal }) {
@@ -20,6 +23,16 @@ function preconnect({ link, signal }) {
   const socket = authority && new TrackerSocket(authority);
   signal.addEventListener("abort", () => socket?.close());
   return socket;
+}
+
+/** The same methods, run once the core has returned: an exception must not unwind through it. */
+function deferred(listener) {
+  const copy = (it) => (it instanceof Uint8Array ? it.slice() : it);
+  const defer =
+    (method) =>
+    (...details) =>
+      queueMicrotask(method.bind(listener, ...details.map(copy)));
+  return Object.fromEntries(Object.entries(listener).map(([name, it]) => [name, defer(it)]));
 }
 
 export class BadLink extends Error {}
@@ -44,18 +57,15 @@ export class Swarm {
   #clockGap = Infinity;
   #began = performance.now();
 
-  static async join(options) {
+  /** It begins once the listener is `ready`, which is a promise. */
+  static async join(options, ready) {
     const early = preconnect(options);
-    preconnectEdge(options.link);
-    loading ??= init({ module_or_path: MODULE }).catch((error) => {
-      // The next player on the page tries the download again.
-      loading = undefined;
-      throw error;
-    });
+    preconnectEdge(options.link, options.signal);
     const algorithm = { name: "ECDSA", namedCurve: "P-256" };
     const [certificate] = await Promise.all([
-      RTCPeerConnection.generateCertificate(algorithm),
-      loading,
+      hasWebRtc() && RTCPeerConnection.generateCertificate(algorithm),
+      loadCore(),
+      ready,
     ]);
     options.signal.throwIfAborted();
     return new Swarm(options, certificate, early);
@@ -63,7 +73,7 @@ export class Swarm {
 
   constructor({ link, asked, stun, maxUpload, listener, signal }, certificate, early) {
     const host = {
-      ...listener,
+      ...deferred(listener),
       connect: (...details) => this.#connect(...details),
       accept: (channel, answer) => this.#connections.get(channel).accept(answer),
       send: (channel, datagram) => this.#connections.get(channel).send(datagram),
@@ -76,7 +86,7 @@ export class Swarm {
       },
       sendToTracker: (tracker, bytes) => this.#sockets[tracker].send(bytes),
       fetch: async (id, ...request) =>
-        this.#call("onFetched", id, ...(await fetchObject(...request))),
+        this.#call("onFetched", id, ...(await fetchObject(...request, signal))),
       closeSocket: (tracker) => this.#sockets[tracker].close(),
       hangUp: (channel) => {
         this.#connections.get(channel).close();
@@ -85,7 +95,7 @@ export class Swarm {
     };
     const entropy = crypto.getRandomValues(new Uint8Array(32));
     try {
-      this.#tab = new Tab(performance.now(), asked, link, entropy, maxUpload, host);
+      this.#tab = new Tab(performance.now(), asked, link, entropy, toKbps(maxUpload), host);
     } catch (problem) {
       throw new BadLink(problem);
     }
@@ -96,6 +106,7 @@ export class Swarm {
     this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };
     this.#spares = new Spares(this.#configuration);
     this.#signal = signal;
+    if (!hasWebRtc()) this.#tab.doWithoutChannels();
     this.#timer = new Timer(() => this.#call("onTimer"), signal);
     // This says goodbye, and leaves a fresh viewer in case the browser brings the page back.
     addEventListener("pagehide", () => this.#call("restart"), { signal });
@@ -103,9 +114,9 @@ export class Swarm {
     this.#timer.fireBy(0);
   }
 
-  /** In kbit/s; `undefined` for whatever the line can spare. */
-  set maxUpload(kbps) {
-    if (!this.#signal.aborted) this.#tab.setMaxUpload(kbps);
+  /** In bit/s; `Infinity` for whatever the line can spare. */
+  set maxUpload(rate) {
+    if (!this.#signal.aborted) this.#tab.setMaxUpload(toKbps(rate));
   }
 
   /** A rendition's id; `undefined` to choose by the line and the swarm. */
@@ -118,10 +129,10 @@ export class Swarm {
     if (!this.#signal.aborted) this.#tab.onPicture(performance.now(), picture, age);
   }
 
-  /** Each with its `id` and `kbps`, highest first. */
+  /** Each with its `id` and `bitrate`, highest first. */
   get renditions() {
     const fields = this.#signal.aborted ? [] : this.#tab.renditions();
-    const read = (_, nth) => ({ id: fields[2 * nth], kbps: fields[2 * nth + 1] });
+    const read = (_, nth) => ({ id: fields[2 * nth], bitrate: 1000 * fields[2 * nth + 1] });
     return Array.from({ length: fields.length / 2 }, read);
   }
 

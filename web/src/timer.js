@@ -22,6 +22,7 @@ export class Timer {
     }
     document.addEventListener("visibilitychange", this.#fire, { signal });
     signal.addEventListener("abort", () => {
+      clearTimeout(this.#timeout);
       this.#worker?.terminate();
       URL.revokeObjectURL(source);
     });

@@ -1,14 +1,13 @@
 // A WebSocket to a tracker. The core decides when one is opened and closed.
 
-const SCHEME = location.protocol === "https:" ? "wss" : "ws";
-
 export class TrackerSocket {
   #socket;
 
   constructor(authority) {
     this.authority = authority;
+    const scheme = location.protocol === "https:" ? "wss" : "ws";
     try {
-      this.#socket = new WebSocket(`${SCHEME}://${authority}/signal`);
+      this.#socket = new WebSocket(`${scheme}://${authority}/signal`);
       this.#socket.binaryType = "arraybuffer";
     } catch {
       // The address is bad, or the site's policy forbids it. It is reported as closed.

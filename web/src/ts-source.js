@@ -1,10 +1,12 @@
 // Feeds a video element MPEG-TS, by way of mpegts.js.
 
-import mpegts from "mpegts.js";
+let mpegts;
 
-mpegts.LoggingControl.enableAll = false;
-
-export const canPlay = () => mpegts.isSupported();
+/** It is imported on demand, since it cannot be on a server. A `TsSource` needs it to have come. */
+export async function loadTransmuxer() {
+  mpegts = (await import("mpegts.js")).default;
+  mpegts.LoggingControl.enableAll = false;
+}
 
 export class TsSource {
   #player;
@@ -45,7 +47,7 @@ export class TsSource {
   }
 
   append(bytes) {
-    this.#waiting.push(bytes.slice());
+    this.#waiting.push(bytes);
     queueMicrotask(() => this.#flush());
   }
 

@@ -4,16 +4,25 @@ import style from "./player.css";
 import markup from "./player.html";
 import { describeState } from "./strings.js";
 
+/** A constructed sheet needs no leave from a Content Security Policy, but Safari 15 has none. */
+function addStyle(root) {
+  if (!root.adoptedStyleSheets) {
+    return root.append(Object.assign(document.createElement("style"), { textContent: style }));
+  }
+  const sheet = new CSSStyleSheet();
+  sheet.replaceSync(style);
+  root.adoptedStyleSheets = [sheet];
+}
+
 export class View {
   #root;
 
   constructor(root) {
     root.innerHTML = markup;
-    const sheet = new CSSStyleSheet();
-    sheet.replaceSync(style);
-    root.adoptedStyleSheets = [sheet];
+    addStyle(root);
     this.#root = root;
     this.video = this.part("video");
+    this.video.onloadeddata = () => (this.part("canvas").hidden = true);
     this.#connectSound();
     this.part(".fullscreen").onclick = this.video.ondblclick = () => this.#toggleFullscreen();
   }
@@ -22,11 +31,24 @@ export class View {
     return this.#root.querySelector(selector);
   }
 
-  showState(state, detail) {
-    const { mood, ...texts } = describeState(state, detail);
+  showState({ state, heading, explanation }) {
+    const { mood, badge } = describeState(state);
+    const texts = { badge, heading, explanation };
     this.part(".player").dataset.mood = mood;
     Object.entries(texts).forEach(([name, text]) => (this.part(`.${name}`).textContent = text));
     this.#showSound();
+  }
+
+  showStale(isStale) {
+    this.part(".stage").classList.toggle("stale", isStale);
+  }
+
+  /** Leaves it up until the video has another. */
+  keepLastFrame() {
+    const [video, still] = [this.video, this.part("canvas")];
+    if (video.readyState < video.HAVE_CURRENT_DATA || video.videoWidth === 0) return;
+    Object.assign(still, { width: video.videoWidth, height: video.videoHeight, hidden: false });
+    still.getContext("2d").drawImage(video, 0, 0);
   }
 
   /** With no text, there is no upload to speak of. */

@@ -19,11 +19,6 @@ test("the page says what is wrong with a link, a browser or a network", async (t
     "64 hexadecimal digits",
   );
   const nowhere = `swarmcast://${KEY}@198.18.99.2:7350`;
-  await expectState(
-    await visit(nowhere, "delete window.RTCPeerConnection"),
-    "no-webrtc",
-    "has no WebRTC",
-  );
   await expectState(await visit(nowhere, "delete window.WebAssembly"), "no-core", "WebAssembly");
 
   // With its clock held still, it goes on connecting for as long as the pictures take.
@@ -35,6 +30,9 @@ test("the page says what is wrong with a link, a browser or a network", async (t
   await expectState(await visit(nowhere), "unreachable", "Still trying");
   const deaf = "RTCPeerConnection.prototype.setRemoteDescription = async () => {}";
   await expectState(await visit((await stage.origin()).link, deaf), "blocked", "blocking WebRTC");
+  // So small an origin has no room to serve anyone over HTTP.
+  const { link } = await stage.origin("--cap", "4Mbit");
+  await expectState(await visit(link, "delete RTCPeerConnection"), "no-webrtc", "has no WebRTC");
 });
 
 test("a viewer that the swarm has no room for is queued, then refused, then let in", async (t) => {

@@ -51,6 +51,7 @@ pub struct Tab {
     link: StreamUrl,
     screen: Screen,
     pinned: Option<u8>,
+    has_channels: bool,
 }
 
 /// A snapshot of a tab.
@@ -149,6 +150,7 @@ impl Tab {
             link,
             screen: Screen::default(),
             pinned: None,
+            has_channels: true,
         })
     }
 
@@ -254,6 +256,13 @@ impl Tab {
         self.node.role_mut().on_picture(instant(now), picture.aged(age));
     }
 
+    /// The browser has no WebRTC, so the stream can come only over HTTP.
+    #[wasm_bindgen(js_name = doWithoutChannels)]
+    pub fn do_without_channels(&mut self) {
+        self.has_channels = false;
+        self.node.role_mut().on_path_event(PathEvent::Failed.into());
+    }
+
     /// Limits upload, WebRTC's headers included. With 0 it forwards nothing.
     #[wasm_bindgen(js_name = setMaxUpload)]
     pub fn set_max_upload(&mut self, kbps: Option<u32>) {
@@ -279,6 +288,9 @@ impl Tab {
         self.leave(now);
         self.node = new_node(&mut self.config, instant(now), instant(now));
         self.pin_rendition(self.pinned);
+        if !self.has_channels {
+            self.do_without_channels();
+        }
     }
 
     /// Says goodbye to every neighbour.
@@ -383,7 +395,9 @@ impl Tab {
             self.channels.send(to, datagram, &self.host);
             self.node.charge(CHANNEL_OVERHEAD as u64);
         } else if !may_go_by_http(datagram) {
-            self.signalling.connect(now, to, datagram, cause);
+            if self.has_channels {
+                self.signalling.connect(now, to, datagram, cause);
+            }
         } else if let Some(index) = self.trackers.iter().position(|it| it.address == to) {
             let tracker = &mut self.trackers[index];
             match tracker.socket.on_send(now, datagram) {

@@ -58,7 +58,7 @@ export async function open(profile, url) {
 
 export const read = (page) =>
   page.evaluate(() => {
-    const player = document.querySelector("swarmcast-player");
+    const player = document.querySelector("swarmcast-player") ?? window.player;
     const { sightings, playerAt, downloaded } = window;
     const muted = player?.shadowRoot?.querySelector("video").muted;
     return {

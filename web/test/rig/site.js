@@ -6,7 +6,12 @@ import { createSecureServer } from "node:http2";
 import { extname, join, normalize } from "node:path";
 import { gzipSync } from "node:zlib";
 
-const COMPRESSED = { ".html": "text/html", ".js": "text/javascript", ".wasm": "application/wasm" };
+const COMPRESSED = {
+  ".css": "text/css",
+  ".html": "text/html",
+  ".js": "text/javascript",
+  ".wasm": "application/wasm",
+};
 const gzipped = new Map();
 
 function respond(request, response) {

@@ -6,10 +6,11 @@ use std::{fs, io};
 use hyper::body::Bytes;
 
 /// The bundle, and what each file is.
-const FILES: [(&str, &str); 3] = [
+const FILES: [(&str, &str); 4] = [
     ("index.html", "text/html; charset=utf-8"),
     ("swarmcast.js", "text/javascript"),
     ("swarmcast.wasm", "application/wasm"),
+    ("swarmcast-portable.wasm", "application/wasm"),
 ];
 /// Where `index.html` has room for the watch link.
 const LINK_SLOT: &str = "link=\"\"";
@@ -41,7 +42,9 @@ impl Page {
             io::Write::write_all(&mut gzip, &bytes)?;
             Ok(File { name, media_type, gzipped: gzip.finish()?.into() })
         };
-        FILES.into_iter().map(load).collect::<io::Result<_>>().map(Self)
+        // Only old browsers need the portable core, so a bundle may leave it out.
+        let is_there = |(name, _): &(&str, _)| *name != FILES[3].0 || read(name).is_ok();
+        FILES.into_iter().filter(is_there).map(load).collect::<io::Result<_>>().map(Self)
     }
 
     pub(super) fn file(&self, path: &str) -> Option<&File> {

@@ -1,0 +1,151 @@
+/** A state that the player leaves by itself, when it can. */
+export type PassingState =
+  /** It has no link, or no video element. */
+  | "idle"
+  | "connecting"
+  | "live"
+  /** The viewer has paused the element, or has yet to start it. Forwarding goes on. */
+  | "paused"
+  /** The browser will not start even silent video unasked. Call `play()` from a click. */
+  | "tap"
+  /** The picture has stood still for 2.5 s, or is too old to show. */
+  | "waiting"
+  /** The swarm has no room, or has run out of it. */
+  | "queued"
+  | "full"
+  | "shed"
+  /** The connection cannot carry the stream. */
+  | "too-slow"
+  /** No tracker answers. */
+  | "unreachable"
+  /** It cannot reach other viewers, and there is no room to serve it over HTTP. */
+  | "no-path"
+  | "blocked"
+  | "no-webrtc";
+
+/** A state that only another `loadSource` leads out of. */
+export type ErrorState =
+  | "bad-link"
+  | `ticket-${"missing" | "invalid" | "expired" | "shared"}`
+  | `version-too-${"old" | "new"}`
+  /** The browser cannot decode the stream. */
+  | "no-video"
+  /** The stream is encrypted, and no licence was to be had. */
+  | "no-key"
+  /** The WebAssembly did not load. */
+  | "no-core";
+
+export type State = PassingState | ErrorState | "ended";
+
+export interface StateChange<S = State> {
+  state: S;
+  /** Words for the viewer, in English. Both are empty while it is live. */
+  heading: string;
+  explanation: string;
+  /** While it is queued, the expected wait in seconds, if that is known. */
+  wait?: number;
+}
+
+/** One rendition of the stream. */
+export interface Level {
+  /** It stays the same for the whole broadcast. */
+  id: number;
+  /** In bit/s. */
+  bitrate: number;
+}
+
+export interface Stats {
+  /** Bytes of video received from anywhere. */
+  received: number;
+  /** Those of them that came over HTTP, from an edge or the origin. */
+  fetched: number;
+  /** Bytes of video sent to other viewers. */
+  forwarded: number;
+  /** How fast it has been forwarding for the last two seconds, in bit/s. */
+  uploadRate: number;
+  /** False in a browser with no WebRTC, and once it has left the swarm. */
+  canUpload: boolean;
+  /** How many neighbours it receives from. */
+  parents: number;
+  /** How many it sends to. */
+  children: number;
+  /** How many generations, each a fraction of a second of video, were verified and played. */
+  played: number;
+  /** How many were late, and left out. */
+  skipped: number;
+  /** How many seconds the picture is behind the origin. */
+  delay: number;
+  /** How many seconds of video are in hand. */
+  buffered: number;
+}
+
+export interface Events {
+  statechange: StateChange;
+  /** It has stopped for good. A `statechange` comes first. */
+  error: StateChange<ErrorState>;
+  /** Twice a second. */
+  stats: Stats;
+  /** A level has been added or removed. */
+  levelschange: { levels: Level[] };
+  /** Another level is being played. It is on screen once the buffer has run through. */
+  levelswitch: { level: Level };
+  /** The frame on screen has become 7.5 s old, or has been replaced. Hide it in the meantime. */
+  stalechange: { isStale: boolean };
+  /** The element is about to get a new source. This is the moment to copy its last frame. */
+  reset: object;
+}
+
+export interface Config {
+  /** This viewer's ticket for a paid broadcast, unless it is in the link. */
+  ticket?: string;
+  /** The first value of {@link Swarmcast.maxUpload}. */
+  maxUpload?: number;
+  /** Upload even where the browser reports mobile data or data saving. By default it does not. */
+  uploadOnMetered?: boolean;
+  /** The first value of {@link Swarmcast.pinnedLevel}. */
+  pinnedLevel?: number;
+  /** STUN addresses. By default the broadcaster's own servers answer, and nobody else is contacted. */
+  stun?: string[];
+  /** For an encrypted stream, the licence server. */
+  licenseUrl?: string;
+  /** For an encrypted stream. By default, "org.w3.clearkey". */
+  keySystem?: string;
+}
+
+/** Plays a broadcast in a video element, and forwards it to other viewers. */
+export class Swarmcast {
+  /** Whether this browser has Media Source Extensions and WebAssembly. False on a server. */
+  static isSupported(): boolean;
+
+  /** @throws RangeError if `maxUpload` is not a rate. */
+  constructor(config?: Config);
+
+  /** It joins the swarm once it has both an element and a link, in either order. */
+  attachMedia(media: HTMLMediaElement): void;
+  /** Plays a `swarmcast://` link, in place of any other. A bad one is reported by `error`. */
+  loadSource(link: string): void;
+  /** Leaves the swarm and empties the element, but keeps the link, settings and handlers. */
+  detachMedia(): void;
+  /** Detaches, and closes every connection, worker and timer. The player cannot be used again. */
+  destroy(): void;
+  /** Plays with sound if the browser allows, or else without. `autoplay` does this by itself. */
+  play(): Promise<void>;
+
+  /** Returns a function that removes the handler. */
+  on<E extends keyof Events>(event: E, handler: (details: Events[E]) => void): () => void;
+  off<E extends keyof Events>(event: E, handler: (details: Events[E]) => void): void;
+
+  readonly media: HTMLMediaElement | undefined;
+  readonly state: State;
+  /** A snapshot, unless it is idle. The byte counts start again if the machine has slept. */
+  readonly stats: Stats | undefined;
+  /** Highest first. Empty if the stream has only one. */
+  readonly levels: Level[];
+  readonly currentLevel: Level | undefined;
+  /** The id of a level to keep to, or `undefined` to choose by the line and the swarm. */
+  pinnedLevel: number | undefined;
+  /** In bit/s. With 0 it forwards nothing; by default `Infinity`, whatever the line can spare. */
+  maxUpload: number;
+}
+
+export default Swarmcast;

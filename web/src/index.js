@@ -1,0 +1,198 @@
+// The library: plays a link in a site's own video element. `index.d.ts` documents it.
+
+import { canLoadCore } from "./core.js";
+import { canPlay } from "./media-source.js";
+import { isMetered } from "./metered.js";
+import { Session } from "./session.js";
+import { describeState } from "./strings.js";
+
+const REFRESH_MS = 500;
+/** The states that only another `loadSource` leads out of, besides "ended". */
+const ERROR = /^(ticket-|version-|bad-link|no-video|no-key|no-core)/;
+
+function checkedRate(rate) {
+  if (typeof rate === "number" && rate >= 0) return rate;
+  throw new RangeError(`maxUpload is in bit/s, from 0 to Infinity, and cannot be ${rate}`);
+}
+
+export class Swarmcast {
+  static isSupported() {
+    return canPlay() && canLoadCore();
+  }
+
+  #config;
+  #maxUpload;
+  #pinnedLevel;
+  #media;
+  #link;
+  #session;
+  #viewing;
+  #handlers = new Map();
+  /** The last details of each event that tells of a change, as JSON. */
+  #told = new Map();
+  #state = "idle";
+  #isDestroyed = false;
+
+  constructor({ maxUpload = Infinity, pinnedLevel, ...config } = {}) {
+    [this.#config, this.#maxUpload] = [config, checkedRate(maxUpload)];
+    this.#pinnedLevel = pinnedLevel;
+  }
+
+  attachMedia(media) {
+    if (typeof media?.play !== "function") throw new TypeError("attachMedia needs a <video>");
+    this.#media = media;
+    this.#restart();
+  }
+
+  detachMedia() {
+    this.#media = undefined;
+    if (!this.#isDestroyed) this.#restart();
+  }
+
+  loadSource(link) {
+    this.#link = String(link).trim();
+    this.#restart();
+  }
+
+  destroy() {
+    this.#handlers.clear();
+    this.detachMedia();
+    this.#isDestroyed = true;
+  }
+
+  async play() {
+    await this.#session?.play();
+  }
+
+  on(event, handler) {
+    this.#handlers.set(event, new Set(this.#handlers.get(event)).add(handler));
+    return () => this.off(event, handler);
+  }
+
+  off(event, handler) {
+    this.#handlers.get(event)?.delete(handler);
+  }
+
+  get media() {
+    return this.#media;
+  }
+
+  get state() {
+    return this.#state;
+  }
+
+  get stats() {
+    return this.#session?.stats;
+  }
+
+  get levels() {
+    return this.#session?.levels ?? [];
+  }
+
+  get currentLevel() {
+    const playing = this.stats?.rendition;
+    return this.levels.find(({ id }) => id === playing);
+  }
+
+  get pinnedLevel() {
+    return this.#pinnedLevel;
+  }
+
+  set pinnedLevel(id) {
+    this.#pinnedLevel = id ?? undefined;
+    this.#configure();
+  }
+
+  get maxUpload() {
+    return this.#maxUpload;
+  }
+
+  set maxUpload(rate) {
+    this.#maxUpload = checkedRate(rate);
+    this.#configure();
+  }
+
+  #restart() {
+    if (this.#isDestroyed) throw new Error("this player has been destroyed");
+    this.#viewing?.abort();
+    this.#session = undefined;
+    if (!this.#media || this.#link === undefined) {
+      this.#setState("idle");
+      return this.#tellLevels();
+    }
+    const { signal } = (this.#viewing = new AbortController());
+    // Handlers may call anything, so they run only when the core and the session are at rest.
+    const later = (tell) => (value, detail) =>
+      queueMicrotask(() => signal.aborted || tell(value, detail));
+    const listener = {
+      state: later((state, detail) => this.#setState(state, detail)),
+      stale: later((isStale) => this.#emitChange("stalechange", { isStale })),
+      reset: () => this.#emit("reset", {}),
+    };
+    const { ticket } = this.#config;
+    const suffix = ticket ? `${this.#link.includes("?") ? "&" : "?"}ticket=${ticket}` : "";
+    const options = { ...this.#config, link: this.#link + suffix };
+    this.#session = new Session(this.#media, options, listener, signal);
+    this.#configure();
+    navigator.connection?.addEventListener("change", () => this.#configure(), { signal });
+    const refresher = setInterval(() => this.#refresh(), REFRESH_MS);
+    signal.addEventListener("abort", () => clearInterval(refresher));
+    this.#told.delete("statechange");
+    this.#state = "connecting";
+    listener.state("connecting");
+  }
+
+  #configure() {
+    const savesData = isMetered() && !this.#config.uploadOnMetered;
+    this.#session?.configure({
+      maxUpload: savesData ? 0 : this.#maxUpload,
+      pinned: this.#pinnedLevel,
+    });
+  }
+
+  #refresh() {
+    this.#session.refresh();
+    this.#tellLevels();
+    if (this.#session) this.#emit("stats", this.stats);
+  }
+
+  #tellLevels() {
+    const [levels, level] = [this.levels, this.currentLevel];
+    // Bitrates are measured, and move a little all the time.
+    const ids = levels.map(({ id }) => id);
+    if (this.#isNews("levelschange", ids, [])) this.#emit("levelschange", { levels });
+    if (level && this.#isNews("levelswitch", level.id)) this.#emit("levelswitch", { level });
+  }
+
+  #setState(state, detail) {
+    this.#state = state;
+    const { heading, explanation } = describeState(state, detail);
+    const wait = state === "queued" ? detail : undefined;
+    const change = { state, heading, explanation, wait };
+    if (this.#emitChange("statechange", change) && ERROR.test(state)) this.#emit("error", change);
+  }
+
+  #isNews(event, value, initial) {
+    const [before, after] = [this.#told.get(event), JSON.stringify(value)];
+    this.#told.set(event, after);
+    return after !== (before ?? JSON.stringify(initial));
+  }
+
+  #emitChange(event, details) {
+    const isNews = this.#isNews(event, details);
+    if (isNews) this.#emit(event, details);
+    return isNews;
+  }
+
+  #emit(event, details) {
+    for (const handler of this.#handlers.get(event) ?? []) {
+      try {
+        handler(details);
+      } catch (error) {
+        reportError(error);
+      }
+    }
+  }
+}
+
+export default Swarmcast;
