@@ -5,6 +5,7 @@
 mod address;
 #[cfg(unix)]
 mod browsers;
+mod check;
 mod config;
 mod link_file;
 mod log;
@@ -49,6 +50,9 @@ enum Command {
     /// Watch a broadcast, and help to carry it
     #[command(after_help = watch::EXAMPLE)]
     Watch(watch::Args),
+    /// Find out why a broadcast cannot be watched, or whether it is ready
+    #[command(after_help = check::EXAMPLE)]
+    Check(check::Args),
     /// Introduce a broadcast's viewers to each other, to spare its origin the work
     #[cfg(unix)]
     Tracker(tracker::Args),
@@ -86,7 +90,7 @@ fn main() -> ExitCode {
         Ok(arguments) => arguments,
         Err(error) => return fail(&format!("{error:#}"), 2),
     };
-    let matches = program().try_get_matches_from(arguments);
+    let matches = program().try_get_matches_from(&arguments);
     let format = matches.as_ref().map(log::Format::chosen).unwrap_or_default();
     let command = match matches.and_then(|matches| Command::from_arg_matches(&matches)) {
         Ok(command) => command,
@@ -94,8 +98,9 @@ fn main() -> ExitCode {
     };
     let outcome = match command {
         #[cfg(unix)]
-        Command::Origin(args) => origin::run(&args),
+        Command::Origin(args) => origin::run(&args, arguments),
         Command::Watch(args) => watch::run(&args),
+        Command::Check(args) => check::run(&args),
         #[cfg(unix)]
         Command::Tracker(args) => tracker::run(&args),
         #[cfg(unix)]
@@ -131,18 +136,22 @@ fn print(text: &[u8]) -> anyhow::Result<()> {
     Ok(io::stdout().write_all(text)?)
 }
 
-/// Folds clap's paragraphs into the one line that every other error is.
 fn bad_usage(error: &clap::Error) -> ExitCode {
     if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand {
         error.exit();
     }
+    fail(&format!("{}; see --help", usage_error(error)), 2)
+}
+
+/// Folds clap's paragraphs into the one line that every other error is.
+fn usage_error(error: &clap::Error) -> String {
     let text = error.to_string();
     let paragraphs = text.trim_start_matches("error: ").split("\n\n");
     let said: Vec<_> = paragraphs
         .take_while(|text| !text.starts_with("Usage:") && !text.starts_with("For more"))
         .map(|text| text.split_whitespace().collect::<Vec<_>>().join(" "))
         .collect();
-    fail(&format!("{}; see --help", said.join("; ")), 2)
+    said.join("; ")
 }
 
 fn fail(message: &str, code: u8) -> ExitCode {

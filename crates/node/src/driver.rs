@@ -6,7 +6,7 @@ use std::{io, thread};
 
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox, is_handshake_init};
 use swarmcast_proto::diagnostics::{Diagnostic, DropCounters};
-use swarmcast_proto::{Instant, Role, TimeDelta};
+use swarmcast_proto::{Instant, Rate, Role, TimeDelta};
 
 use crate::{ArrivalClock, Socket, clock};
 
@@ -101,6 +101,11 @@ impl<R: Role, S: Socket> Driver<R, S> {
         let busy = now - std::mem::replace(&mut self.woke, now) - idle;
         self.node.role_mut().on_busy(busy);
         self.poll(drain)
+    }
+
+    /// Replaces the node's cap.
+    pub fn set_cap(&mut self, cap: Rate) {
+        self.node.set_cap(clock::now(), cap);
     }
 
     /// Changes how eagerly it wakes.

@@ -10,6 +10,7 @@ use swarmcast_server::{Ingest, Input, Progress, Recorder};
 
 use super::dashboard::{Flow, Snapshot};
 use super::edge::EdgeMeter;
+use super::reload::Reloader;
 use super::screens;
 use super::standby::PartnerWatch;
 use crate::browsers::Renewals;
@@ -29,7 +30,7 @@ pub struct Broadcast {
     renewals: Renewals,
     objects: Objects,
     partner: Option<PartnerWatch>,
-    cap: Rate,
+    reloader: Reloader,
     damage: Damage,
     read_bytes: u64,
     read: Meter,
@@ -42,7 +43,7 @@ impl Broadcast {
         ingest: Ingest,
         recorder: Recorder,
         (renewals, objects): (Renewals, Objects),
-        cap: Rate,
+        reloader: Reloader,
     ) -> Self {
         let (damage, read, sent) = Default::default();
         Self {
@@ -52,7 +53,7 @@ impl Broadcast {
             renewals,
             objects,
             partner: None,
-            cap,
+            reloader,
             damage,
             read_bytes: 0,
             read,
@@ -91,17 +92,26 @@ impl Broadcast {
             self.driver.socket_mut().egress().set_stranger_budget(spare);
             self.objects.follow(self.driver.role().objects());
             self.renewals.report(status);
+            self.reloader.update(&mut self.driver, status);
             self.partner.iter_mut().for_each(|it| it.update(self.driver.role_mut(), status));
             if reporter.is_due() {
                 let sample = self.driver.role_mut().poll_screens(clock::now());
                 let (origin, sent) = (self.driver.role(), self.driver.sent());
-                reporter.update(status, (sent, self.cap), self.driver.drops(), |elapsed| {
-                    let mut reading = self.snapshot(input.read(self.read_bytes, elapsed)).reading();
-                    screens::read(&screen_totals, &sample, &mut reading);
-                    edge.read(elapsed, origin, sent, &mut reading);
-                    self.partner.iter().for_each(|it| it.read(origin, &mut reading));
-                    reading
-                });
+                reporter.update(
+                    status,
+                    (sent, self.reloader.cap()),
+                    self.driver.drops(),
+                    |elapsed| {
+                        let mut reading =
+                            self.snapshot(input.read(self.read_bytes, elapsed)).reading();
+                        screens::read(&screen_totals, &sample, &mut reading);
+                        edge.read(elapsed, origin, sent, &mut reading);
+                        self.partner.iter().for_each(|it| it.read(origin, &mut reading));
+                        self.reloader.read(&mut reading);
+                        self.objects.status.set(&reading, origin.hears_partner(clock::now()));
+                        reading
+                    },
+                );
             }
             self.ingest.iter().flat_map(Ingest::notices).for_each(|notice| status.note(notice));
             status.update(|elapsed| self.describe(elapsed));
@@ -151,7 +161,7 @@ impl Broadcast {
             _ if input == Rate::ZERO => Flow::NoInput,
             _ if !self.driver.role().is_active() => Flow::StandingBy,
             _ if self.driver.role().stats().published == 0 => Flow::NoKeyframe,
-            _ if input > self.cap => Flow::OverCap,
+            _ if input > self.reloader.cap() => Flow::OverCap,
             _ => Flow::Live,
         }
     }

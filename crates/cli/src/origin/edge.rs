@@ -2,7 +2,7 @@
 
 use std::fs::OpenOptions;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server};
@@ -43,18 +43,19 @@ pub fn prepare(
     key: &SigningKey,
     (folder, link): (&Path, &StreamUrl),
     status: &Status,
-) -> Result<Objects> {
+) -> Result<(Objects, Option<NginxFile>)> {
     // It follows from the stream's key, so a standby or a restart needs no change at the cache.
     let secret = blake3::derive_key("swarmcast edge key", &key.sign(b"edge key"));
     let secret = hex::encode(&secret[..16]);
-    if let Some((url, budget)) = args.edge.as_ref().zip(args.edge_budget) {
+    let nginx = args.edge.clone().map(|url| NginxFile {
+        path: folder.join(NGINX_FILE),
+        url,
+        link: link.clone(),
+        secret: secret.clone(),
+    });
+    if let Some((nginx, budget)) = nginx.as_ref().zip(args.edge_budget) {
         write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
-        write_secret(&folder.join(NGINX_FILE), &nginx_config(url, budget, link, &secret))?;
-        status.note(format!(
-            "Viewers will draw at most {} from {url}. For nginx there, use {}",
-            megabits(budget),
-            folder.join(NGINX_FILE).display()
-        ));
+        status.note(nginx.write(budget)?);
     }
     let mut objects = Objects::new(&secret);
     if args.hls {
@@ -62,7 +63,33 @@ pub fn prepare(
         let server = args.edge.clone().unwrap_or(format!("http://{}", link.origin));
         status.note(format!("Watch on a screen that can run no peer: {server}{}", Hls::PLAYLIST));
     }
-    Ok(objects)
+    Ok((objects, nginx))
+}
+
+/// The configuration for nginx at the edge, whose limits follow from the budget.
+#[derive(Clone)]
+pub struct NginxFile {
+    path: PathBuf,
+    url: String,
+    link: StreamUrl,
+    secret: String,
+}
+
+impl NginxFile {
+    /// Returns what to tell the operator.
+    fn write(&self, budget: Rate) -> Result<String> {
+        let Self { path, url, link, secret } = self;
+        write_secret(path, &nginx_config(url, budget, link, secret))?;
+        let (budget, path) = (megabits(budget), path.display());
+        Ok(format!("Viewers will draw at most {budget} from {url}. For nginx there, use {path}"))
+    }
+
+    pub fn rewrite(&self, budget: Rate) {
+        match self.write(budget) {
+            Ok(note) => tracing::info!("{note}, which has changed."),
+            Err(error) => tracing::warn!("The edge's new budget holds, but: {error:#}"),
+        }
+    }
 }
 
 fn write_secret(path: &Path, text: &str) -> Result<()> {
@@ -84,7 +111,13 @@ fn nginx_config(url: &str, budget: Rate, link: &StreamUrl, secret: &str) -> Stri
     let (burst, per_minute) = (requests * BURST_SHARE, requests * (1.0 - BURST_SHARE) * 6.0);
     // Even under a small budget, one address must have room for one viewer's start.
     let whole = |number: f64, least: f64| number.max(least).floor().to_string();
+    let host = authority.strip_suffix(&format!(":{port}")).unwrap_or(authority);
+    let if_https =
+        |text: &str, otherwise: &str| if scheme == "https" { text } else { otherwise }.into();
     let values = [
+        ("tls", if_https(" ssl http2", "")),
+        ("unless_tls", if_https("", "#")),
+        ("host", host.into()),
         ("requests_per_minute", whole(per_minute, 1.0)),
         ("requests_per_minute_each", whole(per_minute / 3.0, 200.0)),
         ("burst", whole(burst - 1.0, 1.0)),

@@ -4,9 +4,11 @@ mod broadcast;
 mod dashboard;
 mod edge;
 mod input;
+mod reload;
 mod screens;
 mod standby;
 
+use std::ffi::OsString;
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
@@ -24,6 +26,7 @@ use crate::signals::Stop;
 use crate::status::Status;
 use crate::{address, browsers, link_file, log, ticket};
 use broadcast::Broadcast;
+use reload::{Reloader, Settings};
 
 pub const EXAMPLE: &str = "\
 Examples:
@@ -34,7 +37,8 @@ Examples:
   ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
 
 The broadcast ends when a file or pipe does; an encoder may leave and come back.
-After a signal or a crash, viewers wait for a restart.";
+After a signal or a crash, viewers wait for a restart.
+Edits to cap, edge-budget and ticket-issuer in the --config file take effect on air.";
 
 const MOST_UNFIT_PORTS: usize = 16;
 
@@ -82,9 +86,11 @@ pub struct Args {
     log: log::Args,
 }
 
-pub fn run(args: &Args) -> Result<()> {
+/// `arguments` are those that `args` was parsed from.
+pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let stdin = input::watch_stdin();
     let tickets = args.tickets.load()?;
+    let settings = Settings::new(args, tickets.issuers.clone(), arguments);
     let folder = DataFolder::lock(&args.data)?;
     let key = obtain_key(args, &folder)?;
     let stream = key.stream();
@@ -101,7 +107,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let ingest = input::start(&args.input, &args.data, host, stdin, &mut socket, &status)?;
 
-    let objects = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
+    let (objects, nginx) = edge::prepare(&args.edge, &key, (&args.data, &link), &status)?;
     let stop = Stop::on_signals()?;
     // Read before the calendar, so that a slow start cannot make tickets outlast their expiry.
     let started = clock::now();
@@ -136,7 +142,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
-    Broadcast::new(driver, ingest, recorder, (renewals, objects), args.cap)
+    Broadcast::new(driver, ingest, recorder, (renewals, objects), Reloader::start(settings, nginx))
         .with_partner(partner_watch)
         .run(&stop, status, reporter)
 }

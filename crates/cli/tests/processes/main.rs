@@ -5,6 +5,8 @@
 mod bad_input;
 mod broadcast;
 mod certificates;
+#[cfg(target_os = "linux")]
+mod check;
 mod containers;
 mod deployment;
 #[cfg(target_os = "linux")]
@@ -16,6 +18,8 @@ mod library;
 mod lines;
 mod match_day;
 mod messages;
+#[cfg(target_os = "linux")]
+mod on_air;
 mod origin_faults;
 #[cfg(target_os = "linux")]
 mod packages;

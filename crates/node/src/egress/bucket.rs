@@ -16,7 +16,7 @@ impl TokenBucket {
 
     pub fn set_rate(&mut self, now: Instant, per_sec: f64, depth: f64) {
         self.refill(now);
-        (self.per_sec, self.depth) = (per_sec, depth);
+        (self.per_sec, self.depth, self.level) = (per_sec, depth, self.level.min(depth));
     }
 
     /// Whether taking `bytes` would leave `floor`, a fraction of the most that could be left.

@@ -94,6 +94,14 @@ impl Egress {
         });
     }
 
+    /// Replaces the cap, if there is one.
+    pub(crate) fn set_cap(&self, cap: Rate) {
+        self.with_limits(|it| {
+            it.cap = cap;
+            it.reserve(clock::now(), 0.0);
+        });
+    }
+
     fn with_limits<T>(&self, action: impl FnOnce(&mut Limits) -> T) -> Option<T> {
         self.state.lock().limits.as_mut().map(action)
     }

@@ -16,26 +16,34 @@ pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
+static TLS: LazyLock<TlsConnector> = LazyLock::new(|| Arc::new(tls_config()).into());
+
 /// Trusts Mozilla's roots, and those in the file that `SSL_CERT_FILE` names.
-static TLS: LazyLock<TlsConnector> = LazyLock::new(|| {
+pub(super) fn tls_config() -> ClientConfig {
     let mut roots = RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() };
     let own = std::env::var_os("SSL_CERT_FILE").map(CertificateDer::pem_file_iter);
     roots.add_parsable_certificates(own.into_iter().flatten().flatten().flatten());
     #[allow(deprecated, reason = "see the gateway's provider")]
-    let config = ClientConfig::builder_with_provider(ring::default_provider().into())
+    ClientConfig::builder_with_provider(ring::default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("ring supports them")
         .with_root_certificates(roots)
-        .with_no_client_auth();
-    Arc::new(config).into()
-});
+        .with_no_client_auth()
+}
 
 /// Where an origin takes HTTP. Its own port always takes it in the clear, and port 443 may be a proxy's.
-pub(super) fn origin_url(authority: &str) -> String {
+pub fn origin_url(authority: &str) -> String {
     format!("{}://{authority}", if authority.ends_with(":443") { "https" } else { "http" })
 }
 
 pub(super) async fn connect(url: &Uri) -> io::Result<Box<dyn Stream>> {
+    connect_with(url, || TLS.clone()).await
+}
+
+pub(super) async fn connect_with(
+    url: &Uri,
+    tls: impl FnOnce() -> TlsConnector,
+) -> io::Result<Box<dyn Stream>> {
     let is_secure = url.scheme_str() == Some("https");
     let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
     let port = url.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
@@ -45,5 +53,5 @@ pub(super) async fn connect(url: &Uri) -> io::Result<Box<dyn Stream>> {
         return Ok(Box::new(stream));
     }
     let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    Ok(Box::new(TLS.connect(name, stream).await?))
+    Ok(Box::new(tls().connect(name, stream).await?))
 }

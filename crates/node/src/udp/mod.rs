@@ -103,9 +103,12 @@ impl Udp {
     /// from now on: what that thread holds may leave a second late, so it is set aside.
     pub fn prepare_for(&mut self, cap: Rate) -> io::Result<Rate> {
         if cap < TWO_THREADS {
+            self.send_thread = None;
             return Ok(cap);
         }
-        self.send_thread = Some(SendThread::start(Arc::clone(&self.port))?);
+        if self.send_thread.is_none() {
+            self.send_thread = Some(SendThread::start(Arc::clone(&self.port))?);
+        }
         Ok(Rate::bytes_per_sec(cap.as_bytes_per_sec() - HELD_BYTES as u64))
     }
 

@@ -88,6 +88,12 @@ impl<S: Socket> WebRtc<S> {
         &self.queue.egress
     }
 
+    /// Replaces the cap that it was made with.
+    pub fn set_cap(&mut self, cap: Rate) {
+        self.queue.egress.set_cap(cap);
+        self.gateway.iter().for_each(|(_, stun)| stun.set_cap(cap));
+    }
+
     /// Offers tabs these addresses, besides the one that they know this node by.
     pub fn set_candidates(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
         self.channels.identity.candidates = addresses.into_iter().map(Into::into).collect();

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 use swarmcast_proto::webrtc::STUN_KEEPALIVE_SHARE;
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::Egress;
 use crate::egress::{Account, Class};
@@ -42,6 +42,10 @@ impl StunServer {
             older: FxHashMap::default(),
             period_ends: Instant::LONG_AGO,
         }
+    }
+
+    pub fn set_cap(&self, cap: Rate) {
+        self.keepalives.set_cap(cap.scaled(STUN_KEEPALIVE_SHARE));
     }
 
     /// Whether to send a reply of `ip_len` bytes to a request that came `from` there.

@@ -19,7 +19,7 @@ struct Uses {
 
 pub(crate) struct CredentialIssuer {
     key: SigningKey,
-    policy: TicketPolicy,
+    pub policy: TicketPolicy,
     /// By the ticket's hash.
     uses: HashMap<[u8; 16], Uses>,
 }

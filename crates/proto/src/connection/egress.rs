@@ -47,6 +47,11 @@ impl EgressCounter {
         Self { sent: 0, limiter: cap.map(|cap| Box::new(EgressLimiter::new(cap, now))) }
     }
 
+    /// The new limiter starts empty, so no second that spans the change exceeds the larger cap.
+    pub fn set_cap(&mut self, cap: Rate, now: Instant) {
+        self.limiter = Some(Box::new(EgressLimiter::new(cap, now)));
+    }
+
     /// Counts bytes that the driver has sent by itself.
     pub fn charge(&mut self, bytes: u64) {
         self.sent += bytes;

@@ -12,7 +12,7 @@ use super::secrets::{Purpose, Secrets};
 use super::table::{Order, Slot, Table};
 use crate::diagnostics::{Diagnostic, PacketDrop};
 use crate::wire::Versions;
-use crate::{ConnectionId, Instant, MAX_MESSAGE, Net, PeerAddress, PeerKey, Profile, Role};
+use crate::{ConnectionId, Instant, MAX_MESSAGE, Net, PeerAddress, PeerKey, Profile, Rate, Role};
 
 /// Two, so that one loss does not leave the viewer without our address.
 const PUNCHES: usize = 2;
@@ -51,6 +51,10 @@ impl<C: Cipher> Connections<C> {
 
     pub fn key(&self) -> PeerKey {
         self.setup.cipher.key()
+    }
+
+    pub fn set_cap(&mut self, cap: Rate) {
+        self.setup.responder.set_cap(cap);
     }
 
     fn reschedule(&mut self) {

@@ -27,7 +27,7 @@ pub use egress::EgressLimiter;
 pub use node::{Node, NodeConfig};
 pub use noise::Noise;
 pub use outbox::{Outbox, Transmit};
-pub use packet::{is_handshake_init, unconnected_payload};
+pub use packet::{is_handshake_init, unconnected_datagram, unconnected_payload};
 
 /// [`NodeConfig::max_connections`] for a viewer.
 pub const VIEWER_CONNECTIONS: usize = 512;

@@ -90,6 +90,12 @@ impl<R: Role, C: Cipher> Node<R, C> {
         self.role.on_overhead(bytes);
     }
 
+    /// Replaces [`NodeConfig::cap`].
+    pub fn set_cap(&mut self, now: Instant, cap: Rate) {
+        self.counter.set_cap(cap, now);
+        self.connections.set_cap(cap);
+    }
+
     /// The role.
     pub fn role(&self) -> &R {
         &self.role

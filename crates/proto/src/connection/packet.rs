@@ -141,6 +141,11 @@ pub fn unconnected_payload(datagram: &[u8]) -> Option<&[u8]> {
     datagram.strip_prefix(&[UNCONNECTED])
 }
 
+/// The datagram that carries a tracker message.
+pub fn unconnected_datagram(payload: &[u8]) -> Vec<u8> {
+    [&[UNCONNECTED], payload].concat()
+}
+
 pub(super) fn send_unconnected(to: SocketAddr, payload: &[u8], egress: &mut Egress) {
     egress.send(to, [&[UNCONNECTED], payload], 0);
 }

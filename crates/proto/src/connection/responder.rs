@@ -48,19 +48,27 @@ pub(super) struct Responder {
 impl Responder {
     pub fn new(versions: Versions, max_connections: usize, cap: Option<Rate>) -> Self {
         let limit = max_connections.div_ceil(4).clamp(1, MAX_HANDSHAKES);
-        let budget = cap.map(|cap| cap.scaled(CAP_SHARE).max(LEAST_BUDGET).as_bytes_per_sec());
-        let affordable =
-            budget.map_or(u64::MAX, |bytes| bytes / (UDP_OVERHEAD + RESPONSE_LEN) as u64);
+        let (handshakes, cheap_bytes) = Self::budgets(limit, cap);
         Self {
             versions,
             given: BTreeMap::new(),
             recent: VecDeque::new(),
             limit,
-            handshakes: ExactTokenBucket::full(affordable.min(limit as u64)),
-            cheap_bytes: ExactTokenBucket::full(
-                budget.unwrap_or(UNCAPPED_BUDGET.as_bytes_per_sec()),
-            ),
+            handshakes,
+            cheap_bytes,
         }
+    }
+
+    pub fn set_cap(&mut self, cap: Rate) {
+        (self.handshakes, self.cheap_bytes) = Self::budgets(self.limit, Some(cap));
+    }
+
+    fn budgets(limit: usize, cap: Option<Rate>) -> (ExactTokenBucket, ExactTokenBucket) {
+        let budget = cap.map(|cap| cap.scaled(CAP_SHARE).max(LEAST_BUDGET).as_bytes_per_sec());
+        let affordable =
+            budget.map_or(u64::MAX, |bytes| bytes / (UDP_OVERHEAD + RESPONSE_LEN) as u64);
+        let cheap_bytes = budget.unwrap_or(UNCAPPED_BUDGET.as_bytes_per_sec());
+        (ExactTokenBucket::full(affordable.min(limit as u64)), ExactTokenBucket::full(cheap_bytes))
     }
 
     /// Deals with a hello without costly cryptography, or says that it deserves [`Self::answer`].

@@ -28,8 +28,8 @@ use crate::tracker::OriginOffer;
 use crate::tuning::TICK;
 use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
 use crate::{
-    ConnectionId, Epoch, Generation, GenerationId, Instant, Lanes, MAX_RENDITIONS, Net, Rate,
-    Rendition, Role, Sample, SwarmStats, TimeDelta, Tracker, TrackerConfig,
+    ConnectionId, Epoch, Generation, GenerationId, Instant, IssuerKey, Lanes, MAX_RENDITIONS, Net,
+    Rate, Rendition, Role, Sample, SwarmStats, TimeDelta, Tracker, TrackerConfig,
 };
 
 /// The share of the cap that the origin paces itself to, just inside the connection layer's hard gate.
@@ -223,6 +223,18 @@ impl Origin {
             .scaled(KEPT_STREAMS)
             .max(pace.scaled(LEAST_KEPT_SHARE));
         pace.less(kept.min(pace.scaled(MOST_KEPT_SHARE)))
+    }
+
+    /// Replaces [`OriginConfig::cap`]. The node that it runs in must be told too.
+    pub fn set_cap(&mut self, cap: Rate) {
+        self.config.cap = cap;
+        self.uplink.reset(cap);
+        self.tracker.set_budget(cap.scaled(TRACKER_SHARE));
+    }
+
+    /// Replaces the sellers whose tickets are good. Passes that have been given out stand.
+    pub fn set_ticket_issuers(&mut self, issuers: Vec<IssuerKey>) {
+        self.tracker.set_ticket_issuers(issuers);
     }
 
     /// Names an edge's budget, or says that there is no edge. Leases that are running stand.

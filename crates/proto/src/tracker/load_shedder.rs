@@ -63,7 +63,7 @@ impl Meter {
 pub(super) struct LoadShedder {
     params: &'static ShedderParams,
     /// For its own messages.
-    budget: Rate,
+    pub budget: Rate,
     /// For those and for what the driver adds to them. At the origin, it is what the stream can spare.
     pub total_budget: Rate,
     tokens: TokenBucket,

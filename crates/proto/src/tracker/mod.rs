@@ -45,8 +45,8 @@ use crate::wire::{
     TrackerMessage, Versions,
 };
 use crate::{
-    ConnectionId, Instant, MAX_RENDITIONS, Manifest, Net, Params, Rate, Rendition, Role, StreamKey,
-    UDP_OVERHEAD,
+    ConnectionId, Instant, IssuerKey, MAX_RENDITIONS, Manifest, Net, Params, Rate, Rendition, Role,
+    StreamKey, UDP_OVERHEAD,
 };
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
@@ -159,6 +159,17 @@ impl Tracker {
     pub(crate) fn with_issuer(mut self, issuer: CredentialIssuer) -> Self {
         self.authorizer.issuer = Some(issuer);
         self
+    }
+
+    pub(crate) fn set_ticket_issuers(&mut self, issuers: Vec<IssuerKey>) {
+        if let Some(issuer) = &mut self.authorizer.issuer {
+            issuer.policy.issuers = issuers;
+        }
+    }
+
+    /// Replaces [`TrackerConfig::budget`].
+    pub(crate) fn set_budget(&mut self, budget: Rate) {
+        self.shedder.budget = budget;
     }
 
     /// The swarm as this tracker sees it, given what a lane costs.

@@ -3,6 +3,7 @@
 mod hls;
 mod objects;
 mod page;
+mod status;
 mod tls;
 mod websocket;
 
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 pub use self::hls::Hls;
 pub use self::objects::Objects;
 pub use self::page::Page;
+pub use self::status::PublicStatus;
 pub use self::tls::Tls;
 use self::websocket::WebSockets;
 use crate::tcp::{self, Connection};
@@ -115,6 +117,9 @@ impl Gateway {
                 }
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(Hls::PREFIX) => {
                     self.hls(request.uri()).await
+                }
+                (&Method::GET | &Method::HEAD, PublicStatus::PATH) => {
+                    self.objects.as_ref().map_or(Err(StatusCode::NOT_FOUND), |it| it.status.get())
                 }
                 (&Method::GET | &Method::HEAD, path) => self.file(path),
                 _ => Err(StatusCode::NOT_FOUND),

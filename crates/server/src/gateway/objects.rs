@@ -9,7 +9,7 @@ use swarmcast_proto::edge::{HOLD_TIME, Lookup, ObjectName, ObjectStore};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::{Hls, Response};
+use super::{Hls, PublicStatus, Response};
 
 /// The header in which a cache shows that it is the broadcaster's.
 const KEY_HEADER: &str = "swarmcast-edge-key";
@@ -23,13 +23,20 @@ pub struct Objects {
     edge_key: blake3::Hash,
     /// With this, the stream is open to any HLS player too.
     pub hls: Option<Hls>,
+    /// How the origin that makes them stands.
+    pub status: PublicStatus,
 }
 
 impl Objects {
     /// None yet. A cache that shows `edge_key` is served ahead of strangers.
     pub fn new(edge_key: &str) -> Self {
         let edge_key = blake3::hash(edge_key.as_bytes());
-        Self { store: watch::Sender::default(), edge_key, hls: None }
+        Self {
+            store: watch::Sender::default(),
+            edge_key,
+            hls: None,
+            status: PublicStatus::default(),
+        }
     }
 
     /// Takes a copy of `store`, if it has changed.

@@ -33,7 +33,7 @@ const WRAPPERS: [(&str, &str); 3] = [
 
 /// H.264 and AAC as OBS makes them, whose frames are numbered from `first`.
 pub struct NumberedClip {
-    path: String,
+    pub path: String,
     pub first: u32,
 }
 

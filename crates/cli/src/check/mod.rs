@@ -1,0 +1,66 @@
+//! `swarmcast check`: tries each thing that watching needs, and says how to mend what fails.
+
+mod finding;
+mod servers;
+mod udp;
+mod viewing;
+mod web;
+
+use std::io::{self, Write};
+use std::thread;
+
+use anyhow::{Result, ensure};
+use swarmcast_proto::StreamUrl;
+
+use self::finding::{Finding, Outcome};
+use self::servers::Role;
+use crate::link_file;
+
+pub const EXAMPLE: &str = "\
+Examples:
+  swarmcast check LINK            why can't I watch?
+  swarmcast check LINK --strict   are we ready? Run it from outside your servers' network
+
+It exits with 0 if nothing failed, and with 1 if something did.";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The broadcast's watch link, or a file that holds it
+    #[arg(value_parser = link_file::parse)]
+    link: StreamUrl,
+    /// Write one JSON object, for a program to read
+    #[arg(long)]
+    json: bool,
+    /// Count a warning as a failure
+    #[arg(long)]
+    strict: bool,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let findings = examine(&args.link);
+    let least = if args.strict { Outcome::Warning } else { Outcome::Failed };
+    let failures = findings.iter().filter(|it| it.outcome >= least).count();
+    let mut out = io::stdout().lock();
+    if args.json {
+        writeln!(out, "{}", serde_json::json!({ "ok": failures == 0, "checks": findings }))?;
+    } else {
+        findings.iter().try_for_each(|finding| writeln!(out, "{finding}"))?;
+    }
+    ensure!(failures == 0, "{failures} of {} checks did not pass", findings.len());
+    Ok(())
+}
+
+/// All at once, so that a broadcast with nothing running takes one timeout and not a dozen.
+fn examine(link: &StreamUrl) -> Vec<Finding> {
+    let servers = (std::iter::once((Role::Origin, &link.origin)))
+        .chain(link.standby.iter().map(|name| (Role::Standby, name)))
+        .chain(link.trackers.iter().map(|name| (Role::Tracker, name)));
+    thread::scope(|scope| {
+        let mut parts: Vec<_> = servers
+            .map(|(role, name)| scope.spawn(move || servers::check(link, role, name)))
+            .collect();
+        parts.push(scope.spawn(|| web::check_edge(link)));
+        parts.push(scope.spawn(|| viewing::check(link)));
+        parts.into_iter().flat_map(|it| it.join().expect("a check does not panic")).collect()
+    })
+}

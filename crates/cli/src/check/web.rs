@@ -1,0 +1,73 @@
+//! Checking certificates, and the edge.
+
+use std::time::Duration;
+
+use swarmcast_node::http_client::probe::{self, Certificate};
+use swarmcast_proto::edge::ObjectName;
+use swarmcast_proto::{Epoch, StreamUrl};
+
+use super::finding::{Check, Finding};
+
+/// Automatic renewal has failed if a certificate is this near to its end.
+const RENEWAL_MARGIN: Duration = Duration::from_secs(7 * 24 * 3_600);
+
+pub fn check_certificate(check: Check, url: &str) -> Finding {
+    const RENEW: &str = "Renew it. An origin picks the new files up by itself; reload nginx.";
+    match probe::certificate_after(url, Duration::ZERO) {
+        Certificate::Good => match probe::certificate_after(url, RENEWAL_MARGIN) {
+            Certificate::Expired => check.warn("it expires within a week", RENEW),
+            _ => check.ok("trusted, and good for over a week"),
+        },
+        Certificate::None => check.warn(
+            "there is none, so no page on HTTPS can use this server",
+            "Get one for its name. An origin or tracker takes it as --tls-cert and --tls-key.",
+        ),
+        Certificate::Expired => check.fail("it has expired", RENEW),
+        Certificate::WrongName => {
+            check.fail("it is for another name", "Get one for the name that is in the link.")
+        }
+        Certificate::Untrusted(why) => check.fail(
+            format!("it is not trusted: {why}"),
+            "Serve the full chain from a public authority. For a private one, set SSL_CERT_FILE.",
+        ),
+    }
+}
+
+/// Asks for an object that does not exist, which no cache may keep, so each origin must answer.
+pub fn check_edge(link: &StreamUrl) -> Vec<Finding> {
+    let check = |what| Check("edge", what);
+    let Some(edge) = &link.edge else { return vec![check("name").skip("the link names none")] };
+    let certificate = match edge.starts_with("https:") {
+        true => check_certificate(check("certificate"), edge),
+        false => check("certificate").warn(
+            "it is plain HTTP, which no page on HTTPS can fetch from",
+            "Give the cache a certificate, and name it with https:// in --edge.",
+        ),
+    };
+    let reach = |(what, nonce): (&'static str, u64)| {
+        let name = ObjectName { epoch: Epoch { nonce, ..Epoch::default() }, number: 0, key: 0 };
+        match probe::get(&format!("{edge}{name}")) {
+            Err(error) => check(what).fail(
+                format!("no answer from {edge}: {error}"),
+                "See that its name is in DNS, that the cache runs, and that its port is open.",
+            ),
+            Ok(reply) if matches!(reply.status, 404 | 410) && reply.allows_any_origin => {
+                check(what).ok(format!("{edge} reaches the {what}"))
+            }
+            Ok(reply) if reply.status >= 500 => check(what).fail(
+                format!("{edge} cannot reach the {what}: it answers {}", reply.status),
+                format!(
+                    "Let the cache connect to the {what}'s TCP port. Reload it if that has moved."
+                ),
+            ),
+            Ok(reply) => check(what).fail(
+                format!("{edge} answers {}, and not as an edge does", reply.status),
+                "Install edge-nginx.conf from the origin's data folder there, and reload nginx.",
+            ),
+        }
+    };
+    // The highest bit of an epoch's nonce says that the standby made it.
+    let origins = [("origin", 0), ("standby", u64::MAX)].into_iter();
+    let origins = origins.take(1 + usize::from(link.standby.is_some()));
+    std::iter::once(certificate).chain(origins.map(reach)).collect()
+}

@@ -1,0 +1,143 @@
+//! Settings that change on air: the cap, the edge's budget and the keys of ticket sellers.
+//!
+//! The config file and the key files are read as they were at the start, so they are checked alike.
+
+use std::ffi::OsString;
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use clap::FromArgMatches;
+use swarmcast_node::{Driver, WebRtc};
+use swarmcast_proto::{IssuerKey, Origin, Rate};
+use swarmcast_server::monitor::{Reading, Warning};
+
+use super::Args;
+use super::edge::NginxFile;
+use crate::quantity::megabits;
+use crate::status::Status;
+use crate::{Command, config, program, usage_error};
+
+/// A change counts once two readings this far apart agree, since a file may be caught half written.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const LIVE_OPTIONS: [&str; 3] = ["--cap=", "--edge-budget=", "--ticket-issuer="];
+/// Under this many times the stream's rate, an origin cannot get even one copy out.
+const LEAST_CAP_STREAMS: f64 = 1.5;
+
+#[derive(Clone, PartialEq)]
+pub struct Settings {
+    cap: Rate,
+    edge_budget: Option<Rate>,
+    issuers: Vec<IssuerKey>,
+    /// The arguments that count only at a start.
+    others: Vec<OsString>,
+}
+
+impl Settings {
+    pub fn new(args: &Args, issuers: Vec<IssuerKey>, mut others: Vec<OsString>) -> Self {
+        others.retain(|it| !LIVE_OPTIONS.iter().any(|live| it.to_string_lossy().starts_with(live)));
+        Self { cap: args.cap, edge_budget: args.edge.edge_budget, issuers, others }
+    }
+
+    fn read() -> Result<Self> {
+        let arguments = config::expand(&program(), std::env::args_os().collect())?;
+        let matches = program().try_get_matches_from(&arguments);
+        match matches.and_then(|it| Command::from_arg_matches(&it)) {
+            Ok(Command::Origin(args)) => {
+                Ok(Self::new(&args, args.tickets.load()?.issuers, arguments))
+            }
+            Ok(_) => unreachable!("a config file cannot change the command"),
+            Err(error) => Err(anyhow!(usage_error(&error))),
+        }
+    }
+
+    /// The name of an option that differs and needs a restart. Its value may be a secret.
+    fn fixed_change(&self, new: &Self) -> Option<String> {
+        let is_in_both = |it: &&OsString| self.others.contains(it) && new.others.contains(it);
+        let changed = self.others.iter().chain(&new.others).find(|it| !is_in_both(it))?;
+        changed.to_string_lossy().split('=').next().map(|it| it.trim_start_matches('-').into())
+    }
+}
+
+pub struct Reloader {
+    current: Settings,
+    changes: Receiver<Result<Settings, String>>,
+    nginx: Option<NginxFile>,
+    /// Why what is in the files is not what is in force.
+    warning: Option<Warning>,
+}
+
+impl Reloader {
+    /// Reads on a thread of its own, because a disk can stall.
+    pub fn start(current: Settings, nginx: Option<NginxFile>) -> Self {
+        let (sender, changes) = mpsc::channel();
+        let (mut sent, mut last) = (Ok(current.clone()), Ok(current.clone()));
+        thread::spawn(move || {
+            loop {
+                thread::sleep(CHECK_INTERVAL);
+                let read = Settings::read().map_err(|error| format!("{error:#}"));
+                if read == last && read != sent {
+                    sent = read.clone();
+                    let Ok(()) = sender.send(read.clone()) else { return };
+                }
+                last = read;
+            }
+        });
+        Self { current, changes, nginx, warning: None }
+    }
+
+    pub fn cap(&self) -> Rate {
+        self.current.cap
+    }
+
+    /// Applies all of a change, or none of it.
+    pub fn update(&mut self, driver: &mut Driver<Origin, WebRtc>, status: &Status) {
+        let Ok(change) = self.changes.try_recv() else { return };
+        let applied =
+            change.map_err(|it| anyhow!(it)).and_then(|it| self.apply(it, driver, status));
+        self.warning = applied.err().map(|error| Warning {
+            code: "settings_refused",
+            text: format!("The new settings are refused, and the old ones stay: {error}."),
+        });
+    }
+
+    fn apply(
+        &mut self,
+        new: Settings,
+        driver: &mut Driver<Origin, WebRtc>,
+        status: &Status,
+    ) -> Result<()> {
+        if let Some(option) = self.current.fixed_change(&new) {
+            bail!("`{option}` changes only at a restart");
+        }
+        if new.cap != self.current.cap {
+            let stream: Rate = driver.role().renditions().iter().map(|(it, _)| it.bitrate).sum();
+            let least = stream.scaled(LEAST_CAP_STREAMS).min(self.current.cap);
+            if new.cap < least {
+                bail!("this stream needs a cap of {} or more", megabits(least));
+            }
+            let of_socket = driver.socket_mut().beneath().prepare_for(new.cap)?;
+            driver.socket_mut().set_cap(of_socket);
+            driver.set_cap(new.cap);
+            driver.role_mut().set_cap(new.cap);
+            status.note(format!("The cap is now {}.", megabits(new.cap)));
+        }
+        if let Some((budget, nginx)) = new.edge_budget.zip(self.nginx.clone())
+            && new.edge_budget != self.current.edge_budget
+        {
+            driver.role_mut().set_edge_budget(Some(budget));
+            thread::spawn(move || nginx.rewrite(budget));
+        }
+        if new.issuers != self.current.issuers {
+            driver.role_mut().set_ticket_issuers(new.issuers.clone());
+            status.note(format!("Sellers whose tickets are now good: {}.", new.issuers.len()));
+        }
+        self.current = new;
+        Ok(())
+    }
+
+    pub fn read(&self, reading: &mut Reading) {
+        reading.warnings.extend(self.warning.clone());
+    }
+}

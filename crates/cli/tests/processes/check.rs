@@ -1,0 +1,146 @@
+//! `swarmcast check`, against real servers with one thing wrong at a time.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::homes::origin_on;
+use crate::rig::internet::{Host, Internet};
+use crate::rig::*;
+
+const TLS: &str = "--tls-cert crt --tls-key key --advertise live.test";
+
+/// Has a private authority issue `crt` and `key`.
+fn issue(rig: &Rig, name: &str, days: u32) {
+    let request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+    let authority = format!("{request} -subj /CN=authority -keyout ca.key -out ca.crt -days 90");
+    let leaf = format!(
+        "{request} -subj /CN={name} -CA ca.crt -CAkey ca.key -keyout key -out crt -days {days} \
+        -addext subjectAltName=DNS:{name} -addext basicConstraints=CA:FALSE"
+    );
+    for arguments in [authority, leaf].iter().skip(rig.path("ca.crt").exists().into()) {
+        let mut openssl = Command::new("openssl");
+        Process::spawn(openssl.args(arguments.split_whitespace()).current_dir(rig.path("")))
+            .succeeds();
+    }
+}
+
+/// Each check that did not pass, as `subject check`, with its outcome and its detail.
+fn problems(host: &Host, rig: &Rig, link: &str) -> BTreeMap<String, String> {
+    let mut command = host.adopt(&rig.command(&format!("check --json {link}")));
+    let output = command.env("SSL_CERT_FILE", rig.path("ca.crt")).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    let checks = report["checks"].as_array().unwrap();
+    assert_eq!(output.status.success(), checks.iter().all(|it| it["outcome"] != "failed"));
+    assert_eq!(report["ok"], output.status.success());
+    let describe = |check: &Value| {
+        let text = |field: &str| check[field].as_str().unwrap().to_owned();
+        assert!(!text("remedy").is_empty());
+        (text("subject") + " " + &text("check"), text("outcome") + ": " + &text("detail"))
+    };
+    checks
+        .iter()
+        .filter(|it| it["outcome"] != "ok" && it["outcome"] != "skipped")
+        .map(describe)
+        .collect()
+}
+
+#[track_caller]
+fn assert_only(found: BTreeMap<String, String>, expected: &[(&str, &str)]) {
+    let is_expected =
+        |(check, words): &(&str, &str)| found.get(*check).is_some_and(|it| it.contains(words));
+    assert!(found.len() == expected.len() && expected.iter().all(is_expected), "{found:#?}");
+}
+
+#[test]
+fn it_passes_a_sound_broadcast_and_names_a_closed_port_or_a_bad_certificate() {
+    Internet::run(0, |internet| {
+        let (rig, server) = (Rig::new(), internet.server("50mbit"));
+        let home = internet.home("20mbit", "masquerade");
+        internet.set_names("11.1.0.2 live.test\n2001:db8:1::2 live.test");
+        issue(&rig, "live.test", 60);
+        let mut origin =
+            origin_on(&server, &rig, &format!("--cap 20Mbit --listen [::]:7350 {TLS}"));
+        let _encoder = Encoder::start(&mut origin);
+        origin.wait_to_say("live:");
+        let check = || problems(&home.computer, &rig, "data/link");
+        assert_only(check(), &[]);
+
+        server.sh("nft add table inet wall; nft add chain inet wall in '{ type filter hook input priority 0; }'");
+        for (rule, expected) in [
+            ("tcp dport 7350 reject", ("origin tcp", "failed")),
+            ("meta nfproto ipv6 udp dport 7350 drop", ("origin ipv6", "warning")),
+        ] {
+            server.sh(&format!("nft add rule inet wall in {rule}"));
+            assert_only(check(), &[expected]);
+            server.sh("nft flush chain inet wall in");
+        }
+        for (renewals, (name, days, words)) in
+            (1..).zip([("live.test", 3, "warning: it expires"), ("other.test", 60, "another name")])
+        {
+            issue(&rig, name, days);
+            wait_until("it is in use", || origin.said().matches("renewed TLS").count() >= renewals);
+            assert_only(check(), &[("origin certificate", words)]);
+        }
+        server.sh("nft add rule inet wall in udp dport 7350 drop");
+        assert!(check()["origin udp"].starts_with("failed"));
+    });
+}
+
+#[test]
+fn it_names_a_missing_encoder_standby_edge_or_name_and_a_stale_link() {
+    Internet::run(0, |internet| {
+        let (rig, server, home) =
+            (Rig::new(), internet.server("50mbit"), internet.server("50mbit"));
+        internet.set_names("11.1.0.2 live.test");
+        let partners = "--standby 11.1.0.2:7351 --edge http://11.1.0.2:8080 --edge-budget 9Mbit";
+        let origin =
+            origin_on(&server, &rig, &format!("--cap 20Mbit {partners} --tracker gone.test:1"));
+        origin.wait_to_say("no_input");
+        let stale = rig.link().split_once('@').unwrap().1.to_owned();
+        let other_key = swarmcast_proto::SigningKey::from_bytes(&[1; 32]).stream();
+        fs::write(rig.path("stale"), format!("swarmcast://{}@{stale}", hex::encode(other_key.0)))
+            .unwrap();
+        assert_only(
+            problems(&home, &rig, "stale"),
+            &[
+                ("origin udp", "does not hold the link's key"),
+                ("origin certificate", "warning: there is none"),
+                ("origin state", "failed: waiting for input"),
+                ("origin partner", "failed"),
+                ("standby udp", "failed"),
+                ("standby tcp", "failed"),
+                ("tracker name", "failed: cannot find gone.test"),
+                ("edge certificate", "warning"),
+                ("edge origin", "failed: no answer"),
+                ("edge standby", "failed: no answer"),
+                ("viewer stream", "failed: no video"),
+            ],
+        );
+    });
+}
+
+#[test]
+fn it_warns_of_a_symmetric_nat_and_tells_a_viewer_with_no_ticket_so() {
+    Internet::run(0, |internet| {
+        let (rig, server, open) =
+            (Rig::new(), internet.server("50mbit"), internet.server("50mbit"));
+        let strict = internet.home("20mbit", "masquerade fully-random");
+        let mut origin = origin_on(&server, &rig, "--cap 20Mbit --require-tickets");
+        let _encoder = Encoder::start(&mut origin);
+        let ticket = || String::from_utf8(rig.output_of("ticket --data data")).unwrap();
+        let peers = [open.viewer(ticket().trim(), "")];
+        watch_on(&peers, 10);
+        let no_tls = ("origin certificate", "warning");
+        assert_only(
+            problems(&strict.computer, &rig, &ticket()),
+            &[no_tls, ("viewer nat", "strict")],
+        );
+        assert_only(
+            problems(&open, &rig, "data/link"),
+            &[no_tls, ("viewer stream", "turned away")],
+        );
+    });
+}

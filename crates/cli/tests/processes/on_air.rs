@@ -1,0 +1,166 @@
+//! Changing a running origin's settings, and replacing servers one at a time.
+
+use std::fs;
+use std::process::Stdio;
+use std::thread;
+use std::time::{Duration, UNIX_EPOCH};
+
+use ed25519_dalek::pkcs8::EncodePublicKey;
+use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
+use rustix::process::Signal;
+use swarmcast_proto::{Claims, SigningKey, StreamUrl, Ticket};
+
+use crate::homes::{assert_all_ends_well, origin_on};
+use crate::rig::internet::Internet;
+use crate::rig::*;
+
+fn configure(rig: &Rig, lines: &str) {
+    fs::write(rig.path("origin.toml"), format!("[origin]\n{lines}\n")).unwrap();
+}
+
+fn now_s() -> f64 {
+    UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
+}
+
+/// The most Mbit in any sliding second that begins in `during`.
+fn peak(sent: &[(f64, u64)], during: std::ops::Range<f64>) -> f64 {
+    let second_from = |first: usize| {
+        let second = sent[first..].iter().take_while(|it| it.0 < sent[first].0 + 1.0);
+        second.map(|it| it.1).sum::<u64>()
+    };
+    let firsts = (0..sent.len()).filter(|&it| during.contains(&sent[it].0));
+    firsts.map(second_from).max().unwrap() as f64 * 8e-6
+}
+
+#[test]
+fn the_cap_changes_on_air_and_no_second_on_the_wire_exceeds_it() {
+    Internet::run(0, |internet| {
+        let (rig, server, home) =
+            (Rig::new(), internet.server("100mbit"), internet.server("100mbit"));
+        let tap = server.tap();
+        configure(&rig, "cap = '5Mbit'");
+        let mut origin = origin_on(&server, &rig, "--config origin.toml");
+        let encoder = Encoder::start(&mut origin);
+        let mut viewers: Vec<_> = (0..6).map(|_| home.viewer(&rig.link(), "")).collect();
+        watch_on(&viewers, 20);
+        let change = |cap: &str, answer: &str| {
+            let asked = now_s();
+            configure(&rig, &format!("cap = '{cap}'"));
+            origin.wait_to_say(answer);
+            let answered = now_s();
+            watch_on(&viewers, 50);
+            asked..answered
+        };
+        let raised = change("20Mbit", "The cap is now 20");
+        let lowered = change("6Mbit", "The cap is now 6");
+        change("1Mbit", "this stream needs a cap of");
+        assert_all_ends_well(encoder, &mut viewers);
+
+        let sent = tap.finish();
+        let peaks = [0.0..raised.start - 1.0, 0.0..lowered.end, lowered.end..f64::MAX];
+        let [before, between, after] = peaks.map(|during| peak(&sent, during));
+        println!("peaks of {before:.2}, {between:.2} and {after:.2} Mbit/s");
+        assert!(before <= 5.0 && between <= 20.0 && after <= 6.0);
+        assert!(between > 6.0, "the higher cap was never used");
+    });
+}
+
+#[test]
+fn a_bad_change_is_refused_whole_and_a_good_one_clears_the_warning() {
+    let rig = Rig::new();
+    let fixed = "listen = '127.0.0.1:0'\nedge = 'http://127.0.0.1:9'";
+    configure(&rig, &format!("{fixed}\ncap = '5Mbit'\nedge-budget = '10Mbit'"));
+    let origin = rig.origin("--config origin.toml --log-format json");
+    let nginx = || fs::read_to_string(rig.path("data/edge-nginx.conf")).unwrap();
+    let old_limits = nginx();
+    for (lines, complaint) in [
+        ("cap = '9Mbit'\nedge-budget = 'plenty'", "invalid value 'plenty'"),
+        (
+            "cap = '9Mbit'\nedge-budget = '10Mbit'\nmax-delay = 4",
+            "`max-delay` changes only at a restart",
+        ),
+        ("cap = '9Mbit", "is not TOML"),
+    ] {
+        configure(&rig, &format!("{fixed}\n{lines}"));
+        origin.wait_to_say(complaint);
+    }
+    configure(&rig, &format!("{fixed}\ncap = '5Mbit'\nedge-budget = '80Mbit'"));
+    origin.wait_to_say("The warning settings_refused has passed");
+    origin.wait_to_say("\"edge_budget_bytes_per_second\":10000000");
+    assert!(!origin.said().contains("The cap is now"));
+    assert_ne!(nginx(), old_limits);
+}
+
+#[test]
+fn a_sellers_key_is_replaced_on_air_and_those_who_are_watching_go_on() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let trust = |secret: u8| {
+        let key = ed25519_dalek::SigningKey::from_bytes(&[secret; 32]).verifying_key();
+        fs::write(rig.path("shop.pem"), key.to_public_key_pem(LineEnding::LF).unwrap()).unwrap();
+    };
+    trust(2);
+    let mut origin =
+        rig.origin("--listen 127.0.0.1:0 --cap 12Mbit --require-tickets --ticket-issuer shop.pem");
+    let _encoder = Encoder::start(&mut origin);
+    let customer_of = |secret: u8| {
+        let link: StreamUrl = rig.link().parse().unwrap();
+        let claims = Claims { expires_s: u32::MAX.into(), subject: None, relay: false };
+        let ticket =
+            Ticket::mint(&claims, &link.stream, &SigningKey::from_bytes(&[secret; 32])).ok();
+        Viewer::recording(&StreamUrl { ticket, ..link }.to_string(), "")
+    };
+    customer_of(3).process.fails_with("not good for this broadcast");
+    fs::write(rig.path("shop.pem"), "half a key").unwrap();
+    origin.wait_to_say("is not an Ed25519 public key");
+    let early = [customer_of(2)];
+    watch_on(&early, 5);
+
+    trust(3);
+    origin.wait_to_say("Sellers whose tickets are now good: 1");
+    watch_on(&[customer_of(3)], 5);
+    customer_of(2).process.fails_with("not good for this broadcast");
+    watch_on(&early, 20);
+}
+
+#[test]
+fn both_origins_are_replaced_in_turn_and_no_viewer_waits_3_s() {
+    Internet::run(0, |internet| {
+        let (rig, hosts) = (Rig::new(), [(); 3].map(|()| internet.server("100mbit")));
+        let pairing =
+            ["data --standby 11.2.0.2:7350", "other --standby-for 11.1.0.2:7350 --key data/key"];
+        let start = |nth: usize| {
+            let flags =
+                format!("origin --cap 12Mbit --input udp://0.0.0.0:5000 --data {}", pairing[nth]);
+            let origin = Process::spawn(&mut hosts[nth].adopt(&rig.command(&flags)));
+            origin.wait_to_say("Watch with");
+            origin
+        };
+        let mut origins = [start(0), start(1)];
+        let clip = NumberedClip::encode(&rig, 0, 120);
+        let feeds = "[f=mpegts]udp://11.1.0.2:5000?pkt_size=1316|[f=mpegts]udp://11.2.0.2:5000?pkt_size=1316";
+        let encoder = ffmpeg(&format!("-re -i {} -map 0 -c copy -f tee {feeds}", clip.path));
+        let _encoder = Process::spawn(hosts[2].adopt(&encoder).stdin(Stdio::null()));
+        let viewers: Vec<_> = (0..3).map(|_| hosts[2].viewer(&rig.link(), "")).collect();
+        watch_on(&viewers, 20);
+
+        let is_ready = || {
+            let mut check = hosts[2].adopt(&rig.command("check data/link"));
+            check.output().unwrap().status.success()
+        };
+        // The second and the third are each of the origin that is broadcasting.
+        for nth in [1, 0, 1] {
+            wait_until("check finds both ready", is_ready);
+            origins[nth].signal(Signal::TERM);
+            origins[nth].succeeds();
+            thread::sleep(Duration::from_secs(2));
+            origins[nth] = start(nth);
+        }
+        watch_on(&viewers, 30);
+        for viewer in &viewers {
+            let played = viewer.played();
+            let wait = played.windows(2).map(|it| it[1].unix_ms - it[0].unix_ms).max().unwrap();
+            println!("the longest wait was {wait} ms");
+            assert!(wait < 3_000);
+        }
+    });
+}

@@ -1,0 +1,106 @@
+//! Single blocking requests, for finding out what is wrong with a server.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::body::Bytes;
+use hyper::client::conn::http1::handshake;
+use hyper::{Request, Uri, header};
+use hyper_util::rt::TokioIo;
+use tokio_rustls::rustls::pki_types::UnixTime;
+use tokio_rustls::rustls::time_provider::TimeProvider;
+use tokio_rustls::rustls::{CertificateError, Error};
+
+pub use super::connect::origin_url;
+use super::connect::{connect, connect_with, tls_config};
+use crate::clock;
+
+const TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_BODY_BYTES: usize = 64 << 10;
+
+/// What a server answered.
+pub struct Reply {
+    /// The HTTP status.
+    pub status: u16,
+    /// Pages on any site may read it.
+    pub allows_any_origin: bool,
+    /// The body.
+    pub body: Vec<u8>,
+}
+
+/// What a TLS handshake showed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Certificate {
+    /// It is trusted, and is for this name.
+    Good,
+    /// The server does not speak TLS, or could not be reached.
+    None,
+    /// Its time is past.
+    Expired,
+    /// It is for some other name.
+    WrongName,
+    /// It is refused for this other reason, such as an unknown issuer.
+    Untrusted(String),
+}
+
+fn block_on<T>(work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(async { tokio::time::timeout(TIMEOUT, work).await });
+    // It may still be looking up a name.
+    runtime.shutdown_background();
+    outcome.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
+}
+
+/// Fetches `url` once.
+pub fn get(url: &str) -> io::Result<Reply> {
+    let url: Uri = url.parse().map_err(io::Error::other)?;
+    block_on(async {
+        let stream = TokioIo::new(connect(&url).await?);
+        let (mut connection, task) = handshake(stream).await.map_err(io::Error::other)?;
+        tokio::spawn(task);
+        let host = url.authority().map_or("", |authority| authority.as_str());
+        let request = Request::get(url.path()).header(header::HOST, host);
+        let request = request.body(Empty::<Bytes>::new()).map_err(io::Error::other)?;
+        let response = connection.send_request(request).await.map_err(io::Error::other)?;
+        let (head, body) = response.into_parts();
+        let body = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(io::Error::other)?;
+        let allowed = head.headers.get(header::ACCESS_CONTROL_ALLOW_ORIGIN);
+        Ok(Reply {
+            status: head.status.as_u16(),
+            allows_any_origin: allowed.is_some_and(|it| it == "*"),
+            body: body.to_bytes().into(),
+        })
+    })
+}
+
+#[derive(Debug)]
+struct ClockAhead(Duration);
+
+impl TimeProvider for ClockAhead {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(clock::wall() + self.0))
+    }
+}
+
+/// Judges the certificate at an HTTPS `url` as it will be after this much `time`.
+pub fn certificate_after(url: &str, time: Duration) -> Certificate {
+    let Ok(url) = url.parse() else { return Certificate::None };
+    let mut config = tls_config();
+    config.time_provider = Arc::new(ClockAhead(time));
+    let Err(error) = block_on(connect_with(&url, || Arc::new(config).into())) else {
+        return Certificate::Good;
+    };
+    let Some(Error::InvalidCertificate(why)) = error.get_ref().and_then(|it| it.downcast_ref())
+    else {
+        return Certificate::None;
+    };
+    match why {
+        CertificateError::Expired | CertificateError::ExpiredContext { .. } => Certificate::Expired,
+        CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. } => {
+            Certificate::WrongName
+        }
+        other => Certificate::Untrusted(other.to_string()),
+    }
+}
