@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { DIST, Origin, scratchFolder, startSite } from "./rig/broadcast.js";
 import { LADDER_HEIGHTS, ladderPath } from "./rig/clip.js";
 import { KernelInternet } from "./rig/kernel-nat.js";
-import { VIEWERS, reportingPage } from "./rig/reporting.js";
+import { VIEWERS, longestFreeze, reportingPage, timeUntil } from "./rig/reporting.js";
 import { Stage } from "./rig/stage.js";
 
 const [TOP, LOWEST] = [LADDER_HEIGHTS[0], LADDER_HEIGHTS.at(-1)];
@@ -22,25 +22,6 @@ async function broadcastLadder(t) {
   writeFileSync(`${folder}/index.html`, reportingPage(origin.link));
   const { url } = await startSite(await internet.server(), folder, DIST);
   return { link: origin.link, url, home: await internet.home("cone") };
-}
-
-/** The milliseconds until a picture that passes `test` is seen. */
-async function timeUntil(sightings, test) {
-  for (const began = Date.now(); ; await sleep(100)) {
-    const seen = sightings.find((it) => it.at > began && test(it));
-    if (seen) return seen.at - began;
-    assert(Date.now() - began < 45_000, `never ${test}: ${JSON.stringify(sightings.at(-1))}`);
-  }
-}
-
-function longestFreeze(sightings, since) {
-  const seen = sightings.filter(({ at }) => at > since);
-  assert(
-    seen.every(({ frame }, nth) => frame >= (seen[nth - 1]?.frame ?? 0)),
-    "it went back",
-  );
-  const times = [since, ...seen.map(({ at }) => at), Date.now()];
-  return Math.max(...times.slice(1).map((at, nth) => at - times[nth]));
 }
 
 describe("a downlink falls from 10 to 1 Mbit/s and recovers", { concurrency: true }, () => {

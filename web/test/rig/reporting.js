@@ -1,15 +1,18 @@
 // Viewers of three kinds that report each frame's number and height on their standard output, so
 // that one test can judge them all. Firefox needs no driver this way.
 
+import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import { SWARMCAST, scratchFolder } from "./broadcast.js";
 import { launch } from "./browser.js";
 import { BARCODE_BITS, FRAMES_PER_S } from "./clip.js";
 
 /** Runs in the page. */
 function reportFrames(bits) {
-  const video = document.querySelector("swarmcast-player").shadowRoot.querySelector("video");
+  const player = document.querySelector("swarmcast-player");
+  const video = player.shadowRoot.querySelector("video");
   const context = new OffscreenCanvas(bits, 1).getContext("2d", { willReadFrequently: true });
   let last = 0;
   const look = () => {
@@ -20,7 +23,7 @@ function reportFrames(bits) {
     const { data } = context.getImageData(0, 0, bits, 1);
     let frame = 0;
     for (let bit = 0; bit < bits; bit++) frame |= (data[4 * bit] > 128) << bit;
-    console.log(`frame ${frame} height ${video.videoHeight}`);
+    console.log(`frame ${frame} height ${video.videoHeight} sent ${player.stats.forwarded}`);
   };
   video.requestVideoFrameCallback(look);
 }
@@ -30,8 +33,8 @@ export const reportingPage = (link) => `<!doctype html><script src="swarmcast.js
   <script>(${reportFrames})(${BARCODE_BITS})</script>`;
 
 function note(sightings, line) {
-  const [, frame, height] = /frame (\d+) height (\d+)/.exec(line) ?? [];
-  if (frame) sightings.push({ at: Date.now(), frame: Number(frame), height: Number(height) });
+  const [, frame, height, sent] = /frame (\d+) height (\d+)(?: sent (\d+))?/.exec(line) ?? [];
+  if (frame) sightings.push({ at: Date.now(), frame: +frame, height: +height, forwarded: +sent });
 }
 
 const FIREFOX_PREFERENCES = {
@@ -82,3 +85,23 @@ export const VIEWERS = {
     return sightings;
   },
 };
+
+/** The milliseconds until a picture that passes `test` is seen. */
+export async function timeUntil(sightings, test) {
+  for (const began = Date.now(); ; await sleep(100)) {
+    const seen = sightings.find((it) => it.at > began && test(it));
+    if (seen) return seen.at - began;
+    assert(Date.now() - began < 45_000, `never ${test}: ${JSON.stringify(sightings.at(-1))}`);
+  }
+}
+
+/** The longest that the picture has stood still since a moment. It must never have gone back. */
+export function longestFreeze(sightings, since) {
+  const seen = sightings.filter(({ at }) => at > since);
+  assert(
+    seen.every(({ frame }, nth) => frame >= (seen[nth - 1]?.frame ?? 0)),
+    "it went back",
+  );
+  const times = [since, ...seen.map(({ at }) => at), Date.now()];
+  return Math.max(...times.slice(1).map((at, nth) => at - times[nth]));
+}

@@ -1,0 +1,72 @@
+// Firefox and Chromium, behind the kernel's NATs. The origin can send less than two streams.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { writeFileSync } from "node:fs";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { DIST, Origin, scratchFolder, startSite } from "./rig/broadcast.js";
+import { FRAMES_PER_S, clipPath } from "./rig/clip.js";
+import { KernelInternet } from "./rig/kernel-nat.js";
+import { VIEWERS, longestFreeze, reportingPage, timeUntil } from "./rig/reporting.js";
+import { Stage } from "./rig/stage.js";
+
+const INPUT = "rtmp://127.0.0.1:1935";
+const KEY = "the-stream-key";
+/** Eight seconds of the stream. */
+const FORWARDED_BYTES = 2e6;
+/** Each later encoder's place in the clip, its first timestamp, and how long it is awaited. In seconds. */
+const RETURNS = [
+  { from: 85, timestamp: 3600, absence: 0 },
+  { from: 102, timestamp: 0, absence: 10 },
+];
+
+async function broadcast(t) {
+  const [{ network }, clip] = [new Stage(t), clipPath(120)];
+  const internet = await KernelInternet.start(network, 0.01);
+  const flags = ["--input", INPUT, "--input-key", KEY, "--cap", "4Mbit"];
+  const origin = await Origin.start(await internet.server(), undefined, flags);
+  const folder = scratchFolder(network);
+  writeFileSync(`${folder}/index.html`, reportingPage(origin.link));
+  const site = await startSite(await internet.server(), folder, DIST);
+  const encode = ({ from, timestamp }) => {
+    const command = `-v error -ss ${from} -noaccurate_seek -re -i ${clip} -c copy
+      -output_ts_offset ${timestamp} -f flv ${INPUT}/live/${KEY}`;
+    return origin.host.spawn("ffmpeg", command.split(/\s+/), { stdio: "ignore" });
+  };
+  const watch = async (browser) => {
+    const sightings = await VIEWERS[browser](await internet.home("cone"), site);
+    await timeUntil(sightings, () => true);
+    return sightings;
+  };
+  return { encode, watch };
+}
+
+describe("one browser feeds another, and both outlast their encoder", { concurrency: true }, () => {
+  for (const browsers of [
+    ["Firefox", "Chromium"],
+    ["Chromium", "Firefox"],
+  ]) {
+    test(browsers.join(" feeds "), async (t) => {
+      const { encode, watch } = await broadcast(t);
+      let encoder = encode({ from: 0, timestamp: 0 });
+      const [giver, taker] = [await watch(browsers[0]), await watch(browsers[1])];
+      const [began, before] = [Date.now(), giver.at(-1).forwarded];
+      await timeUntil(giver, ({ forwarded }) => forwarded > before + FORWARDED_BYTES);
+      assert(longestFreeze(taker, began) <= 3000, "the picture moves while it is fed");
+
+      for (const next of RETURNS) {
+        encoder.kill("SIGKILL");
+        await once(encoder, "exit");
+        await sleep(1000 * next.absence);
+        const returned = Date.now();
+        encoder = encode(next);
+        const isWellIn = ({ frame }) => frame >= (next.from + 2) * FRAMES_PER_S;
+        await Promise.all([giver, taker].map((sightings) => timeUntil(sightings, isWellIn)));
+        const freezes = [giver, taker].map((sightings) => longestFreeze(sightings, returned));
+        t.diagnostic(`${browsers} froze ${freezes} ms after an absence of ${next.absence} s`);
+        assert(Math.max(...freezes) <= 3000, `${JSON.stringify(next)}: ${freezes} ms`);
+      }
+    });
+  }
+});
