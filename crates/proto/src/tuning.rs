@@ -99,7 +99,7 @@ pub const WRITE_SLACK: f64 = 1.0 / 16.0;
 /// The least time that a driver is given to begin that write.
 pub const HANDOVER: TimeDelta = TimeDelta::millis(125);
 
-// A crush at the tracker (journal/33-introductions.md)
+// Overload at the tracker (journal/33-introductions.md)
 
 /// After an overloaded tracker's answer, a viewer asks its neighbours first for this long. Their choice
 /// is poorer, so no longer.

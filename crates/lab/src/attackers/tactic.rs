@@ -108,7 +108,7 @@ impl Net for Tampered<'_> {
 
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
         let mut payload =
-            TrackerMessage::parse(payload).expect("the viewer writes valid postcards");
+            TrackerMessage::parse(payload).expect("the viewer writes valid tracker messages");
         self.tactic.edit_postcard(&mut payload);
         self.net.send_unconnected(to, &payload.write());
     }

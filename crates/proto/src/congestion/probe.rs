@@ -5,7 +5,7 @@
 
 use super::sctp_model::FIRST_WINDOW;
 use crate::wire::{Probe, ProbeResult, Upstream};
-use crate::{ConnectionId, Fidelity, Instant, Net, Rate, TimeDelta};
+use crate::{ConnectionId, Fidelity, Instant, Net, Profile, Rate, TimeDelta};
 
 const FILLER: usize = 1_100;
 /// A probe's size on the wire.
@@ -48,14 +48,14 @@ pub(crate) struct Prober {
     repeats: u8,
     fidelity: Fidelity,
     /// A browser sends only its first window back to back, so a tab's trains are of that length.
-    pub in_tab: bool,
+    profile: Profile,
     /// The gap that a tab goes by, and how many more trains it may send.
     tab_gap: Option<TimeDelta>,
     retries: u8,
 }
 
 impl Prober {
-    pub fn new(uploads: bool, fidelity: Fidelity) -> Self {
+    pub fn new(uploads: bool, profile: Profile, fidelity: Fidelity) -> Self {
         Self {
             length: uploads.then_some(SHORT_TRAIN),
             train: 0,
@@ -65,7 +65,7 @@ impl Prober {
             sent: Instant::LONG_AGO,
             repeats: 0,
             fidelity,
-            in_tab: false,
+            profile,
             tab_gap: None,
             retries: TAB_RETRIES,
         }
@@ -83,7 +83,7 @@ impl Prober {
     /// An estimate that starts far too low draws too few children to be corrected by their feedback.
     pub fn repeat_if_vague(&mut self, now: Instant) {
         let is_due = now >= self.sent + REPEAT_AFTER * (1 << self.repeats.min(4));
-        if self.was_vague && self.is_done() && is_due && !self.in_tab {
+        if self.was_vague && self.is_done() && is_due && !self.profile.is_browser() {
             self.repeats = self.repeats.saturating_add(1);
             self.restart(true);
         }
@@ -111,7 +111,11 @@ impl Prober {
             (self.untimed, self.retries, self.was_vague) = (0, 0, true);
             Rate::of(
                 PACKET,
-                *self.tab_gap.get_or_insert(if self.in_tab { MOST_TAB_GAP } else { MOST_GAP }),
+                *self.tab_gap.get_or_insert(if self.profile.is_browser() {
+                    MOST_TAB_GAP
+                } else {
+                    MOST_GAP
+                }),
             )
         })
     }
@@ -121,7 +125,8 @@ impl Prober {
         self.untimed = self.untimed.saturating_add(1);
         (self.pending, self.sent) = (Some((conn, now + TIMEOUT)), now);
         let filler = FILLER.min(self.fidelity.block_limit);
-        let length = if self.in_tab { FIRST_WINDOW } else { self.length.unwrap_or(0) };
+        let length =
+            if self.profile.is_browser() { FIRST_WINDOW } else { self.length.unwrap_or(0) };
         for left in (0..length).rev() {
             net.send_truncated(
                 conn,
@@ -137,7 +142,7 @@ impl Prober {
         self.untimed = 0;
         let (gap, error) =
             (TimeDelta::micros(timing.gap_us.into()), TimeDelta::micros(timing.error_us.into()));
-        if self.in_tab {
+        if self.profile.is_browser() {
             return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_TAB_GAP), error);
         }
         let vague = error * 5 > gap;
@@ -192,8 +197,8 @@ mod tests {
 
     /// What a tab makes of its uplink, in kbit/s, if its trains have these gaps and errors in µs.
     fn findings(trains: &[(u32, u32)]) -> Vec<u64> {
-        let (mut prober, mut net) = (Prober::new(true, Fidelity::REAL), Notepad::default());
-        prober.in_tab = true;
+        let (mut prober, mut net) =
+            (Prober::new(true, Profile::Browser, Fidelity::REAL), Notepad::default());
         prober.send(at(0), ConnectionId(0), &mut net);
         let measure = |&(gap_us, error_us)| {
             let rate = prober.on_measured(

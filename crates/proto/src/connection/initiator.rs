@@ -160,7 +160,7 @@ impl<C: Cipher> Initiator<C> {
         let Some((index, route)) = self.find(token) else { return };
         let attempt = &mut self.pending[index];
         let route = &mut attempt.routes[route];
-        // Only the first is answered at once, or the two ends could chase each other.
+        // Only the first is answered at once, or the two ends could provoke each other without end.
         if route.cookie.replace(cookie).is_none() {
             route.inits_left = u8::MAX;
             route.send_init(&attempt.init, egress);

@@ -113,7 +113,7 @@ fn a_place_is_kept_only_for_the_token_that_it_was_given_to() {
 }
 
 #[test]
-fn the_census_and_the_shelves_stay_true_through_any_comings_and_goings() {
+fn the_totals_and_the_buckets_stay_true_through_any_comings_and_goings() {
     let (mut table, mut rng) = (PeerTable::of_viewers([7; 16], &AdmissionParams::DEFAULT), rng());
     // Each present viewer's uplink, and whether it has announced.
     let mut truth = BTreeMap::new();

@@ -65,8 +65,8 @@ impl Flow {
         let max_delay = ASSUMED_MAX_DELAY - player_buffer;
         let mut flow = Self {
             receiver: Receiver::new(&config.params.repair, max_delay, fidelity, now),
-            playout: PlayoutController::new(&config.params.playout, max_delay, now),
-            upload: Upload::new(config.params, max_upload, fidelity, rng.random(), now),
+            playout: PlayoutController::new(&config.params.playout, config.profile, max_delay, now),
+            upload: Upload::new(config.params, config.profile, max_upload, rng.random(), now),
             download: Download::new(&config.params.congestion.downlink, now),
             events: VecDeque::new(),
             rng,
@@ -77,10 +77,6 @@ impl Flow {
             max_delay,
         };
         flow.upload.sender.set_rendition(rendition);
-        if config.profile.is_browser() {
-            flow.upload.enter_tab();
-            flow.playout.enter_tab();
-        }
         flow
     }
 

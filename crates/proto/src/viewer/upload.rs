@@ -10,7 +10,7 @@ use crate::mesh_timers::MeshTimers;
 use crate::sender::Sender;
 use crate::tuning::{ASSUMED_BITRATE, LANES};
 use crate::wire::{Feedback, ProbeResult};
-use crate::{ConnectionId, Fidelity, Instant, Lanes, Net, Params, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Lanes, Net, Params, Profile, Rate, TimeDelta};
 
 /// What an uplink is taken for until it has been measured.
 const UNMEASURED: Rate = Rate::kbps(300);
@@ -37,7 +37,7 @@ pub(super) struct Upload {
     /// The share of the uplink that is this rendition's.
     share: f64,
     bitrate: Rate,
-    in_tab: bool,
+    pub profile: Profile,
     pub among_tabs: bool,
 }
 
@@ -48,8 +48,8 @@ fn planned(limit: Option<Rate>) -> Rate {
 impl Upload {
     pub fn new(
         params: &'static Params,
+        profile: Profile,
         limit: Option<Rate>,
-        fidelity: Fidelity,
         seed: [u8; 32],
         now: Instant,
     ) -> Self {
@@ -58,19 +58,15 @@ impl Upload {
             params,
             uplink: UplinkEstimator::new(&params.congestion.uplink, UNMEASURED, now),
             processor: ProcessorLimit::new(&params.congestion.processor, now),
-            prober: Prober::new(limit != Some(Rate::ZERO), fidelity),
+            prober: Prober::new(limit != Some(Rate::ZERO), profile, params.fidelity),
             probed: UNMEASURED,
             is_relay: false,
             limit: planned(limit),
             share: 1.0,
             bitrate: ASSUMED_BITRATE,
-            in_tab: false,
+            profile,
             among_tabs: false,
         }
-    }
-
-    pub fn enter_tab(&mut self) {
-        (self.in_tab, self.prober.in_tab) = (true, true);
     }
 
     pub fn set_limit(&mut self, limit: Option<Rate>) {
@@ -121,7 +117,8 @@ impl Upload {
 
     /// The fastest stream that the uplink has room to acknowledge, if that could be a limit.
     pub fn acknowledgeable(&self) -> Option<Rate> {
-        (self.in_tab && self.prober.is_done()).then(|| overheads::acknowledgeable(self.probed))
+        (self.profile.is_browser() && self.prober.is_done())
+            .then(|| overheads::acknowledgeable(self.probed))
     }
 
     /// The uplink in lanes, once it has been measured.
@@ -224,14 +221,14 @@ impl Upload {
     }
 
     fn apply(&mut self) {
-        let is_weak_tab = self.in_tab && self.uplink.estimate() < self.bitrate;
+        let is_weak_tab = self.profile.is_browser() && self.uplink.estimate() < self.bitrate;
         let kept = if is_weak_tab { self.bitrate.scaled(WEAK_TAB_RESERVE) } else { Rate::ZERO };
         let is_slim = self.needs_low_bandwidth() && self.prober.is_done();
         let capacity =
             if is_slim { Rate::ZERO } else { self.uplink.estimate().less(kept).min(self.limit) };
         let capacity = self.processor.limit().map_or(capacity, |limit| limit.min(capacity));
         let capacity = if self.among_tabs {
-            overheads::leasable(capacity, self.bitrate, self.in_tab)
+            overheads::leasable(capacity, self.bitrate, self.profile.is_browser())
         } else {
             capacity
         };

@@ -1,4 +1,4 @@
-//! Being aimed at third parties, and being surrounded by one IP prefix.
+//! Being aimed at other hosts, and being surrounded by one IP prefix.
 
 use std::net::SocketAddr;
 

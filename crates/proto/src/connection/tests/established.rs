@@ -28,7 +28,7 @@ fn messages_pass_both_ways_hidden_and_at_the_promised_cost() {
 }
 
 #[test]
-fn a_postcard_costs_one_byte() {
+fn a_tracker_message_costs_one_byte() {
     let mut world = World::new();
     let to = world.address(PARENT);
     world.act(VIEWER, |net| net.send_unconnected(to, b"hi"));

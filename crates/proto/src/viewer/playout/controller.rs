@@ -10,7 +10,7 @@ use crate::viewer::event::Event;
 use crate::viewer::parents::Parents;
 use crate::viewer::receive::Receiver;
 use crate::wire::Upstream;
-use crate::{ConnectionId, Instant, Manifest, Net, TimeDelta};
+use crate::{ConnectionId, Instant, Manifest, Net, Profile, TimeDelta};
 
 /// How many parents are asked for recent manifests before making do with what has come.
 const TUNING_REQUESTS: u8 = 5;
@@ -33,8 +33,13 @@ pub(crate) struct PlayoutController {
 }
 
 impl PlayoutController {
-    pub fn new(params: &'static PlayoutParams, max_delay: TimeDelta, now: Instant) -> Self {
-        let playout = Playout::new(params, max_delay, now);
+    pub fn new(
+        params: &'static PlayoutParams,
+        profile: Profile,
+        max_delay: TimeDelta,
+        now: Instant,
+    ) -> Self {
+        let playout = Playout::new(params, profile, max_delay, now);
         Self {
             clock: ClockSync::default(),
             playout,
@@ -64,10 +69,6 @@ impl PlayoutController {
     pub fn start_no_earlier(&mut self, since: Instant) {
         self.playout.retune(since);
         self.playout.skips_past = true;
-    }
-
-    pub fn enter_tab(&mut self) {
-        self.playout.in_tab = true;
     }
 
     /// Keeps a viewer that has yet to play from starting, if it `must_wait`.
@@ -202,14 +203,14 @@ impl PlayoutController {
         events: &mut VecDeque<Event>,
     ) -> u32 {
         self.has_news = false;
-        if self.playout.in_tab && !self.playout.is_playing() {
+        if self.playout.profile.is_browser() && !self.playout.is_playing() {
             self.playout.underfed = parents.granted() < FED_LANES;
         }
         let timeline = self.timeline(now, &receiver.cache);
         self.playout.advance(now, timeline, |seq| receiver.is_corrupt(seq), events);
         // Until play begins, even generations before the start are finished, for the children's sake.
         // A tab cannot spare the pulls.
-        let lets_go = self.playout.is_playing() || self.playout.in_tab;
+        let lets_go = self.playout.is_playing() || self.playout.profile.is_browser();
         self.playout.head().filter(|_| lets_go).unwrap_or(0).max(receiver.cache.seqs().start)
     }
 }

@@ -12,7 +12,7 @@ use super::event::{Event, SkipReason, State};
 use crate::params::PlayoutParams;
 use crate::stream::cache::GenerationCache;
 use crate::tuning::{HANDOVER, WRITE_SLACK};
-use crate::{Generation, GenerationId, Instant, Manifest, TimeDelta};
+use crate::{Generation, GenerationId, Instant, Manifest, Profile, TimeDelta};
 
 /// A missing generation is skipped this long before its deadline, to let the next one meet its own.
 const SKIP_LEAD: TimeDelta = TimeDelta::millis(60);
@@ -73,7 +73,7 @@ pub(super) struct Playout {
     previous_epoch: VecDeque<(Generation, Instant)>,
     pub delay: JitterBuffer,
     /// Its connections are too narrow to catch up over, and its player keeps time itself.
-    pub in_tab: bool,
+    pub profile: Profile,
     /// Too few of its lanes have parents for it to keep up.
     pub underfed: bool,
     /// It is not to start yet, since nobody may be able to go on feeding it.
@@ -100,7 +100,12 @@ fn frontier_after(generation: &Generation, ingested: Instant) -> Instant {
 }
 
 impl Playout {
-    pub fn new(params: &'static PlayoutParams, max_delay: TimeDelta, now: Instant) -> Self {
+    pub fn new(
+        params: &'static PlayoutParams,
+        profile: Profile,
+        max_delay: TimeDelta,
+        now: Instant,
+    ) -> Self {
         let limit = handover_limit(max_delay);
         Self {
             params,
@@ -110,7 +115,7 @@ impl Playout {
             frontier: Instant::LONG_AGO,
             previous_epoch: VecDeque::new(),
             delay: JitterBuffer::new(params, limit - SKIP_LEAD * 2, now),
-            in_tab: false,
+            profile,
             underfed: false,
             is_held: false,
             skips_past: false,
@@ -243,7 +248,7 @@ impl Playout {
     /// still, and ages, until the next keyframe.
     fn is_useless(&self, head: u32, cache: &GenerationCache) -> bool {
         let is_restart = |seq| cache.generation(seq).is_some_and(|it| it.manifest().keyframe);
-        self.in_tab && self.broken && (head..cache.seqs().end).any(is_restart)
+        self.profile.is_browser() && self.broken && (head..cache.seqs().end).any(is_restart)
     }
 
     /// Plays a generation if it is due, or skips it if it is too late. `false` if it must wait.
@@ -259,7 +264,7 @@ impl Playout {
             self.delay.shorten_to(now - ingested);
         }
         let due = ingested + self.delay.current();
-        if now < due && !self.in_tab {
+        if now < due && !self.profile.is_browser() {
             self.wake = due;
             return false;
         }

@@ -31,7 +31,12 @@ impl Cinema {
     /// A viewer that asks to watch this long into the stream.
     fn asked_at(millis: i64) -> Self {
         Self {
-            playout: Playout::new(&PlayoutParams::DEFAULT, MAX_DELAY, at(millis)),
+            playout: Playout::new(
+                &PlayoutParams::DEFAULT,
+                crate::Profile::Native,
+                MAX_DELAY,
+                at(millis),
+            ),
             cache: GenerationCache::new(MAX_DELAY),
             now: at(millis),
             epoch: EPOCH,
@@ -303,7 +308,7 @@ fn a_past_that_comes_more_slowly_than_it_plays_is_not_started_on() {
 #[test]
 fn a_tab_is_given_all_that_is_ready_as_soon_as_a_gap_is_filled() {
     let mut cinema = Cinema::asked_at(20_000);
-    cinema.playout.in_tab = true;
+    cinema.playout.profile = crate::Profile::Browser;
     cinema.run(TimeDelta::secs(8), |seq| Some(if seq == 230 { TimeDelta::secs(3) } else { LAG }));
     let played_at = |seq| cinema.plays().find(|(_, id)| id.seq == seq).unwrap().0;
     assert_eq!(played_at(250), played_at(230));
@@ -313,7 +318,7 @@ fn a_tab_is_given_all_that_is_ready_as_soon_as_a_gap_is_filled() {
 #[test]
 fn after_a_skip_a_tab_waits_for_nothing_before_a_keyframe_that_it_has() {
     let mut cinema = Cinema::asked_at(20_000);
-    cinema.playout.in_tab = true;
+    cinema.playout.profile = crate::Profile::Browser;
     let lag = |seq| match seq {
         222 | 238 => None,
         250 => Some(TimeDelta::secs(6)),

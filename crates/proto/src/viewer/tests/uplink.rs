@@ -76,7 +76,13 @@ impl Home {
     fn probed(kbps: u64, loss: f64) -> Self {
         let mut home = Self {
             now: at(0),
-            upload: Upload::new(&crate::Params::DEFAULT, None, Fidelity::REAL, [1; 32], at(0)),
+            upload: Upload::new(
+                &crate::Params::DEFAULT,
+                crate::Profile::Native,
+                None,
+                [1; 32],
+                at(0),
+            ),
             cache: GenerationCache::new(MAX_DELAY),
             net: Notepad::default(),
             uplink: Bottleneck::of(kbps),
@@ -295,7 +301,7 @@ fn room_that_appears_is_found() {
 #[test]
 fn a_tab_finds_room_again_after_its_uplink_has_been_slower_than_the_stream() {
     let mut home = Home::busy(1_500, 0.05);
-    home.upload.enter_tab();
+    home.upload.profile = crate::Profile::Browser;
     home.uplink.rate = Rate::kbps(3_000);
     home.run(40);
     home.assert_knows_its_uplink(5);

@@ -1,4 +1,4 @@
-//! Dishonest parties: a real role whose connection messages are rewritten, and one that follows a script.
+//! Dishonest nodes: a real role whose connection messages are rewritten, and one that follows a script.
 
 use std::net::SocketAddr;
 
