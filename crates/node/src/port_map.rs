@@ -112,12 +112,19 @@ impl Router {
     }
 
     /// The router on the same interface as our socket.
+    #[cfg(not(target_os = "ios"))]
     fn gateway(&self) -> Option<Ipv4Addr> {
         let subnets = getifs::interface_ipv4_addrs().ok()?;
         let ours = subnets.iter().find(|subnet| subnet.addr() == self.local.ip())?;
         let routes = getifs::route_ipv4_table().ok()?;
         let default = routes.iter().filter(|it| it.is_default() && it.index() == ours.index());
         default.filter_map(|route| route.gateway()).next()
+    }
+
+    /// iOS has no public interface to its routing table, so only UPnP is tried there.
+    #[cfg(target_os = "ios")]
+    fn gateway(&self) -> Option<Ipv4Addr> {
+        None
     }
 
     fn ask_by_pcp(&self) -> Option<Lease> {
