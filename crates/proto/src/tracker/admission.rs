@@ -69,15 +69,12 @@ impl Admission {
         self.params.lag_penalty * totals.summary().lagging_share * self.capacity(totals)
     }
 
-    fn safety_margin(&self, totals: &PrefixTotals) -> f64 {
-        let uplinks = (totals.prefixes() + 1) as f64;
-        self.params.safety_margin * totals.balance().capacity as f64 / uplinks.sqrt()
-    }
-
     /// In lanes, leaving out all that is doubted.
     pub fn declared_spare(&self, totals: &PrefixTotals) -> f64 {
-        let believed = totals.balance().believed as f64 + f64::from(self.own.capacity);
-        believed - self.safety_margin(totals) - self.lag_penalty(totals)
+        let balance = totals.balance();
+        let uplinks = (totals.prefixes() + 1) as f64;
+        let margin = self.params.safety_margin * balance.capacity as f64 / uplinks.sqrt();
+        balance.believed as f64 + f64::from(self.own.capacity) - margin - self.lag_penalty(totals)
     }
 
     /// In lanes, after recent admissions. Every crowded prefix is taken to have had as many as
@@ -111,10 +108,8 @@ impl Admission {
         };
         let cold =
             self.params.usable_share * (totals.balance().capacity as f64 - self.warm).max(0.0);
-        // Upload that is not yet in use is a safety margin too, so only the greater is held back.
-        let cold =
-            (cold * (2.0 * self.browser_share).min(1.0) - self.safety_margin(totals)).max(0.0);
-        let declared = self.declared_spare(totals) - cold + extra_share * self.capacity(totals);
+        let declared = self.declared_spare(totals) - cold * (2.0 * self.browser_share).min(1.0)
+            + extra_share * self.capacity(totals);
         let balance = totals.balance();
         let least = declared - balance.doubted_deficit as f64;
         let most = declared + balance.doubted_surplus as f64;
