@@ -50,7 +50,9 @@ upload that is declared but not there. But room is measured seconds late, and is
 | Nobody | 0.979, 0.995, 0.984; 9 to 15 | 4.7, 3.7, 3.3 |
 | Everyone, with 4% beyond | 0.952, 0.972, 0.963; 25 to 32 | 5.7, 4.7, 3.7 |
 | The same, and strong newcomers offset weak ones | 0.976, 0.988, 0.980; 16 to 22 | 5.0, 4.9, 4.2 |
-| **Crowded prefixes only** | 0.985, 0.996, 0.992; 9 to 10 | 3.7, 3.7, 3.3 |
+| **Crowded prefixes only** ¹ | 0.985, 0.996, 0.992; 9 to 10 | 3.7, 3.7, 3.3 |
+
+¹ With 0.93 of declared upload open to newcomers; the middle rows had 0.95, and the first 0.91, which [we ship](83-shedding-and-supply.md).
 
 **Counting a tab's upload from its first announcement,** in place of averaging the swarm's upload over 1.5 s. A tab announces
 long before anyone has a channel to it: `tab-storm.toml` fell from 1.000 to 0.96, and the average came back.

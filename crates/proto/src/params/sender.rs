@@ -15,6 +15,8 @@ params! {
         extra_load: f32 = 0.84,
         /// The share that may be leased to children who could go elsewhere, while others cannot (journal 15).
         flexible_load: f32 = 0.55,
+        /// That holds once this share of the children can reach few others, and in proportion below it (journal 80).
+        restricted_quorum: f32 = 0.6,
         /// A class gives lanes back once the load is this far above its limit.
         hysteresis: f32 = 0.05,
         /// The origin keeps this share out of leases. It alone can repair a generation that nobody

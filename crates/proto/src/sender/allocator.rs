@@ -33,8 +33,8 @@ pub(super) struct LaneAllocator {
     pub children: u32,
     /// The sum of their [`Child::weight`]s at the last tick.
     pub weight: u32,
-    /// Some children can reach few other parents.
-    pub any_restricted: bool,
+    /// The share of children who say that they can reach few other parents.
+    pub restricted_share: f32,
     /// How many children get a whole stream before the rest is shared.
     pub dedicated: u32,
     pub timers: MeshTimers,
@@ -55,7 +55,7 @@ impl LaneAllocator {
             leased: 0,
             children: 0,
             weight: 0,
-            any_restricted: false,
+            restricted_share: 0.0,
             dedicated: 0,
             timers: MeshTimers::default(),
             of_origin: false,
@@ -69,7 +69,7 @@ impl LaneAllocator {
     pub fn class_of(&self, child: &Child) -> PriorityClass {
         match child.standing {
             Standing::Relay => PriorityClass::Viewer,
-            _ if self.any_restricted && !child.restricted => PriorityClass::Flexible,
+            _ if self.restricted_share > 0.0 && !child.restricted => PriorityClass::Flexible,
             Standing::Extra | Standing::Excess => PriorityClass::Extra,
             Standing::Fair if child.newcomer => PriorityClass::Newcomer,
             Standing::Fair => PriorityClass::Viewer,
@@ -81,7 +81,11 @@ impl LaneAllocator {
     fn load_limit(&self, class: PriorityClass) -> f32 {
         let params = self.params;
         match class {
-            PriorityClass::Flexible => params.flexible_load,
+            // Anyone can say so, so a few who do get only a little room kept for their kind.
+            PriorityClass::Flexible => {
+                let weight = (self.restricted_share / params.restricted_quorum).min(1.0);
+                params.newcomer_load - weight * (params.newcomer_load - params.flexible_load)
+            }
             PriorityClass::Extra => params.extra_load,
             PriorityClass::Newcomer if self.among_tabs => params.tab_newcomer_load,
             PriorityClass::Newcomer => params.newcomer_load,

@@ -213,7 +213,8 @@ impl Children {
     /// must give way. Returns the children that lost some.
     pub fn trim(&mut self, now: Instant) -> Vec<ConnectionId> {
         let of_origin = self.allocator.of_origin;
-        self.allocator.any_restricted = !of_origin && self.iter().any(|it| it.restricted);
+        let restricted = self.iter().filter(|it| it.restricted && !of_origin).count();
+        self.allocator.restricted_share = restricted as f32 / self.allocator.children.max(1) as f32;
         let heard = || self.slots.iter().flatten().filter(|child| now < child.quiet_at);
         let sharing = heard().filter(|child| !child.is_dedicated);
         self.allocator.weight = sharing.map(|child| child.weight(of_origin)).sum();

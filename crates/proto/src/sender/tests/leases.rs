@@ -72,3 +72,14 @@ fn a_child_on_a_channel_reports_half_as_often_and_may_lose_as_many_reports_as_an
     assert_eq!(lanes_kept(pause * 2, tab_at_origin), 0);
     assert_eq!([lanes_kept(pause * 2, |_| {}), lanes_kept(pause * 4, tab)], [0, 0]);
 }
+
+#[test]
+fn others_give_way_to_children_who_can_reach_few_parents_only_as_far_as_those_are_many() {
+    let mut rig = Rig::new(100, &[4; 20]);
+    rig.report(0, |it| it.restricted = true);
+    rig.run(TICK * 3);
+    assert_eq!(rig.sender.leased(), 80, "one child's word takes nothing from the rest");
+    (0..12).for_each(|child| rig.report(child, |it| it.restricted = true));
+    rig.run(TICK * 3);
+    assert!(rig.sender.leased() <= 60 && (0..12).all(|child| rig.status(child).granted == 4));
+}
