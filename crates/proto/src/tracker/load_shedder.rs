@@ -19,7 +19,7 @@ use crate::{Instant, Rate};
 const BURST_S: f32 = 0.025;
 /// Each priority may draw at least this much deeper than the last: more than any one answer takes.
 const LEAST_STEP_BYTES: f32 = 2_000.0;
-/// Prefixes are counted in this many cells. Those that share a cell share its allowance.
+/// Each prefix is counted in two of this many cells, as in a count-min sketch.
 const CELLS: usize = 4_096;
 /// Any answer counts against its prefix's share as this many bytes, besides its own.
 const ANSWER_BYTES: f32 = 300.0;
@@ -64,8 +64,8 @@ pub(super) struct LoadShedder {
     params: &'static ShedderParams,
     /// For its own messages.
     pub budget: Rate,
-    /// For those and for what the driver adds to them. At the origin, it is what the stream can spare.
-    pub total_budget: Rate,
+    /// At the origin, what the stream can spare for those and for what the driver adds to them.
+    pub spare: Option<Rate>,
     tokens: TokenBucket,
     own: Meter,
     total: Meter,
@@ -83,7 +83,7 @@ impl LoadShedder {
         Self {
             params,
             budget,
-            total_budget: budget,
+            spare: None,
             tokens: TokenBucket::new(0.0, now),
             own: Meter::default(),
             total: Meter::default(),
@@ -95,8 +95,9 @@ impl LoadShedder {
     }
 
     pub fn load(&self) -> Load {
-        let used = self.total.rate.ratio(self.total_budget);
-        let proven = self.proven.rate.ratio(self.budget.min(self.total_budget));
+        let spare = self.spare.unwrap_or(self.budget);
+        let used = self.total.rate.ratio(spare);
+        let proven = self.proven.rate.ratio(self.budget.min(spare));
         let level =
             used.max(self.own.rate.ratio(self.budget)).min(self.params.flood_factor * proven);
         Load { params: self.params, budget: self.budget, level, used }
@@ -129,24 +130,30 @@ impl LoadShedder {
             false if self.was_ignored(from) => Priority::Persistent,
             false => return None,
         };
-        let cell = self.cell(from, proven);
+        let cells = self.cells(from, proven);
         let share = self.budget.scaled(self.params.prefix_share).as_bytes_per_sec();
         let fair = self.params.prefix_bytes + share as f32;
-        let greedy = cell.is_some_and(|cell| self.favoured[cell] >= fair);
+        let greedy =
+            cells.is_some_and(|cells| cells.iter().all(|&cell| self.favoured[cell] >= fair));
+        let is_busy = self.own.rate.ratio(self.budget) > self.params.greedy_load;
+        if greedy && is_busy && self.spare.is_some() {
+            return None;
+        }
         let priority = if greedy { Priority::Stranger } else { claim };
         // A browser that is ignored opens another connection, which costs far more than an answer.
         if level < -step * f32::from(priority as u8) && (greedy || !is_tab(from)) {
             return None;
         }
-        if let Some(cell) = cell.filter(|_| !greedy) {
+        for cell in cells.filter(|_| !greedy).into_iter().flatten() {
             self.favoured[cell] += ANSWER_BYTES;
         }
         Some(priority)
     }
 
     /// Forged sources are counted apart, so that they cannot use up a prefix's proven share.
-    fn cell(&self, from: SocketAddr, proven: bool) -> Option<usize> {
-        IpPrefix::of(from).map(|prefix| (self.hash(&prefix.0) + usize::from(proven)) % CELLS)
+    fn cells(&self, from: SocketAddr, proven: bool) -> Option<[usize; 2]> {
+        let hash = self.hash(&IpPrefix::of(from)?.0);
+        Some([hash, hash / CELLS].map(|hash| (hash + usize::from(proven)) % CELLS))
     }
 
     /// Notes that `from` has called while the budget was short, and says if it had before.
@@ -173,7 +180,10 @@ impl LoadShedder {
     pub fn attribute(&mut self, from: SocketAddr, priority: Priority, own: usize, driver: usize) {
         if priority >= Priority::Proven {
             self.proven.bytes += (own + driver) as u64;
-            self.cell(from, true).into_iter().for_each(|cell| self.favoured[cell] += own as f32);
+            self.cells(from, true)
+                .into_iter()
+                .flatten()
+                .for_each(|cell| self.favoured[cell] += own as f32);
         }
     }
 

@@ -165,3 +165,14 @@ fn browsers_beyond_the_budget_are_all_answered_and_newcomers_told_when_to_try_ag
         assert!(answers[450..].iter().all(|it| it.retry_after > TimeDelta::secs(1)));
     }
 }
+
+#[test]
+fn at_the_origin_one_prefix_draws_only_a_part_of_the_budget() {
+    let callers: Vec<_> = (1..=900).map(|port| SocketAddr::new(address(POOL).ip(), port)).collect();
+    let [separate, at_origin] = [None, Some(WIDE)].map(|spare| {
+        let mut harness = Harness::new(Rate::kbps(800));
+        harness.tracker.shedder.spare = spare;
+        harness.serve(&callers, TimeDelta::micros(6_667)).len()
+    });
+    assert!((separate / 5..separate / 2).contains(&at_origin), "{at_origin} against {separate}");
+}

@@ -198,7 +198,7 @@ impl Tracker {
         let index = usize::from(rendition.id);
         self.bitrates.resize(self.bitrates.len().max(index + 1), Rate::ZERO);
         self.bitrates[index] = rendition.bitrate;
-        self.shedder.total_budget = offer.afford;
+        self.shedder.spare = Some(offer.afford);
         let has_lower = self.bitrates.iter().any(|&it| Rate::ZERO < it && it < rendition.bitrate);
         let handler = self.handler(now, rendition.id);
         let dedicated = handler.reachability.review(now, &mut children, &handler.table);
