@@ -42,6 +42,25 @@ format. Before, `false_demand` kept all ten newcomers out, and `squatters` left 
 - **Squatters:** [entry 82](82-origin-slots.md).
 - **A browser's prefix** was a hash of its real one, so each attacker had two. Now it is the real one.
 
+## It broke again
+
+After new estimators and a new repair had come in, `liars.toml` served only 0.75 to 0.92, although no single behaviour did any harm
+in the small runs. We did not find one commit to blame. The swarm had no margin, for two reasons that had been there all along.
+
+- **The liars' flood took a third of the origin's cap,** as answers. That left nine slots for the lottery, and honest newcomers' first
+  requests were ignored with the flood's. A prefix beyond its fair share is now answered only while the tracker is under 30% busy.
+- **One child that said it could reach few parents made its parent hold everyone else to 55% of the uplink.** The room kept is now in
+  proportion to how many say so. `carriers.toml` (0.722) and `homes.toml` (1.000) are as they were. It rescued one of three seeds of the
+  first minute, but not the whole scenario.
+
+| `liars.toml`, three seeds | `served` | Join p99, s | Median delay, s |
+|---|---|---|---|
+| With the second mend only, and [better discovery](96-one-websocket.md) | 0.9986, 0.9984, 0.9965 | 9.3, 9.8, 10.2 | 2.7, 2.8, 5.6 |
+| With both | 0.9993, 0.9979, 0.9987 | 3.5, 5.1, 7.3 | 1.8 |
+| **And two counters for each prefix,** so that none is silenced for sharing one with a liar | 1.0000, 0.9999, 0.9997 | 3.3, 5.8, 7.0 | 1.8 |
+
+The last row meets every expectation, with an `on_time` of 1.0000 and nobody shed.
+
 ## Wrong guesses, and what is left
 
 - **Our first squatters did no harm,** in the lab or the audit. They came late, to an origin whose children were all strong,

@@ -10,8 +10,9 @@ The tracker knows what each request costs, in its own bytes and its driver's, an
 
 | Load | What it does |
 |---|---|
+| Over 0.3, at the origin | Ignores a prefix that has had its fair share ([entry 80](80-liars.md)) |
 | Over 0.5 | Sets `overloaded`, asks for a pause of 1.2 s, and names fewer parents, down to four at 1.0. Neighbours name the rest |
-| Over 0.85 | New tabs queue, and are told when to ask again |
+| Over 0.85, since raised to 1.2 | New tabs queue, and are told when to ask again |
 | The bucket is empty | Datagrams are ignored, strangers' first. A tab is still answered, since it would only reconnect |
 
 The load counts for at most twice what proven requests cost, so a flood cannot push viewers onto their neighbours' word. Only the
@@ -44,4 +45,5 @@ The old controllers are in `8a0edf4`, and the new one in `2753e6e`. Seeds 1 and 
 [batching](33-introductions.md) had bought. It began only at 7,000 a second, the final has 4,400, and a second tracker doubles the figure.
 
 **Neither design saves an origin that is far too small for a crowd of tabs.** At 7 Mbit/s the old one had an `on_time` of 0.61 to 0.67,
-and the new one 0.53 to 0.66. A tab's TLS handshake is paid for before the tracker sees its request, so we think that the limit belongs in the gateway.
+and the new one 0.53 to 0.66. A tab's TLS handshake is paid for before the tracker sees its request, so the tracker cannot be the only limit.
+These runs are from before `ece5d30`, which takes that up.
