@@ -35,8 +35,12 @@ final's churn (`scripts/supply-curve.py`, `supply-1.2.toml`), on three seeds who
 with 0.02 more `served` and an `on_time` of 0.998 even at a share of 1.0. Longer ones did not. Lag shows only when 4 s of buffer have
 gone, by which time the queue has been let in, and a swarm that is behind wastes more, so it falls further behind.
 
+Later, with a wire cost of 1.22, we asked again on seeds 1 and 2. A share of 0.91 served 0.890 and 0.880. One of 0.93, with the
+penalty left at 0.4, served 0.911 and 0.900 with an `on_time` of 0.999 and 1.2 s more delay. That is tempting, but it broke the third
+promise in the table above, and two seeds are too few to say that the edge has moved. We kept 0.91.
+
 **Admission is not what is missing.** The strongest 92% of this audience and the origin have about 1.18 times the bitrate for each of
-all the viewers. At our wire cost of 1.24, serving them needs every uplink 97% full, all the time, with nothing left for a keyframe or
+all the viewers. At a wire cost of 1.24, serving them needs every uplink 97% full, all the time, with nothing left for a keyframe or
 a crash. The rest has to come from a lower wire cost.
 
 ## Freeloaders
