@@ -20,7 +20,7 @@ version lets them.
 | Open, or a full cone | The tracker sees its own address; or a parent's punch arrives while we put off calling it | A peer's check arrives before we sent it anything |
 | Blocked | It has only IPv6 | It fails, and no STUN server ever answered |
 
-- A newcomer is taken for a cone, as most are, so they lose no time. Two of its parents are open, and tell it at once if it is not.
+- A newcomer is taken for a cone, as most are, so they lose no time. One of its parents is open, and tells it at once if it is not.
 - One that finds it can reach fewer asks again, as *provisional*. It plays nothing until it is admitted as what it is, and one
   that depends on few parents also waits for a whole stream's leases. What has not started is not owed.
 - A refusal says why, and names one cone. If that connects the viewer was wrong, or was lied to, and it recovers.

@@ -24,7 +24,7 @@ mod udp;
 mod webrtc;
 
 pub use driver::{Driver, Wakeups, fresh_seed};
-pub use egress::{Class, Egress};
+pub use egress::{Class, Egress, MIN_BUDGET_SHARE};
 pub use port_map::{Forward, PortMap};
 pub use socket::Socket;
 pub use throttle::{LEAST_UPLOAD_LIMIT, Throttled};

@@ -88,7 +88,7 @@ impl Broadcast {
             let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
             self.driver.turn(latest, |_, _| {})?;
             self.exchange()?;
-            let spare = self.driver.role().spare_egress();
+            let spare = self.driver.role().stranger_budget();
             self.driver.socket_mut().egress().set_stranger_budget(spare);
             self.objects.follow(self.driver.role().objects());
             self.renewals.report(status);

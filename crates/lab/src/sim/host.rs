@@ -343,6 +343,7 @@ impl<'w> SimHost<'w> {
         self.timer = self.timer.min(due);
         if let Some(program) = &mut self.program {
             program.on_sent_bytes(now, sent_bytes);
+            program.stranger_budget().into_iter().for_each(|it| webrtc.set_stranger_budget(it));
             webrtc.path_events().for_each(|event| program.on_path_event(event));
         }
     }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
-use swarmcast_proto::{Instant, PathEvent};
+use swarmcast_proto::{Instant, PathEvent, Rate};
 
 use super::program::SentBytes;
 use super::routing::Outgoing;
@@ -109,6 +109,11 @@ impl WebRtc {
     /// See [`Tunnel::poll_datagram`].
     pub fn poll_datagram(&mut self, now: Instant) -> Option<Arrival> {
         self.tunnel.poll_datagram(now)
+    }
+
+    /// See [`Program::stranger_budget`](super::program::Program::stranger_budget).
+    pub fn set_stranger_budget(&mut self, rate: Rate) {
+        self.tunnel.set_stranger_budget(rate);
     }
 
     /// What ICE has found since the last call.

@@ -48,6 +48,11 @@ pub trait Program: Send {
     /// In a world with tabs, this is what leaves the host, rather than what was in the outbox.
     fn on_sent_bytes(&mut self, _now: Instant, _sent_bytes: SentBytes) {}
 
+    /// What its driver may now spend on HTTPS and STUN, if that varies.
+    fn stranger_budget(&self) -> Option<Rate> {
+        None
+    }
+
     /// Its browser has found out something about its NAT.
     fn on_path_event(&mut self, _event: PathEvent) {}
 

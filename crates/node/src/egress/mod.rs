@@ -26,7 +26,7 @@ const MIN_BURST_BYTES: f64 = 2_600.0;
 /// Strangers leave this part of the burst to the stream, and heavy users up to half of it more.
 const STREAM_FLOOR: f64 = 0.25;
 /// However little the stream leaves, browsers must be able to join.
-const MIN_BUDGET_SHARE: f64 = 0.22;
+pub const MIN_BUDGET_SHARE: f64 = 0.22;
 /// A byte received from a stranger counts against its prefix as this fraction of one sent.
 const RECEIVED_WEIGHT: f64 = 0.25;
 /// A prefix with less than this share of the budget is not the cause of any shortage.

@@ -87,8 +87,12 @@ impl Leases {
         let (overhead, mut leases) = (self.params.overhead, [0; Purpose::ALL.len()]);
         self.leases.values().for_each(|lease| leases[lease.purpose as usize] += 1);
         let drawn = self.stats.drawn.map(|bytes| (bytes as f64 * overhead) as u64);
-        let granted = self.commitments.current().scaled(overhead);
-        EdgeStats { budget, granted, drawn, leases, ..self.stats }
+        EdgeStats { budget, granted: self.granted(), drawn, leases, ..self.stats }
+    }
+
+    /// See [`EdgeStats::granted`].
+    pub fn granted(&self) -> Rate {
+        self.commitments.current().scaled(self.params.overhead)
     }
 
     /// Forgets the leases that have run out. What they allowed still counts until its windows end.

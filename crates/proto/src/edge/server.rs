@@ -115,9 +115,15 @@ impl EdgeServer {
         self.room.spare.scaled(SPARE_SHARE)
     }
 
-    /// What the swarm leaves of the origin's cap.
+    /// What leases on the origin's own port come to.
+    pub fn own_leased(&self) -> Rate {
+        self.leases[Server::Origin as usize].granted()
+    }
+
+    /// What the swarm and its joins leave of the origin's cap.
     fn unused(&self) -> Rate {
-        self.room.pace.scaled(BUSY_SHARE).less(self.sent.1.less(self.room.other))
+        let objects = self.room.other.min(self.own_leased());
+        self.room.pace.scaled(BUSY_SHARE).less(self.sent.1.less(objects))
     }
 
     pub fn tick(&mut self, now: Instant, room: OriginRoom, sent: u64) {

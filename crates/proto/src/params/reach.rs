@@ -19,7 +19,7 @@ params! {
         /// For a viewer with IPv6 and an untested NAT, the weight of parents that only a cone can reach.
         untested_weight: f32 = 0.3,
         /// A viewer with an untested NAT is named this many open parents, to find out.
-        open_probes: usize = 2,
+        open_probes: usize = 1,
         /// The origin keeps this many streams for seeding the swarm, before it feeds anyone alone.
         seed_streams: f64 = 2.0,
         /// A large origin gives no more than about this share of itself to such viewers, since anyone

@@ -68,6 +68,8 @@ pub(super) struct LoadShedder {
     pub spare: Option<Rate>,
     tokens: TokenBucket,
     own: Meter,
+    /// The part of that which went to native viewers, outside the driver's budget for browsers.
+    by_udp: Meter,
     total: Meter,
     /// The cost of proven requests that were within their prefixes' shares.
     proven: Meter,
@@ -86,6 +88,7 @@ impl LoadShedder {
             spare: None,
             tokens: TokenBucket::new(0.0, now),
             own: Meter::default(),
+            by_udp: Meter::default(),
             total: Meter::default(),
             proven: Meter::default(),
             favoured: vec![0.0; CELLS],
@@ -106,6 +109,10 @@ impl LoadShedder {
     /// What has been sent lately.
     pub fn egress(&self) -> Rate {
         self.total.rate
+    }
+
+    pub fn udp_egress(&self) -> Rate {
+        self.by_udp.rate
     }
 
     /// Keyed, so that nobody can aim at another's cell.
@@ -165,7 +172,8 @@ impl LoadShedder {
     }
 
     /// The tracker has sent a message.
-    pub fn spend(&mut self, bytes: usize) {
+    pub fn spend(&mut self, to: SocketAddr, bytes: usize) {
+        self.by_udp.bytes += if is_tab(to) { 0 } else { bytes as u64 };
         self.tokens.take(bytes as f32);
         self.own.bytes += bytes as u64;
         self.total.bytes += bytes as u64;
@@ -188,7 +196,9 @@ impl LoadShedder {
     }
 
     pub fn tick(&mut self) {
-        [&mut self.own, &mut self.total, &mut self.proven].into_iter().for_each(Meter::tick);
+        [&mut self.own, &mut self.by_udp, &mut self.total, &mut self.proven]
+            .into_iter()
+            .for_each(Meter::tick);
         for count in self.favoured.iter_mut() {
             // Left to fade, it would become a subnormal number, which is slow to multiply.
             *count = if *count < 0.1 { 0.0 } else { *count * FADE };

@@ -187,6 +187,11 @@ impl Tracker {
         self.shedder.egress()
     }
 
+    /// What it has lately sent to native viewers.
+    pub(crate) fn udp_egress(&self) -> Rate {
+        self.shedder.udp_egress()
+    }
+
     /// Called by the origin at each tick. Returns the children who have lost their slots.
     pub(crate) fn offer(
         &mut self,
@@ -247,7 +252,7 @@ impl Tracker {
         payload.write_to(&mut message);
         net.send_unconnected(to, &message);
         let bytes = message.len() + 1 + UDP_OVERHEAD;
-        self.shedder.spend(bytes);
+        self.shedder.spend(to, bytes);
         bytes
     }
 

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use parking_lot::Mutex;
+use swarmcast_node::MIN_BUDGET_SHARE;
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::edge::{EdgeStats, ObjectStore, Server};
 use swarmcast_proto::{Instant, Origin, Rate, Sample, SwarmStats};
@@ -127,6 +128,11 @@ where
             self.next_frame += 1;
         }
         self.settle(now, &mut state, outputs)
+    }
+
+    fn stranger_budget(&self) -> Option<Rate> {
+        let least = self.world.scenario.origin.cap.scaled(MIN_BUDGET_SHARE);
+        Some(self.origin.node.role().role.stranger_budget().max(least))
     }
 
     fn on_sent_bytes(&mut self, now: Instant, SentBytes { ip_bytes, overhead }: SentBytes) {

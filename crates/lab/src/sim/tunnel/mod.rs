@@ -19,7 +19,7 @@ use swarmcast_proto::webrtc::{
     CHANNEL_OVERHEAD, Candidate, Description, Signalling, Step, UDP_PATIENCE, is_signal, is_tab,
     may_go_by_http,
 };
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use self::channel::{ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
 use self::ice::{Ice, PathObserver};
@@ -39,8 +39,8 @@ const STUN_BYTES: usize = 30;
 /// A browser repeats its question after ten seconds, and gives up after this many tries, of this size.
 const REMINDERS: (usize, usize) = (9, 48);
 const FLIGHT_BYTES: usize = 600;
-/// The share of its cap that the origin's stream leaves for HTTPS and STUN, and that a separate
-/// tracker has for them.
+/// The share of its cap that the origin has for HTTPS and STUN until it says otherwise, and that a
+/// separate tracker has.
 const STRANGER_SHARE: (f64, f64) = (0.55, 0.9);
 
 /// The way out to a host's link.
@@ -332,6 +332,10 @@ impl Tunnel {
             speak(now, channel, stage, self.agent, wire);
             self.due = self.due.min(channel.next_timer());
         }
+    }
+
+    pub fn set_stranger_budget(&mut self, rate: Rate) {
+        self.stranger_budget.iter_mut().for_each(|budget| budget.set_rate(rate));
     }
 
     fn tell_address(&mut self, now: Instant, to: SocketAddr, wire: &mut impl Wire) {

@@ -20,6 +20,10 @@ impl StrangerBudget {
         Self { per_sec: rate.as_bytes_per_sec() as f64, level: 0.0, recent: [0.0; 2], updated: now }
     }
 
+    pub fn set_rate(&mut self, rate: Rate) {
+        self.per_sec = (rate.as_bytes_per_sec() as f64).max(1.0);
+    }
+
     pub fn take_for_tcp(&mut self, now: Instant, bytes: usize) -> bool {
         self.take(now, 0, bytes as f64)
     }
