@@ -2,7 +2,7 @@
 
 ## One rule
 
-Quick starts, repairs and viewers with no path began as three designs. They are one: *a generation that is overdue is fetched*. With no parents,
+Quick starts, repairs and viewers with no path could each have a design. They have one: *a generation that is overdue is fetched*. With no parents,
 everything is overdue. With parents, a generation is overdue when it is 0.7 s older than theirs usually are, and at least 2 s old, so that
 a parent who fetches does not drive its children to. The three differ only in the lease that they ask for. Native viewers start from the swarm
 in a second, so only tabs ask for a quick start.
