@@ -17,6 +17,10 @@ use crate::{Fidelity, Generation, GenerationId, Instant, Net, Rate, StreamKey, T
 /// What a browser allows one server.
 const MAX_FETCHES: i64 = 6;
 
+/// How often a server that has fallen silent is asked for one byte. A fetch takes seconds to fail,
+/// and is paid for in full.
+const PROBE_INTERVAL: TimeDelta = TimeDelta::millis(750);
+
 struct InFlight {
     id: u32,
     part: Part,
@@ -35,6 +39,8 @@ pub(super) struct Fetches {
     /// When one last brought something.
     pub brought: Instant,
     cleared: Instant,
+    /// While the server is silent: the id of the first probe, and when the next is due.
+    probing: Option<(u32, Instant)>,
 }
 
 impl Fetches {
@@ -49,6 +55,7 @@ impl Fetches {
             health: Health::new(now),
             brought: Instant::LONG_AGO,
             cleared: now,
+            probing: None,
         }
     }
 
@@ -74,7 +81,8 @@ impl Fetches {
     /// Whether another may begin, if generations are `interval` apart.
     pub fn has_room(&self, now: Instant, interval: TimeDelta) -> bool {
         let objects = PIPELINE.as_micros() / (interval * GENERATIONS.into()).as_micros();
-        self.count() < self.health.allowed_fetches(now, objects.clamp(2, MAX_FETCHES) as usize)
+        let most = self.health.allowed_fetches(now, objects.clamp(2, MAX_FETCHES) as usize);
+        self.probing.map_or(self.count() < most, |(_, due)| now >= due)
     }
 
     /// Returns `false` if the grant does not name the object.
@@ -91,13 +99,17 @@ impl Fetches {
             return false;
         };
         let (id, name) = (self.next_id, ObjectName { epoch, number, key });
-        let fetch = Fetch { id, server: grant.server, name, range: part.range.clone() };
-        flow.events.push_back(Event::Fetch(fetch));
+        let range = self.probing.map_or(part.range.clone(), |_| Some(0..1));
+        flow.events.push_back(Event::Fetch(Fetch { id, server: grant.server, name, range }));
+        self.next_id += 1;
+        if let Some((_, due)) = &mut self.probing {
+            *due = now + PROBE_INTERVAL;
+            return true;
+        }
         net.log(Diagnostic::Fetching { seq: part.seqs.start, bytes: part.cost });
         self.in_flight.push(InFlight { id, part, began: now, company: 0 });
         let count = self.count();
         self.in_flight.iter_mut().for_each(|it| it.company = it.company.max(count));
-        self.next_id += 1;
         true
     }
 
@@ -111,7 +123,15 @@ impl Fetches {
         net: &mut impl Net,
     ) {
         for (id, response) in std::mem::take(&mut self.responses) {
-            let Some(index) = self.in_flight.iter().position(|it| it.id == id) else { continue };
+            let Some(index) = self.in_flight.iter().position(|it| it.id == id) else {
+                lease.pay(now, response.body.len());
+                // The cache may be empty, so it must not be asked for what comes before a fresh keyframe.
+                if self.is_revived(now, id, response.status) {
+                    schedule.wants_keyframe = true;
+                    lease.renew_now(now);
+                }
+                continue;
+            };
             let InFlight { part, began, company, .. } = self.in_flight.remove(index);
             let first = GenerationId { epoch: part.epoch, seq: part.seqs.start };
             let verify = |body| part.verify(body, &flow.receiver, &self.stream, self.fidelity);
@@ -145,7 +165,11 @@ impl Fetches {
                         FetchFailure::Gone => lease.invalidate(now),
                         _ => {}
                     }
-                    (Rate::ZERO, self.health.on_failure(now, schedule.is_fed()))
+                    let capacity = self.health.on_failure(now, schedule.is_fed());
+                    if response.status == 0 && self.health.is_down() && !schedule.is_fed() {
+                        self.probing.get_or_insert((self.next_id, now));
+                    }
+                    (Rate::ZERO, capacity)
                 }
             };
             // Parents' packets say more of the line than a fetch does.
@@ -155,6 +179,19 @@ impl Fetches {
                 flow.download.on_fetch(now - began, rate, capacity);
             }
         }
+        self.probing = self.probing.filter(|_| self.health.is_down() && !schedule.is_fed());
+    }
+
+    /// Takes the answer to a probe, and says whether it is the first to succeed.
+    fn is_revived(&mut self, now: Instant, id: u32, status: u16) -> bool {
+        if self.probing.is_none_or(|(first, _)| id < first) {
+            return false;
+        }
+        match status {
+            200..300 => self.health.on_revived(),
+            _ => _ = self.health.on_failure(now, false),
+        }
+        !self.health.is_down()
     }
 }
 

@@ -9,8 +9,6 @@ const FIRST_PAUSE: TimeDelta = TimeDelta::millis(125);
 const DOUBLINGS: (u32, u32) = (1, 6);
 /// After this many failures in a row, the other server is asked for.
 const FAILOVER: u32 = 3;
-/// After an outage, a viewer needs this long for a new connection and a keyframe's worth of stream.
-const RECOVERY_TIME: TimeDelta = TimeDelta::millis(2_500);
 /// One slow fetch may have waited for its object or for a lost packet, but not this many in a row.
 const SLOW_FETCHES: u32 = 3;
 
@@ -35,7 +33,7 @@ impl Health {
 
     /// How long to allow for a fetch.
     pub fn fetch_time(&self) -> TimeDelta {
-        (self.fetch_time * 2).max(if self.failures > 1 { RECOVERY_TIME } else { TimeDelta::ZERO })
+        self.fetch_time * 2
     }
 
     /// How many in a row have been slower than the stream.
@@ -50,6 +48,16 @@ impl Health {
 
     pub fn on_failover_asked(&mut self) {
         self.failures += 1;
+    }
+
+    /// Whether the server seems to be down, and not just slow.
+    pub fn is_down(&self) -> bool {
+        self.failures >= 2 && self.slow.0 == 0
+    }
+
+    /// A server that was down has answered.
+    pub fn on_revived(&mut self) {
+        self.failures = 0;
     }
 
     /// Returns the path's capacity, if a timeout after slow fetches shows that it is too low.

@@ -81,6 +81,12 @@ impl Lease {
         self.ends = self.ends.min(now);
     }
 
+    /// The same, and a new one may be asked for at once.
+    pub fn renew_now(&mut self, now: Instant) {
+        self.invalidate(now);
+        self.next_request = now;
+    }
+
     /// The request to send, if it is time for one.
     pub fn request(
         &mut self,
