@@ -32,8 +32,18 @@ tries to join now leaves the swarm for 40 s, doubling, and lives on the edge: HT
 At 2 it also caught tabs that share a fast line with a download. They do better in the swarm, since one TCP connection gets too little beside another.
 A tab with children stays unless its own downlink is proved too slow, and one that gets nothing from the edge goes back within seconds. So a slow edge cannot take the swarm apart.
 
+Dialling only two parents until the uplink has been measured halved thin lines' median join, from 13.5 to 7.0 s, but they were then served 0.32 against 0.36. It was dropped.
+
 ## After an outage
 
 Our first viewer went on from the oldest generation that could still arrive in time. It then ran along its deadline, and lost the end of every keyframe interval.
-It now jumps to a keyframe that the origin names, at most 60% of the delay bound old. Ten seconds of outage cost 8 to 10 s of picture: a fetch takes 3 s to fail,
-and is paid for as if it had all come.
+It now jumps to a keyframe that the origin names, at most 60% of the delay bound old. For eight offices and ten seconds of outage, over 16 seeds:
+
+| | Served, mean | Worst |
+|---|---|---|
+| Fetch again after each timeout | 0.823 | 0.778 |
+| Give up sooner on old generations | 0.818 | 0.786 |
+| Probe with one byte every 750 ms | 0.825 | 0.757 |
+| **Probe, and then ask for a fresh keyframe before fetching** | **0.829** | **0.800** |
+
+We thought that the time went in noticing. It went in filling an empty cache with objects that were too old by the time they came.

@@ -22,3 +22,16 @@ path for streams that are carried as MPEG-TS. With a cap of 20 Mbit/s, stock hls
 copies did not fit in what the cap could spare, and it slid from 3.8 to 5.9 s.
 
 HLS requests are strangers' even when they come through the edge. Anyone can invent playlist queries, and each is a miss.
+
+## Against p2p-media-loader
+
+We wanted a first picture as soon as its, for a fifth of its server's bytes. **That is not shown.** `make compare` has a third entry, with nginx on the origin's
+host. It has been run only with 8 viewers for 50 s, on a machine whose load was above its 32 cores, where our tabs stalled with or without an edge. Two rounds:
+
+| | p2p-media-loader | No edge | Edge |
+|---|---|---|---|
+| First picture, median, s | 1.08, 1.08 | 5.2, 6.5 | 1.45, 1.33 |
+| Server's bytes, MB | 101, 101 | 41, 41 | 68, 63 |
+| Picture's age, median, s | 7.5, 7.4 | 2.6, 2.5 | 3.5, 3.6 |
+
+A lease costs a round trip that plain HLS does not have. So small a crowd leaves most of the bytes to the origin's 8 Mbit/s cap, and the edge added about 2 MB for each join.

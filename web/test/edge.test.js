@@ -116,8 +116,9 @@ test("nginx holds to the budget viewers who ignore it, and strangers get nothing
   const stage = new Stage(t);
   const { origin, nginx } = await broadcast(stage);
   await expectOutput(watch(await stage.host(OFFICE), origin.link), origin);
-  const base = `http://${nginx.host.ip}:8080`;
-  const { path } = nginx.log().findLast((it) => it.status === 200);
+  const base = `http://${nginx.host.ip}:8080/live`;
+  await sleep(1_100);
+  const [{ path }] = nginx.log().sort((a, b) => b.bytes - a.bytes);
   const wrongKey = path.replace(/-\w{16}\.bin$/, "-0000000000000000.bin");
   const unmade = path.replace(/\/\d+-(\w+\.bin)$/, "/200-$1");
   const cheat = `
@@ -139,7 +140,9 @@ test("nginx holds to the budget viewers who ignore it, and strangers get nothing
   await sleep(1_500);
 
   const log = nginx.log();
-  assert(expectBudgetKept(log) > 0.3 && log.some((it) => it.status === 429));
+  const share = expectBudgetKept(log);
+  t.diagnostic(`the cheats drew ${share.toFixed(2)} of the budget`);
+  assert(share > 0.3 && log.some((it) => it.status === 429), `${share}`);
   const answers = (path) => log.filter((it) => it.path === path && it.status !== 429);
   assert(answers(wrongKey).length > 0 && answers(wrongKey).every((it) => it.status === 410));
   assert(answers(unmade).every((it) => it.status === 404 && it.cache === "MISS"));

@@ -17,6 +17,13 @@ params! {
         overdue_margin: TimeDelta = TimeDelta::millis(700),
         /// ...and at least this old, so that parents who fetch do not drive their children to.
         overdue_age: TimeDelta = TimeDelta::millis(2_000),
+        /// This share of strong uploaders are seeds: they wait for their parents only this long, so that
+        /// the edge puts whole generations into a swarm that is falling behind.
+        seed_share: f64 = 0.03,
+        /// See `seed_share`.
+        seed_age: TimeDelta = TimeDelta::millis(1_000),
+        /// A strong uploader can send this many lanes.
+        seed_lanes: u16 = 130,
         /// A viewer with no lease gives the swarm this much longer, since asking costs the origin.
         repair_patience: TimeDelta = TimeDelta::millis(500),
         /// A lease that has not been used for this long is given back.

@@ -36,6 +36,8 @@ pub(super) struct EdgeClient {
     has_edge: bool,
     /// It has yet to hear whether it may have one.
     wants_quick_start: bool,
+    /// It has drawn the lot to be a seed, if it is strong enough.
+    may_seed: bool,
     lease: Lease,
     schedule: Schedule,
     fetches: Fetches,
@@ -55,6 +57,7 @@ impl EdgeClient {
             header: RequestHeader { versions, rendition, ..RequestHeader::default() },
             has_edge,
             wants_quick_start: has_edge && params.quick_start && config.profile.is_browser(),
+            may_seed: has_edge && f64::from(holder[31]) < 256.0 * params.seed_share,
             lease: Lease::new(
                 u32::from_le_bytes(*holder.first_chunk().expect("a key has 32 bytes")),
                 now,
@@ -175,7 +178,10 @@ impl EdgeClient {
         mesh: &Mesh,
         net: &mut impl Net,
     ) -> (Need, bool) {
-        self.schedule.follow_lag(flow, &mesh.parents);
+        let is_seed = self.may_seed
+            && flow.upload.upload_lanes() >= Some(self.params.seed_lanes)
+            && flow.upload.sender.children() > 0;
+        self.schedule.follow_lag(flow, &mesh.parents, is_seed);
         loop {
             let (grant, is_coming) = (self.lease.current(now), &|id| self.fetches.will_bring(id));
             let present = Present { now, flow, has_lease: grant.is_some(), is_coming };

@@ -87,9 +87,10 @@ impl Schedule {
         self.fed = now;
     }
 
-    pub fn follow_lag(&mut self, flow: &Flow, parents: &Parents) {
+    pub fn follow_lag(&mut self, flow: &Flow, parents: &Parents, is_seed: bool) {
         let usual = parents.usual_lag() + self.params.overdue_margin;
-        self.due_age = usual.max(self.params.overdue_age).min(flow.max_delay / 2);
+        let age = if is_seed { self.params.seed_age } else { usual.max(self.params.overdue_age) };
+        self.due_age = age.min(flow.max_delay / 2);
     }
 
     pub fn on_grant(&mut self, now: Instant, grant: &Grant, has_played: bool) {
