@@ -22,7 +22,8 @@ Priority is three thresholds, and nobody is ever evicted: starts are granted to 
 
 ## What it costs
 
-Counting the worst case wastes some. In the lab, a storm of followers draws 0.84 to 0.87 of the budget, and the full `world-edge.toml`, with many short leases, 0.73 while refusing others.
+Counting the worst case wastes some. In the lab, a storm of followers draws 0.84 to 0.87 of the budget, and the full `world-edge.toml`, with many short leases and thin lines that cannot draw theirs, only 0.52 while refusing 4,900 quick starts.
+That is the main reason why its tabs join in 1.7 s. At a quarter of the size, with few refused, they took 1.08 s.
 
 ## Wrong guesses
 

@@ -16,6 +16,20 @@ A tenth of `world-edge.toml` for 110 s, one seed, when the rule was new:
 | Offices served | 0.07 | 0.82 |
 | Thin lines served | 0.13 | 0.15 |
 
+## Seeds
+
+At full size that rule was not enough. Tabs' joins leave the origin little for the stream, and from 9,000 viewers on, the swarm fell behind as a whole
+([journal 96](96-one-websocket.md)). Everyone was as late as their parents, so nobody fetched until 4 s, when all asked at once and 28,000 were refused.
+Now 3% of strong uploaders fetch whatever is 1 s old, and so put whole generations in all over the swarm. `world-edge.toml`, seed 1:
+
+| | Tabs served | Phones | Offices | Wasted | Repairs, GB | Offload |
+|---|---|---|---|---|---|---|
+| No seeds | 0.850 | 0.840 | 0.706 | 0.203 | 8.5 | 0.899 |
+| **3%** | **0.997** | **0.998** | **0.959** | 0.043 | 3.2 | 0.915 |
+
+A few early fetches cost less than many late ones. A few other commits lie between those two runs. On one program, with a tenth of the audience and
+an origin of 8 Mbit/s, tabs' `on_time` was 0.87 with no seeds, 0.94 with 3% and 0.98 with 10%.
+
 ## Thin lines
 
 We expected the edge to serve thin lines by repairs. But their uplinks are 90 to 500 kbit/s, and a dozen DTLS handshakes fill those for seconds, so that

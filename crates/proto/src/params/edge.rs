@@ -17,10 +17,9 @@ params! {
         overdue_margin: TimeDelta = TimeDelta::millis(700),
         /// ...and at least this old, so that parents who fetch do not drive their children to.
         overdue_age: TimeDelta = TimeDelta::millis(2_000),
-        /// This share of strong uploaders are seeds: they wait for their parents only this long, so that
-        /// the edge puts whole generations into a swarm that is falling behind.
+        /// This share of strong uploaders are seeds, who put whole generations into a swarm that is falling behind.
         seed_share: f64 = 0.03,
-        /// See `seed_share`.
+        /// They wait for their parents only this long.
         seed_age: TimeDelta = TimeDelta::millis(1_000),
         /// A strong uploader can send this many lanes.
         seed_lanes: u16 = 130,
