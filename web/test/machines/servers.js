@@ -24,13 +24,13 @@ export const Origin = {
   },
 };
 
-/** nginx, with the settings that the origin wrote for it, on HTTPS. */
+/** nginx, with the settings that the origin wrote for it, and the rig's certificate. */
 export const Edge = {
   async create(server, _, { folder, record }) {
-    const pem = folder.path("tls.pem");
-    const tls = `listen 443 ssl http2; listen [::]:443 ssl http2;
-      ssl_certificate ${pem}; ssl_certificate_key ${pem};`;
-    const settings = folder.text("edge-nginx.conf").replace("listen 443;", tls);
+    const settings = folder
+      .text("edge-nginx.conf")
+      .replace(/listen (443.*)/, "$& listen [::]:$1")
+      .replaceAll(/\/etc\/letsencrypt\S*pem/g, folder.path("tls.pem"));
     const nginx = await Nginx.start(server, settings, "auto");
     let isDown = false;
     return {
