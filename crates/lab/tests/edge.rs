@@ -14,8 +14,12 @@ fn group(name: &str, count: u32, join_s: [u32; 2], keys: &str) -> String {
 }
 
 fn simulate(cap_kbps: u32, groups: &[String], more: &str) -> Report {
+    simulate_for(60, cap_kbps, groups, more)
+}
+
+fn simulate_for(duration_s: u32, cap_kbps: u32, groups: &[String], more: &str) -> Report {
     let text = format!(
-        "duration_s = 60\nstream = {{ bitrate_kbps = 2000, swing = 0.21 }}\n\
+        "duration_s = {duration_s}\nstream = {{ bitrate_kbps = 2000, swing = 0.21 }}\n\
          origin = {{ cap_kbps = {cap_kbps}, region = 'near' }}\n\
          network = {{ loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }}\n\
          viewers = [{}]\n{more}",
@@ -98,4 +102,16 @@ fn tabs_on_lines_with_room_for_little_but_the_stream_fall_back_on_the_edge_alone
         [group("apps", 30, [0, 5], "nat = 'cone'"), thin.replace("[5000, 20000]", "[150, 300]")];
     let report = simulate(12_000, &groups, "edge.budget_kbps = 100_000");
     assert_within(&report, "groups.thin.served", 0.83..=1.0);
+}
+
+#[test]
+fn viewers_with_no_path_do_not_take_what_the_origin_needs_to_let_a_crowd_in() {
+    let groups = [
+        group("apps", 20, [0, 3], "nat = 'none'"),
+        group("tabs", 500, [8, 18], "transport = 'webrtc', nat = 'cone'"),
+        group("offices", 20, [8, 18], OFFICE),
+    ];
+    let report = simulate_for(32, 14_000, &groups, "");
+    assert_within(&report, "groups.tabs.served", 0.98..=1.0);
+    assert_within(&report, "groups.apps.on_time", 0.999..=1.0);
 }
