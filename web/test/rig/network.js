@@ -22,7 +22,7 @@ export class Host {
     );
   }
 
-  /** IP bytes: `sent` in all, and the `peak` of any sliding second. */
+  /** IP bytes: `sent` in all, the `peak` of any sliding second, and packets and bytes by `kinds`. */
   traffic() {
     return this.network.ask({ verb: "read", ip: this.ip });
   }

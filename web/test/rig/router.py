@@ -20,6 +20,19 @@ import time
 
 TUNSETIFF, IFF_TUN_NO_PI = 0x400454CA, 0x1001
 QUEUE_S = 0.2
+# A data channel's packet that is shorter than this holds only SCTP's own chunks.
+SMALLEST_MESSAGE = 104
+
+
+def kind_of(packet):
+    """What a packet is for, as far as its first bytes (RFC 7983) and its size show."""
+    if packet[9] != socket.IPPROTO_UDP or len(packet) <= 28:
+        return "tcp"
+    if packet[28] < 4:
+        return "stun"
+    if packet[28] in (20, 22):
+        return "handshake"
+    return "sctp" if len(packet) < SMALLEST_MESSAGE else "small" if len(packet) < 700 else "video"
 
 
 class Host:
@@ -32,6 +45,7 @@ class Host:
         self.parted_from = None
         self.blocks_udp = blocks_udp
         self.sent = self.peak = self.in_last_second = 0
+        self.kinds = collections.defaultdict(lambda: [0, 0])
         self.last_second = collections.deque()
         self.tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
         name = f"host{pid}"
@@ -75,13 +89,15 @@ class Router:
             host.cut = details["cut"]
         if verb == "part":
             host.parted_from = details["other"] and self.by_ip[socket.inet_aton(details["other"])]
-        return {"sent": host.sent, "peak": host.peak}
+        return {"sent": host.sent, "peak": host.peak, "kinds": host.kinds}
 
     def forward(self, sender, packet):
         receiver = self.by_ip.get(packet[16:20]) if packet[0] == 0x45 else None
         if receiver is None or (sender.blocks_udp and packet[9] == socket.IPPROTO_UDP):
             return
         leaves = sender.send(time.monotonic(), len(packet))
+        kind = sender.kinds[kind_of(packet)]
+        kind[:] = kind[0] + 1, kind[1] + len(packet)
         if sender.sent_to is not None:
             sender.sent_to.add(packet[16:24])
         is_cut = sender.cut or sender.parted_from is receiver or receiver.parted_from is sender
