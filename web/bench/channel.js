@@ -1,15 +1,16 @@
 // What one data channel carries between two Chromiums at 5% loss. The lab's model is fitted to this.
 
 import { readFileSync } from "node:fs";
-import { LOSS } from "../test/rig/audience.js";
 import { launch } from "../test/rig/browser.js";
 import { Network, here } from "../test/rig/network.js";
 
-const ROUND_TRIPS_MS = [30, 100, 200];
+const list = (name, usual) => process.env[name]?.split(",").map(Number) ?? usual;
+const [LOSS] = list("LOSS", [0.05]);
+const ROUND_TRIPS_MS = list("ROUND_TRIPS_MS", [30, 100, 200]);
 /** Datagrams every 150 ms: a thin lease, a thick one, and more than any channel here can take. */
-const BURSTS = [3, 6, 40];
+const BURSTS = list("BURSTS", [3, 6, 40]);
 const SIZES = process.argv.length > 2 ? process.argv.slice(2).map(Number) : [1136, 1252];
-const SECONDS = 30;
+const [SECONDS] = list("DURATION", [30]);
 
 /** In the page: one end, made by the player's own code. Resolves to its description. */
 function connect(offer) {
@@ -18,12 +19,20 @@ function connect(offer) {
     window.opened = new Promise((open) => {
       const datagram = (bytes) =>
         delays.push(Date.now() - new DataView(bytes.buffer).getFloat64(0));
-      window.end = new Connection({ iceServers: [{ urls: "stun:198.18.0.1" }] }, offer, {
-        described,
-        open,
-        datagram,
-        closed() {},
-      });
+      const observer = {
+        watch: (peer) => ({
+          gathered: new Promise((done) => (peer.onicecandidate = (it) => it.candidate || done())),
+          beforeAnswer: async () => {},
+          opened() {},
+          closing() {},
+        }),
+      };
+      const listener = { described, open, datagram, closed() {} };
+      const create = () => new RTCPeerConnection();
+      window.end = new Connection(create, { offer, gathers: true }, observer, listener);
+      // The receiver reports, as a child does, so acknowledgements go both ways.
+      clearInterval(window.reporter);
+      if (offer) window.reporter = setInterval(() => end.send(new Uint8Array(45)), 300);
     });
   });
 }
@@ -61,11 +70,13 @@ async function measure(network, roundTrip) {
     const began = Date.now();
     await sender.page.evaluate((answer) => (end.accept(answer), opened), answer);
     const opening_ms = Date.now() - began;
-    const sent = () =>
-      Promise.all([sender, receiver].map(async (it) => (await it.host.traffic()).sent));
+    const sent = async () => {
+      const [out, back] = await Promise.all([sender, receiver].map((it) => it.host.traffic()));
+      return [out.sent, back.sent, back.kinds.sctp?.[0] ?? 0];
+    };
     const before = await sent();
     const offered = await sender.page.evaluate(offerLoad, { size, burst, seconds: SECONDS });
-    const [out, back] = (await sent()).map((bytes, index) => bytes - before[index]);
+    const [out, back, acks] = (await sent()).map((bytes, index) => bytes - before[index]);
     const delays = (await receiver.page.evaluate(() => delays)).sort((a, b) => a - b);
     const queued = (share) => delays[Math.floor(share * delays.length)] - delays[0];
     rows.push({
@@ -75,6 +86,7 @@ async function measure(network, roundTrip) {
       ...{ queue_p50: queued(0.5), queue_p90: queued(0.9), queue_p99: queued(0.99) },
       ...{
         bytes_out: Math.round(out / delays.length),
+        acks: Number((acks / delays.length).toFixed(2)),
         bytes_back: Math.round(back / delays.length),
       },
     });
