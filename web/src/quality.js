@@ -21,6 +21,7 @@ export class QualityMenu {
   /** `renditions` have an `id` and `bitrate`, highest first. With fewer than two there is no menu. */
   show(renditions, current) {
     const select = this.#select;
+    if (select.hidden && renditions.length < 2) return;
     select.hidden = renditions.length < 2;
     // It is left alone while it is open.
     if (select.matches(":focus") && select.length === 1 + renditions.length) return;

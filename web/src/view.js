@@ -16,6 +16,7 @@ function addStyle(root) {
 
 export class View {
   #root;
+  #sharing;
 
   constructor(root) {
     root.innerHTML = markup;
@@ -53,6 +54,9 @@ export class View {
 
   /** With no text, there is no upload to speak of. */
   showSharing(text) {
+    // Writing even the same text would have the page laid out and painted again.
+    if (text === this.#sharing) return;
+    this.#sharing = text;
     this.part(".sharing").hidden = !text;
     this.part(".uploading").textContent = text;
   }
