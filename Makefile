@@ -104,6 +104,12 @@ compare: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/compare.js
 
+# make tab-cost [VIEWERS=16] [DURATION=30]: where a tab's processor time and upload go.
+.PHONY: tab-cost
+tab-cost: browser-rig
+	cd web/bench && npm ci --no-audit --no-fund
+	$(SEALED) node web/bench/cost.js
+
 # make audit [SEED=1] [ATTACKS="name ..."]: the promises, checked from outside. Its processes all end when it does.
 .PHONY: audit
 audit:
