@@ -40,7 +40,7 @@ fn every_file_has_its_checksum_and_every_archive_its_licences() {
         &Rig::new(),
         "cd $ROOT/dist; sha256sum --check --quiet SHA256SUMS
         test $(ls | wc -l) = $(($(wc -l < SHA256SUMS) + 1))
-        for it in swarmcast-*-{linux,macos}-*.tar.gz; do tar tf $it | grep -c 'THIRD\\|MIT\\|\\.1$' | grep -x 3; done",
+        for it in swarmcast-*-*-*.tar.gz; do tar tf $it | grep -c 'THIRD\\|MIT\\|\\.1$' | grep -x 3; done",
     );
 }
 
