@@ -27,6 +27,8 @@ pub fn assert_the_example_plays(rig: &Rig, folder: &Path) {
     let java = |link: &str| {
         let mut java = Command::new("java");
         java.args(["-cp", "example/target/classes:example/target/dependency/*", "WatchKt", link]);
+        // Cargo points this at its own folder, where JNA would find a library before the jar's.
+        java.env_remove("LD_LIBRARY_PATH");
         Process::spawn(java.current_dir(folder).stdin(Stdio::piped()))
     };
     java("https://example.org").fails_with("swarmcast://");
