@@ -48,10 +48,11 @@ test("a script tag and an element embed it, and it talks to nobody but the broad
   const [site, profile, contacted] = [await stage.site(folder), await stage.profile(), new Set()];
   const note = (url) =>
     url
-      .match(/^(?:https?:\/\/|stun:)([^:/]+)/)
+      .match(/^(?:(?:http|ws)s?:\/\/|stun:)([^:/]+)/)
       ?.slice(1)
       .forEach((it) => contacted.add(it));
   profile.on("request", (request) => note(request.url()));
+  profile.on("page", (page) => page.on("websocket", (socket) => note(socket.url())));
   await profile.exposeFunction("note", note);
   await profile.addInitScript(() => {
     window.RTCPeerConnection = class extends RTCPeerConnection {
@@ -66,6 +67,10 @@ test("a script tag and an element embed it, and it talks to nobody but the broad
   await open(profile, site);
   await until(page, ({ forwarded }) => forwarded > 0);
   assert.deepEqual(contacted, new Set([site.slice(7), scripts.slice(7), origin.host.ip]));
+
+  // In so small an audience the origin hears from every tab, but on one connection each.
+  const listing = ["--net", "--target", `${origin.host.pid}`, "ss", "-Ht", "state", "established"];
+  await until(page, () => `${execFileSync("nsenter", listing)}`.split("\n").length - 1 <= 2);
 });
 
 test("the picture comes back, still in order, after an outage, a sleep and an origin's restart", async (t) => {

@@ -6,6 +6,8 @@ use crate::params::SeedingParams;
 
 const PARAMS: &SeedingParams = &SeedingParams::DEFAULT;
 const STEP_MS: i64 = 150;
+/// Not taken from the parameters, or a larger burst would pass unnoticed.
+const BURST_MS: i64 = 500;
 
 /// When a generation became durable, and when it was pushed if it was, in ms.
 type Fate = (i64, Option<i64>);
@@ -44,7 +46,7 @@ fn assert_steady_and_caught_up_by(fates: &[Fate], millis: i64) {
     let pushed: Vec<_> = fates.iter().filter_map(|fate| fate.1).collect();
     for (first, began) in pushed.iter().enumerate() {
         for (count, went) in pushed[first..].iter().enumerate() {
-            let allowed = 2 * (went - began) + PARAMS.burst.as_millis();
+            let allowed = 2 * (went - began) + BURST_MS;
             assert!(count as i64 * (STEP_MS - 10) <= allowed, "{fates:?}");
         }
     }

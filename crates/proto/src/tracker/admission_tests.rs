@@ -177,6 +177,9 @@ fn a_shortage_that_lasts_sheds_the_newest_weak_viewers_first() {
     assert!(swarm.sheds(header(0, 1)) && !swarm.sheds(header(0, 600)));
     swarm.wait(TimeDelta::secs(10));
     assert!(swarm.sheds(header(0, 600)) && !swarm.sheds(header(3 * STREAM, 1)));
+
+    swarm.totals = Swarm::loaded(PARAMS.usable_share, true).totals;
+    assert!(!swarm.sheds(header(0, 1)), "it stops as soon as those who are left fit");
 }
 
 #[test]

@@ -25,6 +25,11 @@ struct Harness {
 
 impl Harness {
     fn new(budget: Rate) -> Self {
+        Self::with_upload(budget, 170, 60)
+    }
+
+    /// Each of the pool has so many lanes of upload, and so many of those free.
+    fn with_upload(budget: Rate, lanes: u16, room: u16) -> Self {
         let stream = key().stream();
         let config = TrackerConfig {
             stream,
@@ -39,10 +44,10 @@ impl Harness {
             let header = RequestHeader {
                 token: host.into(),
                 reach: Reach::ipv4(Nat::Cone),
-                upload_lanes: Some(170),
+                upload_lanes: Some(lanes),
                 ..RequestHeader::default()
             };
-            let announcement = Announcement { key: PeerKey([0; 32]), room: 60 };
+            let announcement = Announcement { key: PeerKey([0; 32]), room };
             tracker.handlers[0].table.announce(
                 at(0),
                 address(host),
@@ -164,6 +169,16 @@ fn browsers_beyond_the_budget_are_all_answered_and_newcomers_told_when_to_try_ag
         );
         assert!(answers[450..].iter().all(|it| it.retry_after > TimeDelta::secs(1)));
     }
+}
+
+#[test]
+fn a_current_viewer_gets_new_parents_however_full_the_swarm_is() {
+    let is_served = |admitted| {
+        let mut harness = Harness { admitted, ..Harness::with_upload(WIDE, 16, 2) };
+        let answers = harness.serve(&crowd(1), TimeDelta::secs(1));
+        answers[0].decision == AdmissionDecision::Admitted && !answers[0].parents.is_empty()
+    };
+    assert_eq!([true, false].map(is_served), [true, false]);
 }
 
 #[test]
