@@ -100,10 +100,17 @@ def records_in(segment):
     while at + RECORD_HEADER + MANIFEST <= len(log):
         start = at + RECORD_HEADER + MANIFEST
         manifest = log[start - MANIFEST : start]
-        count, place, length = (int.from_bytes(manifest[a:b], "big") for a, b in [(1, 6), (14, 18), (24, 26)])
+        epoch, place, length = (int.from_bytes(manifest[a:b], "big") for a, b in [(1, 6), (14, 18), (24, 26)])
         at += RECORD_HEADER + int.from_bytes(log[at + 4 : at + 8], "little")
         if at <= len(log):
-            yield f"{count:012}-{manifest[6:14].hex()}-{place:010}", manifest, log[start : start + length], at
+            count, rendition = divmod(epoch, 8)
+            number = f"{count:012}-{manifest[6:14].hex()}-{place:010}" + (f"-r{rendition}" if rendition else "")
+            yield number, manifest, log[start : start + length], at
+
+
+def signed_in(manifest):
+    """Whether it begins with a keyframe, and the hash."""
+    return bool(manifest[0] & 0x80), manifest[29:61].hex()
 
 
 def life_of(origin, encoder):
@@ -119,8 +126,7 @@ def life_of(origin, encoder):
             cursor = max(cursor, found) + len(data)
             entered = encoder.frames[bisect.bisect(offsets, cursor - len(data)) - 1][1]
             durable = next((at for length, at in syncs if length >= end), math.inf)
-            keyframe, signed_hash = bool(manifest[0] & 0x80), manifest[29:61].hex()
-            generations.append(Generation(number, keyframe, signed_hash, fingerprint(data), is_input, entered, durable))
+            generations.append(Generation(number, *signed_in(manifest), fingerprint(data), is_input, entered, durable))
     on_disk = {number for segment in log.glob("*.seg") for number, *_ in records_in(segment)}
     verify = subprocess.run([origin.program, "verify", log.parent], capture_output=True)
     verifies = verify.returncode == 0
