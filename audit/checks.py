@@ -9,7 +9,7 @@ from broadcast import CAP_KBPS, CHURN_BEGINS, CROWD_COMES, CROWD_GOES, LIMITED_K
 
 MAX_DELAY_S = 8
 SHARE = 0.99
-# Our reading of "within a few seconds" in docs/operating.md.
+# Our reading of "within a few seconds" in docs/broadcaster/operating.md.
 RESUME_S = 5
 LONGEST_GENERATION = 32 * 1175
 SEALED_MESSAGE = 9

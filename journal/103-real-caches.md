@@ -4,7 +4,7 @@
 
 Stock nginx can limit requests in all, and bytes only for each connection. But no object is over 152 kB, so a limit on requests is a limit on bytes. The origin
 writes the configuration with the numbers filled in. `web/test/edge.test.js` runs it against five hosts that fetch as fast as they can, and checks
-every ten seconds of nginx's own log. The price is that small objects meet the limit early; [the guide](../docs/edge.md#viewers-who-ignore-their-leases) says what to do then.
+every ten seconds of nginx's own log. The price is that small objects meet the limit early; [the guide](../docs/broadcaster/edge.md#viewers-who-ignore-their-leases) says what to do then.
 
 The cache's fill must not compete with a flood of strangers, or an attack on the origin's port would starve everyone on the edge. Its address
 cannot be known behind a CDN, so it shows a secret header, and is then second only to the stream.

@@ -2,7 +2,7 @@
 
 **The problem.** Every figure for more than sixteen tabs came from the simulator, whose browser is our own model. The runs on many
 machines used the lab's viewers on the lab's links. Nothing had ever put the shipped programs, in numbers, behind NATs and queues that
-we did not write. [The guide](../docs/rig.md) says how to use what we built.
+we did not write. [The guide](../docs/contributor/rig.md) says how to use what we built.
 
 ## Decisions
 

@@ -19,5 +19,5 @@ the swarm and joined again.
 
 ## What we could not check
 
-We had no Android or iOS SDK, and no Swift compiler. The Kotlin binding runs on a desktop JVM; [the table](../docs/platforms.md) has the rest.
+We had no Android or iOS SDK, and no Swift compiler. The Kotlin binding runs on a desktop JVM; [the table](../docs/viewer/platforms.md) has the rest.
 Reopening the local port after iOS has taken a suspended app's sockets is written from Apple's description, and has never met that case.

@@ -56,4 +56,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} warns of {{ $labels.code }}."
-          description: Its dashboard and its log say what to do, as does docs/dashboard.md.
+          description: Its dashboard and its log say what to do, as does docs/broadcaster/dashboard.md.

@@ -1,4 +1,4 @@
-# Scrapes an origin and a standby on this machine. For others, see docs/dashboard.md.
+# Scrapes an origin and a standby on this machine. For others, see docs/broadcaster/dashboard.md.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

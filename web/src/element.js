@@ -1,4 +1,4 @@
-// <swarmcast-player link="swarmcast://…">: the library with controls. docs/browser.md describes it.
+// <swarmcast-player link="swarmcast://…">: the library with controls. docs/embedder/README.md describes it.
 
 import { Swarmcast } from "./index.js";
 import { QualityMenu } from "./quality.js";

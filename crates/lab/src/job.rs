@@ -57,7 +57,7 @@ pub struct Job {
 #[derive(Clone, Debug, clap::Args)]
 pub struct HostFaults {
     /// When whole hosts of a many-host run lost power, froze or were cut off (see
-    /// docs/many-machines.md)
+    /// docs/contributor/many-machines.md)
     #[arg(long, value_name = "FILE", value_parser = read_host_faults)]
     host_faults: Option<MachineFaults>,
 }

@@ -50,7 +50,7 @@ enum Command {
         #[command(flatten)]
         faults: HostFaults,
     },
-    /// Print a scenario's hosts, links and faults as JSON, for the rig (see docs/rig.md)
+    /// Print a scenario's hosts, links and faults as JSON, for the rig (see docs/contributor/rig.md)
     Plan(rig::Setup),
     /// Carry IP packets between the rig's machines, with the scenario's delay and loss
     #[cfg(target_os = "linux")]

@@ -1,4 +1,4 @@
-// `served` and `join_s` as docs/scenarios.md defines them, from the frames that viewers played.
+// `served` and `join_s` as docs/contributor/scenarios.md defines them, from the frames that viewers played.
 //
 // Times are the plan's, so a machine that starts a viewer late, or dies unplanned, is not excused.
 

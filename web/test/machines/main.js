@@ -1,4 +1,4 @@
-// The shipped programs and real browsers play a scenario on many machines. See docs/rig.md.
+// The shipped programs and real browsers play a scenario on many machines. See docs/contributor/rig.md.
 
 import { parseArgs } from "node:util";
 

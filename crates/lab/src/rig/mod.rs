@@ -1,4 +1,4 @@
-//! The lab's part in a run of the shipped programs and real browsers, which `docs/rig.md` describes.
+//! The lab's part in a run of the shipped programs and real browsers, which `docs/contributor/rig.md` describes.
 //!
 //! The rig itself is in `web/test/machines/`. The lab draws its `plan`, so that the simulator's
 //! forecast is of the same viewers, links and faults, and runs the `tunnel` between its machines.

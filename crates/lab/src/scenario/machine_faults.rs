@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Deserialize;
 use swarmcast_proto::Instant;
 
-/// A file of host faults. `docs/many-machines.md` describes it.
+/// A file of host faults. `docs/contributor/many-machines.md` describes it.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct MachineFaults {
     /// How many machines share the run.

@@ -1,4 +1,4 @@
-//! A scenario: an audience, a network and what goes wrong. `docs/scenarios.md` describes the file.
+//! A scenario: an audience, a network and what goes wrong. `docs/contributor/scenarios.md` describes the file.
 //!
 //! Moments are on the lab's clock, on which the run starts at [`Instant::ZERO`]. Regions and groups
 //! are indices into [`Network::regions`] and [`Scenario::groups`].

@@ -14,7 +14,7 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// The example in the documentation, which uses every key.
 fn documented() -> String {
-    let page = fs::read_to_string(format!("{ROOT}/docs/scenarios.md")).unwrap();
+    let page = fs::read_to_string(format!("{ROOT}/docs/contributor/scenarios.md")).unwrap();
     page.split("```").find_map(|block| block.strip_prefix("toml\n")).unwrap().to_owned()
 }
 

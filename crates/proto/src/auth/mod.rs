@@ -1,4 +1,4 @@
-//! Who may watch a paid stream, and which nodes are the broadcaster's relays. See `docs/tickets.md`.
+//! Who may watch a paid stream, and which nodes are the broadcaster's relays. See `docs/broadcaster/tickets.md`.
 //!
 //! A viewer's [`credentials`] takes its [`Ticket`] to the origin's [`issuer`], and gets a pass that only
 //! it can use. It shows the pass at each tracker's [`gate`] and each parent's [`authorizer`].

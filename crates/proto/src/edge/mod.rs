@@ -2,7 +2,7 @@
 //!
 //! The origin keeps the latest objects in an [`ObjectStore`], and any HTTP cache may stand in front
 //! of it. A viewer gets a lease on part of the budget from the origin, and then has its driver make
-//! each [`Fetch`]. What comes back is checked like anything else. See `docs/edge.md`.
+//! each [`Fetch`]. What comes back is checked like anything else. See `docs/broadcaster/edge.md`.
 
 mod budget;
 mod leases;

@@ -1,4 +1,4 @@
-//! One run on many machines. `docs/many-machines.md` is the guide, and calls them hosts.
+//! One run on many machines. `docs/contributor/many-machines.md` is the guide, and calls them hosts.
 //!
 //! Each machine draws the whole world and timeline from the seed, and plays its own hosts. They
 //! agree on the time in a `rendezvous`, pass packets through a `tunnel` each, and keep a
@@ -27,7 +27,7 @@ use crate::scenario::{Fault, FaultKind, Pick, Scenario};
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "share", requires_all = ["hosts", "host", "start", "record"])]
 #[group(conflicts_with_all = ["report", "html", "series", "svg"])]
-#[command(next_help_heading = "On many machines (see docs/many-machines.md)")]
+#[command(next_help_heading = "On many machines (see docs/contributor/many-machines.md)")]
 pub struct Share {
     /// A file with one ADDRESS:PORT for each machine. The first runs only the origin
     #[arg(long, value_name = "FILE", value_parser = MachineList::read, required = false)]
