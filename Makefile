@@ -26,6 +26,7 @@ test:
 	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces nginx players routers linters
 	$(CARGO) fmt --all --check
 	scripts/spec.py --check
+	scripts/links.py
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 	$(CARGO) test --workspace --locked --no-fail-fast
 	$(MAKE) licences kotlin-test browser-test
