@@ -19,7 +19,7 @@ The limit was the real trade-off. These are the phones' figures; the second scen
 | `1 − 2.8/√uplinks`, from 0.65 to 0.85 (shipped) | 0.931 | The limit is about 0.65 | |
 
 No one limit suits both: what a few uplinks add up to swings as they leave, and the queue refills every peak. The square root is the
-usual form of a safety margin, but its factor rests on these two sizes alone.
+usual form of a safety margin, but its factor rests on these two sizes alone. On later code the 0.931 measured 0.896; the cause was not isolated.
 
 **Wrong guess:** that shedding earlier would steady a class that had lost its parents. When 35% of 150 open viewers left at once, shedding
 at 0.1 over the limit sent 79 phones away, for an `on_time` of 0.79; at 0.3 over, about a load of 1, it was 38 and 0.90. That is still a miss.

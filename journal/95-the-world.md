@@ -13,6 +13,27 @@ A run takes half an hour of one core, so each suspect was removed in turn, on se
 So reach is no longer what is short: 880 phones with no IPv6 are fed by 800 open viewers and full cones, and 1,320 by IPv6. What is short
 is the origin's budget for letting tabs in, as in `tabs.toml`.
 
+## The collapse
+
+Once tabs were let in faster, the whole crowd collapsed from 90 s on (`on_time` 0.41). Objects for offices took 6.5 Mbit/s of the origin's port
+on top of the whole budget for joins, which need about 8.5, and the tracker's UDP had a third budget. Each was within its own limit.
+
+The origin's uplink estimator and the dedicated streams were suspected first, wrongly. Subtracting only the tracker's UDP still collapsed.
+Now there is one budget: `Origin::stranger_budget()` subtracts the tracker's UDP and the leases on the origin's own port, and a new lease counts
+joins as use. The lab follows it as the real driver does, so a small origin has less for strangers than the flat 55% the lab used to give it.
+
+Probing one open viewer for the NAT's kind instead of two took tabs' median join from 3.21 to 2.79 s on a shortened copy.
+
+## Where it stands (dbb1fb0)
+
+| Seed | Met | Tabs' `served` | Phones' `served` | Phones' `on_time` | Tabs' join p50 / p99 (at most 8), s | Thin lines' overrun p99 (at most 1.1) |
+|---|---|---|---|---|---|---|
+| 1 | 10 of 12 | 0.995 | 0.992 | 0.9997 | 2.64 / **9.51** | **1.119** |
+| 2 | 11 of 12 | 0.995 | 0.992 | 0.9998 | 2.57 / **8.88** | 1.09 |
+| 3 | 10 of 12 | 0.995 | 0.992 | 0.9996 | 2.62 / **9.09** | **1.113** |
+
+Offices are served nothing, and thin lines that start have an `on_time` of only 0.61 to 0.67.
+
 ## The slowest joins
 
 Those are tabs whose line is filled by a TCP flow, so that a round trip takes 0.4 to 0.8 s. A join is about seventeen of them: four to be
