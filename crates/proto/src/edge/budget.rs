@@ -5,7 +5,7 @@ use crate::{Instant, Rate, TimeDelta};
 /// The budget is kept over any period this long.
 pub(super) const WINDOW: TimeDelta = TimeDelta::secs(10);
 /// Windows end this far apart, and are this much longer, so that any other lies inside one.
-const STEP: TimeDelta = TimeDelta::millis(250);
+pub(super) const STEP: TimeDelta = TimeDelta::millis(250);
 /// They reach beyond the longest lease that a grant can state.
 const WINDOWS: usize = 512;
 

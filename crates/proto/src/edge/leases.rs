@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use super::FETCH_TIMEOUT;
-use super::budget::{Allowance, Commitments, WINDOW};
+use super::budget::{Allowance, Commitments, STEP, WINDOW};
 use crate::params::EdgeParams;
 use crate::wire::{LeaseTerms, Purpose};
 use crate::{Instant, IpPrefix, Rate, TimeDelta};
@@ -53,9 +53,12 @@ pub(super) struct Leases {
     params: &'static EdgeParams,
     leases: BTreeMap<Holder, Lease>,
     commitments: Commitments,
-    /// The running leases' peak rates, in all and by prefix.
+    /// The running leases' peak rates and what is `spent`, in all and by prefix.
     held: Rate,
     held_by: BTreeMap<[u8; 6], Rate>,
+    /// What has been given back but may have been drawn, and when its last window ends. Were it
+    /// free at once, one holder could fill every window by taking leases and returning them.
+    spent: Vec<(Instant, Holder, Rate)>,
     /// Until then nobody new is let in, since the stream has outgrown a holder's lease.
     short_until: Instant,
     stats: EdgeStats,
@@ -63,13 +66,14 @@ pub(super) struct Leases {
 
 impl Leases {
     pub fn new(params: &'static EdgeParams, now: Instant) -> Self {
-        let (leases, held, held_by, stats) = Default::default();
+        let (leases, held, held_by, spent, stats) = Default::default();
         Self {
             params,
             leases,
             commitments: Commitments::new(now),
             held,
             held_by,
+            spent,
             short_until: now,
             stats,
         }
@@ -104,6 +108,9 @@ impl Leases {
             self.leases.remove(&holder);
             self.hold(holder, peak_rate, Rate::ZERO);
         }
+        for (_, holder, rate) in self.spent.extract_if(.., |it| it.0 <= now).collect::<Vec<_>>() {
+            self.hold(holder, rate, Rate::ZERO);
+        }
     }
 
     /// Grants or renews a lease, if `budget` has room for it. A holder for whom it has no room to
@@ -114,13 +121,18 @@ impl Leases {
         let budget = budget.scaled(self.params.overhead.recip());
         let old = self.leases.get(&asked.holder).map(|lease| lease.allowance);
         let share = match asked.purpose {
-            Purpose::Repair => 1.0,
+            Purpose::Repair => 1.0_f64,
             _ if old.is_some() => 1.0,
             _ if now < self.short_until => 0.0,
             Purpose::NoPath => self.params.no_path_share,
             Purpose::Start => self.params.start_share,
         };
-        let terms = self.try_grant(now, asked, old, budget.scaled(share)).or_else(|| {
+        // Windows are a step longer than peak rates allow for, and every renewal must fit in them.
+        let limit = budget.scaled(share.min(WINDOW.as_secs_f64() / (WINDOW + STEP).as_secs_f64()));
+        let terms = self
+            .within_prefix_share(asked, old, limit)
+            .and_then(|asked| self.try_grant(now, asked, old, limit));
+        let terms = terms.or_else(|| {
             let old = old?;
             if asked.purpose == Purpose::NoPath {
                 self.short_until = now + WINDOW;
@@ -130,6 +142,24 @@ impl Leases {
         });
         self.stats.refused[asked.purpose as usize] += u64::from(terms.is_none());
         terms
+    }
+
+    /// As much of what is `asked` as the holder's prefix may have. A lease that it holds already may
+    /// always follow the stream's rate.
+    fn within_prefix_share(
+        &self,
+        asked: Application,
+        old: Option<Allowance>,
+        limit: Rate,
+    ) -> Option<Application> {
+        let own = IpPrefix::of(asked.holder.0).and_then(|prefix| self.held_by.get(&prefix.0));
+        let held = old.map_or(Rate::ZERO, |old| old.peak_rate());
+        let more = (asked.rate + Rate::of(asked.burst, WINDOW)).less(held);
+        if own.is_none_or(|own| self.held + own.scaled(PREFIX_WEIGHT) + more <= limit) {
+            return Some(asked);
+        }
+        let (old, rate) = (old?, if asked.rate > held { old?.rate } else { asked.rate });
+        Some(Application { rate, burst: asked.burst.min(old.burst), ..asked })
     }
 
     fn try_grant(
@@ -146,9 +176,7 @@ impl Leases {
         let new = Allowance { active, refills, rate, burst, total: None };
         let held = old.map_or(Rate::ZERO, |old| old.peak_rate());
         // Whoever is let in must be able to stay, should the swarm never take it over.
-        let own = IpPrefix::of(holder.0).and_then(|prefix| self.held_by.get(&prefix.0));
-        let own = own.filter(|_| rate > held).map_or(Rate::ZERO, |own| own.scaled(PREFIX_WEIGHT));
-        if new.peak_rate() > held && (self.held + own + new.peak_rate()).less(held) > limit {
+        if new.peak_rate() > held && (self.held + new.peak_rate()).less(held) > limit {
             return None;
         }
         // The viewer has one bucket, so the old lease adds only what the new burst does not cover.
@@ -165,6 +193,7 @@ impl Leases {
         }
         self.commitments.add(new);
         self.hold(holder, held, new.peak_rate());
+        past.inspect(|past| self.spend(past.active.1, holder, Rate::of(past.burst, WINDOW)));
         let drawn = self.leases.get(&holder).map_or((drawn, drawn), |lease| lease.drawn);
         self.leases.insert(holder, Lease { purpose, allowance: new, drawn });
         Some(LeaseTerms { rate, burst: burst as u32, duration: ends - now })
@@ -176,6 +205,7 @@ impl Leases {
         self.count_drawn(now, holder, drawn);
         let Some(Lease { allowance: old, drawn, .. }) = self.leases.remove(&holder) else { return };
         self.hold(holder, old.peak_rate(), Rate::ZERO);
+        self.spend(now, holder, Rate::of(drawn.1 - drawn.0, WINDOW).min(old.peak_rate()));
         self.commitments.remove(old);
         self.commitments.add(Allowance {
             active: (old.active.0, now),
@@ -193,6 +223,11 @@ impl Leases {
         let drawn = drawn.min(most).max(lease.drawn.1);
         self.stats.drawn[lease.purpose as usize] += drawn - lease.drawn.1;
         lease.drawn.1 = drawn;
+    }
+
+    fn spend(&mut self, drawn_by: Instant, holder: Holder, rate: Rate) {
+        self.spent.extend((rate > Rate::ZERO).then_some((drawn_by + WINDOW + STEP, holder, rate)));
+        self.hold(holder, Rate::ZERO, rate);
     }
 
     fn hold(&mut self, (address, _): Holder, from: Rate, to: Rate) {

@@ -158,6 +158,53 @@ fn one_prefix_gets_a_third_of_the_budget_whatever_it_claims() {
     assert!((all / 4..=all / 3 + 1).contains(&held), "{held} of {all}");
 }
 
+/// Twenty viewers hold leases. A `cheat` acts a hundred times in each 100 ms, from so many `prefixes`.
+/// Returns how many newcomers are let in afterwards. Every renewal must be granted.
+fn newcomers_beside(prefixes: u16, cheat: impl Fn(&mut Leases, Instant, Application)) -> usize {
+    let mut leases = leases();
+    for step in 0..300 {
+        let now = at(step * 100);
+        leases.expire(now);
+        if step % 35 == 0 {
+            assert_eq!(granted(&mut leases, now, 0..20, Purpose::NoPath), 20, "at step {step}");
+        }
+        for turn in 0..100 {
+            let holder = (address(1_000 + turn % prefixes), turn.into());
+            cheat(&mut leases, now, Application { holder, ..application(0, Purpose::Repair) });
+        }
+    }
+    granted(&mut leases, at(30_000), 20..500, Purpose::NoPath)
+}
+
+#[test]
+fn leases_that_are_drawn_and_given_back_count_against_the_prefix_and_displace_nobody() {
+    let cheat = |leases: &mut Leases, now, asked: Application| {
+        leases.grant(now, asked, BUDGET);
+        leases.release(now, asked.holder, u64::MAX);
+    };
+    assert!(newcomers_beside(1, cheat) > 30);
+    newcomers_beside(100, cheat);
+}
+
+#[test]
+fn so_do_bursts_that_are_lowered_and_raised_again() {
+    let cheat = |leases: &mut Leases, now, asked: Application| {
+        leases.grant(now, asked, BUDGET);
+        leases.grant(now, Application { burst: asked.burst / 2, ..asked }, BUDGET);
+    };
+    assert!(newcomers_beside(1, cheat) > 30);
+    newcomers_beside(100, cheat);
+}
+
+#[test]
+fn a_prefix_that_is_refused_more_than_its_share_does_not_close_the_edge_to_others() {
+    let cheat = |leases: &mut Leases, now, asked: Application| {
+        leases.grant(now, Application { rate: BITRATE.scaled(0.5), ..asked }, BUDGET);
+        leases.grant(now, Application { purpose: Purpose::NoPath, ..asked }, BUDGET);
+    };
+    assert!(newcomers_beside(1, cheat) > 30);
+}
+
 #[test]
 fn a_lease_that_is_given_back_frees_what_was_not_drawn_and_a_boast_is_not_counted() {
     let mut leases = leases();
