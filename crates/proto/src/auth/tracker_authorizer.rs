@@ -6,11 +6,14 @@ use std::net::SocketAddr;
 use super::{CredentialIssuer, CredentialVerifier};
 use crate::token_bucket::TokenBucket;
 use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
-use crate::{Instant, TimeDelta};
+use crate::{Instant, IpPrefix, TimeDelta};
 
 /// Tickets and passes checked in a second, at most: above the joins of the biggest storm that we
 /// rehearse, and less than one core can do.
 const CHECKS_PER_SEC: f32 = 6_000.0;
+/// The most for one prefix at once. Its count halves each second, so it may go on at half of this.
+const CHECKS_PER_PREFIX: f32 = 400.0;
+const CHECK_BURST: f32 = CHECKS_PER_SEC / 20.0;
 /// Bounds the table. Beyond it, a pass is checked each time that it is shown.
 const MAX_AUTHORIZED: usize = 1 << 20;
 /// Longer than any viewer goes without calling.
@@ -29,13 +32,13 @@ pub(crate) struct TrackerAuthorizer {
     /// Only the origin's tracker has one.
     pub issuer: Option<CredentialIssuer>,
     authorized: HashMap<SocketAddr, Authorized>,
-    checks: TokenBucket,
+    checks: CheckBudget,
     next_sweep: Instant,
 }
 
 impl TrackerAuthorizer {
     pub fn new(verifier: CredentialVerifier, paid: bool, now: Instant) -> Self {
-        let (authorized, checks) = (HashMap::new(), TokenBucket::new(CHECKS_PER_SEC, now));
+        let (authorized, checks) = (HashMap::new(), CheckBudget::new(now));
         Self { verifier, paid, issuer: None, authorized, checks, next_sweep: now + MEMORY }
     }
 
@@ -57,7 +60,7 @@ impl TrackerAuthorizer {
             peer.seen = now;
             return Some(Ok(peer.relay));
         }
-        afford_check(&mut self.checks, now)?;
+        self.checks.take(now, from)?;
         if let Err(why) = self.verifier.inspect(now, shown, Challenge::Tracker(cookie)) {
             return Some(unproven(why));
         }
@@ -77,7 +80,7 @@ impl TrackerAuthorizer {
         credential_request: &CredentialRequest,
     ) -> Option<Result<Credential, Denial>> {
         let issuer = self.issuer.as_mut()?;
-        afford_check(&mut self.checks, now)?;
+        self.checks.take(now, from)?;
         let outcome = issuer.exchange(now, from.ip(), credential_request, &self.verifier);
         Some(outcome.inspect(|pass| self.remember(now, from, pass)))
     }
@@ -100,6 +103,59 @@ impl TrackerAuthorizer {
     }
 }
 
-fn afford_check(checks: &mut TokenBucket, now: Instant) -> Option<()> {
-    (checks.fill(now, CHECKS_PER_SEC, CHECKS_PER_SEC / 20.0) >= 1.0).then(|| checks.take(1.0))
+/// Signatures cost a forger nothing to offer, so the more checks a prefix has had lately,
+/// the more it must leave for others.
+struct CheckBudget {
+    bucket: TokenBucket,
+    recent: HashMap<IpPrefix, f32>,
+    since: Instant,
+}
+
+impl CheckBudget {
+    fn new(now: Instant) -> Self {
+        Self { bucket: TokenBucket::new(CHECK_BURST, now), recent: HashMap::new(), since: now }
+    }
+
+    fn take(&mut self, now: Instant, from: SocketAddr) -> Option<()> {
+        if now - self.since >= TimeDelta::secs(1) {
+            self.since = now;
+            self.recent.values_mut().for_each(|count| *count /= 2.0);
+            self.recent.retain(|_, count| *count >= 1.0);
+        }
+        let prefix = IpPrefix::of(from);
+        let had = prefix.and_then(|it| self.recent.get(&it).copied()).unwrap_or(0.0);
+        let left = CHECK_BURST * had / CHECKS_PER_PREFIX;
+        (self.bucket.fill(now, CHECKS_PER_SEC, CHECK_BURST) >= left + 1.0).then(|| {
+            self.bucket.take(1.0);
+            self.recent.extend(prefix.map(|it| (it, had + 1.0)));
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Forgers in so many `prefixes` ask 100,000 times a second, and a newcomer every 10 ms.
+    /// Returns the checks that each side got in two seconds.
+    fn checks_beside(prefixes: i64) -> (usize, usize) {
+        let (mut budget, mut got) = (CheckBudget::new(Instant::ZERO), (0, 0));
+        for step in 0..200_000 {
+            let now = Instant::ZERO + TimeDelta::micros(10 * step);
+            let forger = ([64, 0, (step % prefixes) as u8, 1], 1).into();
+            got.0 += budget.take(now, forger).iter().count();
+            if step % 1_000 == 999 {
+                let newcomer = ([65, 0, (step / 1_000) as u8, 1], 1).into();
+                got.1 += budget.take(now, newcomer).iter().count();
+            }
+        }
+        got
+    }
+
+    #[test]
+    fn forgers_get_only_the_checks_that_newcomers_leave() {
+        assert!(matches!(checks_beside(1), (..=600, 200)));
+        let (forgers, newcomers) = checks_beside(250);
+        assert!(forgers > 11_000 && newcomers >= 198, "{forgers}, {newcomers}");
+    }
 }
