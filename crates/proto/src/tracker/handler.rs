@@ -95,7 +95,7 @@ impl RequestHandler {
             hash_key,
             params,
             table: PeerTable::of_viewers(hash_key, &params.admission),
-            panel: Panel::new(&params.discovery),
+            panel: Panel::new(&params.discovery, hash_key),
             newcomer_time: params.discovery.newcomer_time,
             relays: Relays::new(),
             qoe: QoeAggregator::new(),
@@ -116,7 +116,9 @@ impl RequestHandler {
     /// The lanes that viewers take, and the lanes that they may. Only the lowest rendition has a queue.
     pub fn load(&self) -> (u32, u32) {
         let totals = self.table.prefix_totals();
-        let taken = f64::from(totals.all().viewers) * f64::from(LANES);
+        // Viewers choose by the ratio of the two, which doubted demand would bring near to one.
+        let claimed = f64::from(totals.all().viewers) * f64::from(LANES);
+        let taken = claimed - totals.balance().doubted_deficit as f64;
         let waiting = if self.admission.has_lower_rendition {
             0.0
         } else {

@@ -177,6 +177,11 @@ impl Tracker {
         self.handlers.get(usize::from(rendition)).map(|it| it.audience(lane)).unwrap_or_default()
     }
 
+    /// How many prefixes have viewers in a rendition's swarm.
+    pub(crate) fn prefixes(&self, rendition: usize) -> usize {
+        self.handlers.get(rendition).map_or(0, |it| it.table.prefix_totals().prefixes())
+    }
+
     /// Whether the stream is free, or the caller has shown a pass.
     pub(crate) fn is_authorized(&self, caller: SocketAddr) -> bool {
         self.authorizer.is_authorized(caller)

@@ -3,11 +3,14 @@
 //! A panel of tabs goes on announcing. Every other tab stops once it is no longer a newcomer, and
 //! from then on is taken to fare as one member does, drawn by lot, and to stay for as long. Surveys
 //! call that hot-deck imputation. A prefix has one seat at most, so it still has one vote.
+//! Seats go to the prefixes with the lowest keyed hashes, so coming first wins none. See journal 152.
 
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
 
 use rand::Rng;
+use siphasher::sip::SipHasher13;
 
 use crate::params::DiscoveryParams;
 use crate::prefix::Principal;
@@ -24,7 +27,7 @@ const MAX_FOLLOWERS: usize = 4_096;
 pub(super) struct Follower {
     pub address: SocketAddr,
     pub header: RequestHeader,
-    seat: Principal,
+    seat: u64,
 }
 
 struct Member {
@@ -35,13 +38,40 @@ struct Member {
 
 pub(super) struct Panel {
     params: &'static DiscoveryParams,
-    members: BTreeMap<Principal, Member>,
+    hasher: SipHasher13,
+    /// By seat, which is the hash of the prefix.
+    members: BTreeMap<u64, Member>,
     followers: BTreeMap<SocketAddr, Follower>,
 }
 
 impl Panel {
-    pub fn new(params: &'static DiscoveryParams) -> Self {
-        Self { params, members: BTreeMap::new(), followers: BTreeMap::new() }
+    pub fn new(params: &'static DiscoveryParams, secret: [u8; 16]) -> Self {
+        let hasher = SipHasher13::new_with_key(&secret);
+        Self { params, hasher, members: BTreeMap::new(), followers: BTreeMap::new() }
+    }
+
+    fn seat_of(&self, address: SocketAddr) -> u64 {
+        let mut hasher = self.hasher;
+        Principal::of(address).hash(&mut hasher);
+        hasher.finish()
+    }
+
+    /// Gives `address` its prefix's seat, if that is free and the panel has room or a worse one.
+    fn offer_seat(&mut self, now: Instant, seat: u64, address: SocketAddr) {
+        if self.members.contains_key(&seat) {
+            return;
+        }
+        let mut followers = Vec::new();
+        if self.members.len() >= self.params.panel_size {
+            let Some(worst) = self.members.last_entry().filter(|it| *it.key() > seat) else {
+                return;
+            };
+            followers = worst.remove().followers;
+        }
+        for follower in &followers {
+            self.followers.entry(*follower).and_modify(|it| it.seat = seat);
+        }
+        self.members.insert(seat, Member { address, heard: now, followers });
     }
 
     /// Notes an announcement from a tab that is no newcomer, when there are `tabs` in all. Returns
@@ -57,11 +87,9 @@ impl Panel {
             follower.header = header;
             return false;
         }
-        let prefix = Principal::of(address);
-        if self.members.len() < self.params.panel_size {
-            self.members.entry(prefix).or_insert(Member { address, heard: now, followers: vec![] });
-        }
-        if let Some(member) = self.members.get_mut(&prefix).filter(|it| it.address == address) {
+        let own_seat = self.seat_of(address);
+        self.offer_seat(now, own_seat, address);
+        if let Some(member) = self.members.get_mut(&own_seat).filter(|it| it.address == address) {
             member.heard = now;
             return true;
         }
@@ -80,7 +108,7 @@ impl Panel {
 
     /// Those whom `address` stands for.
     pub fn followers(&self, address: SocketAddr) -> impl Iterator<Item = &Follower> {
-        let member = self.members.get(&Principal::of(address)).filter(|it| it.address == address);
+        let member = self.members.get(&self.seat_of(address)).filter(|it| it.address == address);
         member.into_iter().flat_map(|it| &it.followers).filter_map(|it| self.followers.get(it))
     }
 

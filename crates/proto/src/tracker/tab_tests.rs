@@ -97,3 +97,17 @@ fn a_crowd_of_tabs_is_counted_through_a_panel_and_seems_to_fare_and_to_leave_as_
     assert!((5_700..6_300).contains(&tracker.stats().announcements), "{:?}", tracker.stats());
     assert!(tracker.handlers[0].table.prefix_totals().summary().lagging_share > 0.99);
 }
+
+#[test]
+fn a_twentieth_of_the_prefixes_get_a_twentieth_of_the_panel_though_they_come_first() {
+    let mut tracker = tracker();
+    let (liars, mut honest) = (Vec::from_iter(0..1_000), Vec::from_iter(1_000..20_000));
+    for second in (0..30).step_by(2) {
+        announce_all(&mut tracker, &liars, second, true);
+        if second >= 10 {
+            honest = announce_all(&mut tracker, &honest, second, false);
+        }
+    }
+    let lagging = tracker.handlers[0].table.prefix_totals().summary().lagging_share;
+    assert!(honest.len() > 900 && lagging < 0.15, "{} honest, {lagging} lagging", honest.len());
+}
