@@ -23,6 +23,8 @@ export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
       headers: range ? { Range: range } : {},
       cache: "no-store",
       credentials: "omit",
+      // Or an edge could aim the whole audience at anyone, their own networks included.
+      redirect: "error",
       referrerPolicy: "no-referrer",
       signal: aborter.signal,
     });

@@ -119,11 +119,12 @@ test("nginx holds to the budget viewers who ignore it, and strangers get nothing
   const base = `http://${nginx.host.ip}:8080/live`;
   await sleep(1_100);
   const [{ path }] = nginx.log().sort((a, b) => b.bytes - a.bytes);
-  const wrongKey = path.replace(/-\w{16}\.bin$/, "-0000000000000000.bin");
+  const wrongKey = path.replace(/\w{8}\.bin$/, "00000000.bin");
+  const guessed = path.replace(/\w{16}\.bin$/, "0000000000000000.bin");
   const unmade = path.replace(/\/\d+-(\w+\.bin)$/, "/200-$1");
   const cheat = `
     const get = (path) => fetch("${base}" + path).then((it) => it.arrayBuffer());
-    for (const path of ${JSON.stringify([wrongKey, unmade, unmade])}) await get(path);
+    for (const path of ${JSON.stringify([guessed, wrongKey, unmade, unmade])}) await get(path);
     const ends = Date.now() + 12_000;
     const loop = async () => { while (Date.now() < ends) await get("${path}?" + Math.random()); };
     await Promise.all([loop(), loop()]);`;
@@ -145,6 +146,8 @@ test("nginx holds to the budget viewers who ignore it, and strangers get nothing
   assert(share > 0.3 && log.some((it) => it.status === 429), `${share}`);
   const answers = (path) => log.filter((it) => it.path === path && it.status !== 429);
   assert(answers(wrongKey).length > 0 && answers(wrongKey).every((it) => it.status === 410));
+  const verdicts = answers(`/live${guessed}`).map((it) => `${it.status} ${it.cache}`);
+  assert.deepEqual(verdicts, Array(cheats.length).fill("404 -"));
   assert(answers(unmade).every((it) => it.status === 404 && it.cache === "MISS"));
   assert.equal(answers(path).filter((it) => it.cache === "MISS").length, 1);
 });

@@ -88,8 +88,11 @@ impl Broadcast {
             let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
             self.driver.turn(latest, |_, _| {})?;
             self.exchange()?;
-            let spare = self.driver.role().stranger_budget();
-            self.driver.socket_mut().egress().set_stranger_budget(spare);
+            let origin = self.driver.role();
+            let (spare, for_edge) = (origin.stranger_budget(), origin.edge_allowance());
+            let egress = self.driver.socket_mut().egress();
+            egress.set_stranger_budget(spare);
+            egress.set_edge_allowance(for_edge);
             self.objects.follow(self.driver.role().objects());
             self.renewals.report(status);
             self.reloader.update(&mut self.driver, status);

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server};
+use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server, object_key_prefix};
 use swarmcast_proto::{Origin, Params, Rate, SigningKey, StreamUrl, TimeDelta};
 use swarmcast_server::gateway::{Hls, Objects};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
@@ -52,6 +52,8 @@ pub fn prepare(
         url,
         link: link.clone(),
         secret: secret.clone(),
+        key_prefix: object_key_prefix(key),
+        serves_hls: args.hls,
     });
     if let Some((nginx, budget)) = nginx.as_ref().zip(args.edge_budget) {
         write_secret(&folder.join(KEY_FILE), &format!("{secret}\n"))?;
@@ -73,13 +75,15 @@ pub struct NginxFile {
     url: String,
     link: StreamUrl,
     secret: String,
+    key_prefix: u32,
+    serves_hls: bool,
 }
 
 impl NginxFile {
     /// Returns what to tell the operator.
     fn write(&self, budget: Rate) -> Result<String> {
-        let Self { path, url, link, secret } = self;
-        write_secret(path, &nginx_config(url, budget, link, secret))?;
+        let Self { path, url, .. } = self;
+        write_secret(path, &nginx_config(self, budget))?;
         let (budget, path) = (megabits(budget), path.display());
         Ok(format!("Viewers will draw at most {budget} from {url}. For nginx there, use {path}"))
     }
@@ -101,7 +105,8 @@ fn write_secret(path: &Path, text: &str) -> Result<()> {
         .with_context(|| path.display().to_string())
 }
 
-fn nginx_config(url: &str, budget: Rate, link: &StreamUrl, secret: &str) -> String {
+fn nginx_config(file: &NginxFile, budget: Rate) -> String {
+    let NginxFile { url, link, secret, key_prefix, serves_hls, .. } = file;
     let (scheme, rest) = url.split_once("://").unwrap_or_default();
     let (authority, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
     let port = authority.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
@@ -127,6 +132,8 @@ fn nginx_config(url: &str, budget: Rate, link: &StreamUrl, secret: &str) -> Stri
         ("port", port.to_string()),
         ("path", path.into()),
         ("key", secret.into()),
+        ("key_prefix", format!("{key_prefix:08x}")),
+        ("serves_hls", serves_hls.to_string()),
     ];
     let fill =
         |text: String, (name, value): (_, String)| text.replace(&format!("{{{{{name}}}}}"), &value);

@@ -22,8 +22,10 @@ const PREFIX_WEIGHT: f64 = 1.0 / 8.0;
 /// A kind of traffic that strangers can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
-    /// Objects for the broadcaster's own cache. It is no stranger, so only the stream comes before it.
+    /// Objects for the broadcaster's own cache. Up to its allowance, only the stream comes before it.
     Edge,
+    /// Whatever else that cache asks for. Strangers can make it ask, so its prefix is not to blame.
+    Proxied,
     /// The player's files, and objects.
     Download,
     /// All else on a TCP connection, and the offers and answers that it has us relay.
@@ -45,10 +47,9 @@ impl Class {
     /// A prefix that is busy downloading can still signal.
     fn ceiling(self) -> f64 {
         match self {
-            Self::Edge => f64::INFINITY,
             Self::Unconnected => 0.3,
             Self::Tracker => 0.5,
-            Self::Download => 0.8,
+            Self::Download | Self::Edge | Self::Proxied => 0.8,
             Self::Signalling | Self::Stun | Self::Channel => 0.9,
         }
     }
@@ -69,7 +70,8 @@ pub(crate) struct Account {
 
 impl Account {
     pub fn new(class: Class, peer: SocketAddr) -> Self {
-        Self { class, prefix: IpPrefix::of(peer) }
+        let is_cache = matches!(class, Class::Edge | Class::Proxied);
+        Self { class, prefix: IpPrefix::of(peer).filter(|_| !is_cache) }
     }
 
     pub fn anonymous(class: Class) -> Self {
@@ -151,9 +153,6 @@ impl Budget {
     }
 
     pub fn spend(&mut self, now: Instant, account: Account, bytes: usize) {
-        if account.class == Class::Edge {
-            return;
-        }
         self.bucket.take(now, bytes);
         self.classes[account.class as usize].add(now, bytes);
         self.count_against_prefix(now, account, bytes);

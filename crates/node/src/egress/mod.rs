@@ -31,6 +31,8 @@ pub const MIN_BUDGET_SHARE: f64 = 0.22;
 const RECEIVED_WEIGHT: f64 = 0.25;
 /// A prefix with less than this share of the budget is not the cause of any shortage.
 const HEAVY_PREFIX_SHARE: f64 = 0.25;
+/// The edge may save its allowance up for this many seconds, since it fetches whole objects.
+const EDGE_BURST_S: f64 = 2.0;
 
 /// Counts IP bytes, and refuses those that would break a cap. Clones share the count.
 #[derive(Clone)]
@@ -48,6 +50,8 @@ struct Limits {
     cap: Rate,
     total: TokenBucket,
     strangers: Budget,
+    /// What the edge may have ahead of strangers, and outside their budget.
+    edge: (Rate, TokenBucket),
     /// Bytes a second that are kept free for what the kernel may send unasked.
     reserved: f64,
 }
@@ -56,7 +60,8 @@ impl Limits {
     fn new(cap: Rate, now: Instant) -> Self {
         // It starts empty, because a run that has just died may have spent its burst.
         let total = TokenBucket::empty(0.0, 0.0, now);
-        let mut limits = Self { cap, total, strangers: Budget::new(cap, now), reserved: 0.0 };
+        let edge = (Rate::ZERO, TokenBucket::empty(0.0, 0.0, now));
+        let mut limits = Self { cap, total, strangers: Budget::new(cap, now), edge, reserved: 0.0 };
         limits.reserve(now, 0.0);
         limits
     }
@@ -69,9 +74,23 @@ impl Limits {
     }
 
     fn allows(&mut self, now: Instant, account: Account, bytes: usize) -> bool {
+        if self.is_within_edge_allowance(now, account, bytes) {
+            return self.total.has(now, bytes, STREAM_FLOOR);
+        }
         let load = self.strangers.load(now, account);
-        (account.class == Class::Edge || self.strangers.allows(now, load, bytes))
+        self.strangers.allows(now, load, bytes)
             && self.total.has(now, bytes, STREAM_FLOOR + load / 2.0)
+    }
+
+    fn spend(&mut self, now: Instant, account: Account, bytes: usize) {
+        match self.is_within_edge_allowance(now, account, bytes) {
+            true => self.edge.1.take(now, bytes),
+            false => self.strangers.spend(now, account, bytes),
+        }
+    }
+
+    fn is_within_edge_allowance(&mut self, now: Instant, account: Account, bytes: usize) -> bool {
+        account.class == Class::Edge && self.edge.1.has(now, bytes, 0.0)
     }
 }
 
@@ -100,6 +119,19 @@ impl Egress {
             it.cap = cap;
             it.reserve(clock::now(), 0.0);
         });
+    }
+
+    /// Sets what the edge may have ahead of strangers. Beyond that it shares their budget.
+    pub fn set_edge_allowance(&self, rate: Rate) {
+        let per_sec = rate.as_bytes_per_sec() as f64;
+        self.with_limits(|Limits { edge, .. }| {
+            edge.0 = rate;
+            edge.1.set_rate(clock::now(), per_sec, per_sec * EDGE_BURST_S);
+        });
+    }
+
+    pub(crate) fn edge_allowance(&self) -> Rate {
+        self.with_limits(|it| it.edge.0).unwrap_or_default()
     }
 
     fn with_limits<T>(&self, action: impl FnOnce(&mut Limits) -> T) -> Option<T> {
@@ -138,7 +170,7 @@ impl Egress {
         let admit = |it: &mut Limits| {
             let allowed = it.allows(now, account, bytes);
             if allowed {
-                it.strangers.spend(now, account, bytes);
+                it.spend(now, account, bytes);
             }
             allowed
         };
@@ -156,7 +188,7 @@ impl Egress {
         state.sent += bytes as u64;
         if let Some(limits) = &mut state.limits {
             limits.total.take(now, bytes);
-            limits.strangers.spend(now, account, bytes);
+            limits.spend(now, account, bytes);
         }
     }
 

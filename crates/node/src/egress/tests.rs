@@ -14,6 +14,7 @@ fn from(class: Class, prefix: u8) -> Option<Account> {
 fn granted<const N: usize>(demands: [(Option<Account>, u64); N]) -> [u64; N] {
     let (egress, mut bytes) = (Egress::new(Some(CAP)), [0; N]);
     egress.set_stranger_budget(BUDGET);
+    egress.set_edge_allowance(Rate::kbps(2_600));
     let began = clock::now();
     for ms in 0..20_000 {
         let now = began + TimeDelta::millis(ms as i64);
@@ -48,6 +49,12 @@ fn the_edge_is_filled_in_full_whatever_strangers_ask_for() {
     let flood = |prefix| (from(Class::Download, prefix), 20_000);
     let got = granted([flood(1), flood(2), flood(3), (None, 7_000), (from(Class::Edge, 1), 2_500)]);
     assert_eq!(got[3..], [7_000, 2_500]);
+}
+
+#[test]
+fn beyond_its_allowance_the_edge_shares_the_strangers_budget() {
+    let got = granted([(from(Class::Edge, 1), 20_000), (from(Class::Download, 2), 1_000)]);
+    assert!((5_000..=6_700).contains(&got[0]) && got[1] == 1_000, "{got:?}");
 }
 
 #[test]

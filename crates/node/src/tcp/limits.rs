@@ -8,6 +8,9 @@ use swarmcast_proto::IpPrefix;
 #[cfg(unix)]
 const RESERVED_DESCRIPTORS: u64 = 128;
 
+/// Enough connections for a browser, and less than any segment's bytes.
+const FEW: usize = 4;
+
 /// How many of the `wanted` connections the process can afford, after raising its soft limit.
 #[cfg(unix)]
 pub fn affordable_connections(wanted: usize) -> usize {
@@ -34,7 +37,8 @@ pub fn affordable_connections(wanted: usize) -> usize {
 /// How much of a limited resource is held, in all and by each prefix.
 ///
 /// A prefix may take more only while it holds less than is free, as a switch's ports share its
-/// buffer. So one prefix can have half, and however many hoard, a newcomer finds some left.
+/// buffer. A dozen that each took half of the rest would leave nothing, so the last quarter is only
+/// for those that hold next to nothing.
 #[derive(Default)]
 pub(super) struct PrefixLimit {
     total: usize,
@@ -51,7 +55,10 @@ impl PrefixLimit {
     }
 
     pub fn has_room(&self, prefix: Option<IpPrefix>, limit: usize) -> bool {
-        self.held_by(prefix) + self.total < limit
+        match self.held_by(prefix) {
+            ..FEW => self.total < limit,
+            held => held + self.total < limit - limit / 4,
+        }
     }
 
     /// Notes that one holder's amount has changed.
@@ -68,6 +75,18 @@ impl PrefixLimit {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn it_takes_hundreds_of_prefixes_to_leave_nothing_for_a_newcomer() {
+        let mut held = PrefixLimit::default();
+        let prefixes = (0..=u8::MAX).map(|it| IpPrefix::of(([64, 0, it, 1], 1).into()));
+        for prefix in prefixes {
+            assert!(held.has_room(prefix, 5_000));
+            while held.has_room(prefix, 5_000) {
+                held.update(prefix, 0, 1);
+            }
+        }
+    }
 
     #[test]
     fn a_prefix_at_its_share_keeps_out_only_itself_and_only_until_it_gives_some_back() {

@@ -77,9 +77,14 @@ struct Held {
 }
 
 impl Shared {
-    fn has_window(&self, prefix: Option<IpPrefix>) -> bool {
-        let window = self.egress.stranger_budget().map(|rate| rate.bytes_in(WINDOW) as usize);
-        window.is_none_or(|window| self.held.lock().unacked.has_room(prefix, window))
+    fn has_window(&self, class: Class, prefix: Option<IpPrefix>) -> bool {
+        let bytes = |rate: Rate| rate.bytes_in(WINDOW) as usize;
+        let Some(window) = self.egress.stranger_budget().map(bytes) else { return true };
+        // However much strangers leave unacknowledged, the edge has room for its allowance.
+        let own = if class == Class::Edge { bytes(self.egress.edge_allowance()) } else { 0 };
+        let unacked = &self.held.lock().unacked;
+        unacked.has_room(prefix, window)
+            || (unacked.held_by(prefix) < own && unacked.total() < window + own)
     }
 
     fn may_connect(&self, prefix: Option<IpPrefix>) -> bool {

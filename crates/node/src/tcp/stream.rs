@@ -127,7 +127,7 @@ impl Connection {
         if let Some(info) = info {
             let sent = info.bytes_sent + info.segments_sent * HEADER_BYTES;
             if let owed @ 1.. = sent.saturating_sub(counts.prepaid + counts.unasked) {
-                let account = Account { class: counts.class, prefix: self.prefix };
+                let account = Account::new(counts.class, self.peer);
                 self.shared.egress.charge(now, account, owed);
                 counts.unasked += owed;
             }
@@ -165,11 +165,16 @@ impl Connection {
     /// Writes a segment if the budget and the kernel both allow. `None` means that the budget did not.
     fn try_write(&self, bytes: &[u8]) -> Option<io::Result<usize>> {
         let (now, Shared { egress, .. }) = (clock::now(), &*self.shared);
+        // Room that the peer has just made by acknowledging need not wait for the next tick.
+        let Counts { class, unacked, .. } = *self.counts.lock();
+        if unacked > 0 && !self.shared.has_window(class, self.prefix) {
+            self.settle(now);
+        }
         let mut counts = self.counts.lock();
         let segment = &bytes[..bytes.len().min(SEGMENT_BYTES / counts.mss * counts.mss)];
-        let (cost, class) = (counts.ip_bytes(segment.len()), counts.class);
-        let is_paid = (class == Class::Edge || self.shared.has_window(self.prefix))
-            && egress.admit(now, Account { class, prefix: self.prefix }, cost)
+        let cost = counts.ip_bytes(segment.len());
+        let is_paid = self.shared.has_window(class, self.prefix)
+            && egress.admit(now, Account::new(class, self.peer), cost)
             && egress.take(now, cost);
         if !is_paid {
             return None;

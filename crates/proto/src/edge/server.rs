@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use super::leases::{Application, EdgeStats, Holder, Leases};
 use super::object::{GENERATIONS, MAX_OBJECT_LEN, object_of};
-use super::store::{ObjectStore, Objects};
+use super::store::{ObjectStore, Objects, secret_of};
 use crate::params::EdgeParams;
 use crate::stream::mean_rate::MeanRate;
 use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Purpose, Server};
@@ -63,14 +63,12 @@ pub(crate) struct EdgeServer {
 
 impl EdgeServer {
     pub fn new(config: &OriginConfig, now: Instant) -> Self {
-        // A signature is deterministic and secret, so a standby names its objects alike.
-        let secret = blake3::derive_key("swarmcast object keys", &config.key.sign(b"object keys"));
         let params = &config.params.edge;
         Self {
             params,
             store: ObjectStore::default(),
             feeds: Vec::new(),
-            secret,
+            secret: secret_of(&config.key),
             max_delay: config.max_delay,
             budget: None,
             room: OriginRoom::default(),

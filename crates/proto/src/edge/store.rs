@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::object::{GENERATIONS, OBJECTS_PER_KEY, ObjectName};
 use crate::wire::ObjectKeys;
-use crate::{Epoch, Generation, Manifest, TimeDelta};
+use crate::{Epoch, Generation, Manifest, SigningKey, TimeDelta};
 
 /// The answer to a request for an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,6 +59,25 @@ impl ObjectStore {
             .get(usize::from(name.epoch.rendition))
             .map_or(Lookup::Gone, |it| it.get(name))
     }
+}
+
+fn first_word(hash: blake3::Hash) -> u32 {
+    u32::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn key_prefix(secret: &[u8; 32]) -> u32 {
+    first_word(blake3::keyed_hash(secret, b"key prefix"))
+}
+
+/// A signature is deterministic and secret, so a standby names its objects alike.
+pub(super) fn secret_of(key: &SigningKey) -> [u8; 32] {
+    blake3::derive_key("swarmcast object keys", &key.sign(b"object keys"))
+}
+
+/// The upper half of every [`ObjectName::key`] of a stream. It never changes, so a cache can be
+/// told it, and turn away those who never had a lease before they use up its limits.
+pub fn object_key_prefix(key: &SigningKey) -> u32 {
+    key_prefix(&secret_of(key))
 }
 
 /// Those of one rendition.
@@ -115,7 +134,7 @@ impl Objects {
         let words =
             [self.epoch.count, self.epoch.nonce, self.epoch.rendition.into(), period.into()];
         let hash = blake3::keyed_hash(&self.secret, words.map(u64::to_be_bytes).as_flattened());
-        u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        u64::from(key_prefix(&self.secret)) << 32 | u64::from(first_word(hash))
     }
 
     /// The name of object `number` of this run, for those who may fetch it.

@@ -42,6 +42,8 @@ const KEPT_STREAMS: f64 = 3.0;
 const LEAST_KEPT_SHARE: f64 = 0.42;
 /// ...and at most this.
 const MOST_KEPT_SHARE: f64 = 0.85;
+/// An edge's one copy of the stream, with TCP's overhead and room to catch up.
+const EDGE_COPIES: f64 = 1.25;
 /// The origin receives no stream to measure the paths' random loss by, so it allows for this much.
 const USUAL_LOSS: f64 = 0.1;
 /// A rendition this far behind another has stopped.
@@ -243,6 +245,11 @@ impl Origin {
         self.tracker.set_ticket_issuers(issuers);
     }
 
+    /// What an edge may take ahead of strangers: one copy of each rendition.
+    pub fn edge_allowance(&self) -> Rate {
+        self.live_rates().into_iter().sum::<Rate>().scaled(EDGE_COPIES)
+    }
+
     /// Names an edge's budget, or says that there is no edge. Leases that are running stand.
     pub fn set_edge_budget(&mut self, budget: Option<Rate>) {
         self.edge.budget = budget;
@@ -290,9 +297,10 @@ impl Origin {
         self.seeders.iter().map(rate).collect()
     }
 
-    /// Shares the cap among the renditions, by their rates and their audiences.
+    /// Shares the cap among the renditions, by their rates and their audiences. A prefix has one
+    /// vote, or invented viewers of one rendition could starve the real ones of another.
     fn share_cap(&mut self, rates: &[Rate]) {
-        let viewers = self.renditions().into_iter().map(|(_, it)| it.demand.ratio(it.demand_each));
+        let viewers = (0..rates.len()).map(|rendition| self.tracker.prefixes(rendition) as f64);
         let (viewers, floor): (Vec<_>, _) =
             (viewers.collect(), self.config.params.renditions.origin_floor);
         let all = viewers.iter().sum::<f64>().max(1.0);

@@ -116,7 +116,7 @@ impl Gateway {
                     self.object(path, request.headers(), connection).await
                 }
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(Hls::PREFIX) => {
-                    self.hls(request.uri()).await
+                    self.hls(request.uri(), request.headers(), connection).await
                 }
                 (&Method::GET | &Method::HEAD, PublicStatus::PATH) => {
                     self.objects.as_ref().map_or(Err(StatusCode::NOT_FOUND), |it| it.status.get())
@@ -170,9 +170,17 @@ impl Gateway {
         Ok(response)
     }
 
-    async fn hls(&self, uri: &Uri) -> Result<Response, StatusCode> {
-        let hls = self.objects.as_ref().and_then(|it| it.hls.as_ref());
-        hls.ok_or(StatusCode::NOT_FOUND)?.get(uri).await
+    async fn hls(
+        &self,
+        uri: &Uri,
+        headers: &HeaderMap,
+        connection: &Connection,
+    ) -> Result<Response, StatusCode> {
+        let objects = self.objects.as_ref().ok_or(StatusCode::NOT_FOUND)?;
+        if objects.is_from_edge(headers) {
+            connection.set_class(Class::Proxied);
+        }
+        objects.hls.as_ref().ok_or(StatusCode::NOT_FOUND)?.get(uri).await
     }
 
     fn file(&self, path: &str) -> Result<Response, StatusCode> {
