@@ -1,18 +1,20 @@
-//! The gateway's TCP port as a stranger sees it.
+//! A server's TCP ports as a stranger sees them.
 
 use std::cell::RefCell;
 use std::io::{self, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
-use swarmcast_node::{Socket, Udp, WebRtc};
+use swarmcast_node::{Egress, Socket, Udp, WebRtc};
 use swarmcast_server::gateway::{Gateway, GatewayConfig, Hls, Objects};
+use swarmcast_server::monitor::{Access, Monitor};
 
 /// Longer than any of the gateway's own timeouts for a request.
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 
 thread_local! {
     static GATEWAY: RefCell<(WebRtc, SocketAddr)> = RefCell::new(start_gateway());
+    static DASHBOARD: (Monitor, SocketAddr) = start_dashboard();
 }
 
 fn start_gateway() -> (WebRtc, SocketAddr) {
@@ -35,17 +37,33 @@ fn start_gateway() -> (WebRtc, SocketAddr) {
     (node, address)
 }
 
-/// Whatever a connection carries, the gateway closes it once the client has finished sending.
+fn start_dashboard() -> (Monitor, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, access) = (listener.local_addr().unwrap(), Access::Token("token".into()));
+    (Monitor::start(listener, Egress::new(None), access, true).unwrap(), address)
+}
+
+/// Whatever a connection carries, the server must close it once the client has finished sending.
+fn converse(server: SocketAddr, input: &[u8]) {
+    let mut stream = TcpStream::connect(server).expect("it still listens");
+    stream.set_read_timeout(Some(READ_TIMEOUT)).unwrap();
+    // The server may reset the connection at any point.
+    let _ = stream.write_all(input).and_then(|()| stream.shutdown(Shutdown::Write));
+    if let Err(error) = io::copy(&mut stream, &mut io::sink()) {
+        assert_ne!(error.kind(), io::ErrorKind::WouldBlock, "the connection stayed open");
+    }
+}
+
+/// A connection to the gateway.
 pub fn http(input: &[u8]) {
     GATEWAY.with_borrow_mut(|(node, address)| {
-        let mut stream = TcpStream::connect(*address).expect("the gateway still listens");
-        stream.set_read_timeout(Some(READ_TIMEOUT)).unwrap();
-        // The gateway may reset the connection at any point.
-        let _ = stream.write_all(input).and_then(|()| stream.shutdown(Shutdown::Write));
-        if let Err(error) = io::copy(&mut stream, &mut io::sink()) {
-            assert_ne!(error.kind(), io::ErrorKind::WouldBlock, "the connection stayed open");
-        }
+        converse(*address, input);
         node.receive(|_, _| {}).unwrap();
         node.send(std::iter::empty());
     });
+}
+
+/// A connection to the dashboard.
+pub fn dashboard(input: &[u8]) {
+    DASHBOARD.with(|(_, address)| converse(*address, input));
 }

@@ -9,22 +9,27 @@ mod log;
 mod media;
 mod neighbour;
 mod port;
+mod quick;
 mod script;
 mod ticket;
 mod time_limit;
+mod tracker;
 
 pub use containers::{input, remux};
 pub use formats::{ts, watch_link, wire};
-pub use http::http;
+pub use http::{dashboard, http};
 pub use log::log;
 pub use media::{player_http, rtmp};
-pub use neighbour::neighbour;
+pub use neighbour::{edge, neighbour};
 pub use port::{dtls, sctp, signal, stun};
 use swarmcast_proto::{
     Instant, Origin, OriginConfig, Params, Rate, SigningKey, TicketPolicy, TimeDelta,
 };
 pub use ticket::ticket;
 pub use time_limit::time_limited;
+pub use tracker::tracker;
+
+use self::quick::QUICK_PARAMS;
 
 const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 

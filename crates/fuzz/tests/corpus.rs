@@ -94,3 +94,18 @@ fn no_input_crashes_an_origin() {
 fn no_signed_video_crashes_a_viewer() {
     replay("remux", swarmcast_fuzz::remux);
 }
+
+#[test]
+fn no_claim_crashes_a_tracker_or_overdraws_the_edge() {
+    replay("tracker", swarmcast_fuzz::tracker);
+}
+
+#[test]
+fn no_edge_makes_a_viewer_break_a_promise() {
+    replay("edge", swarmcast_fuzz::edge);
+}
+
+#[test]
+fn no_request_crashes_or_stalls_the_dashboard() {
+    replay("dashboard", |input| time_limited(swarmcast_fuzz::dashboard, input));
+}

@@ -1,10 +1,13 @@
 //! The core's state machines, with a dishonest neighbour and a meddler on the way to the tracker.
 
+mod edge;
 mod swarm;
 mod wires;
 
+use swarmcast_proto::edge::HttpSources;
 use swarmcast_proto::{Instant, Net, TimeDelta};
 
+pub use self::edge::edge;
 use self::swarm::{LIAR, ORIGIN, STEP, Swarm};
 use self::wires::{Kind, NODES, Packet, Port};
 use crate::script::Script;
@@ -35,6 +38,8 @@ struct Adversary {
     /// All that the liar has sent or been sent on links.
     overheard: Vec<Vec<u8>>,
     seen: usize,
+    /// A node that can make no connections.
+    isolated: Option<usize>,
 }
 
 impl Adversary {
@@ -42,6 +47,12 @@ impl Adversary {
     fn tamper(&mut self, packet: &mut Packet) -> bool {
         if packet.kind == Kind::Message && (packet.from == LIAR || packet.to == LIAR) {
             self.overheard.push(packet.bytes.clone());
+        }
+        let is_isolated = |node| self.isolated == Some(node);
+        if packet.kind != Kind::TrackerMessage
+            && (is_isolated(packet.from) || is_isolated(packet.to))
+        {
+            return false;
         }
         self.seen += 1;
         let (len, kind) = (packet.bytes.len(), short_kind(packet));
@@ -123,7 +134,7 @@ fn say(swarm: &mut Swarm, which: u8, message: &[u8]) {
 /// spins, plays anything wrong, late or out of order, or shuns an honest node.
 pub fn neighbour(input: &[u8]) {
     let (mut swarm, mut adversary, mut script) =
-        (Swarm::new(), Adversary::default(), Script(input));
+        (Swarm::new(HttpSources::None), Adversary::default(), Script(input));
     adversary.run(&mut swarm, WARM_UP_STEPS);
     assert!(swarm.played[LIAR..].iter().all(Option::is_some), "there is nothing to disturb yet");
     for _ in 0..MAX_DEEDS {

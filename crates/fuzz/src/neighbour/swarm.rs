@@ -2,56 +2,37 @@
 
 use std::collections::BTreeMap;
 
-use swarmcast_proto::simulation::{Fidelity, Signatures};
+use swarmcast_proto::edge::{Fetch, HttpSources};
 use swarmcast_proto::*;
 
 use super::wires::{NODES, Port, Wires, address};
-use crate::MAX_DELAY;
+use crate::{MAX_DELAY, QUICK_PARAMS};
 
 pub const ORIGIN: usize = 0;
 pub const LIAR: usize = 1;
 pub const STEP: TimeDelta = TimeDelta::millis(10);
+const EDGE_BUDGET: Rate = Rate::kbps(20_000);
 const KEYFRAME_STEPS: i64 = 60;
 /// About 1 Mbit/s.
 const STEP_BYTES: usize = 7 * 188;
-static PARAMS: Params =
-    Params::DEFAULT.with_fidelity(Fidelity { signatures: &KeyedHash, block_limit: 8 });
-
-/// Far quicker than Ed25519, and as hard for a fuzzer to forge.
-#[derive(Debug)]
-struct KeyedHash;
-
-fn keyed_hash(stream: &StreamKey, message: &[u8]) -> Signature {
-    let mut signature = [0; 64];
-    blake3::Hasher::new_keyed(&stream.0).update(message).finalize_xof().fill(&mut signature);
-    signature
-}
-
-impl Signatures for KeyedHash {
-    fn sign(&self, key: &SigningKey, message: &[u8]) -> Signature {
-        keyed_hash(&key.stream(), message)
-    }
-
-    fn verify(&self, stream: &StreamKey, message: &[u8], signature: &Signature) -> bool {
-        // The fuzzer watches comparisons, and would copy the right signature out of a plain one.
-        blake3::hash(&keyed_hash(stream, message)) == blake3::hash(signature)
-    }
-}
 
 pub struct Swarm {
     pub wires: Wires,
     pub origin: Origin,
-    viewers: [Viewer; NODES - 1],
+    pub viewers: [Viewer; NODES - 1],
+    http: HttpSources,
+    /// Each with the node that awaits its response.
+    pub fetches: Vec<(usize, Fetch)>,
     pub paused_until: [Instant; NODES],
     recorded: BTreeMap<GenerationId, Generation>,
     pub played: [Option<GenerationId>; NODES],
     starts: u8,
 }
 
-fn viewer(node: usize, start: u8, now: Instant) -> Viewer {
+fn viewer(node: usize, start: u8, http: HttpSources, now: Instant) -> Viewer {
     let config = ViewerConfig {
         standby: None,
-        http: Default::default(),
+        http,
         profile: Profile::Native,
         stream: crate::key().stream(),
         origin: address(ORIGIN),
@@ -61,7 +42,7 @@ fn viewer(node: usize, start: u8, now: Instant) -> Viewer {
         ticket: None,
         max_upload: Some(Rate::kbps(4_000)),
         seed: std::array::from_fn(|at| [node as u8, start][at % 2]),
-        params: &PARAMS,
+        params: &QUICK_PARAMS,
     };
     Viewer::new(config, now)
 }
@@ -78,11 +59,13 @@ fn turn(node: usize, role: &mut impl Role, wires: &mut Wires) {
 }
 
 impl Swarm {
-    pub fn new() -> Self {
+    pub fn new(http: HttpSources) -> Self {
         Self {
             wires: Wires::default(),
-            origin: crate::origin(0, 100, &PARAMS, Instant::ZERO),
-            viewers: std::array::from_fn(|index| viewer(index + 1, 0, Instant::ZERO)),
+            origin: crate::origin(0, 100, &QUICK_PARAMS, Instant::ZERO),
+            viewers: std::array::from_fn(|index| viewer(index + 1, 0, http, Instant::ZERO)),
+            http,
+            fetches: Vec::new(),
             paused_until: Default::default(),
             recorded: BTreeMap::new(),
             played: Default::default(),
@@ -95,14 +78,17 @@ impl Swarm {
         self.wires.reset(node);
         self.played[node] = None;
         match node {
-            ORIGIN => self.origin = crate::origin(self.starts, wall_clock, &PARAMS, self.wires.now),
-            _ => self.viewers[node - 1] = viewer(node, self.starts, self.wires.now),
+            ORIGIN => {
+                self.origin = crate::origin(self.starts, wall_clock, &QUICK_PARAMS, self.wires.now)
+            }
+            _ => self.viewers[node - 1] = viewer(node, self.starts, self.http, self.wires.now),
         }
     }
 
     pub fn step(&mut self) {
         let now = self.wires.now;
         if now >= self.paused_until[ORIGIN] {
+            self.origin.set_edge_budget((self.http == HttpSources::Edge).then_some(EDGE_BUDGET));
             self.film(now);
             turn(ORIGIN, &mut self.origin, &mut self.wires);
         }
@@ -138,6 +124,7 @@ impl Swarm {
                 let made = Instant::ZERO + STEP * i64::from(step);
                 assert!(self.wires.now - made <= MAX_DELAY, "played late");
             }
+            Event::Fetch(fetch) => self.fetches.push((node, fetch)),
             Event::Banned(who) => assert_eq!(who, address(LIAR), "an honest node was shunned"),
             _ => {}
         }
