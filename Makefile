@@ -114,7 +114,7 @@ tab-cost: browser-rig
 # make audit [SEED=1] [ATTACKS="name ..."]: the promises, checked from outside. Its processes all end when it does.
 .PHONY: audit
 audit:
-	@scripts/setup.sh ffmpeg namespaces routers strace
+	@scripts/setup.sh ffmpeg namespaces nginx routers strace
 	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 	$(SEALED) --pid --kill-child --mount-proc \
 		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %) \

@@ -17,10 +17,10 @@ def in_background(work):
     return thread
 
 
-def film(seconds):
-    """Noisy 2 Mbit/s video, so that no stretch of it is like another, with a keyframe a second."""
+def film(seconds, kbps=1900):
+    """Noisy video, so that no stretch of it is like another, with a keyframe a second."""
     command = f"""ffmpeg -v error -f lavfi -i testsrc2=s=256x144:r={FPS},noise=alls=40:allf=t -t {seconds}
-        -c:v libx264 -preset ultrafast -threads 4 -g {FPS} -b:v 1900k -maxrate 1900k -bufsize 950k -f mpegts -"""
+        -c:v libx264 -preset ultrafast -threads 4 -g {FPS} -b:v {kbps}k -maxrate {kbps}k -bufsize {kbps // 2}k -f mpegts -"""
     return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE).stdout
 
 

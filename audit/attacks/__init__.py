@@ -49,6 +49,7 @@ class Target:
     source: str  # The address of the host that the attack runs on.
     ends: float
     addresses: list  # More addresses of the attacker's, each in a prefix of its own.
+    edge: tuple  # Address and port. Something listens there only if the attack asks for an edge.
 
     @property
     def lab(self):
@@ -68,6 +69,9 @@ class Attack:
     rtmp_reconnect_s: float = None  # The input is RTMP, and its encoder reconnects this far into the attack.
     spares_joins: bool = True  # A browser from another prefix must still be served promptly.
     prefixes: int = 0  # How many more addresses the attacker has.
+    edge_kbps: int = None  # The budget of an nginx edge, on which some more viewers live, since their UDP is blocked.
+    other_kbps: tuple = ()  # Further renditions.
+    cap_kbps: int = 12_000
     viewers: int = 24
     uplinks_kbps: tuple = (500, 20_000)  # The viewers' are spread between these, on a log scale.
 

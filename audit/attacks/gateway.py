@@ -44,9 +44,11 @@ class Load:
 
         self.start(repeat, count)
 
-    async def fetch(self, request, address=None, options=(), stall_until=0, again=None):
+    async def fetch(self, request, address=None, options=(), stall_until=0, again=None, source=None):
         with socket.socket() as tcp:
             tcp.setblocking(False)
+            if source:
+                tcp.bind((source, 0))
             for option in options:
                 tcp.setsockopt(*option)
             try:

@@ -14,29 +14,29 @@ import time
 from pathlib import Path
 
 import network
-from actors import Encoder, Viewer, in_background
+from actors import Encoder, Viewer, film, in_background
 from checks import SHARE, within_limit
 
-from . import Broken, Stale, Target, browser, load, rtmp, understood
+from . import Broken, Stale, Target, browser, load, nginx, rtmp, understood
 
 JOINS_S, BEGINS_S, ATTACK_S, LENGTH_S = 4.8, 10, 25, 39
-CAP_KBPS = 12_000
-PORT, DASHBOARD_PORT = 7350, 7390
+PORT, DASHBOARD_PORT, EDGE_PORT = 7350, 7390, 8080
+VIEWERS_WITHOUT_UDP = 4
 # What deploy/kubernetes requests for a server.
 MAX_MEMORY_MB = 256
 MAX_CORES = 0.5
 MAX_RECONNECT_S = 3
 INIT_BYTES = 2048
 NETWORK = "198.18"
-ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER = 1, 2, 3, 4
+ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER, EDGE = 1, 2, 3, 4, 200
 
-# The attacker and the browser lose nothing, so that what they measure is the origin's doing.
+# The attacker and the browser lose nothing, so that what they measure is the origin's doing. Nor does the edge.
 RULES = f"""
 table ip audit {{
   chain forward {{
     type filter hook forward priority 0;
-    iifname {{ port{ATTACKER}, port{BROWSER} }} accept
-    oifname {{ port{ATTACKER}, port{BROWSER} }} accept
+    iifname {{ port{ATTACKER}, port{BROWSER}, port{EDGE} }} accept
+    oifname {{ port{ATTACKER}, port{BROWSER}, port{EDGE} }} accept
     numgen random mod 100 < {network.LOSS_PERCENT} drop
   }}
 }}
@@ -57,7 +57,7 @@ def spread(count, least, most):
 
 def target_from(fields):
     target = Target(**fields)
-    target.origin, target.dashboard = tuple(target.origin), tuple(target.dashboard)
+    target.origin, target.dashboard, target.edge = tuple(target.origin), tuple(target.dashboard), tuple(target.edge)
     target.viewers = [tuple(it) for it in target.viewers]
     return target
 
@@ -79,13 +79,19 @@ def run_browser(fields):
     return browser.keep_joining(target_from(fields))
 
 
-def start_origin(program, host, folder, attack):
+def start_origin(program, host, cache, folder, attack):
     browser.write_page(folder / "page")
-    flags = ["--data", folder / "data", "--listen", f"{host.address}:{PORT}", "--cap", f"{CAP_KBPS}kbit"]
+    flags = ["--data", folder / "data", "--listen", f"{host.address}:{PORT}", "--cap", f"{attack.cap_kbps}kbit"]
     flags += ["--page", folder / "page", "--dashboard", f"{host.address}:{DASHBOARD_PORT}"]
     flags += ["--dashboard-token", os.urandom(16).hex(), *["--require-tickets"] * attack.paid, *attack.origin_flags]
     if attack.rtmp_reconnect_s:
         flags += ["--input", f"rtmp://{host.address}:{rtmp.RTMP_PORT}", "--end-after", str(MAX_RECONNECT_S)]
+    if attack.edge_kbps:
+        flags += ["--edge", f"http://{cache.address}:{EDGE_PORT}", "--edge-budget", f"{attack.edge_kbps}kbit"]
+    flags += ["--input", "-"] * bool(attack.other_kbps)
+    for kbps in attack.other_kbps:
+        (folder / f"{kbps}.ts").write_bytes(film(LENGTH_S, kbps))
+        flags += ["--input", folder / f"{kbps}.ts"]
     origin = subprocess.Popen(
         [*host.enter, program, "origin", *flags],
         stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), bufsize=0,
@@ -131,19 +137,32 @@ def share_played(viewers, tape, attacked_at):
     return played / due
 
 
+def share_not_skipped(viewers, since):
+    """By the viewers' own events, since what they put out is of several tapes."""
+    events = [json.loads(line) for viewer in viewers for line in (viewer.folder / "events").read_text().splitlines()]
+    kinds = [it["event"] for it in events if it["unix_ms"] >= since * 1000]
+    have_ended = all("has ended" in (viewer.folder / "said").read_text() for viewer in viewers)
+    return have_ended * kinds.count("played") / max(1, kinds.count("played") + kinds.count("skipped"))
+
+
 def main(name, program, folder):
     attack, tape, folder = load()[name], (Path(folder) / "tape").read_bytes(), Path(folder) / name
     folder.mkdir()
     network.start_routing(RULES)
-    studio, attacker, visitor = (network.Host(it, network=NETWORK) for it in (ORIGIN, ATTACKER, BROWSER))
+    studio, attacker, visitor, cache = (network.Host(it, network=NETWORK) for it in (ORIGIN, ATTACKER, BROWSER, EDGE))
     addresses = [attacker.add_address(f"198.19.{number}.2") for number in range(attack.prefixes)]
     uplinks = spread(attack.viewers, *attack.uplinks_kbps)
     homes = [network.Host(number, kbps, NETWORK) for number, kbps in enumerate(uplinks, FIRST_VIEWER)]
+    offices = [network.Host(EDGE + 1 + it, network=NETWORK) for it in range(VIEWERS_WITHOUT_UDP) if attack.edge_kbps]
+    for office in offices:
+        network.run("nft", f"insert rule ip audit forward iifname {office.port} meta l4proto udp drop")
     tap = studio.tap(folder / "origin.tap")
-    origin, encoder = start_origin(program, studio, folder, attack), Encoder(tape)
+    origin, encoder = start_origin(program, studio, cache, folder, attack), Encoder(tape)
+    if attack.edge_kbps:
+        nginx.start(cache, folder / "nginx", (folder / "data/edge-nginx.conf").read_text())
     link = (folder / "data/link").read_text().strip()
     ticket = [program, "ticket", "--data", folder / "data", "--valid", "1h"]
-    links = [network.run(*ticket).strip() if attack.paid else link for _ in homes]
+    links = [network.run(*ticket).strip() if attack.paid else link for _ in offices + homes]
 
     encoder.pipe, began = origin.stdin, time.time()
     if attack.rtmp_reconnect_s:
@@ -151,9 +170,9 @@ def main(name, program, folder):
     else:
         camera = in_background(lambda: encoder.roll(began))
     viewers, flags = [], ["--no-port-mapping", "--format", "mp4", "--listen", f"0.0.0.0:{PORT}", *attack.viewer_flags]
-    for home, own_link in zip(homes, links):
+    for home, own_link in zip(offices + homes, links):
         viewers.append(Viewer(program, home, own_link, folder / f"viewer{len(viewers)}", "regular", flags))
-        time.sleep(JOINS_S / len(homes))
+        time.sleep(JOINS_S / len(links))
     time.sleep(max(0, began + BEGINS_S - time.time()))
 
     source, used = homes[0] if attack.on_viewer else attacker, processor_seconds(origin)
@@ -161,6 +180,7 @@ def main(name, program, folder):
     target = dataclasses.asdict(Target(
         program, str(folder / "data"), link, (studio.address, PORT), (studio.address, DASHBOARD_PORT),
         [(home.address, PORT) for home in homes], source.address, time.time() + ATTACK_S, addresses,
+        (cache.address, EDGE_PORT),
     ))
     calls = (source, command("run_attack", name, target)), (visitor, command("run_browser", target))
     jobs = [subprocess.Popen([*host.enter, *call], stdout=subprocess.PIPE) for host, call in calls]
@@ -180,13 +200,20 @@ def main(name, program, folder):
         # It has been remuxed, so what was due is what the origin recorded.
         tape = subprocess.run([program, "export", "--format", "mp4", folder / "data"], capture_output=True, check=True).stdout
         attacked_at = len(tape) * BEGINS_S // LENGTH_S
-    played = share_played(viewers, tape, attacked_at)
+    played = share_played(viewers[len(offices) :], tape, attacked_at)
+    if attack.other_kbps:
+        played = share_not_skipped(viewers, target["ends"] - ATTACK_S)
     checks = [
-        within_limit(json.loads((folder / "origin.tap").read_text()), CAP_KBPS),
+        within_limit(json.loads((folder / "origin.tap").read_text()), attack.cap_kbps),
         (played >= SHARE, f"viewers played {played:.2%}"),
         (cores <= MAX_CORES and memory_mb <= MAX_MEMORY_MB, f"the origin used {cores:.2f} cores and {memory_mb} MB"),
         (joins[0] or not attack.spares_joins, joins[1]),
     ]
+    if offices:
+        played = share_played(viewers[: len(offices)], tape, attacked_at)
+        checks.append((played >= SHARE, f"those on the edge played {played:.2%}"))
+        refused = nginx.refusals(folder / "nginx")
+        checks.append((refused == 0, f"nginx refused {refused} of their requests"))
     if attack.rtmp_reconnect_s:
         pause = longest_pause(viewers, target["ends"] - ATTACK_S, target["ends"])
         checks.append((pause <= MAX_RECONNECT_S, f"the encoder's reconnection paused the stream for {pause:.1f} s"))

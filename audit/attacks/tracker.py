@@ -1,0 +1,60 @@
+"""Requests to a tracker, written from docs/spec/messages.md."""
+
+import os
+import socket
+import struct
+from collections import namedtuple
+
+UNCONNECTED = b"\4"
+PEER_REQUEST, ANNOUNCE, COOKIE, PEER_RESPONSE, EDGE_REQUEST, EDGE_RESPONSE = 2, 3, 4, 5, 12, 13
+CREDENTIAL_REQUEST, DENIED = 16, 18
+# A header's flags.
+CONE, SYMMETRIC, BLOCKED, IPV6, NAT_UNTESTED, ADMITTED, FED_BY_ORIGIN = 0x40, 0x80, 0xC0, 0x20, 0x10, 0x08, 0x02
+REPAIR, NO_PATH = 0, 1
+RENDITION_TAG = 16
+
+Grant = namedtuple("Grant", "burst key count nonce seq")
+
+
+def object_path(grant, number):
+    return f"/edge/{grant.count}-{grant.nonce:016x}/0/{number}-{grant.key:016x}.bin"
+
+
+class Caller:
+    """One UDP port, which has proved its address."""
+
+    def __init__(self, target, address=None):
+        self.udp, self.token, self.cookie = socket.socket(type=socket.SOCK_DGRAM), os.urandom(8), bytes(8)
+        self.udp.bind((address or target.source, 0))
+        self.udp.connect(target.origin)
+        self.udp.settimeout(0.3)
+        for _ in range(10):
+            if reply := self.ask(self.request(PEER_REQUEST, b"\0"), COOKIE):
+                self.cookie = reply[:8]
+                return
+
+    def request(self, kind, body, flags=CONE, lanes=0, played=0, rendition=0):
+        header = struct.pack(">BB8s8sBHHHBHBBH", 1, 1, self.token, self.cookie, 1, 60, played, 0, 0, 0, flags, 0x80, lanes)
+        return UNCONNECTED + bytes([kind]) + header + body + bytes([RENDITION_TAG, 1, rendition])
+
+    def ask(self, request, kind):
+        """What follows the token in a reply of this `kind`, or None."""
+        self.udp.send(request)
+        try:
+            while (reply := self.udp.recv(1500))[1] != kind:
+                pass
+            return reply[10:]
+        except TimeoutError:
+            return None
+
+    def announcement(self, **claims):
+        return self.request(ANNOUNCE, bytes(32 + 2), **claims)
+
+    def lease(self, holder, purpose, whole_stream=True, drawn=0):
+        """Asks for a lease on the edge or, with no `purpose`, gives one back. Returns the grant, if it gets one."""
+        wish = b"\0" if purpose is None else bytes([0x80 * whole_stream | 0x20, purpose])
+        body = struct.pack(">IB", holder, 0) + drawn.to_bytes(6, "big") + wish
+        reply = self.ask(self.request(EDGE_REQUEST, body), EDGE_RESPONSE)
+        if reply and reply[2] == 0:
+            burst, key, count, nonce, seq = struct.unpack_from(">8xI6xQ8x5sQI", reply)
+            return Grant(burst, key, int.from_bytes(count, "big") >> 3, nonce, seq)
