@@ -89,7 +89,7 @@ impl Broadcast {
             self.driver.turn(latest, |_, _| {})?;
             self.exchange()?;
             let origin = self.driver.role();
-            let (spare, for_edge) = (origin.stranger_budget(), origin.edge_allowance());
+            let (spare, for_edge) = (origin.spare_egress(), origin.edge_allowance());
             let egress = self.driver.socket_mut().egress();
             egress.set_stranger_budget(spare);
             egress.set_edge_allowance(for_edge);

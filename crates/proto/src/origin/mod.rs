@@ -215,14 +215,14 @@ impl Origin {
         }
     }
 
-    /// What its driver may send to browsers and strangers: what the stream can spare, less what the
-    /// tracker and the viewers who fetch objects take of that. See journal 95.
+    /// [`Self::spare_egress`], less what the tracker and the viewers who fetch objects take of it. It is
+    /// for a driver that does not count those itself. See journal 95.
     pub fn stranger_budget(&self) -> Rate {
         self.spare_egress().less(self.tracker.udp_egress()).less(self.edge.own_leased())
     }
 
     /// How much of the cap the stream can spare for letting viewers in.
-    fn spare_egress(&self) -> Rate {
+    pub fn spare_egress(&self) -> Rate {
         let pace = self.config.cap.scaled(PACED_SHARE);
         let kept = self
             .live_rates()
