@@ -43,6 +43,9 @@ milliseconds. But the tracker's replies come in bursts that pull the bucket belo
 half of the time, and one audit in a few lost a browser to three refusals in a row. A prefix with under an eighth of its class now has
 half the floor. The unit test that showed 94 refusals in 189 shows none.
 
+An eighth proved too little once the tracker's replies took more of the budget: one browser's page is more than that of all downloads, and under the worst attack
+it took 6.5 to 8.5 s. Any prefix with under 60% of its class is now light, and the page takes 3 s.
+
 ## What is left
 
 Many prefixes get many shares. A forged flood from random sources is held to its class's ceiling, and honest requests of that class

@@ -18,6 +18,8 @@ const MIN_BURST_BYTES: f64 = 4_500.0;
 const COUNTERS: usize = 4_096;
 /// Within a class, a prefix's own use counts this much extra, so light users displace heavy ones.
 const PREFIX_WEIGHT: f64 = 1.0 / 8.0;
+/// A prefix with less than this share of its class is light. One browser's page can be much of a class.
+const LIGHT_SHARE: f64 = 0.6;
 
 /// A kind of traffic that strangers can cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,8 +144,8 @@ impl Budget {
         let class = self.classes[account.class as usize].read(now) / self.per_sec;
         let prefix = self.prefix_share(now, account);
         let load = (class.max(prefix) + prefix * PREFIX_WEIGHT) / account.class.ceiling();
-        // Below the ceiling, a prefix that has had little of its class goes well ahead of the rest.
-        let is_light = account.prefix.is_some() && prefix < class * PREFIX_WEIGHT;
+        // Below the ceiling, a prefix that has not had most of its class goes well ahead of one that has.
+        let is_light = account.prefix.is_some() && prefix < class * LIGHT_SHARE;
         if is_light && load < 1.0 { load / 2.0 } else { load }
     }
 
