@@ -39,7 +39,7 @@ version lets them.
 | `carriers.toml` | `on_time` | Open viewers' `served` | Phones' `served` | Phones' `on_time` | `wasted` |
 |---|---|---|---|---|---|
 | Before, seed 1 | 0.989 | 0.897 | 0.002 | 0.109 | 0.076 |
-| Now, seeds 1 to 3 | 1.000 | 1.000 | 0.033 to 0.038 | 1.000 | 0.026 to 0.028 |
+| Now, seeds 1 to 3 | 1.000 | 1.000 | 0.032 to 0.039 | 1.000 | 0.024 to 0.025 |
 
 The repair and uplink code changed between the two rows as well.
 
