@@ -104,7 +104,8 @@ pub fn start(
     for (source, pipe) in args.input.iter().zip(pipes) {
         match (source, pipe.join().expect("it does not panic")?) {
             (Source::Path(path), Some((input, timestamper))) => {
-                ingest.read(input, stdin.take_if(|_| path == "-").unwrap_or(timestamper));
+                ingest
+                    .read(input, stdin.take_if(|_| path.as_os_str() == "-").unwrap_or(timestamper));
             }
             (Source::Path(path), None) => ingest.play(path)?,
             (&Source::Encoder(scheme, address), _) => {
