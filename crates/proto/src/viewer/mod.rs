@@ -1,12 +1,20 @@
 //! The viewer: joins, receives, verifies, plays and forwards.
 //!
-//! The [`Mesh`] finds parents and keeps them, and the stream passes from them through the [`Flow`]
-//! to the player and to children. This file leads a join, and `dispatch.rs` hands each what is meant for it.
+//! ```text
+//! Viewer                  this file; `role.rs` is where messages and timers come in
+//! ├─ renditions/          which rendition to be in, and switching between them
+//! └─ subscription/        membership of one rendition's swarm; `dispatch.rs` sorts its messages
+//!    ├─ discovery/        the `Mesh`: joining, and finding the `parents/`
+//!    ├─ flow.rs           the stream's way through: `receive/`, `playout/`, `upload.rs`
+//!    └─ edge/             fetching over HTTP what the swarm does not bring
+//! ```
+//!
+//! A viewer holds a [`Subscription`] to the rendition that it plays. It holds a second while it
+//! switches, or to carry a lower rendition for others. They pace themselves by one count of bytes
+//! sent, so together they keep within the uplink.
 
-mod adaptive;
 mod config;
 mod discovery;
-mod dispatch;
 mod download;
 mod edge;
 mod event;
@@ -16,372 +24,448 @@ mod overheads;
 mod parents;
 mod playout;
 mod receive;
+mod renditions;
+mod role;
+mod screen;
+mod subscription;
 mod upload;
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::adaptive::{Picture, Rendition, Viewer};
 pub use self::config::ViewerConfig;
-use self::discovery::Mesh;
-use self::discovery::join::JoinEvent;
 pub use self::discovery::join::{JoinState, JoinStep};
 pub use self::discovery::nat::PathEvent;
-use self::discovery::tracker_client::TrackerClient;
-use self::edge::EdgeClient;
 pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, ViewerStats};
-use self::flow::Flow;
-use self::parents::ParentId;
-use self::parents::parent::Parent;
-use crate::auth::Credentials;
-use crate::congestion::circuit_breaker::BreakerState;
-use crate::edge::Response;
-use crate::tuning::TICK;
-use crate::wire::{
-    AdmissionDecision, Credential, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
-    Reach, RequestHeader,
-};
-use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
+pub use self::renditions::Rendition;
+use self::renditions::{Decision, Move, Policy, Position, Situation, Splicer, Switch};
+pub use self::screen::Picture;
+use self::screen::ScreenMeter;
+use self::subscription::Subscription;
+use crate::diagnostics::Diagnostic;
+use crate::edge::{HttpSources, Response};
+use crate::tuning::{ASSUMED_BITRATE, TICK};
+use crate::wire::{Reach, ScreenReport};
+use crate::{Instant, Net, Profile, Rate, TimeDelta};
 
-/// A viewer's membership of one rendition's swarm.
-struct Subscription {
-    profile: Profile,
-    mesh: Mesh,
-    flow: Flow,
-    edge: Option<Box<EdgeClient>>,
-    /// What its owner said that it may upload, which is all that a relay has to go by.
-    max_upload: Option<Rate>,
-    /// The viewer's uplink still serves another rendition, so it takes no children.
-    is_on_trial: bool,
-    next_tick: Instant,
+/// With nothing played for this long, a switch does not wait for the old rendition's next keyframe.
+const SILENCE: TimeDelta = TimeDelta::millis(700);
+
+/// What a swarm keeps of the uplink of a viewer that is about to leave it.
+const LEAVING_SHARE: f64 = 0.05;
+
+/// One member of the audience.
+pub struct Viewer {
+    config: ViewerConfig,
+    asked: Instant,
+    current: Subscription,
+    /// What it last reported, and when.
+    state: (State, Instant),
+    /// When it became the current one.
+    subscribed: Instant,
+    switch: Option<Box<Switch>>,
+    /// Renditions that are carried only for others.
+    helping: Vec<Subscription>,
+    policy: Policy,
+    splicer: Splicer,
+    screen: ScreenMeter,
+    /// When the report of it was last brought up to date.
+    screen_reported: Instant,
+    events: VecDeque<Event>,
+    /// What the user was last told.
+    told: State,
+    /// What subscriptions that have ended received and sent.
+    past: ViewerStats,
+    rng: ChaCha8Rng,
 }
 
-impl Subscription {
+impl Viewer {
     /// Asks to watch.
-    pub fn new(config: ViewerConfig, rendition: u8, now: Instant) -> Self {
-        let mut rng = ChaCha8Rng::from_seed(config.seed);
-        let mut trackers = TrackerClient::new(
-            config.origin,
-            config.standby,
-            &config.trackers,
-            config.local,
-            now,
-            &mut rng,
-        );
-        trackers.credentials = config.ticket.clone().map(|ticket| {
-            Box::new(Credentials::new(ticket, config.stream, config.params.fidelity, &rng.random()))
-        });
+    pub fn new(config: ViewerConfig, now: Instant) -> Self {
         Self {
-            profile: config.profile,
-            mesh: Mesh::new(trackers, config.params, config.profile, now),
-            flow: Flow::new(&config, rendition, rng, now),
-            edge: EdgeClient::new(&config, rendition, now).map(Box::new),
-            max_upload: config.max_upload,
-            is_on_trial: false,
-            next_tick: now,
+            current: Subscription::new(config.clone(), 0, now),
+            asked: now,
+            state: (State::Connecting, now),
+            subscribed: now,
+            switch: None,
+            helping: Vec::new(),
+            policy: Policy::new(&config.params.renditions, now),
+            splicer: Splicer::default(),
+            screen: ScreenMeter::new(&config.params.survey, now),
+            screen_reported: Instant::LONG_AGO,
+            events: VecDeque::new(),
+            told: State::Connecting,
+            past: ViewerStats::default(),
+            rng: ChaCha8Rng::from_seed(blake3::derive_key("swarmcast renditions", &config.seed)),
+            config,
         }
     }
 
-    pub fn rendition(&self) -> u8 {
-        self.flow.upload.sender.rendition()
-    }
-
-    pub fn has_connection(&self, conn: ConnectionId) -> bool {
-        self.mesh.parents.slot_of(conn).is_some() || self.flow.upload.sender.has_child(conn)
-    }
-
     /// The next thing that happened. Drain it after every [`Role`](crate::Role) call.
+    #[inline]
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.flow.events.pop_front().inspect(|event| self.mesh.trackers.qoe.note(event))
+        self.events.pop_front()
+    }
+
+    /// The renditions being broadcast, highest first. Empty for a stream that has only one.
+    pub fn renditions(&self) -> Vec<Rendition> {
+        self.policy.ladder.renditions()
+    }
+
+    /// Keeps to one rendition for as long as that is broadcast, or with `None` chooses by itself.
+    pub fn pin_rendition(&mut self, rendition: Option<u8>) {
+        self.policy.pin(rendition);
     }
 
     /// Ends the [`Event::Fetch`] with this `id`. Every one must be ended. The timer is then due.
     pub fn on_fetched(&mut self, id: u32, response: Response) {
-        if let Some(edge) = &mut self.edge {
-            edge.on_fetched(id, response);
+        let rendition = (id >> FETCH_ID_BITS) as u8;
+        if let Some(subscription) = self.all_mut().find(|it| it.rendition() == rendition) {
+            subscription.on_fetched(id % (1 << FETCH_ID_BITS), response);
         }
     }
 
     /// Replaces [`ViewerConfig::local`]. While a router forwards a port to us, that is our address.
     pub fn set_local(&mut self, local: SocketAddr) {
-        self.mesh.trackers.nat_detector.set_local(local);
+        self.all_mut().for_each(|it| it.set_local(local));
     }
 
     /// Replaces [`ViewerConfig::origin`], for an origin that has moved.
     pub fn set_origin(&mut self, origin: SocketAddr) {
-        self.mesh.set_origin(origin);
+        self.all_mut().for_each(|it| it.set_origin(origin));
     }
 
     /// Says that the origin or tracker at `server` is also at `ipv6`, and that we have a route there.
     pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
-        self.mesh.trackers.set_ipv6_route(server, ipv6);
+        self.all_mut().for_each(|it| it.set_ipv6_route(server, ipv6));
     }
 
     /// Takes in what a browser's ICE agent has found.
     pub fn on_path_event(&mut self, event: PathEvent) {
-        self.mesh.trackers.nat_detector.on_event(event);
+        self.all_mut().for_each(|it| it.on_path_event(event));
     }
 
-    /// Whom it can connect to, as far as it can tell. `None` until a server has seen it.
-    pub fn reach(&self) -> Option<Reach> {
-        let detector = &self.mesh.trackers.nat_detector;
-        detector.has_public_address().then(|| detector.reach())
+    /// Says what is on the screen, for the origin's dashboard. A driver that can see it calls this
+    /// about ten times a second from the start.
+    pub fn on_picture(&mut self, now: Instant, picture: Picture) {
+        if self.screen.on_picture(now, picture) && picture == Picture::Undecodable {
+            // It is about to leave.
+            self.screen_reported = Instant::LONG_AGO;
+            self.current.mesh.trackers.call_origin_soon();
+        }
     }
 
-    /// Where the video comes from.
-    fn path(&self) -> DeliveryPath {
-        let has = |test: fn(&Parent) -> bool| {
-            self.mesh.parents.iter().any(|(_, it)| test(it) && it.has_sent_data())
+    /// The wait for a first picture is counted from `asked`, which is before the viewer was made.
+    pub fn waiting_since(mut self, asked: Instant) -> Self {
+        self.screen.backdate(asked);
+        self
+    }
+
+    /// Gives each subscription the report that is to go with whatever it next sends to the origin.
+    fn report_screen(&mut self, now: Instant) {
+        if now - self.screen_reported < TICK / 2 || self.config.profile == Profile::Relay {
+            return;
+        }
+        self.screen_reported = now;
+        let (current, last_play) = (&self.current, self.splicer.last_play());
+        self.screen.on_feed(now, last_play);
+        let standing = (self.told, last_play.map(|(at, _)| at));
+        let report = ScreenReport {
+            path: current.path(),
+            nat: current.mesh.trackers.reach().nat,
+            rendition: current.rendition(),
+            is_browser: self.config.profile == Profile::Browser,
+            ..self.screen.report(now, standing, current.flow.playout.clock.rtt() / 2)
         };
-        if self.mesh.join.is_fed_by_edge() {
-            DeliveryPath::Edge
-        } else if has(Parent::is_origin) {
-            DeliveryPath::Origin
-        } else if has(Parent::is_relay) {
-            DeliveryPath::Relay
-        } else {
-            DeliveryPath::Peers
-        }
-    }
-
-    /// How far behind the origin a generation may be handed to the player.
-    pub fn max_delay(&self) -> TimeDelta {
-        self.flow.max_delay
-    }
-
-    /// A snapshot.
-    pub fn stats(&self) -> ViewerStats {
-        let sender = &self.flow.upload.sender;
-        ViewerStats {
-            rendition: self.rendition(),
-            counters: self.flow.receiver.counters,
-            fetched: self.edge.as_ref().map_or(0, |edge| edge.drawn()),
-            forwarded: sender.scheduler.forwarded,
-            recoded: sender.scheduler.recoded,
-            parents: self.mesh.parents.select(|it| it.is_connected()).len(),
-            relays: self.mesh.parents.select(|it| it.is_relay()).len(),
-            children: sender.children(),
-            uplink: self.flow.upload.estimate(),
-            downlink: self.flow.download.capacity(),
-            lanes_in: self.mesh.parents.granted(),
-            lanes_out: sender.leased(),
-            lag: self.flow.playout.lag(),
-            join_times: self.mesh.join.times(),
-            verify_first: self.flow.receiver.pollution.verifies_first(self.next_tick),
-        }
+        self.all_mut().for_each(|it| it.mesh.trackers.screen = Some(report));
     }
 
     /// Changes [`ViewerConfig::max_upload`]. Children that no longer fit are let go.
     pub fn set_max_upload(&mut self, limit: Option<Rate>) {
-        self.max_upload = limit;
-        self.flow.upload.set_limit(limit);
+        self.config.max_upload = limit;
+        self.all_mut().for_each(|it| it.set_max_upload(limit));
     }
 
-    /// Lets go of every neighbour, and of all that is half received.
-    fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
-        self.mesh.disconnect_all(now, net);
-        self.flow.upload.sender.dismiss_all(now, net);
-        if !self.edge.as_ref().is_some_and(|edge| edge.carries_stream(now)) {
-            self.flow.stop_following();
+    /// Whom it can connect to, as far as it can tell. `None` until a server has seen it.
+    pub fn reach(&self) -> Option<Reach> {
+        self.current.reach()
+    }
+
+    /// How far behind the origin a generation may be handed to the player.
+    pub fn max_delay(&self) -> TimeDelta {
+        self.current.max_delay()
+    }
+
+    /// A snapshot. Totals and children are of all renditions, and the rest of the one that it plays.
+    pub fn stats(&self) -> ViewerStats {
+        let mut stats = self.current.stats();
+        add_totals(&mut stats, &self.past);
+        for other in self.all().skip(1).map(Subscription::stats) {
+            add_totals(&mut stats, &other);
+            stats.children += other.children;
         }
+        stats
     }
 
-    fn update_edge(&mut self, now: Instant, net: &mut impl Net) {
-        if let Some(edge) = &mut self.edge {
-            edge.update(now, &mut self.flow, &mut self.mesh, net);
-        }
+    /// The current subscription comes first.
+    fn all(&self) -> impl Iterator<Item = &Subscription> {
+        let next = self.switch.iter().map(|it| &it.subscription);
+        std::iter::once(&self.current).chain(next).chain(&self.helping)
     }
 
-    fn on_answer(
+    fn all_mut(&mut self) -> impl Iterator<Item = &mut Subscription> {
+        let next = self.switch.iter_mut().map(|it| &mut it.subscription);
+        std::iter::once(&mut self.current).chain(next).chain(&mut self.helping)
+    }
+
+    fn fork(
         &mut self,
         now: Instant,
-        from: SocketAddr,
-        answer: &PeerResponse,
-        net: &mut impl Net,
-    ) {
-        // A tracker goes by strangers' claims, so a shortage must be visible from here too.
-        if answer.decision == AdmissionDecision::Shed
-            && (self.mesh.sees_plenty(now)
-                || !(self.flow.playout.is_falling_behind() || self.mesh.lacks_lanes(now)))
-        {
-            return;
-        }
-        let has_no_path = answer.decision == AdmissionDecision::NoPath;
-        let was_admitted = self.mesh.join.is_admitted();
-        let is_fed = was_admitted && self.flow.playout.has_played() && !self.mesh.lacks_lanes(now);
-        if has_no_path && is_fed {
-            return;
-        }
-        if let Some(event) = self.mesh.trackers.on_answer(now, from, answer, &self.mesh.join) {
-            self.mesh.join.handle(now, event);
-        }
-        let only_waiting =
-            !self.mesh.join.is_admitted() && self.flow.upload.upload_lanes().is_some();
-        if has_no_path {
-            if was_admitted {
-                self.disconnect_all(now, net);
-            } else if self.flow.upload.upload_lanes().is_some() {
-                self.mesh.release_connected(now, net);
-            }
-            self.mesh.follow(now, from, answer, net);
-        } else if answer.decision == AdmissionDecision::Shed || only_waiting {
-            self.disconnect_all(now, net);
-        } else {
-            self.mesh.follow(now, from, answer, net);
-        }
+        rendition: u8,
+        since: Instant,
+        http: HttpSources,
+    ) -> Subscription {
+        let config = ViewerConfig { seed: self.rng.random(), http, ..self.config.clone() };
+        let bitrate = self.policy.ladder.get(rendition).map_or(ASSUMED_BITRATE, |it| it.bitrate);
+        self.current.fork(now, config, Rendition { id: rendition, bitrate }, since)
     }
 
-    fn on_credential(&mut self, now: Instant, pass: Credential, net: &mut impl Net) {
-        if self.mesh.trackers.credentials.as_mut().is_some_and(|it| it.take(now, pass)) {
-            self.use_credential(now);
-            self.mesh.trackers.on_credential(now);
-            self.discover(now, net);
-        }
+    fn end(&mut self, now: Instant, mut subscription: Subscription, net: &mut impl Net) {
+        subscription.leave(now, net);
+        let ended = std::iter::from_fn(|| subscription.poll_event());
+        self.events.extend(
+            ended.filter(|it| matches!(it, Event::Verified { .. } | Event::Abandoned { .. })),
+        );
+        add_totals(&mut self.past, &subscription.stats());
     }
 
-    fn use_credential(&mut self, now: Instant) {
-        let Some(credentials) = &self.mesh.trackers.credentials else { return };
-        self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
-        let is_relay = credentials.is_relay() && self.profile == Profile::Relay;
-        if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
-            self.flow.upload.assume(now, uplink);
+    /// Gives up any switch, and stops carrying other renditions.
+    fn end_others(&mut self, now: Instant, net: &mut impl Net) {
+        let next = self.switch.take().map(|it| it.subscription);
+        for other in next.into_iter().chain(std::mem::take(&mut self.helping)) {
+            self.end(now, other, net);
         }
+        self.current.flow.upload.set_share(1.0);
+        self.current.flow.playout.set_least_delay(TimeDelta::ZERO);
     }
 
-    fn on_denied(&mut self, now: Instant, from: SocketAddr, why: Denial, net: &mut impl Net) {
-        if self.mesh.trackers.on_denied(now, from) {
-            self.disconnect_all(now, net);
-            self.mesh.join.handle(now, JoinEvent::Refused(Refusal::Ticket(why)));
-        }
-    }
-
-    fn on_measured(
+    /// Plays from `subscription` from now on. The old one had been played up to the keyframe `at`.
+    fn make_current(
         &mut self,
         now: Instant,
-        slot: ParentId,
-        timing: ProbeResult,
+        subscription: Subscription,
+        at: Option<Position>,
         net: &mut impl Net,
     ) {
-        let Some(conn) = self.mesh.parents.get(slot).map(|it| it.conn()) else { return };
-        if self.flow.upload.on_measured(now, conn, timing, self.flow.receiver.cache.bitrate(), net)
-        {
-            // That may move us up the queue.
-            if !self.mesh.join.is_admitted() {
-                self.mesh.trackers.ask_soon(now);
+        let old = std::mem::replace(&mut self.current, subscription);
+        net.log(Diagnostic::RenditionSwitched {
+            from: old.rendition(),
+            to: self.current.rendition(),
+        });
+        self.end(now, old, net);
+        self.current.is_on_trial = false;
+        (self.state, self.subscribed) = ((State::Connecting, now), now);
+        self.splicer.cut(at);
+        if self.splicer.last_play().is_some() {
+            self.policy.on_switched(now);
+        }
+    }
+
+    fn replace(&mut self, now: Instant, rendition: u8, net: &mut impl Net) {
+        self.end_others(now, net);
+        let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
+        let mut subscription = self.fork(now, rendition, since, self.config.http);
+        if self.current.flow.download.capacity().is_some() && self.splicer.last_play().is_some() {
+            let look_back = self.config.params.renditions.look_back;
+            subscription.flow.playout.start_no_earlier(since.max(now - look_back));
+        }
+        self.make_current(now, subscription, None, net);
+    }
+
+    fn finish_switch(&mut self, now: Instant, at: Option<Position>, net: &mut impl Net) {
+        let Some(switch) = self.switch.take() else { return };
+        let state = switch.state;
+        let (subscription, played) = switch.finish(now);
+        self.make_current(now, subscription, at, net);
+        self.state.0 = state;
+        played.for_each(|event| self.splicer.pass(now, event, &mut self.events));
+    }
+
+    /// Comes last in every call. Takes each subscription's events, and passes on those for the user.
+    #[inline]
+    fn collect(&mut self, now: Instant, net: &mut impl Net) {
+        if self.switch.is_some() || !self.helping.is_empty() {
+            self.collect_others(now, net);
+        }
+        while let Some(event) = poll_event(&mut self.current) {
+            match event {
+                Event::State(state) => {
+                    self.state = (state, now);
+                    // The user need not hear of a refusal that a lower rendition gets round.
+                    if matches!(state, State::Refused(Refusal::Shed | Refusal::DownlinkTooSlow)) {
+                        self.adapt(now, net);
+                    }
+                    self.tell_state();
+                }
+                Event::Play { ref generation, .. }
+                    if self.switch.as_ref().is_some_and(|switch| {
+                        generation.manifest().keyframe
+                            && switch.is_ready(now, Position::of(generation.manifest()))
+                    }) =>
+                {
+                    self.finish_switch(now, Some(Position::of(generation.manifest())), net);
+                    self.tell_state();
+                }
+                event => self.splicer.pass(now, event, &mut self.events),
             }
-            self.discover(now, net);
         }
     }
 
-    fn discover(&mut self, now: Instant, net: &mut impl Net) {
-        let parents = &self.mesh.parents;
-        let worth = |upload_lanes| match self.flow.upload.among_tabs {
-            true => overheads::worth(upload_lanes, parents.loss()),
-            false => upload_lanes,
-        };
-        // A slow line of our own is no sign of shortage in the swarm, and makes us a poor parent.
-        let keeps_up = !self.flow.download.is_bottleneck(self.flow.receiver.cache.bitrate());
-        let room = if keeps_up && !self.is_on_trial { self.flow.upload.sender.room() } else { 0 };
-        let header = RequestHeader {
-            versions: self.flow.versions,
-            rendition: self.rendition(),
-            distance: (self.flow.playout.clock.rtt().as_millis() / 4).min(255) as u8,
-            upload_lanes: self.flow.upload.upload_lanes().map(worth),
-            lagging: keeps_up && self.flow.playout.is_falling_behind(),
-            provisional: !self.flow.playout.has_played(),
-            ..RequestHeader::default()
-        };
-        self.mesh.discover(now, header, room, &mut self.flow.rng, net);
-    }
-
-    /// Puts a parent to the uses that a new viewer has for one, beyond its lanes.
-    fn on_parent_ready(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
-        if self.mesh.join.is_admitted() && self.flow.playout.wants_manifests(&self.flow.receiver) {
-            self.flow.playout.request_manifests(now, conn, net);
+    fn collect_others(&mut self, now: Instant, net: &mut impl Net) {
+        for helper in &mut self.helping {
+            let events = std::iter::from_fn(|| helper.poll_event());
+            self.events.extend(events.filter(|it| {
+                !matches!(it, Event::Play { .. } | Event::Skip { .. } | Event::State(_))
+            }));
         }
-        if self.flow.upload.wants_to_probe(now) {
-            self.flow.upload.probe(now, conn, net);
-        }
-    }
-
-    /// Follows the downlink's capacity, and leaves the swarm while that is below the stream's rate.
-    fn check_downlink(&mut self, now: Instant, net: &mut impl Net) {
-        let bitrate = self.flow.receiver.cache.bitrate();
-        let is_out = self.flow.download.is_too_slow() && !self.mesh.join.is_established();
-        if is_out && self.flow.playout.has_played() {
-            self.mesh.trackers.qoe.note_outage(TICK, bitrate);
-        }
-        if self.falls_back(now, false, net) {
-            return;
-        }
-        let (download, parents) = (&mut self.flow.download, &mut self.mesh.parents);
-        if !download.is_due(now) {
-            return;
-        }
-        let change = download.sample(now, bitrate, &mut parents.delivery_ratios(), net);
-        parents.set_downlink(download.budget(bitrate), bitrate);
-        match change {
-            Some(BreakerState::Open { .. }) if self.falls_back(now, true, net) => {}
-            Some(BreakerState::Open { until }) => {
-                self.mesh.trackers.leave(until);
-                self.disconnect_all(now, net);
-                self.mesh.join.handle(now, JoinEvent::Refused(Refusal::DownlinkTooSlow));
+        let Some(switch) = &mut self.switch else { return };
+        while let Some(event) = poll_event(&mut switch.subscription) {
+            match event {
+                Event::State(state) => {
+                    switch.state = state;
+                    // The uplink moves as soon as there is something to forward. If it waited for the
+                    // switch, a crowd that moved together would have nobody to feed it.
+                    if state == State::Live {
+                        switch.subscription.is_on_trial = false;
+                        self.current.flow.upload.set_share(LEAVING_SHARE);
+                    }
+                }
+                Event::Play { delay, .. } => {
+                    // Easing into a longer delay beforehand spares the player a pause at the switch.
+                    self.current.flow.playout.set_least_delay(delay);
+                    switch.hold(now, event);
+                }
+                Event::Skip { .. } => switch.hold(now, event),
+                event => self.events.push_back(event),
             }
-            Some(BreakerState::Closed) => self.mesh.join.on_downlink_recovered(),
-            Some(BreakerState::HalfOpen) | None => {}
+        }
+        let is_silent = self.splicer.last_play().is_none_or(|(at, _)| now - at >= SILENCE);
+        if switch.has_keyframe(now, &self.splicer) && is_silent {
+            self.finish_switch(now, None, net);
+            self.tell_state();
         }
     }
 
-    /// Leaves the swarm for a while, if the edge alone may get through where both cannot.
-    fn falls_back(&mut self, now: Instant, is_too_slow: bool, net: &mut impl Net) -> bool {
-        // A slow edge must not be able to draw parents out of the swarm.
-        let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
-        let edge = self.edge.as_mut().filter(|_| is_free && self.profile.is_browser());
-        let Some(until) = edge.and_then(|it| it.falls_back(now, is_too_slow, &self.mesh.join))
-        else {
-            return false;
+    fn tell_state(&mut self) {
+        let state = self.state.0;
+        // A subscription that has only just begun is connecting, but the user is no worse off for that.
+        let is_news =
+            state != self.told && (state != State::Connecting || self.told != State::Live);
+        if is_news {
+            self.told = state;
+            self.events.push_back(Event::State(state));
+        }
+    }
+
+    /// Acts on what the [`Policy`] makes of the present.
+    fn adapt(&mut self, now: Instant, net: &mut impl Net) {
+        if self.config.profile == Profile::Relay {
+            return self.carry_every_rendition(now);
+        }
+        self.check_others(now, net);
+        if self.switch.is_none() && self.policy.ladder.live().nth(1).is_some() {
+            self.current.flow.playout.set_least_delay(self.config.params.renditions.least_delay);
+        }
+        let download = &self.current.flow.download;
+        let last_play =
+            self.splicer.last_play().map(|(at, _)| at).filter(|&at| at >= self.subscribed);
+        let situation = Situation {
+            rendition: self.current.rendition(),
+            state: (self.state.0, now - self.state.1),
+            has_played: last_play.is_some(),
+            uplink: self.current.flow.upload.offered(),
+            downlink: (download.present_capacity(), download.peak()),
+            acknowledgeable: self.current.flow.upload.acknowledgeable(),
+            stalled: now - last_play.unwrap_or(self.subscribed),
+            is_switching: self.switch.is_some(),
+            helping: self.helping.first().map(Subscription::rendition),
         };
-        self.flow.download.restart(now);
-        self.mesh.trackers.leave(until);
-        self.disconnect_all(now, net);
-        self.mesh.join.handle(now, JoinEvent::Refused(Refusal::NoPath));
-        self.mesh.join.on_downlink_recovered();
-        true
+        match self.policy.decide(now, &situation, &mut self.rng) {
+            Some(Decision::Replace(rendition)) => self.replace(now, rendition, net),
+            Some(Decision::Make(Move::Switch(rendition))) => {
+                self.end_others(now, net);
+                let mut subscription = self.fork(now, rendition, now, self.config.http);
+                subscription.is_on_trial = true;
+                self.switch = Some(Box::new(Switch::new(subscription, now)));
+            }
+            Some(Decision::Make(Move::Help(rendition, share))) => {
+                let mut helper = self.fork(now, rendition, now, HttpSources::None);
+                helper.flow.upload.set_share(share);
+                self.current.flow.upload.set_share(1.0 - share);
+                self.helping.push(helper);
+            }
+            Some(Decision::Make(Move::StopHelping)) => self.end_others(now, net),
+            None => {}
+        }
     }
 
-    fn tick(&mut self, now: Instant, net: &mut impl Net) {
-        self.next_tick = now + TICK;
-        if self
-            .mesh
-            .trackers
-            .credentials
-            .as_ref()
-            .is_some_and(|credentials| credentials.has_expired(now))
-        {
-            self.on_denied(now, self.mesh.origin(), Denial::Expired, net);
+    /// A second stream is the first thing to go when the downlink is full, and a switch must not linger.
+    fn check_others(&mut self, now: Instant, net: &mut impl Net) {
+        let is_full = self.all().skip(1).any(|it| it.flow.download.capacity().is_some());
+        let timeout = self.config.params.renditions.switch_timeout;
+        let has_failed = self.switch.as_ref().is_some_and(|it| now - it.began > timeout);
+        if is_full || has_failed {
+            let carried = |it: &Subscription| {
+                it.flow.download.capacity().unwrap_or(it.flow.receiver.cache.bitrate())
+            };
+            let downlink = self.all().map(carried).sum();
+            self.policy.on_failed(now, is_full.then_some(downlink));
+            self.end_others(now, net);
         }
-        let credentials = self.mesh.trackers.credentials.as_mut();
-        if let Some(shown) =
-            credentials.and_then(|credentials| credentials.show_children(now, net.key()))
-        {
-            self.flow.upload.sender.tell_all(now, &DownstreamBody::Relay(shown), net);
-        }
-        self.check_downlink(now, net);
-        self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth();
-        self.mesh.tick(now, self.flow.receiver.cache.bitrate(), net);
-        self.mesh.seek_news(now, &self.flow.receiver.cache, net);
-        if (self.flow.playout.wants_manifests(&self.flow.receiver)
-            || self.flow.upload.wants_to_probe(now))
-            && let Some(conn) = self.mesh.any_parent(now, &mut self.flow.rng)
-        {
-            self.on_parent_ready(now, conn, net);
-        }
-        self.flow.tick(now, &self.mesh, net);
-        self.discover(now, net);
-        self.update_edge(now, net);
     }
+
+    /// A relay shares its uplink among all renditions, in proportion to their rates.
+    fn carry_every_rendition(&mut self, now: Instant) {
+        let renditions = self.renditions();
+        let total: Rate = renditions.iter().map(|it| it.bitrate).sum();
+        for Rendition { id, bitrate } in renditions {
+            if self.all().all(|it| it.rendition() != id) {
+                let helper = self.fork(now, id, now, HttpSources::None);
+                self.helping.push(helper);
+            }
+            let carrier = self.all_mut().filter(|it| it.rendition() == id);
+            carrier.for_each(|it| it.flow.upload.set_share(bitrate.ratio(total)));
+        }
+    }
+}
+
+/// The high bits of a fetch's id say whose it is.
+const FETCH_ID_BITS: u32 = 29;
+
+#[inline]
+fn poll_event(subscription: &mut Subscription) -> Option<Event> {
+    let mut event = subscription.poll_event()?;
+    if let Event::Fetch(fetch) = &mut event {
+        fetch.id |= u32::from(subscription.rendition()) << FETCH_ID_BITS;
+    }
+    Some(event)
+}
+
+fn add_totals(stats: &mut ViewerStats, more: &ViewerStats) {
+    let ReceiveCounters { received, dependent, overshoot, late, polluted, padding } = more.counters;
+    let counters = &mut stats.counters;
+    counters.received += received;
+    counters.dependent += dependent;
+    counters.overshoot += overshoot;
+    counters.late += late;
+    counters.polluted += polluted;
+    counters.padding += padding;
+    stats.fetched += more.fetched;
+    stats.forwarded += more.forwarded;
+    stats.recoded += more.recoded;
 }
 
 #[cfg(test)]

@@ -1,9 +1,9 @@
 //! A viewer's place in the mesh: finding parents, keeping them, and letting them go.
 
-mod filter_test;
 mod former_parents;
 pub(super) mod join;
 pub(super) mod nat;
+mod nat_filtering;
 pub(super) mod pex_cache;
 pub(super) mod pex_client;
 pub(super) mod qoe;
@@ -16,10 +16,10 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
-use self::filter_test::FilterTest;
 use self::former_parents::FormerParents;
 use self::join::{Join, JoinEvent, JoinStep};
 use self::nat::PathEvent;
+use self::nat_filtering::FilterTest;
 use self::pex_cache::PexCache;
 use self::pex_client::PexClient;
 use self::tracker_client::TrackerClient;

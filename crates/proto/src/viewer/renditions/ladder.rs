@@ -15,7 +15,7 @@ pub struct Rendition {
 
 /// A rendition and its swarm. Upload is counted in streams of that rendition.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Rung {
+pub(crate) struct Rung {
     pub id: u8,
     pub bitrate: Rate,
     pub demand: f64,
@@ -49,7 +49,7 @@ impl Rung {
 
 /// Highest rate first.
 #[derive(Default)]
-pub(super) struct Ladder(Vec<Rung>);
+pub(crate) struct Ladder(Vec<Rung>);
 
 impl Ladder {
     pub fn update(&mut self, swarms: &[SwarmLoad]) {

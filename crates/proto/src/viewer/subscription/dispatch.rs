@@ -1,11 +1,11 @@
-//! Handing each message, tracker message and timer to the part of the viewer that it is meant for.
+//! Handing each message, tracker message and timer to the part of a subscription that it is meant for.
 
 use std::net::SocketAddr;
 
 use super::Subscription;
-use super::discovery::Mesh;
-use super::parents::ParentId;
 use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
+use crate::viewer::discovery::Mesh;
+use crate::viewer::parents::ParentId;
 use crate::wire::{Downstream, DownstreamBody, EdgeDecision, TrackerMessage, Upstream, Versions};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta};
 

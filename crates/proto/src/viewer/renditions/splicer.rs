@@ -10,11 +10,11 @@ use crate::viewer::event::{Event, SkipReason};
 use crate::{Epoch, GenerationId, Instant, Manifest, TimeDelta};
 
 /// The dates of one keyframe in two renditions differ by less than this.
-pub(super) const SKEW: TimeDelta = TimeDelta::millis(150);
+pub(crate) const SKEW: TimeDelta = TimeDelta::millis(150);
 
 /// A place in the broadcast that is the same in every rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Position(Epoch, TimeDelta);
+pub(crate) struct Position(Epoch, TimeDelta);
 
 impl Position {
     pub fn of(manifest: &Manifest) -> Self {
@@ -43,7 +43,7 @@ struct Cut {
 }
 
 #[derive(Default)]
-pub(super) struct Splicer {
+pub(crate) struct Splicer {
     last: Option<LastPlay>,
     /// The latest keyframe played.
     keyframe: Option<Position>,

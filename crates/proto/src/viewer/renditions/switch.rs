@@ -14,7 +14,7 @@ const LAG: TimeDelta = TimeDelta::millis(200);
 /// A swarm further from the origin never gets so close, so this share of the wait is allowed on top.
 const LAG_GROWTH: f64 = 0.15;
 
-pub(super) struct Switch {
+pub(in crate::viewer) struct Switch {
     pub subscription: Subscription,
     pub began: Instant,
     pub state: State,

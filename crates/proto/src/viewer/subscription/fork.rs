@@ -1,14 +1,14 @@
 //! Beginning and ending a viewer's second subscription.
 
-use super::Rendition;
+use super::Subscription;
 use crate::viewer::discovery::join::JoinEvent;
-use crate::viewer::{Refusal, Subscription, ViewerConfig};
+use crate::viewer::{Refusal, Rendition, ViewerConfig};
 use crate::{Instant, Net};
 
 impl Subscription {
     /// A subscription to another rendition, wanted `since` then. It starts from all that this one has
     /// found out about the machine and the origin.
-    pub(super) fn fork(
+    pub fn fork(
         &self,
         now: Instant,
         config: ViewerConfig,
@@ -23,7 +23,7 @@ impl Subscription {
     }
 
     /// Says goodbye to every neighbour.
-    pub(super) fn leave(&mut self, now: Instant, net: &mut impl Net) {
+    pub fn leave(&mut self, now: Instant, net: &mut impl Net) {
         self.disconnect_all(now, net);
         self.flow.stop_following();
         self.edge.iter_mut().for_each(|edge| edge.release(now, &self.mesh, net));

@@ -19,7 +19,7 @@ const SETTLING: TimeDelta = TimeDelta::millis(2_500);
 const IMPROVED: f64 = 2.5;
 
 /// What the viewer is doing now.
-pub(super) struct Situation {
+pub(crate) struct Situation {
     pub rendition: u8,
     /// What its subscription last reported, and for how long that has been so.
     pub state: (State, TimeDelta),
@@ -38,14 +38,14 @@ pub(super) struct Situation {
 
 /// What it should do about it.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Decision {
+pub(crate) enum Decision {
     /// Leave this rendition at once, since it is of no use, and join that one.
     Replace(u8),
     /// Go on playing meanwhile.
     Make(Move),
 }
 
-pub(super) struct Policy {
+pub(crate) struct Policy {
     params: &'static RenditionParams,
     pub ladder: Ladder,
     /// When the origin last sent it.

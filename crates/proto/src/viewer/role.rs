@@ -2,8 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::Viewer;
-use crate::viewer::Subscription;
+use super::{Subscription, Viewer};
 use crate::wire::{AdmissionDecision, TrackerMessage, Versions};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta};
 

@@ -10,7 +10,7 @@ use crate::params::RenditionParams;
 
 /// A change that a viewer could make.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Move {
+pub(crate) enum Move {
     Switch(u8),
     /// Carry this rendition too, on this share of the uplink.
     Help(u8, f64),
@@ -18,7 +18,7 @@ pub(super) enum Move {
 }
 
 /// A viewer that is playing `own`, and what it knows.
-pub(super) struct Outlook<'a> {
+pub(crate) struct Outlook<'a> {
     pub params: &'a RenditionParams,
     pub ladder: &'a Ladder,
     pub own: &'a Rung,

@@ -1,0 +1,357 @@
+//! A viewer's membership of one rendition's swarm.
+//!
+//! The [`Mesh`] finds parents and keeps them, and the stream passes from them through the [`Flow`]
+//! to the player and to children. This file leads a join, and `dispatch.rs` hands each what is meant for it.
+
+mod dispatch;
+mod fork;
+
+use std::net::SocketAddr;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::discovery::Mesh;
+use super::discovery::join::JoinEvent;
+use super::discovery::tracker_client::TrackerClient;
+use super::edge::EdgeClient;
+use super::flow::Flow;
+use super::parents::ParentId;
+use super::parents::parent::Parent;
+use super::{Event, PathEvent, Refusal, ViewerConfig, ViewerStats, overheads};
+use crate::auth::Credentials;
+use crate::congestion::circuit_breaker::BreakerState;
+use crate::edge::Response;
+use crate::tuning::TICK;
+use crate::wire::{
+    AdmissionDecision, Credential, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
+    Reach, RequestHeader,
+};
+use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
+
+pub(super) struct Subscription {
+    profile: Profile,
+    pub mesh: Mesh,
+    pub flow: Flow,
+    edge: Option<Box<EdgeClient>>,
+    /// What its owner said that it may upload, which is all that a relay has to go by.
+    max_upload: Option<Rate>,
+    /// The viewer's uplink still serves another rendition, so it takes no children.
+    pub is_on_trial: bool,
+    next_tick: Instant,
+}
+
+impl Subscription {
+    pub fn new(config: ViewerConfig, rendition: u8, now: Instant) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(config.seed);
+        let mut trackers = TrackerClient::new(
+            config.origin,
+            config.standby,
+            &config.trackers,
+            config.local,
+            now,
+            &mut rng,
+        );
+        trackers.credentials = config.ticket.clone().map(|ticket| {
+            Box::new(Credentials::new(ticket, config.stream, config.params.fidelity, &rng.random()))
+        });
+        Self {
+            profile: config.profile,
+            mesh: Mesh::new(trackers, config.params, config.profile, now),
+            flow: Flow::new(&config, rendition, rng, now),
+            edge: EdgeClient::new(&config, rendition, now).map(Box::new),
+            max_upload: config.max_upload,
+            is_on_trial: false,
+            next_tick: now,
+        }
+    }
+
+    pub fn rendition(&self) -> u8 {
+        self.flow.upload.sender.rendition()
+    }
+
+    pub fn has_connection(&self, conn: ConnectionId) -> bool {
+        self.mesh.parents.slot_of(conn).is_some() || self.flow.upload.sender.has_child(conn)
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.flow.events.pop_front().inspect(|event| self.mesh.trackers.qoe.note(event))
+    }
+
+    pub fn on_fetched(&mut self, id: u32, response: Response) {
+        if let Some(edge) = &mut self.edge {
+            edge.on_fetched(id, response);
+        }
+    }
+
+    pub fn set_local(&mut self, local: SocketAddr) {
+        self.mesh.trackers.nat_detector.set_local(local);
+    }
+
+    pub fn set_origin(&mut self, origin: SocketAddr) {
+        self.mesh.set_origin(origin);
+    }
+
+    pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
+        self.mesh.trackers.set_ipv6_route(server, ipv6);
+    }
+
+    pub fn on_path_event(&mut self, event: PathEvent) {
+        self.mesh.trackers.nat_detector.on_event(event);
+    }
+
+    pub fn reach(&self) -> Option<Reach> {
+        let detector = &self.mesh.trackers.nat_detector;
+        detector.has_public_address().then(|| detector.reach())
+    }
+
+    /// Where the video comes from.
+    pub fn path(&self) -> DeliveryPath {
+        let has = |test: fn(&Parent) -> bool| {
+            self.mesh.parents.iter().any(|(_, it)| test(it) && it.has_sent_data())
+        };
+        if self.mesh.join.is_fed_by_edge() {
+            DeliveryPath::Edge
+        } else if has(Parent::is_origin) {
+            DeliveryPath::Origin
+        } else if has(Parent::is_relay) {
+            DeliveryPath::Relay
+        } else {
+            DeliveryPath::Peers
+        }
+    }
+
+    pub fn max_delay(&self) -> TimeDelta {
+        self.flow.max_delay
+    }
+
+    pub fn stats(&self) -> ViewerStats {
+        let sender = &self.flow.upload.sender;
+        ViewerStats {
+            rendition: self.rendition(),
+            counters: self.flow.receiver.counters,
+            fetched: self.edge.as_ref().map_or(0, |edge| edge.drawn()),
+            forwarded: sender.scheduler.forwarded,
+            recoded: sender.scheduler.recoded,
+            parents: self.mesh.parents.select(|it| it.is_connected()).len(),
+            relays: self.mesh.parents.select(|it| it.is_relay()).len(),
+            children: sender.children(),
+            uplink: self.flow.upload.estimate(),
+            downlink: self.flow.download.capacity(),
+            lanes_in: self.mesh.parents.granted(),
+            lanes_out: sender.leased(),
+            lag: self.flow.playout.lag(),
+            join_times: self.mesh.join.times(),
+            verify_first: self.flow.receiver.pollution.verifies_first(self.next_tick),
+        }
+    }
+
+    pub fn set_max_upload(&mut self, limit: Option<Rate>) {
+        self.max_upload = limit;
+        self.flow.upload.set_limit(limit);
+    }
+
+    /// Lets go of every neighbour, and of all that is half received.
+    fn disconnect_all(&mut self, now: Instant, net: &mut impl Net) {
+        self.mesh.disconnect_all(now, net);
+        self.flow.upload.sender.dismiss_all(now, net);
+        if !self.edge.as_ref().is_some_and(|edge| edge.carries_stream(now)) {
+            self.flow.stop_following();
+        }
+    }
+
+    fn update_edge(&mut self, now: Instant, net: &mut impl Net) {
+        if let Some(edge) = &mut self.edge {
+            edge.update(now, &mut self.flow, &mut self.mesh, net);
+        }
+    }
+
+    fn on_answer(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        answer: &PeerResponse,
+        net: &mut impl Net,
+    ) {
+        // A tracker goes by strangers' claims, so a shortage must be visible from here too.
+        if answer.decision == AdmissionDecision::Shed
+            && (self.mesh.sees_plenty(now)
+                || !(self.flow.playout.is_falling_behind() || self.mesh.lacks_lanes(now)))
+        {
+            return;
+        }
+        let has_no_path = answer.decision == AdmissionDecision::NoPath;
+        let was_admitted = self.mesh.join.is_admitted();
+        let is_fed = was_admitted && self.flow.playout.has_played() && !self.mesh.lacks_lanes(now);
+        if has_no_path && is_fed {
+            return;
+        }
+        if let Some(event) = self.mesh.trackers.on_answer(now, from, answer, &self.mesh.join) {
+            self.mesh.join.handle(now, event);
+        }
+        let only_waiting =
+            !self.mesh.join.is_admitted() && self.flow.upload.upload_lanes().is_some();
+        if has_no_path {
+            if was_admitted {
+                self.disconnect_all(now, net);
+            } else if self.flow.upload.upload_lanes().is_some() {
+                self.mesh.release_connected(now, net);
+            }
+            self.mesh.follow(now, from, answer, net);
+        } else if answer.decision == AdmissionDecision::Shed || only_waiting {
+            self.disconnect_all(now, net);
+        } else {
+            self.mesh.follow(now, from, answer, net);
+        }
+    }
+
+    fn on_credential(&mut self, now: Instant, pass: Credential, net: &mut impl Net) {
+        if self.mesh.trackers.credentials.as_mut().is_some_and(|it| it.take(now, pass)) {
+            self.use_credential(now);
+            self.mesh.trackers.on_credential(now);
+            self.discover(now, net);
+        }
+    }
+
+    fn use_credential(&mut self, now: Instant) {
+        let Some(credentials) = &self.mesh.trackers.credentials else { return };
+        self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
+        let is_relay = credentials.is_relay() && self.profile == Profile::Relay;
+        if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
+            self.flow.upload.assume(now, uplink);
+        }
+    }
+
+    fn on_denied(&mut self, now: Instant, from: SocketAddr, why: Denial, net: &mut impl Net) {
+        if self.mesh.trackers.on_denied(now, from) {
+            self.disconnect_all(now, net);
+            self.mesh.join.handle(now, JoinEvent::Refused(Refusal::Ticket(why)));
+        }
+    }
+
+    fn on_measured(
+        &mut self,
+        now: Instant,
+        slot: ParentId,
+        timing: ProbeResult,
+        net: &mut impl Net,
+    ) {
+        let Some(conn) = self.mesh.parents.get(slot).map(|it| it.conn()) else { return };
+        if self.flow.upload.on_measured(now, conn, timing, self.flow.receiver.cache.bitrate(), net)
+        {
+            // That may move us up the queue.
+            if !self.mesh.join.is_admitted() {
+                self.mesh.trackers.ask_soon(now);
+            }
+            self.discover(now, net);
+        }
+    }
+
+    fn discover(&mut self, now: Instant, net: &mut impl Net) {
+        let parents = &self.mesh.parents;
+        let worth = |upload_lanes| match self.flow.upload.among_tabs {
+            true => overheads::worth(upload_lanes, parents.loss()),
+            false => upload_lanes,
+        };
+        // A slow line of our own is no sign of shortage in the swarm, and makes us a poor parent.
+        let keeps_up = !self.flow.download.is_bottleneck(self.flow.receiver.cache.bitrate());
+        let room = if keeps_up && !self.is_on_trial { self.flow.upload.sender.room() } else { 0 };
+        let header = RequestHeader {
+            versions: self.flow.versions,
+            rendition: self.rendition(),
+            distance: (self.flow.playout.clock.rtt().as_millis() / 4).min(255) as u8,
+            upload_lanes: self.flow.upload.upload_lanes().map(worth),
+            lagging: keeps_up && self.flow.playout.is_falling_behind(),
+            provisional: !self.flow.playout.has_played(),
+            ..RequestHeader::default()
+        };
+        self.mesh.discover(now, header, room, &mut self.flow.rng, net);
+    }
+
+    /// Puts a parent to the uses that a new viewer has for one, beyond its lanes.
+    fn on_parent_ready(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+        if self.mesh.join.is_admitted() && self.flow.playout.wants_manifests(&self.flow.receiver) {
+            self.flow.playout.request_manifests(now, conn, net);
+        }
+        if self.flow.upload.wants_to_probe(now) {
+            self.flow.upload.probe(now, conn, net);
+        }
+    }
+
+    /// Follows the downlink's capacity, and leaves the swarm while that is below the stream's rate.
+    fn check_downlink(&mut self, now: Instant, net: &mut impl Net) {
+        let bitrate = self.flow.receiver.cache.bitrate();
+        let is_out = self.flow.download.is_too_slow() && !self.mesh.join.is_established();
+        if is_out && self.flow.playout.has_played() {
+            self.mesh.trackers.qoe.note_outage(TICK, bitrate);
+        }
+        if self.falls_back(now, false, net) {
+            return;
+        }
+        let (download, parents) = (&mut self.flow.download, &mut self.mesh.parents);
+        if !download.is_due(now) {
+            return;
+        }
+        let change = download.sample(now, bitrate, &mut parents.delivery_ratios(), net);
+        parents.set_downlink(download.budget(bitrate), bitrate);
+        match change {
+            Some(BreakerState::Open { .. }) if self.falls_back(now, true, net) => {}
+            Some(BreakerState::Open { until }) => {
+                self.mesh.trackers.leave(until);
+                self.disconnect_all(now, net);
+                self.mesh.join.handle(now, JoinEvent::Refused(Refusal::DownlinkTooSlow));
+            }
+            Some(BreakerState::Closed) => self.mesh.join.on_downlink_recovered(),
+            Some(BreakerState::HalfOpen) | None => {}
+        }
+    }
+
+    /// Leaves the swarm for a while, if the edge alone may get through where both cannot.
+    fn falls_back(&mut self, now: Instant, is_too_slow: bool, net: &mut impl Net) -> bool {
+        // A slow edge must not be able to draw parents out of the swarm.
+        let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
+        let edge = self.edge.as_mut().filter(|_| is_free && self.profile.is_browser());
+        let Some(until) = edge.and_then(|it| it.falls_back(now, is_too_slow, &self.mesh.join))
+        else {
+            return false;
+        };
+        self.flow.download.restart(now);
+        self.mesh.trackers.leave(until);
+        self.disconnect_all(now, net);
+        self.mesh.join.handle(now, JoinEvent::Refused(Refusal::NoPath));
+        self.mesh.join.on_downlink_recovered();
+        true
+    }
+
+    fn tick(&mut self, now: Instant, net: &mut impl Net) {
+        self.next_tick = now + TICK;
+        if self
+            .mesh
+            .trackers
+            .credentials
+            .as_ref()
+            .is_some_and(|credentials| credentials.has_expired(now))
+        {
+            self.on_denied(now, self.mesh.origin(), Denial::Expired, net);
+        }
+        let credentials = self.mesh.trackers.credentials.as_mut();
+        if let Some(shown) =
+            credentials.and_then(|credentials| credentials.show_children(now, net.key()))
+        {
+            self.flow.upload.sender.tell_all(now, &DownstreamBody::Relay(shown), net);
+        }
+        self.check_downlink(now, net);
+        self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth();
+        self.mesh.tick(now, self.flow.receiver.cache.bitrate(), net);
+        self.mesh.seek_news(now, &self.flow.receiver.cache, net);
+        if (self.flow.playout.wants_manifests(&self.flow.receiver)
+            || self.flow.upload.wants_to_probe(now))
+            && let Some(conn) = self.mesh.any_parent(now, &mut self.flow.rng)
+        {
+            self.on_parent_ready(now, conn, net);
+        }
+        self.flow.tick(now, &self.mesh, net);
+        self.discover(now, net);
+        self.update_edge(now, net);
+    }
+}
