@@ -9,7 +9,7 @@ const [LOSS] = list("LOSS", [0.05]);
 const ROUND_TRIPS_MS = list("ROUND_TRIPS_MS", [30, 100, 200]);
 /** Datagrams every 150 ms: a thin lease, a thick one, and more than any channel here can take. */
 const BURSTS = list("BURSTS", [3, 6, 40]);
-const SIZES = process.argv.length > 2 ? process.argv.slice(2).map(Number) : [1136, 1252];
+const SIZES = process.argv.length > 2 ? process.argv.slice(2).map(Number) : [1160, 1252];
 const [SECONDS] = list("DURATION", [30]);
 
 /** In the page: one end, made by the player's own code. Resolves to its description. */
@@ -72,11 +72,11 @@ async function measure(network, roundTrip) {
     const opening_ms = Date.now() - began;
     const sent = async () => {
       const [out, back] = await Promise.all([sender, receiver].map((it) => it.host.traffic()));
-      return [out.sent, back.sent, back.kinds.sctp?.[0] ?? 0];
+      return [out.sent, back.sent, back.kinds.sctp?.[0] ?? 0, out.kinds.small?.[0] ?? 0];
     };
     const before = await sent();
     const offered = await sender.page.evaluate(offerLoad, { size, burst, seconds: SECONDS });
-    const [out, back, acks] = (await sent()).map((bytes, index) => bytes - before[index]);
+    const [out, back, acks, small] = (await sent()).map((bytes, index) => bytes - before[index]);
     const delays = (await receiver.page.evaluate(() => delays)).sort((a, b) => a - b);
     const queued = (share) => delays[Math.floor(share * delays.length)] - delays[0];
     rows.push({
@@ -86,6 +86,7 @@ async function measure(network, roundTrip) {
       ...{ queue_p50: queued(0.5), queue_p90: queued(0.9), queue_p99: queued(0.99) },
       ...{
         bytes_out: Math.round(out / delays.length),
+        small_out: Number((small / offered).toFixed(3)),
         acks: Number((acks / delays.length).toFixed(2)),
         bytes_back: Math.round(back / delays.length),
       },

@@ -33,6 +33,7 @@ mod field;
 mod kernel;
 mod shape;
 mod solve;
+pub mod subfield;
 mod syndrome;
 
 pub use combine::encode;

@@ -5,7 +5,7 @@ use crate::source::Source;
 
 /// The longest block, without and with browsers in the audience. Stated here, not imported, so
 /// that a slip in the protocol shows.
-const MAX_BLOCK_LENS: [usize; 2] = [1_175, 1_058];
+const MAX_BLOCK_LENS: [usize; 2] = [1_175, 1_099];
 
 /// What a viewer must put out for the generation of `len` bytes at `offset` in the source, when
 /// only `block_limit` bytes of each block are carried. That depends on how the origin divided it,

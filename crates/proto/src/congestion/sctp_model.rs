@@ -10,8 +10,8 @@ use crate::token_bucket::TokenBucket;
 use crate::{Instant, Rate, TimeDelta};
 
 /// The share of a connection that leases may take, and that they and pulls may together.
-const LEASED_SHARE: f32 = 0.8;
-const USED_SHARE: f32 = 0.95;
+const LEASED_SHARE: f32 = 0.78;
+const USED_SHARE: f32 = 0.93;
 /// Pulls may be saved up for this many windows.
 const PULL_WINDOWS: f32 = 2.0;
 /// So little loss cannot be told from none, nor so short a round trip from a busy page.

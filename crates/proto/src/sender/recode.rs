@@ -1,11 +1,11 @@
 //! What a node has to give, and coding a packet from it.
 
 use rand::RngCore;
-use swarmcast_codec::{Decoder, MAX_BLOCKS, encode};
+use swarmcast_codec::{Decoder, MAX_BLOCKS, encode, subfield};
 
 use super::push::Due;
 use crate::stream::cache::GenerationCache;
-use crate::stream::generation::Layout;
+use crate::stream::generation::{Layout, coefficients_len};
 use crate::wire::{Message, PacketHeader, Pull, Ranks, Status, TruncatedSeq};
 
 /// A partly received generation.
@@ -57,11 +57,6 @@ pub(super) fn code(
     rng: &mut impl RngCore,
     to: &mut Message,
 ) -> Option<(Layout, bool)> {
-    let mut weights = [0; MAX_BLOCKS];
-    rng.fill_bytes(&mut weights);
-    // With one row, a zero weight would make an empty packet.
-    weights = weights.map(|weight| weight.max(1));
-
     let header = |layout: Layout, verified, rank: usize| PacketHeader {
         seq: TruncatedSeq::of(due.seq),
         len: layout.len,
@@ -73,24 +68,47 @@ pub(super) fn code(
     };
     if let Some(generation) = source.cache().generation(due.seq) {
         let (layout, blocks) = generation.blocks()?;
-        let coefficients = &weights[..layout.shape.blocks()];
-        let payload = status
-            .write_coded(&header(layout, true, coefficients.len()), to)
-            .bytes(coefficients)
-            .extend(layout.shape.block_len());
+        let coefficients = &draw_weights(layout, rng)[..layout.shape.blocks()];
+        let to = status.write_coded(&header(layout, true, coefficients.len()), to);
+        let (field, payload) = make_room(layout, to);
+        write_coefficients(layout, coefficients, field);
         encode(layout.shape, blocks, coefficients, payload);
         return Some((layout, true));
     }
 
     let PartialGeneration { layout, decoder, rows } =
         source.partial(due.seq).filter(|mix| mix.rows != 0)?;
+    let mut weights = draw_weights(layout, rng);
     for (row, weight) in weights.iter_mut().enumerate() {
         *weight *= (rows >> row & 1) as u8;
     }
-    let packet = status
-        .write_coded(&header(layout, false, rows.count_ones() as usize), to)
-        .extend(layout.shape.blocks() + layout.shape.block_len());
-    let (coefficients, payload) = packet.split_at_mut(layout.shape.blocks());
+    let to = status.write_coded(&header(layout, false, rows.count_ones() as usize), to);
+    let (field, payload) = make_room(layout, to);
+    let coefficients = &mut [0; MAX_BLOCKS][..layout.shape.blocks()];
     decoder.recode(&weights[..decoder.rank()], coefficients, payload);
+    write_coefficients(layout, coefficients, field);
     Some((layout, false))
+}
+
+/// None is zero, which with one row would make an empty packet.
+#[inline]
+fn draw_weights(layout: Layout, rng: &mut impl RngCore) -> [u8; MAX_BLOCKS] {
+    let mut random = [0; MAX_BLOCKS];
+    rng.fill_bytes(&mut random);
+    if layout.small_mtu { random.map(subfield::nonzero) } else { random.map(|it| it.max(1)) }
+}
+
+/// The places in a message for the coefficients and for the payload.
+#[inline]
+fn make_room(layout: Layout, to: &mut Message) -> (&mut [u8], &mut [u8]) {
+    let len = coefficients_len(layout.shape.blocks(), layout.small_mtu);
+    to.extend(len + layout.shape.block_len()).split_at_mut(len)
+}
+
+#[inline]
+fn write_coefficients(layout: Layout, coefficients: &[u8], field: &mut [u8]) {
+    match layout.small_mtu {
+        true => subfield::pack(coefficients, field),
+        false => field.copy_from_slice(coefficients),
+    }
 }

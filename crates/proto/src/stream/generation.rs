@@ -14,18 +14,23 @@ pub(crate) const MAX_BLOCK_LEN: usize = 1175;
 /// The longest generation: 200 whole transport packets.
 pub(crate) const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN;
 
-/// The longest block of a stream. A `small_mtu` one, with its headers and an acknowledgement, fills one
-/// of a browser's SCTP packets; any more and it would be split in two. See
-/// `journal/41-data-channels.md`.
+/// The longest block of a stream. A `small_mtu` one, with its headers, fills one
+/// of a browser's SCTP packets; any more and it would be split in two. See journals 41 and 142.
 #[inline]
 pub(crate) fn max_block_len(small_mtu: bool) -> usize {
-    if small_mtu { 1058 } else { MAX_BLOCK_LEN }
+    if small_mtu { 1099 } else { MAX_BLOCK_LEN }
 }
 
 /// How many blocks a generation of `len` bytes has.
 #[inline]
 pub(crate) fn blocks_for(len: u16, small_mtu: bool) -> usize {
     usize::from(len).div_ceil(max_block_len(small_mtu))
+}
+
+/// How many bytes the coefficients of so many `blocks` take. Where packets are small, they are in GF(16).
+#[inline]
+pub(crate) fn coefficients_len(blocks: usize, small_mtu: bool) -> usize {
+    if small_mtu { blocks.div_ceil(2) } else { blocks }
 }
 
 /// How a generation is divided for coding.

@@ -1,6 +1,6 @@
 //! Messages from a parent to a child.
 
-use swarmcast_codec::Digest;
+use swarmcast_codec::{Digest, MAX_BLOCKS};
 
 use super::credential::CredentialProof;
 use super::fields::{CloseReason, Have, Ranks, Timestamp, TruncatedSeq};
@@ -9,7 +9,7 @@ use super::format::{
 };
 use super::reach::Nat;
 use super::{FIRST_UPSTREAM_KIND, KIND_BITS};
-use crate::stream::generation::{MAX_BLOCK_LEN, blocks_for, max_block_len};
+use crate::stream::generation::{MAX_BLOCK_LEN, blocks_for, coefficients_len, max_block_len};
 use crate::{MAX_MESSAGE, Manifest, PeerAddress};
 
 wire_struct! {
@@ -76,18 +76,20 @@ impl PacketHeader {
 pub struct CodedPacket<'a> {
     /// What it is.
     pub header: PacketHeader,
-    /// One for each block.
+    /// One for each block, [packed](swarmcast_codec::subfield::pack) if the header says `small_mtu`.
     pub coefficients: &'a [u8],
     /// The combination.
     pub payload: &'a [u8],
 }
 
-/// A [`PacketHeader`], a coefficient of one byte for each block, then the payload to the end.
+/// A [`PacketHeader`], a coefficient for each block, then the payload to the end. A coefficient is
+/// one byte or, with `small_mtu`, four bits, padded with zeros to a whole byte.
 impl<'a> Field<'a> for CodedPacket<'a> {
     #[inline(always)]
     fn read(from: &mut Reader<'a>) -> Option<Self> {
         let header = PacketHeader::read(from)?;
-        let coefficients = from.bytes(blocks_for(header.len, header.small_mtu))?;
+        let blocks = blocks_for(header.len, header.small_mtu);
+        let coefficients = from.bytes(coefficients_len(blocks, header.small_mtu))?;
         Some(Self { header, coefficients, payload: from.rest() })
     }
 
@@ -240,7 +242,8 @@ impl Status {
         to: &'m mut Message,
     ) -> &'m mut Message {
         let blocks = blocks_for(header.len, header.small_mtu);
-        let packet_len = blocks + usize::from(header.len).div_ceil(blocks.max(1));
+        let packet_len = coefficients_len(blocks, header.small_mtu)
+            + usize::from(header.len).div_ceil(blocks.max(1));
         self.write_coded_within(max_coded_len(header.small_mtu) - packet_len, header, to)
     }
 
@@ -275,7 +278,8 @@ impl Status {
 /// The longest message that holds a coded packet. A browser's must fit in one SCTP packet.
 #[inline]
 fn max_coded_len(small_mtu: bool) -> usize {
-    MAX_MESSAGE - (MAX_BLOCK_LEN - max_block_len(small_mtu))
+    let head = MAX_MESSAGE - MAX_BLOCKS - MAX_BLOCK_LEN;
+    head + coefficients_len(MAX_BLOCKS, small_mtu) + max_block_len(small_mtu)
 }
 
 /// Whether a connection message holds coded payload.

@@ -8,7 +8,7 @@ use swarmcast_codec::{Digest, MAX_BLOCKS};
 
 use super::*;
 use crate::fixtures::{EPOCH, generation, key};
-use crate::stream::generation::{Layout, MAX_GENERATION_LEN, blocks_for};
+use crate::stream::generation::{Layout, MAX_GENERATION_LEN, blocks_for, coefficients_len};
 use crate::*;
 
 mod vectors;
@@ -273,7 +273,7 @@ proptest! {
         let small_mtu = small_mtu && blocks_for(len as u16, true) <= MAX_BLOCKS;
         let shape = Layout::of(len as u16, small_mtu, Fidelity::REAL).unwrap().shape;
         let header = PacketHeader { seq: TruncatedSeq(seq), len: len as u16, small_mtu, verified, request_id: request_id % 16, half_rank: request_id / 16, left: left % 64 };
-        let (coefficients, rest) = bytes.split_at(shape.blocks());
+        let (coefficients, rest) = bytes.split_at(coefficients_len(shape.blocks(), small_mtu));
         let coded = CodedPacket { header, coefficients, payload: &rest[..shape.block_len()] };
         let down = Downstream { status, body: DownstreamBody::Coded(coded) };
         let message = down.write();

@@ -1,6 +1,6 @@
 //! One generation being received: its packets, who sent each, and mending it if they do not verify.
 
-use swarmcast_codec::{Decoder, Digest, MAX_BLOCKS, encode};
+use swarmcast_codec::{Decoder, Digest, MAX_BLOCKS, encode, subfield};
 
 use crate::sender::PartialGeneration;
 use crate::stream::generation::Layout;
@@ -108,7 +108,12 @@ impl GenerationDecoder {
         has_verified_data: bool,
     ) -> bool {
         let row = self.decoder.rank();
-        let raised = self.decoder.absorb(coded.coefficients, coded.payload);
+        let raised = if self.layout.small_mtu {
+            let coefficients = subfield::unpack(coded.coefficients);
+            self.decoder.absorb(&coefficients[..self.layout.shape.blocks()], coded.payload)
+        } else {
+            self.decoder.absorb(coded.coefficients, coded.payload)
+        };
         if raised {
             self.senders[row] = Some(sender);
             self.claimed_verified |= u32::from(coded.header.verified) << row;
