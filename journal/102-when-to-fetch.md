@@ -28,6 +28,7 @@ Now 3% of strong uploaders fetch whatever is 1 s old, and so put whole generatio
 | **3%** | **0.997** | **0.998** | **0.959** | 0.043 | 3.2 | 0.915 |
 
 Seed 2 gave 0.997, 0.998 and 0.933. Both meet every expectation but two: tabs join in 1.6 to 1.7 s at the median, for 1, and in 8 to 9 s at the 99th percentile, for 5.
+**Seed 3 meets only three of the ten:** tabs were served 0.938, with 12,000 repairs refused and 0.124 wasted. So 3% is not always enough. More has not been tried at full size.
 
 A few early fetches cost less than many late ones. A few other commits lie between those two runs. On one program, with a tenth of the audience and
 an origin of 8 Mbit/s, tabs' `on_time` was 0.87 with no seeds, 0.94 with 3% and 0.98 with 10%.
