@@ -12,6 +12,7 @@ use super::spares::Spares;
 use super::{CHANNEL_IDLE_TIME, is_tab};
 use crate::connection::{is_handshake_init, unconnected_payload};
 use crate::token_bucket::TokenBucket;
+use crate::tuning::TICK;
 use crate::{Instant, TimeDelta};
 
 /// An unanswered offer is repeated this often through a tracker...
@@ -21,6 +22,8 @@ const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(300);
 /// How long a channel may take to open. That is up to seven round trips, and a download beside us
 /// can make each take most of a second. See journal 95.
 pub(crate) const CHANNEL_SETUP_TIME: TimeDelta = TimeDelta::secs(7);
+/// A node that is dialling repeats its hello four times a second, so after this long it has stopped.
+const DIAL_SILENCE: TimeDelta = TimeDelta::millis(450);
 /// Connections speak several times a second, so a channel that is silent this long carries none.
 const UNUSED_TIME: TimeDelta = TimeDelta::secs(2);
 /// Each connection asks the origin for STUN, so without a limit a shortage there would feed itself.
@@ -70,6 +73,8 @@ struct Session {
     repeat: TimeDelta,
     /// The node's latest hello, which goes as soon as the channel opens.
     handshake_init: Option<Vec<u8>>,
+    /// How long ago it repeated that, if it has, leaving out any time for which it was not running.
+    dial_silence: Option<TimeDelta>,
 }
 
 impl Session {
@@ -106,6 +111,7 @@ pub struct Signalling {
     spares: Option<Spares>,
     /// The offers that a tab may make now.
     offers: TokenBucket,
+    ticked: Instant,
 }
 
 impl Signalling {
@@ -118,6 +124,7 @@ impl Signalling {
             steps: VecDeque::new(),
             spares: None,
             offers: TokenBucket::new(OFFER_BURST, Instant::LONG_AGO),
+            ticked: Instant::LONG_AGO,
         }
     }
 
@@ -168,7 +175,8 @@ impl Signalling {
             self.begin(now, peer, via, None);
         }
         if let Some(session) = self.sessions.get_mut(&peer) {
-            session.handshake_init = Some(datagram.to_vec());
+            let earlier = session.handshake_init.replace(datagram.to_vec());
+            session.dial_silence = earlier.map(|_| TimeDelta::ZERO);
         }
     }
 
@@ -183,6 +191,7 @@ impl Signalling {
                 next_offer: Instant::NEVER,
                 repeat: if is_tab(via) || self.is_open(via) { CHANNEL_REPEAT } else { HTTP_REPEAT },
                 handshake_init: None,
+                dial_silence: None,
             };
             self.sessions.insert(peer, session);
             self.steps.push_back(Step::Connect(peer, offer.map(|offer| offer.description)));
@@ -297,10 +306,16 @@ impl Signalling {
     /// second or so.
     pub fn tick(&mut self, now: Instant) {
         self.spares.iter_mut().for_each(|spares| spares.tick(now, &mut self.steps));
+        let elapsed = (now - std::mem::replace(&mut self.ticked, now)).min(TICK);
         self.sessions.retain(|&peer, session| {
             let patience =
                 if session.stage == Stage::Open { CHANNEL_IDLE_TIME } else { CHANNEL_SETUP_TIME };
-            if now - session.heard > patience {
+            session.dial_silence = session.dial_silence.map(|it| it + elapsed);
+            // Opening a channel that nobody wants any more would hold up those that are wanted.
+            let is_abandoned = session.answering.is_none()
+                && session.stage != Stage::Open
+                && session.dial_silence > Some(DIAL_SILENCE);
+            if now - session.heard > patience || is_abandoned {
                 self.steps.push_back(Step::HangUp(peer));
                 return false;
             }

@@ -92,6 +92,19 @@ fn a_call_goes_through_whoever_named_the_peer_even_if_signals_are_lost() {
 }
 
 #[test]
+fn a_call_is_ended_when_the_node_stops_dialling_but_not_when_it_has_only_been_paused() {
+    let mut trio = Trio::new();
+    for pause in [0, 0, 2_000] {
+        trio.connect(1, 2);
+        trio.now += TimeDelta::millis(pause);
+        trio.run(TimeDelta::millis(250));
+    }
+    assert!(trio.is_connected() && trio.made == 2);
+    trio.run(TimeDelta::millis(500));
+    assert!(!trio.ends.contains_key(&tab(1)));
+}
+
+#[test]
 fn two_tabs_that_call_each_other_at_once_get_one_channel_and_both_hellos_go() {
     let mut trio = Trio::new();
     trio.connect(1, 2);
