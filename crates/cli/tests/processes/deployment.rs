@@ -39,7 +39,10 @@ fn configure(rig: &Rig) {
     ] {
         config = config.replace(shipped, edited);
     }
-    fs::write(rig.path("config"), config).unwrap();
+    fs::create_dir(rig.path("data")).unwrap();
+    for path in ["config", "data/swarmcast.toml"] {
+        fs::write(rig.path(path), &config).unwrap();
+    }
 }
 
 #[test]
