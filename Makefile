@@ -89,6 +89,12 @@ browser-test: browser-rig
 	cd web && npm run lint
 	$(SEALED) node --test --test-concurrency=3 web/test/*.test.js
 
+# Real OBS stops and starts while tabs watch.
+.PHONY: obs-test
+obs-test: browser-rig
+	@scripts/setup.sh obs
+	$(SEALED) node web/test/obs.js
+
 # 16 real browsers on lossy home links, and then a mixed swarm. It needs about 8 idle cores.
 crowd: browser-rig
 	$(SEALED) node web/test/crowd.js

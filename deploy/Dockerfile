@@ -6,7 +6,9 @@
 FROM rust:1-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked --package swarmcast && strip target/release/swarmcast
+RUN make web
+RUN SWARMCAST_PAGE=/src/web/dist cargo build --release --locked --package swarmcast \
+    && strip target/release/swarmcast
 
 FROM debian:bookworm-slim AS slim
 COPY --from=build /src/target/release/swarmcast /usr/local/bin/
