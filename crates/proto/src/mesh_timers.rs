@@ -46,7 +46,7 @@ impl MeshTimers {
         Self { keepalive: self.keepalive * 2, ..self }
     }
 
-    /// After this much silence a neighbour has missed its turn, which a loss can explain.
+    /// After this much silence a neighbour has missed a keepalive, which a loss can explain.
     pub fn late(self) -> TimeDelta {
         self.keepalive + TimeDelta::millis(150)
     }

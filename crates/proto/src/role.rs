@@ -18,12 +18,12 @@ pub const MAX_MESSAGE: usize = 1280 - UDP_OVERHEAD - CONNECTION_OVERHEAD;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ConnectionId(pub u16);
 
-/// The public key by which a node proves itself to those who dial it.
+/// The public key by which a node proves itself to those who connect to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PeerKey(pub [u8; 32]);
 
 wire_struct! {
-    /// What it takes to dial a node.
+    /// What it takes to connect to a node.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct PeerAddress {
         /// Where it was last seen.
@@ -36,7 +36,7 @@ wire_struct! {
 /// What a role can do to the network.
 ///
 /// A *connection* is authenticated and encrypted, and may lose or reorder messages but never repeats one.
-/// It runs from the viewer that dials to the parent that answers. A *tracker message* is a single
+/// It runs from the viewer that initiates it to the parent that responds. A *tracker message* is a single
 /// datagram in the clear, for talking to trackers; its sender's address may be forged.
 pub trait Net {
     /// This node's own key.
@@ -49,10 +49,10 @@ pub trait Net {
     /// are too many.
     fn connect(&mut self, contact: PeerAddress) -> Option<ConnectionId>;
 
-    /// Opens our NAT to a viewer that is about to dial us, and shows it the address to use.
+    /// Opens our NAT to a viewer that is about to connect, and shows it the address to use.
     fn punch(&mut self, viewer: SocketAddr);
 
-    /// Ends a connection or a dial, and tells the other end. [`Role::on_closed`] is not called for it.
+    /// Ends a connection or a handshake, and tells the other end. [`Role::on_closed`] is not called for it.
     fn close(&mut self, conn: ConnectionId);
 
     /// Where the other end of a connection is now.
@@ -87,13 +87,13 @@ pub trait Role {
         Profile::Native
     }
 
-    /// Whether to answer a dial from this address.
+    /// Whether to accept a connection from this address.
     fn should_accept(&self, from: SocketAddr) -> bool;
 
-    /// A viewer has dialled us and proved its address. Its first message follows at once.
+    /// A viewer has connected and proved its address. Its first message follows at once.
     fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net);
 
-    /// Our dial went through. The parent saw it come from `reflexive_address`.
+    /// Our handshake has completed. The parent saw it come from `reflexive_address`.
     fn on_connected(
         &mut self,
         now: Instant,
@@ -102,7 +102,7 @@ pub trait Role {
         net: &mut impl Net,
     );
 
-    /// A dial failed, or the other end closed the connection.
+    /// A handshake failed, or the other end closed the connection.
     fn on_closed(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net);
 
     /// A message arrived on a connection.
@@ -120,7 +120,7 @@ pub trait Role {
     /// A tab's socket to `tracker` has opened. What was sent there before it did has been dropped.
     fn on_tracker_connected(&mut self, _now: Instant, _tracker: SocketAddr) {}
 
-    /// A punch has come from `peer`, whether or not we are dialling it.
+    /// A punch has come from `peer`, whether or not we are connecting to it.
     fn on_punch(&mut self, _peer: PeerAddress) {}
 
     /// The driver has sent this many bytes on top of the role's own.

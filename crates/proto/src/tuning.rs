@@ -1,4 +1,5 @@
-//! The protocol's tunables, each with its reason. Each heading names the journal entry that chose them.
+//! Constants that several subsystems share, each with its reason. Unlike [`params`](crate::params),
+//! the lab cannot override them. Each heading names the journal entry that chose them.
 
 use crate::{Rate, TimeDelta};
 
@@ -27,7 +28,7 @@ pub const KEEPALIVE: TimeDelta = TimeDelta::millis(300);
 /// The origin and its children wait this long for each other. A swarm whose origin has stood still
 /// is then fed again in one round trip, by the strong viewers that it had chosen (journal 17).
 pub const ORIGIN_PATIENCE: TimeDelta = TimeDelta::secs(6);
-/// Below this bitrate connections are fewer and quieter, or their tick would rival the stream.
+/// Below this bitrate connections are fewer and quieter, or their control traffic would rival the stream.
 pub const SLOW_STREAM: Rate = Rate::kbps(1_500);
 
 // Leases (journal/13-neighbours.md)
@@ -40,7 +41,7 @@ pub const MAX_LANES: u8 = 38;
 pub const THIN_LEASE: u8 = 4;
 /// How many parents a viewer keeps.
 pub const PARENTS: usize = 12;
-/// The origin ranks viewers by uplink only up to this many lanes, so that boasting wins nothing.
+/// The origin ranks viewers by uplink only up to this many lanes, so that a false claim wins nothing.
 pub const STRONG: u16 = 100;
 
 /// The origin's leases are thicker, so that each of its children has something to mix at once.
@@ -77,15 +78,15 @@ pub const URGENT_QUEUE: TimeDelta = TimeDelta::millis(60);
 
 // Pollution (journal/16-pollution.md)
 
-/// A viewer turns wary when pollution costs it more generations' worth of packets than this a second...
+/// A viewer verifies first when pollution costs it more generations' worth of packets than this a second...
 pub const TOLERATED_POLLUTION: f32 = 0.7;
 /// ...beyond this many at once.
 pub const TOLERATED_POLLUTION_BURST: f32 = 1.5;
-/// The alarm has fifteen steps, each this long.
+/// The alert has fifteen steps, each this long.
 pub const ALERT_STEP: TimeDelta = TimeDelta::secs(4);
-/// It is raised only this far until parents confirm it, or lone alarms would add up to a general one.
-pub const LONE_ALARM: u8 = 5;
-/// For each of these uplinks, in lanes, that a wary viewer falls short of, it waits for one more
+/// It is raised only this far until parents confirm it, or lone alerts would add up to a general one.
+pub const LONE_ALERT: u8 = 5;
+/// For each of these uplinks, in lanes, that a verify-first viewer falls short of, it waits for one more
 /// holder before it pulls a generation...
 pub const UPLOAD_STEPS: [u16; 2] = [70, 30];
 /// ...or for this long.

@@ -12,14 +12,14 @@ pub(crate) struct Credentials {
     ticket: Ticket,
     key: SigningKey,
     pass: Option<Credential>,
-    /// Its calendar is set by the pass, so the viewer's own wall clock plays no part.
+    /// Its date is set by the pass, so the viewer's own wall clock plays no part.
     verifier: CredentialVerifier,
     next_relay_proof: Instant,
 }
 
 impl Credentials {
     pub fn new(ticket: Ticket, stream: StreamKey, fidelity: Fidelity, secret: &[u8; 32]) -> Self {
-        let verifier = CredentialVerifier { stream, fidelity, calendar: (0, Instant::ZERO) };
+        let verifier = CredentialVerifier { stream, fidelity, wall_clock: (0, Instant::ZERO) };
         let key = SigningKey::from_bytes(secret);
         Self { ticket, key, pass: None, verifier, next_relay_proof: Instant::LONG_AGO }
     }
@@ -36,7 +36,7 @@ impl Credentials {
             && pass.holder == self.key.stream().0
             && self.verifier.is_genuine(&pass);
         if ours {
-            (self.verifier.calendar, self.pass) = ((pass.issued_s, now), Some(pass));
+            (self.verifier.wall_clock, self.pass) = ((pass.issued_s, now), Some(pass));
         }
         ours
     }
@@ -45,7 +45,7 @@ impl Credentials {
         self.pass.as_ref().is_some_and(|pass| pass.relay)
     }
 
-    /// The door to keep for our own children, if the stream is paid for.
+    /// What checks our own children's passes, if the stream is paid for.
     pub fn authorizer(&self) -> Option<PeerAuthorizer> {
         self.pass
             .as_ref()
@@ -53,7 +53,7 @@ impl Credentials {
             .map(|_| PeerAuthorizer::new(self.verifier, true))
     }
 
-    /// Whether our time is up. A free stream can be watched on, whatever the pass says.
+    /// Whether the pass has expired. A free stream can be watched on, whatever the pass says.
     pub fn has_expired(&self, now: Instant) -> bool {
         let needed = self.pass.as_ref().filter(|pass| pass.paid || pass.relay);
         needed.is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))

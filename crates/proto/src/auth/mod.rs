@@ -1,7 +1,7 @@
 //! Who may watch a paid stream, and which nodes are the broadcaster's relays. See `docs/broadcaster/tickets.md`.
 //!
 //! A viewer's [`credentials`] takes its [`Ticket`] to the origin's [`issuer`], and gets a pass that only
-//! it can use. It shows the pass at each tracker's [`gate`] and each parent's [`authorizer`].
+//! it can use. It shows the pass at each [`TrackerAuthorizer`] and each parent's [`PeerAuthorizer`].
 
 mod credentials;
 mod issuer;
@@ -33,29 +33,29 @@ pub struct TicketPolicy {
 }
 
 /// Whether `shown` proves that the node with this connection `key` is a relay. A viewer of a free stream
-/// has no calendar, so one whose ticket has run out can still pass for a relay.
+/// does not know the date, so one whose ticket has run out can still pass for a relay.
 pub(crate) fn proves_relay(
     shown: &CredentialProof,
     key: PeerKey,
     stream: StreamKey,
     fidelity: Fidelity,
 ) -> bool {
-    let verifier = CredentialVerifier { stream, fidelity, calendar: (0, Instant::ZERO) };
+    let verifier = CredentialVerifier { stream, fidelity, wall_clock: (0, Instant::ZERO) };
     shown.pass.relay && verifier.inspect(Instant::ZERO, shown, Challenge::Relay(key)).is_ok()
 }
 
-/// Judges passes, by a calendar that was set once and runs on with the monotonic clock.
+/// Checks passes, by a wall clock that was set once and runs on with the monotonic clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CredentialVerifier {
     pub stream: StreamKey,
     pub fidelity: Fidelity,
     /// These Unix seconds were the time at that instant.
-    pub calendar: (u64, Instant),
+    pub wall_clock: (u64, Instant),
 }
 
 impl CredentialVerifier {
     fn unix_s(&self, now: Instant) -> u64 {
-        let (unix_s, then) = self.calendar;
+        let (unix_s, then) = self.wall_clock;
         unix_s.saturating_add_signed((now - then).as_millis() / 1_000)
     }
 

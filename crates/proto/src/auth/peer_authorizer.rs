@@ -1,4 +1,4 @@
-//! A parent checks the pass of whoever dials it. On a paid stream nobody is a child until then.
+//! A parent checks the pass of whoever connects. On a paid stream nobody is a child until then.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -68,7 +68,7 @@ impl PeerAuthorizer {
     }
 
     /// The connections to close: those that have waited too long, and those whose pass has run out.
-    pub fn unwelcome(&self, now: Instant) -> Vec<ConnectionId> {
+    pub fn to_close(&self, now: Instant) -> Vec<ConnectionId> {
         let excess = self.waiting.len().saturating_sub(MAX_WAITING);
         let idle = (self.waiting.iter().enumerate())
             .take_while(|&(index, &(_, since))| index < excess || now - since > PATIENCE)

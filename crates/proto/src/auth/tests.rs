@@ -42,7 +42,7 @@ fn verifier() -> CredentialVerifier {
     CredentialVerifier {
         stream: origin().stream(),
         fidelity: Fidelity::REAL,
-        calendar: (TODAY_S, START),
+        wall_clock: (TODAY_S, START),
     }
 }
 
@@ -190,7 +190,7 @@ proptest! {
 fn a_crowd_of_callers_without_a_pass_is_thinned_at_once_and_the_oldest_go_first() {
     let mut authorizer = PeerAuthorizer::new(verifier(), true);
     (0..1_000).for_each(|conn| assert!(authorizer.holds(START, crate::ConnectionId(conn))));
-    let closed = authorizer.unwelcome(START);
+    let closed = authorizer.to_close(START);
     assert!((900..1_000).contains(&closed.len()));
     assert!(closed.iter().map(|conn| conn.0).eq(0..closed.len() as u16));
 }

@@ -24,7 +24,7 @@ impl Jitter {
     }
 
     /// How long after a packet one sent before it may still arrive.
-    pub fn grace(self) -> TimeDelta {
+    pub fn reorder_window(self) -> TimeDelta {
         self.step * 3 + TimeDelta::millis(3)
     }
 }

@@ -12,16 +12,16 @@ const EPHEMERAL_LEN: usize = 32;
 pub type InitPayload = [u8; 4];
 /// What a parent tells an initiator in the handshake.
 pub type ResponsePayload = [u8; 22];
-/// A [`InitPayload`] that only the parent can read.
+/// An [`InitPayload`] that only the parent can read.
 pub type SealedInit = [u8; EPHEMERAL_LEN + size_of::<InitPayload>() + TAG_LEN];
-/// An [`ResponsePayload`] that only the parent can have written.
+/// A [`ResponsePayload`] that only the parent can have written.
 pub type SealedResponse = [u8; EPHEMERAL_LEN + size_of::<ResponsePayload>() + TAG_LEN];
 
 /// One node's identity, with a one-round-trip handshake and a packet cipher.
 ///
 /// Each `entropy` is secret and fresh, and is all the randomness an implementation may use.
 pub trait Cipher: Send + Sized {
-    /// An initiator's state while it waits for the answer.
+    /// An initiator's state while it waits for the response.
     type Attempt: Send;
     /// One end's keys for a connection.
     type Session: Send;
@@ -51,7 +51,7 @@ pub trait Cipher: Send + Sized {
         text: ResponsePayload,
     ) -> Option<(Self::Session, InitPayload, SealedResponse)>;
 
-    /// Ends a handshake. After a false answer, `connect` can still take the true one.
+    /// Ends a handshake. After a forged response, the attempt can still take the true one.
     fn finish(
         connect: &mut Self::Attempt,
         answer: &SealedResponse,

@@ -7,7 +7,7 @@ use super::token_bucket::ExactTokenBucket;
 use crate::{Instant, Rate};
 
 /// A second's refill plus the burst, as a share of the cap. The rest is slack for the time between
-/// this gate and the wire.
+/// this limiter and the wire.
 const PEAK_PERCENT: u64 = 98;
 const BURST_PERCENT: u64 = 2;
 /// Two full IPv6 packets.

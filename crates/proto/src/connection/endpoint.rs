@@ -181,7 +181,7 @@ impl<C: Cipher> Endpoint<'_, C> {
         self.connections.table.ids().for_each(|id| self.close(id));
     }
 
-    /// The id stays taken during the call, so a dial made in it cannot be mistaken for this connection.
+    /// The id stays taken during the call, so a connection begun in it cannot be mistaken for this connection.
     fn report_closed(&mut self, id: ConnectionId, role: &mut impl Role) {
         self.connections.table.set(id, Slot::Held(self.address(id)));
         role.on_closed(self.egress.now, id, self);

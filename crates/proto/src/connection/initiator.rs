@@ -11,7 +11,7 @@ use crate::webrtc::{CHANNEL_SETUP_TIME, is_tab};
 use crate::wire::Versions;
 use crate::{ConnectionId, Instant, PeerAddress, PeerKey, Profile, TimeDelta};
 
-/// When a dial repeats its hello. See `journal/02-links.md`.
+/// When an attempt repeats its Init. See `journal/02-links.md`.
 const REPEATS: [TimeDelta; 4] = [
     TimeDelta::millis(250),
     TimeDelta::millis(500),
@@ -19,20 +19,20 @@ const REPEATS: [TimeDelta; 4] = [
     TimeDelta::millis(1_400),
 ];
 const GIVE_UP: TimeDelta = TimeDelta::secs(2);
-/// A dial through a data channel waits for that to open, so it goes on for longer, at a steady pace.
+/// An attempt through a data channel waits for that to open, so it goes on for longer, at a steady pace.
 const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(250);
 /// The contact's address, and those of the latest punches.
 const MAX_ROUTES: usize = 4;
-/// A punch can overtake the introduction that makes us dial, but not by long.
+/// A punch can overtake the response that names its sender, but not by long.
 const EARLY_PUNCH_LIFE: TimeDelta = TimeDelta::secs(1);
 const MAX_EARLY_PUNCHES: usize = 16;
 
-/// One address at which a dial looks for the parent.
+/// One address at which an attempt looks for the parent.
 struct Route {
     address: SocketAddr,
     token: Token,
     cookie: Option<Cookie>,
-    /// A punch's source may be forged, so it gets only the hellos that it has paid for.
+    /// A punch's source may be forged, so it gets only the Inits that it has paid for.
     inits_left: u8,
 }
 
@@ -77,7 +77,7 @@ impl<C: Cipher> Attempt<C> {
         self.started + if self.by_channel { CHANNEL_SETUP_TIME } else { GIVE_UP }
     }
 
-    /// Credits a punch to the route it came by, and returns that route's place.
+    /// Credits a punch to the route it came by, and returns that route's index.
     fn credit(&mut self, from: SocketAddr, secrets: &mut Secrets) -> usize {
         let index =
             self.routes.iter().position(|route| route.address == from).unwrap_or_else(|| {
@@ -106,7 +106,7 @@ pub(super) struct Completed<C: Cipher> {
 pub(super) struct Initiator<C: Cipher> {
     profile: Profile,
     pending: Vec<Attempt<C>>,
-    /// Punches that matched no dial, oldest first, with when they lapse.
+    /// Punches that matched no attempt, oldest first, with when they lapse.
     early_punches: Vec<(Instant, PeerAddress)>,
 }
 
@@ -137,7 +137,7 @@ impl<C: Cipher> Initiator<C> {
         self.pending.push(attempt);
     }
 
-    /// Says whether `conn` was being dialled.
+    /// Says whether `conn` was still connecting.
     pub fn cancel(&mut self, conn: ConnectionId) -> bool {
         let index = self.pending.iter().position(|attempt| attempt.conn == conn);
         index.map(|index| self.remove(index)).is_some()
@@ -168,7 +168,7 @@ impl<C: Cipher> Initiator<C> {
     }
 
     /// The finished connection and how the parent saw us. The connection's address is the one that the token
-    /// was sent to, because the answer's own source could be forged.
+    /// was sent to, because the response's own source could be forged.
     pub fn on_response(&mut self, token: Token, answer: &SealedResponse) -> Option<Completed<C>> {
         let (index, route) = self.find(token)?;
         let (session, text) = C::finish(&mut self.pending[index].state, answer)?;
@@ -183,7 +183,7 @@ impl<C: Cipher> Initiator<C> {
         })
     }
 
-    /// Forgets one dial that has run out of time.
+    /// Forgets one attempt that has run out of time.
     pub fn pop_failed(&mut self, now: Instant) -> Option<ConnectionId> {
         let index = self.pending.iter().position(|attempt| now >= attempt.deadline())?;
         Some(self.remove(index).conn)
@@ -209,7 +209,7 @@ impl<C: Cipher> Initiator<C> {
     fn remove(&mut self, index: usize) -> Attempt<C> {
         let attempt = self.pending.remove(index);
         if self.pending.is_empty() {
-            // A viewer dials in one burst as it joins, and seldom after.
+            // A viewer connects in one burst as it joins, and seldom after.
             self.pending.shrink_to_fit();
         }
         attempt

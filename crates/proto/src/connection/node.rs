@@ -20,7 +20,7 @@ pub struct NodeConfig {
     pub seed: [u8; 32],
     /// No sliding second holds more IP bytes than this allows. What would exceed it is dropped.
     pub cap: Option<Rate>,
-    /// The most connections, dials and half-open connections together. Every connection's id is below it.
+    /// The most connections, whether open, half open or being attempted. Every connection's id is below it.
     pub max_connections: usize,
 }
 
@@ -106,7 +106,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
         &mut self.role
     }
 
-    /// The key by which others dial this node.
+    /// The key by which others connect to this node.
     pub fn key(&self) -> PeerKey {
         self.connections.key()
     }

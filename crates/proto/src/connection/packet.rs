@@ -131,7 +131,7 @@ impl<'a> Handshake<'a> {
     }
 }
 
-/// Whether a datagram begins a dial.
+/// Whether a datagram begins a handshake.
 pub fn is_handshake_init(datagram: &[u8]) -> bool {
     datagram.first() == Some(&INIT)
 }
@@ -152,9 +152,9 @@ pub(super) fn send_unconnected(to: SocketAddr, payload: &[u8], egress: &mut Egre
 
 #[inline]
 pub(super) fn header(kind: Kind, conn: ConnectionId, counter: u64) -> [u8; HEADER_LEN] {
-    let [link_high, link_low] = conn.0.to_be_bytes();
+    let [id_high, id_low] = conn.0.to_be_bytes();
     let [.., high, middle, low] = counter.to_be_bytes();
-    [kind as u8, link_high, link_low, high, middle, low]
+    [kind as u8, id_high, id_low, high, middle, low]
 }
 
 /// An address in 18 bytes, with IPv4 mapped into IPv6.

@@ -13,18 +13,18 @@ use super::token_bucket::ExactTokenBucket;
 use crate::wire::Versions;
 use crate::{ConnectionId, Instant, Rate, TimeDelta, UDP_OVERHEAD};
 
-/// Time for a whole dial, and then for a few tries at the first message.
+/// Time for a whole handshake, and then for a few tries at the first message.
 const HALF_OPEN_LIFE: TimeDelta = TimeDelta::secs(5);
 /// The most handshakes a second, and the most kept half open. See `journal/02-links.md`.
 const MAX_HANDSHAKES: usize = 2_048;
-/// The share of a cap for new answers, and the same again for retries and repeated answers.
+/// The share of a cap for new responses, and the same again for retries and repeated responses.
 const CAP_SHARE: f64 = 0.04;
-/// However small the cap, a few viewers a second can dial.
+/// However small the cap, a few viewers a second can connect.
 const LEAST_BUDGET: Rate = Rate::kbps(8);
-/// Without a cap, retries and repeated answers must still leave room on a weak uplink.
+/// Without a cap, retries and repeated responses must still leave room on a weak uplink.
 const UNCAPPED_BUDGET: Rate = Rate::kbps(200);
 
-/// The address is part of it: an answer must prove just the one address that it was sent to.
+/// The address is part of it: a response must prove just the one address that it was sent to.
 type AttemptId = (SocketAddr, Token);
 
 struct Recent {
@@ -71,7 +71,7 @@ impl Responder {
         (ExactTokenBucket::full(affordable.min(limit as u64)), ExactTokenBucket::full(cheap_bytes))
     }
 
-    /// Deals with a hello without costly cryptography, or says that it deserves [`Self::answer`].
+    /// Deals with an Init without costly cryptography, or says that it deserves [`Self::answer`].
     pub fn admit(
         &mut self,
         from: SocketAddr,

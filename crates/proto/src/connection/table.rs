@@ -27,7 +27,7 @@ pub(super) struct Connection<C: Cipher> {
     pub proven: bool,
 }
 
-/// An authentic packet's place among those of its connection.
+/// An authentic packet's order among those of its connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Order {
     Newest,
@@ -109,7 +109,7 @@ impl<C: Cipher> Connection<C> {
 #[repr(align(64))]
 pub(super) enum Slot<C: Cipher> {
     Free,
-    /// The id is taken but has no keys: it is being dialled, or the role is hearing of its end.
+    /// The id is taken but has no keys: its handshake is under way, or the role is hearing of its end.
     Held(SocketAddr),
     Keyed(Connection<C>),
 }

@@ -31,7 +31,7 @@ pub(crate) fn object_of(seq: u32) -> Range<u32> {
 pub struct ObjectName {
     /// The run of the origin that made it, and its rendition.
     pub epoch: Epoch,
-    /// Its place in that rendition, from 0.
+    /// Its number in that rendition, from 0.
     pub number: u32,
     /// A secret that comes with a lease. A cache holds the object under no other name, so it keeps
     /// strangers out without knowing anything.

@@ -32,7 +32,7 @@ use crate::{
     Rate, Rendition, Role, Sample, SwarmStats, TimeDelta, Tracker, TrackerConfig,
 };
 
-/// The share of the cap that the origin paces itself to, just inside the connection layer's hard gate.
+/// The share of the cap that the origin paces itself to, just inside the connection layer's hard limit.
 const PACED_SHARE: f64 = 0.94;
 /// The most of the cap that the tracker and the time may take from the stream.
 const TRACKER_SHARE: f64 = 0.35;
@@ -90,7 +90,7 @@ impl Origin {
         let budget = config.cap.scaled(TRACKER_SHARE);
         let (wall_clock, fidelity) = (config.wall_clock, config.params.fidelity);
         let (stream, paid) = (config.key.stream(), config.tickets.required);
-        let verifier = CredentialVerifier { stream, fidelity, calendar: (wall_clock, now) };
+        let verifier = CredentialVerifier { stream, fidelity, wall_clock: (wall_clock, now) };
         let mut seeder = Seeder::new(&config, 0, verifier, &mut rng, now);
         seeder.sender.set_passive(config.partner.is_some());
         let failover = config.partner.map(|partner| {
@@ -484,7 +484,7 @@ impl Role for Origin {
     }
 
     fn on_connected(&mut self, _: Instant, _: ConnectionId, _: SocketAddr, _: &mut impl Net) {
-        unreachable!("the origin never dials");
+        unreachable!("the origin never initiates a connection");
     }
 
     fn on_closed(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
@@ -552,9 +552,8 @@ impl Role for Origin {
                         );
                         let (reply, survey) =
                             (TrackerMessage::EdgeResponse(reply), &mut self.tracker.survey);
-                        if let Some(place) = header.screen.and_then(|it| survey.note(now, from, it))
-                        {
-                            survey.on_reply(now, place, &reply);
+                        if let Some(key) = header.screen.and_then(|it| survey.note(now, from, it)) {
+                            survey.on_reply(now, key, &reply);
                         }
                         self.tracker.send_unconnected(from, &reply, net);
                     }

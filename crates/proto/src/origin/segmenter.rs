@@ -25,10 +25,10 @@ pub(super) struct Segment {
 #[derive(Default)]
 pub(super) struct Segmenter {
     open: Option<Segment>,
-    /// When we got the open one's first byte. Counting from its date would cut a backlog into crumbs.
+    /// When we got the open one's first byte. Counting from its date would cut a backlog into tiny generations.
     opened: Instant,
     closed: VecDeque<Segment>,
-    /// Each recent cut's date and length. By when it was opened, a backlog would seem a torrent.
+    /// Each recent cut's date and length. By when it was opened, a backlog's rate would seem huge.
     recent: VecDeque<(Instant, usize)>,
     /// A keyframe has come, so there is somewhere to start playing.
     started: bool,

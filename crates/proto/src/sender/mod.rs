@@ -390,7 +390,7 @@ impl Sender {
             net.close(conn);
         }
         for conn in
-            self.authorizer.as_ref().map(|authorizer| authorizer.unwelcome(now)).unwrap_or_default()
+            self.authorizer.as_ref().map(|authorizer| authorizer.to_close(now)).unwrap_or_default()
         {
             self.dismiss(now, conn, ChildDrop::Unauthorized, net);
         }

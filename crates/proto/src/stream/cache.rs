@@ -6,7 +6,7 @@ use crate::tuning::{ASSUMED_BITRATE, UNSIGNED_LEAD};
 use crate::wire::{Have, TruncatedSeq};
 use crate::{Epoch, Generation, Manifest, Rate, TimeDelta};
 
-/// Bounds the window whatever the bitrate.
+/// Bounds the cache whatever the bitrate.
 const MAX_SLOTS: u32 = 4_096;
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ impl Slot {
     }
 }
 
-/// Manifests and generations by their place in the epoch. The last slot always has a manifest.
+/// Manifests and generations by sequence number. The last slot always has a manifest.
 pub(crate) struct GenerationCache {
     epoch: Epoch,
     first: u32,
@@ -37,7 +37,7 @@ pub(crate) struct GenerationCache {
 }
 
 impl GenerationCache {
-    /// An empty window that keeps `keep` of the stream. Its epoch precedes every real one.
+    /// An empty cache that keeps `keep` of the stream. Its epoch precedes every real one.
     pub fn new(keep: TimeDelta) -> Self {
         Self {
             epoch: Epoch::default(),
@@ -67,7 +67,7 @@ impl GenerationCache {
         self.bitrate
     }
 
-    /// The places that it covers.
+    /// The sequence numbers that it covers.
     pub fn seqs(&self) -> std::ops::Range<u32> {
         self.first..self.first + self.slots.len() as u32
     }
@@ -76,7 +76,7 @@ impl GenerationCache {
         self.slots.back()?.manifest()
     }
 
-    /// The place that a neighbour means, unless it is further ahead than the origin can have got.
+    /// The sequence number that a neighbour means, unless it is further ahead than the origin can have got.
     #[inline]
     pub fn widen(&self, seq: TruncatedSeq) -> Option<u32> {
         let end = self.seqs().end;
@@ -118,7 +118,7 @@ impl GenerationCache {
                 && self.newest().is_none_or(recent))
     }
 
-    /// Adds a manifest whose signature has been checked. One of a later epoch empties the window first.
+    /// Adds a manifest whose signature has been checked. One of a later epoch empties the cache first.
     pub fn add_manifest(&mut self, manifest: Manifest) {
         if !self.lacks(&manifest) {
             return;

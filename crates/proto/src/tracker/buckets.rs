@@ -16,7 +16,7 @@ const BANDS: usize = 8;
 /// ...of this many 4 ms units.
 const BAND_WIDTH: u8 = 13;
 pub(super) const BUCKETS: usize = BANDS * Reach::COUNT;
-/// A draw takes the best of this many at random, which evens out load without a pile-on.
+/// A draw takes the best of this many at random, which evens out load without herding.
 const CHOICES: usize = 3;
 
 /// What a draw judges an entry by. Buckets hold these, so that the losers need not be fetched.
@@ -29,7 +29,7 @@ pub(super) struct Candidate {
     pub score: f32,
 }
 
-/// The samples that compete for one place in an answer.
+/// The samples that compete to be one parent in a response.
 #[derive(Clone, Copy)]
 pub(super) struct Choices([Option<Candidate>; CHOICES]);
 

@@ -298,8 +298,7 @@ impl RequestHandler {
         if !request.is_relay() && !self.reachability.has_path(request, &self.table, &self.slots) {
             return self.refuse_path(request);
         }
-        let is_known =
-            request.is_relay() || self.table.has_place_for(request.from, &request.header);
+        let is_known = request.is_relay() || self.table.contains(request.from, &request.header);
         if is_tab(request.from)
             && !is_known
             && !request.header.admitted

@@ -167,8 +167,8 @@ impl LoadShedder {
     fn was_ignored(&mut self, from: SocketAddr) -> bool {
         let hash = self.hash(Message::default().field(&from));
         self.ignored.resize(IGNORED, 0);
-        let address_hash = (hash / IGNORED) as u16 + 1;
-        std::mem::replace(&mut self.ignored[hash % IGNORED], address_hash) == address_hash
+        let fingerprint = (hash / IGNORED) as u16 + 1;
+        std::mem::replace(&mut self.ignored[hash % IGNORED], fingerprint) == fingerprint
     }
 
     /// The tracker has sent a message.

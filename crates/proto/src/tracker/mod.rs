@@ -99,7 +99,8 @@ impl Tracker {
         let secret: [u8; 32] = rng.random();
         let index_key = blake3::derive_key("swarmcast peer index", &secret);
         let (stream, fidelity) = (config.stream, config.params.fidelity);
-        let verifier = CredentialVerifier { stream, fidelity, calendar: (config.wall_clock, now) };
+        let verifier =
+            CredentialVerifier { stream, fidelity, wall_clock: (config.wall_clock, now) };
         Self {
             versions: config.params.versions,
             shedder: LoadShedder::new(
@@ -396,8 +397,8 @@ impl Tracker {
                 None => None,
             },
         };
-        if let Some((place, reply)) = request.surveyed.zip(reply.as_ref()) {
-            self.survey.on_reply(now, place, reply);
+        if let Some((key, reply)) = request.surveyed.zip(reply.as_ref()) {
+            self.survey.on_reply(now, key, reply);
         }
         if let Some(reason) = ViewerRefusal::of(reply.as_ref()) {
             net.log(Diagnostic::ViewerRefused { viewer: from, reason });

@@ -2,8 +2,8 @@
 //!
 //! A panel of tabs goes on announcing. Every other tab stops once it is no longer a newcomer, and
 //! from then on is taken to fare as one member does, drawn by lot, and to stay for as long. Surveys
-//! call that hot-deck imputation. A prefix has one seat at most, so it still has one vote.
-//! Seats go to the prefixes with the lowest keyed hashes, so coming first wins none. See journal 152.
+//! call that hot-deck imputation. A prefix has one member at most, so it still has one vote.
+//! Members come from the prefixes with the lowest keyed hashes, so coming first gains nothing. See journal 152.
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -27,7 +27,7 @@ const MAX_FOLLOWERS: usize = 4_096;
 pub(super) struct Follower {
     pub address: SocketAddr,
     pub header: RequestHeader,
-    seat: u64,
+    key: u64,
 }
 
 struct Member {
@@ -39,7 +39,7 @@ struct Member {
 pub(super) struct Panel {
     params: &'static DiscoveryParams,
     hasher: SipHasher13,
-    /// By seat, which is the hash of the prefix.
+    /// By the hash of their prefix.
     members: BTreeMap<u64, Member>,
     followers: BTreeMap<SocketAddr, Follower>,
 }
@@ -50,28 +50,28 @@ impl Panel {
         Self { params, hasher, members: BTreeMap::new(), followers: BTreeMap::new() }
     }
 
-    fn seat_of(&self, address: SocketAddr) -> u64 {
+    fn key_of(&self, address: SocketAddr) -> u64 {
         let mut hasher = self.hasher;
         Principal::of(address).hash(&mut hasher);
         hasher.finish()
     }
 
-    /// Gives `address` its prefix's seat, if that is free and the panel has room or a worse one.
-    fn offer_seat(&mut self, now: Instant, seat: u64, address: SocketAddr) {
-        if self.members.contains_key(&seat) {
+    /// Makes `address` a member, if its prefix has none and the panel has room or a higher key.
+    fn consider(&mut self, now: Instant, key: u64, address: SocketAddr) {
+        if self.members.contains_key(&key) {
             return;
         }
         let mut followers = Vec::new();
         if self.members.len() >= self.params.panel_size {
-            let Some(worst) = self.members.last_entry().filter(|it| *it.key() > seat) else {
+            let Some(worst) = self.members.last_entry().filter(|it| *it.key() > key) else {
                 return;
             };
             followers = worst.remove().followers;
         }
         for follower in &followers {
-            self.followers.entry(*follower).and_modify(|it| it.seat = seat);
+            self.followers.entry(*follower).and_modify(|it| it.key = key);
         }
-        self.members.insert(seat, Member { address, heard: now, followers });
+        self.members.insert(key, Member { address, heard: now, followers });
     }
 
     /// Notes an announcement from a tab that is no newcomer, when there are `tabs` in all. Returns
@@ -87,9 +87,9 @@ impl Panel {
             follower.header = header;
             return false;
         }
-        let own_seat = self.seat_of(address);
-        self.offer_seat(now, own_seat, address);
-        if let Some(member) = self.members.get_mut(&own_seat).filter(|it| it.address == address) {
+        let own_key = self.key_of(address);
+        self.consider(now, own_key, address);
+        if let Some(member) = self.members.get_mut(&own_key).filter(|it| it.address == address) {
             member.heard = now;
             return true;
         }
@@ -97,25 +97,25 @@ impl Panel {
             return true;
         }
         let nth = rng.random_range(0..self.members.len().max(1) as u32) as usize;
-        if let Some((&seat, member)) = self.members.iter_mut().nth(nth)
+        if let Some((&key, member)) = self.members.iter_mut().nth(nth)
             && member.followers.len() < MAX_FOLLOWERS
         {
             member.followers.push(address);
-            self.followers.insert(address, Follower { address, header, seat });
+            self.followers.insert(address, Follower { address, header, key });
         }
         false
     }
 
     /// Those whom `address` stands for.
     pub fn followers(&self, address: SocketAddr) -> impl Iterator<Item = &Follower> {
-        let member = self.members.get(&self.seat_of(address)).filter(|it| it.address == address);
+        let member = self.members.get(&self.key_of(address)).filter(|it| it.address == address);
         member.into_iter().flat_map(|it| &it.followers).filter_map(|it| self.followers.get(it))
     }
 
     /// A tab has been sent away.
     pub fn remove(&mut self, address: SocketAddr) {
-        if let Some(Follower { seat, .. }) = self.followers.remove(&address)
-            && let Some(member) = self.members.get_mut(&seat)
+        if let Some(Follower { key, .. }) = self.followers.remove(&address)
+            && let Some(member) = self.members.get_mut(&key)
         {
             member.followers.retain(|&it| it != address);
         }

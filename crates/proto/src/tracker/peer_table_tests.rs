@@ -105,10 +105,10 @@ fn a_viewer_that_misses_its_advert_is_not_handed_out_and_is_then_forgotten() {
 fn a_place_is_kept_only_for_the_token_that_it_was_given_to() {
     let (mut table, after_shedding) =
         (pool_of(|_| (member(), 0)), RequestHeader { token: 8, ..member() });
-    assert!(table.has_place_for(address(7), &RequestHeader { token: 7, ..member() }));
-    assert!(!table.has_place_for(address(7), &after_shedding));
+    assert!(table.contains(address(7), &RequestHeader { token: 7, ..member() }));
+    assert!(!table.contains(address(7), &after_shedding));
     table.reserve(at(0), address(7), &after_shedding);
-    assert!(table.has_place_for(address(7), &after_shedding));
+    assert!(table.contains(address(7), &after_shedding));
     assert_eq!((table.totals().viewers, table.totals().expected), (99, 1));
 }
 

@@ -1,4 +1,4 @@
-//! The broadcaster's relays. They have a pool of their own, since a draw among all viewers would
+//! The broadcaster's relays. They have a table of their own, since a draw among all viewers would
 //! hardly ever find the few hosts that may hold half of the swarm's upload.
 
 use std::net::SocketAddr;

@@ -105,12 +105,12 @@ impl Survey {
         u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
-    /// Takes a report from a proven address. Returns its place in the sample, if it has one.
+    /// Takes a report from a proven address. Returns its key in the sample, if it has one.
     pub fn note(&mut self, now: Instant, from: SocketAddr, report: ScreenReport) -> Option<u64> {
         let of_address = || self.hash(Message::default().field(&from));
-        let place = IpPrefix::of(from).map_or_else(of_address, |prefix| self.hash(&prefix.0));
-        let hash = (place <= self.threshold).then(of_address)?;
-        let entry = self.entries.entry(place).or_insert(Entry {
+        let key = IpPrefix::of(from).map_or_else(of_address, |prefix| self.hash(&prefix.0));
+        let hash = (key <= self.threshold).then(of_address)?;
+        let entry = self.entries.entry(key).or_insert(Entry {
             hash: !hash,
             report,
             leaves: Instant::LONG_AGO,
@@ -130,7 +130,7 @@ impl Survey {
             (entry.hash, entry.leaves) = (hash, now);
             entry.is_starting = now - time(report.session) >= self.on_air;
         } else if report.session < entry.report.session {
-            return Some(place);
+            return Some(key);
         } else {
             let more = time(report.frozen.wrapping_sub(entry.report.frozen));
             entry.frozen = (entry.frozen + more).min(MAX_FROZEN);
@@ -143,14 +143,14 @@ impl Survey {
         }
         while self.entries.len() > self.params.sample_size {
             self.threshold /= 2;
-            self.entries.retain(|&place, _| place <= self.threshold);
+            self.entries.retain(|&key, _| key <= self.threshold);
         }
-        (place <= self.threshold).then_some(place)
+        (key <= self.threshold).then_some(key)
     }
 
-    /// Learns from our `reply` to the viewer at `place` when it will call again.
-    pub fn on_reply(&mut self, now: Instant, place: u64, reply: &TrackerMessage) {
-        let Some(entry) = self.entries.get_mut(&place) else { return };
+    /// Learns from our `reply` to the viewer at `key` when it will call again.
+    pub fn on_reply(&mut self, now: Instant, key: u64, reply: &TrackerMessage) {
+        let Some(entry) = self.entries.get_mut(&key) else { return };
         let wait = match reply {
             TrackerMessage::PeerResponse(response) => response.retry_after,
             TrackerMessage::EdgeResponse(response) => match response.decision {

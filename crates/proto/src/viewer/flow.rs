@@ -32,12 +32,12 @@ use crate::{
     Fidelity, Generation, GenerationId, Instant, Lanes, Manifest, Net, Rate, StreamKey, TimeDelta,
 };
 
-/// A manifest from before we tuned in, and this much older than the newest, is no news to children.
-const NEWS: TimeDelta = TimeDelta::secs(1);
+/// A manifest from before we joined is not passed on once it is this much older than the newest.
+const FRESH_MANIFEST_AGE: TimeDelta = TimeDelta::secs(1);
 /// After a gap of this share of the greatest delay, a viewer starts again at a new keyframe.
 const LONG_OUTAGE: f64 = 0.7;
 /// The first that a viewer hears of a new epoch may be this many generations into it.
-const NEWS_LAG: u32 = 8;
+const EPOCH_LOOK_BACK: u32 = 8;
 /// A tab with an uplink of this many lanes is never a newcomer.
 const AMPLE_UPLOAD_LANES: u16 = 60;
 /// Sizes buffers until the origin has signed its delay bound. Nothing is played before that.
@@ -133,7 +133,7 @@ impl Flow {
         self.playout.set_max_delay(self.max_delay);
         self.receiver.cache.set_keep(self.max_delay);
         match self.versions.negotiate(time.versions) {
-            Ok(_) => self.playout.on_news(),
+            Ok(_) => self.playout.invalidate(),
             Err(why) => mesh.join.handle(now, JoinEvent::Refused(Refusal::Version(why))),
         }
     }
@@ -225,7 +225,7 @@ impl Flow {
         if !self.receiver.is_following() && mesh.join.is_admitted() && end > 0 {
             self.start_following(now, end, mesh, net);
         }
-        self.playout.on_news();
+        self.playout.invalidate();
     }
 
     /// Takes in a generation that `bytes` fetched over HTTP have completed. `live` is about the
@@ -275,7 +275,7 @@ impl Flow {
             self.receiver.stop_following(&mut self.events);
             self.upload.sender.begin_epoch(now, &manifest, net);
         } else if seq >= self.playout.live_from() && self.receiver.is_following()
-            || cache.newest().is_some_and(|newest| newest.time - manifest.time < NEWS)
+            || cache.newest().is_some_and(|newest| newest.time - manifest.time < FRESH_MANIFEST_AGE)
         {
             self.upload.sender.pass_on(now, &manifest, Lanes::announcing(seq), net);
         }
@@ -283,7 +283,7 @@ impl Flow {
         mesh.on_manifest(now);
 
         if restarted {
-            self.start_following(now, seq.saturating_sub(NEWS_LAG), mesh, net);
+            self.start_following(now, seq.saturating_sub(EPOCH_LOOK_BACK), mesh, net);
         } else if resumed {
             self.stop_following();
             self.start_following(now, seq, mesh, net);
@@ -306,7 +306,7 @@ impl Flow {
             self.events.push_back(Event::Verified { id: manifest.id, len: manifest.len.into() });
             self.playout.on_verified(now, manifest);
             if !self.playout.is_falling_behind() {
-                mesh.on_news(now);
+                mesh.on_timely_generation(now);
             }
             mesh.join.handle(now, JoinEvent::Reached(JoinStep::Receiving));
         } else {
@@ -326,7 +326,7 @@ impl Flow {
         self.upload.among_tabs = mesh.parents.are_among_tabs();
         self.upload.tick(now, self.receiver.cache.bitrate(), mesh.parents.loss(), net);
         self.ask_time(now, mesh, net);
-        self.playout.on_news();
+        self.playout.invalidate();
     }
 
     /// Whether we give way to those who are watching. A tab can take seconds to get from its first

@@ -1,7 +1,7 @@
 //! How a viewer among tabs gets by on a very slim uplink. See `journal/43-neighbours-as-trackers.md`.
 //!
 //! Acknowledgements, reports and handshakes do not shrink with the stream. Once they fill an uplink,
-//! requests are lost, parents seem to fail, and dialling others fills it further.
+//! requests are lost, parents seem to fail, and connecting to others fills it further.
 
 use crate::Rate;
 use crate::mesh_timers::MeshTimers;

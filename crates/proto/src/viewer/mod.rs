@@ -362,9 +362,9 @@ impl Viewer {
     fn tell_state(&mut self) {
         let state = self.state.0;
         // A subscription that has only just begun is connecting, but the user is no worse off for that.
-        let is_news =
+        let has_changed =
             state != self.told && (state != State::Connecting || self.told != State::Live);
-        if is_news {
+        if has_changed {
             self.told = state;
             self.events.push_back(Event::State(state));
         }

@@ -19,7 +19,7 @@ const LIMIT_SHARE: f64 = 0.95;
 /// A tab whose uplink is slower than the stream leaves this share of the stream's rate unused. Once
 /// its own requests and acknowledgements queue behind what it forwards, its supply stalls too.
 const WEAK_TAB_RESERVE: f64 = 0.14;
-/// One IP prefix may have a child for every this many lanes: under half of the places.
+/// One IP prefix may have a child for every this many lanes: under half of all that we take.
 const LANES_PER_PREFIX_CHILD: usize = 4;
 /// Beyond one child for every two lanes, this many may stand by.
 const SPARE_CHILDREN: usize = 6;
@@ -131,7 +131,7 @@ impl Upload {
         self.upload_lanes().unwrap_or(LANES.into())
     }
 
-    pub fn has_place_for_a_child(&self) -> bool {
+    pub fn has_room_for_a_child(&self) -> bool {
         let lanes = self.sender.capacity() as usize;
         lanes > 0 && self.sender.children() < lanes / 2 + SPARE_CHILDREN
     }

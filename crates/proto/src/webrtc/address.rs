@@ -7,10 +7,10 @@ use crate::prefix::IpPrefix;
 /// Inside a block that the IETF has reserved, so no real host has such an address.
 pub(crate) const TAB_PREFIX: u16 = 0x157;
 
-/// Random bytes that a tab shows to trackers. Only their owner can collect its address's mail.
+/// Random bytes that a tab shows to trackers. Only their owner can receive at its address.
 pub type TabSecret = [u8; 16];
 
-/// Whether `address` stands for a tab, which only a data channel or a mailbox reaches.
+/// Whether `address` stands for a tab, which only a data channel or a WebSocket reaches.
 #[inline]
 pub fn is_tab(address: SocketAddr) -> bool {
     matches!(address.ip(), IpAddr::V6(ip) if ip.segments()[0] == TAB_PREFIX)

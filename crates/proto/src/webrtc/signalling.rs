@@ -71,7 +71,7 @@ struct Session {
     heard: Instant,
     next_offer: Instant,
     repeat: TimeDelta,
-    /// The node's latest hello, which goes as soon as the channel opens.
+    /// The node's latest Init, which goes as soon as the channel opens.
     handshake_init: Option<Vec<u8>>,
     /// How long ago it repeated that, if it has, leaving out any time for which it was not running.
     dial_silence: Option<TimeDelta>,
@@ -156,7 +156,7 @@ impl Signalling {
     }
 
     /// The node has sent `datagram` to a peer that it has no open channel to, while handling one
-    /// from `cause`. If it is dialling, a channel is opened.
+    /// from `cause`. If it is an Init, a channel is opened.
     pub fn connect(
         &mut self,
         now: Instant,

@@ -98,7 +98,7 @@ impl TrackerSocket {
         }
     }
 
-    /// The driver now sends the secret, and calls [`Viewer::on_tracker_connected`](crate::Viewer::on_tracker_connected).
+    /// The driver now sends the secret, and calls [`Role::on_tracker_connected`](crate::Role::on_tracker_connected).
     pub fn on_open(&mut self, now: Instant) {
         self.0 = State::Open { unanswered_since: Instant::NEVER, needed_until: now };
     }

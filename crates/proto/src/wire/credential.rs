@@ -53,7 +53,7 @@ pub enum Challenge {
     Tracker(u64),
     /// The parent with this key.
     Parent(PeerKey),
-    /// Anyone, by the relay that has this key. It holds only on a link to that key.
+    /// Anyone, by the relay that has this key. It holds only on a connection to that key.
     Relay(PeerKey),
 }
 

@@ -155,20 +155,20 @@ impl PeerTable {
     }
 
     fn find(&self, address: SocketAddr) -> Option<u32> {
-        let mut likely = self.index.places(self.index.address_hash(address));
+        let mut likely = self.index.ids(self.index.address_hash(address));
         likely.find(|&id| self.entries[id as usize].contact.address == address)
     }
 
-    /// Whether `header` has a place. One that is shed changes its token, and so gives up its place
+    /// Whether the viewer has an entry. One that is shed changes its token, and so gives up its entry
     /// even if another tracker shed it.
-    pub fn has_place_for(&self, address: SocketAddr, header: &RequestHeader) -> bool {
+    pub fn contains(&self, address: SocketAddr, header: &RequestHeader) -> bool {
         self.find(address).is_some_and(|id| self.entries[id as usize].token == header.token)
     }
 
     /// Counts a viewer from the moment that it is admitted.
     pub fn reserve(&mut self, now: Instant, address: SocketAddr, header: &RequestHeader) {
         let paths = Paths::new(address, header);
-        if !self.has_place_for(address, header) || self.reach_of(address) != Some(paths.reach) {
+        if !self.contains(address, header) || self.reach_of(address) != Some(paths.reach) {
             self.remove(address);
             self.insert(Entry {
                 contact: PeerAddress { address, key: PeerKey([0; 32]) },
@@ -293,21 +293,21 @@ impl PeerTable {
     /// Brings the bucket up to date with an entry that has changed.
     fn refresh_candidate(&mut self, id: u32) {
         let entry = &self.entries[id as usize];
-        if let Some(place) = entry.bucket_index {
-            self.buckets.get_mut(entry.bucket)[place as usize] = entry.candidate(id);
+        if let Some(index) = entry.bucket_index {
+            self.buckets.get_mut(entry.bucket)[index as usize] = entry.candidate(id);
         }
     }
 
     fn remove_from_bucket(&mut self, id: u32) {
         let entry = &mut self.entries[id as usize];
-        let Some(place) = entry.bucket_index.take() else { return };
+        let Some(index) = entry.bucket_index.take() else { return };
         self.offer_limit
             .iter_mut()
             .for_each(|it| it.give_back(entry.contact.address, entry.capacity));
         let bucket = self.buckets.get_mut(entry.bucket);
-        bucket.swap_remove(place as usize);
-        if let Some(moved) = bucket.get(place as usize) {
-            self.entries[moved.id as usize].bucket_index = Some(place);
+        bucket.swap_remove(index as usize);
+        if let Some(moved) = bucket.get(index as usize) {
+            self.entries[moved.id as usize].bucket_index = Some(index);
         }
     }
 

@@ -14,7 +14,7 @@ use crate::tracker::reachability::{Caller, Route};
 use crate::webrtc::is_tab;
 
 /// A table of at most this many is looked through for a tab, and not drawn from.
-const SMALL_POOL: usize = 32;
+const SMALL_TABLE: usize = 32;
 
 impl PeerTable {
     /// Up to `count` parents for a caller, each one's room debited if the caller is to `lease`.
@@ -28,7 +28,7 @@ impl PeerTable {
     ) -> Vec<(Entry, Route)> {
         if count == 0 {
             return Vec::new();
-        } else if is_tab(caller.address) && self.entries.len() <= SMALL_POOL {
+        } else if is_tab(caller.address) && self.entries.len() <= SMALL_TABLE {
             return self.take_best(now, caller, count, lease, rng);
         }
         let mut drawn: Vec<(Entry, Route)> = Vec::with_capacity(count);
@@ -41,7 +41,7 @@ impl PeerTable {
                     attempt..attempt + count - drawn.len(),
                     rng,
                 );
-                self.fetch_favourites(&samples);
+                self.prefetch(&samples);
             }
             let fresh = |entry: &Entry| {
                 let prefix = IpPrefix::of(entry.contact.address);
@@ -120,9 +120,9 @@ impl PeerTable {
     }
 
     /// Brings the likely winners into the cache together, which is quicker than one by one.
-    fn fetch_favourites(&self, samples: &VecDeque<Choices>) {
-        let favourites: Vec<_> =
+    fn prefetch(&self, samples: &VecDeque<Choices>) {
+        let likeliest: Vec<_> =
             samples.iter().filter_map(|choices| choices.best_first().next()).collect();
-        favourites.iter().for_each(|candidate| _ = black_box(self.entries[candidate.id as usize]));
+        likeliest.iter().for_each(|candidate| _ = black_box(self.entries[candidate.id as usize]));
     }
 }

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::{Instant, TimeDelta};
 
-/// A place is kept for this long without a connection. A data channel can take seconds to open.
+/// A slot is kept for this long without a connection. A data channel can take seconds to open.
 const GRACE: TimeDelta = TimeDelta::secs(5);
 
-/// Each holder, and when its place lapses.
+/// Each holder, and when its slot lapses.
 #[derive(Default)]
 pub(super) struct DedicatedSlots(Vec<(SocketAddr, Instant)>);
 
@@ -17,7 +17,7 @@ impl DedicatedSlots {
         self.0.iter().any(|&(holder, _)| holder == viewer)
     }
 
-    /// Gives `viewer` a place, unless its prefix has had its share.
+    /// Gives `viewer` a slot, unless its prefix has had its share.
     pub fn take(&mut self, now: Instant, viewer: SocketAddr) -> bool {
         let alike = self.0.iter().filter(|(holder, _)| IpPrefix::is_shared(viewer, &[*holder]));
         let is_fair = alike.count() < LEAST_SHARE;

@@ -71,7 +71,7 @@ impl Reachability {
     pub fn has_path(&mut self, request: &Request, table: &PeerTable, origin: &OriginSlots) -> bool {
         let Request { now, from, ref header, .. } = *request;
         let (reach, others) = (request.reach(), table.supply_without(from));
-        let has_place = table.has_place_for(from, header) && table.reach_of(from) == Some(reach);
+        let has_place = table.contains(from, header) && table.reach_of(from) == Some(reach);
         let is_current = has_place || (header.admitted && !header.provisional);
         let mut supply = others.with_upload_of(&self.relays);
         // Its own upload relieves its parents only if it has some.

@@ -29,7 +29,7 @@ impl Supply {
         self.upload[reach.index()] -= upload;
     }
 
-    /// Adds the classes of `other`, as suppliers only.
+    /// Adds the classes of `other`, as parents only.
     pub fn with_upload_of(mut self, other: &Self) -> Self {
         Reach::all().for_each(|class| self.add(class, 0, other.upload[class.index()]));
         self

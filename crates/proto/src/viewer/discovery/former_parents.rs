@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use crate::webrtc::CHANNEL_IDLE_TIME;
 use crate::{Instant, PeerAddress};
 
-/// This leaves some places for those that a tracker names meanwhile.
+/// This leaves room for those that a tracker names meanwhile.
 const MOST: usize = 16;
 
 /// Each with when it was last heard, latest first.

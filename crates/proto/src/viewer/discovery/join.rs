@@ -56,7 +56,7 @@ pub(crate) enum JoinEvent {
     Lost,
 }
 
-/// What the edge is doing for a viewer, whatever its place in the swarm.
+/// What the edge is doing for a viewer, whether or not it is in the swarm.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum EdgeUse {
     None,

@@ -1,4 +1,4 @@
-//! A viewer's place in the mesh: finding parents, keeping them, and letting them go.
+//! A viewer's part of the mesh: finding parents, keeping them, and letting them go.
 
 mod former_parents;
 pub(super) mod join;
@@ -54,7 +54,7 @@ pub(super) struct Mesh {
     /// When any parent was last heard, if one has been since we last withdrew.
     heard: Option<Instant>,
     /// When a generation was last verified in good time.
-    news: Instant,
+    last_progress: Instant,
     pub pex_cache: PexCache,
     pex: PexClient,
     watchdog: Watchdog,
@@ -77,7 +77,7 @@ impl Mesh {
             reach: trackers.reach(),
             trackers,
             heard: None,
-            news: Instant::NEVER,
+            last_progress: Instant::NEVER,
             pex_cache: PexCache::default(),
             pex: PexClient::new(now),
             watchdog: Watchdog::new(now),
@@ -88,24 +88,30 @@ impl Mesh {
 
     /// A stream exists, so from now on its absence means something.
     pub fn on_manifest(&mut self, now: Instant) {
-        self.news = self.news.min(now);
+        self.last_progress = self.last_progress.min(now);
     }
 
-    /// A generation has been verified in good time. Manifests alone are not news: they can cross a
-    /// bridge that is far too thin for the stream.
-    pub fn on_news(&mut self, now: Instant) {
-        self.news = now;
+    /// A generation has been verified in good time. Manifests do not count, since they get through
+    /// even where far too little of the stream does.
+    pub fn on_timely_generation(&mut self, now: Instant) {
+        self.last_progress = now;
         self.watchdog.on_timely_generation(now);
     }
 
-    /// Viewers that were cut off together fill each other's lanes with nothing, and lack no parent.
+    /// Whether the stream has stopped. Having parents does not rule that out, since they may have
+    /// been cut off along with us.
     fn is_stale(&self, now: Instant) -> bool {
-        now - self.news > STALE
+        now - self.last_progress > STALE
     }
 
     /// If the stream has stopped for us, asks for manifests from parents that are too far ahead of
     /// our `cache` for anything else that they say to be believed.
-    pub fn seek_news(&self, now: Instant, cache: &GenerationCache, net: &mut impl Net) {
+    pub fn request_manifests_if_stale(
+        &self,
+        now: Instant,
+        cache: &GenerationCache,
+        net: &mut impl Net,
+    ) {
         if !self.is_stale(now) {
             return;
         }
@@ -162,15 +168,15 @@ impl Mesh {
     }
 
     /// Punches towards `viewers`, but once into each prefix, so that a list multiplies no flood.
-    pub fn expect(&self, viewers: &[SocketAddr], net: &mut impl Net) {
-        for (place, &viewer) in viewers.iter().enumerate() {
-            if self.may_contact(viewer) && !IpPrefix::is_shared(viewer, &viewers[..place]) {
+    pub fn punch_towards(&self, viewers: &[SocketAddr], net: &mut impl Net) {
+        for (index, &viewer) in viewers.iter().enumerate() {
+            if self.may_contact(viewer) && !IpPrefix::is_shared(viewer, &viewers[..index]) {
                 net.punch(viewer);
             }
         }
     }
 
-    /// Dials at `most` this many of `contacts`.
+    /// Connects to at `most` this many of `contacts`.
     fn connect(&mut self, now: Instant, contacts: &[PeerAddress], most: usize, net: &mut impl Net) {
         if self.parents.in_tab
             || self.trackers.nat_detector.is_tested()
@@ -188,7 +194,7 @@ impl Mesh {
         }
     }
 
-    /// Dials whom a tracker names. A queued viewer needs only someone to probe.
+    /// Connects to whom a tracker names. A queued viewer needs only someone to probe.
     pub fn follow(
         &mut self,
         now: Instant,
@@ -196,7 +202,7 @@ impl Mesh {
         answer: &PeerResponse,
         net: &mut impl Net,
     ) {
-        if self.news == Instant::NEVER || self.is_stale(now) {
+        if self.last_progress == Instant::NEVER || self.is_stale(now) {
             self.trackers.on_origin_state(from, answer.is_passive);
         }
         if let Some(key) = answer.origin.filter(|_| self.trackers.is_any_origin(from)) {
@@ -235,7 +241,7 @@ impl Mesh {
         reflexive_address: SocketAddr,
         net: &mut impl Net,
     ) {
-        // A punch can draw a dial to any address, which would get round the limit for each prefix.
+        // A punch can redirect a handshake to any address, which would get round the limit for each prefix.
         if self.parents.get(slot).is_some_and(|it| {
             IpPrefix::of(net.address(it.conn())) != IpPrefix::of(it.contact().address)
         }) {
@@ -284,7 +290,7 @@ impl Mesh {
         self.join.is_admitted() && !self.trackers.is_provisional() && (is_in_mesh || is_fed())
     }
 
-    /// Acts on news of our reach: handshakes that can no longer succeed make way for others.
+    /// Acts on a change in our reach: handshakes that can no longer succeed make way for others.
     fn follow_reach(&mut self, now: Instant, net: &mut impl Net) {
         let reach = self.trackers.reach();
         let before = std::mem::replace(&mut self.reach, reach);

@@ -1,7 +1,7 @@
 //! The parents that a viewer can name to its children. See `journal/43-neighbours-as-trackers.md`.
 //!
-//! A tracker can reach only the tabs that have a socket to it, and pays dearly for every call that it
-//! puts through. A neighbour can reach it at any time, knows its room as it is now, and is near it.
+//! A tracker can reach only the tabs that have a socket to it, and pays dearly for every offer that it
+//! passes on. A neighbour can reach it at any time, knows its room as it is now, and is near it.
 
 use std::net::SocketAddr;
 
@@ -13,18 +13,18 @@ use crate::webrtc::is_tab;
 use crate::wire::{Nat, PexAnnounce, Reach, Upstream};
 use crate::{ConnectionId, Instant, Net, PeerAddress, TimeDelta};
 
-/// The most contacts in one referral.
+/// The most contacts in one response.
 pub(crate) const MAX_PEX_ENTRIES: u8 = 8;
-const MOST_NOTICES: usize = 48;
-/// After this a notice is likelier to mislead than to help.
-const NOTICE_LIFE: TimeDelta = TimeDelta::secs(3);
-/// A notice counts for no more lanes than this, so that a boaster cannot crowd out the rest.
+const MOST_ANNOUNCEMENTS: usize = 48;
+/// After this an announcement is likelier to mislead than to help.
+const ANNOUNCEMENT_LIFE: TimeDelta = TimeDelta::secs(3);
+/// An announcement counts for no more lanes than this, so that a liar cannot crowd out the rest.
 const MOST_ROOM: f32 = 60.0;
-/// Each time that a notice is handed out, it is taken to lose this many lanes.
+/// Each time that an announcement is handed out, it is taken to lose this many lanes.
 const DEBIT: f32 = 1.5;
 /// A parent tells only its load, and all its children name it, so it counts as an uplink this small.
 const USUAL_UPLINK: f32 = 20.0;
-/// A parent that has leased this percentage is not named, so that a shortage causes no futile calls.
+/// A parent that has leased this percentage is not named, so that a shortage causes no futile connections.
 const FULL_LOAD: u8 = 80;
 /// Neighbours nearer than this are all alike.
 const NEAR: TimeDelta = TimeDelta::millis(70);
@@ -48,29 +48,35 @@ impl PexEntry {
     }
 }
 
-/// The notices that children have sent, oldest first, each with when it lapses.
+/// The announcements that children have sent, oldest first, each with when it lapses.
 #[derive(Default)]
 pub(crate) struct PexCache(Vec<(Instant, PexEntry)>);
 
 impl PexCache {
-    pub fn pin(&mut self, now: Instant, conn: ConnectionId, notice: PexAnnounce, net: &impl Net) {
+    pub fn insert(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        announcement: PexAnnounce,
+        net: &impl Net,
+    ) {
         self.0.retain(|&(lapses, it)| now < lapses && it.conn != conn);
-        if self.0.len() == MOST_NOTICES {
+        if self.0.len() == MOST_ANNOUNCEMENTS {
             self.0.remove(0);
         }
         let entry = PexEntry {
             conn,
-            contact: PeerAddress { address: net.address(conn), key: notice.key },
-            reach: notice.reach,
-            room: f32::from(notice.room).min(MOST_ROOM),
-            rtt: TimeDelta::millis(4) * i64::from(notice.distance),
+            contact: PeerAddress { address: net.address(conn), key: announcement.key },
+            reach: announcement.reach,
+            room: f32::from(announcement.room).min(MOST_ROOM),
+            rtt: TimeDelta::millis(4) * i64::from(announcement.distance),
             is_child: true,
         };
-        self.0.push((now + NOTICE_LIFE, entry));
+        self.0.push((now + ANNOUNCEMENT_LIFE, entry));
     }
 
     /// Up to `count` of our parents and children that have room for a `child` of class `reach`, drawn
-    /// by their appeal. Those that must punch are told to expect it.
+    /// by their scores. Those that must punch are told to expect it.
     pub fn refer(
         &mut self,
         now: Instant,
@@ -108,9 +114,9 @@ impl PexCache {
         let needs_punch = |it: &PexEntry| {
             !by_channel(it) && (it.reach.nat != Nat::Open || it.contact.address.is_ipv6())
         };
-        let pinned =
+        let announced =
             self.0.iter().filter(|(lapses, it)| now < *lapses && it.room > 0.0 && !needs_punch(it));
-        let mut candidates: Vec<(f32, PexEntry)> = (ours.chain(pinned.map(|&(_, it)| it)))
+        let mut candidates: Vec<(f32, PexEntry)> = (ours.chain(announced.map(|&(_, it)| it)))
             .filter(|it| it.contact.address != address && connects(it))
             .map(|it| (-(1.0 - rng.random::<f32>()).ln() / it.score(), it))
             .collect();

@@ -1,4 +1,4 @@
-//! Asking parents to name others, and leaving notices of our own room with them.
+//! Asking parents to name others, and announcing our own room to them.
 
 use rand::Rng;
 
@@ -10,32 +10,32 @@ use crate::wire::{PexAnnounce, Reach, Upstream};
 use crate::{ConnectionId, Instant, Net, TimeDelta};
 
 /// No one parent names more than this, lest it surround us with its friends...
-const MANY: usize = 6;
+const MAX_PER_PARENT: usize = 6;
 /// ...or is asked again this soon.
 const PARENT_PAUSE: TimeDelta = TimeDelta::secs(2);
 /// Some of those named will be ours already, so this many more are asked for.
 const EXTRA: u8 = 2;
 /// A request is counted on for this long.
 const REPLY_TIME: TimeDelta = TimeDelta::millis(300);
-/// Notices go at this interval when there is much room...
-const ROOMY_NOTICE_PAUSE: TimeDelta = TimeDelta::millis(100);
+/// Announcements go at this interval when there is much room...
+const MIN_ANNOUNCE_INTERVAL: TimeDelta = TimeDelta::millis(100);
 /// ...and at this when there is little.
-const NOTICE_PAUSE: TimeDelta = TimeDelta::secs(1);
-/// Each notice offers this part of our room, since several parents hold one at a time.
-const NOTICE_SHARE: u32 = 4;
+const MAX_ANNOUNCE_INTERVAL: TimeDelta = TimeDelta::secs(1);
+/// Each announcement offers this part of our room, since several parents hold one at a time.
+const ANNOUNCEMENT_SHARE: u32 = 4;
 /// Less room than this is not worth a connection.
 const LEAST_ROOM: u32 = 3;
 
 struct PendingRequest {
     conn: ConnectionId,
     sent: Instant,
-    /// How many of those that it names may still be dialled.
+    /// How many of those that it names we may still connect to.
     wanted: u8,
 }
 
 pub(crate) struct PexClient {
     recent: Vec<PendingRequest>,
-    next_notice: Instant,
+    next_announce: Instant,
 }
 
 /// One of the parents that pass `test`, likelier the nearer.
@@ -51,7 +51,7 @@ fn near_parent<'s>(
 
 impl PexClient {
     pub fn new(now: Instant) -> Self {
-        Self { recent: Vec::new(), next_notice: now }
+        Self { recent: Vec::new(), next_announce: now }
     }
 
     fn send(
@@ -86,19 +86,19 @@ impl PexClient {
         if wanted > 0
             && let Some(parent) = near_parent(parents, rested, rng)
         {
-            self.send(now, parent.conn(), reach, wanted.min(MANY) as u8, net);
+            self.send(now, parent.conn(), reach, wanted.min(MAX_PER_PARENT) as u8, net);
         }
     }
 
-    /// How many of a list from `conn` may be dialled. There is one list for each request, or a
-    /// parent could aim our dials at whom it liked.
+    /// How many of a list from `conn` we may connect to. There is one list for each request, or a
+    /// parent could aim our handshakes at whom it liked.
     pub fn on_answer(&mut self, conn: ConnectionId) -> usize {
         let request = self.recent.iter_mut().find(|it| it.conn == conn);
         request.map_or(0, |it| std::mem::take(&mut it.wanted).into())
     }
 
     /// Tells a parent of our `room`, if it is time to.
-    pub fn give_notice(
+    pub fn announce(
         &mut self,
         now: Instant,
         parents: &Parents,
@@ -107,19 +107,19 @@ impl PexClient {
         net: &mut impl Net,
     ) {
         if room >= LEAST_ROOM
-            && now >= self.next_notice
+            && now >= self.next_announce
             && let Some(parent) = near_parent(parents, |it| it.is_live(now), rng)
         {
-            let pause =
-                (NOTICE_PAUSE * 10 / i64::from(room)).clamp(ROOMY_NOTICE_PAUSE, NOTICE_PAUSE);
-            self.next_notice = now + pause;
-            let notice = PexAnnounce {
+            let pause = (MAX_ANNOUNCE_INTERVAL * 10 / i64::from(room))
+                .clamp(MIN_ANNOUNCE_INTERVAL, MAX_ANNOUNCE_INTERVAL);
+            self.next_announce = now + pause;
+            let announcement = PexAnnounce {
                 key: net.key(),
                 reach,
-                room: room.div_ceil(NOTICE_SHARE).min(255) as u8,
+                room: room.div_ceil(ANNOUNCEMENT_SHARE).min(255) as u8,
                 distance: (parent.min_rtt().as_millis() / 4).min(255) as u8,
             };
-            net.send(parent.conn(), &Upstream::PexAnnounce(notice).write());
+            net.send(parent.conn(), &Upstream::PexAnnounce(announcement).write());
         }
     }
 }

@@ -78,17 +78,17 @@ impl Mesh {
             self.trackers.announce(now, header, room as u16, net);
             if self.leans_on_neighbours(now) {
                 let offer = (self.trackers.reach(), room);
-                self.pex.give_notice(now, &self.parents, offer, rng, net);
+                self.pex.announce(now, &self.parents, offer, rng, net);
             }
         }
     }
 
-    /// Whether trackers are too dear to be asked first.
+    /// Whether to ask neighbours first, to spare the trackers.
     fn leans_on_neighbours(&self, now: Instant) -> bool {
         self.parents.are_among_tabs() || self.trackers.is_tracker_overloaded(now)
     }
 
-    /// Asks parents for the others that we need, if trackers are dear or are no help.
+    /// Asks parents for the others that we need, if trackers are to be spared or are no help.
     pub fn request_peers(&mut self, now: Instant, rng: &mut impl Rng, net: &mut impl Net) {
         if self.join.is_admitted() && (self.leans_on_neighbours(now) || self.trackers.is_stuck()) {
             let need = selection::need(&self.parents, now);

@@ -1,4 +1,4 @@
-//! A viewer's dealings with trackers: asking to be let in, asking for parents, and advertising.
+//! A viewer's dealings with trackers: asking to be let in, asking for parents, and announcing.
 
 use std::net::SocketAddr;
 
@@ -42,7 +42,7 @@ pub(crate) struct TrackerClient {
     uses_standby: Option<bool>,
     /// The passive origin keeps us as a child, in case it must take over.
     pub is_child_of_passive: bool,
-    /// The line that is asked next.
+    /// The session that is asked next.
     current: usize,
     pub nat_detector: NatDetector,
     /// Our NAT as we described it in our last request, and in the last that was granted.
@@ -203,10 +203,10 @@ impl TrackerClient {
         stands
     }
 
-    /// Lets our place lapse at every tracker, and does not ask for one again before `until`.
+    /// Lets our entry lapse at every tracker, and does not ask to be admitted again before `until`.
     pub fn leave(&mut self, until: Instant) {
         (self.next_ask, self.unanswered) = (until, 0);
-        // Answers still on their way, and places still held, belong to the old tokens.
+        // Answers still on their way, and entries still held, belong to the old tokens.
         self.sessions.iter_mut().for_each(|session| session.token = session.token.wrapping_add(1));
     }
 
@@ -251,7 +251,7 @@ impl TrackerClient {
         let fed_by_origin =
             if is_passive { self.is_child_of_passive } else { header.fed_by_origin };
         let screen = self.screen.filter(|_| index == self.sessions.len() - 1);
-        self.sessions[index].sign(RequestHeader { fed_by_origin, screen, ..header })
+        self.sessions[index].fill_in(RequestHeader { fed_by_origin, screen, ..header })
     }
 
     /// Whether `address` is an origin's, active or not.

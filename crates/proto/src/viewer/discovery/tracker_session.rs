@@ -1,4 +1,4 @@
-//! A viewer's line to one tracker: the secrets that they share, and when to announce there.
+//! A viewer's session with one tracker: the secrets that they share, and when to announce there.
 
 use std::net::SocketAddr;
 
@@ -81,7 +81,7 @@ impl TrackerSession {
     }
 
     /// Fills in what is between us and this tracker alone.
-    pub fn sign(&self, header: RequestHeader) -> RequestHeader {
+    pub fn fill_in(&self, header: RequestHeader) -> RequestHeader {
         let ipv6_address = self.ipv6.as_ref().and_then(|route| route.proof);
         RequestHeader { cookie: self.cookie, token: self.token, ipv6_address, ..header }
     }
@@ -105,7 +105,7 @@ impl TrackerSession {
         (self.interval, self.next_announce) = (interval, self.announced + interval);
     }
 
-    /// The tracker counts us without, until we next have a socket to it anyway.
+    /// The tracker will count us without announcements. They resume if a socket to it opens again.
     pub fn stop_announcing(&mut self) {
         (self.next_announce, self.room) = (Instant::NEVER, u16::MAX);
     }

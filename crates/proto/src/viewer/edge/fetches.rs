@@ -26,7 +26,7 @@ struct InFlight {
     part: Part,
     began: Instant,
     /// The most that have shared the path with it, itself included.
-    company: usize,
+    concurrency: usize,
 }
 
 pub(super) struct Fetches {
@@ -107,9 +107,9 @@ impl Fetches {
             return true;
         }
         net.log(Diagnostic::Fetching { seq: part.seqs.start, bytes: part.cost });
-        self.in_flight.push(InFlight { id, part, began: now, company: 0 });
+        self.in_flight.push(InFlight { id, part, began: now, concurrency: 0 });
         let count = self.count();
-        self.in_flight.iter_mut().for_each(|it| it.company = it.company.max(count));
+        self.in_flight.iter_mut().for_each(|it| it.concurrency = it.concurrency.max(count));
         true
     }
 
@@ -132,7 +132,7 @@ impl Fetches {
                 }
                 continue;
             };
-            let InFlight { part, began, company, .. } = self.in_flight.remove(index);
+            let InFlight { part, began, concurrency, .. } = self.in_flight.remove(index);
             let first = GenerationId { epoch: part.epoch, seq: part.seqs.start };
             let verify = |body| part.verify(body, &flow.receiver, &self.stream, self.fidelity);
             let (rate, capacity) = match part.body(&response).and_then(verify) {
@@ -149,7 +149,7 @@ impl Fetches {
                     // What to fetch next depends on where that leaves playout.
                     flow.play(now, mesh);
                     let (took, bitrate) = (now - began, flow.receiver.cache.bitrate());
-                    let rate = Rate::of((bytes * company) as u64, took);
+                    let rate = Rate::of((bytes * concurrency) as u64, took);
                     (rate, self.health.on_success(took, rate, bitrate))
                 }
                 None => {

@@ -18,7 +18,7 @@ const MAX_SCAN: usize = 1_024;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Need {
     Nothing,
-    /// A place in the stream to start at, which a grant would give.
+    /// A point in the stream to start at, which a grant would give.
     Position,
     /// This generation, which is overdue.
     Generation(GenerationId),

@@ -13,7 +13,7 @@ use crate::wire::Upstream;
 use crate::{ConnectionId, Instant, Manifest, Net, Profile, TimeDelta};
 
 /// How many parents are asked for recent manifests before making do with what has come.
-const TUNING_REQUESTS: u8 = 5;
+const MAX_MANIFEST_REQUESTS: u8 = 5;
 /// Manifests are asked for from this long before the viewer asked to watch.
 const LOOK_BACK: TimeDelta = TimeDelta::secs(3);
 /// After an outage, it takes about this long to be heard from again.
@@ -25,11 +25,11 @@ pub(crate) struct PlayoutController {
     pub clock: ClockSync,
     playout: Playout,
     max_delay: TimeDelta,
-    /// The generations from here on were followed from birth, so their ages show our true lag.
+    /// The generations from here on were followed from their first packet, so their ages show our true lag.
     live_from: u32,
-    tuning_requests: u8,
+    manifest_requests: u8,
     /// Something has happened that may change what is to be played.
-    has_news: bool,
+    is_dirty: bool,
 }
 
 impl PlayoutController {
@@ -45,8 +45,8 @@ impl PlayoutController {
             playout,
             max_delay,
             live_from: 0,
-            tuning_requests: 0,
-            has_news: false,
+            manifest_requests: 0,
+            is_dirty: false,
         }
     }
 
@@ -62,12 +62,12 @@ impl PlayoutController {
     pub fn inherit(&mut self, other: &Self, since: Instant) {
         self.clock = other.clock.clone();
         self.set_max_delay(other.max_delay);
-        self.playout.retune(since);
+        self.playout.seek(since);
     }
 
     /// The player is running dry on a full line, so play starts with the first keyframe after `since`.
     pub fn start_no_earlier(&mut self, since: Instant) {
-        self.playout.retune(since);
+        self.playout.seek(since);
         self.playout.skips_past = true;
     }
 
@@ -95,7 +95,7 @@ impl PlayoutController {
 
     /// A generation has come over HTTP.
     pub fn on_fetched(&mut self, manifest: &Manifest) {
-        if manifest.keyframe && self.playout.tuning_since().is_some() {
+        if manifest.keyframe && self.playout.seeking_since().is_some() {
             self.playout.fetched_keyframe = Some(manifest.id);
         }
     }
@@ -107,12 +107,12 @@ impl PlayoutController {
     /// When [`Self::advance`] next has something to do.
     #[inline]
     pub fn poll_timeout(&self) -> Instant {
-        if self.has_news { Instant::LONG_AGO } else { self.playout.next_timer() }
+        if self.is_dirty { Instant::LONG_AGO } else { self.playout.next_timer() }
     }
 
     /// The manifests, the clock or the parents may have changed.
-    pub fn on_news(&mut self) {
-        self.has_news = true;
+    pub fn invalidate(&mut self) {
+        self.is_dirty = true;
     }
 
     /// How old a generation usually is when it has been verified.
@@ -124,7 +124,7 @@ impl PlayoutController {
         self.lag() > self.max_delay / 2
     }
 
-    /// The first generation that came after we tuned in, and is not just being caught up on.
+    /// The first generation that came after we joined, and is not just being caught up on.
     pub fn live_from(&self) -> u32 {
         self.live_from
     }
@@ -140,39 +140,40 @@ impl PlayoutController {
         Some(self.clock.began(cache.epoch(), now)? + self.playout.delay.current())
     }
 
-    /// The window is about to move on to a later epoch.
+    /// The cache is about to move on to a later epoch.
     pub fn end_epoch(&mut self, now: Instant, cache: &GenerationCache) {
         self.playout.end_epoch(now, self.timeline(now, cache));
     }
 
-    /// The viewer has lost every parent, and will have to find its place again.
+    /// The viewer has lost every parent, and will have to choose a start again.
     pub fn stop_following(&mut self) {
-        self.tuning_requests = 0;
+        self.manifest_requests = 0;
     }
 
     /// The viewer follows the stream from `seq` on, for the first time or after an outage.
     pub fn start_following(&mut self, now: Instant, seq: u32) {
         self.live_from = seq;
-        if self.playout.tuning_since().is_none() {
-            self.playout.retune(now - RECONNECT_TIME);
+        if self.playout.seeking_since().is_none() {
+            self.playout.seek(now - RECONNECT_TIME);
         }
     }
 
     /// Whether it needs more manifests to find a keyframe among.
     pub fn wants_manifests(&self, receiver: &Receiver) -> bool {
         !receiver.is_following()
-            || (self.playout.tuning_since().is_some() && self.tuning_requests < TUNING_REQUESTS)
+            || (self.playout.seeking_since().is_some()
+                && self.manifest_requests < MAX_MANIFEST_REQUESTS)
     }
 
     pub fn request_manifests(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
-        let asked = self.playout.tuning_since().unwrap_or(now - RECONNECT_TIME);
+        let asked = self.playout.seeking_since().unwrap_or(now - RECONNECT_TIME);
         let back = (now - asked + LOOK_BACK).min(self.max_delay);
         net.send(conn, &Upstream::ManifestRequest((back.as_millis() / 100).min(255) as u8).write());
-        self.tuning_requests = self.tuning_requests.saturating_add(1);
+        self.manifest_requests = self.manifest_requests.saturating_add(1);
     }
 
     pub fn on_verified(&mut self, now: Instant, manifest: &Manifest) {
-        self.has_news = true;
+        self.is_dirty = true;
         if let Some(began) =
             self.clock.began(manifest.id.epoch, now).filter(|_| manifest.id.seq >= self.live_from)
         {
@@ -187,11 +188,11 @@ impl PlayoutController {
         receiver: &Receiver,
         parents: &Parents,
     ) -> Option<u32> {
-        self.playout.tuning_since().filter(|_| receiver.is_following())?;
+        self.playout.seeking_since().filter(|_| receiver.is_following())?;
         let timeline = self.timeline(now, &receiver.cache)?;
         self.playout.delay.expect(now, parents.usual_lag());
-        let impatient = self.tuning_requests >= TUNING_REQUESTS;
-        self.playout.tune(now, timeline, impatient, |seq| parents.have_plenty(seq))
+        let impatient = self.manifest_requests >= MAX_MANIFEST_REQUESTS;
+        self.playout.choose_start(now, timeline, impatient, |seq| parents.have_plenty(seq))
     }
 
     /// Plays what is due. Returns the oldest generation that is still of use.
@@ -202,7 +203,7 @@ impl PlayoutController {
         parents: &Parents,
         events: &mut VecDeque<Event>,
     ) -> u32 {
-        self.has_news = false;
+        self.is_dirty = false;
         if self.playout.profile.is_browser() && !self.playout.is_playing() {
             self.playout.underfed = parents.granted() < FED_LANES;
         }

@@ -73,7 +73,7 @@ impl JitterBuffer {
         self.current = self.current.min(age);
     }
 
-    /// A generation that we followed from its birth has been verified at this age.
+    /// A generation that we followed from its first packet has been verified at this age.
     pub fn on_verified(&mut self, now: Instant, age: TimeDelta) {
         if now - self.period_began > MEMORY {
             (self.slowest, self.period_began) = ([self.slowest[1], TimeDelta::ZERO], now);

@@ -22,7 +22,7 @@ const DISCONTINUITY: TimeDelta = TimeDelta::millis(1_500);
 /// How far apart one frame's dates can seem in two origins' epochs.
 const ORIGIN_SKEW: TimeDelta = TimeDelta::millis(400);
 
-/// The window, and when its epoch began.
+/// The cache, and when its epoch began.
 #[derive(Clone, Copy)]
 pub(super) struct Timeline<'a> {
     pub cache: &'a GenerationCache,
@@ -44,7 +44,7 @@ impl Timeline<'_> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     /// Looking for the keyframe to start at. The viewer has wanted the stream since `asked`.
-    Tuning {
+    Seeking {
         asked: Instant,
     },
     /// Fetching from the keyframe `head`.
@@ -72,7 +72,7 @@ pub(super) struct Playout {
     /// The last epoch's verified generations that are still to be played, with their times.
     previous_epoch: VecDeque<(Generation, Instant)>,
     pub delay: JitterBuffer,
-    /// Its connections are too narrow to catch up over, and its player keeps time itself.
+    /// A browser's connections are too narrow to catch up over, and its player keeps time itself.
     pub profile: Profile,
     /// Too few of its lanes have parents for it to keep up.
     pub underfed: bool,
@@ -109,7 +109,7 @@ impl Playout {
         let limit = handover_limit(max_delay);
         Self {
             params,
-            phase: Phase::Tuning { asked: now },
+            phase: Phase::Seeking { asked: now },
             expected: None,
             last_ingested: Instant::NEVER,
             frontier: Instant::LONG_AGO,
@@ -139,7 +139,7 @@ impl Playout {
     pub fn head(&self) -> Option<u32> {
         match self.phase {
             Phase::Starting { head, .. } | Phase::Playing { head } => Some(head),
-            Phase::Tuning { .. } | Phase::Ended => None,
+            Phase::Seeking { .. } | Phase::Ended => None,
         }
     }
 
@@ -152,17 +152,17 @@ impl Playout {
     }
 
     /// Since when the viewer has been waiting for a keyframe to start at, if it is.
-    pub fn tuning_since(&self) -> Option<Instant> {
+    pub fn seeking_since(&self) -> Option<Instant> {
         match self.phase {
-            Phase::Tuning { asked } => Some(asked),
+            Phase::Seeking { asked } => Some(asked),
             _ => None,
         }
     }
 
-    /// Looks for a new place to start, since the viewer has been away until `back`.
-    pub fn retune(&mut self, back: Instant) {
+    /// Looks for a new keyframe to start at, since the viewer has been away until `back`.
+    pub fn seek(&mut self, back: Instant) {
         if self.phase != Phase::Ended {
-            self.phase = Phase::Tuning { asked: back };
+            self.phase = Phase::Seeking { asked: back };
         }
     }
 
@@ -179,7 +179,7 @@ impl Playout {
         }
         let queued = self.previous_epoch.iter().map(|(it, ingested)| frontier_after(it, *ingested));
         self.frontier = queued.fold(self.frontier, Instant::max);
-        self.retune(self.tuning_since().unwrap_or(now - self.limit));
+        self.seek(self.seeking_since().unwrap_or(now - self.limit));
     }
 
     /// Plays what is due and skips what is too late.

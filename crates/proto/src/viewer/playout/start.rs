@@ -35,14 +35,14 @@ impl Timeline<'_> {
 impl Playout {
     /// Chooses where to start, if it can yet. Manifests may still be on their way, so unless it is
     /// `impatient` it waits for an unbroken run of them that reaches back far enough.
-    pub fn tune(
+    pub fn choose_start(
         &mut self,
         now: Instant,
         timeline: Timeline,
         impatient: bool,
         plenty: impl Fn(u32) -> bool,
     ) -> Option<u32> {
-        let asked = self.tuning_since()?;
+        let asked = self.seeking_since()?;
         let cache = timeline.cache;
         let age = |manifest: &Manifest| now - timeline.ingested(manifest);
         let fetchable = |manifest: &&Manifest| age(manifest) < self.limit.scaled(FETCHABLE);
@@ -120,7 +120,7 @@ impl Playout {
             !is_held && seqs.into_iter().all(|seq| cache.generation(seq).is_some())
         };
         if age >= self.limit - SKIP_LEAD {
-            self.phase = Phase::Tuning { asked };
+            self.phase = Phase::Seeking { asked };
         } else if ready(needed) && (is_fetched || self.can_keep_up(now, head, timeline)) {
             self.phase = Phase::Playing { head };
             self.delay.shorten_to(age);

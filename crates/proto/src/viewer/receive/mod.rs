@@ -247,7 +247,8 @@ impl Receiver {
             .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
         self.counters.received += size;
-        let within = parents.jitter.grace() + self.params.response_delay + self.params.retry;
+        let within =
+            parents.jitter.reorder_window() + self.params.response_delay + self.params.retry;
         parents.get_mut(slot)?.on_data(now, coded.header.request_id);
         let seq = self.cache.widen(coded.header.seq).filter(|_| same_epoch);
         if let Some(seq) = seq {

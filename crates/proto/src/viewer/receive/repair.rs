@@ -78,7 +78,7 @@ pub(super) struct Repair<'a, R, N> {
 impl<R: Rng, N: Net> Repair<'_, R, N> {
     /// Asks for whatever a generation lacks that is not on its way.
     pub fn run(&mut self, pending: &mut PendingGeneration, manifest: Option<&Manifest>) -> Wait {
-        let reorder_window = pending.in_flight.last_gap + self.parents.jitter.grace();
+        let reorder_window = pending.in_flight.last_gap + self.parents.jitter.reorder_window();
         if self.now < reorder_window {
             return Wait::InFlight(reorder_window);
         }
@@ -249,7 +249,7 @@ impl<R: Rng, N: Net> Repair<'_, R, N> {
 
     /// The longest that a request and its response should spend on the way.
     fn round_trip(&self, parent: &Parent) -> TimeDelta {
-        parent.max_rtt() + self.parents.jitter.grace()
+        parent.max_rtt() + self.parents.jitter.reorder_window()
     }
 
     /// Whom to send a `query` to now, if the last one asked has had its time. `holders` take turns.

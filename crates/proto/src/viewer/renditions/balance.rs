@@ -18,14 +18,14 @@ pub(crate) enum Move {
 }
 
 /// A viewer that is playing `own`, and what it knows.
-pub(crate) struct Outlook<'a> {
+pub(crate) struct Balancer<'a> {
     pub params: &'a RenditionParams,
     pub ladder: &'a Ladder,
     pub own: &'a Rung,
     pub uplink: Rate,
 }
 
-impl Outlook<'_> {
+impl Balancer<'_> {
     /// The chance with which each viewer should make a move of which `count` would fit.
     fn chance(&self, count: f64) -> f64 {
         (self.params.gain * count / self.own.demand.max(1.0)).clamp(0.0, 1.0)

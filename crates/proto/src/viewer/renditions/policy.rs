@@ -3,7 +3,7 @@
 
 use rand::Rng;
 
-use super::balance::{Move, Outlook};
+use super::balance::{Balancer, Move};
 use super::ladder::{Ladder, Rung};
 use crate::params::RenditionParams;
 use crate::viewer::event::{Refusal, State};
@@ -160,15 +160,15 @@ impl Policy {
 
         self.uplink.take_if(|&mut (_, since)| now - since > params.max_hold_time);
 
-        let outlook = Outlook { params, ladder: &self.ladder, own: &own, uplink: seen.uplink };
+        let balancer = Balancer { params, ladder: &self.ladder, own: &own, uplink: seen.uplink };
         let is_free = self.pinned.is_none();
         let mut moves = Vec::new();
         if let Some(helped) = seen.helping.and_then(|id| self.ladder.get(id)) {
-            moves.extend(outlook.stop_helping(helped));
+            moves.extend(balancer.stop_helping(helped));
         } else {
-            moves.extend(outlook.step_down().filter(|_| is_free));
-            moves.extend(outlook.start_helping().filter(|_| self.downlink.is_none()));
-            moves.extend(outlook.steps_up(self.ceiling()).filter(|_| is_free && !is_held));
+            moves.extend(balancer.step_down().filter(|_| is_free));
+            moves.extend(balancer.start_helping().filter(|_| self.downlink.is_none()));
+            moves.extend(balancer.steps_up(self.ceiling()).filter(|_| is_free && !is_held));
         }
         let (chosen, _) = moves.into_iter().find(|&(_, chance)| rng.random_bool(chance))?;
         Some(Decision::Make(chosen))

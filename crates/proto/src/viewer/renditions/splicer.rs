@@ -12,7 +12,7 @@ use crate::{Epoch, GenerationId, Instant, Manifest, TimeDelta};
 /// The dates of one keyframe in two renditions differ by less than this.
 pub(crate) const SKEW: TimeDelta = TimeDelta::millis(150);
 
-/// A place in the broadcast that is the same in every rendition.
+/// A point in the broadcast that is the same in every rendition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Position(Epoch, TimeDelta);
 

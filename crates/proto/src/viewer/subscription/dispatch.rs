@@ -19,9 +19,7 @@ impl Role for Subscription {
     }
 
     fn should_accept(&self, _: SocketAddr) -> bool {
-        self.mesh.join.is_admitted()
-            && !self.is_on_trial
-            && self.flow.upload.has_place_for_a_child()
+        self.mesh.join.is_admitted() && !self.is_on_trial && self.flow.upload.has_room_for_a_child()
     }
 
     fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
@@ -136,7 +134,7 @@ impl Role for Subscription {
             Some(TrackerMessage::PunchRequest { token, viewers })
                 if trackers.sender(token).is_some() =>
             {
-                self.mesh.expect(&viewers, net)
+                self.mesh.punch_towards(&viewers, net)
             }
             _ => {}
         }
@@ -235,7 +233,9 @@ impl Subscription {
             Upstream::Report(ref report) => {
                 self.flow.upload.on_feedback(now, conn, report.feedback)
             }
-            Upstream::PexAnnounce(notice) => self.mesh.pex_cache.pin(now, conn, notice, net),
+            Upstream::PexAnnounce(announcement) => {
+                self.mesh.pex_cache.insert(now, conn, announcement, net)
+            }
             Upstream::PexRequest(reach, count) if sender.charge_request(conn) => {
                 let Mesh { pex_cache, parents, .. } = &mut self.mesh;
                 let contacts =

@@ -343,7 +343,7 @@ impl Subscription {
         self.check_downlink(now, net);
         self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth();
         self.mesh.tick(now, self.flow.receiver.cache.bitrate(), net);
-        self.mesh.seek_news(now, &self.flow.receiver.cache, net);
+        self.mesh.request_manifests_if_stale(now, &self.flow.receiver.cache, net);
         if (self.flow.playout.wants_manifests(&self.flow.receiver)
             || self.flow.upload.wants_to_probe(now))
             && let Some(conn) = self.mesh.any_parent(now, &mut self.flow.rng)

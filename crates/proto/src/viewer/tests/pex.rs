@@ -8,9 +8,9 @@ use crate::{ConnectionId, PeerKey};
 fn pex_cache(children: &[(u8, u8)]) -> PexCache {
     let mut pex_cache = PexCache::default();
     for (place, &(room, distance)) in (0..).zip(children) {
-        let notice =
+        let announcement =
             PexAnnounce { key: PeerKey([place; 32]), reach: Reach::default(), room, distance };
-        pex_cache.pin(at(0), ConnectionId(place.into()), notice, &Notepad::default());
+        pex_cache.insert(at(0), ConnectionId(place.into()), announcement, &Notepad::default());
     }
     pex_cache
 }
@@ -36,7 +36,7 @@ fn a_child_is_named_to_others_until_its_room_is_spoken_for() {
 }
 
 #[test]
-fn an_old_notice_is_not_passed_on() {
+fn an_old_announcement_is_not_passed_on() {
     assert_eq!(named(&mut pex_cache(&[(60, 20)]), 5_000, 1, 1), [0; 0]);
 }
 

@@ -82,7 +82,7 @@ impl Cinema {
             Timeline { cache: &self.cache, began: self.began, uncertainty: TimeDelta::millis(340) },
             VecDeque::new(),
         );
-        self.playout.tune(self.now, timeline, false, |_| true);
+        self.playout.choose_start(self.now, timeline, false, |_| true);
         self.playout.advance(
             self.now,
             Some(timeline),
@@ -254,7 +254,7 @@ fn after_a_short_outage_play_resumes_where_it_stopped() {
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(30);
     cinema.now += TimeDelta::secs(2);
-    cinema.playout.retune(cinema.now);
+    cinema.playout.seek(cinema.now);
     cinema.run_well(5);
     assert_eq!(cinema.skips(), []);
 }
@@ -264,7 +264,7 @@ fn after_a_long_outage_it_resumes_at_a_keyframe_and_reports_the_gap_once() {
     let mut cinema = Cinema::asked_at(0);
     cinema.run_well(10);
     cinema.now += TimeDelta::secs(30);
-    cinema.playout.retune(cinema.now);
+    cinema.playout.seek(cinema.now);
     cinema.run_well(8);
     let [(gap, SkipReason::Outage)] = &cinema.skips()[..] else { panic!("{:?}", cinema.skips()) };
     assert!(gap.end.is_multiple_of(KEYFRAME_EVERY));

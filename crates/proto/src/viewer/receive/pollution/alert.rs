@@ -1,11 +1,11 @@
 //! Falling back to verified data only, while pollution is about.
 //!
-//! A mesh in which only half do so serves both halves badly, so the alarm spreads from parent to child.
+//! A mesh in which only half do so serves both halves badly, so the alert spreads from parent to child.
 //! It loses a step at every hop, and so dies out unless fresh proof keeps it up.
 
 use crate::token_bucket::TokenBucket;
 use crate::tuning::{
-    ALERT_STEP, LONE_ALARM, REQUEST_DEFERRAL, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST,
+    ALERT_STEP, LONE_ALERT, REQUEST_DEFERRAL, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST,
     UPLOAD_STEPS,
 };
 use crate::viewer::parents::Parents;
@@ -15,7 +15,7 @@ use crate::{Instant, TimeDelta};
 
 pub(crate) struct PollutionAlert {
     until: Instant,
-    /// Until then our own alarm is fresh, and parents' alarms confirm it.
+    /// Until then our own alert is fresh, and parents' alerts confirm it.
     recent_corruption_until: Instant,
     /// How many more generations' worth of packets we can afford to lose to pollution.
     tolerance: TokenBucket,
@@ -40,7 +40,7 @@ impl PollutionAlert {
         now < self.until
     }
 
-    /// The alarm, as children are told it.
+    /// The alert, as children are told it.
     pub fn level(&self, now: Instant) -> u8 {
         let steps = (self.until - now).as_micros() / ALERT_STEP.as_micros() + 1;
         if self.verifies_first(now) { steps.clamp(1, Status::MAX_ALERT.into()) as u8 } else { 0 }
@@ -91,13 +91,13 @@ impl PollutionAlert {
         self.tolerance.fill(now, TOLERATED_POLLUTION, TOLERATED_POLLUTION_BURST);
         self.tolerance.take(lost);
         if self.tolerance.level() < 0.0 {
-            self.raise(now, LONE_ALARM);
+            self.raise(now, LONE_ALERT);
             self.recent_corruption_until = now + ALERT_STEP * 2;
         }
     }
 
-    /// Takes up the parents' alarm: from any two of them to keep ours up, from a third to raise it.
-    /// The loudest is left out, unless it is the only one, or a lone liar could keep it up for ever.
+    /// Takes up the parents' alert: from any two of them to keep ours up, from a third to raise it.
+    /// The highest is left out, unless it is the only one, or a lone liar could keep it up for ever.
     pub fn follow(&mut self, now: Instant, levels: impl Iterator<Item = u8> + Clone) {
         let alarmed = levels.clone().filter(|&level| level > 0).count();
         let is_widespread = 3 * alarmed > levels.clone().count();
@@ -107,10 +107,10 @@ impl PollutionAlert {
         }
         if self.verifies_first(now) || is_widespread {
             let is_alone = levels.clone().count() == 1;
-            let (loudest, next) = levels.fold((0, 0), |(loudest, next), level| {
-                (level.max(loudest), level.min(loudest).max(next))
+            let (highest, next) = levels.fold((0, 0), |(highest, next), level| {
+                (level.max(highest), level.min(highest).max(next))
             });
-            self.raise(now, if is_alone { loudest } else { next }.saturating_sub(2));
+            self.raise(now, if is_alone { highest } else { next }.saturating_sub(2));
         }
     }
 }
