@@ -2,9 +2,10 @@
 //!
 //! A message is its kind, a fixed part and an extension area. Its declaration here is also its
 //! parser and its writer. To add a field, add a line such as `pub rank: u8 = 3,` to the struct,
-//! with a tag that the message does not use yet: older peers skip it, and it takes no bytes while
-//! it has its default value. To add a message, add a variant with an unused kind, and a strategy
-//! for it in `tests.rs`. Then `make spec` updates the specification and its test vectors.
+//! with a tag that the message does not use yet, or it will not compile. Older peers skip it, and it
+//! takes no bytes while it has its default value. To add a message, add a variant with an unused
+//! kind. Have `tests.rs` draw values for either. Then `make spec` updates the specification and its
+//! test vectors.
 
 mod credential;
 mod downstream;

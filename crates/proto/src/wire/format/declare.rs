@@ -10,7 +10,7 @@
 /// ```
 ///
 /// A message has one extension area, which all the structs in it share, so their tags must differ.
-/// The items of a list or an option cannot have extension fields.
+/// The items of a list or an option cannot have extension fields. The compiler checks both.
 macro_rules! wire_struct {
     (
         $(#[$attribute:meta])*
@@ -26,9 +26,14 @@ macro_rules! wire_struct {
         )*}
 
         const _: () = {
-            use $crate::wire::format::{Field, Message, Reader, wire_field};
+            use $crate::wire::format::{Field, Message, Reader, Tags, wire_field};
+
+            const _: Tags = $name::TAGS;
 
             impl<'a> Field<'a> for $name {
+                const TAGS: Tags =
+                    Tags::NONE$(.and(wire_field!(tags $type $(as $encoding)? $(= $tag)?)))*;
+
                 #[inline(always)]
                 fn read(from: &mut Reader<'a>) -> Option<Self> {
                     Some(Self {$(
@@ -93,7 +98,14 @@ macro_rules! wire_enum {
 
         #[allow(unused_variables, clippy::extra_unused_lifetimes)]
         const _: () = {
-            use $crate::wire::format::{Message, Reader, wire_field};
+            use $crate::wire::format::{Message, Reader, Tags, wire_field};
+
+            const fn check_tags<'a>() {$(
+                _ = Tags::NONE
+                    $($(.and(wire_field!(tags $item_type $(as $item_encoding)? $(= $item_tag)?)))*)?
+                    $($(.and(wire_field!(tags $type $(as $encoding)? $(= $tag)?)))*)?;
+            )*}
+            check_tags();
 
             impl<'a> $name $(<$lifetime>)? {
                 #[inline]
@@ -175,8 +187,18 @@ macro_rules! wire_enum {
     };
 }
 
-/// The four operations on one field, in each of its three forms.
+/// The five operations on one field, in each of its three forms.
 macro_rules! wire_field {
+    (tags $type:ty) => {
+        <$type as $crate::wire::format::Field>::TAGS
+    };
+    (tags $type:ty as $encoding:ty) => {
+        <$encoding as $crate::wire::format::Encoding<$type>>::TAGS
+    };
+    (tags $type:ty = $tag:literal) => {
+        <$type as $crate::wire::format::Field>::TAGS.forbid().and(Tags::of($tag))
+    };
+
     (read $from:ident, $type:ty) => {
         <$type as $crate::wire::format::Field>::read($from)?
     };

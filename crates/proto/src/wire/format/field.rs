@@ -2,11 +2,14 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use super::{Message, Reader};
+use super::{Message, Reader, Tags};
 use crate::{Lanes, PeerKey, Rate, Signature, StreamKey, TimeDelta};
 
 /// A value with a place on the wire. Structs get it from [`wire_struct`](super::wire_struct).
 pub(crate) trait Field<'a>: Sized {
+    /// The tags of its extension fields.
+    const TAGS: Tags = Tags::NONE;
+
     /// Reads it from the fixed part of a message.
     fn read(from: &mut Reader<'a>) -> Option<Self>;
 
@@ -38,6 +41,8 @@ pub(crate) trait Field<'a>: Sized {
 
 /// Another way to encode a `T`, chosen by `as` in a declaration.
 pub(crate) trait Encoding<'a, T> {
+    const TAGS: Tags = Tags::NONE;
+
     fn read(from: &mut Reader<'a>) -> Option<T>;
     fn write(value: &T, to: &mut Message);
 }
@@ -127,6 +132,8 @@ impl Field<'_> for SocketAddr {
 }
 
 impl<'a, T: Field<'a>> Field<'a> for Box<T> {
+    const TAGS: Tags = T::TAGS;
+
     fn read(from: &mut Reader<'a>) -> Option<Self> {
         T::read(from).map(Self::new)
     }
@@ -146,6 +153,8 @@ impl<'a, T: Field<'a>> Field<'a> for Box<T> {
 
 /// One bit for whether the value follows.
 impl<'a, T: Field<'a>> Field<'a> for Option<T> {
+    const TAGS: Tags = T::TAGS.forbid();
+
     fn read(from: &mut Reader<'a>) -> Option<Self> {
         if bool::read(from)? { Self::read_value(from) } else { Some(None) }
     }
@@ -166,6 +175,8 @@ impl<'a, T: Field<'a>> Field<'a> for Option<T> {
 
 /// A count in one byte, then the items. Each item starts on a byte boundary.
 impl<'a, T: Field<'a>> Field<'a> for Vec<T> {
+    const TAGS: Tags = T::TAGS.forbid();
+
     fn read(from: &mut Reader<'a>) -> Option<Self> {
         <AtMost<255>>::read(from)
     }
@@ -187,6 +198,8 @@ impl<'a, T: Field<'a>> Field<'a> for Vec<T> {
 pub(crate) struct Aligned;
 
 impl<'a, T: Field<'a>> Encoding<'a, T> for Aligned {
+    const TAGS: Tags = T::TAGS.forbid();
+
     fn read(from: &mut Reader<'a>) -> Option<T> {
         T::read(from.align())
     }
@@ -200,6 +213,8 @@ impl<'a, T: Field<'a>> Encoding<'a, T> for Aligned {
 pub(crate) struct AtMost<const N: u8>;
 
 impl<'a, T: Field<'a>, const N: u8> Encoding<'a, Vec<T>> for AtMost<N> {
+    const TAGS: Tags = T::TAGS.forbid();
+
     fn read(from: &mut Reader<'a>) -> Option<Vec<T>> {
         let count = from.u8().filter(|&count| count <= N)?;
         let items = (0..count).map(|_| Aligned::read(from)).collect();

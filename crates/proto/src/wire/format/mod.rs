@@ -5,6 +5,7 @@ mod bytes;
 mod declare;
 mod extension;
 mod field;
+mod tags;
 
 pub use bytes::Message;
 pub(crate) use bytes::Reader;
@@ -12,3 +13,4 @@ pub(crate) use declare::{wire_enum, wire_field, wire_struct};
 pub(crate) use extension::{PADDING, read_extensions};
 pub use extension::{SignedExtensions, Skipped};
 pub(crate) use field::{Aligned, AtMost, Bits, Encoding, Field, Micros, Millis, signed_bytes};
+pub(crate) use tags::Tags;
