@@ -68,6 +68,16 @@ impl TimeDelta {
         self.0 as f64 * 1e-6
     }
 
+    /// The length in the 4 ms units of round trips and queues on the wire, at most 255.
+    pub(crate) fn as_4ms(self) -> u8 {
+        (self.as_millis() / 4).min(255) as u8
+    }
+
+    /// This many of those units.
+    pub(crate) fn from_4ms(units: u8) -> Self {
+        Self::millis(4 * i64::from(units))
+    }
+
     /// This span times `factor`.
     pub fn scaled(self, factor: f64) -> Self {
         Self((self.0 as f64 * factor) as i64)

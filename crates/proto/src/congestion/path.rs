@@ -20,7 +20,7 @@ impl Packet {
     fn reported(now: Instant, feedback: Feedback) -> Self {
         Self {
             sent: now - Timestamp::at(now).since(feedback.stamp),
-            queue: TimeDelta::millis(4) * i64::from(feedback.queuing_delay),
+            queue: TimeDelta::from_4ms(feedback.queuing_delay),
         }
     }
 }

@@ -115,7 +115,7 @@ impl ReceiveStats {
         let lost = expected.saturating_sub(received).saturating_sub(self.surplus);
         // More than were expected means that some were overtaken, and were called lost last time.
         self.surplus = self.surplus.saturating_add(received).saturating_sub(expected).min(8);
-        let queuing_delay = (self.queue(jitter).as_millis() / 4).min(255) as u8;
+        let queuing_delay = self.queue(jitter).as_4ms();
         Feedback { stamp: self.latest, queuing_delay, received, lost }
     }
 }

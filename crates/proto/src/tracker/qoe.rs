@@ -44,8 +44,7 @@ impl SwarmStats {
     /// The figures of two renditions' swarms together. Relays carry both. Percentiles do not add,
     /// so the median is the larger swarm's, and the tail the worse.
     pub(crate) fn merge(self, other: Self) -> Self {
-        let (watching, sum) =
-            (self.watching + other.watching, |a: Rate, b: Rate| [a, b].into_iter().sum());
+        let watching = self.watching + other.watching;
         let weight = other.watching as f64 / watching.max(1) as f64;
         let mean = self.on_time.zip(other.on_time).map(|(a, b)| a + (b - a) * weight);
         Self {
@@ -54,14 +53,11 @@ impl SwarmStats {
             on_time: mean.or(self.on_time).or(other.on_time),
             delay_p50: if weight > 0.5 { other.delay_p50 } else { self.delay_p50 },
             delay_p99: self.delay_p99.max(other.delay_p99),
-            supply: sum(self.supply, other.supply),
-            demand: sum(self.demand, other.demand),
-            demand_each: sum(
-                self.demand_each.scaled(1.0 - weight),
-                other.demand_each.scaled(weight),
-            ),
+            supply: self.supply + other.supply,
+            demand: self.demand + other.demand,
+            demand_each: self.demand_each.scaled(1.0 - weight) + other.demand_each.scaled(weight),
             relays: self.relays.max(other.relays),
-            relay_supply: sum(self.relay_supply, other.relay_supply),
+            relay_supply: self.relay_supply + other.relay_supply,
         }
     }
 }

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use crate::params::SurveyParams;
 use crate::prefix::IpPrefix;
-use crate::wire::{EdgeDecision, Message, ScreenReport, TrackerMessage, Viewing};
+use crate::wire::{Message, ScreenReport, TrackerMessage, Viewing};
 use crate::{Instant, TimeDelta};
 
 /// A viewer has left once it has been silent for this long, beyond three times any wait it was given.
@@ -151,17 +151,12 @@ impl Survey {
     /// Learns from our `reply` to the viewer at `key` when it will call again.
     pub fn on_reply(&mut self, now: Instant, key: u64, reply: &TrackerMessage) {
         let Some(entry) = self.entries.get_mut(&key) else { return };
-        let wait = match reply {
-            TrackerMessage::PeerResponse(response) => response.retry_after,
-            TrackerMessage::EdgeResponse(response) => match response.decision {
-                EdgeDecision::Granted(grant) => grant.terms.duration,
-                _ => response.retry_after,
-            },
+        if let Some(wait) = reply.next_request_after() {
+            entry.leaves = entry.leaves.max(now + wait * 3 + ABSENCE);
+        } else if matches!(reply, TrackerMessage::Denied(..)) {
             // It will not stay to report that.
-            TrackerMessage::Denied(..) => return entry.report.viewing = Viewing::Ticket,
-            _ => return,
-        };
-        entry.leaves = entry.leaves.max(now + wait * 3 + ABSENCE);
+            entry.report.viewing = Viewing::Ticket;
+        }
     }
 
     /// Frozen time is counted no faster than time passes, so saving it up gives a prefix no more weight.

@@ -5,7 +5,7 @@
 
 use super::is_signal;
 use crate::connection::unconnected_payload;
-use crate::wire::{EdgeDecision, TrackerMessage};
+use crate::wire::TrackerMessage;
 use crate::{Instant, TimeDelta};
 
 /// A tracker closes a WebSocket on which it has heard nothing for this long.
@@ -39,7 +39,7 @@ pub fn with_distance(datagram: Vec<u8>, rtt: TimeDelta) -> Vec<u8> {
     else {
         return datagram;
     };
-    header.distance = (rtt.as_millis() / 4).clamp(1, 255) as u8;
+    header.distance = rtt.as_4ms().max(1);
     [&datagram[..1], &message.write()].concat()
 }
 
@@ -106,14 +106,8 @@ impl TrackerSocket {
     /// A datagram has come from the tracker.
     pub fn on_message(&mut self, now: Instant, datagram: &[u8]) {
         let State::Open { unanswered_since, needed_until } = &mut self.0 else { return };
-        let wait = match unconnected_payload(datagram).and_then(TrackerMessage::parse) {
-            Some(TrackerMessage::PeerResponse(response)) => response.retry_after,
-            Some(TrackerMessage::EdgeResponse(response)) => match response.decision {
-                EdgeDecision::Granted(grant) => grant.terms.duration,
-                _ => response.retry_after,
-            },
-            _ => TimeDelta::ZERO,
-        };
+        let reply = unconnected_payload(datagram).and_then(TrackerMessage::parse);
+        let wait = reply.and_then(|it| it.next_request_after()).unwrap_or_default();
         let wait = if wait + LINGER < SOCKET_IDLE_TIMEOUT { wait } else { TimeDelta::ZERO };
         (*unanswered_since, *needed_until) = (Instant::NEVER, (now + wait).max(*needed_until));
     }

@@ -9,35 +9,34 @@ use crate::{ConnectionId, Net};
 impl<'a> Downstream<'a> {
     #[inline]
     pub(crate) fn receive(bytes: &'a [u8], conn: ConnectionId, net: &mut impl Net) -> Option<Self> {
-        let mut skipped = Skipped::default();
-        let message = Self::parse_counting(bytes, &mut skipped);
-        if message.is_none() || skipped != Skipped::default() {
-            log(net.address(conn), message.is_some(), skipped, net);
-        }
-        message
+        receive(|skipped| Self::parse_counting(bytes, skipped), |net| net.address(conn), net)
     }
 }
 
 impl Upstream {
     pub(crate) fn receive(bytes: &[u8], conn: ConnectionId, net: &mut impl Net) -> Option<Self> {
-        let mut skipped = Skipped::default();
-        let message = Self::parse_counting(bytes, &mut skipped);
-        if message.is_none() || skipped != Skipped::default() {
-            log(net.address(conn), message.is_some(), skipped, net);
-        }
-        message
+        receive(|skipped| Self::parse_counting(bytes, skipped), |net| net.address(conn), net)
     }
 }
 
 impl TrackerMessage {
     pub(crate) fn receive(bytes: &[u8], from: SocketAddr, net: &mut impl Net) -> Option<Self> {
-        let mut skipped = Skipped::default();
-        let message = Self::parse_counting(bytes, &mut skipped);
-        if message.is_none() || skipped != Skipped::default() {
-            log(from, message.is_some(), skipped, net);
-        }
-        message
+        receive(|skipped| Self::parse_counting(bytes, skipped), |_| from, net)
     }
+}
+
+#[inline]
+fn receive<M, N: Net>(
+    parse: impl FnOnce(&mut Skipped) -> Option<M>,
+    sender: impl FnOnce(&N) -> SocketAddr,
+    net: &mut N,
+) -> Option<M> {
+    let mut skipped = Skipped::default();
+    let message = parse(&mut skipped);
+    if message.is_none() || skipped != Skipped::default() {
+        log(sender(net), message.is_some(), skipped, net);
+    }
+    message
 }
 
 #[cold]

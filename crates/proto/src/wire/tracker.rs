@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::credential::{Credential, CredentialProof, CredentialRequest, Denial};
-use super::edge::{EdgeRequest, EdgeResponse};
+use super::edge::{EdgeDecision, EdgeRequest, EdgeResponse};
 use super::format::{
     AtMost, Field, Message, Micros, Reader, SignedExtensions, Skipped, read_extensions,
     signed_bytes, wire_enum, wire_struct,
@@ -167,6 +167,18 @@ impl TrackerMessage {
             Self::WithCredential(shown, inner) => inner
                 .as_edge_request()
                 .map(|(header, request, _)| (header, request, Some(&**shown))),
+            _ => None,
+        }
+    }
+
+    /// How long this reply lets the viewer go without another request, if it says.
+    pub(crate) fn next_request_after(&self) -> Option<TimeDelta> {
+        match self {
+            Self::PeerResponse(response) => Some(response.retry_after),
+            Self::EdgeResponse(response) => Some(match response.decision {
+                EdgeDecision::Granted(grant) => grant.terms.duration,
+                _ => response.retry_after,
+            }),
             _ => None,
         }
     }

@@ -69,7 +69,7 @@ impl PexCache {
             contact: PeerAddress { address: net.address(conn), key: announcement.key },
             reach: announcement.reach,
             room: f32::from(announcement.room).min(MOST_ROOM),
-            rtt: TimeDelta::millis(4) * i64::from(announcement.distance),
+            rtt: TimeDelta::from_4ms(announcement.distance),
             is_child: true,
         };
         self.0.push((now + ANNOUNCEMENT_LIFE, entry));

@@ -117,7 +117,7 @@ impl PexClient {
                 key: net.key(),
                 reach,
                 room: room.div_ceil(ANNOUNCEMENT_SHARE).min(255) as u8,
-                distance: (parent.min_rtt().as_millis() / 4).min(255) as u8,
+                distance: parent.min_rtt().as_4ms(),
             };
             net.send(parent.conn(), &Upstream::PexAnnounce(announcement).write());
         }

@@ -377,7 +377,7 @@ impl TrackerClient {
             self.repeats = (self.repeats + 1).min(10);
         }
         self.unanswered = self.unanswered.saturating_add(1);
-        let rtt = TimeDelta::millis(4) * i64::from(header.distance);
+        let rtt = TimeDelta::from_4ms(header.distance);
         let timeout = if self.is_reliable {
             RELIABLE_REPLY_TIME
         } else if rtt == TimeDelta::ZERO {

@@ -259,7 +259,7 @@ impl Subscription {
         let header = RequestHeader {
             versions: self.flow.versions,
             rendition: self.rendition(),
-            distance: (self.flow.playout.clock.rtt().as_millis() / 4).min(255) as u8,
+            distance: self.flow.playout.clock.rtt().as_4ms(),
             upload_lanes: self.flow.upload.upload_lanes().map(worth),
             lagging: keeps_up && self.flow.playout.is_falling_behind(),
             provisional: !self.flow.playout.has_played(),
