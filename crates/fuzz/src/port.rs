@@ -24,6 +24,7 @@ const STRANGER: ([u8; 4], u16) = ([64, 0, 0, 1], 1);
 /// The client's flights in a DTLS handshake, and one more to read the server's last.
 const HANDSHAKE_ROUNDS: u8 = 3;
 
+static CLIENT_CONFIG: LazyLock<Arc<dimpl::Config>> = LazyLock::new(Arc::default);
 static CERTIFICATE: LazyLock<DtlsCertificate> = LazyLock::new(|| {
     let rcgen::CertifiedKey { cert, signing_key } = rcgen::generate_simple_self_signed([]).unwrap();
     DtlsCertificate { certificate: cert.der().to_vec(), private_key: signing_key.serialize_der() }
@@ -106,7 +107,7 @@ impl Port {
 
     fn handshake(&mut self, rounds: u8) -> Dtls {
         let now = std::time::Instant::now();
-        let mut client = Dtls::new_12(Arc::default(), CERTIFICATE.clone(), now);
+        let mut client = Dtls::new_12(CLIENT_CONFIG.clone(), CERTIFICATE.clone(), now);
         client.set_active(true);
         client.handle_timeout(now).unwrap();
         let connected = (0..rounds).any(|_| self.pump(&mut client));

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use dimpl::{Config, Dtls, DtlsCertificate, Output};
@@ -20,6 +20,17 @@ const RECORD_LIMIT: usize = 1_400;
 /// A handshake's flights are repeated this soon. The default of a second would be most of a join.
 const FLIGHT_TIMEOUT: Duration = Duration::from_millis(200);
 
+/// Building it runs the cipher suites' self-tests, so that is done once.
+static CONFIG: LazyLock<Arc<Config>> = LazyLock::new(|| {
+    // ICE has proved the tab's address, and the Noise handshake inside will prove whatever else matters.
+    let config = Config::builder()
+        .mtu(RECORD_LIMIT)
+        .use_server_cookie(false)
+        .require_client_certificate(false)
+        .flight_start_rto(FLIGHT_TIMEOUT);
+    config.build().expect("the settings are valid").into()
+});
+
 /// Queues a record either as the node's own traffic, or as the channel's.
 type SendFn = fn(&mut SendQueue, Instant, SocketAddr, &[u8]);
 
@@ -33,20 +44,12 @@ pub(super) struct Identity {
 
 impl Identity {
     pub fn new() -> io::Result<Self> {
-        // ICE has proved the tab's address, and the Noise handshake inside will prove whatever else matters.
-        let config = Config::builder()
-            .mtu(RECORD_LIMIT)
-            .use_server_cookie(false)
-            .require_client_certificate(false)
-            .flight_start_rto(FLIGHT_TIMEOUT)
-            .build()
-            .map_err(io::Error::other)?;
         let certificate = self_signed_certificate()?;
         let fingerprint = digest(&SHA256, &certificate.certificate)
             .as_ref()
             .try_into()
             .expect("SHA-256 has 32 bytes");
-        Ok(Self { config: Arc::new(config), certificate, fingerprint, candidates: Vec::new() })
+        Ok(Self { config: CONFIG.clone(), certificate, fingerprint, candidates: Vec::new() })
     }
 }
 
