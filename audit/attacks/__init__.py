@@ -70,6 +70,7 @@ class Attack:
     spares_joins: bool = True  # A browser from another prefix must still be served promptly.
     prefixes: int = 0  # How many more addresses the attacker has.
     edge_kbps: int = None  # The budget of an nginx edge, on which some more viewers live, since their UDP is blocked.
+    standby: bool = False  # There is one, and it must not take over.
     other_kbps: tuple = ()  # Further renditions.
     cap_kbps: int = 12_000
     viewers: int = 24

@@ -28,7 +28,7 @@ MAX_CORES = 0.5
 MAX_RECONNECT_S = 3
 INIT_BYTES = 2048
 NETWORK = "198.18"
-ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER, EDGE = 1, 2, 3, 4, 200
+ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER, STANDBY, EDGE = 1, 2, 3, 4, 199, 200
 
 # The attacker and the browser lose nothing, so that what they measure is the origin's doing. Nor does the edge.
 RULES = f"""
@@ -92,11 +92,35 @@ def start_origin(program, host, cache, folder, attack):
     for kbps in attack.other_kbps:
         (folder / f"{kbps}.ts").write_bytes(film(LENGTH_S, kbps))
         flags += ["--input", folder / f"{kbps}.ts"]
+    flags += ["--standby", f"{NETWORK}.{STANDBY}.2:{PORT}"] * attack.standby
+    return launch(program, host, flags, folder / "said")
+
+
+def start_standby(program, studio, folder, attack):
+    host = network.Host(STANDBY, network=NETWORK)
+    flags = ["--data", folder / "standby", "--key", folder / "data/key", "--listen", f"{host.address}:{PORT}"]
+    flags += ["--cap", f"{attack.cap_kbps}kbit", "--standby-for", f"{studio.address}:{PORT}", *["--require-tickets"] * attack.paid]
+    return launch(program, host, flags, folder / "standby-said")
+
+
+class Tee(list):
+    """Pipes that are all given the same input."""
+
+    def write(self, data):
+        for pipe in self:
+            pipe.write(data)
+
+    def close(self):
+        for pipe in self:
+            pipe.close()
+
+
+def launch(program, host, flags, said):
     origin = subprocess.Popen(
         [*host.enter, program, "origin", *flags],
-        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(folder / "said", "w"), bufsize=0,
+        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(said, "w"), bufsize=0,
     )
-    while "Watch with" not in (folder / "said").read_text():
+    while "Watch with" not in said.read_text():
         assert origin.poll() is None, "the origin did not start"
         time.sleep(0.02)
     return origin
@@ -164,7 +188,8 @@ def main(name, program, folder):
     ticket = [program, "ticket", "--data", folder / "data", "--valid", "1h"]
     links = [network.run(*ticket).strip() if attack.paid else link for _ in offices + homes]
 
-    encoder.pipe, began = origin.stdin, time.time()
+    origins = [origin, start_standby(program, studio, folder, attack)] if attack.standby else [origin]
+    encoder.pipe, began = Tee(it.stdin for it in origins), time.time()
     if attack.rtmp_reconnect_s:
         camera = in_background(lambda: publish(visitor, studio, folder, BEGINS_S + attack.rtmp_reconnect_s))
     else:
@@ -209,6 +234,9 @@ def main(name, program, folder):
         (cores <= MAX_CORES and memory_mb <= MAX_MEMORY_MB, f"the origin used {cores:.2f} cores and {memory_mb} MB"),
         (joins[0] or not attack.spares_joins, joins[1]),
     ]
+    if attack.standby:
+        takeovers = (folder / "standby-said").read_text().count("now broadcasting")
+        checks.append((takeovers == 0, f"the standby took over {takeovers} times"))
     if offices:
         played = share_played(viewers[: len(offices)], tape, attacked_at)
         checks.append((played >= SHARE, f"those on the edge played {played:.2%}"))
