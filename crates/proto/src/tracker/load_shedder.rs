@@ -73,7 +73,7 @@ pub(super) struct LoadShedder {
     total: Meter,
     /// The cost of proven requests that were within their prefixes' shares.
     proven: Meter,
-    /// Recent bytes that went ahead of strangers, by prefix.
+    /// Recent bytes of answers within their shares, by prefix.
     favoured: Vec<f32>,
     /// Fingerprints of unproven addresses that got no answer. Empty until one does not.
     ignored: Vec<u16>,
@@ -91,7 +91,7 @@ impl LoadShedder {
             by_udp: Meter::default(),
             total: Meter::default(),
             proven: Meter::default(),
-            favoured: vec![0.0; CELLS],
+            favoured: vec![0.0; 2 * CELLS],
             ignored: Vec::new(),
             key,
         }
@@ -133,7 +133,7 @@ impl LoadShedder {
         let (level, step) = self.level_and_step(now);
         let claim = match proven {
             true => Priority::Proven,
-            false if level >= 0.0 => return Some(Priority::Stranger),
+            false if level >= 0.0 => Priority::Stranger,
             false if self.was_ignored(from) => Priority::Persistent,
             false => return None,
         };
@@ -160,7 +160,7 @@ impl LoadShedder {
     /// Forged sources are counted apart, so that they cannot use up a prefix's proven share.
     fn cells(&self, from: SocketAddr, proven: bool) -> Option<[usize; 2]> {
         let hash = self.hash(&IpPrefix::of(from)?.0);
-        Some([hash, hash / CELLS].map(|hash| (hash + usize::from(proven)) % CELLS))
+        Some([hash, hash / CELLS].map(|hash| hash % CELLS * 2 + usize::from(proven)))
     }
 
     /// Notes that `from` has called while the budget was short, and says if it had before.

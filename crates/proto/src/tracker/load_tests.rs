@@ -1,9 +1,11 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
+use super::load_shedder::LoadShedder;
 use super::{Tracker, TrackerConfig};
 use crate::fixtures::{Notepad, address, at, key};
 use crate::tuning::PARENTS;
+use crate::tuning::TICK;
 use crate::webrtc::{is_tab, tab_address};
 use crate::wire::{
     AdmissionDecision, Announcement, Nat, PeerResponse, Reach, RequestHeader, TrackerMessage,
@@ -190,4 +192,22 @@ fn at_the_origin_one_prefix_draws_only_a_part_of_the_budget() {
         harness.serve(&callers, TimeDelta::micros(6_667)).len()
     });
     assert!((separate / 5..separate / 2).contains(&at_origin), "{at_origin} against {separate}");
+}
+
+#[test]
+fn so_does_one_that_never_proves_its_address() {
+    let (budget, from) = (Rate::kbps(4_000), address(POOL));
+    let mut shedder = LoadShedder::new(&Params::DEFAULT.shedder, budget, [1; 32], at(0));
+    shedder.spare = Some(WIDE);
+    let mut sent = 0;
+    for now in (0..10_000).map(at) {
+        while shedder.admit(now, from, false).is_some() {
+            shedder.spend(from, 100);
+            sent += 100;
+        }
+        if now.as_micros() % TICK.as_micros() == 0 {
+            shedder.tick();
+        }
+    }
+    assert!(sent < budget.bytes_in(TimeDelta::secs(4)), "{sent}");
 }
