@@ -1,6 +1,6 @@
 # What a node costs
 
-`make bench` measures four things over loopback, and [the results](../docs/results/README.md#cost) have every run that took
+`make bench` measures four things over loopback, and the results (`docs/results.md` at `7020bd0`) have every run that took
 turns with an older version. The shares here are from `perf` on a busy Xeon, unless they say otherwise. Single runs
 there differ by up to a half, so they showed us where to look and prove no gain.
 

@@ -4,7 +4,7 @@
 
 A native viewer dials an address. A browser has none: it needs the other end's ICE password,
 certificate and port, new for each connection, and the other end needs its own in return. Yet no server
-may hold a connection for each viewer. The format is in [docs/browser.md](../docs/embedder/README.md).
+may hold a connection for each viewer. The format is in [docs/browser.md](../docs/spec/browsers.md).
 
 ## Choices
 

@@ -119,7 +119,7 @@ connection stays up. A tracker now recognises these reminders and answers few. T
 - Waiting longer for the first keyframe while short of lanes: 0.875 against 0.896.
 - Stronger preference for near neighbours. A quarter to a third of a storm's links cross an ocean whatever the weights.
 
-The rehearsal now serves 0.984, with 0.9989 on time; [the results](../docs/results/browsers.md#the-labs-model) have the rest.
+The rehearsal now serves 0.984, with 0.9989 on time; `docs/results-browser.md` at `7020bd0` has the rest.
 
 ## Not tried
 

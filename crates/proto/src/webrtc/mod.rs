@@ -1,4 +1,4 @@
-//! What browsers need beyond UDP, with no I/O. `docs/embedder/README.md` has the design.
+//! What browsers need beyond UDP, with no I/O. `docs/spec/browsers.md` specifies it.
 //!
 //! A data channel carries the same datagrams that UDP would, so a [`Node`](crate::connection::Node) runs
 //! in a tab unchanged. The [`Signalling`] opens a channel whenever its node connects through one.

@@ -1,4 +1,4 @@
-//! Tickets and passes on the wire, as `docs/broadcaster/tickets.md` specifies them.
+//! Tickets and passes on the wire, as `docs/spec/tickets.md` specifies them.
 
 use super::format::{Field, Message, Reader, SignedExtensions, signed_bytes, wire_struct};
 use crate::{PeerKey, Signature, StreamKey, Ticket};

@@ -1,7 +1,7 @@
 //! WebRTC between a simulated node and its link, for `transport = "webrtc"`.
 //!
 //! The signalling is the shipped [`Signalling`]. What lies beneath it is a model, with the sizes
-//! that were measured on Chromium; `docs/results/browsers.md` says what it leaves out.
+//! that were measured on Chromium; `docs/contributor/browsers.md` says what it leaves out.
 
 mod channel;
 mod ice;
