@@ -85,4 +85,5 @@ at the time. So entries up to 62 keep the old words, and this table translates t
 | dice; court; life; spell; tally | `Rng`; `BanStats`; `ViewerSession`; `ConnectedInterval`; metrics |
 | world; line; behaviour | `network/`; `AccessLink`; `attackers/` |
 
-Several of these types were replaced soon after, by the designs of later entries.
+Several of these types were replaced soon after, by the designs of later entries. Some entries also name `viewer/adaptive/`, which is now
+`viewer/renditions/`, and say *notice* for a `PexAnnounce`, *seat* for a member of the panel, and *tuning* for choosing a keyframe.

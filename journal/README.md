@@ -1,0 +1,140 @@
+# The journal
+
+One entry for each key decision: the problem, the options with their numbers, and our wrong guesses. Entries stay as they were written, so
+their figures are of their day, and a later entry may replace an earlier one's design. Those up to 62 are from release 0.1, and use
+[older words](68-names.md#old-words-to-new). [The implementation notes](../docs/contributor/implementation-notes.md) say what is in use now.
+
+## The codec, connections and the wire
+
+- [1. The codec: sums in registers, elimination in tiles](01-codec.md)
+- [2. Links: Noise NK in 22 bytes, cheap enough to simulate](02-links.md)
+- [4. The drivers](04-drivers.md)
+- [72. Answering from the address that was called](72-answering-from-the-called-address.md)
+- [84. A wire format that can change](84-a-wire-that-can-change.md)
+- [85. One copy of the cryptography, and no aws-lc](85-one-copy-of-the-cryptography.md)
+
+## The origin, and its safety
+
+- [3. The origin's log](03-origin-log.md)
+- [20. Epochs and signed time: safe by construction, live by repair](20-epochs-and-time.md)
+- [23. Late plays on a starved machine](23-late-plays.md)
+- [17. When the origin loses its children](17-losing-the-seeds.md)
+- [94. Acknowledged seeding](94-acknowledged-seeding.md)
+- [82. The origin's children are drawn by lot](82-origin-slots.md)
+- [70. One budget for strangers](70-one-budget-for-strangers.md)
+- [71. The kernel's share of the cap](71-the-kernels-share-of-the-cap.md)
+- [130. A standby origin](130-standby.md)
+
+## Scheduling and repair
+
+- [10. Upload scheduling: standing pushes, a short hold, and pulls for the rest](10-scheduling.md)
+- [12. The join storm: upload before you can watch](12-join-storm.md)
+- [24. The slowest repair sets the delay](24-the-slow-tail.md)
+- [18. Gleaning: finishing a generation that nobody nearby holds](18-gleaning.md)
+- [19. Short of upload: finish the old before starting the new](19-arrears.md)
+- [86. Rank feedback, and one loss detector](86-rank-feedback.md)
+- [87. The first picture has the earliest deadline](87-the-first-picture.md)
+- [92. Sharing an uplink: deadlines and fair shares](92-deadline-scheduling.md)
+
+## Congestion control
+
+- [11. Finding an uplink that nobody has measured](11-uplink.md)
+- [89. A line that is too slow](89-downlink.md)
+- [90. One estimator for every uplink](90-uplink.md)
+- [91. Short of processor](91-processor.md)
+- [76. The household's TCP, and how near the model is to Linux](76-competing-tcp.md)
+
+## Neighbours, NAT and admission
+
+- [13. Neighbours and churn](13-neighbours.md)
+- [88. One rule for how many parents to keep](88-parents.md)
+- [15. NATs: keep the open viewers for those who need them](15-nat.md)
+- [78. Reachability: find out whom a viewer can connect to, before it plays](78-reachability.md)
+- [79. Scarce paths: supply and demand for each class](79-scarce-paths.md)
+- [14. Admission: by the load of the whole swarm](14-admission.md)
+- [81. Admission when one prefix may be a liar or a carrier](81-admission-by-prefix.md)
+- [83. Shedding waits, and how full a swarm can be](83-shedding-and-supply.md)
+- [33. Fewer introductions](33-introductions.md)
+- [93. One load shedder at the tracker](93-one-load-shedder.md)
+- [95. The audience that really comes: what holds `world.toml` back](95-the-world.md)
+
+## Attackers
+
+- [16. Pollution: recode freely, and turn wary when attacked](16-pollution.md)
+- [21. The open internet: rationing by standing and by range](21-open-internet.md)
+- [80. Liars: what each could do, and the rule against them](80-liars.md)
+- [150. An edge is a stranger with an allowance](150-an-edge-is-a-stranger.md)
+- [151. Leases that come back](151-leases-that-come-back.md)
+- [152. Four more things that must be shared by prefix](152-a-share-for-each-prefix.md)
+
+## Browsers
+
+- [40. Signalling: the offer goes back through whoever named the peer](40-signalling.md)
+- [41. Data channels: shorter blocks, and an SCTP of our own](41-data-channels.md)
+- [42. Links with a limit of their own](42-narrow-links.md)
+- [43. A crowd of tabs: neighbours as trackers](43-neighbours-as-trackers.md)
+- [44. Real tabs: why pictures froze, and where a join's time went](44-first-picture.md)
+- [45. Tabs did not know their own uplinks](45-tabs-uplinks.md)
+- [96. One WebSocket for each tab, and a panel for the count](96-one-websocket.md)
+- [97. Where a tab's first seconds go](97-first-picture.md)
+- [98. When to ask neighbours, and when a tracker](98-peer-exchange.md)
+- [99. 5,000 browser joins a second](99-browser-joins.md)
+- [140. The npm package](140-the-npm-package.md)
+- [142. Where a tab's bytes go](142-a-tabs-bytes.md)
+
+## The edge
+
+- [100. What a cache can hold](100-objects.md)
+- [101. A budget that holds](101-a-budget-that-holds.md)
+- [102. When a viewer fetches](102-when-to-fetch.md)
+- [103. Real caches and real players](103-real-caches.md)
+
+## Video and renditions
+
+- [50. Taking video from an encoder](50-ingest.md)
+- [73. An encoder returns](73-an-encoder-returns.md)
+- [74. The encoder's port and the player's](74-the-media-ports.md)
+- [75. Players that catch up](75-players-that-catch-up.md)
+- [110. Carrying CMAF](110-cmaf.md)
+- [111. A ladder in, and warnings about the input](111-a-ladder-in.md)
+- [112. Switching, as seen on the screen](112-switching-on-the-screen.md)
+- [113. Renditions: a swarm for each, and switches at keyframes](113-renditions.md)
+- [114. One audience's upload for several renditions](114-sharing-upload.md)
+
+## For broadcasters
+
+- [60. The dashboard rides on adverts](60-dashboard.md)
+- [61. Relays are viewers who are believed](61-relays.md)
+- [62. A ticket is shown once, and exchanged for a pass](62-tickets.md)
+- [131. What people see](131-what-people-see.md)
+- [132. Changes on air](132-changes-on-air.md)
+- [133. Checking a broadcast from outside](133-check.md)
+- [134. Deployment that has been run](134-deployment.md)
+
+## For viewers and embedders
+
+- [51. A viewer at home](51-at-home.md)
+- [120. A viewer as a library](120-a-library.md)
+- [121. Kotlin and Swift get an address, not bytes](121-kotlin-and-swift.md)
+- [122. Five platforms from one Debian machine](122-other-platforms.md)
+- [123. A viewer's cost is its wake-ups](123-fewer-wake-ups.md)
+
+## Measuring
+
+- [5. Measuring half a million viewers without keeping their history](05-measuring.md)
+- [6. Simulating 400,000 viewers on the shipped core](06-simulator.md)
+- [7. Running a scenario for real, and whether the simulator agrees](07-real-sockets.md)
+- [22. Fuzzing, a thousand seeds and a three-hour match](22-fuzz-and-soak.md)
+- [30. One run on many machines](30-many-machines.md)
+- [31. A storm at an eighth of the bitrate](31-scaling-down.md)
+- [32. What a node costs](32-cost.md)
+- [77. A harder lab, and how the old core fared in it](77-lines-as-they-are.md)
+- [104. A rig for real browsers on many machines](104-the-rig.md)
+
+## The code itself
+
+- [68. The field's words, and a table for reading the older entries](68-names.md)
+- [69. Tunables are data, and the core says why](69-params-and-diagnostics.md)
+- [160. A stranger's first hour](160-a-strangers-first-hour.md)
+- [161. What moved to a library, and what did not](161-libraries.md)
+- [162. The size of the core, before and after](162-the-size-of-the-core.md)
