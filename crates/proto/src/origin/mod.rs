@@ -601,8 +601,4 @@ impl Role for Origin {
 }
 
 #[cfg(test)]
-mod browser_tests;
-#[cfg(test)]
-mod publish_queue_tests;
-#[cfg(test)]
-mod segmenter_tests;
+mod tests;

@@ -493,16 +493,4 @@ impl Role for Tracker {
 }
 
 #[cfg(test)]
-mod admission_tests;
-#[cfg(test)]
-mod ipv6_tests;
-#[cfg(test)]
-mod load_tests;
-#[cfg(test)]
-mod origin_slots_tests;
-#[cfg(test)]
-mod peer_table_tests;
-#[cfg(test)]
-mod survey_tests;
-#[cfg(test)]
-mod tab_tests;
+mod tests;

@@ -1,8 +1,8 @@
-use super::admission::{Admission, OwnUpload};
-use super::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
 use crate::fixtures::{address, at};
 use crate::params::AdmissionParams;
 use crate::prefix::Principal;
+use crate::tracker::admission::{Admission, OwnUpload};
+use crate::tracker::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
 use crate::tuning::{LANES, TICK};
 use crate::wire::RequestHeader;
 use crate::{Instant, TimeDelta};

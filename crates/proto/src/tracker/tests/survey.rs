@@ -1,9 +1,9 @@
 use std::net::SocketAddr;
 
-use super::survey::{Respondent, Start, Survey};
 use crate::TimeDelta;
 use crate::fixtures::at;
 use crate::params::SurveyParams;
+use crate::tracker::survey::{Respondent, Start, Survey};
 use crate::wire::{ScreenReport, Viewing};
 
 fn survey() -> Survey {

@@ -1,10 +1,10 @@
 use std::collections::BTreeSet;
 
-use super::origin_slots::{OriginOffer, OriginSlots, SlotHolder};
-use super::prefix_totals::Summary;
 use crate::fixtures::{address, at};
 use crate::params::OriginSlotParams;
 use crate::prefix::Principal;
+use crate::tracker::origin_slots::{OriginOffer, OriginSlots, SlotHolder};
+use crate::tracker::prefix_totals::Summary;
 use crate::tuning::{STRONG, TICK};
 use crate::{ConnectionId, Instant, PeerKey, Rate, TimeDelta};
 

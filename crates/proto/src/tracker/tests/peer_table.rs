@@ -3,10 +3,10 @@ use std::net::Ipv4Addr;
 
 use rand::Rng;
 
-use super::peer_table::{Entry, PeerTable};
-use super::reachability::Caller;
 use crate::fixtures::{address, at, rng};
 use crate::params::AdmissionParams;
+use crate::tracker::peer_table::{Entry, PeerTable};
+use crate::tracker::reachability::Caller;
 use crate::webrtc::tab_address;
 use crate::wire::{Announcement, Nat, Reach, RequestHeader};
 use crate::{Instant, PeerKey, TimeDelta};

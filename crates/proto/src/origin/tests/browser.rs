@@ -1,7 +1,7 @@
 //! Who can make the origin switch to the shorter blocks that browsers need.
 
-use super::*;
 use crate::fixtures::*;
+use crate::origin::*;
 use crate::webrtc::tab_address;
 use crate::wire::RequestHeader;
 use crate::{Params, TicketPolicy};

@@ -1,9 +1,9 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
-use super::load_shedder::LoadShedder;
-use super::{Tracker, TrackerConfig};
 use crate::fixtures::{Notepad, address, at, key};
+use crate::tracker::load_shedder::LoadShedder;
+use crate::tracker::{Tracker, TrackerConfig};
 use crate::tuning::PARENTS;
 use crate::tuning::TICK;
 use crate::webrtc::{is_tab, tab_address};

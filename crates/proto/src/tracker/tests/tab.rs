@@ -1,6 +1,6 @@
-use super::*;
 use crate::PeerKey;
 use crate::fixtures::*;
+use crate::tracker::*;
 use crate::webrtc::tab_address;
 use crate::wire::{AdmissionDecision, Announcement, RequestHeader};
 

@@ -1,0 +1,3 @@
+mod browser;
+mod publish_queue;
+mod segmenter;
