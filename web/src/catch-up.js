@@ -1,6 +1,6 @@
 // How fast to play, so as to have video in hand and yet never be far behind. All in seconds.
 
-/** The least in hand is kept within this range, which rides out the loss of a supplier or two. */
+/** The least in hand is kept within this range, which rides out the loss of a parent or two. */
 const BUFFER_LEVEL = { least: 1.5, most: 2.5 };
 /** Play starts with next to nothing, and slows to gain it: below each buffer level, to that rate. */
 const SLOWING = [

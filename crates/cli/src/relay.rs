@@ -111,7 +111,7 @@ fn reading(state: State, stats: &ViewerStats) -> Reading {
     let ready = state == State::Live && stats.parents > 0;
     let figures = vec![
         Figure::new("children", "Neighbours that it sends to", stats.children as f64),
-        Figure::new("suppliers", "Neighbours that it receives from", stats.parents as f64),
+        Figure::new("parents", "Neighbours that it receives from", stats.parents as f64),
         Figure::new(
             "lag_seconds",
             "How old a generation is once verified",

@@ -78,10 +78,10 @@ fn reading(stats: TrackerStats) -> Reading {
     let figures = vec![
         Figure::new(
             "tracked_viewers",
-            "Viewers whose adverts it holds",
+            "Viewers whose announcements it holds",
             stats.announcements as f64,
         ),
-        Figure::new("answers_total", "Requests for suppliers answered", stats.answered as f64),
+        Figure::new("answers_total", "Requests for parents answered", stats.answered as f64),
     ];
     Reading { state: "tracking", ready: true, figures, ..Reading::default() }
 }

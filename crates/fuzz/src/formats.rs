@@ -15,8 +15,8 @@ pub fn wire(input: &[u8]) {
     if let Some(up) = Upstream::parse(message) {
         assert_eq!(Upstream::parse(&up.write()), Some(up));
     }
-    if let Some(postcard) = TrackerMessage::parse(message) {
-        assert_eq!(TrackerMessage::parse(&postcard.write()), Some(postcard));
+    if let Some(parsed) = TrackerMessage::parse(message) {
+        assert_eq!(TrackerMessage::parse(&parsed.write()), Some(parsed));
     }
 
     let (now, mut out) = (Instant::ZERO, Outbox::default());

@@ -131,7 +131,7 @@ fn say(swarm: &mut Swarm, which: u8, message: &[u8]) {
 }
 
 /// The input is a list of lies, replays, pauses and restarts. Whatever they are, nobody panics or
-/// spins, plays anything wrong, late or out of order, or shuns an honest node.
+/// spins, plays anything wrong, late or out of order, or bans an honest node.
 pub fn neighbour(input: &[u8]) {
     let (mut swarm, mut adversary, mut script) =
         (Swarm::new(HttpSources::None), Adversary::default(), Script(input));

@@ -125,7 +125,7 @@ impl Swarm {
                 assert!(self.wires.now - made <= MAX_DELAY, "played late");
             }
             Event::Fetch(fetch) => self.fetches.push((node, fetch)),
-            Event::Banned(who) => assert_eq!(who, address(LIAR), "an honest node was shunned"),
+            Event::Banned(who) => assert_eq!(who, address(LIAR), "an honest node was banned"),
             _ => {}
         }
     }

@@ -108,7 +108,7 @@ fn ask_for_key(origin: SocketAddr) -> Fallible<PeerKey> {
         match TrackerMessage::parse(&reply[1..len]) {
             Some(TrackerMessage::Cookie { cookie, .. }) => header.cookie = cookie,
             Some(TrackerMessage::PeerResponse(answer)) => {
-                return Ok(answer.origin.ok_or("it has no seat")?);
+                return Ok(answer.origin.ok_or("it has no slot")?);
             }
             _ => {}
         }

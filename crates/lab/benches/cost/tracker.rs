@@ -50,7 +50,7 @@ pub fn measure() -> Fallible {
     let now = clock::now();
     let tracked = crowd.viewers.iter().filter(|viewer| now < viewer.due + RETRY).count();
     println!(
-        "tracker: {:.0} joins and {:.0} adverts a second on {:.2} cores, naming {:.1} suppliers \
+        "tracker: {:.0} joins and {:.0} announcements a second on {:.2} cores, naming {:.1} parents \
          each; {tracked} viewers in {:.0} MB (target: 20000 on 1, a million in 500)",
         f64::from(TIMED_JOINS) / wall_s,
         f64::from(crowd.renewals) / wall_s,

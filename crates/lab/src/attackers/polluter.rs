@@ -11,7 +11,7 @@ use crate::network::Rng;
 const SLY_GOOD_BEHAVIOUR: TimeDelta = TimeDelta::secs(20);
 const SLY_SHARE: f64 = 1.0 / 50.0;
 
-/// Corrupts every payload and vouches for it. It lies to audits too, which would blame the honest.
+/// Corrupts every payload and marks it verified. Its checksums lie too, which would blame the honest.
 pub struct Polluter {
     rng: Rng,
 }
@@ -75,7 +75,7 @@ impl Tactic for SlyPolluter {
     }
 }
 
-/// Earns trust, and then corrupts every packet that it does not vouch for, so that nothing can ever
+/// Earns trust, and then corrupts every packet that it does not mark verified, so that nothing can ever
 /// be proved against it.
 pub struct DeniablePolluter {
     rng: Rng,

@@ -208,7 +208,7 @@ pub enum Behaviour {
     Pollute,
     /// Earns trust, then corrupts a few payloads, and returns under a new key when banned.
     PolluteSly,
-    /// Earns trust, then corrupts every payload that it does not vouch for.
+    /// Earns trust, then corrupts every payload that it does not mark verified.
     PolluteDeniably,
     /// Asks for everything and uploads nothing.
     Hog,

@@ -88,7 +88,7 @@ impl Association {
         }
     }
 
-    /// Takes in a packet that DTLS has vouched for, and so needs no checksum.
+    /// Takes in a packet that DTLS has authenticated, and so needs no checksum.
     pub fn receive(&mut self, now: Instant, packet: &[u8], deliver: &mut impl FnMut(&[u8])) {
         let mut rest = packet.get(12..).unwrap_or_default();
         while let Some(&[kind, flags, high, low]) = rest.first_chunk() {

@@ -113,6 +113,6 @@ fn with_no_tracker_in_reach_viewers_replace_dead_parents_through_their_neighbour
     let (helped, alone) =
         (parents_after_deaths(None), parents_after_deaths(Some(Box::new(drop_tracker_messages))));
     // The comparison alone would pass if nobody replaced parents, with or without a tracker.
-    assert!(alone >= 20 * 8, "{alone} suppliers among the 20 who are left");
-    assert!(alone * 10 >= helped * 9, "{alone} suppliers, against {helped} with a tracker");
+    assert!(alone >= 20 * 8, "{alone} parents among the 20 who are left");
+    assert!(alone * 10 >= helped * 9, "{alone} parents, against {helped} with a tracker");
 }

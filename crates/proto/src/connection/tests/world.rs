@@ -236,7 +236,7 @@ impl World {
         self.run(ONE_WAY);
         match &self.heard(PARENT)[..] {
             [Heard::Answered(down), first] if *first == message(*down, b"first") => *down,
-            other => panic!("the supplier heard {other:?}"),
+            other => panic!("the parent heard {other:?}"),
         }
     }
 
