@@ -41,7 +41,6 @@ pub fn generation(epoch: Epoch, seq: u32, len: usize) -> Generation {
     let mut bytes = vec![0; len];
     ChaCha8Rng::seed_from_u64(seq.into()).fill(&mut bytes[..]);
     let manifest = Manifest {
-        high_fanout: false,
         id: GenerationId { epoch, seq },
         time: PERIOD * i64::from(seq),
         bitrate: BITRATE,

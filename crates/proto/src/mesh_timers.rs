@@ -1,8 +1,7 @@
 //! How many connections a viewer keeps and how often they speak, scaled to the stream.
 
 use crate::tuning::{
-    ASSUMED_BITRATE, HOLD, KEEPALIVE, ORIGIN_PATIENCE, OVERDUE_AGE, PARENTS, SEED_LEASE,
-    SLOW_STREAM, THIN_LEASE,
+    ASSUMED_BITRATE, KEEPALIVE, ORIGIN_PATIENCE, OVERDUE_AGE, PARENTS, SLOW_STREAM, THIN_LEASE,
 };
 use crate::{Rate, TimeDelta};
 
@@ -15,14 +14,10 @@ pub(crate) struct MeshTimers {
     pub thin: u8,
     /// Each end says something this often.
     pub keepalive: TimeDelta,
-    /// How long the first packets of a generation wait for others to mix with.
-    pub hold: TimeDelta,
     /// How much longer than usual packets take to gather: from 1 to 2.
     pub slowness: f64,
     /// How far behind the newest a generation is when a pull of it is overdue.
     pub overdue_age: TimeDelta,
-    /// The lanes that the origin gives to each of its children, when it has many.
-    pub seed: u8,
 }
 
 impl MeshTimers {
@@ -32,10 +27,8 @@ impl MeshTimers {
             parents: (PARENTS as f64 / slowness.sqrt()).round() as usize,
             thin: (f64::from(THIN_LEASE) * slowness.sqrt()).round() as u8,
             keepalive: KEEPALIVE.scaled(slowness),
-            hold: HOLD.scaled(slowness),
             slowness,
             overdue_age: OVERDUE_AGE.scaled(slowness),
-            seed: (f64::from(SEED_LEASE) * slowness).round() as u8,
         }
     }
 

@@ -44,22 +44,7 @@ pub const PARENTS: usize = 12;
 /// The origin ranks viewers by uplink only up to this many lanes, so that a false claim wins nothing.
 pub const STRONG: u16 = 100;
 
-/// The origin's leases are thicker, so that each of its children has something to mix at once.
-pub const SEED_LEASE: u8 = 8;
-
 // Pushes (journal/10-scheduling.md)
-
-/// A generation's first packets wait this long for others to mix with. Sent on at once, the few
-/// that left the origin first would flood the mesh, and a quarter of all packets would be useless.
-pub const HOLD: TimeDelta = TimeDelta::millis(100);
-/// An origin that can carry this many streams has so many children that its leases can be thin...
-pub const HIGH_FANOUT_STREAMS: f64 = 100.0;
-/// ...and this share of the hold is enough.
-pub const HIGH_FANOUT_HOLD: f64 = 0.35;
-/// Above this rank nothing is held: one round of pushes goes for every [`MIX_STEP`] more.
-pub const MIX_LEAD: u8 = 8;
-/// See [`MIX_LEAD`].
-pub const MIX_STEP: u8 = 2;
 
 // Pulls (journal/10-scheduling.md)
 

@@ -335,6 +335,9 @@ impl Origin {
         }
         let rates = self.live_rates();
         self.share_cap(&rates);
+        for (index, (_, swarm)) in self.renditions().into_iter().enumerate() {
+            self.seeders[index].audience = swarm.watching;
+        }
         self.uplink.update(now, USUAL_LOSS);
         // Whatever its children say, the origin goes on sending the stream.
         let least = rates.iter().copied().sum::<Rate>().scaled(KEPT_STREAMS);
@@ -372,7 +375,6 @@ impl Origin {
                 seeder.sender.dismiss(now, conn, ChildDrop::NoSlot, net);
             }
         }
-        self.signer.high_fanout = self.seeders.iter().all(Seeder::is_high_fanout);
         let room = OriginRoom { spare: afford, pace, other: self.tracker.egress() };
         self.edge.tick(now, room, net.sent());
     }

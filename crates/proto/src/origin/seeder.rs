@@ -9,11 +9,12 @@ use super::publish_queue::{PublishQueue, Released};
 use super::signer::Signer;
 use crate::auth::{CredentialVerifier, PeerAuthorizer};
 use crate::mesh_timers::MeshTimers;
+use crate::params::SeedingParams;
 use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::stream::mean_rate::MeanRate;
-use crate::tuning::{HIGH_FANOUT_STREAMS, TICK};
+use crate::tuning::TICK;
 use crate::wire::DownstreamBody;
 use crate::{Epoch, GenerationId, Instant, Lanes, Net, Rate, TimeDelta};
 
@@ -28,6 +29,9 @@ pub(super) struct Seeder {
     pub cap: Rate,
     pub mean_rate: MeanRate,
     pub published: u64,
+    params: &'static SeedingParams,
+    /// How many are in its swarm.
+    pub audience: usize,
     /// The run and the date of its latest durable generation.
     pub recorded: Option<(Epoch, TimeDelta)>,
     /// The oldest generation that did not get out, while there is no child to send it to.
@@ -62,6 +66,8 @@ impl Seeder {
             cap: config.cap,
             mean_rate: MeanRate::default(),
             published: 0,
+            params: &params.seeding,
+            audience: 0,
             recorded: None,
             unseeded: None,
             pushed: VecDeque::new(),
@@ -176,12 +182,7 @@ impl Seeder {
         if !is_stale {
             self.sender.note_seeded(now, seq);
             self.pushed.push_back((manifest.id, now));
-            self.sender.start_push(
-                now,
-                seq,
-                blocks_for(manifest.len, manifest.small_mtu),
-                &self.cache,
-            );
+            self.sender.start_push(now, seq, blocks_for(manifest.len, manifest.small_mtu));
         }
         self.cache.add_manifest(manifest);
         self.mean_rate.add(self.cache.bitrate());
@@ -190,15 +191,11 @@ impl Seeder {
         self.sender.on_verified(now, seq, &self.cache, net);
     }
 
-    pub fn is_high_fanout(&self) -> bool {
-        self.cap.ratio(self.cache.bitrate()) >= HIGH_FANOUT_STREAMS
-    }
-
-    /// Thin leases to many viewers spread a generation fastest.
+    /// How many children it should have.
     pub fn slots(&self) -> usize {
-        let timers = MeshTimers::of(self.cache.bitrate());
-        (self.sender.lanes() as usize
-            / usize::from(if self.is_high_fanout() { timers.thin } else { timers.seed }))
-        .max(1)
+        let SeedingParams { least_lease, most_lease, child_share, .. } = *self.params;
+        let lanes = f64::from(self.sender.lanes()) / MeshTimers::of(self.cache.bitrate()).slowness;
+        let wanted = self.audience as f64 * child_share;
+        (wanted.clamp(lanes / most_lease, lanes / least_lease) as usize).max(1)
     }
 }

@@ -6,7 +6,6 @@ use rand_chacha::ChaCha8Rng;
 
 use super::OriginConfig;
 use super::segmenter::{Segment, Segmenter};
-use crate::tuning::{ASSUMED_BITRATE, HIGH_FANOUT_STREAMS};
 use crate::wire::SignedExtensions;
 use crate::{
     Epoch, Fidelity, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta,
@@ -30,8 +29,6 @@ pub(super) struct Signer {
     pub extensions: SignedExtensions,
     key: SigningKey,
     fidelity: Fidelity,
-    /// What manifests are to say of the origin's size.
-    pub high_fanout: bool,
     catch_ups: u8,
     /// That of rendition 0.
     pub epoch: Epoch,
@@ -59,7 +56,6 @@ impl Signer {
             extensions: SignedExtensions::default(),
             key: config.key.clone(),
             fidelity: config.params.fidelity,
-            high_fanout: config.cap.ratio(ASSUMED_BITRATE) >= HIGH_FANOUT_STREAMS,
             catch_ups: 0,
             epoch: Epoch::draw(
                 count,
@@ -170,7 +166,6 @@ impl Signer {
             bitrate: input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE),
             keyframe: cut.keyframe,
             small_mtu: cut.small_mtu,
-            high_fanout: self.high_fanout,
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],

@@ -53,7 +53,7 @@ pub use self::reach::ReachParams;
 pub use self::renditions::RenditionParams;
 pub use self::repair::RepairParams;
 pub use self::seeding::SeedingParams;
-pub use self::sender::SenderParams;
+pub use self::sender::{MixingParams, SenderParams};
 pub use self::shedder::ShedderParams;
 pub use self::survey::SurveyParams;
 

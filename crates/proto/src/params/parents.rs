@@ -5,9 +5,9 @@ use crate::TimeDelta;
 params! {
     /// Which parents a viewer keeps, and how it spreads its lanes over them.
     pub struct ParentParams {
-        /// Added to the lanes that bring one generation after loss, before they are rounded. Below
-        /// zero, pulls make up more and pushes overshoot less: 33 lanes at 5% loss, and not 34.
-        spare_lanes: f32 = -0.6,
+        /// Added to the lanes that bring one generation after loss, before they are rounded: 34
+        /// lanes at 5% loss. With 33, every hop of a deep swarm waits for more pulls (journal 107).
+        spare_lanes: f32 = 0.2,
         /// A viewer keeps parents that could carry this many times its lanes in thin leases, so
         /// that a lost parent's lanes can move at once.
         reserve: f32 = 1.4,

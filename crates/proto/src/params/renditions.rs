@@ -7,7 +7,7 @@ params! {
     pub struct RenditionParams {
         /// A viewer joins or moves up only if both swarms stay below this load. The rest is for
         /// those who are watching, and for newcomers who have no lower rendition to go to.
-        target_load: f64 = 0.96,
+        target_load: f64 = 0.93,
         /// Above this load, those who upload less than they watch move down.
         overload: f64 = 1.05,
         /// Strong viewers also carry a lower rendition whose swarm is above this load.
@@ -48,6 +48,6 @@ params! {
         /// It then takes one that the downlink carries this many times over.
         downlink_headroom: f64 = 1.25,
         /// The origin shares its cap by each rendition's rate, times its share of the audience plus this.
-        origin_floor: f64 = 0.25,
+        origin_floor: f64 = 0.1,
     }
 }

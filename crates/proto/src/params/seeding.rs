@@ -5,6 +5,13 @@ use crate::TimeDelta;
 params! {
     /// How the origin gets each generation into the swarm.
     pub struct SeedingParams {
+        /// The origin leases each child at least this many lanes. The more children, the sooner their
+        /// packets mix (journal 107)...
+        least_lease: f64 = 4.0,
+        /// ...and up to this many...
+        most_lease: f64 = 8.0,
+        /// ...so that they are no more than this share of the audience, and can be its strongest.
+        child_share: f64 = 0.125,
         /// A backlog or a retransmission goes at this many times the stream's rate. Any faster,
         /// and pushes would expire in viewers' queues.
         pace: f64 = 2.0,

@@ -5,6 +5,8 @@ use crate::TimeDelta;
 params! {
     /// How a parent shares its uplink among its children.
     pub struct SenderParams {
+        /// How long pushes wait for more rank.
+        mixing: MixingParams = MixingParams::DEFAULT,
         /// The share of an uplink that may be leased to viewers who are watching. The rest is for repairs.
         viewer_load: f32 = 0.95,
         /// The share that may be leased to newcomers. The gap lets a viewer replace a lost parent.
@@ -45,5 +47,29 @@ params! {
         pull_share: f32 = 0.5,
         /// That share, where nothing is pushed or the parent is the origin.
         pull_only_share: f32 = 4.0,
+    }
+}
+
+params! {
+    /// Chosen in journal 107.
+    pub struct MixingParams {
+        /// The share of dependent packets that a viewer aims for.
+        target: f64 = 0.01,
+        /// With every packet dependent, the hold would grow by a factor of e this many times a second.
+        gain: f64 = 3.5,
+        /// How long a generation's first push waits for `first_rank`, to begin with...
+        initial_hold: TimeDelta = TimeDelta::millis(100),
+        /// ...at least...
+        least_hold: TimeDelta = TimeDelta::millis(35),
+        /// ...and at most.
+        most_hold: TimeDelta = TimeDelta::millis(300),
+        /// Each further round waits this share of the hold longer.
+        spacing: f64 = 0.5,
+        /// The first round goes at once at this rank...
+        first_rank: u8 = 10,
+        /// ...and each further one with this much more...
+        rank_step: u8 = 2,
+        /// ...and up to this much on top of that, as the hold nears its most.
+        extra_step: u8 = 0,
     }
 }

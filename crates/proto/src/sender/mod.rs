@@ -5,6 +5,7 @@
 
 mod allocator;
 mod children;
+mod mixing;
 mod pulls;
 mod push;
 mod recode;
@@ -25,10 +26,8 @@ use crate::congestion::vote::Voter;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
 use crate::prefix::{IpPrefix, Principal};
-use crate::stream::cache::GenerationCache;
 use crate::stream::generation::MAX_BLOCK_LEN;
 use crate::tracker::SlotHolder;
-use crate::tuning::HIGH_FANOUT_HOLD;
 use crate::webrtc::is_tab;
 use crate::wire::{
     CloseReason, CredentialProof, Downstream, DownstreamBody, Feedback, ReceiverReport, Status,
@@ -39,6 +38,7 @@ use crate::{ConnectionId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
 pub(crate) struct Sender {
     children: Children,
     pub scheduler: SendScheduler,
+    pub mixing: mixing::Mixing,
     trains: Trains,
     rendition: u8,
     /// The last message came from a child of this other rendition, which has been let go.
@@ -59,6 +59,7 @@ impl Sender {
         Self {
             children: Children::new(params, lanes_per_prefix_child),
             scheduler: SendScheduler::new(params, seed, now),
+            mixing: mixing::Mixing::new(&params.mixing),
             trains: Trains::default(),
             rendition: 0,
             misdirected: None,
@@ -256,14 +257,9 @@ impl Sender {
     }
 
     /// Starts to push a generation, of which something has just arrived.
-    pub fn start_push(&mut self, now: Instant, seq: u32, blocks: usize, cache: &GenerationCache) {
-        let high_fanout = cache.newest().is_some_and(|newest| newest.high_fanout);
-        let hold = self.children.allocator.timers.hold.scaled(if high_fanout {
-            HIGH_FANOUT_HOLD
-        } else {
-            1.0
-        });
-        self.scheduler.start_push(now + hold, seq, blocks);
+    pub fn start_push(&mut self, now: Instant, seq: u32, blocks: usize) {
+        let schedule = self.mixing.release(now, self.children.allocator.timers.slowness);
+        self.scheduler.start_push(schedule, seq, blocks);
     }
 
     /// A generation has been verified. Children that get no pushes to learn it from are told.

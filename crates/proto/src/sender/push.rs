@@ -2,17 +2,17 @@
 
 use super::GenerationSource;
 use super::children::{Child, Children};
-use crate::tuning::{LANES, MAX_LANES, MIX_LEAD, MIX_STEP, THIN_LEASE};
+use super::mixing::Release;
+use crate::tuning::{LANES, MAX_LANES};
 use crate::{ConnectionId, Instant, Lanes, TimeDelta};
 
 /// By now the children have pulled what a wave has not brought.
-const PUSH_LIFE: TimeDelta = TimeDelta::millis(2_000);
+const PUSH_LIFE: TimeDelta = TimeDelta::millis(2_100);
 
 struct Push {
     seq: u32,
     carrying: Lanes,
-    /// Until then only what is well mixed may go.
-    held_until: Instant,
+    schedule: Release,
     /// The rows that can be mixed, or `None` once the generation is verified.
     rank: Option<u8>,
     /// Rounds that may go so far.
@@ -49,13 +49,10 @@ impl Push {
             self.released = u8::MAX;
             return Instant::NEVER;
         };
-        self.released = self.released.max(rank.saturating_sub(MIX_LEAD) / MIX_STEP).min(rank);
-        let thin = rank.min(THIN_LEASE);
-        if self.released < thin && now < self.held_until {
-            return self.held_until;
+        while self.schedule.due(self.released, rank) <= now {
+            self.released += 1;
         }
-        self.released = self.released.max(thin);
-        Instant::NEVER
+        self.schedule.due(self.released, rank)
     }
 }
 
@@ -86,7 +83,7 @@ impl Default for PushQueue {
 
 impl PushQueue {
     /// Starts a generation's wave, from the beginning if it had one.
-    pub fn start(&mut self, held_until: Instant, seq: u32, blocks: usize) {
+    pub fn start(&mut self, schedule: Release, seq: u32, blocks: usize) {
         self.pushes.retain(|push| push.seq != seq);
         let at = self.pushes.partition_point(|push| push.seq < seq);
         let carrying = Lanes::carrying(seq, blocks);
@@ -96,7 +93,7 @@ impl PushQueue {
             Push {
                 seq,
                 carrying,
-                held_until,
+                schedule,
                 rank: Some(0),
                 released: 0,
                 round: 0,
@@ -135,7 +132,7 @@ impl PushQueue {
 
     pub fn expire(&mut self, now: Instant) {
         let before = self.pushes.len();
-        self.pushes.retain(|push| now - push.held_until < PUSH_LIFE);
+        self.pushes.retain(|push| now - push.schedule.began < PUSH_LIFE);
         self.ended |= self.pushes.len() < before;
     }
 

@@ -97,9 +97,9 @@ impl SendScheduler {
         (self.status.epoch, self.status.have) = (epoch.tag(), Default::default());
     }
 
-    pub(super) fn start_push(&mut self, held_until: Instant, seq: u32, blocks: usize) {
+    pub(super) fn start_push(&mut self, schedule: super::mixing::Release, seq: u32, blocks: usize) {
         if self.status.verify_first == 0 {
-            self.pushes.start(held_until, seq, blocks);
+            self.pushes.start(schedule, seq, blocks);
         }
     }
 

@@ -82,8 +82,6 @@ wire_struct! {
         pub last: bool,
         /// Its blocks are short enough for browsers.
         pub small_mtu: bool,
-        /// The origin has hundreds of children, so packets differ from the first hop on.
-        pub high_fanout: bool,
         /// Signed fields that later versions add.
         pub extensions: SignedExtensions,
         /// Its number.

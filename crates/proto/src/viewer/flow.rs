@@ -298,7 +298,7 @@ impl Flow {
     fn on_outcome(&mut self, now: Instant, outcome: Outcome, mesh: &mut Mesh, net: &mut impl Net) {
         let (seq, sender) = (outcome.seq, &mut self.upload.sender);
         if let Some(blocks) = outcome.began.filter(|_| seq >= self.playout.live_from()) {
-            sender.start_push(now, seq, blocks, &self.receiver.cache);
+            sender.start_push(now, seq, blocks);
         }
         if let Some(generation) = outcome.verified {
             sender.on_verified(now, seq, &self.receiver, net);
@@ -323,6 +323,12 @@ impl Flow {
             self.receiver.pollution.level(now),
         );
         self.upload.sender.set_fed_by_origin(mesh.parents.iter().any(|(_, it)| it.is_origin()));
+        let (counters, bitrate) = (&self.receiver.counters, self.receiver.cache.bitrate());
+        self.upload.sender.mixing.update(
+            counters.received,
+            counters.dependent,
+            bitrate.as_bytes_per_sec(),
+        );
         self.upload.among_tabs = mesh.parents.are_among_tabs();
         self.upload.tick(now, self.receiver.cache.bitrate(), mesh.parents.loss(), net);
         self.ask_time(now, mesh, net);

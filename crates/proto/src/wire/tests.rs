@@ -56,7 +56,7 @@ prop_compose! {
         (seq, len, keyframe, last, hash, signature) in any::<(u32, u16, bool, bool, [u8; 32], Signature)>(),
     ) -> Manifest {
         let (id, bitrate) = (GenerationId { epoch, seq }, Rate::bytes_per_sec(rate));
-        Manifest { id, time, len, bitrate, keyframe, last, small_mtu, high_fanout: id.seq % 2 == 1, extensions: Default::default(), hash, signature }
+        Manifest { id, time, len, bitrate, keyframe, last, small_mtu, extensions: Default::default(), hash, signature }
     }
 }
 

@@ -105,7 +105,7 @@ impl Rig {
         let generation = full_generation(1);
         let (layout, blocks) = generation.blocks().unwrap();
         if self.store.arriving.is_none() {
-            self.sender.start_push(self.now, 1, MAX_BLOCKS, &self.store.cache);
+            self.sender.start_push(self.now, 1, MAX_BLOCKS);
         }
         let decoder = self.store.arriving.get_or_insert_with(|| Decoder::new(layout.shape));
         for (index, block) in blocks.chunks(layout.block_len()).enumerate().take(rank) {
@@ -118,7 +118,7 @@ impl Rig {
     /// Generation `seq` is verified, all at once unless it was arriving.
     pub fn publish(&mut self, seq: u32) {
         if self.store.arriving.take().is_none() {
-            self.sender.start_push(self.now, seq, MAX_BLOCKS, &self.store.cache);
+            self.sender.start_push(self.now, seq, MAX_BLOCKS);
         }
         verify(&mut self.store.cache, full_generation(seq));
         self.sender.on_verified(self.now, seq, &self.store, &mut self.net);

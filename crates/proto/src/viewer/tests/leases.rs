@@ -1,5 +1,5 @@
 use crate::fixtures::{Notepad, address, at};
-use crate::tuning::{PARENTS, THIN_LEASE};
+use crate::tuning::{LANES, PARENTS, THIN_LEASE};
 use crate::viewer::parents::leases::assign;
 use crate::viewer::parents::parent::Parent;
 use crate::viewer::parents::selection::{dispensable, need};
@@ -10,8 +10,6 @@ use crate::{Instant, Lanes, PeerAddress, PeerKey};
 /// Long after everyone was dialled.
 const NOW: Instant = Instant::from_micros(10_000_000);
 
-/// What a viewer leases at the loss that it assumes.
-const LANES: u8 = 33;
 const FIRST: ParentId = ParentId::new(0);
 
 /// Parents that would each lease up to so many lanes, with the lanes shared out among them.

@@ -166,7 +166,7 @@ impl Home {
                 upload.sender.begin_epoch(now, generation.manifest(), net);
             }
             verify(cache, generation);
-            upload.sender.start_push(now, seq, MAX_BLOCKS, cache);
+            upload.sender.start_push(now, seq, MAX_BLOCKS);
             upload.sender.on_verified(now, seq, cache, net);
         }
         if now.as_micros() % TICK.as_micros() == 0 {

@@ -1,0 +1,108 @@
+//! How well mixed a generation's packets must be before they are pushed. See journals 10 and 107.
+//!
+//! A packet recoded from few rows adds little to what a child's other parents send. Waiting for more
+//! rows cures that, at a cost in delay at every hop. How long is enough depends on the origin, the
+//! swarm's size and its links, none of which a viewer knows. But it sees the result, as the share of
+//! its own packets that are linearly dependent, so an integral controller holds that at a target.
+
+use crate::params::MixingParams;
+use crate::tuning::THIN_LEASE;
+use crate::{Instant, TimeDelta};
+
+pub(crate) struct Mixing {
+    params: &'static MixingParams,
+    hold: TimeDelta,
+    /// The running totals of bytes received and of dependent bytes, at the last update.
+    totals: (u64, u64),
+}
+
+/// When each round of one generation's pushes may go.
+#[derive(Clone, Copy)]
+pub(super) struct Release {
+    pub began: Instant,
+    hold: TimeDelta,
+    spacing: TimeDelta,
+    first_rank: u8,
+    rank_step: u8,
+}
+
+impl Mixing {
+    pub fn new(params: &'static MixingParams) -> Self {
+        Self { params, hold: params.initial_hold, totals: (0, 0) }
+    }
+
+    /// Takes the running totals of stream bytes. About `per_sec` of them come each second.
+    pub fn update(&mut self, received: u64, dependent: u64, per_sec: u64) {
+        let (params, before) =
+            (self.params, std::mem::replace(&mut self.totals, (received, dependent)));
+        let excess = (dependent - before.1) as f64 - params.target * (received - before.0) as f64;
+        let factor = (params.gain * excess / per_sec.max(1) as f64).exp().min(2.0);
+        self.hold = self.hold.scaled(factor).clamp(params.least_hold, params.most_hold);
+    }
+
+    /// For a generation that begins `now`, of a stream whose packets gather this much more slowly than usual.
+    pub(super) fn release(&self, now: Instant, slowness: f64) -> Release {
+        let (params, hold) = (self.params, self.hold.scaled(slowness));
+        let caution = (self.hold - params.least_hold).as_secs_f64()
+            / (params.most_hold - params.least_hold).as_secs_f64().max(1e-3);
+        Release {
+            began: now,
+            hold,
+            spacing: hold.scaled(params.spacing),
+            first_rank: params.first_rank,
+            rank_step: params.rank_step + (caution * f64::from(params.extra_step)).round() as u8,
+        }
+    }
+}
+
+impl Release {
+    /// When `round`, counted from 0, may go if the rank stays as it is.
+    pub fn due(&self, round: u8, rank: u8) -> Instant {
+        let (thin, thick) = (round.min(THIN_LEASE - 1), round.saturating_sub(THIN_LEASE - 1));
+        if rank <= round {
+            Instant::NEVER
+        } else if u16::from(rank)
+            >= u16::from(self.first_rank + self.rank_step * thin) + 2 * u16::from(thick)
+        {
+            Instant::LONG_AGO
+        } else if thick == 0 {
+            self.began + self.hold + self.spacing * round.into()
+        } else {
+            Instant::NEVER
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PER_SEC: u64 = 250_000;
+
+    /// How long a lone row waits, after `secs` in which this share of packets were dependent.
+    fn hold_after(mixing: &mut Mixing, secs: u64, dependent: f64) -> TimeDelta {
+        for _ in 0..10 * secs {
+            let (received, before) = mixing.totals;
+            let more = PER_SEC / 10;
+            mixing.update(received + more, before + (more as f64 * dependent) as u64, PER_SEC);
+        }
+        mixing.release(Instant::ZERO, 1.0).due(0, 1) - Instant::ZERO
+    }
+
+    #[test]
+    fn the_hold_grows_within_seconds_of_dependent_packets_and_shrinks_without_them() {
+        let params = &MixingParams::DEFAULT;
+        let mut mixing = Mixing::new(params);
+        assert_eq!(hold_after(&mut mixing, 3, 0.15), params.most_hold);
+        assert!(hold_after(&mut mixing, 5, 0.0) > params.most_hold / 2);
+        assert_eq!(hold_after(&mut mixing, 90, 0.0), params.least_hold);
+    }
+
+    #[test]
+    fn no_more_rounds_go_than_there_are_rows_and_none_waits_when_there_are_many() {
+        let release = Mixing::new(&MixingParams::DEFAULT).release(Instant::ZERO, 1.0);
+        assert_eq!(release.due(2, 2), Instant::NEVER);
+        assert!(release.due(0, 2) < release.due(1, 2) && release.due(1, 2) < Instant::NEVER);
+        assert_eq!(release.due(THIN_LEASE - 1, 24), Instant::LONG_AGO);
+    }
+}
