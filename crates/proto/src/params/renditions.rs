@@ -48,6 +48,6 @@ params! {
         /// It then takes one that the downlink carries this many times over.
         downlink_headroom: f64 = 1.25,
         /// The origin shares its cap by each rendition's rate, times its share of the audience plus this.
-        origin_floor: f64 = 0.1,
+        origin_floor: f64 = 0.25,
     }
 }

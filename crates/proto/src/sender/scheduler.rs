@@ -159,8 +159,11 @@ impl SendScheduler {
             } else if let Err(wake) = self.permit(now, net.sent()) {
                 self.wake = wake;
             } else {
-                let due = (self.pulls.next_repair(now))
+                // The whole swarm waits for the origin's pushes, and only one viewer for a repair.
+                let repairs_go_first = !children.allocator.of_origin;
+                let due = (repairs_go_first.then(|| self.pulls.next_repair(now)).flatten())
                     .or_else(|| self.pushes.next(now, self.status.epoch, children))
+                    .or_else(|| self.pulls.next_repair(now))
                     .or_else(|| self.pulls.next_bulk(now));
                 if self.pushes.ended {
                     self.refresh_have(source.cache());
