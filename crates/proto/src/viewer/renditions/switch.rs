@@ -56,7 +56,13 @@ impl Switch {
 
     /// Whether it can take over at the old rendition's `keyframe` without a gap.
     pub fn is_ready(&self, now: Instant, keyframe: Position) -> bool {
+        // It may have begun ahead of an old rendition that has the longer delay.
+        let first = self.held.iter().find_map(|(_, event)| match event {
+            Event::Play { generation, .. } => Some(Position::of(generation.manifest())),
+            _ => None,
+        });
         self.played.is_some_and(|(since, reached)| {
+            first.is_none_or(|first| first <= keyframe.plus(SKEW)) &&
             now - since >= TRIAL && reached.plus(LAG + (now - since).scaled(LAG_GROWTH)) >= keyframe
         })
     }
