@@ -62,8 +62,9 @@ impl Switch {
             _ => None,
         });
         self.played.is_some_and(|(since, reached)| {
-            first.is_none_or(|first| first <= keyframe.plus(SKEW)) &&
-            now - since >= TRIAL && reached.plus(LAG + (now - since).scaled(LAG_GROWTH)) >= keyframe
+            first.is_none_or(|first| first <= keyframe.plus(SKEW))
+                && now - since >= TRIAL
+                && reached.plus(LAG + (now - since).scaled(LAG_GROWTH)) >= keyframe
         })
     }
 
