@@ -159,8 +159,8 @@ impl SendScheduler {
             } else if let Err(wake) = self.permit(now, net.sent()) {
                 self.wake = wake;
             } else {
-                // The whole swarm waits for the first two hops' pushes, and only one viewer for a repair.
-                let repairs_go_first = !children.allocator.of_origin && !children.allocator.is_seed;
+                // The whole swarm waits for the origin's pushes, and only one viewer for a repair.
+                let repairs_go_first = !children.allocator.of_origin;
                 let due = (repairs_go_first.then(|| self.pulls.next_repair(now)).flatten())
                     .or_else(|| self.pushes.next(now, self.status.epoch, children))
                     .or_else(|| self.pulls.next_repair(now))
