@@ -8,11 +8,11 @@ params! {
         /// The share of viewers' declared upload that newcomers may fill.
         usable_share: f64 = 0.91,
         /// A browser's uplink counts for this share, since browsers keep a wider reserve.
-        browser_discount: f64 = 0.92,
+        browser_discount: f64 = 1.0,
         /// One prefix can meet this share of the audience's demand, since a viewer takes few parents from it.
         prefix_share: f64 = 0.1,
         /// Browsers take about this long to connect to a new parent, so its upload counts only then.
-        browser_warm_up: TimeDelta = TimeDelta::millis(2_500),
+        browser_warm_up: TimeDelta = TimeDelta::millis(1_500),
         /// Up to this much more is open to viewers who bring some upload, or have waited long.
         priority_share: f64 = 0.05,
         /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).

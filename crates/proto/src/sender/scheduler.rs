@@ -23,6 +23,8 @@ struct Share {
 pub(crate) struct SendScheduler {
     pushes: PushQueue,
     pulls: Pulls,
+    /// Even small repairs wait for pushes.
+    pub pushes_first: bool,
     pacer: Pacer,
     share: Option<Box<Share>>,
     /// When the pacer lets the next packet go, if one is waiting.
@@ -41,6 +43,7 @@ impl SendScheduler {
     pub(super) fn new(params: &'static SenderParams, seed: [u8; 32], now: Instant) -> Self {
         Self {
             pushes: PushQueue::default(),
+            pushes_first: false,
             pulls: Pulls::new(params, now),
             pacer: Pacer::new(now),
             share: None,
@@ -159,9 +162,7 @@ impl SendScheduler {
             } else if let Err(wake) = self.permit(now, net.sent()) {
                 self.wake = wake;
             } else {
-                // The whole swarm waits for the origin's pushes, and only one viewer for a repair.
-                let repairs_go_first = !children.allocator.of_origin;
-                let due = (repairs_go_first.then(|| self.pulls.next_repair(now)).flatten())
+                let due = ((!self.pushes_first).then(|| self.pulls.next_repair(now)).flatten())
                     .or_else(|| self.pushes.next(now, self.status.epoch, children))
                     .or_else(|| self.pulls.next_repair(now))
                     .or_else(|| self.pulls.next_bulk(now));
