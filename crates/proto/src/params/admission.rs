@@ -16,7 +16,7 @@ params! {
         /// Up to this much more is open to viewers who bring some upload, or have waited long.
         priority_share: f64 = 0.05,
         /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).
-        rendition_reserve: f64 = 0.07,
+        rendition_reserve: f64 = 0.04,
         /// Whatever is declared, newcomers from crowded prefixes may take only this share beyond the measured room.
         probe_share: f64 = 0.04,
         /// The safety margin is this share over the square root of the number of uplinks, since

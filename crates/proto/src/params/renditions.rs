@@ -7,7 +7,7 @@ params! {
     pub struct RenditionParams {
         /// A viewer joins or moves up only if both swarms stay below this load. The rest is for
         /// those who are watching, and for newcomers who have no lower rendition to go to.
-        target_load: f64 = 0.93,
+        target_load: f64 = 0.96,
         /// Above this load, those who upload less than they watch move down.
         overload: f64 = 1.05,
         /// Strong viewers also carry a lower rendition whose swarm is above this load.
