@@ -222,7 +222,11 @@ impl Mesh {
             self.parents.connect(now, PeerAddress { address: from, key }, true, net);
         }
         if self.join.is_admitted() || self.parents.iter().count() < 2 {
-            self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, net);
+            let most = match answer.decision {
+                AdmissionDecision::AnnounceAck => self.parents.seeds_wanted(),
+                _ => PeerResponse::MAX_PARENTS,
+            };
+            self.connect(now, &answer.parents, most, net);
         }
         if answer.decision == AdmissionDecision::Admitted {
             self.watchdog.on_parents_named(now);
