@@ -81,13 +81,13 @@ garble_integers!(u8, u16, u32, u64);
 // is what the polluters do. A probe's filler is the length of its message.
 garble_fields! {
     Downstream<'_> { status, body }
-    Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat, is_seed }
+    Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat }
     Have { newest, recent, run }
     CodedPacket<'_> { header; except coefficients, payload }
     PacketHeader { seq, len, small_mtu, verified, request_id, half_rank, left }
     ProbeResult { train, gap_us, error_us }
     PeerAddress { address; except key }
-    ReceiverReport { rendition, epoch, lanes, wants, verify_first, newcomer, restricted, is_seed, upload_lanes, feedback, pulls, ranks; except pass }
+    ReceiverReport { rendition, epoch, lanes, wants, verify_first, newcomer, restricted, upload_lanes, feedback, pulls, ranks; except pass }
     Ranks { first, ranks }
     Wants { from, except }
     Feedback { stamp, queuing_delay, received, lost }

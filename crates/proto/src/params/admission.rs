@@ -51,12 +51,6 @@ params! {
         vacancy_wait: TimeDelta = TimeDelta::millis(300),
         /// At most this share of the children is displaced in a second.
         turnover: f32 = 0.05,
-        /// Up to this many children are introduced to each other (journal 107)...
-        most_meshed: usize = 64,
-        /// ...if the audience is at least this many times as large...
-        meshed_from: usize = 8,
-        /// ...by naming this many in each answer to one of them.
-        named_seeds: usize = 4,
         /// The lottery is drawn again once most prefixes have gone without the stream for this long.
         redraw_after: TimeDelta = TimeDelta::secs(5),
     }

@@ -34,10 +34,6 @@ params! {
         load_cost: f32 = 3.0,
         /// Delivering nothing counts as much as this many.
         loss_cost: f32 = 6.0,
-        /// To a seed, a lane from another seed counts as this many fewer (journal 107).
-        seed_bonus: f32 = 3.0,
-        /// A seed takes this many other seeds for parents, if the origin names them.
-        seed_parents: usize = 6,
         /// A lane moves only for a gain of more than this many.
         hysteresis: f32 = 0.9,
         /// A lease that is no longer thin counts as this many more, since its last packets must wait

@@ -47,8 +47,6 @@ pub(super) struct Child {
     pub newcomer: bool,
     /// It can reach few other parents.
     pub restricted: bool,
-    /// It is a child of the origin.
-    pub is_seed: bool,
     /// It can reach no other parent, and gets a whole stream.
     pub is_dedicated: bool,
     pub upload_lanes: u16,
@@ -143,7 +141,6 @@ impl Children {
             verify_first: false,
             newcomer: true,
             restricted: false,
-            is_seed: false,
             is_dedicated: false,
             upload_lanes: STRONG,
             quiet_at: now + self.allocator.timers.quiet(),
@@ -182,7 +179,6 @@ impl Children {
         child.verify_first = report.verify_first;
         child.newcomer = report.newcomer;
         child.restricted = report.restricted;
-        child.is_seed = report.is_seed;
         child.upload_lanes =
             if child.is_over_quota() { 0 } else { report.upload_lanes.min(STRONG) };
         let changed = child.lanes != report.lanes;

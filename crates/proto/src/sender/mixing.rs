@@ -56,10 +56,6 @@ impl Mixing {
 }
 
 impl Release {
-    pub fn without_hold(self) -> Self {
-        Self { hold: TimeDelta::ZERO, spacing: TimeDelta::ZERO, ..self }
-    }
-
     /// When `round`, counted from 0, may go if the rank stays as it is.
     pub fn due(&self, round: u8, rank: u8) -> Instant {
         let (thin, thick) = (round.min(THIN_LEASE - 1), round.saturating_sub(THIN_LEASE - 1));

@@ -132,13 +132,8 @@ impl Sender {
     }
 
     /// Among tabs, more of the uplink is kept from newcomers.
-    pub fn is_seed(&self) -> bool {
-        self.children.allocator.is_seed
-    }
-
     pub fn set_fed_by_origin(&mut self, is_seed: bool) {
         self.children.allocator.is_seed = is_seed;
-        self.scheduler.set_seed(is_seed);
     }
 
     pub fn set_among_tabs(&mut self, among_tabs: bool) {

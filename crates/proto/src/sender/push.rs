@@ -13,8 +13,6 @@ struct Push {
     seq: u32,
     carrying: Lanes,
     schedule: Release,
-    /// It goes only to children that are seeds, or only to those that are not.
-    to_seeds: Option<bool>,
     /// The rows that can be mixed, or `None` once the generation is verified.
     rank: Option<u8>,
     /// Rounds that may go so far.
@@ -85,41 +83,37 @@ impl Default for PushQueue {
 
 impl PushQueue {
     /// Starts a generation's wave, from the beginning if it had one.
-    /// A seed has a wave apart for other seeds, which waits for nothing: it is what they all wait for.
-    pub fn start(&mut self, schedule: Release, seq: u32, blocks: usize, is_seed: bool) {
+    pub fn start(&mut self, schedule: Release, seq: u32, blocks: usize) {
         self.pushes.retain(|push| push.seq != seq);
         let at = self.pushes.partition_point(|push| push.seq < seq);
-        let wave = |schedule, to_seeds| Push {
-            seq,
-            carrying: Lanes::carrying(seq, blocks),
-            schedule,
-            to_seeds,
-            rank: Some(0),
-            released: 0,
-            round: 0,
-            cursor: 0,
-            more: false,
-            pooled: 0,
-        };
-        self.pushes.insert(at, wave(schedule, is_seed.then_some(false)));
-        if is_seed {
-            self.pushes.insert(at, wave(schedule.without_hold(), Some(true)));
-        }
+        let carrying = Lanes::carrying(seq, blocks);
+
+        self.pushes.insert(
+            at,
+            Push {
+                seq,
+                carrying,
+                schedule,
+                rank: Some(0),
+                released: 0,
+                round: 0,
+                cursor: 0,
+                more: false,
+                pooled: 0,
+            },
+        );
     }
 
     /// Lets a wave go as far as its generation's rank allows. Returns whether that is further.
     #[inline]
     pub fn release(&mut self, now: Instant, seq: u32, source: &impl GenerationSource) -> bool {
-        let mut has_work = false;
-        for push in self.pushes.iter_mut().filter(|push| push.seq == seq) {
-            push.rank = match source.partial(seq) {
-                Some(mix) => Some(mix.rows.count_ones() as u8),
-                None => source.cache().generation(seq).is_none().then_some(0),
-            };
-            self.next_release = self.next_release.min(push.release(now));
-            has_work |= push.round < push.released;
-        }
-        has_work
+        let Some(push) = self.pushes.iter_mut().find(|push| push.seq == seq) else { return false };
+        push.rank = match source.partial(seq) {
+            Some(mix) => Some(mix.rows.count_ones() as u8),
+            None => source.cache().generation(seq).is_none().then_some(0),
+        };
+        self.next_release = self.next_release.min(push.release(now));
+        push.round < push.released
     }
 
     /// Lets go the rounds that have been held long enough.
@@ -148,8 +142,7 @@ impl PushQueue {
             let push = &mut self.pushes[index];
             while let Some(slot) = children.slots.get(push.cursor) {
                 push.cursor += 1;
-                let is_its = |child: &&Child| push.to_seeds.is_none_or(|it| it == child.is_seed);
-                let Some(child) = slot.as_ref().filter(is_its) else { continue };
+                let Some(child) = slot else { continue };
                 let quota = push.quota(child, children.allocator.of_origin);
                 if quota > push.round && child.awaits(now, epoch, push.seq) {
                     let left = quota - push.round - 1;

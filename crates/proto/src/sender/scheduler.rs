@@ -94,10 +94,6 @@ impl SendScheduler {
         self.status.verify_first = verify_first;
     }
 
-    pub(super) fn set_seed(&mut self, is_seed: bool) {
-        self.status.is_seed = is_seed;
-    }
-
     pub(super) fn begin_epoch(&mut self, epoch: Epoch) {
         self.pushes = PushQueue::default();
         self.pulls.clear();
@@ -106,7 +102,7 @@ impl SendScheduler {
 
     pub(super) fn start_push(&mut self, schedule: super::mixing::Release, seq: u32, blocks: usize) {
         if self.status.verify_first == 0 {
-            self.pushes.start(schedule, seq, blocks, self.status.is_seed);
+            self.pushes.start(schedule, seq, blocks);
         }
     }
 

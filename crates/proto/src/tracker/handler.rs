@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::TrackerStats;
@@ -286,28 +286,6 @@ impl RequestHandler {
         answer
     }
 
-    /// Names some of the origin's other children to one of them, if it has so few that their packets
-    /// would otherwise mix too slowly. See journal 107.
-    pub fn name_seeds(
-        &mut self,
-        request: &Request,
-        answer: &mut PeerResponse,
-    ) -> Vec<(Entry, Route)> {
-        let (params, seeds) = (&self.params.origin_slots, &self.slots.seeds);
-        let is_needed = seeds.len() <= params.most_meshed
-            && self.table.totals().viewers >= params.meshed_from * seeds.len();
-        if !is_needed || !seeds.contains(&request.from) {
-            return Vec::new();
-        }
-        let caller = self.reachability.caller(request.from, &request.header);
-        let others =
-            seeds.iter().cycle().skip(self.rng.random_range(0..seeds.len() as u32) as usize);
-        let others = others.take(params.named_seeds.min(seeds.len()));
-        let named: Vec<_> = others.filter_map(|&it| self.table.name(it, &caller)).collect();
-        answer.parents = contacts(&named);
-        named
-    }
-
     /// Answers a request for `count` parents.
     /// Those that it names are returned too, since some must be told to expect the caller.
     pub fn on_peer_request(
@@ -397,14 +375,11 @@ impl RequestHandler {
             parents.truncate(PeerResponse::MAX_PARENTS - 1);
             parents.extend(self.table.draw(now, &caller.testing_nat(), 1, false, rng));
         }
-        answer.parents = contacts(&parents);
+        let contact = |(entry, route): &(Entry, Route)| PeerAddress {
+            address: route.parent,
+            ..entry.contact
+        };
+        answer.parents = parents.iter().map(contact).collect();
         parents
     }
-}
-
-fn contacts(parents: &[(Entry, Route)]) -> Vec<PeerAddress> {
-    parents
-        .iter()
-        .map(|(entry, route)| PeerAddress { address: route.parent, ..entry.contact })
-        .collect()
 }

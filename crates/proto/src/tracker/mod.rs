@@ -418,16 +418,14 @@ impl Tracker {
         if usize::from(rendition) >= known {
             return None;
         }
-        let handler = self.handler(now, rendition);
-        let (answer, parents) = match *payload {
+        let count = match *payload {
             TrackerMessage::Announce(_, announcement) => {
-                let mut answer = handler.on_announce(request, announcement);
-                let seeds = handler.name_seeds(request, &mut answer);
-                (answer, seeds)
+                return Some(self.handler(now, rendition).on_announce(request, announcement));
             }
-            TrackerMessage::PeerRequest(_, count) => handler.on_peer_request(request, count.into()),
+            TrackerMessage::PeerRequest(_, count) => count.into(),
             _ => return None,
         };
+        let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count);
         let (mut punch_bytes, mut calls) = (0, 0);
         for (parent, route) in parents {
             if is_tab(request.from) || is_tab(parent.contact.address) {

@@ -72,8 +72,6 @@ pub(super) struct OriginSlots {
     strong_uplink: u16,
     /// The best draws among children and invited viewers, at most one for each slot.
     winners: BinaryHeap<Draw>,
-    /// The origin's children.
-    pub seeds: Vec<SocketAddr>,
     /// How many of those each prefix has.
     held: BTreeMap<Principal, i32>,
     /// Each holds a slot for a viewer until it expires.
@@ -100,7 +98,6 @@ impl OriginSlots {
             round: 0,
             strong_uplink: STRONG,
             winners: BinaryHeap::new(),
-            seeds: Vec::new(),
             held: BTreeMap::new(),
             invitations: Vec::new(),
             expected: BTreeMap::new(),
@@ -228,7 +225,6 @@ impl OriginSlots {
             (self.round, self.served_at, self.is_starving) = (self.round + 1, now, true);
         }
 
-        self.seeds = children.iter().map(|it| it.address).collect();
         self.winners.clear();
         self.held.clear();
         // The strongest child of a prefix gets its best draw.

@@ -322,7 +322,7 @@ impl Flow {
             self.playout.lag(),
             self.receiver.pollution.level(now),
         );
-        self.upload.sender.set_fed_by_origin(mesh.parents.has_origin());
+        self.upload.sender.set_fed_by_origin(mesh.parents.iter().any(|(_, it)| it.is_origin()));
         let (counters, bitrate) = (&self.receiver.counters, self.receiver.cache.bitrate());
         self.upload.sender.mixing.update(
             counters.received,
@@ -415,7 +415,6 @@ impl Flow {
                 lanes,
                 verify_first: self.receiver.pollution.verifies_first(now),
                 newcomer,
-                is_seed: self.upload.sender.is_seed(),
                 restricted: mesh.trackers.reach().is_restricted(),
                 epoch,
                 wants,

@@ -19,8 +19,6 @@ wire_struct! {
     pub struct Status {
         /// Its NAT, for IPv4.
         pub nat: Nat,
-        /// It is a seed: a child of the origin.
-        pub is_seed: bool,
         /// [`Epoch::tag`](crate::Epoch::tag) of the generations that the message speaks of.
         pub epoch: u8,
         /// When it was sent.

@@ -62,8 +62,6 @@ wire_struct! {
         pub newcomer: bool,
         /// It can reach only open parents.
         pub restricted: bool,
-        /// It is a seed: a child of the origin.
-        pub is_seed: bool,
         /// [`Epoch::tag`](crate::Epoch::tag) of the generations that it speaks of.
         pub epoch: u8,
         /// The generations to push.

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::hint::black_box;
-use std::net::SocketAddr;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -90,12 +89,6 @@ impl PeerTable {
             .take(count)
             .filter_map(|candidate| self.hand_out(candidate.id, caller, lease))
             .collect()
-    }
-
-    /// The viewer at `address`, if the caller can reach it.
-    pub fn name(&self, address: SocketAddr, caller: &Caller) -> Option<(Entry, Route)> {
-        let entry = self.entries[self.find(address)? as usize];
-        Some((entry, entry.route_from(caller)?))
     }
 
     fn hand_out(&mut self, id: u32, caller: &Caller, lease: bool) -> Option<(Entry, Route)> {

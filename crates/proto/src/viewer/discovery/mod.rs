@@ -222,11 +222,7 @@ impl Mesh {
             self.parents.connect(now, PeerAddress { address: from, key }, true, net);
         }
         if self.join.is_admitted() || self.parents.iter().count() < 2 {
-            let most = match answer.decision {
-                AdmissionDecision::AnnounceAck => self.parents.seeds_wanted(),
-                _ => PeerResponse::MAX_PARENTS,
-            };
-            self.connect(now, &answer.parents, most, net);
+            self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, net);
         }
         if answer.decision == AdmissionDecision::Admitted {
             self.watchdog.on_parents_named(now);

@@ -7,7 +7,7 @@ use crate::params::ParentParams;
 use crate::{Instant, Lanes};
 
 /// How bad it is for a parent's `nth` lane to be with it. One unit is one more lane there.
-fn cost(params: &ParentParams, parent: &Parent, nth: u8, (thin, is_seed): (u8, bool)) -> f32 {
+fn cost(params: &ParentParams, parent: &Parent, nth: u8, thin: u8) -> f32 {
     let Some(status) = parent.status() else { return f32::from(nth) + params.thick_cost };
     let load = params.load_cost * f32::from(status.load) / 100.0;
     let loss = params.loss_cost * (1.0 - parent.delivery());
@@ -17,8 +17,7 @@ fn cost(params: &ParentParams, parent: &Parent, nth: u8, (thin, is_seed): (u8, b
         // It can give thick leases, and is to be about as busy as viewers are. See journal 61.
         f32::from(nth) / 8.0 + load * 5.0 / 3.0 + loss
     } else {
-        let bonus = if is_seed && status.is_seed { params.seed_bonus } else { 0.0 };
-        f32::from(nth) + if nth > thin { params.thick_cost } else { 0.0 } + load + loss - bonus
+        f32::from(nth) + if nth > thin { params.thick_cost } else { 0.0 } + load + loss
     }
 }
 
@@ -41,7 +40,6 @@ pub(crate) fn assign(parents: &mut Parents, now: Instant) {
     let connecting =
         parents.iter().any(|(_, it)| !it.is_connected() && now - it.since() < params.trial / 3);
     let (demand, thin) = (parents.demand(), parents.timers.thin);
-    let is_seed = parents.has_origin();
     let mut limits = PerParent::default();
     parents.iter().for_each(|(slot, it)| limits[slot] = limit(parents, it, now, connecting));
     let (mut free, mut changed) = (demand, ParentSet::EMPTY);
@@ -59,14 +57,12 @@ pub(crate) fn assign(parents: &mut Parents, now: Instant) {
     let seeds = of_origin.map(|(slot, it)| limits[slot] - it.lanes().count()).max();
     for _ in 0..free.count() + thin.max(seeds.unwrap_or(0)) {
         let open = parents.iter().filter(|(slot, it)| it.lanes().count() < limits[*slot]);
-        let offers = open
-            .map(|(slot, it)| (slot, cost(params, it, it.lanes().count() + 1, (thin, is_seed))));
+        let offers = open.map(|(slot, it)| (slot, cost(params, it, it.lanes().count() + 1, thin)));
         let Some((best, best_cost)) = offers.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
         if free == Lanes::NONE {
             let held = parents.iter_mut().filter(|(_, it)| it.lanes() != Lanes::NONE);
-            let costs = held.map(|(slot, it)| {
-                (slot, cost(params, it, it.lanes().count(), (thin, is_seed)), it)
-            });
+            let costs =
+                held.map(|(slot, it)| (slot, cost(params, it, it.lanes().count(), thin), it));
             let worst = costs.max_by(|a, b| a.1.total_cmp(&b.1));
             let Some((slot, _, worst)) = worst.filter(|it| it.1 > best_cost + params.hysteresis)
             else {

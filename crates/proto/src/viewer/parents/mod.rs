@@ -302,17 +302,6 @@ impl Parents {
             .count()
     }
 
-    /// Whether we are a seed: a child of the origin.
-    pub fn has_origin(&self) -> bool {
-        self.iter().any(|(_, it)| it.is_origin())
-    }
-
-    /// How many more seeds a seed should take for parents. Any that has yet to speak may be one.
-    pub fn seeds_wanted(&self) -> usize {
-        let seeds = self.select(|it| !it.is_origin() && it.status().is_none_or(|it| it.is_seed));
-        self.params.seed_parents.saturating_sub(seeds.len())
-    }
-
     fn is_at_connect_limit(&self) -> bool {
         self.is_low_bandwidth
             && self.select(|it| !it.is_connected()).len() >= low_bandwidth::MAX_CONNECTING as usize
