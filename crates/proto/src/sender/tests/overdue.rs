@@ -81,3 +81,18 @@ fn what_came_before_the_child_joined_is_never_late() {
 fn a_child_of_the_origin_lets_no_late_pull_hold_up_its_pushes() {
     assert!(!overtakes(|rig| rig.sender.set_fed_by_origin(true)));
 }
+
+#[test]
+fn an_origin_with_a_large_audience_lets_no_repair_hold_up_its_pushes() {
+    let repair_goes_first = |pushes_first| {
+        let mut rig = Rig::new(40, &[16, 16]);
+        rig.sender.scheduler.pushes_first = pushes_first;
+        rig.publish(1);
+        rig.run(SECOND);
+        rig.publish(2);
+        rig.pull(0, 1, 1);
+        rig.run(SECOND);
+        rig.packets().last().unwrap().1.request_id == 0
+    };
+    assert!(repair_goes_first(false) && !repair_goes_first(true));
+}
