@@ -41,7 +41,7 @@ the pushes never caught up. Everybody was then late, which made them pull more.
 | **The origin pushes first** | 1.20 s | 1.511 | `short.toml`: `served` from 0.97 to 1.00 |
 | Its children do too | 1.21 s | 1.509 | 80 viewers after a pause: `on_time` 0.91 |
 | Everybody does | 1.08 s | 1.494 | `tight.toml`: `served` from 0.975 to 0.891 |
-| The origin does, and its children feed each other before anyone else (MESH) | 1.26 s | 1.519 | 1,040 tabs: ready p50 from 0.98 to 1.29 s |
+| The origin does, and its children feed each other before anyone else (`39826be`) | 1.26 s | 1.519 | 1,040 tabs: ready p50 from 0.98 to 1.29 s |
 | That, and its children push first | 0.99 s | 1.470 | |
 
 The last row is the best here. We left it out, since each of its halves does harm in smaller swarms, and it adds two flags to the wire. It is the first thing to try again for a lighter tab.
