@@ -35,6 +35,17 @@ export class IceObserver {
     this.#report = report;
   }
 
+  /** Finds our public addresses with a connection to nobody, if no other has shown any yet. */
+  async findAddresses(configuration) {
+    if (this.#versions.size > 0) return;
+    const peer = new RTCPeerConnection(configuration);
+    // It is left to report a second version of IP that comes late.
+    setTimeout(() => peer.close(), 2 * GATHERING_MS);
+    peer.createDataChannel("");
+    this.#gather(peer, new Set());
+    await peer.setLocalDescription();
+  }
+
   /** Returns what a connection is to call as it goes through its steps. */
   watch(peer) {
     const versions = new Set();

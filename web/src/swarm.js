@@ -72,8 +72,13 @@ export class Swarm {
   }
 
   constructor({ link, asked, stun, maxUpload, listener, signal }, certificate, early) {
+    const setState = (state, detail) => {
+      // With no parent to dial, we would never find out that we have IPv6.
+      if (state === "no-path") this.#ice.findAddresses(this.#configuration).catch(() => {});
+      listener.setState(state, detail);
+    };
     const host = {
-      ...deferred(listener),
+      ...deferred({ ...listener, setState }),
       connect: (...details) => this.#connect(...details),
       accept: (channel, answer) => this.#connections.get(channel).accept(answer),
       send: (channel, datagram) => this.#connections.get(channel).send(datagram),
