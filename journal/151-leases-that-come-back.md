@@ -16,13 +16,17 @@ has outgrown its leases, and did not ask why the holder was refused. Lowering a 
 
 ## Choices
 
-| | Against |
-|---|---|
-| A ledger for each prefix | 4 kB each |
-| Count what was drawn against the prefix alone | A few prefixes still fill the windows, and then renewals fail |
-| **Count it as held, by the prefix and in all, until its windows end** | Fewer quick starts when the budget is short |
+What was drawn and given back must count against its prefix until its windows end. That is not enough, since a few prefixes can still
+fill the windows, and then renewals fail. Two ways to prevent that were built, and run on a tenth of `world-edge.toml`, whose budget is spent. Seeds 1 and 2:
 
-With that, what is held bounds every window, so a renewal always fits. Only the last was built.
+| | `served` | Offices' `served` | Tabs' median join |
+|---|---|---|---|
+| Neither | 0.9409, 0.9376 | 0.71, 0.60 | 1.21, 1.21 s |
+| Count what was drawn as held in all, too (`8e1db08`) | 0.9353, 0.9343 | 0.54, 0.53 | 1.31, 1.41 s |
+| **Enter each running lease in the ledger as if it will be renewed** | 0.9384, 0.9392 | 0.66, 0.63 | 1.22, 1.27 s |
+
+The first adds two worst cases that cannot coincide: what was given back is in the nearest windows, and a young lease reaches its peak only in the furthest.
+The second asks each window. Its cost is within the difference between seeds. A ledger for each prefix, at 4 kB each, was not built.
 
 ## Wrong guesses
 

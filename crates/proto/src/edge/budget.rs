@@ -1,5 +1,6 @@
 //! The most that leases allow in every sliding window, now and to come. See journal 101.
 
+use super::FETCH_TIMEOUT;
 use crate::{Instant, Rate, TimeDelta};
 
 /// The budget is kept over any period this long.
@@ -26,6 +27,12 @@ impl Allowance {
     /// The most that it can draw in a window, as a rate, for as long as it is renewed.
     pub fn peak_rate(&self) -> Rate {
         self.rate + Rate::of(self.burst, WINDOW)
+    }
+
+    /// As it would be if renewed, until all that others can draw by now has left the windows.
+    pub fn renewed(self) -> Self {
+        let extend = |(from, to): (Instant, Instant)| (from, to + WINDOW + FETCH_TIMEOUT);
+        Self { active: extend(self.active), refills: extend(self.refills), ..self }
     }
 
     /// The most bytes in each window that ends at step `from` or later.

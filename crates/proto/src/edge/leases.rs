@@ -52,8 +52,9 @@ struct Lease {
 pub(super) struct Leases {
     params: &'static EdgeParams,
     leases: BTreeMap<Holder, Lease>,
+    /// A running lease is entered as if renewed, so that nobody can take the room for that.
     commitments: Commitments,
-    /// The running leases' peak rates and what is `spent`, in all and by prefix.
+    /// The running leases' peak rates, in all and by prefix. A prefix's includes what it has `spent`.
     held: Rate,
     held_by: BTreeMap<[u8; 6], Rate>,
     /// What has been given back but may have been drawn, and when its last window ends. Were it
@@ -103,13 +104,14 @@ impl Leases {
     pub fn expire(&mut self, now: Instant) {
         self.commitments.advance(now);
         let expired = self.leases.iter().filter(|(_, lease)| lease.allowance.active.1 < now);
-        let expired = expired.map(|(&holder, lease)| (holder, lease.allowance.peak_rate()));
-        for (holder, peak_rate) in expired.collect::<Vec<_>>() {
+        let expired = expired.map(|(&holder, lease)| (holder, lease.allowance));
+        for (holder, allowance) in expired.collect::<Vec<_>>() {
             self.leases.remove(&holder);
-            self.hold(holder, peak_rate, Rate::ZERO);
+            self.commitments.replace(Some(allowance.renewed()), Some(allowance));
+            self.hold(holder, allowance.peak_rate(), Rate::ZERO);
         }
         for (_, holder, rate) in self.spent.extract_if(.., |it| it.0 <= now).collect::<Vec<_>>() {
-            self.hold(holder, rate, Rate::ZERO);
+            self.hold_by_prefix(holder, rate, Rate::ZERO);
         }
     }
 
@@ -186,12 +188,13 @@ impl Leases {
             burst: old.burst.saturating_sub(burst),
             ..old
         });
-        self.commitments.replace(old, past);
-        if !self.commitments.has_room(new, limit) {
-            self.commitments.replace(past, old);
+        let entered = old.map(Allowance::renewed);
+        self.commitments.replace(entered, past);
+        if !self.commitments.has_room(new.renewed(), limit) {
+            self.commitments.replace(past, entered);
             return None;
         }
-        self.commitments.add(new);
+        self.commitments.add(new.renewed());
         self.hold(holder, held, new.peak_rate());
         past.inspect(|past| self.spend(past.active.1, holder, Rate::of(past.burst, WINDOW)));
         let drawn = self.leases.get(&holder).map_or((drawn, drawn), |lease| lease.drawn);
@@ -206,7 +209,7 @@ impl Leases {
         let Some(Lease { allowance: old, drawn, .. }) = self.leases.remove(&holder) else { return };
         self.hold(holder, old.peak_rate(), Rate::ZERO);
         self.spend(now, holder, Rate::of(drawn.1 - drawn.0, WINDOW).min(old.peak_rate()));
-        self.commitments.remove(old);
+        self.commitments.remove(old.renewed());
         self.commitments.add(Allowance {
             active: (old.active.0, now),
             refills: (old.refills.0, now.min(old.refills.1)),
@@ -226,12 +229,18 @@ impl Leases {
     }
 
     fn spend(&mut self, drawn_by: Instant, holder: Holder, rate: Rate) {
+        // It is not part of what is held in all, so it must weigh that much more.
+        let rate = rate.scaled((PREFIX_WEIGHT + 1.0) / PREFIX_WEIGHT);
         self.spent.extend((rate > Rate::ZERO).then_some((drawn_by + WINDOW + STEP, holder, rate)));
-        self.hold(holder, Rate::ZERO, rate);
+        self.hold_by_prefix(holder, Rate::ZERO, rate);
     }
 
-    fn hold(&mut self, (address, _): Holder, from: Rate, to: Rate) {
+    fn hold(&mut self, holder: Holder, from: Rate, to: Rate) {
         self.held = (self.held + to).less(from);
+        self.hold_by_prefix(holder, from, to);
+    }
+
+    fn hold_by_prefix(&mut self, (address, _): Holder, from: Rate, to: Rate) {
         let Some(IpPrefix(prefix)) = IpPrefix::of(address) else { return };
         match (self.held_by.get(&prefix).copied().unwrap_or_default() + to).less(from) {
             Rate::ZERO => self.held_by.remove(&prefix),
