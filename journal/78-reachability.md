@@ -60,3 +60,9 @@ and in Chromium; so do two housemates with no hairpin, and a swarm of IPv4-only,
 
 A native viewer behind a symmetric NAT cannot reach a tab by IPv4, since it sends no ICE checks. One restarted on a fixed port may take
 its NAT's old flows for a full cone, and a public address behind a firewall passes for open. Open IPv6 is treated as firewalled. Viewers learn of their IPv6 only if the origin's name has an IPv6 record.
+
+## A tab that never learnt of its IPv6
+
+A tab saw its own addresses only while it dialled a peer. If every viewer had turned out to be behind a symmetric NAT, a newcomer that had IPv6 and did not know it
+was named nobody, and so stayed "no path" for good: in 11 of 31 runs of the real test. Now a tab that is told so gathers addresses with a connection to nobody. It has not
+stuck in 28 runs since. Gathering at every start would cost each join a STUN request that few need.
