@@ -124,7 +124,7 @@ fn the_readmes_pipe_into_ffplay_shows_a_picture_promptly() {
     let clip = NumberedClip::encode(&rig, 0, 60);
     let (origin, url) = listening(&rig, &format!("--input rtmp://127.0.0.1:0 --input-key {KEY}"));
     let mut viewer = Viewer::piped(&rig.link());
-    let readme = include_str!("../../../../README.md");
+    let readme = include_str!("../../../../docs/viewer/README.md");
     let flags = readme.split_once("| ffplay ").unwrap().1.lines().next().unwrap();
     let mut ffplay = display.attach(Command::new("ffplay"));
     ffplay.args(flags.split(' ')).stdin(viewer.process.child.stdout.take().unwrap());
