@@ -112,7 +112,8 @@ impl UplinkParams {
     /// to lower the estimate, and the cut is taken back in full.
     pub const SERVER: Self = Self {
         quorum: 5,
-        dissent: 0.2,
+        // Children who came while there was a queue take it for distance, and cannot see it.
+        dissent: 0.5,
         queue_target: TimeDelta::millis(40),
         loss_threshold: 0.1,
         rate_rank: 0.5,
