@@ -12,10 +12,10 @@ with ten Chromiums for 20 s, one of which was not playing, so it reads a little 
 |---|---|---|
 | Video packets, without their acknowledgements | 1.267 | 1.20 |
 | SCTP's own packets | 0.096 | 0.103 |
-| Manifests, reports, keepalives and ranks | 0.044 | 0.074 |
+| Manifests, reports, keepalives and ranks | 0.045 | 0.074 |
 | ICE, DTLS handshakes, signalling and the tracker | 0.014 | 0.004 |
 
-(The lab's rows are rounded shares and overlap by about 0.01.) One full video packet was:
+(The lab's rows come to 0.01 too much: they count what a channel drops unsent, and price every SACK as a browser's.) One full video packet was:
 
 | Block | Coefficients | Status and header | Noise | SCTP | DTLS | UDP and IP | Its SACK |
 |---|---|---|---|---|---|---|---|
@@ -62,6 +62,17 @@ GF(4) would need 1.3% more to save another 0.75%. We feared for mixing in a deep
 
 It applies only once a tab has called, so native swarms are as they were. A link's share of its window came down 2%, since the window is in bytes.
 
+Sixteen real Chromiums, settled and with no churn, by turns on an idle machine:
+
+| | Wire cost | Video packets a second | A watcher's upload, kbit/s |
+|---|---|---|---|
+| Before | 1.36, 1.36, 1.36 | 256, 255, 255 | 208, 206, 205 |
+| After | 1.34, 1.34, **1.69** | 247, 247, 290 | 203, 204, 380 |
+
+In the last run tabs had 7 parents each, not 9.5, and played only 85% of the stream. We did not find out why. Tabs in swarms of eight and ten
+had starved before the change too, and over 30 seeds the lab's model of these sixteen has such runs both ways: the worst cost 1.59 before
+and 1.53 after. Two more real runs, of later code on a busy machine, gave 1.35 and 1.36. SACKs did not become fewer, so a watcher's upload is as it was.
+
 **Dropping Noise** would save as much again, which with the above is about 1.35. It needs the DTLS fingerprint bound to the peer's key in three
 drivers, and every connection closed when its channel is replaced. A slip there lets a go-between pose as a parent, so it should not be done in passing.
-Even with it, 1.33 is out of reach at 5% loss while each packet has its own SACK.
+Even with it, the lab would not reach 1.33 under churn and 5% loss.
