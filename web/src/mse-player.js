@@ -38,8 +38,15 @@ export class MsePlayer {
     video.addEventListener("loadedmetadata", () => this.#step(), { signal });
     video.addEventListener("error", () => this.#onError(false), { signal });
     const stepper = setInterval(() => this.#step(), STEP_MS);
+    // A page that wakes from a freeze may be painted before its timers run.
+    const onFrame = () => {
+      if (isStale(this.delay)) listener.stale(true);
+      frameRequest = video.requestVideoFrameCallback?.(onFrame);
+    };
+    let frameRequest = video.requestVideoFrameCallback?.(onFrame);
     signal.addEventListener("abort", () => {
       clearInterval(stepper);
+      video.cancelVideoFrameCallback?.(frameRequest);
       this.#stop();
     });
   }

@@ -88,6 +88,18 @@ const SCENARIO = `
   join_s = [3, 3]
   upload_kbps = [100, 100]
   download_kbps = [100, 100]
+  [[viewers]]
+  name = "frozen"
+  count = 2
+  join_s = [0, 0]
+  upload_kbps = [1000, 3000]
+  transport = "webrtc"
+  [[faults]]
+  kind = "pause"
+  group = "frozen"
+  during_s = [14, 14]
+  share = 1
+  back_after_s = [10, 10]
   [[faults]]
   kind = "crash"
   group = "apps"
@@ -112,6 +124,7 @@ test("two machines play a scenario, and a line that is too slow shows in the rep
     return once(processes.spawn(process.execPath, [main, ...command], options), "exit");
   };
   await Promise.all([0, 1].map(run));
+  // It fails if a promise was broken, as when a frozen tab wakes and shows what it had in hand.
   t.diagnostic(rig("report run --records records --json report.json").toString());
 
   const { real, forecast } = JSON.parse(readFileSync(`${cwd}/report.json`));
