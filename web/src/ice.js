@@ -76,15 +76,14 @@ export class IceObserver {
   #gather(peer, versions) {
     return new Promise((resolve) => {
       setTimeout(resolve, GATHERING_MS);
-      let interfaces = 0;
+      // A spare tells its candidates one interface at a time, so the first says nothing of the rest.
       peer.onicecandidate = ({ candidate }) => {
         if (!candidate?.candidate) return resolve();
-        if (candidate.type === "host") interfaces += candidate.protocol === "udp";
         if (candidate.type !== "srflx") return;
         versions.add(isIpv6(candidate));
         this.#versions.add(isIpv6(candidate));
         this.#report(isIpv6(candidate) ? PathEvent.PublicIpv6 : PathEvent.PublicIpv4);
-        if (versions.size === 2 || interfaces < 2) resolve();
+        if (versions.size === 2) resolve();
         else if (this.#versions.size < 2) setTimeout(resolve, OTHER_VERSION_MS);
       };
     });
