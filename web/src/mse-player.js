@@ -79,9 +79,9 @@ export class MsePlayer {
     this.#append(keyframe, createSource, bytes, offset, keyframe && !isSeamless);
   }
 
-  /** The generation whose video has just been appended is `delay` seconds old. */
-  play(delay) {
-    if (this.#hasAppended) this.#ingestTime.newest = seconds() - delay;
+  /** The generation whose video has just been appended left the origin at `time`, in the page's seconds. */
+  play(time) {
+    if (this.#hasAppended) this.#ingestTime.newest = time;
     this.#hasAppended = false;
   }
 

@@ -109,9 +109,9 @@ export class Session {
         this.#player.appendInit(bytes, type);
       },
       appendChunk: (...media) => this.#player.appendChunk(...media),
-      play: (delay) => {
+      play: (ingestTime) => {
         this.#generations.played += 1;
-        this.#player.play(delay);
+        this.#player.play(ingestTime);
       },
       skip: (generations) => {
         this.#generations.skipped += generations;

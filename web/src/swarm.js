@@ -55,6 +55,7 @@ export class Swarm {
   /** By tracker, with the origin's first. */
   #sockets = [];
   #clockGap = Infinity;
+  #calledAt;
   #began = performance.now();
 
   /** It begins once the listener is `ready`, which is a promise. */
@@ -77,8 +78,11 @@ export class Swarm {
       if (state === "no-path") this.#ice.findAddresses(this.#configuration).catch(() => {});
       listener.setState(state, detail);
     };
+    const told = deferred({ ...listener, setState });
     const host = {
-      ...deferred({ ...listener, setState }),
+      ...told,
+      // The page may be frozen in the middle of a call, and the core's delay is as of its start.
+      play: (delay) => told.play(this.#calledAt / 1000 - delay),
       connect: (...details) => this.#connect(...details),
       accept: (channel, answer) => this.#connections.get(channel).accept(answer),
       send: (channel, datagram) => this.#connections.get(channel).send(datagram),
@@ -156,7 +160,7 @@ export class Swarm {
     // The page's clock may stop during sleep, and old video would then pass for new.
     const [before, wall, now] = [performance.now(), Date.now(), performance.now()];
     if (wall - now - this.#clockGap > SLEEP_MS) this.#tab.restart(now);
-    this.#clockGap = wall - before;
+    [this.#clockGap, this.#calledAt] = [wall - before, now];
     this.#tab[method](now, ...details);
     this.#timer.fireBy(this.#tab.nextTimer());
   }
