@@ -28,22 +28,26 @@ pub(crate) struct SctpModel {
     pub lanes: u8,
     /// Packets that may be pulled now.
     pulls: TokenBucket,
+    /// They have run out, and none may be pulled until a window has been saved up. A request for each
+    /// packet as it fell due would fill a thin uplink, which slows every connection. See journal 106.
+    is_refilling: bool,
 }
 
 impl SctpModel {
     pub fn new(now: Instant) -> Self {
         let pulls = TokenBucket::new(FIRST_WINDOW.into(), now);
-        Self { rtt: TimeDelta::millis(300), lanes: 3, pulls }
+        Self { rtt: TimeDelta::millis(300), lanes: 3, pulls, is_refilling: false }
     }
 
     pub fn has_room(&self) -> bool {
-        self.pulls.level() >= 1.0
+        !self.is_refilling
     }
 
     /// As much of a pull as the connection has room for.
     pub fn allow(&mut self, count: u8) -> u8 {
         let count = count.min(self.pulls.level() as u8);
         self.pulls.take(count.into());
+        self.is_refilling |= self.pulls.level() < 1.0;
         count
     }
 
@@ -58,6 +62,7 @@ impl SctpModel {
         self.lanes = ((per_sec * LEASED_SHARE / lane_per_sec).round() as u8).max(1);
         let spare = per_sec * USED_SHARE - f32::from(leased) * lane_per_sec;
         self.pulls.fill(now, spare.max(lane_per_sec / 2.0), window * PULL_WINDOWS);
+        self.is_refilling &= self.pulls.level() < window.min(FIRST_WINDOW.into());
     }
 }
 
@@ -83,6 +88,17 @@ mod tests {
             let asked = most_asked(round_trip_ms, 0.05);
             assert!((measured_kbps * 3 / 4..measured_kbps).contains(&asked), "{asked}");
         }
+    }
+
+    #[test]
+    fn a_viewer_that_is_far_behind_asks_for_a_window_at_a_time() {
+        let (mut sctp, mut requests) = (SctpModel::new(Instant::ZERO), Vec::new());
+        for tenth in 1..=100 {
+            let (now, leased) = (Instant::ZERO + TimeDelta::millis(100 * tenth), sctp.lanes);
+            sctp.review(now, TimeDelta::millis(110), 0.05, leased, Rate::kbps(2_000));
+            requests.extend(sctp.has_room().then(|| sctp.allow(u8::MAX)));
+        }
+        assert!(requests.len() > 5 && requests.iter().all(|&it| it >= 4), "{requests:?}");
     }
 
     #[test]
