@@ -21,15 +21,17 @@ function reportScreen({ bits, freeloads }) {
   const breakRun = () => ([run, lookAt] = [run + 1, 0]);
   const look = (video) => {
     video.requestVideoFrameCallback(() => look(video));
+    // Taken first, since the tab may be frozen while the picture is being read.
+    const at = Date.now();
     // The page covers a picture that is too old.
     if (video.parentElement.classList.contains("stale")) return breakRun();
-    if (Date.now() < lookAt) return;
-    lookAt = Date.now() + 190;
+    if (at < lookAt) return;
+    lookAt = at + 190;
     context.drawImage(video, 0, video.videoHeight - 10, video.videoWidth, 4, 0, 0, bits, 1);
     const { data } = context.getImageData(0, 0, bits, 1);
     let frame = 0;
     for (let bit = 0; bit < bits; bit++) frame |= (data[4 * bit] > 128) << bit;
-    tell({ frame, run });
+    tell({ at, frame, run });
   };
   const finder = setInterval(() => {
     const player = document.querySelector("swarmcast-player");
