@@ -23,6 +23,8 @@ const USUAL_FRAME_TICKS: i64 = millis(40);
 const PROBE_FRAMES: usize = 60;
 /// About ten seconds of sound may wait for a picture, whose track may have stopped.
 const MAX_WAITING_AUDIO: usize = 512;
+/// Renditions' keyframes are aligned if their decoding times are within this of each other.
+const ALIGNED_TICKS: i64 = millis(250);
 
 #[derive(Default)]
 pub struct Packager {
@@ -46,6 +48,8 @@ struct Rendition {
     /// The open chunk. Audio frames have their times in samples.
     video: Vec<Frame>,
     audio: VecDeque<(u64, Frame)>,
+    /// Another rendition has come to a keyframe at this time, with this many of our audio frames before it.
+    cut: Option<(i64, usize)>,
     chunks: u32,
     elapsed: Duration,
 }
@@ -106,6 +110,7 @@ impl Packager {
                 }
             }
             Elementary::Video(track, frame) => {
+                self.share_cut(usize::from(track), &frame);
                 if let Some(rendition) = self.renditions.get_mut(usize::from(track)) {
                     self.ready.extend(rendition.push(track, frame, &self.audio_config));
                 }
@@ -113,6 +118,16 @@ impl Packager {
             Elementary::AudioConfig(config) => self.audio_config = Some(config),
             Elementary::Audio(frame) => self.accept_audio(frame),
             Elementary::Unsupported => {}
+        }
+    }
+
+    /// Sound may come between one rendition's keyframe and another's. All must put it on the same
+    /// side, or a viewer who switches there would miss it or get it twice.
+    fn share_cut(&mut self, track: usize, frame: &Frame) {
+        let Some(own) = self.renditions.get_mut(track) else { return };
+        own.cut.take_if(|(dts, _)| (frame.dts - *dts).abs() > ALIGNED_TICKS);
+        if frame.keyframe && own.cut.is_none() {
+            self.renditions.iter_mut().for_each(|it| it.cut = Some((frame.dts, it.audio.len())));
         }
     }
 
@@ -149,6 +164,7 @@ impl Rendition {
             }
         }
         if frame.keyframe {
+            self.cut = None;
             self.init = self.config.as_ref().and_then(|it| mp4::write_init(it, audio.as_ref()));
             self.audio_config.clone_from(audio);
         }
@@ -157,8 +173,9 @@ impl Rendition {
     }
 
     fn close(&mut self, rendition: u8, last_duration: i64) -> Option<Part> {
-        let (video, mut audio) =
-            (mem::take(&mut self.video), Vec::from(mem::take(&mut self.audio)));
+        let before_cut = self.cut.as_mut().map_or(usize::MAX, |(_, frames)| mem::take(frames));
+        let mut audio: Vec<_> = self.audio.drain(..before_cut.min(self.audio.len())).collect();
+        let video = mem::take(&mut self.video);
         let (first, last) = video.first().zip(video.last())?;
         // Sound that waited for a track that had stopped is too old to play.
         audio.retain(|(_, it)| (it.dts - last.dts).abs() <= MAX_FRAME_TICKS);

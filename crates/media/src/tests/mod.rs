@@ -183,3 +183,35 @@ fn mp4_that_is_not_fragmented_is_refused() {
     bytes[at..at + 4].copy_from_slice(b"free");
     assert_eq!(read(TsHandling::Carry, vec![bytes]).err(), Some(InputError::NotFragmented));
 }
+
+#[test]
+fn sound_that_comes_between_two_renditions_keyframes_is_on_the_same_side_of_both() {
+    use crate::frame::{Elementary, Frame, millis};
+    let frame = |ms, keyframe| Frame {
+        came: at_ms(ms),
+        dts: millis(ms),
+        composition_offset: 0,
+        keyframe,
+        data: picture(0, 0, keyframe),
+    };
+    let mut packager = packager::Packager::default();
+    let mut push = |item| packager.push(item).unwrap();
+    push(Elementary::AudioConfig(aac::Config::parse(AAC_RECORD).unwrap()));
+    (0..2)
+        .for_each(|it| push(Elementary::VideoConfig(it, h264::Config::parse(AVC_RECORD).unwrap())));
+    for n in 0..40 {
+        push(Elementary::Video(0, frame(40 * n, n % 25 == 0)));
+        push(Elementary::Audio(frame(40 * n, true)));
+        push(Elementary::Video(1, frame(40 * n, n % 25 == 0)));
+    }
+    let sound_start = |rendition| {
+        let part = packager.ready.iter().rfind(|it| it.keyframe && it.rendition == rendition);
+        let mut framer = Framer::default();
+        framer.push(&part.unwrap().bytes);
+        std::iter::from_fn(|| framer.next_unit()).find_map(|unit| match unit {
+            Unit::Chunk(chunk) => Some(chunk.span(Kind::Audio)?.start),
+            _ => None,
+        })
+    };
+    assert_eq!([sound_start(0), sound_start(1)], [Some(millis(1_000)); 2]);
+}
