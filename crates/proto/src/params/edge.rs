@@ -13,6 +13,9 @@ params! {
         resume_age: f64 = 0.6,
         /// A viewer that the swarm has not started by now asks for the stream over HTTP.
         start_patience: TimeDelta = TimeDelta::millis(2_500),
+        /// One that has only the edge, and has fetched nothing for this long, asks whether the other
+        /// origin has taken over. It is two objects' time. See journal 156.
+        origin_patience: TimeDelta = TimeDelta::millis(1_200),
         /// A generation is overdue once it is this much older than parents' usually are...
         overdue_margin: TimeDelta = TimeDelta::millis(700),
         /// ...and at least this old, so that parents who fetch do not drive their children to.

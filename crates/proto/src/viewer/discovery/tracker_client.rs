@@ -221,9 +221,31 @@ impl TrackerClient {
         header: RequestHeader,
         net: &mut impl Net,
     ) {
-        let origin = self.sessions.last().expect("the origin's session is always there");
-        let (cookie, token) = (origin.cookie, origin.token);
-        let header = RequestHeader { cookie, token, screen: self.screen, ..header };
+        let header = RequestHeader { screen: self.screen, ..header };
+        self.request_lease(self.sessions.len() - 1, request, header, net);
+    }
+
+    /// The same to the origin that we take to be passive, if there is one.
+    pub fn send_edge_request_to_passive(
+        &self,
+        request: EdgeRequest,
+        header: RequestHeader,
+        net: &mut impl Net,
+    ) {
+        if self.uses_standby.is_some() {
+            self.request_lease(self.first_origin(), request, header, net);
+        }
+    }
+
+    fn request_lease(
+        &self,
+        index: usize,
+        request: EdgeRequest,
+        header: RequestHeader,
+        net: &mut impl Net,
+    ) {
+        let origin = &self.sessions[index];
+        let header = RequestHeader { cookie: origin.cookie, token: origin.token, ..header };
         let EdgeRequest { purpose, whole_stream, .. } = request;
         net.log(Diagnostic::LeaseRequested { purpose, whole_stream });
         let payload = TrackerMessage::EdgeRequest(header, request);

@@ -65,6 +65,13 @@ impl Fetches {
         self.cleared = now;
     }
 
+    /// Stops waiting for those under way. Whatever they still bring is paid for.
+    pub fn abandon(&mut self, now: Instant) {
+        self.in_flight.clear();
+        self.probing = None;
+        self.forget_pace(now);
+    }
+
     pub fn count(&self) -> usize {
         self.in_flight.len()
     }

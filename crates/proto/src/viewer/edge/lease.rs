@@ -103,14 +103,18 @@ impl Lease {
         let first = if now - first > RETRY * 2 { now } else { first };
         self.unanswered = Some((count + 1, first, (purpose, whole_stream)));
         self.next_request = now + RETRY * (1 << count.min(2));
-        Some(EdgeRequest {
-            holder: self.holder,
-            server,
-            drawn: self.drawn,
-            whole_stream,
-            is_behind,
-            purpose: Some(purpose),
-        })
+        Some(self.describe((purpose, whole_stream), server, is_behind))
+    }
+
+    /// A request whose response is not waited for.
+    pub fn describe(
+        &self,
+        (purpose, whole_stream): (Purpose, bool),
+        server: Server,
+        is_behind: bool,
+    ) -> EdgeRequest {
+        let (holder, drawn) = (self.holder, self.drawn);
+        EdgeRequest { holder, server, drawn, whole_stream, is_behind, purpose: Some(purpose) }
     }
 
     /// Lets an unanswered request go again at once.

@@ -44,6 +44,8 @@ pub(super) struct EdgeClient {
     fallback: HttpFallback,
     /// Since when something has been needed without a break, and when it last was.
     needed: (Instant, Instant),
+    /// When the passive origin was last asked for a lease.
+    asked_passive: Instant,
 }
 
 impl EdgeClient {
@@ -66,6 +68,7 @@ impl EdgeClient {
             fetches: Fetches::new(config, now),
             fallback: HttpFallback::new(params),
             needed: (now, now),
+            asked_passive: Instant::LONG_AGO,
         })
     }
 
@@ -116,6 +119,28 @@ impl EdgeClient {
         self.lease.repeat_request(now);
     }
 
+    /// The other origin has a later epoch, so what was asked of the first is not coming.
+    pub fn on_takeover(&mut self, now: Instant) {
+        self.fetches.abandon(now);
+        self.lease.renew_now(now);
+        self.lease.repeat_request(now);
+    }
+
+    /// With no parents no manifest tells of a takeover, so silence is the cue to ask about one.
+    fn look_for_takeover(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
+        let (patience, brought) = (self.params.origin_patience, self.fetches.brought);
+        if self.schedule.is_fed() || brought == Instant::LONG_AGO || now - brought < patience {
+            return;
+        }
+        // It slows down, since it may be the encoder or the edge that has stopped.
+        if now - self.asked_passive >= (now - brought) / 4 && mesh.trackers.may_call_origin() {
+            self.asked_passive = now;
+            let server = if self.has_edge { Server::Edge } else { Server::Origin };
+            let request = self.lease.describe((Purpose::NoPath, true), server, false);
+            mesh.trackers.send_edge_request_to_passive(request, self.header, net);
+        }
+    }
+
     /// Gives the lease back.
     pub fn release(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
         if let Some(request) = self.lease.release(now) {
@@ -144,6 +169,7 @@ impl EdgeClient {
         }
         if is_needed {
             self.needed.1 = now;
+            self.look_for_takeover(now, mesh, net);
             if self.should_ask(now, need, is_short, flow) && mesh.trackers.may_call_origin() {
                 self.ask(now, is_short, flow, mesh, net);
             }

@@ -117,6 +117,18 @@ impl Role for Subscription {
                 }
                 self.update_edge(now, net);
             }
+            Some(TrackerMessage::EdgeResponse(response))
+                if trackers.sender(response.token).is_some_and(|it| trackers.is_any_origin(it)) =>
+            {
+                if let Some((edge, EdgeDecision::Granted(grant))) =
+                    self.edge.as_mut().zip(Some(response.decision))
+                    && grant.newest.epoch > self.flow.receiver.cache.epoch()
+                {
+                    trackers.use_origin(grant.newest.epoch.is_standby());
+                    edge.on_takeover(now);
+                    self.update_edge(now, net);
+                }
+            }
             Some(TrackerMessage::Credential(token, pass)) if trackers.sender(token).is_some() => {
                 self.on_credential(now, *pass, net);
             }
