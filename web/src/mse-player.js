@@ -2,6 +2,7 @@
 
 import { isStale, steer } from "./catch-up.js";
 import { DiscontinuityDetector } from "./discontinuity.js";
+import { IngestTimes } from "./ingest-times.js";
 import { prepare } from "./media-source.js";
 import { Mp4Source } from "./mp4-source.js";
 import { TsSource } from "./ts-source.js";
@@ -23,8 +24,9 @@ export class MsePlayer {
   #hasAppended = false;
   #discontinuities = new DiscontinuityDetector();
   #bufferLevels = [];
-  /** When the newest generation, and the frame on screen, left the origin. In seconds. */
-  #ingestTime = {};
+  #ingestTimes = new IngestTimes();
+  /** When the frame on screen left the origin. In seconds. */
+  #shown;
   /** The viewer has paused it, or has yet to start it. */
   isPaused;
 
@@ -53,13 +55,17 @@ export class MsePlayer {
 
   /** About how many seconds the picture is behind the origin. */
   get delay() {
-    return seconds() - (this.#ingestTime.shown ?? seconds());
+    return seconds() - (this.#shown ?? seconds());
   }
 
   /** How many seconds of video are still to be shown. */
   get bufferLevel() {
-    const { buffered, currentTime } = this.#video;
-    return buffered.length > 0 ? buffered.end(buffered.length - 1) - currentTime : 0;
+    return this.#bufferEnd === undefined ? 0 : this.#bufferEnd - this.#video.currentTime;
+  }
+
+  get #bufferEnd() {
+    const { buffered } = this.#video;
+    return buffered.length > 0 ? buffered.end(buffered.length - 1) : undefined;
   }
 
   appendTs(bytes, keyframe) {
@@ -81,7 +87,7 @@ export class MsePlayer {
 
   /** The generation whose video has just been appended left the origin at `time`, in the page's seconds. */
   play(time) {
-    if (this.#hasAppended) this.#ingestTime.newest = time;
+    if (this.#hasAppended) this.#ingestTimes.append(time, this.#bufferEnd);
     this.#hasAppended = false;
   }
 
@@ -100,7 +106,7 @@ export class MsePlayer {
     if (this.#signal.aborted) return;
     if (this.#broken) {
       this.#stop();
-      [this.#broken, this.#bufferLevels] = [false, []];
+      [this.#broken, this.#bufferLevels, this.#ingestTimes] = [false, [], new IngestTimes()];
       this.#source = createSource((isUnsupported) => this.#onError(isUnsupported));
       if (!this.isPaused) this.resume();
     }
@@ -136,12 +142,13 @@ export class MsePlayer {
         video.currentTime = start;
       }
       const { bufferLevel } = this;
-      this.#ingestTime.shown = this.#ingestTime.newest - bufferLevel;
+      this.#shown = this.#ingestTimes.shown(video.currentTime, this.#bufferEnd, video.seeking);
       this.#bufferLevels = [bufferLevel, ...this.#bufferLevels.slice(0, MEMORY)];
       const { jump, rate } = steer(this.delay, bufferLevel, Math.min(...this.#bufferLevels));
-      if (jump > 0 && !this.isPaused) {
+      if (jump > 0 && !this.isPaused && !video.seeking) {
         video.currentTime += jump;
-        [this.#ingestTime.shown, this.#bufferLevels] = [this.#ingestTime.shown + jump, []];
+        this.#shown = this.#ingestTimes.shown(video.currentTime, this.#bufferEnd, true);
+        this.#bufferLevels = [];
       }
       if (video.playbackRate !== rate) video.playbackRate = rate;
     }
