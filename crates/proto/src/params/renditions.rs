@@ -39,6 +39,9 @@ params! {
         stall_patience: TimeDelta = TimeDelta::millis(2_000),
         /// It steps down once its downlink carries less than this share of the rendition's rate.
         downlink_shortfall: f64 = 0.85,
+        /// Once generations come this late, it steps down unless the downlink has its whole headroom.
+        /// See journal 157.
+        lag_limit: TimeDelta = TimeDelta::millis(2_500),
         /// It takes about this long to see that the downlink has slowed, so a viewer that could step
         /// down keeps at least this much in hand.
         least_delay: TimeDelta = TimeDelta::millis(1_200),

@@ -385,11 +385,13 @@ impl Viewer {
         let situation = Situation {
             rendition: self.current.rendition(),
             state: (self.state.0, now - self.state.1),
+            subscribed: now - self.subscribed,
             has_played: last_play.is_some(),
             uplink: self.current.flow.upload.offered(),
             downlink: (download.present_capacity(), download.peak()),
             acknowledgeable: self.current.flow.upload.acknowledgeable(),
             stalled: now - last_play.unwrap_or(self.subscribed),
+            lag: self.current.flow.playout.lag(),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };

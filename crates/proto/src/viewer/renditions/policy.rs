@@ -23,7 +23,8 @@ pub(crate) struct Situation {
     pub rendition: u8,
     /// What its subscription last reported, and for how long that has been so.
     pub state: (State, TimeDelta),
-    /// It has played some of this rendition.
+    /// For how long it has had this rendition, and whether it has played some.
+    pub subscribed: TimeDelta,
     pub has_played: bool,
     pub uplink: Rate,
     /// The downlink's capacity, if it has lately been full, and the fastest that packets have come.
@@ -32,6 +33,8 @@ pub(crate) struct Situation {
     pub acknowledgeable: Option<Rate>,
     /// How long it has had nothing to play from this rendition.
     pub stalled: TimeDelta,
+    /// How old a generation usually is when it has come.
+    pub lag: TimeDelta,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -51,6 +54,8 @@ pub(crate) struct Policy {
     /// When the origin last sent it.
     informed: Instant,
     pub pinned: Option<u8>,
+    /// The rate that the downlink carried for a while before it fell, until it does so again.
+    carried: Option<Rate>,
     /// What the downlink carried when it was last full, and when that was.
     downlink: Option<(Rate, Instant)>,
     /// The same for what the uplink could acknowledge.
@@ -68,6 +73,7 @@ impl Policy {
             ladder: Ladder::default(),
             informed: now,
             pinned: None,
+            carried: None,
             downlink: None,
             uplink: None,
             settled: now,
@@ -154,8 +160,11 @@ impl Policy {
             return None;
         }
         self.next_review = now + params.review_interval.scaled(rng.random_range(0.5..1.5));
+        // A low rendition's packets can be too few to show that a line has recovered, so it is tried.
+        self.carried.take_if(|&mut it| own.bitrate.scaled(params.downlink_headroom) >= it);
+        let memory = if self.carried.is_some() { self.hold.1 } else { params.max_hold_time };
         self.downlink.take_if(|&mut (capacity, since)| {
-            seen.downlink.1 > capacity.scaled(IMPROVED) || now - since > params.max_hold_time
+            seen.downlink.1 > capacity.scaled(IMPROVED) || now - since > memory
         });
 
         self.uplink.take_if(|&mut (_, since)| now - since > params.max_hold_time);
@@ -168,7 +177,10 @@ impl Policy {
         } else {
             moves.extend(balancer.step_down().filter(|_| is_free));
             moves.extend(balancer.start_helping().filter(|_| self.downlink.is_none()));
-            moves.extend(balancer.steps_up(self.ceiling()).filter(|_| is_free && !is_held));
+            // Lines recover one by one, so their viewers need not leave a return to chance.
+            let is_returning = self.carried.is_some();
+            let steps_up = balancer.steps_up(self.ceiling()).filter(|_| is_free && !is_held);
+            moves.extend(steps_up.map(|(up, p)| (up, if is_returning { p.ceil() } else { p })));
         }
         let (chosen, _) = moves.into_iter().find(|&(_, chance)| rng.random_bool(chance))?;
         Some(Decision::Make(chosen))
@@ -177,11 +189,17 @@ impl Policy {
     /// A lower rendition, if the line cannot carry this one or its swarm has turned us away.
     fn escape(&mut self, now: Instant, own: &Rung, seen: &Situation) -> Option<u8> {
         let params = self.params;
-        let is_short = |capacity: Rate| capacity < own.bitrate.scaled(params.downlink_shortfall);
+        // A line that is only a little short shows it slowly, as a lag that it cannot make up.
+        let is_lagging = seen.lag > params.lag_limit;
+        let needed = if is_lagging { params.downlink_headroom } else { params.downlink_shortfall };
+        let is_short = |capacity: Rate| capacity < own.bitrate.scaled(needed);
         let is_too_slow = seen.state.0 == State::Refused(Refusal::DownlinkTooSlow)
             || (now >= self.settled && seen.downlink.0.is_some_and(is_short));
         if is_too_slow {
             self.downlink = Some((seen.downlink.0.unwrap_or(own.bitrate), now));
+            if seen.has_played && seen.subscribed >= params.hold_time {
+                self.carried = self.carried.max(Some(own.bitrate));
+            }
         }
         // The probe errs low beside a transfer, so it only explains a stall and never causes a move.
         let is_stalled = seen.stalled >= params.stall_patience;
