@@ -61,3 +61,13 @@ fn tabs_whose_uplinks_cannot_acknowledge_the_best_rendition_take_a_lower_one() {
     assert_within(&report, "groups.slim.served", 0.75..=1.0);
     assert_within(&report, "groups.slim.on_time", 0.95..=1.0);
 }
+
+#[test]
+fn a_line_that_barely_carries_a_rendition_takes_the_next_below() {
+    let report = simulate(
+        "{ name = 'homes', count = 30, join_s = [0, 10], upload_kbps = [4000, 16_000] },
+         { name = 'tight', count = 12, join_s = [12, 18], upload_kbps = [2000, 4000], download_kbps = [2450, 2800] }",
+    );
+    assert_within(&report, "groups.tight.on_time", 0.97..=1.0);
+    assert_within(&report, "groups.tight.served", 0.92..=1.0);
+}

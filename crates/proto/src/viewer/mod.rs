@@ -391,7 +391,6 @@ impl Viewer {
             downlink: (download.present_capacity(), download.peak()),
             acknowledgeable: self.current.flow.upload.acknowledgeable(),
             stalled: now - last_play.unwrap_or(self.subscribed),
-            lag: self.current.flow.playout.lag(),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };

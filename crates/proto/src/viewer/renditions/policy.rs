@@ -33,8 +33,6 @@ pub(crate) struct Situation {
     pub acknowledgeable: Option<Rate>,
     /// How long it has had nothing to play from this rendition.
     pub stalled: TimeDelta,
-    /// How old a generation usually is when it has come.
-    pub lag: TimeDelta,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -189,10 +187,7 @@ impl Policy {
     /// A lower rendition, if the line cannot carry this one or its swarm has turned us away.
     fn escape(&mut self, now: Instant, own: &Rung, seen: &Situation) -> Option<u8> {
         let params = self.params;
-        // A line that is only a little short shows it slowly, as a lag that it cannot make up.
-        let is_lagging = seen.lag > params.lag_limit;
-        let needed = if is_lagging { params.downlink_headroom } else { params.downlink_shortfall };
-        let is_short = |capacity: Rate| capacity < own.bitrate.scaled(needed);
+        let is_short = |capacity: Rate| capacity < own.bitrate.scaled(params.downlink_shortfall);
         let is_too_slow = seen.state.0 == State::Refused(Refusal::DownlinkTooSlow)
             || (now >= self.settled && seen.downlink.0.is_some_and(is_short));
         if is_too_slow {
