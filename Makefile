@@ -117,14 +117,16 @@ tab-cost: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/cost.js
 
-# make audit [SEED=1] [ATTACKS="name ..."]: the promises, checked from outside. Its processes all end when it does.
+# make audit [SEED=1] [BROADCASTS="name ..."] [ATTACKS="name ..."] [OTHER=commit]: the promises, checked from outside.
+# Its processes all end when it does.
 .PHONY: audit
-audit:
-	@scripts/setup.sh ffmpeg namespaces nginx routers strace
+audit: $(if $(ATTACKS),,web)
+	@scripts/setup.sh chromium ffmpeg namespaces nginx routers strace
+	$(if $(ATTACKS),,scripts/other-release.sh $(OTHER))
 	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 	$(SEALED) --pid --kill-child --mount-proc \
 		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %) \
-		$(if $(ATTACKS),--attacks $(ATTACKS))
+		$(if $(BROADCASTS),--broadcasts $(BROADCASTS)) $(if $(ATTACKS),--attacks $(ATTACKS))
 
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build

@@ -7,13 +7,18 @@ import resource
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import attacks.runner
-from checks import MAX_DELAY_S, enough, tally
+import checks
+import match.checks
+import match.record
 from forgeries import FAR_FORGERIES, FORGERIES
+from match.forgeries import LADDER_FORGERIES, STANDBY_FORGERIES
 
-CHECKS = {"near": FORGERIES, "far": FAR_FORGERIES}
+CHECKS = {"near": FORGERIES, "far": FAR_FORGERIES, "standby": STANDBY_FORGERIES, "ladder": LADDER_FORGERIES}
+CORES_PER_BROADCAST = 4
 
 
 def judge(check, record):
@@ -35,7 +40,7 @@ def report(name, saved):
             verdict = "BLIND" if judge(check, forged)[0] else "kept"
         verdicts.append(verdict)
         print(f"{verdict:7}{check.__name__.replace('_', ' ')}: {evidence}")
-    _, share = enough(tally(record, record.watches, record.lives[0].killed - MAX_DELAY_S, record.lives[-1].started))
+    _, share = (match.checks if isinstance(record, match.record.Record) else checks).through_the_faults(record)
     print(f"\nNot judged, the share played right through the origin's faults: {share}")
     lags = sorted(lag for _, lag in record.lags)
     worst_at = max(record.lags, key=lambda it: it[1])[0] - record.began
@@ -47,13 +52,14 @@ def report(name, saved):
     return set(verdicts) == {"kept"}
 
 
-def broadcast(program, folder, seed):
-    """Runs both broadcasts side by side, each in a network of its own."""
+def broadcast(names, folder, seed, *programs):
+    """Runs the broadcasts side by side if there are cores enough, each in a network of its own."""
     shutil.rmtree(folder, ignore_errors=True)
-    print("Broadcasting for five minutes.", flush=True)
+    print("Broadcasting. Each takes five minutes.", flush=True)
     take = ["unshare", "--net", sys.executable, "-B", Path(__file__).with_name("take.py")]
-    takes = [subprocess.Popen([*take, name, program, folder / name, str(seed)]) for name in CHECKS]
-    if any([it.wait() for it in takes]):
+    with ThreadPoolExecutor(max(2, os.cpu_count() // CORES_PER_BROADCAST)) as pool:
+        failures = list(pool.map(lambda name: subprocess.call([*take, name, folder / name, str(seed), *programs]), names))
+    if any(failures):
         sys.exit("A broadcast could not be recorded.")
     used = resource.getrusage(resource.RUSAGE_CHILDREN)
     print(f"It took {used.ru_utime + used.ru_stime:.0f} CPU seconds; the load is {os.getloadavg()[0]:.0f}.")
@@ -63,6 +69,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path, help="where the record is kept; a run empties it")
     parser.add_argument("--run", type=Path, metavar="PROGRAM", help="make a new record with this swarmcast")
+    parser.add_argument("--other", default="target/other-release/swarmcast", help="another release, to mix with it")
+    parser.add_argument("--page", default="web/dist", help="the player for browsers")
+    parser.add_argument("--broadcasts", nargs="+", choices=CHECKS, help="run or judge only these, and no attacks")
     parser.add_argument("--seed", type=int, default=1, help="picks the viewers that are struck")
     parser.add_argument("--attacks", nargs="*", metavar="NAME", help="run only the attacks: these, or all")
     arguments = parser.parse_args()
@@ -71,10 +80,11 @@ def main():
         if not arguments.run:
             parser.error("--attacks needs --run")
         sys.exit(0 if attacks.runner.run(arguments.run, folder / "attacks", arguments.attacks) else 1)
+    names = arguments.broadcasts or CHECKS
     if arguments.run:
-        broadcast(arguments.run, folder, arguments.seed)
-    kept = [report(name, (folder / name / "record").read_bytes()) for name in CHECKS]
-    if arguments.run:
+        broadcast(names, folder, arguments.seed, arguments.run, arguments.other, arguments.page)
+    kept = [report(name, (folder / name / "record").read_bytes()) for name in names]
+    if arguments.run and not arguments.broadcasts:
         kept.append(attacks.runner.run(arguments.run, folder / "attacks"))
     sys.exit(0 if all(kept) else 1)
 

@@ -59,16 +59,16 @@ class Node:
 class Origin(Node):
     """One life of the origin, under strace, which sees its writes and syncs and can stall them."""
 
-    def __init__(self, program, host, cap_kbps, folder, disk):
+    def __init__(self, program, host, cap_kbps, folder, disk, data=None, flags=()):
         self.program, self.disk, self.folder, self.killed = program, disk, folder, None
-        self.host, self.data, self.absences = host, folder.parent / "data", []
+        self.host, self.data, self.absences = host, data or folder.parent / "data", []
         folder.mkdir()
         strace = "strace -ff --seccomp-bpf -ttt -T -y -s 0 -e trace=write,writev,fsync,fdatasync".split()
         if disk == "stalling":
             strace += ["-e", f"inject=fdatasync:delay_enter={STALL_S}s:when=1+30"]
         noting_pid = ["sh", "-c", 'echo $$ > "$0"; exec "$@"', folder / "pid"]
         origin = [program, "origin", "--data", self.data, "--key", folder.parent / "key"]
-        origin += ["--cap", f"{cap_kbps}kbit", "--listen", f"{host.address}:7350"]
+        origin += ["--cap", f"{cap_kbps}kbit", "--listen", f"{host.address}:7350", *flags]
         self.started = time.time()
         self.process = subprocess.Popen(
             [*host.enter, *strace, "-o", folder / "trace", *noting_pid, *origin],
@@ -95,7 +95,7 @@ class Viewer(Node):
     chunks = {}
 
     def __init__(self, program, host, link, folder, role, flags=()):
-        self.host, self.folder, self.role, self.flags = host, folder, role, flags
+        self.program, self.host, self.folder, self.role, self.flags = program, host, folder, role, flags
         self.started, self.stopped, self.absences, self.reads = time.time(), None, [], []
         folder.mkdir()
         self.process = subprocess.Popen(

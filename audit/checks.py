@@ -51,22 +51,27 @@ def enough(counts):
     return played >= SHARE * due, evidence
 
 
-def within_limit(wire, kbps):
+def within_limit(wire, kbps, seconds=1):
     packets, oldest, held, peak = wire["packets"], 0, 0, 0
     for at, length, _ in packets:
         held += length
-        while packets[oldest][0] < at - 1:
+        while packets[oldest][0] < at - seconds:
             held -= packets[oldest][1]
             oldest += 1
         peak = max(peak, held)
-    used = peak * 8 / (kbps * 1000)
-    evidence = f"fullest second {used:.1%} of {kbps} kbit/s; {len(packets)} packets, {wire['missed']} not captured"
+    used = peak * 8 / (kbps * 1000 * seconds)
+    span = "second" if seconds == 1 else f"{seconds} s"
+    evidence = f"fullest {span} {used:.1%} of {kbps} kbit/s; {len(packets)} packets, {wire['missed']} not captured"
     return 0 < used <= 1 and not wire["missed"], evidence
 
 
 def played_bytes_are_the_input(record):
     known = record.generations()
     faults = [f"{it.number} is not the next input" for it in known.values() if not it.is_input]
+    return plays_are_originals(record, known, faults)
+
+
+def plays_are_originals(record, known, faults):
     for play in plays(record):
         original = known.get(play.number)
         if not original or (play.content, play.claimed_hash) != (original.content, original.signed_hash):
@@ -209,3 +214,8 @@ def viewers_play_to_the_end_and_leave(record):
     stayed, last = [it for it in record.watches if not it.stopped], record.lives[-1].generations[-1].number
     faults = [it.name for it in stayed if it.exit_code or not it.plays or it.plays[-1].number != last]
     return none_of(faults, f"{len(stayed)} viewers")
+
+
+def through_the_faults(record):
+    """Not a promise."""
+    return enough(tally(record, record.watches, record.lives[0].killed - MAX_DELAY_S, record.lives[-1].started))

@@ -36,9 +36,9 @@ def starve_one_regular(record):
     watch.plays = [it for it in watch.plays if not 10 < known[it.number].entered - record.began - CROWD_COMES < 11]
 
 
-def burst(wire, kbps):
+def burst(wire, kbps, seconds=1):
     """Just too much, half on each side of a whole second, and far from any other packet."""
-    edge, half = int(wire["packets"][-1][0]) + 9, kbps * 1000 // 16
+    edge, half = int(wire["packets"][-1][0]) + 19, kbps * 1000 * seconds // 16
     wire["packets"] += [(edge - 0.4, half, 9), (edge + 0.4, half + 1, 9)]
 
 

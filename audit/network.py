@@ -70,22 +70,27 @@ def add_distance(hosts, round_trips_ms, folder):
 class Host:
     def __init__(self, number, uplink_kbps=None, network="10.0"):
         self.number, self.port, self.address = number, f"port{number}", f"{network}.{number}.2"
+        self.gateway = f"{network}.{number}.1"
         holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec sleep 600"], stdout=subprocess.PIPE)
         holder.stdout.readline()
         self.enter = ["nsenter", "--target", str(holder.pid), "--net"]
         # One segment a packet, or loss and the tap would treat a batch of datagrams as one.
         run("ip", "-batch", "-", script=f"""
             link add name {self.port} type veth peer name line gso_max_segs 1 netns {holder.pid}
-            address add {network}.{number}.1/24 dev {self.port}
+            address add {self.gateway}/24 dev {self.port}
             link set {self.port} up""")
         run(*self.enter, "ip", "-batch", "-", script=f"""
             link set lo up
             address add {self.address}/24 dev line
             link set line up
-            route add default via {network}.{number}.1""")
+            route add default via {self.gateway}""")
         if uplink_kbps:
             shape = f"qdisc add dev line root tbf rate {uplink_kbps}kbit burst 3000 latency 200ms"
             run(*self.enter, "tc", *shape.split())
+
+    def shape_downlink(self, kbps):
+        shape = f"tbf rate {kbps}kbit burst 3000 latency 200ms" if kbps else "pfifo"
+        run("tc", *f"qdisc replace dev {self.port} root {shape}".split())
 
     def add_address(self, address):
         run(*self.enter, "ip", "address", "add", f"{address}/32", "dev", "line")

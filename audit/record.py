@@ -133,6 +133,10 @@ def life_of(origin, encoder):
     return Life(origin.disk, origin.started, origin.killed, origin.absences, generations, on_disk, verifies)
 
 
+def was_told_to_wait(viewer):
+    return bool(re.search("queue|full", (viewer.folder / "said").read_text(), re.IGNORECASE))
+
+
 def watch_of(viewer):
     """Cuts the output where the events say, and dates each piece by when we read it."""
     events, chunks = viewer.folder / "events", [chunk for _, chunk in viewer.reads]
@@ -147,10 +151,9 @@ def watch_of(viewer):
         if start < at <= len(data):
             first, last = (viewer.reads[bisect.bisect(ends, byte)][0] for byte in (start, at - 1))
             plays.append(Play(event["generation"], event["hash"], fingerprint(data[start:at]), first, last))
-    told = bool(re.search("queue|full", (viewer.folder / "said").read_text(), re.IGNORECASE))
     return Watch(
         viewer.folder.name, viewer.role, viewer.started, viewer.stopped, viewer.absences,
-        plays, skips, len(data) - at, viewer.process.returncode, told,
+        plays, skips, len(data) - at, viewer.process.returncode, was_told_to_wait(viewer),
     )
 
 

@@ -1,21 +1,29 @@
-"""take.py NAME PROGRAM FOLDER SEED: runs one broadcast in this network, and saves its record."""
+"""take.py NAME FOLDER SEED PROGRAM OTHER PAGE: runs one broadcast in this network, and saves its record."""
 
 import pickle
 import shutil
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
+import match.record
+import record
 from broadcast import Broadcast
 from far import FarBroadcast
-from record import record_of
+from match.plans import Ladder, Standby
 
-BROADCASTS = {"near": Broadcast, "far": FarBroadcast}
+PLAIN, MATCHES = {"near": Broadcast, "far": FarBroadcast}, {"standby": Standby, "ladder": Ladder}
 
 
-def main(name, program, folder, seed):
+def main(name, folder, seed, program, other, page):
     folder = Path(folder)
     folder.mkdir(parents=True)
-    broadcast = BROADCASTS[name](shutil.copy(program, folder), folder, int(seed))
+    program = shutil.copy(program, folder)
+    if name in PLAIN:
+        broadcast, record_of = PLAIN[name](program, folder, int(seed)), record.record_of
+    else:
+        programs = SimpleNamespace(ours=program, other=shutil.copy(other, folder / "other"), page=page)
+        broadcast, record_of = MATCHES[name](programs, folder, int(seed)), match.record.record_of
     broadcast.run()
     (folder / "record").write_bytes(pickle.dumps(record_of(broadcast)))
 

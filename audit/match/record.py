@@ -1,0 +1,156 @@
+"""The record of a match. Origins and renditions number the same pictures differently, so it goes by frames."""
+
+import bisect
+import itertools
+import json
+import math
+import subprocess
+from dataclasses import dataclass, field
+
+import record as plain
+from actors import FPS
+from record import fingerprint, records_in, syncs_of
+
+from .output import Chunk, chunks_in, plays_of
+
+# How many frames an origin's first may be from the one that was offered as it was written.
+SEARCHED = 15 * FPS
+
+
+@dataclass
+class Generation:
+    number: str
+    keyframe: bool
+    signed_hash: str
+    content: str
+    durable: float
+    frames: list[int] = field(default_factory=list)  # Those of which it holds any part.
+    chunks: list[Chunk] = field(default_factory=list)  # Those that end in it.
+    entered: float = math.nan  # When we offered the first of them.
+
+
+@dataclass
+class Life:
+    side: int
+    disk: str
+    started: float
+    killed: float
+    absences: list
+    generations: list[Generation]
+    unexplained: list[str]  # Generations that hold no picture of the input.
+    verifies: bool
+
+
+@dataclass
+class Watch(plain.Watch):
+    address: str
+    is_other_release: bool
+    has_udp: bool
+
+
+@dataclass
+class Screen:
+    name: str
+    address: str
+    has_udp: bool
+    started: float
+    stopped: float
+    sightings: list[tuple[float, int, int]]  # When, which frame, and how high.
+
+    def moves(self):
+        """When the picture changed."""
+        return [next(same)[0] for _, same in itertools.groupby(self.sightings, lambda it: it[1])]
+
+
+@dataclass
+class Record:
+    began: float
+    offered: list[float]
+    lives: list[Life]
+    watches: list[Watch]
+    screens: list[Screen]
+    faults: list
+    partitions: list[tuple[float, float]]
+    wires: dict[str, dict]
+    lies_seen: int
+    loss: float
+    lags: list
+    lines: list[dict]
+
+    def generations(self):
+        return {it.number: it for life in self.lives for it in life.generations}
+
+
+def epoch_of(number):
+    """The run and the rendition."""
+    count, nonce, _, *rendition = number.split("-")
+    return f"{count}-{nonce}", int(rendition[0][1:]) if rendition else 0
+
+
+def place_of(number):
+    return int(number.split("-")[2])
+
+
+def find_frames(run, tape, offered):
+    """Finds the input's pictures, byte for byte and in order, in the generations of one epoch."""
+    stream = b"".join(data for _, data in run)
+    ends = list(itertools.accumulate(len(data) for _, data in run))
+    holding = lambda start, end: [it for it, _ in run[bisect.bisect(ends, start) : bisect.bisect(ends, end - 1) + 1]]
+    pictures, cursor, frame = [], 0, max(0, bisect.bisect(offered, run[0][0].durable) - SEARCHED)
+    for frame, picture in enumerate(tape.slices[frame : len(offered)], frame):
+        # The next picture is in this generation or the one after it, or ends soon after.
+        at = stream.find(picture, cursor, cursor + len(picture) + 80_000)
+        if at >= 0:
+            cursor = at + len(picture)
+            pictures.append(at)
+            for generation in holding(at, cursor):
+                generation.frames.append(frame)
+    for start, end in chunks_in(stream):
+        has_picture = bisect.bisect(pictures, start) < bisect.bisect(pictures, end)
+        chunk = Chunk(fingerprint(stream[start:end]), [it.number for it in holding(start, end)], has_picture)
+        holding(start, end)[-1].chunks.append(chunk)
+    for (before, _), (generation, _) in zip([run[0], *run], run):
+        # One with only sound, or a picture's first bytes, is as old as the picture before it.
+        generation.entered = offered[generation.frames[0]] if generation.frames else before.entered
+
+
+def life_of(origin, feed):
+    log, epochs = origin.folder / "disk/log", {}
+    for name, syncs in sorted(syncs_of(origin.folder).items()):
+        for number, manifest, data, end in records_in(log / name):
+            durable = next((at for length, at in syncs if length >= end), math.inf)
+            generation = Generation(number, *plain.signed_in(manifest), fingerprint(data), durable)
+            epochs.setdefault(epoch_of(number), []).append((generation, data))
+    unexplained = []
+    for (_, rendition), run in epochs.items():
+        find_frames(run, feed.tapes[rendition], feed.offered)
+        # An epoch can end in the middle of a picture.
+        unexplained += [it.number for it, data in run[:-2] if not it.frames and len(data) > 4_000]
+    verifies = subprocess.run([origin.program, "verify", log.parent], capture_output=True).returncode == 0
+    generations = [it for run in epochs.values() for it, _ in run]
+    return Life(origin.side, origin.disk, origin.started, origin.killed, origin.absences, generations, unexplained, verifies)
+
+
+def watch_of(viewer, known, match):
+    return Watch(
+        viewer.folder.name, viewer.role, viewer.started, viewer.stopped, viewer.absences, *plays_of(viewer, known),
+        viewer.process.returncode, plain.was_told_to_wait(viewer),
+        viewer.host.address, viewer.program != match.programs.ours, viewer.host not in match.offices,
+    )
+
+
+def record_of(match):
+    lags = list(match.lags)
+    lives = [life_of(it, match.feed) for it in match.origins]
+    known = {it.number: it for life in lives for it in life.generations}
+    watches = [watch_of(it, known, match) for it in match.viewers]
+    screens = [
+        Screen(it.folder.name, it.host.address, it.host not in match.offices, it.started, it.stopped, it.sightings())
+        for it in match.tabs
+    ]
+    wires = {it.stem: json.loads(it.read_text()) for it in match.folder.glob("*.tap")}
+    lines = [json.loads(it.read_text()) for it in match.folder.glob("*.line")]
+    return Record(
+        match.began, match.feed.offered, lives, watches, screens, match.faults, match.partitions, wires,
+        match.edge.lies_seen, match.loss, lags, lines,
+    )
