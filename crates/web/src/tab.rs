@@ -391,7 +391,7 @@ impl Tab {
     }
 
     fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8], cause: Option<SocketAddr>) {
-        if self.signalling.is_open(to) {
+        if self.signalling.takes_channel(now, to, datagram, cause) {
             self.channels.send(to, datagram, &self.host);
             self.node.charge(CHANNEL_OVERHEAD as u64);
         } else if !may_go_by_http(datagram) {

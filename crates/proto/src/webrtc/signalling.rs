@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use super::signal::{Description, Leg, Signal};
 use super::spares::Spares;
-use super::{CHANNEL_IDLE_TIME, is_tab};
+use super::{CHANNEL_IDLE_TIME, is_tab, may_go_by_http};
 use crate::connection::{is_handshake_init, unconnected_payload};
 use crate::token_bucket::TokenBucket;
 use crate::tuning::TICK;
@@ -153,6 +153,31 @@ impl Signalling {
     /// Whether there is an open channel to `peer`.
     pub fn is_open(&self, peer: SocketAddr) -> bool {
         self.sessions.get(&peer).is_some_and(|session| session.stage == Stage::Open)
+    }
+
+    /// Whether `datagram` is to go over an open channel to `peer`. `cause` is as for [`Self::connect`].
+    ///
+    /// An origin that has restarted knows nothing of its old channels, and a browser takes half a
+    /// minute to notice. So while one is silent a tab uses its WebSocket, and if that brings an
+    /// invitation, it calls afresh.
+    pub fn takes_channel(
+        &mut self,
+        now: Instant,
+        peer: SocketAddr,
+        datagram: &[u8],
+        cause: Option<SocketAddr>,
+    ) -> bool {
+        let is_suspect = |it: &Session| it.via == peer && now - it.heard > SUSPECT_TIME;
+        let is_to_origin = self.spares.is_some() && !is_tab(peer);
+        if self.is_open(peer) && is_to_origin && self.sessions.get(&peer).is_some_and(is_suspect) {
+            if may_go_by_http(datagram) {
+                return false;
+            }
+            if is_handshake_init(datagram) && cause == Some(peer) {
+                self.hang_up(peer);
+            }
+        }
+        self.is_open(peer)
     }
 
     /// The node has sent `datagram` to a peer that it has no open channel to, while handling one

@@ -138,6 +138,21 @@ fn a_channel_outlasts_an_outage_but_not_a_long_disuse() {
 }
 
 #[test]
+fn a_tab_does_not_wait_for_a_silent_channel_to_an_origin_that_may_have_restarted() {
+    let (origin, request, mut now) = (crate::fixtures::address(1), &[4, 0], Instant::ZERO);
+    let mut tab = Signalling::in_tab(8, now);
+    tab.connect(now, origin, HELLO, Some(origin));
+    tab.on_open(now, origin);
+    assert!(tab.takes_channel(now, origin, request, None));
+
+    now += TimeDelta::millis(1_100);
+    assert!(!tab.takes_channel(now, origin, request, None));
+    assert!(tab.takes_channel(now, origin, HELLO, None), "it may be we who were cut off");
+    assert!(!tab.takes_channel(now, origin, HELLO, Some(origin)));
+    assert!(std::iter::from_fn(|| tab.poll()).any(|step| step == Step::HangUp(origin)));
+}
+
+#[test]
 fn a_tab_is_in_the_prefix_of_its_real_address() {
     let prefix = |secret, ip: [u8; 4]| IpPrefix::of(tab_address(&[secret; 16], ip.into()));
     assert_eq!(prefix(1, [203, 0, 113, 1]), IpPrefix::of(([203, 0, 113, 9], 7).into()));

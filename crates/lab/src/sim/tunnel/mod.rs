@@ -231,6 +231,7 @@ impl Tunnel {
             self.tracker_links.send(now, to, datagram);
         } else if let Some(channel) =
             self.channels.get_mut(&to).filter(|it| it.stage == Stage::Open)
+            && self.signalling.takes_channel(now, to, datagram, cause)
         {
             let extra = omitted + CHANNEL_OVERHEAD;
             self.declared += CHANNEL_OVERHEAD;
