@@ -95,9 +95,7 @@ impl PlayoutController {
 
     /// A generation has come over HTTP.
     pub fn on_fetched(&mut self, manifest: &Manifest) {
-        if manifest.keyframe && self.playout.seeking_since().is_some() {
-            self.playout.fetched_keyframe = Some(manifest.id);
-        }
+        self.playout.on_fetched(manifest);
     }
 
     pub fn head(&self) -> Option<u32> {

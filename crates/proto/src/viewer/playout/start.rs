@@ -16,6 +16,9 @@ const FETCHABLE: f64 = 0.65;
 const SAFE_AGE: f64 = 0.4;
 /// A past that the viewer asked for is waited for until this share of the limit.
 const GIVE_UP_AGE: f64 = 0.95;
+/// An epoch's first generations may never have got out whole, so they are waited for only this much
+/// longer than others take.
+const NEW_EPOCH_PATIENCE: TimeDelta = TimeDelta::millis(1_500);
 /// About how long it takes to fetch the first generations.
 const FETCH_TIME: TimeDelta = TimeDelta::millis(900);
 /// A tab short of parents that has not started this long after the next keyframe starts from that.
@@ -33,6 +36,13 @@ impl Timeline<'_> {
 }
 
 impl Playout {
+    /// A generation has come over HTTP.
+    pub fn on_fetched(&mut self, manifest: &Manifest) {
+        if manifest.keyframe && self.seeking_since().is_some() {
+            self.fetched_keyframe = Some(manifest.id);
+        }
+    }
+
     /// Chooses where to start, if it can yet. Manifests may still be on their way, so unless it is
     /// `impatient` it waits for an unbroken run of them that reaches back far enough.
     pub fn choose_start(
@@ -54,12 +64,15 @@ impl Playout {
             return Some(head);
         }
 
+        // Two origins number the same pictures differently, so only their dates tell.
+        let is_unplayed =
+            |it: &Manifest| resume.is_some() || timeline.ingested(it) >= self.frontier;
         let fetched = self
             .fetched_keyframe
             .filter(|&id| id.epoch == cache.epoch() && Some(id) >= self.expected);
         if let Some(start) = fetched
             .and_then(|id| cache.manifest(id.seq))
-            .filter(|it| age(it) + FETCH_TIME < self.limit)
+            .filter(|it| age(it) + FETCH_TIME < self.limit && is_unplayed(it))
         {
             self.phase = Phase::Starting { asked, head: start.id.seq };
             self.delay.restart(now);
@@ -72,9 +85,7 @@ impl Playout {
                 complete = false;
                 if impatient && seq >= cache.seqs().start { continue } else { break }
             };
-            if !fetchable(&manifest)
-                || (resume.is_none() && timeline.ingested(manifest) < self.frontier)
-            {
+            if !fetchable(&manifest) || !is_unplayed(manifest) {
                 break;
             } else if manifest.keyframe && timeline.may_follow(timeline.ingested(manifest), asked) {
                 wanted = Some(manifest);
@@ -127,8 +138,12 @@ impl Playout {
         } else if let Some(later) = cache.manifests().find(|it| it.keyframe && it.id.seq > head) {
             // The stream has overtaken the fetching of its past. That past is worth a wait only if
             // the viewer asked for it.
-            let asked_for =
-                timeline.may_follow(now - age, asked) && age < self.limit.scaled(GIVE_UP_AGE);
+            let is_new_epoch = self.expected.is_some_and(|it| it.epoch != cache.epoch());
+            let give_up = match is_new_epoch {
+                true => self.delay.usual_age() + NEW_EPOCH_PATIENCE,
+                false => self.limit.scaled(GIVE_UP_AGE),
+            };
+            let asked_for = timeline.may_follow(now - age, asked) && age < give_up;
             let patience = if self.underfed { UNDERFED_TAB_PATIENCE } else { TAB_PATIENCE };
             // A tab's connections are wide enough to catch up on what it has missed of a light stream.
             let persists =

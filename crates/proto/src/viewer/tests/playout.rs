@@ -287,6 +287,37 @@ fn when_the_origin_restarts_what_is_ready_is_played_and_then_the_new_epoch_from_
     );
 }
 
+/// A viewer that has played for 11 s when another origin's epoch comes, which began this long ago.
+fn after_a_takeover(overlap: TimeDelta) -> Cinema {
+    let mut cinema = Cinema::asked_at(0);
+    cinema.run_well(11);
+    let timeline =
+        Timeline { cache: &cinema.cache, began: cinema.began, uncertainty: TimeDelta::millis(340) };
+    cinema.playout.end_epoch(cinema.now, Some(timeline));
+    (cinema.epoch, cinema.began, cinema.signed) = (NEXT_EPOCH, cinema.now - overlap, 0);
+    cinema
+}
+
+#[test]
+fn a_fetched_keyframe_is_not_started_at_if_its_picture_was_played_from_the_other_origin() {
+    let mut cinema = after_a_takeover(TimeDelta::secs(3));
+    let keyframe = generation(NEXT_EPOCH, 0, 10);
+    cinema.playout.on_fetched(keyframe.manifest());
+    cinema.run_well(4);
+    let (_, first) = cinema.plays().find(|(_, id)| id.epoch == NEXT_EPOCH).unwrap();
+    assert_eq!(first.seq, 2 * KEYFRAME_EVERY);
+}
+
+#[test]
+fn a_new_epochs_first_generation_that_never_comes_costs_only_the_wait_for_the_next_keyframe() {
+    let mut cinema = after_a_takeover(TimeDelta::ZERO);
+    cinema.run(TimeDelta::secs(10), |seq| (seq > 0).then_some(LAG));
+    let (at, first) = cinema.plays().find(|(_, id)| id.epoch == NEXT_EPOCH).unwrap();
+    assert_eq!(first.seq, KEYFRAME_EVERY);
+    // Nothing here measures how long generations usually take, so it is taken to be almost 2 s.
+    assert!(at - cinema.began < TimeDelta::millis(3_500), "{:?}", at - cinema.began);
+}
+
 #[test]
 fn the_end_is_announced_once_after_everything_before_it_has_been_played() {
     let mut cinema = Cinema { last: Some(55), ..Cinema::asked_at(0) };
