@@ -113,11 +113,10 @@ impl DownlinkEstimator {
         self.limit.map(|limit| limit.capacity)
     }
 
-    /// The same, but without what it carried before a lasting spell of saturation began.
-    pub fn present_capacity(&self) -> Option<Rate> {
+    /// The same during a lasting spell of saturation, without what it carried before that began.
+    pub fn sustained_capacity(&self) -> Option<Rate> {
         let spell = &self.delivered[..self.saturated.min(WINDOW)];
-        let is_lasting = spell.len() >= self.params.sustained_intervals;
-        spell.iter().copied().max().filter(|_| is_lasting).or(self.capacity())
+        spell.iter().copied().max().filter(|_| spell.len() >= self.params.sustained_intervals)
     }
 
     /// The highest rate of any train of packets in the last interval.

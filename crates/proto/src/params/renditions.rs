@@ -37,9 +37,10 @@ params! {
         refusal_patience: TimeDelta = TimeDelta::millis(2_000),
         /// It steps down after this long with nothing to play, if its uplink is too slim for the rendition.
         stall_patience: TimeDelta = TimeDelta::millis(2_000),
-        /// It steps down once its downlink carries less than this multiple of the rendition's rate.
-        /// With less in hand it could never make up for a loss. See journal 157.
-        downlink_shortfall: f64 = 1.15,
+        /// It steps down once its downlink carries less than this share of the rendition's rate...
+        downlink_shortfall: f64 = 0.85,
+        /// ...or stays full at less than this multiple, and so cannot make up for a loss. See journal 157.
+        downlink_margin: f64 = 1.15,
         /// It takes about this long to see that the downlink has slowed, so a viewer that could step
         /// down keeps at least this much in hand.
         least_delay: TimeDelta = TimeDelta::millis(1_200),

@@ -31,9 +31,9 @@ impl Download {
         self.downlink.capacity()
     }
 
-    /// The same, but it follows a fall within a second.
-    pub fn present_capacity(&self) -> Option<Rate> {
-        self.downlink.present_capacity()
+    /// The same while the line stays full. It follows a fall within a second.
+    pub fn sustained_capacity(&self) -> Option<Rate> {
+        self.downlink.sustained_capacity()
     }
 
     /// The fastest that packets have lately arrived, which the line's capacity is not much below.

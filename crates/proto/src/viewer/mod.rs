@@ -388,7 +388,8 @@ impl Viewer {
             subscribed: now - self.subscribed,
             has_played: last_play.is_some(),
             uplink: self.current.flow.upload.offered(),
-            downlink: (download.present_capacity(), download.peak()),
+            downlink: (download.sustained_capacity().or(download.capacity()), download.peak()),
+            is_saturated: download.sustained_capacity().is_some(),
             acknowledgeable: self.current.flow.upload.acknowledgeable(),
             stalled: now - last_play.unwrap_or(self.subscribed),
             is_switching: self.switch.is_some(),
@@ -400,6 +401,10 @@ impl Viewer {
                 self.end_others(now, net);
                 let mut subscription = self.fork(now, rendition, now, self.config.http);
                 subscription.is_on_trial = true;
+                // The line may still be slow, and a burst of the past would then freeze the picture.
+                if self.policy.is_returning() {
+                    subscription.forgo_quick_start();
+                }
                 self.switch = Some(Box::new(Switch::new(subscription, now)));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {

@@ -29,6 +29,8 @@ pub(crate) struct Situation {
     pub uplink: Rate,
     /// The downlink's capacity, if it has lately been full, and the fastest that packets have come.
     pub downlink: (Option<Rate>, Rate),
+    /// It is full now and has been for a while, so that capacity is not one from before a fall.
+    pub is_saturated: bool,
     /// The fastest stream that the uplink seems able to acknowledge.
     pub acknowledgeable: Option<Rate>,
     /// How long it has had nothing to play from this rendition.
@@ -120,6 +122,11 @@ impl Policy {
             (rendition, Instant::LONG_AGO, Instant::LONG_AGO);
     }
 
+    /// Whether its line has carried a higher rendition before.
+    pub fn is_returning(&self) -> bool {
+        self.carried.is_some()
+    }
+
     pub fn on_switched(&mut self, now: Instant) {
         self.hold = (now, self.params.hold_time);
     }
@@ -176,7 +183,7 @@ impl Policy {
             moves.extend(balancer.step_down().filter(|_| is_free));
             moves.extend(balancer.start_helping().filter(|_| self.downlink.is_none()));
             // Lines recover one by one, so their viewers need not leave a return to chance.
-            let is_returning = self.carried.is_some();
+            let is_returning = self.is_returning();
             let steps_up = balancer.steps_up(self.ceiling()).filter(|_| is_free && !is_held);
             moves.extend(steps_up.map(|(up, p)| (up, if is_returning { p.ceil() } else { p })));
         }
@@ -187,7 +194,9 @@ impl Policy {
     /// A lower rendition, if the line cannot carry this one or its swarm has turned us away.
     fn escape(&mut self, now: Instant, own: &Rung, seen: &Situation) -> Option<u8> {
         let params = self.params;
-        let is_short = |capacity: Rate| capacity < own.bitrate.scaled(params.downlink_shortfall);
+        let needed =
+            if seen.is_saturated { params.downlink_margin } else { params.downlink_shortfall };
+        let is_short = |capacity: Rate| capacity < own.bitrate.scaled(needed);
         let is_too_slow = seen.state.0 == State::Refused(Refusal::DownlinkTooSlow)
             || (now >= self.settled && seen.downlink.0.is_some_and(is_short));
         if is_too_slow {
