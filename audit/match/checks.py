@@ -99,6 +99,11 @@ def homes(record):
     return [it for it in record.watches if it.has_udp]
 
 
+def no_viewer_gives_up_or_dies(record):
+    """We end each by SIGKILL or SIGTERM."""
+    return none_of([f"{it.name} ended with {it.exit_code}" for it in record.watches if it.exit_code not in (0, -9)], f"{len(record.watches)} viewers")
+
+
 def homes_decode_under_churn(record):
     idle = [it.name for it in homes(record) if not it.plays and it.stopped - it.started > 15 and not it.absences]
     held, evidence = enough(tally(record, homes(record)))

@@ -47,8 +47,8 @@ def freeze(screen, start, seconds):
     screen.sightings = [it for it in screen.sightings if not start < it[0] < start + seconds]
 
 
-def freeze_at(kind, seconds):
-    return lambda record: freeze(record.screens[0], claims.faults(record, kind)[0].start, seconds)
+def freeze_at(kind, seconds, screen=0):
+    return lambda record: freeze(record.screens[screen], claims.faults(record, kind)[0].start, seconds)
 
 
 def reissue_a_number(record):
@@ -85,6 +85,7 @@ FORGERIES = {
     checks.order_increases_and_no_picture_repeats: repeat_a_picture_at_a_change,
     plain.nothing_plays_late: delay_a_play,
     checks.screens_go_forward_and_are_never_late: show_an_old_picture,
+    checks.no_viewer_gives_up_or_dies: lambda record: setattr(record.watches[0], "exit_code", 1),
     checks.homes_decode_under_churn: lose_two_in_a_hundred(lambda it: it.has_udp),
     checks.either_release_decodes: lose_two_in_a_hundred(lambda it: it.is_other_release),
     checks.offices_decode_from_the_edge: lose_two_in_a_hundred(lambda it: not it.has_udp),
@@ -99,6 +100,7 @@ FORGERIES = {
 }
 
 STANDBY_FORGERIES = FORGERIES | {
+    claims.and_within_five_for_those_who_have_only_the_edge: freeze_at("takeover", claims.EDGE_TAKEOVER_S, screen=-1),
     claims.both_sides_of_a_split_go_on: freeze_at("split", plain.RESUME_S),
     claims.newcomers_get_in_while_the_first_origin_is_lost: keep_a_newcomer_waiting,
 }
