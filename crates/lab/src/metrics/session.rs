@@ -168,6 +168,8 @@ impl ViewerSession {
         };
         let violations = &mut metrics.violations;
         let passed = ledger.published(passed).flatten().map(|index| ledger.entry(index).id);
+        // While both origins broadcast, what the other makes in a later epoch is still to come.
+        let passed = passed.filter(|it| it.epoch.run() <= id.epoch.run());
         violations.unreported_skip += self.skips.unreported(passed, id);
         self.played = Some((first, index));
         let delay = at - entry.time;
