@@ -12,7 +12,7 @@ from .stage import CAP_KBPS
 
 # A fault may take what was on its way, which is what went in this long before.
 IN_FLIGHT_S = 2
-# Our reading of "come back when the edge does" in docs/edge.md. It allows for one fetch that times out, and a new lease.
+# Our reading of "come back when the edge does" in docs/broadcaster/edge.md. It allows for one fetch that times out, and a new lease.
 EDGE_RESUME_S = 10
 
 
