@@ -385,7 +385,9 @@ impl Viewer {
         let situation = Situation {
             rendition: self.current.rendition(),
             state: (self.state.0, now - self.state.1),
-            subscribed: now - self.subscribed,
+            // In a tab, a trial that fails freezes the picture for seconds.
+            may_retry: self.config.profile != Profile::Browser
+                && now - self.subscribed >= self.config.params.renditions.hold_time,
             has_played: last_play.is_some(),
             uplink: self.current.flow.upload.offered(),
             downlink: (download.sustained_capacity().or(download.capacity()), download.peak()),
@@ -401,10 +403,6 @@ impl Viewer {
                 self.end_others(now, net);
                 let mut subscription = self.fork(now, rendition, now, self.config.http);
                 subscription.is_on_trial = true;
-                // The line may still be slow, and a burst of the past would then freeze the picture.
-                if self.policy.is_returning() {
-                    subscription.forgo_quick_start();
-                }
                 self.switch = Some(Box::new(Switch::new(subscription, now)));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {

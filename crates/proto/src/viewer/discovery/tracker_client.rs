@@ -152,6 +152,13 @@ impl TrackerClient {
         }
     }
 
+    /// Cuts short the wait that it was given, unless a request is under way.
+    pub fn ask_origin_now(&mut self, now: Instant) {
+        if self.unanswered == 0 {
+            (self.current, self.next_ask) = (self.sessions.len() - 1, now);
+        }
+    }
+
     /// Whatever was waiting for a tab's socket to `tracker` is said again.
     pub fn on_connected(&mut self, now: Instant, tracker: SocketAddr) {
         let Some(index) = self.sessions.iter().position(|it| it.address == tracker) else { return };

@@ -168,7 +168,13 @@ impl Fetches {
                         if response.status == 0 { part.cost } else { response.body.len() },
                     );
                     match reason {
-                        FetchFailure::NotYet => schedule.on_not_yet(now, flow),
+                        FetchFailure::NotYet => {
+                            schedule.on_not_yet(now, flow);
+                            // Its rendition may have stopped, which only the origin's tracker tells.
+                            if !mesh.join.is_admitted() {
+                                mesh.trackers.ask_origin_now(now);
+                            }
+                        }
                         FetchFailure::Gone => lease.invalidate(now),
                         _ => {}
                     }

@@ -92,10 +92,6 @@ impl EdgeClient {
         self.fallback.enter(now).inspect(|_| self.fetches.forget_pace(now))
     }
 
-    pub fn forgo_quick_start(&mut self) {
-        self.wants_quick_start = false;
-    }
-
     pub fn drawn(&self) -> u64 {
         self.lease.drawn
     }

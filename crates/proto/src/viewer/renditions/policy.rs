@@ -23,8 +23,9 @@ pub(crate) struct Situation {
     pub rendition: u8,
     /// What its subscription last reported, and for how long that has been so.
     pub state: (State, TimeDelta),
-    /// For how long it has had this rendition, and whether it has played some.
-    pub subscribed: TimeDelta,
+    /// It has had this rendition long enough to try it again soon, should the downlink fall.
+    pub may_retry: bool,
+    /// It has played some of this rendition.
     pub has_played: bool,
     pub uplink: Rate,
     /// The downlink's capacity, if it has lately been full, and the fastest that packets have come.
@@ -122,11 +123,6 @@ impl Policy {
             (rendition, Instant::LONG_AGO, Instant::LONG_AGO);
     }
 
-    /// Whether its line has carried a higher rendition before.
-    pub fn is_returning(&self) -> bool {
-        self.carried.is_some()
-    }
-
     pub fn on_switched(&mut self, now: Instant) {
         self.hold = (now, self.params.hold_time);
     }
@@ -183,7 +179,7 @@ impl Policy {
             moves.extend(balancer.step_down().filter(|_| is_free));
             moves.extend(balancer.start_helping().filter(|_| self.downlink.is_none()));
             // Lines recover one by one, so their viewers need not leave a return to chance.
-            let is_returning = self.is_returning();
+            let is_returning = self.carried.is_some();
             let steps_up = balancer.steps_up(self.ceiling()).filter(|_| is_free && !is_held);
             moves.extend(steps_up.map(|(up, p)| (up, if is_returning { p.ceil() } else { p })));
         }
@@ -201,7 +197,7 @@ impl Policy {
             || (now >= self.settled && seen.downlink.0.is_some_and(is_short));
         if is_too_slow {
             self.downlink = Some((seen.downlink.0.unwrap_or(own.bitrate), now));
-            if seen.has_played && seen.subscribed >= params.hold_time {
+            if seen.has_played && seen.may_retry {
                 self.carried = self.carried.max(Some(own.bitrate));
             }
         }

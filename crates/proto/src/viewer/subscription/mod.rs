@@ -160,11 +160,6 @@ impl Subscription {
         }
     }
 
-    /// It starts from its parents, even if there is an edge.
-    pub fn forgo_quick_start(&mut self) {
-        self.edge.iter_mut().for_each(|it| it.forgo_quick_start());
-    }
-
     fn update_edge(&mut self, now: Instant, net: &mut impl Net) {
         if let Some(edge) = &mut self.edge {
             edge.update(now, &mut self.flow, &mut self.mesh, net);
