@@ -7,7 +7,7 @@ import resource
 import shutil
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 import attacks.runner
@@ -28,8 +28,9 @@ def judge(check, record):
         return False, f"the record lacks what this needs: {error!r}"
 
 
-def report(name, saved):
-    print(f"\nThe {name} broadcast\n")
+def report(name, path):
+    """Whether every check was kept, and what to print."""
+    saved, lines = path.read_bytes(), [f"\nThe {name} broadcast\n"]
     record, verdicts = pickle.loads(saved), []
     for check, forge in CHECKS[name].items():
         held, evidence = judge(check, record)
@@ -39,17 +40,17 @@ def report(name, saved):
             forge(forged)
             verdict = "BLIND" if judge(check, forged)[0] else "kept"
         verdicts.append(verdict)
-        print(f"{verdict:7}{check.__name__.replace('_', ' ')}: {evidence}")
+        lines.append(f"{verdict:7}{check.__name__.replace('_', ' ')}: {evidence}")
     _, share = (match.checks if isinstance(record, match.record.Record) else checks).through_the_faults(record)
-    print(f"\nNot judged, the share played right through the origin's faults: {share}")
+    lines.append(f"\nNot judged, the share played right through the origin's faults: {share}")
     lags = sorted(lag for _, lag in record.lags)
     worst_at = max(record.lags, key=lambda it: it[1])[0] - record.began
-    print(f"The network lost {record.loss:.2%}. A sleeper woke {lags[len(lags) * 99 // 100] * 1000:.0f} ms late")
-    print(f"at the 99th percentile, and {lags[-1] * 1000:.0f} ms at worst, {worst_at:.0f} s into the broadcast.")
+    lines.append(f"The network lost {record.loss:.2%}. A sleeper woke {lags[len(lags) * 99 // 100] * 1000:.0f} ms late")
+    lines.append(f"at the 99th percentile, and {lags[-1] * 1000:.0f} ms at worst, {worst_at:.0f} s into the broadcast.")
     if record.lines:
         packets, lag = sum(it["packets"] for it in record.lines), max(it["worst_lag"] for it in record.lines)
-        print(f"The delay lines carried {packets} packets, and held none over {lag * 1000:.0f} ms too long.")
-    return set(verdicts) == {"kept"}
+        lines.append(f"The delay lines carried {packets} packets, and held none over {lag * 1000:.0f} ms too long.")
+    return set(verdicts) == {"kept"}, "\n".join(lines)
 
 
 def broadcast(names, folder, seed, *programs):
@@ -83,7 +84,9 @@ def main():
     names = arguments.broadcasts or CHECKS
     if arguments.run:
         broadcast(names, folder, arguments.seed, arguments.run, arguments.other, arguments.page)
-    kept = [report(name, (folder / name / "record").read_bytes()) for name in names]
+    with ProcessPoolExecutor(max(1, os.cpu_count() // CORES_PER_BROADCAST)) as pool:
+        kept, reports = map(list, zip(*pool.map(report, names, [folder / it / "record" for it in names])))
+    print(*reports, sep="\n", flush=True)
     if arguments.run and not arguments.broadcasts:
         kept.append(attacks.runner.run(arguments.run, folder / "attacks"))
     sys.exit(0 if all(kept) else 1)

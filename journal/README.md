@@ -24,6 +24,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [70. One budget for strangers](70-one-budget-for-strangers.md)
 - [71. The kernel's share of the cap](71-the-kernels-share-of-the-cap.md)
 - [130. A standby origin](130-standby.md)
+- [156. What the audit found at a takeover](156-takeovers.md)
 
 ## Scheduling and repair
 
@@ -103,6 +104,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [112. Switching, as seen on the screen](112-switching-on-the-screen.md)
 - [113. Renditions: a swarm for each, and switches at keyframes](113-renditions.md)
 - [114. One audience's upload for several renditions](114-sharing-upload.md)
+- [157. Lines that slow down, recover, or only just suffice](157-slow-lines.md)
 
 ## For broadcasters
 
@@ -133,6 +135,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [32. What a node costs](32-cost.md)
 - [77. A harder lab, and how the old core fared in it](77-lines-as-they-are.md)
 - [104. A rig for real browsers on many machines](104-the-rig.md)
+- [155. Auditing match day by its pictures](155-auditing-match-day.md)
 
 ## The code itself
 

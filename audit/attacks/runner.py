@@ -32,7 +32,7 @@ def run(program, folder, names=()):
 
     print("\nThe attacks\n", flush=True)
     names, verdicts = list(names or attacks), []
-    with ThreadPoolExecutor(max(1, min(3, os.cpu_count() // CORES_PER_TRIAL))) as pool:
+    with ThreadPoolExecutor(max(1, min(4, os.cpu_count() // CORES_PER_TRIAL))) as pool:
         for name, (verdict, evidence) in zip(names, pool.map(try_one, names)):
             print(f"{verdict:7}{name}: {evidence}", flush=True)
             verdicts.append(verdict)

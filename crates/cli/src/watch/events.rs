@@ -3,13 +3,13 @@
 //! | Field | Meaning |
 //! |---|---|
 //! | `event` | `played` or `skipped`; `http_skipped` if just one HTTP player missed it |
-//! | `generation` | Its number. Numbers sort as text |
+//! | `generation` | Its number. Those of one rendition sort as text |
 //! | `until` | Only for a gap whose generations cannot be listed: the first number after it |
-//! | `hash`, `bytes`, `keyframe` | From its signed manifest; `null` if it never arrived |
+//! | `rendition`, `hash`, `bytes`, `keyframe` | From its signed manifest; `null` if it never arrived. Of CMAF, other bytes than these are written |
 //! | `origin_ms` | When it reached the origin, since that origin started; likewise |
 //! | `delay_ms` | How far behind the origin it was played |
 //! | `unix_ms` | When this happened, by this machine's wall clock. For a play, when the write returned |
-//! | `reason` | `late`, `corrupt`, `outage`, `origin_restart` or `slow_player` |
+//! | `reason` | `late`, `corrupt`, `outage`, `switch`, `origin_restart` or `slow_player` |
 //! | `player` | Only for `http_skipped`: that player's address |
 
 use std::fmt;
