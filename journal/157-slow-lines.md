@@ -30,8 +30,9 @@ For tabs we took this out again. A trial on a line that was still slow froze the
 ## A rendition that stops
 
 Viewers with only the edge left it 6 to 12 s later, and a tab stood still for 8 to 11 s. Only a tracker's answer says that it has stopped, and they had been told to ask rarely. A 404 now makes them ask.
+In the next run the tab stood still for 2.1 s. The apps were no quicker, and we do not know why.
 
 ## Not mended
 
-A tab whose line halves at the very moment at which its origin, the edge and 30% of the audience are lost stood still for 2.2 to 4.9 s in five runs. The audit allows 3.
+A tab whose line halves at the very moment at which its origin, the edge and 30% of the audience are lost stood still for 2.2 to 4.9 s in six runs, and an app for up to 3.4 s. The audit allows 3.
 It must find the new epoch, then see that its line is full, and then call new parents, one after another.
