@@ -114,6 +114,8 @@ pub struct Network {
     pub loss: f64,
     /// The mean length of a sender's runs of losses; 1 means independent losses.
     pub loss_burst: f64,
+    /// Tabs acknowledge each other in packets of their own, which wait in the uplink's queue.
+    pub sctp_acks: bool,
     /// The most extra delay, one way.
     pub jitter: TimeDelta,
     /// The regions' names.

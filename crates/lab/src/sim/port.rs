@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
-use swarmcast_proto::{Instant, PathEvent, Rate};
+use swarmcast_proto::{Instant, PathEvent, Rate, TimeDelta};
 
 use super::program::SentBytes;
 use super::routing::Outgoing;
@@ -75,6 +75,8 @@ pub struct WebRtc {
 struct Meter {
     gate: Option<EgressLimiter>,
     ip_bytes: usize,
+    /// How long the latest packet that got into the uplink's queue waited there.
+    waited: TimeDelta,
 }
 
 struct MeteredPort<'a>(&'a mut Meter, Port<'a>);
@@ -85,7 +87,7 @@ impl WebRtc {
         let gate = cap.or(world.relay_cap(id)).map(|cap| EgressLimiter::new(cap, now));
         Self {
             tunnel: Tunnel::new(world, id, link.local_ipv6(), now),
-            meter: Meter { gate, ip_bytes: 0 },
+            meter: Meter { gate, ip_bytes: 0, waited: TimeDelta::ZERO },
         }
     }
 
@@ -147,7 +149,9 @@ impl MeteredPort<'_> {
             return None;
         }
         meter.ip_bytes += transmit.ip_len();
-        Some(port.send_by(protocol, transmit))
+        let sent = port.send_by(protocol, transmit);
+        meter.waited = sent.waited.unwrap_or(meter.waited);
+        Some(sent)
     }
 }
 
@@ -156,6 +160,10 @@ impl Wire for MeteredPort<'_> {
         let sent = self.send_by(Protocol::Udp, &Transmit { to, datagram, omitted: extra })?;
         let arrives = sent.flight?.arrives;
         Some(arrives + (arrives - self.1.now - sent.waited?))
+    }
+
+    fn queuing_delay(&self) -> TimeDelta {
+        self.0.waited
     }
 
     fn send_segment(&mut self, to: SocketAddr, datagram: &[u8], extra: usize) -> bool {

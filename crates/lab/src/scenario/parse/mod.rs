@@ -175,6 +175,8 @@ struct NetworkTable {
     loss: Share,
     loss_burst: Option<Number<1, 1_000_000>>,
     #[serde(default)]
+    sctp_acks: bool,
+    #[serde(default)]
     jitter_ms: Millis,
     regions: Spanned<Vec<Name>>,
     rtt_ms: Spanned<Vec<Spanned<Vec<Millis>>>>,
@@ -196,6 +198,7 @@ impl NetworkTable {
         Ok(Network {
             loss: self.loss.0,
             loss_burst: self.loss_burst.map_or(1.0, |burst| burst.0),
+            sctp_acks: self.sctp_acks,
             jitter: self.jitter_ms.millis(),
             regions,
             rtt,

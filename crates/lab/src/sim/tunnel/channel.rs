@@ -11,6 +11,8 @@ use super::window::Window;
 pub const ASK_ADDRESS: u8 = 0;
 pub const TELL_ADDRESS: u8 = 1;
 pub const FLIGHT: u8 = 22;
+/// The first byte of an SCTP acknowledgement. The next two say how many milliseconds it queued.
+pub const ACK: u8 = 23;
 /// In place of a flight's number: the answering end's connectivity check, which opens its NAT.
 pub const CHECK: u8 = u8::MAX;
 /// The caller's channel opens on this flight, counting from 0, and the other end's just before.

@@ -21,7 +21,7 @@ use swarmcast_proto::webrtc::{
 };
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 
-use self::channel::{ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
+use self::channel::{ACK, ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
 use self::ice::{Ice, PathObserver};
 use self::spares::Spares;
 use self::stranger_budget::StrangerBudget;
@@ -35,6 +35,9 @@ const UPKEEP: TimeDelta = TimeDelta::millis(100);
 const MAX_CALLS: (usize, usize) = (96, 30_000);
 /// What acknowledging a datagram costs a browser, and a native node, which lets it ride with data.
 const ACK_BYTES: (usize, usize) = (swarmcast_proto::webrtc::ACK_BYTES, 20);
+/// The same in a packet of its own, with its share of framing and of ICE's checks. It is fitted to
+/// the 210 to 280 kbit/s that a real tab sends while it keeps up with 2 Mbit/s.
+const SCTP_ACK_BYTES: usize = 95;
 const STUN_BYTES: usize = 30;
 /// A browser repeats its question after ten seconds, and gives up after this many tries, of this size.
 const REMINDERS: (usize, usize) = (9, 48);
@@ -48,6 +51,9 @@ pub trait Wire {
     /// Sends a datagram with `extra` bytes more. Says when a reply could be back, unless it is lost.
     fn send(&mut self, to: SocketAddr, datagram: &[u8], extra: usize) -> Option<Instant>;
 
+    /// How long packets wait in the uplink's queue at present.
+    fn queuing_delay(&self) -> TimeDelta;
+
     /// Sends a TCP segment likewise, unless the host's cap has no room for it now.
     fn send_segment(&mut self, to: SocketAddr, segment: &[u8], extra: usize) -> bool;
 }
@@ -55,6 +61,8 @@ pub trait Wire {
 pub struct Tunnel {
     id: HostId,
     in_tab: bool,
+    /// See [`Network::sctp_acks`](crate::scenario::Network::sctp_acks).
+    sctp_acks: bool,
     /// From when a native viewer whose UDP is blocked reaches the origin as a tab does.
     gives_up_on_udp: Instant,
     /// A tracker's allowance for HTTPS and STUN.
@@ -111,6 +119,7 @@ impl Tunnel {
         Self {
             id,
             in_tab,
+            sctp_acks: world.scenario.network.sctp_acks,
             gives_up_on_udp: if world.host(id).nat == Nat::NoUdp {
                 now + UDP_PATIENCE
             } else {
@@ -166,7 +175,15 @@ impl Tunnel {
         };
         let is_open = self.signalling.is_open(from);
         let ack = usize::from(is_open) * if self.in_tab { ACK_BYTES.0 } else { ACK_BYTES.1 };
-        self.owed_bytes += ack;
+        let channel = self.sctp_acks.then(|| self.channels.get_mut(&from)).flatten();
+        match (channel.and_then(|it| Some((it.ice.path(), it.window.as_mut()?))), datagram) {
+            (Some((_, window)), &[ACK, high, low]) => {
+                window.ack_queue = TimeDelta::millis(u16::from_be_bytes([high, low]).into());
+                return None;
+            }
+            (Some((path, _)), _) if is_open => send_ack(path, wire),
+            _ => self.owed_bytes += ack,
+        }
         self.declared += ack;
         match *datagram {
             [ASK_ADDRESS] => self.tell_address(now, real, wire),
@@ -428,6 +445,12 @@ fn send_flight(channel: &Channel, to: SocketAddr, flight: u8, wire: &mut impl Wi
     let id = channel.ice.remote_id.to_be_bytes();
     let extra = if flight == CHECK { STUN_BYTES } else { FLIGHT_BYTES } - id.len();
     wire.send(to, &[FLIGHT, flight, id[0], id[1], id[2], id[3]], extra);
+}
+
+fn send_ack(to: SocketAddr, wire: &mut impl Wire) {
+    let [high, low] = (wire.queuing_delay().as_millis() as u16).to_be_bytes();
+    let datagram = &[ACK, high, low];
+    wire.send(to, datagram, SCTP_ACK_BYTES - Transmit::new(to, datagram).ip_len());
 }
 
 fn pump(now: Instant, channel: &mut Channel, owed: &mut usize, wire: &mut impl Wire) {

@@ -39,6 +39,8 @@ pub struct Window<T> {
     /// When the timeout was last restarted.
     progress: Instant,
     round_trip: TimeDelta,
+    /// How long the latest acknowledgement waited in the other end's uplink.
+    pub ack_queue: TimeDelta,
 }
 
 impl<T> Window<T> {
@@ -52,6 +54,7 @@ impl<T> Window<T> {
             recovering_until: Instant::LONG_AGO,
             progress: Instant::LONG_AGO,
             round_trip: TimeDelta::ZERO,
+            ack_queue: TimeDelta::ZERO,
         }
     }
 
@@ -76,7 +79,8 @@ impl<T> Window<T> {
                 self.progress = now;
             }
             self.in_flight += len;
-            let acked = send(message).map(|acked| now + (acked - now).scaled(ACK_SLOWNESS));
+            let acked = send(message)
+                .map(|acked| now + (acked - now).scaled(ACK_SLOWNESS) + self.ack_queue);
             self.unacked.push(Unacked { len, sent: now, acked, passed_over: 0 });
         }
     }
