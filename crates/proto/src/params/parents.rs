@@ -1,4 +1,4 @@
-//! Chosen in journals 13 and 88.
+//! Chosen in journals 13, 88 and 106.
 
 use crate::TimeDelta;
 
@@ -39,5 +39,15 @@ params! {
         /// A lease that is no longer thin counts as this many more, since its last packets must wait
         /// for the parent's rank.
         thick_cost: f32 = 2.0,
+        /// A tab keeps to a budget upstream if its uplink is under this share of the stream's rate.
+        /// One that is far behind was measured to send 0.29 of it.
+        weak_uplink: f64 = 0.35,
+        /// The share of its uplink that acknowledgements and reports may take. The rest is for
+        /// handshakes and other traffic.
+        upstream_share: f64 = 0.6,
+        /// The budget may be saved up, or overdrawn, for this long.
+        upstream_burst: TimeDelta = TimeDelta::millis(200),
+        /// While it is spent, a parent is sent a report no more often than this.
+        spent_interval: TimeDelta = TimeDelta::millis(500),
     }
 }

@@ -115,6 +115,12 @@ impl Upload {
             && (low_bandwidth::is_slim(self.probed) || !self.prober.is_done())
     }
 
+    /// The whole uplink, once it has been measured. A viewer that may not upload never probes it.
+    pub fn measured(&self) -> Option<Rate> {
+        let is_measured = self.prober.is_done() && self.limit > Rate::ZERO;
+        is_measured.then(|| self.probed.max(self.uplink.estimate()))
+    }
+
     /// The fastest stream that the uplink has room to acknowledge, if that could be a limit.
     pub fn acknowledgeable(&self) -> Option<Rate> {
         (self.profile.is_browser() && self.prober.is_done())

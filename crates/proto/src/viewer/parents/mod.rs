@@ -5,6 +5,7 @@ pub(super) mod parent;
 mod rtt;
 pub(super) mod selection;
 mod set;
+mod upstream_budget;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 use self::parent::Parent;
 pub(super) use self::parent::PathReport;
 pub(super) use self::set::{MAX_PARENTS, ParentId, ParentSet, PerParent};
+use self::upstream_budget::UpstreamBudget;
 use super::low_bandwidth;
 use crate::congestion::receive_stats::Jitter;
 use crate::diagnostics::{Diagnostic, ParentDrop};
@@ -51,6 +53,8 @@ pub(super) struct Parents {
     pub in_tab: bool,
     /// Our uplink may be so slim that handshakes and reports alone could fill it.
     pub is_low_bandwidth: bool,
+    /// Only in a tab whose uplink is weak.
+    upstream: Option<UpstreamBudget>,
     /// Recent packets sent to us, and those of them that were lost.
     sent: f32,
     lost: f32,
@@ -71,6 +75,7 @@ impl Parents {
             timers: MeshTimers::default(),
             in_tab: profile.is_browser(),
             is_low_bandwidth: false,
+            upstream: None,
             sent: 100.0,
             lost: 100.0 * ASSUMED_LOSS,
             demand: ideal_lanes(params, ASSUMED_LOSS).round() as u8,
@@ -214,16 +219,38 @@ impl Parents {
         });
     }
 
+    /// Keeps what a tab sends its parents within its `uplink`, if that is known to be weak.
+    pub fn set_uplink(&mut self, now: Instant, uplink: Option<Rate>, bitrate: Rate) {
+        match uplink.filter(|&it| self.in_tab && it < bitrate.scaled(self.params.weak_uplink)) {
+            Some(uplink) => {
+                let budget = self.upstream.get_or_insert_with(|| UpstreamBudget::new(now));
+                budget.set_uplink(now, uplink, self.params)
+            }
+            None => self.upstream = None,
+        }
+    }
+
+    /// Whether our uplink has room for a report to `parent`, and so for a pull. One that has yet to
+    /// speak is not kept waiting.
+    #[inline]
+    pub fn may_report(&self, now: Instant, parent: &Parent) -> bool {
+        !self.upstream.as_ref().is_some_and(UpstreamBudget::is_spent)
+            || now - parent.reported() >= self.params.spent_interval
+            || parent.has_queued_pulls()
+            || parent.status().is_none()
+    }
+
     /// The next parent that is due a report, and what that is to say of the connection.
     pub fn poll_report(&mut self, now: Instant) -> Option<(&mut Parent, PathReport)> {
-        self.due =
-            self.due.iter().filter(|&id| self.get(id).is_some_and(Parent::is_connected)).collect();
+        let is_ready = |it: &Parent| it.is_connected() && self.may_report(now, it);
+        self.due = self.due.iter().filter(|&id| self.get(id).is_some_and(is_ready)).collect();
         let id = self.due.iter().next()?;
         let parent = self.slots[id.index()].as_mut()?;
         let report = parent.take_report(now, self.jitter);
         if !parent.has_queued_pulls() {
             self.due.remove(id);
         }
+        self.upstream.iter_mut().for_each(|budget| budget.on_report(now));
         let Feedback { received, lost, .. } = report.feedback;
         self.note_loss(received.into(), lost.min(received).into());
         Some((self.get_mut(id)?, report))
@@ -355,6 +382,7 @@ impl Parents {
         status: &Status,
     ) -> Option<Option<Status>> {
         let parent = self.slots.get_mut(slot.index())?.as_mut()?;
+        self.upstream.iter_mut().for_each(|budget| budget.on_received(now));
         let previous = parent.on_status(now, status, self.timers.quiet(), &mut self.jitter)?;
         // A queue at the parent is news that should not wait for the next routine report.
         if parent.queuing_delay(self.jitter) > URGENT_QUEUE

@@ -230,7 +230,8 @@ impl<R: Rng, N: Net> Repair<'_, R, N> {
     fn best(&mut self, share: impl Fn(ParentId, &Parent) -> f64) -> Option<ParentId> {
         let mut best = None;
         for (id, parent) in self.parents.iter() {
-            let share = share(id, parent);
+            let share =
+                if self.parents.may_report(self.now, parent) { share(id, parent) } else { 0.0 };
             let Some(status) = parent.status().filter(|_| share > 0.0) else { continue };
             // Each further attempt costs a round trip, and the noise keeps siblings from choosing alike.
             let attempts = 1.0 / f64::from(parent.delivery()).max(0.1)

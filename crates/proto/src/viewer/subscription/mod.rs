@@ -342,7 +342,9 @@ impl Subscription {
         }
         self.check_downlink(now, net);
         self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth();
-        self.mesh.tick(now, self.flow.receiver.cache.bitrate(), net);
+        let bitrate = self.flow.receiver.cache.bitrate();
+        self.mesh.parents.set_uplink(now, self.flow.upload.measured(), bitrate);
+        self.mesh.tick(now, bitrate, net);
         self.mesh.request_manifests_if_stale(now, &self.flow.receiver.cache, net);
         if (self.flow.playout.wants_manifests(&self.flow.receiver)
             || self.flow.upload.wants_to_probe(now))
