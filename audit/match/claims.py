@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from dataclasses import replace
 
 from checks import RESUME_S, SHARE, enough, none_of, present, within_limit
 
@@ -37,8 +38,23 @@ def listed(measured):
     return "; ".join(f"{name} {screen:.1f} and {player:.1f} s" for name, (screen, player) in measured.items())
 
 
+def slowed_with(record, fault):
+    """The addresses whose lines slowed at the same moment."""
+    everyone = {it.address for it in record.watches + record.screens}
+    return {address for it in faults(record, "downlink") if abs(it.start - fault.start) < 1 for address in everyone - it.spares}
+
+
 def pictures_move_within_three_seconds_of_a_takeover(record):
-    measured = {f"{it.name} at {it.start - record.began:.0f}": gaps(record, it, True, RESUME_S) for it in faults(record, "takeover", "partition")}
+    takeovers = [replace(it, spares=slowed_with(record, it)) for it in faults(record, "takeover", "partition")]
+    return move_in_time(record, takeovers)
+
+
+def and_as_soon_on_lines_that_slow_at_that_moment(record):
+    return move_in_time(record, faults(record, "downlink")[-1:])
+
+
+def move_in_time(record, after):
+    measured = {f"{it.name} at {it.start - record.began:.0f}": gaps(record, it, True, RESUME_S) for it in after}
     return max(map(max, measured.values())) <= TAKEOVER_S, f"longest still, on screen and to a player: {listed(measured)}"
 
 

@@ -93,7 +93,7 @@ FORGERIES = {
     checks.each_origin_keeps_its_cap: lambda record: burst(record.wires["standby"], CAP_KBPS),
     checks.nothing_plays_before_it_is_durable: sync_after_playing,
     checks.no_number_is_reissued: reissue_a_number,
-    claims.pictures_move_within_three_seconds_of_a_takeover: freeze_at("takeover", claims.TAKEOVER_S),
+    claims.pictures_move_within_three_seconds_of_a_takeover: freeze_at("takeover", claims.TAKEOVER_S, screen=1),
     claims.one_origin_broadcasts_once_they_hear_each_other: sign_beside_the_other,
     claims.the_edge_keeps_its_budget: lambda record: burst(record.wires["edge"], BUDGET_KBPS, seconds=10),
     claims.offices_come_back_after_each_fault: keep_an_office_away,
@@ -106,6 +106,7 @@ STANDBY_FORGERIES = FORGERIES | {
 }
 
 LADDER_FORGERIES = FORGERIES | {
+    claims.and_as_soon_on_lines_that_slow_at_that_moment: freeze_at("takeover", claims.TAKEOVER_S),
     claims.a_lying_edge_gets_nothing_played: alter_a_play,
     claims.a_crowd_beyond_the_budget_waits_and_harms_nobody: ignore_one_of_the_crowd,
     claims.a_slow_line_gets_a_softer_picture_and_then_the_best_again: freeze_at("downlink", claims.SWITCH_FREEZE_S),
