@@ -22,7 +22,7 @@ The page draws its own SVG. A plotting library would have had to be committed, o
 
 ## Measured
 
-`crates/lab/tests/match_day.rs`: 400 simulated viewers, 5% loss, means over 15 s, seed 1. Each cell is
+`crates/lab/tests/simulated/match_day.rs`: 400 simulated viewers, 5% loss, means over 15 s, seed 1. Each cell is
 shown / true.
 
 | | First try | Clock corrected | Waits told ahead, no separate tracker | The same, two |

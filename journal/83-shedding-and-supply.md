@@ -16,7 +16,7 @@ lagging, and a viewer obeys only if it is lagging itself.
 
 **Waiting costs about 0.03 of `served` when the shortage is real,** and we pay that for never sending anyone away needlessly.
 
-With real processes on one network, the same 30 viewers now play 99.97% and nobody is shed; `crates/lab/tests/admission.rs` has
+With real processes on one network, the same 30 viewers now play 99.97% and nobody is shed; `crates/lab/tests/simulated/admission.rs` has
 that case, a hiccup and a pause of the origin. The burst in the table has long round trips and only 1.5 times the mean rate in
 upload. Nobody is shed there, but a tenth or more of the stream is still late.
 

@@ -1,0 +1,10 @@
+//! Swarms of the shipped core, in simulated time. They are one program so that they run side by side.
+
+mod admission;
+mod edge;
+mod match_day;
+mod reachability;
+mod renditions;
+mod simulated_swarms;
+mod small_swarms;
+mod standby;
