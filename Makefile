@@ -22,14 +22,26 @@ demo: web
 	@$(CARGO) build --release --locked --package swarmcast
 	@exec scripts/demo.sh
 
+# Installs first, since two package managers cannot run at once. Then it builds side by side.
+# The tests come last, with the machine to themselves: many of them play live video.
 test:
-	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces nginx players routers linters
+	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
+		recent-ffmpeg routers web
+	$(MAKE) --jobs --output-sync lint licences bindings test-programs
+	$(CARGO) test --workspace --locked --no-fail-fast
+	$(MAKE) --assume-old=bindings --assume-old=browser-rig kotlin-test browser-test
+
+.PHONY: lint test-programs
+lint: web
+	@scripts/setup.sh linters namespaces
 	$(CARGO) fmt --all --check
 	scripts/spec.py --check
 	scripts/links.py
+	cd web && npm run lint
 	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
-	$(CARGO) test --workspace --locked --no-fail-fast
-	$(MAKE) licences kotlin-test browser-test
+
+test-programs:
+	$(CARGO) test --workspace --locked --no-run
 
 # Brings the specification's message tables and test vectors up to date with the code.
 .PHONY: spec
@@ -84,10 +96,11 @@ browser-rig: web
 	@scripts/setup.sh chromium ffmpeg recent-ffmpeg namespaces nginx
 	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 
+# Each file of tests runs a few browsers, which take up to five cores.
+BROWSER_JOBS ?= $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 15 ? 3 : cores / 5)))
 browser-test: browser-rig
 	@scripts/setup.sh firefox players prometheus routers
-	cd web && npm run lint
-	$(SEALED) node --test --test-concurrency=3 web/test/*.test.js
+	$(SEALED) node --test --test-concurrency=$(BROWSER_JOBS) web/test/*.test.js
 
 # Real OBS stops and starts while tabs watch.
 .PHONY: obs-test
