@@ -148,6 +148,11 @@ impl Rendition {
         })
     }
 
+    /// The last generation to begin by `time`.
+    pub fn at(&self, time: Instant) -> Option<&Entry> {
+        self.entries[..self.entries.partition_point(|entry| entry.time <= time)].last()
+    }
+
     /// The first generation whose time is `at` or later.
     pub fn generation_from(&self, at: Instant) -> u32 {
         self.first_index + self.entries.partition_point(|entry| entry.time < at) as u32

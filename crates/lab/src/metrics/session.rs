@@ -167,9 +167,11 @@ impl ViewerSession {
             index
         };
         let violations = &mut metrics.violations;
-        let passed = ledger.published(passed).flatten().map(|index| ledger.entry(index).id);
+        let passed = ledger.published(passed).flatten().map(|index| ledger.entry(index));
         // While both origins broadcast, what the other makes in a later epoch is still to come.
-        let passed = passed.filter(|it| it.epoch.run() <= id.epoch.run());
+        let passed = passed.filter(|it| it.id.epoch.run() <= id.epoch.run());
+        let twin = |time| ledger.rendition_of(index).at(time).filter(|_| is_switch).map(|it| it.id);
+        let passed = passed.map(|it| (it.id, twin(it.time)));
         violations.unreported_skip += self.skips.unreported(passed, id);
         self.played = Some((first, index));
         let delay = at - entry.time;
