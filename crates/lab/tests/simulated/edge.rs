@@ -18,8 +18,18 @@ fn simulate(cap_kbps: u32, groups: &[String], more: &str) -> Report {
 }
 
 fn simulate_for(duration_s: u32, cap_kbps: u32, groups: &[String], more: &str) -> Report {
+    simulate_stream("swing = 0.21", duration_s, cap_kbps, groups, more)
+}
+
+fn simulate_stream(
+    keys: &str,
+    duration_s: u32,
+    cap_kbps: u32,
+    groups: &[String],
+    more: &str,
+) -> Report {
     let text = format!(
-        "duration_s = {duration_s}\nstream = {{ bitrate_kbps = 2000, swing = 0.21 }}\n\
+        "duration_s = {duration_s}\nstream = {{ bitrate_kbps = 2000, {keys} }}\n\
          origin = {{ cap_kbps = {cap_kbps}, region = 'near' }}\n\
          network = {{ loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }}\n\
          viewers = [{}]\n{more}",
@@ -114,4 +124,18 @@ fn viewers_with_no_path_do_not_take_what_the_origin_needs_to_let_a_crowd_in() {
     let report = simulate_for(32, 14_000, &groups, "");
     assert_within(&report, "groups.tabs.served", 0.98..=1.0);
     assert_within(&report, "groups.apps.on_time", 0.999..=1.0);
+}
+
+#[test]
+fn filling_the_edge_does_not_make_a_small_origin_keep_tabs_out_of_the_swarm() {
+    let groups = [
+        group("apps", 20, [0, 5], "nat = 'cone'"),
+        group("offices", 1, [3, 4], OFFICE),
+        group("tabs", 60, [10, 20], "transport = 'webrtc', nat = 'cone'"),
+    ];
+    let ladder = "renditions_kbps = [2000, 1000, 450]";
+    let report = simulate_stream(ladder, 45, 12_000, &groups, "edge.budget_kbps = 150_000");
+    assert_within(&report, "groups.tabs.served", 0.98..=1.0);
+    assert_within(&report, "groups.tabs.quality", 0.99..=1.0);
+    assert_within(&report, "offload", 0.78..=1.0);
 }

@@ -40,6 +40,8 @@ struct Feed {
     /// When the origin's clock last saw a new object, and whether one has come since.
     published: (Instant, bool),
     mean_rate: MeanRate,
+    /// When the last of its leases on the edge ends.
+    leased_until: Instant,
 }
 
 pub(crate) struct EdgeServer {
@@ -86,7 +88,8 @@ impl EdgeServer {
         let rendition = usize::from(newest.id.epoch.rendition);
         while self.feeds.len() <= rendition {
             let (manifests, mean_rate) = Default::default();
-            self.feeds.push(Feed { manifests, published: (Instant::LONG_AGO, false), mean_rate });
+            let (published, leased_until) = ((Instant::LONG_AGO, false), Instant::LONG_AGO);
+            self.feeds.push(Feed { manifests, published, mean_rate, leased_until });
             self.store.renditions.push(Objects::new(self.secret, self.max_delay));
         }
         let (feed, start_age) =
@@ -116,6 +119,13 @@ impl EdgeServer {
     /// What leases on the origin's own port come to.
     pub fn own_leased(&self) -> Rate {
         self.leases[Server::Origin as usize].granted()
+    }
+
+    /// About what the edge takes to fill its cache: one copy of each rendition that is leased there.
+    pub fn fill_rate(&self, now: Instant) -> Rate {
+        let leased = self.feeds.iter().filter(|it| now < it.leased_until);
+        let rates = leased.filter_map(|it| it.manifests.back()).map(|it| it.bitrate);
+        rates.sum::<Rate>().scaled(self.params.overhead)
     }
 
     /// What the swarm and its joins leave of the origin's cap.
@@ -165,6 +175,10 @@ impl EdgeServer {
             true => self.grant(now, holder, (purpose, rendition.into()), request),
             false => EdgeDecision::NoStream,
         };
+        if let EdgeDecision::Granted(Grant { server: Server::Edge, terms, .. }) = decision {
+            let until = &mut self.feeds[usize::from(rendition)].leased_until;
+            *until = (now + terms.duration).max(*until);
+        }
         // A quick start is not asked for twice.
         let will_retry = !matches!(decision, EdgeDecision::Granted(_)) && purpose != Purpose::Start;
         self.refusals += u32::from(will_retry);

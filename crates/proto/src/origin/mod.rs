@@ -375,6 +375,7 @@ impl Origin {
                 seeder.sender.dismiss(now, conn, ChildDrop::NoSlot, net);
             }
         }
+        self.tracker.set_edge_fills(self.edge.fill_rate(now));
         let room = OriginRoom { spare: afford, pace, other: self.tracker.egress() };
         self.edge.tick(now, room, net.sent());
     }

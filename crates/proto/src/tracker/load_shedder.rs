@@ -66,6 +66,8 @@ pub(super) struct LoadShedder {
     pub budget: Rate,
     /// At the origin, what the stream can spare for those and for what the driver adds to them.
     pub spare: Option<Rate>,
+    /// The part of what the driver sends that fills an edge's cache, and so is not out of that.
+    pub edge_fills: Rate,
     tokens: TokenBucket,
     own: Meter,
     /// The part of that which went to native viewers, outside the driver's budget for browsers.
@@ -86,6 +88,7 @@ impl LoadShedder {
             params,
             budget,
             spare: None,
+            edge_fills: Rate::ZERO,
             tokens: TokenBucket::new(0.0, now),
             own: Meter::default(),
             by_udp: Meter::default(),
@@ -99,7 +102,7 @@ impl LoadShedder {
 
     pub fn load(&self) -> Load {
         let spare = self.spare.unwrap_or(self.budget);
-        let used = self.total.rate.ratio(spare);
+        let used = self.total.rate.less(self.edge_fills).ratio(spare);
         let proven = self.proven.rate.ratio(self.budget.min(spare));
         let level =
             used.max(self.own.rate.ratio(self.budget)).min(self.params.flood_factor * proven);

@@ -173,6 +173,11 @@ impl Tracker {
         self.shedder.budget = budget;
     }
 
+    /// Says how much of the driver's overhead goes to an edge, and so is no load on the tracker.
+    pub(crate) fn set_edge_fills(&mut self, rate: Rate) {
+        self.shedder.edge_fills = rate;
+    }
+
     /// The swarm as this tracker sees it, given what a lane costs.
     pub(crate) fn audience(&self, rendition: u8, lane: Rate) -> SwarmStats {
         self.handlers.get(usize::from(rendition)).map(|it| it.audience(lane)).unwrap_or_default()
