@@ -13,7 +13,11 @@ network = { loss = 0.03, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = [[3
 ";
 
 fn simulate(viewers: &str) -> Report {
-    let scenario = format!("{WORLD}viewers = [{viewers}]").parse().unwrap();
+    simulate_with(viewers, "")
+}
+
+fn simulate_with(viewers: &str, more: &str) -> Report {
+    let scenario = format!("{WORLD}viewers = [{viewers}]\n{more}").parse().unwrap();
     let options = sim::Options { quiet: true, threads: NonZeroUsize::new(2), ..Default::default() };
     let report = sim::run(&scenario, &options).unwrap();
     assert_eq!(report.violations.total(), 0);
@@ -70,4 +74,14 @@ fn a_line_that_barely_carries_a_rendition_takes_the_next_below() {
     );
     assert_within(&report, "groups.tight.on_time", 0.945..=1.0);
     assert_within(&report, "groups.tight.stalled", 0.0..=0.11);
+}
+
+#[test]
+fn with_an_edge_tabs_on_thin_lines_are_not_choked_by_their_own_joins() {
+    let report = simulate_with(
+        "{ name = 'homes', count = 50, join_s = [0, 10], upload_kbps = [4000, 16_000] },
+         { name = 'thin', count = 40, join_s = [12, 22], upload_kbps = [90, 250], download_kbps = [900, 4000], transport = 'webrtc', nat = 'cone' }",
+        "edge.budget_kbps = 200_000",
+    );
+    assert_within(&report, "groups.thin.served", 0.88..=1.0);
 }

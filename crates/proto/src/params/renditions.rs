@@ -37,6 +37,8 @@ params! {
         refusal_patience: TimeDelta = TimeDelta::millis(2_000),
         /// It steps down after this long with nothing to play, if its uplink is too slim for the rendition.
         stall_patience: TimeDelta = TimeDelta::millis(2_000),
+        /// Or once it is this far behind the origin, since the odd generation still gets through (journal 116).
+        slim_delay: TimeDelta = TimeDelta::millis(4_500),
         /// It steps down once its downlink carries less than this share of the rendition's rate...
         downlink_shortfall: f64 = 0.85,
         /// ...or stays full at less than this multiple, and so cannot make up for a loss. See journal 157.

@@ -380,8 +380,7 @@ impl Viewer {
             self.current.flow.playout.set_least_delay(self.config.params.renditions.least_delay);
         }
         let download = &self.current.flow.download;
-        let last_play =
-            self.splicer.last_play().map(|(at, _)| at).filter(|&at| at >= self.subscribed);
+        let last_play = self.splicer.last_play().filter(|&(at, _)| at >= self.subscribed);
         let situation = Situation {
             rendition: self.current.rendition(),
             state: (self.state.0, now - self.state.1),
@@ -393,7 +392,9 @@ impl Viewer {
             downlink: (download.sustained_capacity().or(download.capacity()), download.peak()),
             is_saturated: download.sustained_capacity().is_some(),
             acknowledgeable: self.current.flow.upload.acknowledgeable(),
-            stalled: now - last_play.unwrap_or(self.subscribed),
+            stalled: now - last_play.map_or(self.subscribed, |(at, _)| at),
+            delay: last_play.map_or(TimeDelta::ZERO, |(_, delay)| delay),
+            has_fallen_back: self.current.has_fallen_back(),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };

@@ -36,6 +36,10 @@ impl HttpFallback {
         Some(self.stay.1)
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.stay.0 > Instant::LONG_AGO
+    }
+
     /// Says, once, that a stay must end early, since the edge last `brought` anything too long ago.
     pub fn has_failed(&mut self, now: Instant, brought: Instant) -> bool {
         let (has_worked, ends) = (brought > self.stay.0 + DRAIN_TIME, self.stay.1);

@@ -21,6 +21,7 @@ use super::ViewerConfig;
 use super::discovery::Mesh;
 use super::discovery::join::{EdgeUse, Join};
 use super::flow::Flow;
+use super::low_bandwidth;
 use crate::edge::{FETCH_TIMEOUT, HttpSources, Purpose, Response, Server};
 use crate::params::EdgeParams;
 use crate::wire::{EdgeResponse, RequestHeader};
@@ -77,6 +78,16 @@ impl EdgeClient {
         self.lease.current(now).is_some() && self.lease.is_whole_stream
     }
 
+    /// Whether an edge carries the stream, or is about to.
+    pub fn covers_join(&self, now: Instant) -> bool {
+        self.wants_quick_start || (self.has_edge && self.carries_stream(now))
+    }
+
+    /// Whether the line has ever been too full for the swarm and the edge together.
+    pub fn has_fallen_back(&self) -> bool {
+        self.fallback.has_begun()
+    }
+
     /// Whether to leave the swarm to the edge alone, and until when. `is_too_slow` is the verdict on the downlink.
     pub fn falls_back(&mut self, now: Instant, is_too_slow: bool, join: &Join) -> Option<Instant> {
         // Timeouts may be the edge's fault, but not if the origin is slow to answer too.
@@ -110,7 +121,11 @@ impl EdgeClient {
         if let Some(grant) =
             self.lease.on_response(now, response, flow.rng.random_range(0.75..1.25))
         {
-            self.schedule.on_grant(now, &grant, flow.playout.has_played());
+            // A line that has had to step down to a light stream can fetch what it missed meanwhile.
+            let waited = flow.playout.seeking_since().map(|it| now - it);
+            let catches_up = waited > Some(self.params.start_patience)
+                && low_bandwidth::is_light(flow.receiver.cache.bitrate());
+            self.schedule.on_grant(now, &grant, flow.playout.has_played() || catches_up);
         }
     }
 

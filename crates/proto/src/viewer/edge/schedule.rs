@@ -93,10 +93,10 @@ impl Schedule {
         self.due_age = age.min(flow.max_delay / 2);
     }
 
-    pub fn on_grant(&mut self, now: Instant, grant: &Grant, has_played: bool) {
+    pub fn on_grant(&mut self, now: Instant, grant: &Grant, resumes: bool) {
         self.interval = grant.interval.clamp(TimeDelta::millis(5), GENERATION_TIME * 4);
         self.anchor = Some((grant.newest, now - self.interval * 2));
-        let seq = if has_played { grant.resume } else { grant.start };
+        let seq = if resumes { grant.resume } else { grant.start };
         let start = GenerationId { seq, ..grant.newest };
         self.start = Some((start, now));
         if std::mem::take(&mut self.wants_keyframe) {

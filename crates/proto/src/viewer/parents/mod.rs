@@ -55,6 +55,8 @@ pub(super) struct Parents {
     pub is_low_bandwidth: bool,
     /// Only in a tab whose uplink is weak.
     upstream: Option<UpstreamBudget>,
+    /// An edge feeds us meanwhile, and our uplink has yet to show that it can take many handshakes.
+    pub is_unhurried: bool,
     /// Recent packets sent to us, and those of them that were lost.
     sent: f32,
     lost: f32,
@@ -76,6 +78,7 @@ impl Parents {
             in_tab: profile.is_browser(),
             is_low_bandwidth: false,
             upstream: None,
+            is_unhurried: false,
             sent: 100.0,
             lost: 100.0 * ASSUMED_LOSS,
             demand: ideal_lanes(params, ASSUMED_LOSS).round() as u8,
@@ -329,9 +332,14 @@ impl Parents {
             .count()
     }
 
+    /// How many more handshakes a slim uplink could take now.
+    fn spare_handshakes(&self) -> usize {
+        let connecting = self.select(|it| !it.is_connected()).len();
+        (low_bandwidth::MAX_CONNECTING as usize).saturating_sub(connecting)
+    }
+
     fn is_at_connect_limit(&self) -> bool {
-        self.is_low_bandwidth
-            && self.select(|it| !it.is_connected()).len() >= low_bandwidth::MAX_CONNECTING as usize
+        (self.is_low_bandwidth || self.is_unhurried) && self.spare_handshakes() == 0
     }
 
     /// Connects to a parent, unless it is one already or is best avoided.

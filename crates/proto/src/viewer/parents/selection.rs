@@ -64,9 +64,13 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     let for_reserve = (counted + short).min(most_for_reserve(parents));
     let most = if parents.is_low_bandwidth { low_bandwidth::MOST_PARENTS } else { params.most };
     let total = for_lanes.max(for_reserve).max(params.fewest).min(most);
+    let at_once = if parents.is_unhurried { parents.spare_handshakes() } else { MAX_PARENTS };
     Need {
-        parents: total.saturating_sub(counted).min(MAX_PARENTS - parents.iter().count()),
-        urgent: unleased > 0,
+        parents: total
+            .saturating_sub(counted)
+            .min(MAX_PARENTS - parents.iter().count())
+            .min(at_once),
+        urgent: unleased > 0 && at_once > 0,
     }
 }
 

@@ -71,6 +71,11 @@ impl PlayoutController {
         self.playout.skips_past = true;
     }
 
+    /// Since when it has wanted the stream, if it has yet to find where to start.
+    pub fn seeking_since(&self) -> Option<Instant> {
+        self.playout.seeking_since()
+    }
+
     /// Keeps a viewer that has yet to play from starting, if it `must_wait`.
     pub fn hold_start(&mut self, must_wait: impl FnOnce() -> bool) {
         self.playout.is_held = !self.has_played() && must_wait();

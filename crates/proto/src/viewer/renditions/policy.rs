@@ -36,6 +36,10 @@ pub(crate) struct Situation {
     pub acknowledgeable: Option<Rate>,
     /// How long it has had nothing to play from this rendition.
     pub stalled: TimeDelta,
+    /// How far behind the origin it last played it.
+    pub delay: TimeDelta,
+    /// Its line has proved too full for this rendition's swarm, and it has left that for the edge.
+    pub has_fallen_back: bool,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -194,6 +198,7 @@ impl Policy {
             if seen.is_saturated { params.downlink_margin } else { params.downlink_shortfall };
         let is_short = |capacity: Rate| capacity < own.bitrate.scaled(needed);
         let is_too_slow = seen.state.0 == State::Refused(Refusal::DownlinkTooSlow)
+            || seen.has_fallen_back
             || (now >= self.settled && seen.downlink.0.is_some_and(is_short));
         if is_too_slow {
             self.downlink = Some((seen.downlink.0.unwrap_or(own.bitrate), now));
@@ -202,7 +207,8 @@ impl Policy {
             }
         }
         // The probe errs low beside a transfer, so it only explains a stall and never causes a move.
-        let is_stalled = seen.stalled >= params.stall_patience;
+        let is_stalled =
+            seen.stalled >= params.stall_patience || seen.stalled + seen.delay > params.slim_delay;
         let slim = seen.acknowledgeable.filter(|&it| is_stalled && it < own.bitrate);
         self.uplink = slim.map(|it| (it, now)).or(self.uplink);
         let is_turned_away = match seen.state {
@@ -218,6 +224,10 @@ impl Policy {
         };
         if self.pinned_rung().is_some() || !(is_too_slow || is_turned_away || slim.is_some()) {
             return None;
+        }
+        // A choked line cannot be measured, and each step that is not enough costs seconds.
+        if seen.has_fallen_back || slim.is_some() {
+            return self.ladder.live().next_back().map(|it| it.id).filter(|&id| id != own.id);
         }
         self.below(own, seen.uplink).map(|it| it.id)
     }

@@ -121,6 +121,10 @@ impl Subscription {
         }
     }
 
+    pub fn has_fallen_back(&self) -> bool {
+        self.edge.as_ref().is_some_and(|it| it.has_fallen_back())
+    }
+
     pub fn max_delay(&self) -> TimeDelta {
         self.flow.max_delay
     }
@@ -248,6 +252,9 @@ impl Subscription {
     }
 
     fn discover(&mut self, now: Instant, net: &mut impl Net) {
+        self.mesh.parents.is_unhurried = self.profile.is_browser()
+            && self.flow.upload.acknowledgeable().is_none()
+            && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
         let parents = &self.mesh.parents;
         let worth = |upload_lanes| match self.flow.upload.among_tabs {
             true => overheads::worth(upload_lanes, parents.loss()),
