@@ -106,7 +106,13 @@ impl LoadShedder {
         let proven = self.proven.rate.ratio(self.budget.min(spare));
         let level =
             used.max(self.own.rate.ratio(self.budget)).min(self.params.flood_factor * proven);
-        Load { params: self.params, budget: self.budget, level, used }
+        Load {
+            params: self.params,
+            budget: self.budget,
+            level,
+            used,
+            has_edge: self.edge_fills > Rate::ZERO,
+        }
     }
 
     /// What has been sent lately.

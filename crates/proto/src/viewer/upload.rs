@@ -127,6 +127,11 @@ impl Upload {
             .then(|| overheads::acknowledgeable(self.probed))
     }
 
+    /// Whether a tab's acknowledgements could leave no room for handshakes, as far as it knows yet.
+    pub fn may_choke(&self) -> bool {
+        self.profile.is_browser() && self.acknowledgeable() < Some(self.bitrate.scaled(2.0))
+    }
+
     /// The uplink in lanes, once it has been measured.
     pub fn upload_lanes(&self) -> Option<u16> {
         (self.prober.is_done() || self.prober.is_repeat()).then(|| self.sender.capacity() as u16)

@@ -89,14 +89,22 @@ impl EdgeClient {
     }
 
     /// Whether to leave the swarm to the edge alone, and until when. `is_too_slow` is the verdict on the downlink.
-    pub fn falls_back(&mut self, now: Instant, is_too_slow: bool, join: &Join) -> Option<Instant> {
+    /// An uplink that `may_choke` is never taken to have proved itself.
+    pub fn falls_back(
+        &mut self,
+        now: Instant,
+        is_too_slow: bool,
+        may_choke: bool,
+        join: &Join,
+    ) -> Option<Instant> {
         // Timeouts may be the edge's fault, but not if the origin is slow to answer too.
         let is_distant = self.lease.round_trip > self.params.slow_answer;
         let is_choked = self.fetches.health.slow_streak(is_distant) >= self.params.slow_fetches;
         // A choked line may have let its lease lapse.
         let has_lease =
             self.lease.current(now - FETCH_TIMEOUT).is_some_and(|it| it.server == Server::Edge);
-        let is_proven = join.is_established() && join.age(now) > self.params.proving_time;
+        let is_proven =
+            !may_choke && join.is_established() && join.age(now) > self.params.proving_time;
         if !(has_lease && (is_too_slow || is_choked && join.is_admitted() && !is_proven)) {
             return None;
         }

@@ -252,8 +252,7 @@ impl Subscription {
     }
 
     fn discover(&mut self, now: Instant, net: &mut impl Net) {
-        self.mesh.parents.is_unhurried = self.profile.is_browser()
-            && self.flow.upload.acknowledgeable().is_none()
+        self.mesh.parents.is_unhurried = self.flow.upload.may_choke()
             && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
         let parents = &self.mesh.parents;
         let worth = |upload_lanes| match self.flow.upload.among_tabs {
@@ -317,8 +316,10 @@ impl Subscription {
     fn falls_back(&mut self, now: Instant, is_too_slow: bool, net: &mut impl Net) -> bool {
         // A slow edge must not be able to draw parents out of the swarm.
         let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
+        let may_choke = self.flow.upload.may_choke();
         let edge = self.edge.as_mut().filter(|_| is_free && self.profile.is_browser());
-        let Some(until) = edge.and_then(|it| it.falls_back(now, is_too_slow, &self.mesh.join))
+        let Some(until) =
+            edge.and_then(|it| it.falls_back(now, is_too_slow, may_choke, &self.mesh.join))
         else {
             return false;
         };
