@@ -28,6 +28,8 @@ params! {
         seed_lanes: u16 = 130,
         /// A viewer with no lease gives the swarm this much longer, since asking costs the origin.
         repair_patience: TimeDelta = TimeDelta::millis(500),
+        /// A tab that has closed its socket gives it this long, since asking costs a TLS handshake (journal 115).
+        reconnect_patience: TimeDelta = TimeDelta::millis(1_500),
         /// A lease that has not been used for this long is given back.
         idle_time: TimeDelta = TimeDelta::millis(1_500),
         /// A viewer whose line is too full for both takes the stream from the edge alone for this long...

@@ -193,7 +193,7 @@ impl EdgeClient {
         if is_needed {
             self.needed.1 = now;
             self.look_for_takeover(now, mesh, net);
-            if self.should_ask(now, need, is_short, flow) && mesh.trackers.may_call_origin() {
+            if self.should_ask(now, need, is_short, flow, mesh) && mesh.trackers.may_call_origin() {
                 self.ask(now, is_short, flow, mesh, net);
             }
         } else if now - self.needed.1 > self.params.idle_time {
@@ -251,7 +251,14 @@ impl EdgeClient {
     }
 
     /// Whether something that is needed calls for a lease, a better one or a longer one.
-    fn should_ask(&self, now: Instant, need: Need, is_short: bool, flow: &Flow) -> bool {
+    fn should_ask(
+        &self,
+        now: Instant,
+        need: Need,
+        is_short: bool,
+        flow: &Flow,
+        mesh: &Mesh,
+    ) -> bool {
         let (has_lease, waited) = (self.lease.current(now).is_some(), now - self.needed.0);
         let has_no_other = !self.schedule.is_fed() && now - self.fetches.brought < flow.max_delay;
         match need {
@@ -265,6 +272,9 @@ impl EdgeClient {
                 is_short && is_far_behind && self.lease.age(now) > flow.max_delay / 2
             }
             _ if has_lease || has_no_other => true,
+            Need::Generation(_) if mesh.trackers.has_stopped_announcing() => {
+                waited >= self.params.reconnect_patience
+            }
             Need::Generation(_) => waited >= self.params.repair_patience,
             Need::Position => waited >= self.params.start_patience,
         }
