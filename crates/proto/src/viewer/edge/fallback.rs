@@ -15,7 +15,7 @@ pub(super) struct HttpFallback {
     params: &'static EdgeParams,
     /// When the last stay began, and when it ends or would have.
     stay: (Instant, Instant),
-    is_staying: bool,
+    pub is_staying: bool,
     /// How long the next will last.
     length: TimeDelta,
 }
@@ -34,10 +34,6 @@ impl HttpFallback {
         (self.stay, self.is_staying) = ((now, now + self.length), true);
         self.length = (self.length * 2).min(self.params.max_fallback);
         Some(self.stay.1)
-    }
-
-    pub fn has_begun(&self) -> bool {
-        self.stay.0 > Instant::LONG_AGO
     }
 
     /// Says, once, that a stay must end early, since the edge last `brought` anything too long ago.

@@ -83,9 +83,9 @@ impl EdgeClient {
         self.wants_quick_start || (self.has_edge && self.carries_stream(now))
     }
 
-    /// Whether the line has ever been too full for the swarm and the edge together.
+    /// Whether it is keeping out of the swarm, since the line is too full for that and the edge together.
     pub fn has_fallen_back(&self) -> bool {
-        self.fallback.has_begun()
+        self.fallback.is_staying
     }
 
     /// Whether to leave the swarm to the edge alone, and until when. `is_too_slow` is the verdict on the downlink.
