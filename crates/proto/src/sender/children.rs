@@ -31,7 +31,7 @@ pub(super) enum Standing {
 
 pub(super) struct Child {
     pub conn: ConnectionId,
-    /// Where it dialled from. Moving does not free a place there.
+    /// Where it connected from. It still counts there if it moves.
     pub prefix: Option<IpPrefix>,
     pub standing: Standing,
     /// The lanes granted.
@@ -62,7 +62,7 @@ pub(super) struct Child {
     pub unreported: u8,
     /// Replies to its reports since the last tick.
     pub replies: u8,
-    /// Packets that it may still pull, and other favours priced in packets.
+    /// Packets that it may still pull, and other requests priced in packets.
     pub pull_tokens: TokenBucket,
 }
 
@@ -85,7 +85,7 @@ impl Child {
     }
 }
 
-/// Children by connection. A child keeps its place, so that a push can go round them a few at a time.
+/// Children by connection. A child keeps its slot, so that a push can go round them a few at a time.
 pub(super) struct Children {
     pub slots: Vec<Option<Child>>,
     pub allocator: LaneAllocator,
@@ -117,7 +117,7 @@ impl Children {
         if index >= self.slots.len() {
             self.slots.resize_with(index + 1, || None);
         }
-        // The origin keeps silent connections for longer, but not their places in a prefix.
+        // The origin keeps silent connections for longer, but they stop counting against their prefix.
         let grace = self.allocator.timers.grace(false);
         let counts = |it: &Child| it.standing != Standing::Excess && now <= it.quiet_at + grace;
         let same_prefix = |it: &&Child| prefix.is_some() && it.prefix == prefix && counts(it);

@@ -131,11 +131,11 @@ impl Sender {
         self.children.allocator.room(PriorityClass::Newcomer)
     }
 
-    /// Among tabs, more of the uplink is kept from newcomers.
     pub fn set_fed_by_origin(&mut self, is_seed: bool) {
         self.children.allocator.is_seed = is_seed;
     }
 
+    /// Among tabs, more of the uplink is kept from newcomers.
     pub fn set_among_tabs(&mut self, among_tabs: bool) {
         self.children.allocator.among_tabs = among_tabs;
     }

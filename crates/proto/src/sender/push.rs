@@ -1,4 +1,4 @@
-//! Pushing: each generation goes round the children in a wave, one packet to each in every round.
+//! Pushing: each generation goes round the children, one packet to each in every round.
 
 use super::GenerationSource;
 use super::children::{Child, Children};
@@ -6,7 +6,7 @@ use super::mixing::Release;
 use crate::tuning::{LANES, MAX_LANES};
 use crate::{ConnectionId, Instant, Lanes, TimeDelta};
 
-/// By now the children have pulled what a wave has not brought.
+/// By now the children have pulled what a push has not brought.
 const PUSH_LIFE: TimeDelta = TimeDelta::millis(2_100);
 
 struct Push {
@@ -22,12 +22,12 @@ struct Push {
     cursor: usize,
     /// Some child is due a packet in the next round.
     more: bool,
-    /// The lanes of the wary children passed so far in this round. See [`Push::quota`].
+    /// The lanes of the verify-first children passed so far in this round. See [`Push::quota`].
     pooled: u8,
 }
 
 impl Push {
-    /// How many packets a child is due. A wary one can pass on nothing short of a whole generation,
+    /// How many packets a child is due. A verify-first one can pass on nothing short of a whole generation,
     /// so the origin pools the lanes of such children and gives them whole ones by turns.
     fn quota(&mut self, child: &Child, by_turns: bool) -> u8 {
         if !child.verify_first {
@@ -60,18 +60,18 @@ impl Push {
 pub(super) struct Due {
     pub conn: ConnectionId,
     pub seq: u32,
-    /// The pull's ticket, or 0 for a push.
+    /// The pull's id, or 0 for a push.
     pub request_id: u8,
     /// How many more will follow it.
     pub left: u8,
 }
 
-/// The waves under way, oldest first. They hold no packets: each is coded as it is sent.
+/// The pushes under way, oldest first. They hold no packets: each is coded as it is sent.
 pub(super) struct PushQueue {
     pushes: Vec<Push>,
     /// When a held round may next go.
     pub next_release: Instant,
-    /// A wave has ended since this was last cleared.
+    /// A push has ended since this was last cleared.
     pub ended: bool,
 }
 
@@ -82,7 +82,7 @@ impl Default for PushQueue {
 }
 
 impl PushQueue {
-    /// Starts a generation's wave, from the beginning if it had one.
+    /// Starts a generation's push, from the beginning if it had one.
     pub fn start(&mut self, schedule: Release, seq: u32, blocks: usize) {
         self.pushes.retain(|push| push.seq != seq);
         let at = self.pushes.partition_point(|push| push.seq < seq);
@@ -104,7 +104,7 @@ impl PushQueue {
         );
     }
 
-    /// Lets a wave go as far as its generation's rank allows. Returns whether that is further.
+    /// Lets a push go as far as its generation's rank allows. Returns whether that is further.
     #[inline]
     pub fn release(&mut self, now: Instant, seq: u32, source: &impl GenerationSource) -> bool {
         let Some(push) = self.pushes.iter_mut().find(|push| push.seq == seq) else { return false };

@@ -98,7 +98,7 @@ fn draw_weights(layout: Layout, rng: &mut impl RngCore) -> [u8; MAX_BLOCKS] {
     if layout.small_mtu { random.map(subfield::nonzero) } else { random.map(|it| it.max(1)) }
 }
 
-/// The places in a message for the coefficients and for the payload.
+/// The room in a message for the coefficients and for the payload.
 #[inline]
 fn make_room(layout: Layout, to: &mut Message) -> (&mut [u8], &mut [u8]) {
     let len = coefficients_len(layout.shape.blocks(), layout.small_mtu);

@@ -35,7 +35,7 @@ pub(super) struct Request {
     pub header: RequestHeader,
     pub priority: Priority,
     pub load: Load,
-    /// The caller's place in the dashboard's sample, if it has one.
+    /// The caller's key in the dashboard's sample, if it has one.
     pub surveyed: Option<u64>,
 }
 
@@ -52,7 +52,7 @@ impl Request {
         self.priority == Priority::Relay
     }
 
-    /// A range that asks more than its share is answered, but changes nothing for anyone else.
+    /// A prefix that asks more than its share is answered, but changes nothing for anyone else.
     pub fn counts(&self) -> bool {
         self.priority >= Priority::Proven
     }

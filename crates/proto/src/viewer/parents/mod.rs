@@ -118,7 +118,7 @@ impl Parents {
             .filter_map(|(slot, it)| Some((ParentId::new(slot), it.as_mut()?)))
     }
 
-    /// Those whose packets can be counted on: they have not missed their turn to speak. A data
+    /// Those whose packets can be counted on: they have not missed a keepalive. A data
     /// channel stalls at every loss, so it has until it is quiet.
     pub fn responsive(&self, now: Instant) -> ParentSet {
         let sooner = self.timers.quiet() - self.timers.late();
@@ -392,7 +392,7 @@ impl Parents {
         let parent = self.slots.get_mut(slot.index())?.as_mut()?;
         self.upstream.iter_mut().for_each(|budget| budget.on_received(now));
         let previous = parent.on_status(now, status, self.timers.quiet(), &mut self.jitter)?;
-        // A queue at the parent is news that should not wait for the next routine report.
+        // A queue at the parent should not wait for the next routine report.
         if parent.queuing_delay(self.jitter) > URGENT_QUEUE
             && parent.max_lanes() == u8::MAX
             && now - parent.reported() > TimeDelta::millis(120)

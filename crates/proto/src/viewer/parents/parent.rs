@@ -181,7 +181,7 @@ impl Parent {
         self.rtt.min()
     }
 
-    /// How many more packets can be pulled from it. Asking for more would mark us as a hog.
+    /// How many more packets can be pulled from it. Asking for more would put us over our quota.
     pub fn pull_credit(&self, now: Instant) -> u8 {
         let offered =
             self.status.filter(|_| now >= self.busy_until).map_or(0, |status| status.pull_credit);
