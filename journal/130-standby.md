@@ -24,7 +24,7 @@ The passive origin is a tracker to which everybody announces, and it fills its s
 a heartbeat goes by its children instead, and stays passive while most of them advance. The places change once.
 
 **Two epochs now overlap.** After a restart, the new epoch is all later than the old. Here both have the same keyframes, so a viewer could play one twice.
-It now skips any keyframe dated within 0.4 s of one that it has played.
+It now skips any keyframe dated within 0.4 s of one that it has played. A soak of 5,004 seeds found two gaps in that, in five of them: the viewer had missed the keyframe but played what followed, or had played it in another rendition.
 
 ## Measured
 

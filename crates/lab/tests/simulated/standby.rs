@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use swarmcast_lab::sim;
+use swarmcast_lab::{sim, soak};
 
 #[test]
 fn viewers_who_have_only_the_edge_follow_a_takeover_within_a_few_seconds() {
@@ -29,5 +29,15 @@ fn viewers_who_have_only_the_edge_follow_a_takeover_within_a_few_seconds() {
             let (on_time, stalled) = (figure("on_time"), figure("stalled"));
             assert!(on_time > 0.98 && stalled < most, "seed {seed}, {group}: {on_time} {stalled}");
         }
+    }
+}
+
+#[test]
+fn a_keyframe_that_was_missed_or_played_in_another_rendition_is_not_taken_from_the_other_origin() {
+    for seed in [2_003_665, 2_003_939, 2_000_491] {
+        let options =
+            sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
+        let report = sim::run(&soak::scenario(seed).parse().unwrap(), &options).unwrap();
+        assert_eq!(report.violations.total(), 0, "seed {seed}");
     }
 }

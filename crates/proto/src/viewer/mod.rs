@@ -265,10 +265,10 @@ impl Viewer {
             from: old.rendition(),
             to: self.current.rendition(),
         });
+        self.splicer.cut(at, old.flow.playout.frontier());
         self.end(now, old, net);
         self.current.is_on_trial = false;
         (self.state, self.subscribed) = ((State::Connecting, now), now);
-        self.splicer.cut(at);
         if self.splicer.last_play().is_some() {
             self.policy.on_switched(now);
         }

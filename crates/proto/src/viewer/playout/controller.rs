@@ -81,6 +81,11 @@ impl PlayoutController {
         self.playout.is_held = !self.has_played() && must_wait();
     }
 
+    /// See [`Playout::frontier`].
+    pub fn frontier(&self) -> Instant {
+        self.playout.frontier()
+    }
+
     pub fn has_played(&self) -> bool {
         self.playout.has_played()
     }

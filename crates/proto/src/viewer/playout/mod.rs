@@ -94,9 +94,11 @@ fn handover_limit(max_delay: TimeDelta) -> TimeDelta {
     max_delay - max_delay.scaled(WRITE_SLACK).max(HANDOVER) - HANDOVER
 }
 
-/// The earliest that a later keyframe can seem to be dated by the other origin.
-fn frontier_after(generation: &Generation, ingested: Instant) -> Instant {
-    if generation.manifest().keyframe { ingested + ORIGIN_SKEW } else { ingested - ORIGIN_SKEW }
+/// The earliest that a later keyframe can seem to be dated by the other origin. After a gap, the
+/// latest keyframe may have been missed, and may be as recent as `generation`.
+fn frontier_after(generation: &Generation, ingested: Instant, follows_gap: bool) -> Instant {
+    let may_be_keyframe = follows_gap || generation.manifest().keyframe;
+    if may_be_keyframe { ingested + ORIGIN_SKEW } else { ingested - ORIGIN_SKEW }
 }
 
 impl Playout {
@@ -143,6 +145,11 @@ impl Playout {
         }
     }
 
+    /// Another epoch's keyframe that is dated before this would repeat what has been played.
+    pub fn frontier(&self) -> Instant {
+        self.frontier
+    }
+
     pub fn has_played(&self) -> bool {
         self.expected.is_some()
     }
@@ -177,8 +184,11 @@ impl Playout {
                 }),
             );
         }
-        let queued = self.previous_epoch.iter().map(|(it, ingested)| frontier_after(it, *ingested));
-        self.frontier = queued.fold(self.frontier, Instant::max);
+        let (mut expected, mut follows_gap) = (self.expected, self.broken);
+        for (generation, ingested) in &self.previous_epoch {
+            follows_gap |= expected.replace(generation.id().next()) != Some(generation.id());
+            self.frontier = self.frontier.max(frontier_after(generation, *ingested, follows_gap));
+        }
         self.seek(self.seeking_since().unwrap_or(now - self.limit));
     }
 
@@ -279,7 +289,7 @@ impl Playout {
         } else {
             self.delay.on_play(now, now - ingested);
             (self.expected, self.last_ingested) = (Some(next), ingested);
-            self.frontier = self.frontier.max(frontier_after(&generation, ingested));
+            self.frontier = self.frontier.max(frontier_after(&generation, ingested, self.broken));
             self.skips_past = false;
             self.broken &= !generation.manifest().keyframe;
             events.push_back(Event::Play {

@@ -40,6 +40,8 @@ struct LastPlay {
 struct Cut {
     /// The old rendition's keyframe, if it was played right up to that.
     at: Option<Position>,
+    /// Positions do not compare across a change of origin, so then a keyframe must be dated after this.
+    frontier: Instant,
 }
 
 #[derive(Default)]
@@ -58,16 +60,21 @@ impl Splicer {
 
     /// Whether another rendition could begin with this event, if dates were `skew` apart.
     pub fn can_begin_with(&self, now: Instant, event: &Event, skew: TimeDelta) -> bool {
-        let Event::Play { generation, deadline, .. } = event else { return false };
+        let Event::Play { generation, deadline, delay } = event else { return false };
         let position = Position::of(generation.manifest());
         let follows = self.last.is_none_or(|last| position.plus(skew) > last.position)
             && self.keyframe.is_none_or(|played| position > played.plus(SKEW));
-        generation.manifest().keyframe && follows && now + HANDOVER <= *deadline
+        let is_repeat = self.cut.zip(self.last).is_some_and(|(cut, last)| {
+            position.0 != last.position.0 && now - *delay < cut.frontier
+        });
+        generation.manifest().keyframe && follows && !is_repeat && now + HANDOVER <= *deadline
     }
 
     /// What comes from now on is of another rendition. `at` is the keyframe that the old one had reached.
-    pub fn cut(&mut self, at: Option<Position>) {
-        self.cut = Some(Cut { at });
+    pub fn cut(&mut self, at: Option<Position>, frontier: Instant) {
+        // A subscription that played nothing knows of no frontier.
+        let frontier = self.cut.map_or(frontier, |it| it.frontier.max(frontier));
+        self.cut = Some(Cut { at, frontier });
     }
 
     /// Passes an event on, unless it is a play or a skip from before the new rendition begins.
