@@ -27,18 +27,21 @@ demo: web
 test:
 	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
 		recent-ffmpeg routers web
-	$(MAKE) --jobs --output-sync lint licences bindings test-programs
+	$(MAKE) --jobs --output-sync lint web-lint licences bindings test-programs
 	$(CARGO) test --workspace --locked --no-fail-fast
 	$(MAKE) --assume-old=bindings --assume-old=browser-rig kotlin-test browser-test
 
-.PHONY: lint test-programs
-lint: web
+# Clippy has a folder of its own, so that it does not queue for the other builds' lock.
+.PHONY: lint web-lint test-programs
+lint:
 	@scripts/setup.sh linters namespaces
 	$(CARGO) fmt --all --check
 	scripts/spec.py --check
 	scripts/links.py
+	$(CARGO) clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
+
+web-lint: web
 	cd web && npm run lint
-	$(CARGO) clippy --workspace --all-targets --locked -- -D warnings
 
 test-programs:
 	$(CARGO) test --workspace --locked --no-run
@@ -49,10 +52,12 @@ spec:
 	scripts/spec.py
 	export UPDATE_VECTORS=1 && $(CARGO) test --quiet --locked --package swarmcast-proto --lib -- as_its_vector as_their_vector
 
-.PHONY: licences
-licences: web
-	@scripts/setup.sh licences
+.PHONY: licences cargo-deny
+licences: web cargo-deny
 	scripts/licences.sh
+
+cargo-deny:
+	@scripts/setup.sh licences
 
 # The Kotlin jar for this machine and the Swift source, in target/bindings.
 .PHONY: bindings kotlin-test swift

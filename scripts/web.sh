@@ -18,11 +18,12 @@ core() {
         PATH=/usr/bin:$PATH RUSTC=/usr/bin/rustc RUSTC_BOOTSTRAP=1 RUSTFLAGS="$2 -C linker=$linker" \
             /usr/bin/cargo "${build[@]}" -Zbuild-std=std,panic_abort
     fi
-    cargo run --quiet --locked --package swarmcast-web --example bindgen -- \
+    cargo run --quiet --locked --profile tool --package swarmcast-web --example bindgen -- \
         "${CARGO_TARGET_DIR:-target}/$target/$1/swarmcast_web.wasm" "$3"
 }
+core wasm-portable "" web/core/portable &
 core wasm "-C target-feature=+simd128" web/core
-core wasm-portable "" web/core/portable
+wait $!
 # One copy of the JavaScript glue serves both.
 cmp web/core/core.js web/core/portable/core.js
 
