@@ -105,6 +105,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [112. Switching, as seen on the screen](112-switching-on-the-screen.md)
 - [113. Renditions: a swarm for each, and switches at keyframes](113-renditions.md)
 - [114. One audience's upload for several renditions](114-sharing-upload.md)
+- [115. A ladder, an edge and a small origin](115-where-the-origins-bytes-go.md)
+- [116. Thin lines, with an edge and a ladder](116-thin-lines-with-an-edge.md)
 - [157. 157. Lines that slow down, recover, or only just suffice](157-slow-lines.md)
 
 ## For broadcasters
