@@ -26,6 +26,8 @@ pub(crate) struct UplinkEstimator {
     congested_for: TimeDelta,
     /// Since when there has been neither congestion nor much of a queue.
     calm_since: Instant,
+    /// Its paths are a browser's data channels, each of which has a queue of its own.
+    pub by_channels: bool,
 }
 
 /// What the paths have in common.
@@ -48,6 +50,7 @@ impl UplinkEstimator {
             updated: now,
             congested_for: TimeDelta::ZERO,
             calm_since: now,
+            by_channels: false,
         }
     }
 
@@ -161,10 +164,13 @@ impl UplinkEstimator {
         let rate = -quantile(params.rate_rank, &|it| {
             -(it.rate.as_bytes_per_sec() as f64) * beyond_usual(it.delivered)
         });
-        Consensus {
-            queue: TimeDelta::from_secs_f64(quantile(params.dissent, &|it| it.queue.as_secs_f64())),
-            delivered,
-            rate: Rate::bytes_per_sec(rate as u64),
-        }
+        let rate = Rate::bytes_per_sec(rate as u64);
+        let queue =
+            TimeDelta::from_secs_f64(quantile(params.dissent, &|it| it.queue.as_secs_f64()));
+        // A few channels can all be stalled at once while the uplink is idle.
+        let is_channels_own = self.by_channels
+            && samples.len() < params.channel_quorum
+            && rate < self.ceiling.scaled(params.idle_share);
+        Consensus { queue: if is_channels_own { TimeDelta::ZERO } else { queue }, delivered, rate }
     }
 }

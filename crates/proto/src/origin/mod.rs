@@ -26,6 +26,7 @@ use crate::diagnostics::{ChildDrop, Diagnostic};
 use crate::edge::{EdgeServer, EdgeStats, ObjectStore, OriginRoom, Server};
 use crate::tracker::OriginOffer;
 use crate::tuning::TICK;
+use crate::webrtc::is_tab;
 use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
 use crate::{
     ConnectionId, Epoch, Generation, GenerationId, Instant, IssuerKey, Lanes, MAX_RENDITIONS, Net,
@@ -359,10 +360,13 @@ impl Origin {
                     self.tracker.is_dedicated(seeder.sender.rendition(), child.address);
                 seeder.sender.set_dedicated(child.conn, is_dedicated);
             }
+            let is_small = self.tracker.is_audience_small(seeder.sender.rendition());
+            seeder.sender.guarantee(now, is_small);
             let relays = seeder.sender.heard_children(now) - children.len();
             let newest = seeder.cache.newest().map(|it| self.signer.clock_began + it.time);
             let offer = OriginOffer {
                 afford,
+                peak_ratio: seeder.peak_ratio(&self.config.params.admission),
                 key: net.key(),
                 capacity: seeder.sender.capacity() as u32,
                 room: seeder.sender.room(),
@@ -372,7 +376,10 @@ impl Origin {
             let bitrate = if rate > Rate::ZERO { seeder.mean_rate.get() } else { Rate::ZERO };
             let rendition = Rendition { id: seeder.sender.rendition(), bitrate };
             for conn in self.tracker.offer(now, rendition, offer, children) {
-                seeder.sender.dismiss(now, conn, ChildDrop::NoSlot, net);
+                // A tab that has few others to turn to would soon have to be invited back.
+                if !(is_small && is_tab(net.address(conn))) {
+                    seeder.sender.dismiss(now, conn, ChildDrop::NoSlot, net);
+                }
             }
         }
         self.tracker.set_edge_fills(self.edge.fill_rate(now));
@@ -566,7 +573,7 @@ impl Role for Origin {
             None => return,
         }
         // Shorter blocks cost 1% more bytes, so they are used only once a browser has come to watch.
-        self.signer.small_mtu |= crate::webrtc::is_tab(from) && self.tracker.is_authorized(from);
+        self.signer.small_mtu |= is_tab(from) && self.tracker.is_authorized(from);
     }
 
     fn on_overhead(&mut self, bytes: u64) {

@@ -9,7 +9,7 @@ use super::publish_queue::{PublishQueue, Released};
 use super::signer::Signer;
 use crate::auth::{CredentialVerifier, PeerAuthorizer};
 use crate::mesh_timers::MeshTimers;
-use crate::params::SeedingParams;
+use crate::params::{AdmissionParams, SeedingParams};
 use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
@@ -192,6 +192,12 @@ impl Seeder {
         self.published += u64::from(self.cache.generation(seq).is_none());
         self.cache.add_generation(generation);
         self.sender.on_verified(now, seq, &self.cache, net);
+    }
+
+    /// How many times its present rate the stream may be expected to reach.
+    pub fn peak_ratio(&self, params: &AdmissionParams) -> f64 {
+        let peak = self.mean_rate.peak(params.rate_deviations);
+        peak.ratio(self.cache.bitrate()).clamp(1.0, params.most_peak_ratio)
     }
 
     /// How many children it should have.

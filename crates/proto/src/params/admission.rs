@@ -13,6 +13,10 @@ params! {
         prefix_share: f64 = 0.1,
         /// Browsers take about this long to connect to a new parent, so its upload counts only then.
         browser_warm_up: TimeDelta = TimeDelta::millis(1_500),
+        /// Newcomers must fit at the stream's mean rate plus this many standard deviations (journal 109)...
+        rate_deviations: f64 = 1.0,
+        /// ...but at no more than this many times its present rate, which may have dropped for good.
+        most_peak_ratio: f64 = 1.5,
         /// Up to this much more is open to viewers who bring some upload, or have waited long.
         priority_share: f64 = 0.05,
         /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).
@@ -22,6 +26,8 @@ params! {
         /// The safety margin is this share over the square root of the number of uplinks, since
         /// their variations cancel out.
         safety_margin: f64 = 0.8,
+        /// Browsers add this to it, since they take seconds to replace a parent (journal 109).
+        browser_margin: f64 = 0.6,
         /// The share that is held back if every viewer is lagging, and in proportion if fewer are.
         lag_penalty: f64 = 0.4,
         /// A prefix is believed to bring at most this many times the upload of the 90th percentile.

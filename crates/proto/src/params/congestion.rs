@@ -77,6 +77,10 @@ params! {
         sample_life: TimeDelta = TimeDelta::millis(700),
         /// With fewer voters than this, the paths are taken to be clear.
         quorum: usize = 1,
+        /// In a browser, a queue that fewer than this many see is their channels' own (journal 108)...
+        channel_quorum: usize = 4,
+        /// ...while less than this share of the uplink is in use.
+        idle_share: f64 = 0.5,
         /// A queue is our own unless this share of the paths do not see it.
         dissent: f64 = 0.33,
         /// The delivery rate is the one that this share of the paths have seen.

@@ -11,6 +11,17 @@ params! {
         /// A viewer keeps parents that could carry this many times its lanes in thin leases, so
         /// that a lost parent's lanes can move at once.
         reserve: f32 = 1.4,
+        /// This many lanes carry a stream, with what can be pulled besides.
+        whole_stream: u8 = 28,
+        /// A viewer whose connections can carry no more, and that has had fewer for this long, gives
+        /// up its place (journal 108)...
+        underfed_timeout: TimeDelta = TimeDelta::secs(4),
+        /// ...or this long if it is watching, and falling behind...
+        underfed_patience: TimeDelta = TimeDelta::secs(12),
+        /// ...and asks for another after this long.
+        underfed_pause: TimeDelta = TimeDelta::secs(5),
+        /// A parent is taken to be fed once it has held this many recent generations.
+        fed_generations: u8 = 3,
         /// The fewest parents, however much the origin gives.
         fewest: usize = 3,
         /// The most parents, however little each gives.

@@ -24,6 +24,13 @@ params! {
         /// The origin keeps this share out of leases. It alone can repair a generation that nobody
         /// has completed, and a keyframe must not queue there for long.
         origin_reserve: f32 = 0.25,
+        /// In a small swarm the origin guarantees shortfalls up to this share of its uplink (journal 108)...
+        guarantee_load: f32 = 0.9,
+        /// ...less this for newcomers...
+        newcomer_reserve: f32 = 0.1,
+        /// ...and keeps up to this share from weak newcomers, who bring no link for anyone else. It is
+        /// what the others fall back on when they lose a parent.
+        guarantee_reserve: f32 = 0.3,
         /// Repairs may overtake pushes in bursts of this much of the uplink's time.
         repair_burst: TimeDelta = TimeDelta::millis(75),
         /// The share of the uplink that late repairs may take from pushes. With much more, pushes

@@ -7,7 +7,7 @@ use super::children::{Child, Standing};
 use crate::Lanes;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
-use crate::tuning::{LANES, MAX_LANES};
+use crate::tuning::MAX_LANES;
 
 /// Who gives way to whom, lowest first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,8 +35,8 @@ pub(super) struct LaneAllocator {
     pub weight: u32,
     /// The share of children who say that they can reach few other parents.
     pub restricted_share: f32,
-    /// How many children get a whole stream before the rest is shared.
-    pub dedicated: u32,
+    /// The sum of their [`Child::guaranteed`] lanes, which are set aside before the rest is shared.
+    pub guaranteed: u32,
     pub timers: MeshTimers,
     /// The uplink is the origin's.
     pub of_origin: bool,
@@ -56,7 +56,7 @@ impl LaneAllocator {
             children: 0,
             weight: 0,
             restricted_share: 0.0,
-            dedicated: 0,
+            guaranteed: 0,
             timers: MeshTimers::default(),
             of_origin: false,
             is_passive: false,
@@ -124,8 +124,10 @@ impl LaneAllocator {
             return MAX_LANES;
         }
         let weight = child.weight(self.of_origin) as f32 / self.weight.max(1) as f32;
-        let dedicated = self.dedicated * u32::from(LANES);
-        let share = (self.capacity * self.params.viewer_load - dedicated as f32) * weight;
+        let shared = (self.capacity * self.params.viewer_load - self.guaranteed as f32).max(0.0);
+        // A thin lease lets one who is denied start to give, which may make room for it.
+        let share =
+            f32::from(child.guaranteed) + if child.is_denied { 0.0 } else { shared * weight };
         if child.is_over_quota() { 1 } else { (share as u8).clamp(self.timers.thin, MAX_LANES) }
     }
 
@@ -134,7 +136,8 @@ impl LaneAllocator {
     pub fn limit(&self, child: &Child) -> u8 {
         let room =
             if child.is_dedicated { MAX_LANES.into() } else { self.room(self.class_of(child)) };
-        (u32::from(child.lanes.count()) + room).min(self.fair_share(child).into()) as u8
+        let most = (u32::from(child.lanes.count()) + room).max(child.guaranteed.into());
+        most.min(self.fair_share(child).into()) as u8
     }
 
     pub fn lease(&mut self, child: &mut Child, lanes: Lanes) {

@@ -7,7 +7,7 @@ use super::pulls::WHOLE;
 use crate::params::SenderParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::token_bucket::TokenBucket;
-use crate::tuning::STRONG;
+use crate::tuning::{MAX_LANES, STRONG};
 use crate::wire::{ReceiverReport, Wants};
 use crate::{ConnectionId, Instant, Lanes};
 
@@ -50,6 +50,13 @@ pub(super) struct Child {
     /// It can reach no other parent, and gets a whole stream.
     pub is_dedicated: bool,
     pub upload_lanes: u16,
+    /// When it connected.
+    pub since: Instant,
+    /// The lanes that it says it can get nowhere else, and those of them that the origin keeps for it.
+    pub shortfall: u8,
+    pub guaranteed: u8,
+    /// It is a newcomer whose shortfall cannot be met.
+    pub is_denied: bool,
     /// When it will have been silent for too long to be pushed to.
     pub quiet_at: Instant,
     /// When it was last sent anything.
@@ -143,6 +150,10 @@ impl Children {
             restricted: false,
             is_dedicated: false,
             upload_lanes: STRONG,
+            since: now,
+            shortfall: 0,
+            guaranteed: 0,
+            is_denied: false,
             quiet_at: now + self.allocator.timers.quiet(),
             spoke: now,
             late_until: now,
@@ -179,6 +190,7 @@ impl Children {
         child.verify_first = report.verify_first;
         child.newcomer = report.newcomer;
         child.restricted = report.restricted;
+        child.shortfall = report.shortfall.min(MAX_LANES);
         child.upload_lanes =
             if child.is_over_quota() { 0 } else { report.upload_lanes.min(STRONG) };
         let changed = child.lanes != report.lanes;
@@ -218,7 +230,7 @@ impl Children {
         let heard = || self.slots.iter().flatten().filter(|child| now < child.quiet_at);
         let sharing = heard().filter(|child| !child.is_dedicated);
         self.allocator.weight = sharing.map(|child| child.weight(of_origin)).sum();
-        self.allocator.dedicated = heard().filter(|child| child.is_dedicated).count() as u32;
+        self.allocator.guaranteed = heard().map(|child| u32::from(child.guaranteed)).sum();
 
         let (allocator, mut trimmed) = (&mut self.allocator, Vec::new());
         let mut cut = |allocator: &mut LaneAllocator, child: &mut Child, kept: u8| {
@@ -245,7 +257,7 @@ impl Children {
             for level in (0..largest).rev() {
                 for child in &mut members {
                     if allocator.leased > allocator.lane_limit(class) {
-                        cut(allocator, child, level);
+                        cut(allocator, child, level.max(child.guaranteed));
                     }
                 }
             }

@@ -5,6 +5,7 @@
 
 mod allocator;
 mod children;
+mod guarantees;
 mod mixing;
 mod pulls;
 mod push;

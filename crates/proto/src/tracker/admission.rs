@@ -31,6 +31,8 @@ pub(super) struct Admission {
     params: &'static AdmissionParams,
     /// Those who are turned away can watch that instead.
     pub has_lower_rendition: bool,
+    /// Lanes are priced at the stream's present rate, which may rise by this factor.
+    pub peak_ratio: f64,
     own: OwnUpload,
     recent: RecentDemand,
     /// Viewers' upload, averaged over the time that browsers take to connect to a new parent.
@@ -46,6 +48,7 @@ impl Admission {
         Self {
             params,
             has_lower_rendition: false,
+            peak_ratio: 1.0,
             own: OwnUpload::default(),
             recent: RecentDemand::default(),
             warm: 0.0,
@@ -71,10 +74,25 @@ impl Admission {
 
     /// In lanes, leaving out all that is doubted.
     pub fn declared_spare(&self, totals: &PrefixTotals) -> f64 {
-        let balance = totals.balance();
+        let spare = totals.balance().believed as f64 + f64::from(self.own.capacity);
+        spare - self.margin(totals) - self.lag_penalty(totals)
+    }
+
+    fn margin(&self, totals: &PrefixTotals) -> f64 {
         let uplinks = (totals.prefixes() + 1) as f64;
-        let margin = self.params.safety_margin * balance.capacity as f64 / uplinks.sqrt();
-        balance.believed as f64 + f64::from(self.own.capacity) - margin - self.lag_penalty(totals)
+        let share = self.params.safety_margin + self.params.browser_margin * self.browser_share;
+        share * totals.balance().capacity as f64 / uplinks.sqrt()
+    }
+
+    /// The upload that browsers have yet to connect to. It can stand as the margin meanwhile.
+    fn cold(&self, totals: &PrefixTotals) -> f64 {
+        let new = self.params.usable_share * (totals.balance().capacity as f64 - self.warm);
+        (new * (2.0 * self.browser_share).min(1.0) - self.margin(totals)).max(0.0)
+    }
+
+    /// The lanes that will be gone when the stream is next at its peak.
+    fn surge(&self, totals: &PrefixTotals) -> f64 {
+        (1.0 - self.peak_ratio.recip()) * self.params.usable_share * self.capacity(totals)
     }
 
     /// In lanes, after recent admissions. Every crowded prefix is taken to have had as many as
@@ -106,9 +124,7 @@ impl Admission {
             true => -self.params.rendition_reserve,
             false => priority * self.params.priority_share,
         };
-        let cold =
-            self.params.usable_share * (totals.balance().capacity as f64 - self.warm).max(0.0);
-        let declared = self.declared_spare(totals) - cold * (2.0 * self.browser_share).min(1.0)
+        let declared = self.declared_spare(totals) - self.cold(totals) - self.surge(totals)
             + extra_share * self.capacity(totals);
         let balance = totals.balance();
         let least = declared - balance.doubted_deficit as f64;

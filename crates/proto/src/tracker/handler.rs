@@ -146,7 +146,7 @@ impl RequestHandler {
         }
     }
 
-    fn is_audience_small(&self) -> bool {
+    pub fn is_audience_small(&self) -> bool {
         let totals = self.table.totals();
         totals.viewers + totals.expected < SMALL_AUDIENCE
     }
@@ -200,6 +200,10 @@ impl RequestHandler {
             return None;
         }
         let age = now - self.table.first_seen(request.from)?;
+        if header.lagging && is_tab(request.from) && self.is_audience_small() {
+            // There may be no other parent left for it to try.
+            return self.slots.expect(now, request.prefix());
+        }
         self.slots.invite(now, request.prefix(), header.upload_lanes.unwrap_or(0), age)
     }
 

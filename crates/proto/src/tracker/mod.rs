@@ -188,6 +188,11 @@ impl Tracker {
         self.handlers.get(rendition).map_or(0, |it| it.table.prefix_totals().prefixes())
     }
 
+    /// Whether a rendition has so few viewers that each may run out of parents.
+    pub(crate) fn is_audience_small(&self, rendition: u8) -> bool {
+        self.handlers.get(usize::from(rendition)).is_none_or(RequestHandler::is_audience_small)
+    }
+
     /// Whether the stream is free, or the caller has shown a pass.
     pub(crate) fn is_authorized(&self, caller: SocketAddr) -> bool {
         self.authorizer.is_authorized(caller)
@@ -222,6 +227,7 @@ impl Tracker {
         let width = (offer.slots * usize::from(LANES)).div_ceil(offer.capacity.max(1) as usize);
         let offer = OriginOffer { slots: offer.slots.saturating_sub(dedicated * width), ..offer };
         handler.admission.has_lower_rendition = has_lower;
+        handler.admission.peak_ratio = offer.peak_ratio;
         let audience = handler.table.prefix_totals().summary();
         handler.slots.tick(now, offer, children, audience)
     }

@@ -34,6 +34,8 @@ pub(crate) struct OriginOffer {
     pub capacity: u32,
     /// The lanes that it has yet to lease.
     pub room: u32,
+    /// How many times its present rate the stream may be expected to reach.
+    pub peak_ratio: f64,
     /// How many viewers it can send to, relays aside.
     pub slots: usize,
     /// It has been sending the stream since the last tick.

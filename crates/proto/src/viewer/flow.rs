@@ -363,7 +363,7 @@ impl Flow {
         if now < self.playout.poll_timeout() {
             return;
         }
-        self.playout.hold_start(|| !mesh.join.is_fed_by_edge() && !mesh.has_path());
+        self.playout.hold_start(|| !mesh.join.is_fed_by_edge() && !mesh.has_path(now));
         if let Some(start) = self.playout.choose_start(now, &self.receiver, &mesh.parents) {
             self.receiver.follow_from(now, start, &mesh.parents);
         }
@@ -405,7 +405,7 @@ impl Flow {
         }
         let (newcomer, credentials) =
             (self.is_newcomer(mesh), mesh.trackers.credentials.as_deref());
-        while let Some((parent, PathReport { lanes, feedback, pulls })) =
+        while let Some((parent, PathReport { lanes, shortfall, feedback, pulls })) =
             mesh.parents.poll_report(now)
         {
             // Claiming no epoch has the parent send its newest manifest, and push nothing.
@@ -414,7 +414,8 @@ impl Flow {
             let report = ReceiverReport {
                 lanes,
                 verify_first: self.receiver.pollution.verifies_first(now),
-                newcomer,
+                // The origin's guarantees go first to those who have a picture to lose.
+                newcomer: newcomer || (parent.is_origin() && !self.playout.has_played()),
                 restricted: mesh.trackers.reach().is_restricted(),
                 epoch,
                 wants,
@@ -424,6 +425,7 @@ impl Flow {
                 pass: credentials
                     .and_then(|it| it.show_parent(key, parent.is_origin(), has_spoken)),
                 ranks: self.receiver.ranks(),
+                shortfall,
                 rendition: self.upload.sender.rendition(),
             };
             net.send(parent.conn(), &Upstream::Report(report).write());

@@ -217,6 +217,7 @@ impl Upload {
     pub fn tick(&mut self, now: Instant, bitrate: Rate, loss: f32, net: &mut impl Net) {
         self.bitrate = bitrate;
         self.sender.scheduler.set_share(now, self.share);
+        self.uplink.by_channels = self.profile.is_browser();
         self.uplink.update(now, loss.into());
         if let Some(limit) = self.processor.tick(now, net.sent(), self.uplink.estimate()) {
             net.log(Diagnostic::ProcessorOverloaded { limit });

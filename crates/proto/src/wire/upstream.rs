@@ -79,6 +79,8 @@ wire_struct! {
         /// Its ranks, from the oldest generation that it lacks, while it lacks packets that no parent
         /// is known to have. A parent that holds part of any of those responds with its own.
         pub ranks: Option<Ranks> = 3,
+        /// The lanes that its other parents cannot carry. Only the origin is told.
+        pub shortfall: u8 = 8,
     }
 }
 

@@ -57,6 +57,7 @@ impl Lottery {
     fn tick(&mut self) {
         self.now += TICK;
         let offer = OriginOffer {
+            peak_ratio: 1.0,
             key: PeerKey([1; 32]),
             capacity: 128,
             room: 0,

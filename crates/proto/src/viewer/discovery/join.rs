@@ -54,6 +54,8 @@ pub(crate) enum JoinEvent {
     Refused(Refusal),
     /// We were frozen or cut off until every neighbour gave up on us.
     Lost,
+    /// We have yet to play, our parents cannot carry the stream, and there are no others.
+    Underfed,
 }
 
 /// What the edge is doing for a viewer, whether or not it is in the swarm.
@@ -206,6 +208,7 @@ fn transition(state: JoinState, event: JoinEvent) -> JoinState {
             Member(JoinStep::Admitted)
         }
         (_, JoinEvent::Reached(_) | JoinEvent::Lost) => state,
+        (_, JoinEvent::Underfed) => Queued(None),
         // One tracker's queue does not undo another's admission, nor change why we were sent away.
         (
             Member(_) | Refused(Refusal::Shed),

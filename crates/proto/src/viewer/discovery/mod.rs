@@ -44,8 +44,6 @@ const IDLE_LOAD: u8 = 70;
 const SETTLING: TimeDelta = TimeDelta::secs(3);
 /// With no timely generation for this long, the stream is stale.
 const STALE: TimeDelta = TimeDelta::secs(2);
-/// This many lanes carry a stream, with what can be pulled besides.
-const WHOLE_STREAM: u8 = 28;
 
 pub(super) struct Mesh {
     pub join: Join,
@@ -55,6 +53,8 @@ pub(super) struct Mesh {
     heard: Option<Instant>,
     /// When a generation was last verified in good time.
     last_progress: Instant,
+    /// When we were last granted a whole stream, or could hope to be.
+    fed: Instant,
     pub pex_cache: PexCache,
     pex: PexClient,
     watchdog: Watchdog,
@@ -78,6 +78,7 @@ impl Mesh {
             trackers,
             heard: None,
             last_progress: Instant::NEVER,
+            fed: now,
             pex_cache: PexCache::default(),
             pex: PexClient::new(now),
             watchdog: Watchdog::new(now),
@@ -278,16 +279,46 @@ impl Mesh {
         }
     }
 
-    /// Whether we can count on being fed. One who may depend on the origin, or on a few open
-    /// viewers, must first have been granted a whole stream, and have seen how its handshakes end.
-    pub fn has_path(&self) -> bool {
+    /// Whether we can count on being fed. One who may depend on the origin, or on a few
+    /// connections, must first have been granted a whole stream, and have seen how its handshakes end.
+    pub fn has_path(&self, now: Instant) -> bool {
         let reach = self.trackers.reach();
         let has_peer = || self.parents.iter().any(|(_, it)| it.is_connected() && !it.is_origin());
-        let is_in_mesh = !reach.is_restricted() && (reach.nat == Nat::Open || has_peer());
-        let is_testing =
-            || reach.nat == Nat::Cone && self.parents.iter().any(|(_, it)| !it.is_connected());
-        let is_fed = || self.parents.granted() >= WHOLE_STREAM && !is_testing();
+        let is_in_mesh = !reach.is_restricted() && !self.parents.is_link_limited(now);
+        let is_testing = || {
+            reach.nat == Nat::Cone
+                && !has_peer()
+                && self.parents.iter().any(|(_, it)| !it.is_connected())
+        };
+        let is_fed = || self.holds_whole_stream() && !is_testing();
         self.join.is_admitted() && !self.trackers.is_provisional() && (is_in_mesh || is_fed())
+    }
+
+    fn holds_whole_stream(&self) -> bool {
+        self.parents.granted()
+            >= self.parents.params.whole_stream.min(self.parents.demand().count())
+    }
+
+    /// Whether the origin has heard our shortfall, and our other connections can carry no more.
+    fn is_out_of_parents(&self, now: Instant) -> bool {
+        let is_active = |it: &Parent| self.trackers.is_origin(it.contact().address);
+        self.join.is_admitted()
+            && self.parents.iter().any(|(_, it)| it.is_origin() && it.is_live(now) && is_active(it))
+            && self.parents.is_link_limited(now)
+    }
+
+    /// Whether we have long been granted too little, with nobody left to ask.
+    /// One who `is_watching` has more to lose by giving up.
+    pub fn is_underfed(&self, now: Instant, is_watching: bool) -> bool {
+        let params = self.parents.params;
+        now - self.fed
+            > if is_watching { params.underfed_patience } else { params.underfed_timeout }
+    }
+
+    /// Gives up our place, and asks for another later.
+    pub fn step_back(&mut self, now: Instant) {
+        self.trackers.leave(now + self.parents.params.underfed_pause);
+        self.fed = now;
     }
 
     /// Acts on a change in our reach: handshakes that can no longer succeed make way for others.
@@ -392,6 +423,9 @@ impl Mesh {
             self.release(now, slot, ParentDrop::Replaced, net);
         }
         self.assign_lanes(now);
+        if self.holds_whole_stream() || !self.is_out_of_parents(now) {
+            self.fed = now;
+        }
         self.parents.schedule_reports(now);
     }
 }

@@ -40,7 +40,7 @@ fn ideal_lanes(params: &ParentParams, loss: f32) -> f32 {
 }
 
 pub(super) struct Parents {
-    params: &'static ParentParams,
+    pub params: &'static ParentParams,
     /// Which connection is in each slot, kept apart because it is searched for every packet.
     conns: [Option<ConnectionId>; MAX_PARENTS],
     slots: Vec<Option<Parent>>,
@@ -138,6 +138,23 @@ impl Parents {
     /// How many lanes they have agreed to, in all.
     pub fn granted(&self) -> u8 {
         self.iter().map(|(_, it)| it.granted().count()).sum()
+    }
+
+    /// The lanes that we need beyond what other viewers offer and their connections can carry.
+    pub fn shortfall(&self, now: Instant) -> u8 {
+        // One that is underfed itself will soon be gone.
+        let peers = self
+            .iter()
+            .filter(|(_, it)| !it.is_origin() && it.most_held() >= self.params.fed_generations);
+        let carried = peers.map(|(_, it)| it.offered(now).min(it.max_lanes()));
+        carried.fold(self.demand().count(), u8::saturating_sub)
+    }
+
+    /// Whether more upload in the swarm would not help us: we are connected to no other viewer, or
+    /// most of those connections are full.
+    pub fn is_link_limited(&self, now: Instant) -> bool {
+        let peers = self.select(|it| it.is_connected() && !it.is_origin());
+        2 * self.select(|it| it.offered(now) >= it.max_lanes()).len() >= peers.len()
     }
 
     /// How old generations usually are when the median parent has verified them.
@@ -249,9 +266,14 @@ impl Parents {
         self.due = self.due.iter().filter(|&id| self.get(id).is_some_and(is_ready)).collect();
         let id = self.due.iter().next()?;
         let parent = self.slots[id.index()].as_mut()?;
-        let report = parent.take_report(now, self.jitter);
+        let mut report = parent.take_report(now, self.jitter);
         if !parent.has_queued_pulls() {
             self.due.remove(id);
+        }
+        // A native viewer's links have no limit, so it claims only once it has found no other parent.
+        let has_searched = now - parent.since() > self.params.trial * 2;
+        if parent.is_origin() && (self.in_tab || (has_searched && self.is_link_limited(now))) {
+            report.shortfall = self.shortfall(now);
         }
         self.upstream.iter_mut().for_each(|budget| budget.on_report(now));
         let Feedback { received, lost, .. } = report.feedback;

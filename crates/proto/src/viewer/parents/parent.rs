@@ -11,6 +11,7 @@ use crate::{ConnectionId, Instant, Lanes, PeerAddress, Rate, TimeDelta};
 /// What a [`ReceiverReport`] says of one connection.
 pub(crate) struct PathReport {
     pub lanes: Lanes,
+    pub shortfall: u8,
     pub feedback: Feedback,
     pub pulls: Vec<Pull>,
 }
@@ -30,6 +31,8 @@ pub(crate) struct Parent {
     reported: Instant,
     /// The latest that it has said of itself.
     status: Option<Status>,
+    /// The most of its latest 32 generations that it has ever said it holds.
+    most_held: u8,
     /// The lanes asked of it.
     lanes: Lanes,
     /// The first generation that it was asked to push.
@@ -82,6 +85,7 @@ impl Parent {
             quiet_at: now + quiet,
             reported: now,
             status: None,
+            most_held: 0,
             lanes: Lanes::NONE,
             push_from: None,
             pushing: 0,
@@ -135,6 +139,10 @@ impl Parent {
 
     pub fn status(&self) -> Option<Status> {
         self.status
+    }
+
+    pub(super) fn most_held(&self) -> u8 {
+        self.most_held
     }
 
     pub fn lanes(&self) -> Lanes {
@@ -260,6 +268,7 @@ impl Parent {
             // Connecting took many round trips, but this answers our first report.
             self.rtt = RttEstimator::new(self.rtt().min(now - self.since));
         }
+        self.most_held = self.most_held.max(status.have.recent.count_ones() as u8);
         Some(self.status.replace(*status))
     }
 
@@ -278,7 +287,12 @@ impl Parent {
     pub(super) fn take_report(&mut self, now: Instant, jitter: Jitter) -> PathReport {
         self.reported = now;
         let pulls = self.pulls.drain(..self.pulls.len().min(ReceiverReport::MAX_PULLS)).collect();
-        PathReport { lanes: self.lanes, feedback: self.stats.take_feedback(jitter), pulls }
+        PathReport {
+            lanes: self.lanes,
+            shortfall: 0,
+            feedback: self.stats.take_feedback(jitter),
+            pulls,
+        }
     }
 
     pub(super) fn has_queued_pulls(&self) -> bool {

@@ -42,6 +42,8 @@ fn surplus(parents: &Parents, now: Instant) -> f32 {
             false => others += f32::from(capacity(parents, parent, now)),
         }
     }
+    // In a small swarm it makes up what a tab's connections lack, which must not end the search.
+    let direct = if parents.in_tab { direct.min(2 * parents.timers.thin) } else { direct };
     others - parents.params.reserve * f32::from(parents.demand().count().saturating_sub(direct))
 }
 

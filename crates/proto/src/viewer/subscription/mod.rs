@@ -331,6 +331,20 @@ impl Subscription {
         true
     }
 
+    /// Goes back to the queue, rather than take part of a stream that others could use.
+    fn leave_if_underfed(&mut self, now: Instant, net: &mut impl Net) {
+        let is_watching = self.flow.playout.has_played();
+        if self.mesh.is_underfed(now, is_watching)
+            && (!is_watching || self.flow.playout.is_falling_behind())
+        {
+            self.mesh.step_back(now);
+            self.disconnect_all(now, net);
+            let event =
+                if is_watching { JoinEvent::Refused(Refusal::Shed) } else { JoinEvent::Underfed };
+            self.mesh.join.handle(now, event);
+        }
+    }
+
     fn tick(&mut self, now: Instant, net: &mut impl Net) {
         self.next_tick = now + TICK;
         if self
@@ -353,6 +367,7 @@ impl Subscription {
         let bitrate = self.flow.receiver.cache.bitrate();
         self.mesh.parents.set_uplink(now, self.flow.upload.measured(), bitrate);
         self.mesh.tick(now, bitrate, net);
+        self.leave_if_underfed(now, net);
         self.mesh.request_manifests_if_stale(now, &self.flow.receiver.cache, net);
         if (self.flow.playout.wants_manifests(&self.flow.receiver)
             || self.flow.upload.wants_to_probe(now))

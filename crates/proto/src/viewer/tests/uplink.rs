@@ -191,7 +191,8 @@ impl Home {
         for (conn, child) in (0..).zip(&mut self.children) {
             let pause = KEEPALIVE + TimeDelta::millis(3) * i64::from(conn);
             child.report_to(child.select(|it| self.now - it.reported() >= pause));
-            while let Some((_, PathReport { lanes, feedback, pulls })) = child.poll_report(self.now)
+            while let Some((_, PathReport { lanes, feedback, pulls, .. })) =
+                child.poll_report(self.now)
             {
                 let report = ReceiverReport {
                     epoch: EPOCH.tag(),

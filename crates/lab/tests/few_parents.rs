@@ -1,0 +1,107 @@
+//! Swarms too small to feed everyone who asks. Whoever is let in must be fed.
+
+use std::num::NonZeroUsize;
+
+use swarmcast_lab::report::Report;
+use swarmcast_lab::sim;
+
+const TABS: &str = "transport = 'webrtc', nat = 'cone', cross_traffic = 0.5";
+const CHURN: &str =
+    "{ kind = 'crash', during_s = [10, 70], rate_per_min = 0.3, back_after_s = [5, 20] }";
+
+fn simulate(seed: u32, cap_kbps: u32, far_ms: u32, tables: &str) -> Report {
+    let rtt_ms = [[30, far_ms], [far_ms, 50]];
+    let scenario = format!(
+        "seed = {seed}
+        duration_s = 70
+        origin = {{ cap_kbps = {cap_kbps}, region = 'near' }}
+        network = {{ loss = 0.05, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = {rtt_ms:?} }}
+        {tables}"
+    );
+    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
+    let report = sim::run(&scenario.parse().unwrap(), &options).unwrap();
+    assert_eq!(report.violations.total(), 0);
+    report
+}
+
+fn figure(report: &Report, key: &str) -> f64 {
+    report.figure(key).flatten().unwrap_or(f64::NAN)
+}
+
+#[track_caller]
+fn assert_at_least(report: &Report, key: &str, least: f64) {
+    assert!(figure(report, key) >= least, "{key} is {}", figure(report, key));
+}
+
+/// Tabs with upload to spare, but whose connections each carry a few lanes.
+fn few_tabs(seed: u32, cap_kbps: u32, far_ms: u32, count: u32) -> Report {
+    let keys = format!("upload_kbps = [500, 15_000], {TABS}");
+    let tables = format!(
+        "stream = {{ bitrate_kbps = 2000 }}
+        viewers = [
+            {{ name = 'early', count = 2, join_s = [0, 8], {keys} }},
+            {{ name = 'rush', count = {count}, join_s = [10, 15], {keys} }},
+            {{ name = 'takers', count = 3, join_s = [10, 15], behaviour = 'freeload', {keys} }},
+        ]
+        faults = [{CHURN}]"
+    );
+    simulate(seed, cap_kbps, far_ms, &tables)
+}
+
+#[test]
+fn a_handful_of_tabs_are_either_fed_or_kept_waiting() {
+    for seed in 1..=3 {
+        let report = few_tabs(seed, 8_000, 110, 7);
+        assert_at_least(&report, "on_time", 0.99);
+        assert_at_least(&report, "viewers.peak_playing", 3.0);
+    }
+}
+
+#[test]
+fn so_are_thirty_tabs_on_two_continents() {
+    for seed in 1..=2 {
+        let report = few_tabs(seed, 12_000, 200, 25);
+        assert_at_least(&report, "on_time", 0.99);
+        assert_at_least(&report, "viewers.peak_playing", 6.0);
+    }
+}
+
+#[test]
+fn those_let_in_on_the_upload_of_viewers_who_have_just_left_do_not_all_starve() {
+    for transport in ["udp", "webrtc"] {
+        let keys = format!("upload_kbps = [8_000, 10_000], transport = '{transport}'");
+        let tables = format!(
+            "stream = {{ bitrate_kbps = 2000 }}
+            viewers = [
+                {{ name = 'givers', count = 30, join_s = [0, 5], {keys} }},
+                {{ name = 'takers', count = 10, join_s = [20.2, 20.6], behaviour = 'freeload', {keys} }},
+            ]
+            faults = [{{ kind = 'leave', during_s = [20, 20], share = 1 }}]"
+        );
+        let report = simulate(1, 10_000, 30, &tables);
+        assert_at_least(&report, "groups.takers.on_time", 0.99);
+        assert_at_least(&report, "groups.takers.served", 0.2);
+    }
+}
+
+#[test]
+fn a_quiet_passage_lets_in_no_more_than_a_busy_one_can_carry() {
+    // Ten seconds at 2.4 Mbit/s, twenty at 1.4, and then 2.4 again.
+    let frame = |index: u32| {
+        let bytes = if (250..750).contains(&index) { 7_000 } else { 12_000 };
+        format!("{bytes},{}\n", u8::from(index.is_multiple_of(50)))
+    };
+    let frames = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&frames, (0..1_750).map(frame).collect::<String>()).unwrap();
+    let tables = format!(
+        "stream = {{ bitrate_kbps = 2114, frames = '{}' }}
+        viewers = [
+            {{ name = 'givers', count = 30, join_s = [0, 5], upload_kbps = [4_000, 6_000] }},
+            {{ name = 'takers', count = 70, join_s = [12, 20], upload_kbps = [200, 400] }},
+        ]",
+        frames.path().display()
+    );
+    let report = simulate(1, 12_000, 50, &tables);
+    assert_at_least(&report, "on_time", 0.99);
+    assert_at_least(&report, "groups.takers.viewers.admitted", 10.0);
+}

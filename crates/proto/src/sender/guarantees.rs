@@ -1,0 +1,61 @@
+//! What the origin keeps for children whom a small swarm cannot feed. See journal 108.
+//!
+//! With few parents to be had, a viewer may be unable to lease a whole stream however much upload
+//! is spare. It tells the origin its shortfall, and the origin meets those while it can.
+//! A newcomer gets all of its shortfall or none, since part of a stream is no use to it.
+
+use swarmcast_codec::MAX_BLOCKS;
+
+use super::Sender;
+use super::children::Child;
+use crate::Instant;
+use crate::tuning::LANES;
+
+impl Sender {
+    /// Sets each child's guarantee. Anyone can claim a shortfall, so it counts only in an audience
+    /// that `is_small`, and once for each IP prefix.
+    pub fn guarantee(&mut self, now: Instant, is_small: bool) {
+        let (capacity, params) = (self.capacity(), self.children.allocator.params);
+        let mut children: Vec<&mut Child> = self.children.slots.iter_mut().flatten().collect();
+        for child in &mut children {
+            child.guaranteed = if child.is_dedicated { LANES } else { 0 };
+            child.is_denied = false;
+        }
+        children.retain(|it| is_small && now < it.quiet_at && !it.is_over_quota());
+        // If there is too little after all, starving one who forwards would starve others too.
+        let is_weak = |it: &Child| it.upload_lanes < u16::from(LANES / 2);
+        children.sort_by_key(|it| (!it.is_dedicated, it.newcomer, is_weak(it), it.since));
+
+        // Those who live mostly off each other need one stream between them.
+        let has_mesh = children.iter().any(|it| it.shortfall < LANES / 2);
+        let mut unseeded = if has_mesh { f32::from(LANES) } else { 0.0 };
+        let watching = children.iter().filter(|it| !it.newcomer);
+        let from_peers: f32 =
+            watching.map(|it| f32::from((MAX_BLOCKS as u8).saturating_sub(it.shortfall))).sum();
+        let reserve = from_peers.min(capacity * params.guarantee_reserve);
+        let (mut taken, mut prefixes) = (0.0, Vec::new());
+        for child in children {
+            if !child.is_dedicated && child.prefix.is_some_and(|it| prefixes.contains(&it)) {
+                continue;
+            }
+            let wanted = f32::from(child.shortfall.max(child.guaranteed));
+            let passed_on = wanted.min(f32::from(child.upload_lanes) / 2.0).min(unseeded);
+            let mut kept = unseeded - passed_on;
+            if child.newcomer {
+                kept += capacity * params.newcomer_reserve;
+                kept += if is_weak(child) { reserve } else { 0.0 };
+            }
+            let room = (capacity * params.guarantee_load - taken - kept).max(0.0);
+            // However small it is, an origin serves its first viewer.
+            let is_first = taken == 0.0 && !has_mesh;
+            let granted = if child.is_dedicated || is_first { wanted } else { wanted.min(room) };
+            child.is_denied = child.newcomer && granted < wanted;
+            if !child.is_denied && granted > 0.0 {
+                child.guaranteed = granted as u8;
+                taken += granted;
+                unseeded -= passed_on.min(granted);
+                prefixes.extend(child.prefix);
+            }
+        }
+    }
+}
