@@ -20,8 +20,6 @@ params! {
         underfed_patience: TimeDelta = TimeDelta::secs(12),
         /// ...and asks for another after this long.
         underfed_pause: TimeDelta = TimeDelta::secs(5),
-        /// A parent is taken to be fed once it has held this many recent generations.
-        fed_generations: u8 = 3,
         /// The fewest parents, however much the origin gives.
         fewest: usize = 3,
         /// The most parents, however little each gives.

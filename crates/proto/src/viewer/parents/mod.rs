@@ -142,10 +142,7 @@ impl Parents {
 
     /// The lanes that we need beyond what other viewers offer and their connections can carry.
     pub fn shortfall(&self, now: Instant) -> u8 {
-        // One that is underfed itself will soon be gone.
-        let peers = self
-            .iter()
-            .filter(|(_, it)| !it.is_origin() && it.most_held() >= self.params.fed_generations);
+        let peers = self.iter().filter(|(_, it)| !it.is_origin());
         let carried = peers.map(|(_, it)| it.offered(now).min(it.max_lanes()));
         carried.fold(self.demand().count(), u8::saturating_sub)
     }

@@ -31,8 +31,6 @@ pub(crate) struct Parent {
     reported: Instant,
     /// The latest that it has said of itself.
     status: Option<Status>,
-    /// The most of its latest 32 generations that it has ever said it holds.
-    most_held: u8,
     /// The lanes asked of it.
     lanes: Lanes,
     /// The first generation that it was asked to push.
@@ -85,7 +83,6 @@ impl Parent {
             quiet_at: now + quiet,
             reported: now,
             status: None,
-            most_held: 0,
             lanes: Lanes::NONE,
             push_from: None,
             pushing: 0,
@@ -139,10 +136,6 @@ impl Parent {
 
     pub fn status(&self) -> Option<Status> {
         self.status
-    }
-
-    pub(super) fn most_held(&self) -> u8 {
-        self.most_held
     }
 
     pub fn lanes(&self) -> Lanes {
@@ -268,7 +261,6 @@ impl Parent {
             // Connecting took many round trips, but this answers our first report.
             self.rtt = RttEstimator::new(self.rtt().min(now - self.since));
         }
-        self.most_held = self.most_held.max(status.have.recent.count_ones() as u8);
         Some(self.status.replace(*status))
     }
 
