@@ -16,11 +16,14 @@ impl Sender {
     /// that `is_small`, and once for each IP prefix.
     pub fn guarantee(&mut self, now: Instant, is_small: bool) {
         let (capacity, params) = (self.capacity(), self.children.allocator.params);
+        let leasable = self.lanes() as f32;
         let mut children: Vec<&mut Child> = self.children.slots.iter_mut().flatten().collect();
         for child in &mut children {
             child.guaranteed = if child.is_dedicated { LANES } else { 0 };
             child.is_denied = false;
         }
+        // Whether the origin feeds one who can reach few others is the tracker's decision.
+        children.retain(|it| it.is_dedicated || !it.restricted);
         children.retain(|it| is_small && now < it.quiet_at && !it.is_over_quota());
         // If there is too little after all, starving one who forwards would starve others too.
         let is_weak = |it: &Child| it.upload_lanes < u16::from(LANES / 2);
@@ -39,16 +42,23 @@ impl Sender {
                 continue;
             }
             let wanted = f32::from(child.shortfall.max(child.guaranteed));
-            let passed_on = wanted.min(f32::from(child.upload_lanes) / 2.0).min(unseeded);
+            // One with no other parent may well have no child either.
+            let upload = if wanted < MAX_BLOCKS as f32 { child.upload_lanes } else { 0 };
+            let passed_on = wanted.min(f32::from(upload) / 2.0).min(unseeded);
             let mut kept = unseeded - passed_on;
             if child.newcomer {
                 kept += capacity * params.newcomer_reserve;
                 kept += if is_weak(child) { reserve } else { 0.0 };
             }
-            let room = (capacity * params.guarantee_load - taken - kept).max(0.0);
+            let mut room = capacity * params.guarantee_load - taken - kept;
+            if passed_on < unseeded {
+                // The rest of that stream is shared out of what can be leased.
+                room = room.min(leasable - taken - (unseeded - passed_on));
+            }
             // However small it is, an origin serves its first viewer.
             let is_first = taken == 0.0 && !has_mesh;
-            let granted = if child.is_dedicated || is_first { wanted } else { wanted.min(room) };
+            let granted =
+                if child.is_dedicated || is_first { wanted } else { wanted.min(room.max(0.0)) };
             child.is_denied = child.newcomer && granted < wanted;
             if !child.is_denied && granted > 0.0 {
                 child.guaranteed = granted as u8;
