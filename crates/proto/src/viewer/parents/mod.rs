@@ -147,11 +147,12 @@ impl Parents {
         carried.fold(self.demand().count(), u8::saturating_sub)
     }
 
-    /// Whether more upload in the swarm would not help us: we are connected to no other viewer, or
+    /// Whether more upload in the swarm would not help us: we are connected to too few viewers, or
     /// most of those connections are full.
     pub fn is_link_limited(&self, now: Instant) -> bool {
         let peers = self.select(|it| it.is_connected() && !it.is_origin());
-        2 * self.select(|it| it.offered(now) >= it.max_lanes()).len() >= peers.len()
+        (self.in_tab && peers.len() <= self.params.fewest)
+            || 2 * self.select(|it| it.offered(now) >= it.max_lanes()).len() >= peers.len()
     }
 
     /// How old generations usually are when the median parent has verified them.
@@ -248,12 +249,13 @@ impl Parents {
     }
 
     /// Whether our uplink has room for a report to `parent`, and so for a pull. One that has yet to
-    /// speak is not kept waiting.
+    /// speak is not kept waiting, nor is the origin, which may be all that we have.
     #[inline]
     pub fn may_report(&self, now: Instant, parent: &Parent) -> bool {
         !self.upstream.as_ref().is_some_and(UpstreamBudget::is_spent)
             || now - parent.reported() >= self.params.spent_interval
             || parent.has_queued_pulls()
+            || parent.is_origin()
             || parent.status().is_none()
     }
 
