@@ -366,6 +366,8 @@ impl Origin {
             let newest = seeder.cache.newest().map(|it| self.signer.clock_began + it.time);
             let offer = OriginOffer {
                 afford,
+                swings: seeder.mean_rate.peak(1.0).ratio(seeder.mean_rate.get())
+                    > 1.0 + self.config.params.admission.least_swing,
                 peak_ratio: seeder.peak_ratio(&self.config.params.admission),
                 key: net.key(),
                 capacity: seeder.sender.capacity() as u32,

@@ -26,8 +26,10 @@ params! {
         /// The safety margin is this share over the square root of the number of uplinks, since
         /// their variations cancel out.
         safety_margin: f64 = 0.8,
-        /// Browsers add this to it, since they take seconds to replace a parent (journal 109).
+        /// Browsers add this to it, since they take seconds to replace a parent (journal 109)...
         browser_margin: f64 = 0.6,
+        /// ...if the standard deviation of the stream's rate is above this share of its mean.
+        least_swing: f64 = 0.03,
         /// The share that is held back if every viewer is lagging, and in proportion if fewer are.
         lag_penalty: f64 = 0.4,
         /// A prefix is believed to bring at most this many times the upload of the 90th percentile.

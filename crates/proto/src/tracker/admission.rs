@@ -33,6 +33,7 @@ pub(super) struct Admission {
     pub has_lower_rendition: bool,
     /// Lanes are priced at the stream's present rate, which may rise by this factor.
     pub peak_ratio: f64,
+    pub swings: bool,
     own: OwnUpload,
     recent: RecentDemand,
     /// Viewers' upload, averaged over the time that browsers take to connect to a new parent.
@@ -49,6 +50,7 @@ impl Admission {
             params,
             has_lower_rendition: false,
             peak_ratio: 1.0,
+            swings: false,
             own: OwnUpload::default(),
             recent: RecentDemand::default(),
             warm: 0.0,
@@ -80,7 +82,8 @@ impl Admission {
 
     fn margin(&self, totals: &PrefixTotals) -> f64 {
         let uplinks = (totals.prefixes() + 1) as f64;
-        let share = self.params.safety_margin + self.params.browser_margin * self.browser_share;
+        let browsers = if self.swings { self.browser_share } else { 0.0 };
+        let share = self.params.safety_margin + self.params.browser_margin * browsers;
         share * totals.balance().capacity as f64 / uplinks.sqrt()
     }
 

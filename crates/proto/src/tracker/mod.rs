@@ -227,7 +227,7 @@ impl Tracker {
         let width = (offer.slots * usize::from(LANES)).div_ceil(offer.capacity.max(1) as usize);
         let offer = OriginOffer { slots: offer.slots.saturating_sub(dedicated * width), ..offer };
         handler.admission.has_lower_rendition = has_lower;
-        handler.admission.peak_ratio = offer.peak_ratio;
+        (handler.admission.peak_ratio, handler.admission.swings) = (offer.peak_ratio, offer.swings);
         let audience = handler.table.prefix_totals().summary();
         handler.slots.tick(now, offer, children, audience)
     }
