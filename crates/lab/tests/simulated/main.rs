@@ -2,6 +2,7 @@
 
 mod admission;
 mod edge;
+mod few_parents;
 mod match_day;
 mod reachability;
 mod renditions;
