@@ -85,6 +85,15 @@ fn those_let_in_on_the_upload_of_viewers_who_have_just_left_do_not_all_starve() 
 }
 
 #[test]
+fn an_audience_that_is_all_in_one_prefix_makes_a_mesh() {
+    let tables = "stream = { bitrate_kbps = 2000 }
+        viewers = [{ name = 'office', count = 6, per_prefix = 6, join_s = [0, 1], upload_kbps = [15_000, 16_000] }]";
+    for seed in 1..=3 {
+        assert_at_least(&simulate(seed, 5_000, 30, tables), "served", 0.99);
+    }
+}
+
+#[test]
 fn a_quiet_passage_lets_in_no_more_than_a_busy_one_can_carry() {
     // Ten seconds at 2.4 Mbit/s, twenty at 1.4, and then 2.4 again.
     let frame = |index: u32| {

@@ -29,6 +29,10 @@ pub(super) struct Failover {
     partner_stamp: u64,
     next_heartbeat: Instant,
     pub is_active: bool,
+    /// What was last logged of that.
+    was_active: bool,
+    /// When we last woke from a standstill that was long enough for the partner to take over.
+    woke: Instant,
     /// When a fresh heartbeat last came.
     heard: Instant,
     /// The partner was broadcasting at this time or later.
@@ -60,6 +64,8 @@ impl Failover {
             partner_stamp: 0,
             next_heartbeat: now,
             is_active: false,
+            was_active: false,
+            woke: Instant::LONG_AGO,
             heard: Instant::LONG_AGO,
             partner_active: now,
             partner_passive: Instant::LONG_AGO,
@@ -91,6 +97,7 @@ impl Failover {
         if now < self.next_heartbeat {
             return None;
         }
+        self.note_standstill(now);
         self.next_heartbeat = now + self.params.heartbeat_interval;
         if !has_input {
             self.lacked_input = now;
@@ -99,6 +106,28 @@ impl Failover {
             (self.is_active && has_input, self.stamp(now), self.partner_stamp);
         let heartbeat = Heartbeat { epoch, is_active, stamp, echo, mac: [0; 16] };
         Some(Heartbeat { mac: *self.mac(&heartbeat).as_bytes().first_chunk()?, ..heartbeat })
+    }
+
+    /// Whether we are active, if that has changed since the last call.
+    pub fn poll_change(&mut self) -> Option<bool> {
+        let was_active = std::mem::replace(&mut self.was_active, self.is_active);
+        (was_active != self.is_active).then_some(self.is_active)
+    }
+
+    fn note_standstill(&mut self, now: Instant) {
+        let FailoverParams { timeout, progress_timeout, .. } = *self.params;
+        let patience =
+            if self.is_partner_alive(self.next_heartbeat) { timeout } else { progress_timeout };
+        if now - self.next_heartbeat + self.params.heartbeat_interval > patience {
+            self.woke = now;
+        }
+    }
+
+    /// Whether the partner may have taken over at a keyframe that has waited for us since it `came`.
+    /// We would date it earlier than the partner did, and viewers would take the two for different ones.
+    pub fn may_have_taken_over(&mut self, now: Instant, came: Instant) -> bool {
+        self.note_standstill(now);
+        self.is_active && self.woke - came > self.params.timeout / 2
     }
 
     pub fn is_partner_alive(&self, now: Instant) -> bool {

@@ -156,6 +156,9 @@ impl Origin {
             seeder.sender.set_passive(!self.is_active());
             self.seeders.push(seeder);
         }
+        if keyframe && self.failover.as_mut().is_some_and(|it| it.may_have_taken_over(now, came)) {
+            self.give_way(now);
+        }
         self.ingested = now;
         self.signer.ingest(now, rendition, came, packets, keyframe);
     }
@@ -410,19 +413,24 @@ impl Origin {
             && self.signer.take_over(now, since - TAKEOVER_OVERLAP, failover.highest)
         {
             failover.is_active = true;
-            net.log(Diagnostic::OriginActive { is_active: true });
             self.seeders.iter_mut().for_each(|it| it.take_over(now, net));
+        }
+        if let Some(is_active) = failover.poll_change() {
+            net.log(Diagnostic::OriginActive { is_active });
         }
     }
 
     /// A run after ours is being broadcast.
-    fn on_superseded(&mut self, now: Instant, later: Epoch, net: &mut impl Net) {
+    fn on_superseded(&mut self, now: Instant, later: Epoch) {
         let Some(failover) = &mut self.failover else { return self.signer.catch_up(later) };
         failover.highest = failover.highest.max(later);
-        if failover.is_active {
+        self.give_way(now);
+    }
+
+    fn give_way(&mut self, now: Instant) {
+        if let Some(failover) = self.failover.as_mut().filter(|it| it.is_active) {
             failover.give_way(now);
             self.signer.give_way();
-            net.log(Diagnostic::OriginActive { is_active: false });
             self.seeders.iter_mut().for_each(|it| it.give_way(self.config.max_delay));
         }
     }
@@ -526,7 +534,7 @@ impl Role for Origin {
         };
         sender.pump(now, cache, net);
         if let Some(later) = stale.filter(|it| self.signer.is_superseded_by(it)) {
-            self.on_superseded(now, later.id.epoch.run(), net);
+            self.on_superseded(now, later.id.epoch.run());
         }
     }
 
@@ -550,7 +558,7 @@ impl Role for Origin {
             Some(TrackerMessage::Heartbeat(heartbeat)) => {
                 let active = self.failover.as_mut().and_then(|it| it.on_heartbeat(now, &heartbeat));
                 if let Some(later) = active.filter(|&it| it > self.signer.epoch) {
-                    self.on_superseded(now, later, net);
+                    self.on_superseded(now, later);
                 }
             }
             Some(payload) => match payload.as_edge_request() {

@@ -110,6 +110,26 @@ fn an_origin_that_wakes_from_a_pause_gives_way_and_can_take_over_again() {
 }
 
 #[test]
+fn a_keyframe_that_came_while_the_origin_stood_still_is_played_from_one_origin_only() {
+    for offset_ms in (0..1_000).step_by(200) {
+        let mut swarm = pair();
+        swarm.run(TimeDelta::millis(offset_ms));
+        // Nobody hears of the takeover until the origin has had time to send its backlog.
+        let is_cut = Rc::new(Cell::new(true));
+        let flag = is_cut.clone();
+        let is_lost = move |it: &Datagram| flag.get() && it.from == STANDBY;
+        swarm.meddler = Some(Box::new(move |it| if is_lost(&it) { vec![] } else { vec![it] }));
+        swarm.host(ORIGIN).paused = true;
+        swarm.run(TimeDelta::millis(1_100));
+        swarm.host(ORIGIN).paused = false;
+        swarm.run(TimeDelta::millis(600));
+        is_cut.set(false);
+        swarm.run(TimeDelta::secs(8));
+        assert_all_follow(&swarm, STANDBY);
+    }
+}
+
+#[test]
 fn an_origin_whose_encoder_stops_is_replaced() {
     let mut swarm = pair();
     swarm.origin().1.camera_off = true;
