@@ -26,6 +26,9 @@ a heartbeat goes by its children instead, and stays passive while most of them a
 **Two epochs now overlap.** After a restart, the new epoch is all later than the old. Here both have the same keyframes, so a viewer could play one twice.
 It now skips any keyframe dated within 0.4 s of one that it has played. A soak of 5,004 seeds found two gaps in that, in five of them: the viewer had missed the keyframe but played what followed, or had played it in another rendition.
 
+A later soak found a third. An origin that wakes from a pause dates its backlog from before the pause, so its copy of the keyframe seemed a second older than the standby's.
+No margin at the viewer bounds that. Only the origin knows how long it slept, so it now gives way, unasked, when it finds a keyframe in the backlog of a pause that its partner would have noticed.
+
 ## Measured
 
 540 viewers, simulated, one seed each. The keyframes are at 70 and 72 s.

@@ -21,11 +21,13 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [17. When the origin loses its children](17-losing-the-seeds.md)
 - [94. Acknowledged seeding](94-acknowledged-seeding.md)
 - [107. A large swarm on a small origin](107-a-small-origin.md)
+- [108. When there are too few parents](108-few-parents.md)
+- [109. Admitting for the peak](109-admitting-for-the-peak.md)
 - [82. The origin's children are drawn by lot](82-origin-slots.md)
 - [70. One budget for strangers](70-one-budget-for-strangers.md)
 - [71. The kernel's share of the cap](71-the-kernels-share-of-the-cap.md)
 - [130. A standby origin](130-standby.md)
-- [156. 156. What the audit found at a takeover](156-takeovers.md)
+- [156. What the audit found at a takeover](156-takeovers.md)
 
 ## Scheduling and repair
 
@@ -83,9 +85,6 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [98. When to ask neighbours, and when a tracker](98-peer-exchange.md)
 - [99. 5,000 browser joins a second](99-browser-joins.md)
 - [105. A whole match in one tab, and Firefox](105-a-whole-match.md)
-- [106. What 150 real browsers found](106-real-crowds.md)
-- [108. When there are too few parents](108-few-parents.md)
-- [109. Admitting for the peak](109-admitting-for-the-peak.md)
 - [140. The npm package](140-the-npm-package.md)
 - [141. Where a tab's processor time goes](141-a-tabs-processor.md)
 - [142. Where a tab's bytes go](142-a-tabs-bytes.md)
@@ -110,7 +109,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [114. One audience's upload for several renditions](114-sharing-upload.md)
 - [115. A ladder, an edge and a small origin](115-where-the-origins-bytes-go.md)
 - [116. Thin lines, with an edge and a ladder](116-thin-lines-with-an-edge.md)
-- [157. 157. Lines that slow down, recover, or only just suffice](157-slow-lines.md)
+- [157. Lines that slow down, recover, or only just suffice](157-slow-lines.md)
 
 ## For broadcasters
 
@@ -142,7 +141,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [77. A harder lab, and how the old core fared in it](77-lines-as-they-are.md)
 - [104. A rig for real browsers on many machines](104-the-rig.md)
 - [106. What 150 real browsers found](106-real-crowds.md)
-- [155. 155. Auditing match day by its pictures](155-auditing-match-day.md)
+- [155. Auditing match day by its pictures](155-auditing-match-day.md)
 
 ## The code itself
 
