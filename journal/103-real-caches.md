@@ -21,6 +21,25 @@ The origin reuses the segmenter that `watch` has for televisions, and cuts parts
 path for streams that are carried as MPEG-TS. With a cap of 20 Mbit/s, stock hls.js stayed 3.1 s behind for the whole test. With 12 Mbit/s and ffmpeg fetching the segments too, the two
 copies did not fit in what the cap could spare, and it slid from 3.8 to 5.9 s.
 
+### Half of those who joined saw nothing
+
+That test passed for hours, and then failed on a quicker machine. Its page always opened at about the same point between two keyframes. Opened at 24 points,
+an eighth of a second apart, 11 pages stayed black for good. Segments last a second, so with keyframes 2 s apart every other one has none. hls.js makes its
+buffers from the first segment that it loads: with no keyframe there it makes one for sound alone, and the first picture is a fatal error.
+
+| Option | For | Against |
+|---|---|---|
+| Cut only at keyframes (not built) | What Apple asks for | The target duration must cover any encoder, so players of whole segments fall 6 s or more behind, and VLC [recovers slowly](73-an-encoder-returns.md#hls) |
+| `EXT-X-START` names a time in a segment that has a keyframe | One line, for the origin and for `watch`, and for any keyframe interval up to the playlist's length | Some begin further back. RFC 8216 does not list this tag among what a live playlist may change, though players read it only once. |
+
+With the tag all 24 played, 3.1 to 4.2 s behind, where the 13 had been 3.1 to 3.6 s.
+
+The player's log showed two more faults that the picture had hidden. nginx spoiled the path of every blocking reload, because a `map`'s pattern
+overwrites `$1`, so the origin refused them all and hls.js fell back on retries. And a playlist that was asked for in a broadcast's first
+four seconds was a 404, which hls.js never retries. That request now waits.
+
+### Who may ask
+
 HLS requests are strangers' even when they come through the edge. Anyone can invent playlist queries, and each is a miss.
 
 ## Against p2p-media-loader

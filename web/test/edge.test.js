@@ -217,4 +217,6 @@ test("stock hls.js and ffmpeg play low-latency HLS through nginx", async (t) => 
     nginx.log().filter(({ path }) => /\/\d+\.\d+\.ts$/.test(path)).length > 10,
     "it took parts",
   );
+  const refused = nginx.log().filter(({ status }) => status >= 400 && status < 499);
+  assert.deepEqual(refused, []);
 });

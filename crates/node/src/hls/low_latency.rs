@@ -25,7 +25,6 @@ pub(super) struct Part {
 #[derive(Default)]
 pub(super) struct Parts {
     done: Vec<Part>,
-    pub begins_at_keyframe: bool,
 }
 
 impl Parts {
@@ -46,9 +45,9 @@ impl Parts {
         self.done.iter().map(|it| it.duration).sum()
     }
 
-    fn list(&self, text: &mut String, segment: u64, folder: &str) {
+    fn list(&self, text: &mut String, segment: u64, begins_at_keyframe: bool, folder: &str) {
         for (index, Part { duration, .. }) in self.done.iter().enumerate() {
-            let mark = if index == 0 && self.begins_at_keyframe { ",INDEPENDENT=YES" } else { "" };
+            let mark = if index == 0 && begins_at_keyframe { ",INDEPENDENT=YES" } else { "" };
             let duration = duration.min(&PART_TARGET).as_secs_f64();
             let uri = format!("{folder}/{segment}.{index}.ts");
             let _ = writeln!(text, "#EXT-X-PART:DURATION={duration:.3},URI=\"{uri}\"{mark}");
@@ -83,7 +82,8 @@ impl Segmenter {
 
     /// The playlist, whose files are in `folder`, of a stream that `began` then.
     pub fn low_latency_playlist(&self, folder: &str, began: SystemTime) -> Option<String> {
-        let (listed, mut text) = self.playlist_head(6)?;
+        let edge = self.next_start() + self.open_parts.as_ref()?.duration();
+        let (listed, mut text) = self.playlist_head(6, edge.saturating_sub(PART_HOLD_BACK))?;
         let _ = writeln!(
             text,
             "#EXT-X-PART-INF:PART-TARGET={:.3}\n\
@@ -101,7 +101,7 @@ impl Segmenter {
         for segment in listed {
             begin(&mut text, segment.follows_break, segment.start);
             if segment.number + LISTED_IN_PARTS >= next {
-                segment.parts.list(&mut text, segment.number, folder);
+                segment.parts.list(&mut text, segment.number, segment.begins_at_keyframe, folder);
             }
             let (duration, number) = (segment.duration.as_secs_f64(), segment.number);
             let _ = writeln!(text, "#EXTINF:{duration:.3},\n{folder}/{number}.ts");
@@ -111,7 +111,7 @@ impl Segmenter {
         }
         if let Some(parts) = self.open_parts.as_ref().filter(|_| index > 0) {
             begin(&mut text, self.broken, self.next_start());
-            parts.list(&mut text, next, folder);
+            parts.list(&mut text, next, self.open_begins_at_keyframe, folder);
         }
         let hint = format!("#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"{folder}/{next}.{index}.ts\"\n");
         Some(text + &hint)

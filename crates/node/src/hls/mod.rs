@@ -35,17 +35,30 @@ const MAX_BYTES: usize = 16 << 20;
 const LISTED: usize = 12;
 /// Players give up on a playlist with too little in it.
 const ENOUGH_TO_START: usize = 4;
+/// How far behind the newest segment players stay (section 6.3.3).
+const HOLD_BACK: Duration = TARGET_DURATION.saturating_mul(3);
+/// hls.js takes a time within 250 ms of a segment's end to mean the next segment.
+const END_MARGIN: Duration = Duration::from_millis(300);
 
 struct Segment {
     number: u64,
     /// How many breaks in the timeline come before its first byte.
     breaks: u64,
     follows_break: bool,
+    begins_at_keyframe: bool,
     /// How long the segments before it take to play.
     start: Duration,
     duration: Duration,
     bytes: Arc<[u8]>,
     parts: Parts,
+}
+
+impl Segment {
+    /// The last time in it, up to `latest`, at which a player can begin.
+    fn starting_point(&self, latest: Duration) -> Option<Duration> {
+        let last = self.start + self.duration.checked_sub(END_MARGIN)?;
+        (self.begins_at_keyframe && self.start <= latest).then_some(last.min(latest))
+    }
 }
 
 /// The newest segments, and the one that is growing.
@@ -56,6 +69,7 @@ pub struct Segmenter {
     done: VecDeque<Segment>,
     open: Vec<u8>,
     open_duration: Duration,
+    open_begins_at_keyframe: bool,
     /// `None` if no parts are cut.
     open_parts: Option<Parts>,
     /// The last step of the program clock.
@@ -109,8 +123,8 @@ impl Segmenter {
         if keyframe && self.open_duration >= MIN_DURATION {
             self.cut();
         }
-        if let Some(parts) = self.open_parts.as_mut().filter(|_| self.open.is_empty()) {
-            parts.begins_at_keyframe = keyframe;
+        if self.open.is_empty() {
+            self.open_begins_at_keyframe = keyframe;
         }
         for (packet, step) in packets.zip(steps) {
             let enough = if self.broken { FIRST_DURATION } else { OVERDUE };
@@ -158,6 +172,7 @@ impl Segmenter {
             number,
             breaks,
             follows_break,
+            begins_at_keyframe: std::mem::take(&mut self.open_begins_at_keyframe),
             start,
             duration,
             bytes: bytes.into(),
@@ -181,23 +196,35 @@ impl Segmenter {
     }
 
     /// The segments to list and the lines that go before them, once there is enough to play.
-    fn playlist_head(&self, version: u8) -> Option<(impl Iterator<Item = &Segment>, String)> {
+    /// A player that joins should begin no later in the stream than `latest_start`.
+    fn playlist_head(
+        &self,
+        version: u8,
+        latest_start: Duration,
+    ) -> Option<(impl Iterator<Item = &Segment>, String)> {
         let listed = self.done.range(self.done.len().saturating_sub(LISTED)..);
         let first =
             listed.clone().next().filter(|_| self.ended || listed.len() >= ENOUGH_TO_START)?;
-        let text = format!(
+        let mut text = format!(
             "#EXTM3U\n#EXT-X-VERSION:{version}\n#EXT-X-TARGETDURATION:{}\n\
              #EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-DISCONTINUITY-SEQUENCE:{}\n",
             TARGET_DURATION.as_secs(),
             first.number,
             first.breaks - u64::from(first.follows_break),
         );
+        // hls.js never shows a picture if its first segment has no keyframe. See journal 103.
+        let start = listed.clone().rev().find_map(|it| it.starting_point(latest_start));
+        if let Some(start) = start.filter(|_| !self.ended) {
+            let offset = (start - first.start).as_secs_f64();
+            let _ = writeln!(text, "#EXT-X-START:TIME-OFFSET={offset:.3}");
+        }
         Some((listed, text))
     }
 
     /// The playlist, once there is enough to play.
     pub fn playlist(&self) -> Option<String> {
-        let (listed, mut text) = self.playlist_head(3)?;
+        let (listed, mut text) =
+            self.playlist_head(3, self.next_start().saturating_sub(HOLD_BACK))?;
         for Segment { number, follows_break, duration, .. } in listed {
             let mark = if *follows_break { "#EXT-X-DISCONTINUITY\n" } else { "" };
             let _ = write!(text, "{mark}#EXTINF:{:.3},\nhls/{number}.ts\n", duration.as_secs_f64());
@@ -246,6 +273,20 @@ mod tests {
         assert_eq!(outline(&segmenter), "1.000,0.500,0.500,0.750,");
         assert!(segmenter.playlist().unwrap().contains("TARGETDURATION:1\n"));
         assert_eq!(segmenter.segment(0).unwrap().len(), 4 * 188);
+    }
+
+    #[test]
+    fn players_are_told_to_start_in_a_segment_that_has_a_keyframe() {
+        let start = |quarters: usize| {
+            let playlist = segmented(&"Kppppppp".repeat(9)[..quarters]).playlist().unwrap();
+            playlist
+                .lines()
+                .find_map(|it| it.strip_prefix("#EXT-X-START:TIME-OFFSET=")?.parse::<f64>().ok())
+        };
+        // Segments of 1.25 s with a keyframe take turns with those of 0.75 s without.
+        assert_eq!([start(17), start(23), start(25)], [Some(0.95), Some(2.25), Some(2.95)]);
+        // It counts from the first that is listed.
+        assert_eq!(start(65), Some(8.95));
     }
 
     #[test]

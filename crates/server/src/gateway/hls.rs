@@ -60,8 +60,9 @@ impl Hls {
             if let Some(part) = awaited {
                 self.wait_for(part).await?;
             }
+            // hls.js gives up for good on a 404, so one that comes too early is kept waiting.
             let playlist =
-                self.read(|run| run.segments.low_latency_playlist(&run.folder, run.began))?;
+                self.wait(|run| run.segments.low_latency_playlist(&run.folder, run.began)).await?;
             let lifetime = if awaited.is_some() { "max-age=6" } else { "max-age=1" };
             ("application/vnd.apple.mpegurl", lifetime, playlist.into())
         } else {
@@ -94,9 +95,18 @@ impl Hls {
             return Err(StatusCode::BAD_REQUEST);
         }
         let is_made = |run: &Run| run.segments.next_part() > part || run.segments.has_ended();
-        let mut run = self.0.subscribe();
-        let made = timeout(HOLD, run.wait_for(|run| run.as_ref().is_some_and(is_made))).await;
-        made.map(drop).map_err(|_| StatusCode::SERVICE_UNAVAILABLE)
+        self.wait(|run| is_made(run).then_some(())).await
+    }
+
+    /// Waits until there is something to `read`.
+    async fn wait<T>(&self, read: impl Fn(&Run) -> Option<T>) -> Result<T, StatusCode> {
+        let (mut run, mut found) = (self.0.subscribe(), None);
+        let is_found = |run: &Option<Run>| {
+            found = run.as_ref().and_then(&read);
+            found.is_some()
+        };
+        let _ = timeout(HOLD, run.wait_for(is_found)).await;
+        found.ok_or(StatusCode::SERVICE_UNAVAILABLE)
     }
 }
 
