@@ -22,6 +22,8 @@ The passive origin is a tracker to which everybody announces, and it fills its s
 
 **When the two cannot hear each other** but viewers can hear both, a plain timeout would have them take over by turns for ever. So an origin that gave way without
 a heartbeat goes by its children instead, and stays passive while most of them advance. The places change once.
+At first a child advanced only when the oldest generation that it wanted did. With real tabs the origin took the broadcast back in 2 runs of 36. In the one that we traced, a generation stayed pending for 2 s while
+twenty later ones completed. Any change in what a child wants now counts. In 36 more runs it never happened.
 
 **Two epochs now overlap.** After a restart, the new epoch is all later than the old. Here both have the same keyframes, so a viewer could play one twice.
 It now skips any keyframe dated within 0.4 s of one that it has played. A soak of 5,004 seeds found two gaps in that, in five of them: the viewer had missed the keyframe but played what followed, or had played it in another rendition.

@@ -39,7 +39,7 @@ pub(super) struct Child {
     pub has_reported: bool,
     pub epoch: u8,
     pub wants: Wants,
-    /// When the first generation that it wants last changed.
+    /// When what it wants last changed. One old generation may be pending while later ones complete.
     pub advanced: Instant,
     /// The latest run of generations that the origin has pushed to it.
     pub seeded: Range<u32>,
@@ -181,7 +181,7 @@ impl Children {
     /// Takes in a child's report. Returns whether it asked for other lanes than it had.
     pub fn update(&mut self, now: Instant, conn: ConnectionId, report: &ReceiverReport) -> bool {
         let Some(Some(child)) = self.slots.get_mut(usize::from(conn.0)) else { return false };
-        if child.has_reported && child.wants.from != report.wants.from {
+        if child.has_reported && child.wants != report.wants {
             child.advanced = now;
         }
         child.has_reported = true;
