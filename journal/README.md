@@ -71,6 +71,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [151. Leases that come back](151-leases-that-come-back.md)
 - [152. More things that must be shared by prefix](152-a-share-for-each-prefix.md)
 - [153. Fuzzing past the cookie](153-fuzzing-past-the-cookie.md)
+- [158. False shortfalls](158-false-shortfalls.md)
 
 ## Browsers
 

@@ -28,15 +28,25 @@ def bytes_received():
     return int(line.split(":")[1].split()[0])
 
 
-@attack(paid=False, prefixes=5, viewers=40, uplinks_kbps=(1_500, 8_000))
-def squatters(target):
-    "Three liars in each of five prefixes claim strong uplinks, take the origin's slots and forward nothing."
+def draw_from_the_origin(target, behaviour, addresses):
     before, seconds = bytes_received(), target.time_left()
-    for liar in [start_liar(target, "squat", address) for address in target.addresses * 3]:
+    for liar in [start_liar(target, behaviour, address) for address in addresses]:
         liar.wait()
     kbps = (bytes_received() - before) * 8 / 1000 / seconds
     understood(kbps > 200, f"the origin sent them only {kbps:.0f} kbit/s, so none had a slot")
     return f"they drew {kbps:.0f} kbit/s from the origin"
+
+
+@attack(paid=False, prefixes=5, viewers=40, uplinks_kbps=(1_500, 8_000))
+def squatters(target):
+    "Three liars in each of five prefixes claim strong uplinks, take the origin's slots and forward nothing."
+    return draw_from_the_origin(target, "squat", target.addresses * 3)
+
+
+@attack(paid=False, prefixes=4, viewers=20, uplinks_kbps=(1_500, 8_000))
+def false_shortfalls(target):
+    "Four prefixes in a small audience say that only the origin can feed them, so that it keeps a stream for each."
+    return draw_from_the_origin(target, "lie_shortfall", target.addresses)
 
 
 class Identities:

@@ -59,7 +59,9 @@ impl Actor {
                 let trackers = config.trackers.iter().copied().chain([config.origin]).collect();
                 Some(Box::new(Sybil::new(trackers, seed.is_multiple_of(2), rng(), now)))
             }
-            Behaviour::Squat => Some(Box::new(Squatter::new(config.origin, rng(), now))),
+            Behaviour::Squat => Some(Box::new(Squatter::new(config.origin, 0, rng(), now))),
+            // One who lacks just short of a whole stream seems to have neighbours to pass it on to.
+            Behaviour::LieShortfall => Some(Box::new(Squatter::new(config.origin, 31, rng(), now))),
             Behaviour::LieRandom => Some(Box::new(Garbler::new(rng()))),
         };
         if matches!(behaviour, Behaviour::Freeload | Behaviour::Hog | Behaviour::LieFeedback) {

@@ -25,6 +25,8 @@ pub struct Squatter {
     /// From the first invitation.
     origin_key: Option<PeerKey>,
     header: RequestHeader,
+    /// What it tells the origin that no other parent can carry.
+    shortfall: u8,
     conns: BTreeMap<ConnectionId, Link>,
     now: Instant,
     next_turn: Instant,
@@ -37,7 +39,7 @@ struct Link {
 }
 
 impl Squatter {
-    pub fn new(origin: SocketAddr, mut rng: Rng, now: Instant) -> Self {
+    pub fn new(origin: SocketAddr, shortfall: u8, mut rng: Rng, now: Instant) -> Self {
         let header = RequestHeader {
             token: u64::from_le_bytes(rng.bytes()),
             upload_lanes: Some(u16::MAX),
@@ -45,7 +47,8 @@ impl Squatter {
             admitted: true,
             ..RequestHeader::default()
         };
-        Self { origin, origin_key: None, header, conns: BTreeMap::new(), now, next_turn: now }
+        let conns = BTreeMap::new();
+        Self { origin, origin_key: None, header, shortfall, conns, now, next_turn: now }
     }
 }
 
@@ -102,6 +105,7 @@ impl Tactic for Squatter {
                 lanes: Lanes::ALL,
                 wants: Wants { from: conn.status.have.newest, except: 0 },
                 upload_lanes: u16::MAX,
+                shortfall: self.shortfall,
                 ..ReceiverReport::default()
             };
             if conn.is_open {

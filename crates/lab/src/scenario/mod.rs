@@ -221,6 +221,8 @@ pub enum Behaviour {
     LieCapacity,
     /// Claims a strong uplink, seeks only the origin, and forwards nothing.
     Squat,
+    /// Squats, and says that no other parent can feed it.
+    LieShortfall,
     /// Replaces each number that it sends, one time in four.
     LieRandom,
     /// Is one of the broadcaster's relays, and was told to send no more than this.

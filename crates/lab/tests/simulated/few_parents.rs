@@ -94,6 +94,24 @@ fn an_audience_that_is_all_in_one_prefix_makes_a_mesh() {
 }
 
 #[test]
+fn four_who_claim_to_have_no_other_parent_neither_starve_viewers_nor_keep_them_out() {
+    for (seed, (transport, arrival)) in
+        (1..).zip([("udp", 1), ("udp", 25), ("webrtc", 1), ("webrtc", 25)])
+    {
+        let tables = format!(
+            "stream = {{ bitrate_kbps = 2000 }}
+            viewers = [
+                {{ name = 'regulars', count = 16, join_s = [4, 10], upload_kbps = [2000, 15_000], transport = '{transport}' }},
+                {{ name = 'liars', count = 4, join_s = [{arrival}, {arrival}.9], upload_kbps = [5000, 9000], behaviour = 'lie_shortfall' }},
+            ]"
+        );
+        let report = simulate(seed, 12_000, 110, &tables);
+        assert_at_least(&report, "on_time", 0.99);
+        assert_at_least(&report, "served", 0.9);
+    }
+}
+
+#[test]
 fn a_quiet_passage_lets_in_no_more_than_a_busy_one_can_carry() {
     // Ten seconds at 2.4 Mbit/s, twenty at 1.4, and then 2.4 again.
     let frame = |index: u32| {

@@ -31,6 +31,10 @@ params! {
         /// ...and keeps up to this share from weak newcomers, who bring no link for anyone else. It is
         /// what the others fall back on when they lose a parent.
         guarantee_reserve: f32 = 0.3,
+        /// Once it has over this many forwarding children for each stream that it can lease (journal 158)...
+        crowd_factor: f32 = 1.5,
+        /// ...claims of half a stream or more get only this share of its leases between them.
+        large_claim_share: f32 = 0.33,
         /// Repairs may overtake pushes in bursts of this much of the uplink's time.
         repair_burst: TimeDelta = TimeDelta::millis(75),
         /// The share of the uplink that late repairs may take from pushes. With much more, pushes
