@@ -59,6 +59,8 @@ pub(crate) struct EdgeServer {
     /// On the edge, and on the origin's own port.
     leases: [Leases; 2],
     refusals: u32,
+    /// The share of recent requests for a quick start that were granted.
+    granted_starts: f32,
     retry_after: TimeDelta,
     next_sweep: Instant,
 }
@@ -77,6 +79,7 @@ impl EdgeServer {
             sent: (0, Rate::ZERO),
             leases: [Leases::new(params, now), Leases::new(params, now)],
             refusals: 0,
+            granted_starts: 0.0,
             retry_after: RETRY_AFTER.0,
             next_sweep: now,
         }
@@ -126,6 +129,11 @@ impl EdgeServer {
         let leased = self.feeds.iter().filter(|it| now < it.leased_until);
         let rates = leased.filter_map(|it| it.manifests.back()).map(|it| it.bitrate);
         rates.sum::<Rate>().scaled(self.params.overhead)
+    }
+
+    /// Whether nearly all who ask for a quick start are given one.
+    pub fn grants_starts(&self) -> bool {
+        self.granted_starts > 0.75
     }
 
     /// What the swarm and its joins leave of the origin's cap.
@@ -179,9 +187,14 @@ impl EdgeServer {
             let until = &mut self.feeds[usize::from(rendition)].leased_until;
             *until = (now + terms.duration).max(*until);
         }
-        // A quick start is not asked for twice.
-        let will_retry = !matches!(decision, EdgeDecision::Granted(_)) && purpose != Purpose::Start;
-        self.refusals += u32::from(will_retry);
+        let is_granted = matches!(decision, EdgeDecision::Granted(_));
+        match purpose {
+            // A quick start is not asked for twice.
+            Purpose::Start => {
+                self.granted_starts += (f32::from(is_granted) - self.granted_starts) / 32.0
+            }
+            _ => self.refusals += u32::from(!is_granted),
+        }
         EdgeResponse { token, retry_after: self.retry_after, decision }
     }
 

@@ -387,7 +387,7 @@ impl Origin {
                 }
             }
         }
-        self.tracker.set_edge_fills(self.edge.fill_rate(now));
+        self.tracker.set_edge(self.edge.fill_rate(now), self.edge.grants_starts());
         let room = OriginRoom { spare: afford, pace, other: self.tracker.egress() };
         self.edge.tick(now, room, net.sent());
     }

@@ -21,8 +21,8 @@ pub(super) struct Load {
     pub level: f64,
     /// The share that is in use, whatever the cause.
     pub used: f64,
-    /// Viewers are fetching from an edge, which feeds a browser while it finds its parents.
-    pub has_edge: bool,
+    /// An edge feeds a browser while it finds its parents.
+    pub has_quick_starts: bool,
 }
 
 impl Load {
@@ -37,7 +37,7 @@ impl Load {
         let ShedderParams { overload, full_load, fewest_parents, fewest_for_browser, .. } =
             *self.params;
         let ease = ((full_load - self.level) / (full_load - overload)).max(0.0);
-        let is_hurried = for_browser && !self.has_edge;
+        let is_hurried = for_browser && !self.has_quick_starts;
         let fewest = f64::from(if is_hurried { fewest_for_browser } else { fewest_parents });
         (fewest + (PARENTS as f64 - fewest) * ease).round() as usize
     }

@@ -68,6 +68,7 @@ pub(super) struct LoadShedder {
     pub spare: Option<Rate>,
     /// The part of what the driver sends that fills an edge's cache, and so is not out of that.
     pub edge_fills: Rate,
+    pub has_quick_starts: bool,
     tokens: TokenBucket,
     own: Meter,
     /// The part of that which went to native viewers, outside the driver's budget for browsers.
@@ -89,6 +90,7 @@ impl LoadShedder {
             budget,
             spare: None,
             edge_fills: Rate::ZERO,
+            has_quick_starts: false,
             tokens: TokenBucket::new(0.0, now),
             own: Meter::default(),
             by_udp: Meter::default(),
@@ -111,7 +113,7 @@ impl LoadShedder {
             budget: self.budget,
             level,
             used,
-            has_edge: self.edge_fills > Rate::ZERO,
+            has_quick_starts: self.has_quick_starts,
         }
     }
 

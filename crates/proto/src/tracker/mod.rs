@@ -173,9 +173,10 @@ impl Tracker {
         self.shedder.budget = budget;
     }
 
-    /// Says how much of the driver's overhead goes to an edge, and so is no load on the tracker.
-    pub(crate) fn set_edge_fills(&mut self, rate: Rate) {
-        self.shedder.edge_fills = rate;
+    /// Says how much of the driver's overhead goes to an edge, and so is no load on the tracker,
+    /// and whether that edge has room to start newcomers.
+    pub(crate) fn set_edge(&mut self, fills: Rate, grants_starts: bool) {
+        (self.shedder.edge_fills, self.shedder.has_quick_starts) = (fills, grants_starts);
     }
 
     /// The swarm as this tracker sees it, given what a lane costs.

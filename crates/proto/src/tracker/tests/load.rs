@@ -158,12 +158,12 @@ fn one_prefix_cannot_make_a_tracker_say_that_it_is_overloaded() {
 #[test]
 fn a_busy_tracker_names_browsers_fewer_parents_while_an_edge_can_feed_them() {
     let tabs: Vec<_> = crowd(900).iter().map(|it| tab_address(&[0; 16], it.ip())).collect();
-    let named = |fills| {
+    let named = |grants_starts| {
         let mut harness = Harness::new(Rate::kbps(800));
-        harness.tracker.set_edge_fills(fills);
+        harness.tracker.set_edge(Rate::kbps(100), grants_starts);
         harness.serve(&tabs, TimeDelta::micros(6_667)).pop().unwrap().parents.len()
     };
-    assert_eq!([Rate::ZERO, Rate::kbps(100)].map(named), [7, 4]);
+    assert_eq!([false, true].map(named), [7, 4]);
 }
 
 #[test]
