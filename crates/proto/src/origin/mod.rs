@@ -190,8 +190,13 @@ impl Origin {
             |it: &Generation| self.failover.is_none() || (is_active && it.id().epoch.run() == run);
         for generation in self.signer.recorded(id).filter(is_current) {
             self.edge.push(&generation);
+            let mark = (generation.id().epoch.run(), generation.manifest().time);
+            // Renditions begin an epoch one by one, and those yet to begin it have not stopped.
+            for seeder in &mut self.seeders {
+                seeder.recorded = seeder.recorded.filter(|it| it.0 >= mark.0).or(Some(mark));
+            }
             let seeder = &mut self.seeders[usize::from(generation.id().epoch.rendition)];
-            seeder.recorded = Some((generation.id().epoch.run(), generation.manifest().time));
+            seeder.recorded = Some(mark);
             seeder.queue.push(began + generation.manifest().time, generation);
         }
     }
@@ -378,7 +383,12 @@ impl Origin {
                 slots: seeder.slots().saturating_sub(relays),
                 is_sending: newest.is_some_and(|ingested| now - ingested < IDLE_AFTER),
             };
-            let bitrate = if rate > Rate::ZERO { seeder.mean_rate.get() } else { Rate::ZERO };
+            let bitrate = match seeder.mean_rate.get() {
+                _ if rate == Rate::ZERO => Rate::ZERO,
+                // A standby that has just taken over has published nothing to take the mean of.
+                Rate::ZERO if self.failover.is_some() => rate,
+                mean => mean,
+            };
             let rendition = Rendition { id: seeder.sender.rendition(), bitrate };
             for conn in self.tracker.offer(now, rendition, offer, children) {
                 // A tab that has few others to turn to would soon have to be invited back.

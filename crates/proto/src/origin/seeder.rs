@@ -32,7 +32,7 @@ pub(super) struct Seeder {
     params: &'static SeedingParams,
     /// How many are in its swarm.
     pub audience: usize,
-    /// The run and the date of its latest durable generation.
+    /// The run and the date of its latest durable generation, or if it has none there, of the run's first.
     pub recorded: Option<(Epoch, TimeDelta)>,
     /// The oldest generation that did not get out, while there is no child to send it to.
     unseeded: Option<u32>,

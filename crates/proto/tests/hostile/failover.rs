@@ -211,3 +211,25 @@ fn replayed_heartbeats_do_not_keep_a_standby_from_taking_over() {
     swarm.run_with(TimeDelta::secs(3), |swarm| swarm.inject(replay.next().unwrap()));
     assert_all_follow(&swarm, STANDBY);
 }
+
+#[test]
+fn no_rendition_seems_to_have_stopped_while_a_standby_takes_over() {
+    for offset_ms in (0..1_000).step_by(130) {
+        let mut swarm = Swarm::default();
+        swarm.has_standby = true;
+        for origin in [ORIGIN, STANDBY] {
+            swarm.start_origin(origin, None, WALL_CLOCK);
+            let Program::Origin(_, studio) = &mut swarm.host(origin).program else { panic!() };
+            (studio.ladder, studio.skew) = (vec![6, 3], TimeDelta::millis(70));
+        }
+        swarm.gather(8);
+        swarm.run(TimeDelta::millis(offset_ms));
+        swarm.hosts.remove(&ORIGIN);
+        for _ in 0..150 {
+            swarm.run(TimeDelta::millis(20));
+            for viewer in swarm.audience.clone() {
+                assert_eq!(swarm.viewer(viewer).renditions().len(), 3, "lost at {offset_ms} ms");
+            }
+        }
+    }
+}
