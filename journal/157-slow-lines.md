@@ -32,7 +32,21 @@ For tabs we took this out again. A trial on a line that was still slow froze the
 Viewers with only the edge left it 6 to 12 s later, and a tab stood still for 8 to 11 s. Only a tracker's answer says that it has stopped, and they had been told to ask rarely. A 404 now makes them ask.
 In the next run the tab stood still for 2.1 s. The apps were no quicker, and we do not know why.
 
-## Not mended
+## A line that falls at a takeover
 
-A tab whose line halves at the very moment at which its origin, the edge and 30% of the audience are lost stood still for 2.2 to 4.9 s in six runs, and an app for up to 3.4 s. The audit allows 3.
-It must find the new epoch, then see that its line is full, and then call new parents, one after another.
+A viewer whose line halves at the very moment at which its origin, the edge and 30% of the audience are lost stood still for 2.2 to 4.9 s in seven runs. The audit allows 3.
+It must find the new epoch, then see that its line is full, and then call new parents, one after another. We took that for the whole cause. Then we ran that minute alone, with every viewer's log:
+
+- **The standby said that renditions had stopped.** They begin an epoch one by one, and one with no generation in it yet counted as stopped. Viewers ask for loads just then.
+  So for a second some had nowhere to step down to, and those of a lower rendition were sent *up* to the top one. Each rendition now has two seconds to begin.
+- **A viewer with nothing left to play still waited to be sure:** for a second full interval, and for 2.5 s after it had given up carrying another rendition.
+  One that has few parents left gets too few packets for that. Two stood still for 7.8 and 13.8 s. It now acts on the first.
+
+| Longest standstill of an app, in each run | Seconds |
+|---|---|
+| Before | 2.0, 2.9, 3.6, 13.8 |
+| Acting on the first full interval | 1.9, 2.0, 2.6, 2.8, 3.1, 3.1 |
+| With all of these | 1.9, 1.9, 2.1, 2.1, 2.5, 3.4 |
+
+In the lab, 60 viewers through a takeover get 0.02 less `quality` at most, over ten seeds, since none is sent up any more. `on_time` is the same.
+**The 3 s is still not certain:** a viewer whose parents have all died has no packets by which to measure its line.

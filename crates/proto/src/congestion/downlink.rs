@@ -114,9 +114,11 @@ impl DownlinkEstimator {
     }
 
     /// The same during a lasting spell of saturation, without what it carried before that began.
-    pub fn sustained_capacity(&self) -> Option<Rate> {
+    /// A viewer that `is_dry`, with nothing left to play, cannot wait to see whether it lasts.
+    pub fn sustained_capacity(&self, is_dry: bool) -> Option<Rate> {
         let spell = &self.delivered[..self.saturated.min(WINDOW)];
-        spell.iter().copied().max().filter(|_| spell.len() >= self.params.sustained_intervals)
+        let has_lasted = spell.len() >= self.params.sustained_intervals;
+        spell.iter().copied().max().filter(|_| is_dry || has_lasted)
     }
 
     /// The highest rate of any train of packets in the last interval.

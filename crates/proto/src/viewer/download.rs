@@ -32,8 +32,8 @@ impl Download {
     }
 
     /// The same while the line stays full. It follows a fall within a second.
-    pub fn sustained_capacity(&self) -> Option<Rate> {
-        self.downlink.sustained_capacity()
+    pub fn sustained_capacity(&self, is_dry: bool) -> Option<Rate> {
+        self.downlink.sustained_capacity(is_dry)
     }
 
     /// The fastest that packets have lately arrived, which the line's capacity is not much below.

@@ -381,6 +381,8 @@ impl Viewer {
         }
         let download = &self.current.flow.download;
         let last_play = self.splicer.last_play().filter(|&(at, _)| at >= self.subscribed);
+        let sustained =
+            download.sustained_capacity(last_play.is_some_and(|(at, _)| now - at >= SILENCE));
         let situation = Situation {
             rendition: self.current.rendition(),
             state: (self.state.0, now - self.state.1),
@@ -389,8 +391,8 @@ impl Viewer {
                 && now - self.subscribed >= self.config.params.renditions.hold_time,
             has_played: last_play.is_some(),
             uplink: self.current.flow.upload.offered(),
-            downlink: (download.sustained_capacity().or(download.capacity()), download.peak()),
-            is_saturated: download.sustained_capacity().is_some(),
+            downlink: (sustained.or(download.capacity()), download.peak()),
+            is_saturated: sustained.is_some(),
             acknowledgeable: self.current.flow.upload.acknowledgeable(),
             stalled: now - last_play.map_or(self.subscribed, |(at, _)| at),
             delay: last_play.map_or(TimeDelta::ZERO, |(_, delay)| delay),

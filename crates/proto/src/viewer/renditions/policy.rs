@@ -197,9 +197,10 @@ impl Policy {
         let needed =
             if seen.is_saturated { params.downlink_margin } else { params.downlink_shortfall };
         let is_short = |capacity: Rate| capacity < own.bitrate.scaled(needed);
+        let has_settled = now >= self.settled || seen.stalled >= params.stall_patience;
         let is_too_slow = seen.state.0 == State::Refused(Refusal::DownlinkTooSlow)
             || seen.has_fallen_back
-            || (now >= self.settled && seen.downlink.0.is_some_and(is_short));
+            || (has_settled && seen.downlink.0.is_some_and(is_short));
         if is_too_slow {
             self.downlink = Some((seen.downlink.0.unwrap_or(own.bitrate), now));
             if seen.has_played && seen.may_retry {
@@ -230,5 +231,44 @@ impl Policy {
             return self.ladder.live().next_back().map(|it| it.id).filter(|&id| id != own.id);
         }
         self.below(own, seen.uplink).map(|it| it.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{at, rng};
+
+    #[test]
+    fn a_viewer_that_stands_still_on_a_full_line_does_not_wait_for_its_estimate_to_settle() {
+        let decision = |stalled| {
+            let mut policy = Policy::new(&RenditionParams::DEFAULT, at(0));
+            let swarm = |rendition, kbps| SwarmLoad {
+                rendition,
+                bitrate: Rate::kbps(kbps),
+                demand: 100,
+                supply: 500,
+            };
+            policy.on_loads(at(0), &[swarm(0, 1_000), swarm(1, 500)]);
+            policy.on_failed(at(0), Some(Rate::kbps(900)));
+            let seen = Situation {
+                rendition: 0,
+                state: (State::Live, TimeDelta::secs(60)),
+                may_retry: true,
+                has_played: true,
+                uplink: Rate::kbps(4_000),
+                downlink: (Some(Rate::kbps(900)), Rate::kbps(900)),
+                is_saturated: true,
+                acknowledgeable: None,
+                stalled,
+                delay: TimeDelta::secs(1),
+                has_fallen_back: false,
+                is_switching: false,
+                helping: None,
+            };
+            policy.decide(at(0) + TimeDelta::secs(1), &seen, &mut rng())
+        };
+        assert_eq!(decision(TimeDelta::ZERO), None);
+        assert_eq!(decision(TimeDelta::secs(3)), Some(Decision::Replace(1)));
     }
 }
