@@ -184,7 +184,9 @@ impl PrefixTotals {
             doubted_surplus: (net - believed).max(0),
             doubted_deficit: (believed - net).max(0),
             crowds: (net < believed || claims.viewers >= MAX_PREFIX_VIEWERS).into(),
-            capacity: i64::from(claims.capacity).min(self.outlier_fence),
+            capacity: i64::from(claims.capacity)
+                .min(self.outlier_fence)
+                .min(self.deliverable as i64),
         }
     }
 
@@ -212,9 +214,12 @@ impl PrefixTotals {
             strong_uplink: quantile(prefixes().map(|it| ratio(it.capacity, it.viewers)), 0.75)
                 as u32,
         };
-        let fence = quantile(uploaders().map(|it| it.capacity.into()), 0.9);
+        let upload = |share| quantile(uploaders().map(|it| it.capacity.into()), share);
+        // Liars who are a tenth of the uploaders own the 90th percentile, but not the median.
+        let robust = (upload(0.5) * self.params.median_factor).max(MAX_CLAIM.into());
+        let fence = (upload(0.9) * self.params.outlier_factor).min(robust);
         let least = if uploaders().nth(MIN_PREFIXES).is_some() { 0 } else { MAX_CLAIM.into() };
-        self.outlier_fence = ((fence * self.params.outlier_factor) as i64).max(least);
+        self.outlier_fence = (fence as i64).max(least);
         let demand = viewers * f64::from(LANES);
         self.deliverable = (demand * self.params.prefix_share).max(3.0 * f64::from(MAX_CLAIM));
         // The others are weighed again when they next announce.
@@ -231,4 +236,23 @@ fn quantile(values: impl Iterator<Item = f64>, share: f64) -> f64 {
     let mut values: Vec<_> = values.collect();
     let Some(last) = values.len().checked_sub(1) else { return 0.0 };
     *values.select_nth_unstable_by((last as f64 * share) as usize, f64::total_cmp).1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::prefix::IpPrefix;
+
+    #[test]
+    fn boasters_who_are_a_fifth_of_the_uploaders_do_not_set_the_outlier_fence() {
+        let mut totals = PrefixTotals::new(&AdmissionParams::DEFAULT);
+        for index in 0..50 {
+            let (viewers, capacity) = if index < 10 { (256, MAX_CLAIM) } else { (1, 100) };
+            let claims = Claims { viewers: 1, capacity: capacity.into(), ..Claims::default() };
+            (0..viewers)
+                .for_each(|_| _ = totals.add(Principal::Prefix(IpPrefix([index; 6])), claims));
+        }
+        totals.tick(Instant::ZERO);
+        assert!(totals.balance().capacity <= 2 * 40 * 100, "{:?}", totals.balance());
+    }
 }
