@@ -11,14 +11,13 @@ use crate::tuning::LANES;
 
 /// A prefix may have one place in this many.
 const SHARE: usize = 50;
-/// However few the prefixes, they share this many places equally: enough for a mesh. A school or an
-/// office may be the whole audience.
-const LEAST_PLACES: usize = 48;
 /// A claim to this many lanes weighs as much as one more viewer.
 const LANES_PER_PLACE: u16 = LANES as u16;
 
 #[derive(Default)]
 pub(super) struct PrefixLimit {
+    /// However few the prefixes, they share this many places equally.
+    least_places: usize,
     places: HashMap<IpPrefix, u32>,
 }
 
@@ -27,10 +26,15 @@ fn places_for(capacity: u16) -> u32 {
 }
 
 impl PrefixLimit {
+    /// A school or an office may be the whole audience, and must be offered enough parents for a mesh.
+    pub fn on_offers() -> Self {
+        Self { least_places: 48, ..Self::default() }
+    }
+
     /// Whether a viewer with this uplink may be listed among `table` viewers. If so, it is counted.
     pub fn take(&mut self, address: SocketAddr, capacity: u16, table: usize) -> bool {
         let Some(prefix) = IpPrefix::of(address) else { return true };
-        let most = (LEAST_SHARE + table / SHARE).max(LEAST_PLACES / self.places.len().max(1));
+        let most = (LEAST_SHARE + table / SHARE).max(self.least_places / self.places.len().max(1));
         let held = self.places.entry(prefix).or_default();
         let fits = *held == 0 || (*held + places_for(capacity)) as usize <= most;
         *held += if fits { places_for(capacity) } else { 0 };

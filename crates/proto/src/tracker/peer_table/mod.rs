@@ -109,7 +109,7 @@ impl PeerTable {
             prefix_totals: PrefixTotals::new(params),
             supply: Supply::default(),
             limit: Some(PrefixLimit::default()),
-            offer_limit: Some(PrefixLimit::default()),
+            offer_limit: Some(PrefixLimit::on_offers()),
             params,
             swept: 0,
         }
