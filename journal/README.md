@@ -86,6 +86,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [98. When to ask neighbours, and when a tracker](98-peer-exchange.md)
 - [99. 5,000 browser joins a second](99-browser-joins.md)
 - [105. A whole match in one tab, and Firefox](105-a-whole-match.md)
+- [117. What is left of a tab's join and upload](117-the-last-tenth.md)
 - [140. The npm package](140-the-npm-package.md)
 - [141. Where a tab's processor time goes](141-a-tabs-processor.md)
 - [142. Where a tab's bytes go](142-a-tabs-bytes.md)

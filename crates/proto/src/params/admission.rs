@@ -11,8 +11,9 @@ params! {
         browser_discount: f64 = 1.0,
         /// One prefix can meet this share of the audience's demand, since a viewer takes few parents from it.
         prefix_share: f64 = 0.1,
-        /// Browsers take about this long to connect to a new parent, so its upload counts only then.
-        browser_warm_up: TimeDelta = TimeDelta::millis(1_500),
+        /// Browsers take about this long to connect to a new parent, so its upload counts only then
+        /// (journal 117).
+        browser_warm_up: TimeDelta = TimeDelta::secs(1),
         /// Newcomers must fit at the stream's mean rate plus this many standard deviations (journal 109)...
         rate_deviations: f64 = 1.0,
         /// ...but at no more than this many times its present rate, which may have dropped for good.
@@ -27,13 +28,15 @@ params! {
         /// their variations cancel out.
         safety_margin: f64 = 0.8,
         /// Browsers add this to it, since they take seconds to replace a parent (journal 109)...
-        browser_margin: f64 = 0.6,
+        browser_margin: f64 = 0.9,
         /// ...if the standard deviation of the stream's rate is above this share of its mean.
         least_swing: f64 = 0.03,
         /// The share that is held back if every viewer is lagging, and in proportion if fewer are.
         lag_penalty: f64 = 0.4,
-        /// A prefix is believed to bring at most this many times the upload of the 90th percentile.
+        /// A prefix is believed to bring at most this many times the upload of the 90th percentile...
         outlier_factor: f64 = 1.5,
+        /// ...and this many times the median, unless one viewer could bring more.
+        median_factor: f64 = 4.0,
         /// Viewers are shed only while the swarm is short by more than this share.
         shed_shortfall: f64 = 0.24,
         /// Viewers are shed only while more than this share of prefixes is lagging.

@@ -55,6 +55,10 @@ pub(super) struct Mesh {
     last_progress: Instant,
     /// When we were last granted a whole stream, or could hope to be.
     fed: Instant,
+    /// When we were last granted less.
+    short: Instant,
+    /// How long a whole stream from few parents must last before it is counted on.
+    pub probation: TimeDelta,
     pub pex_cache: PexCache,
     pex: PexClient,
     watchdog: Watchdog,
@@ -79,6 +83,8 @@ impl Mesh {
             heard: None,
             last_progress: Instant::NEVER,
             fed: now,
+            short: now,
+            probation: params.parents.probation,
             pex_cache: PexCache::default(),
             pex: PexClient::new(now),
             watchdog: Watchdog::new(now),
@@ -290,7 +296,14 @@ impl Mesh {
                 && !has_peer()
                 && self.parents.iter().any(|(_, it)| !it.is_connected())
         };
-        let is_fed = || self.holds_whole_stream() && !is_testing();
+        // Beside the origin, other parents may be newcomers who are about to be turned away.
+        let is_on_probation = || {
+            now - self.short < self.probation
+                && has_peer()
+                && self.parents.is_link_limited(now)
+                && self.parents.iter().any(|(_, it)| it.is_origin())
+        };
+        let is_fed = || self.holds_whole_stream() && !is_testing() && !is_on_probation();
         self.join.is_admitted() && !self.trackers.is_provisional() && (is_in_mesh || is_fed())
     }
 
@@ -423,6 +436,9 @@ impl Mesh {
             self.release(now, slot, ParentDrop::Replaced, net);
         }
         self.assign_lanes(now);
+        if !self.holds_whole_stream() {
+            self.short = now;
+        }
         if self.holds_whole_stream() || !self.is_out_of_parents(now) {
             self.fed = now;
         }

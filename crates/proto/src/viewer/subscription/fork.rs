@@ -3,7 +3,7 @@
 use super::Subscription;
 use crate::viewer::discovery::join::JoinEvent;
 use crate::viewer::{Refusal, Rendition, ViewerConfig};
-use crate::{Instant, Net};
+use crate::{Instant, Net, TimeDelta};
 
 impl Subscription {
     /// A subscription to another rendition, wanted `since` then. It starts from all that this one has
@@ -17,6 +17,8 @@ impl Subscription {
     ) -> Self {
         let mut other = Self::new(config, rendition.id, now);
         other.mesh.trackers.inherit(&self.mesh.trackers);
+        // A picture may be waiting for it.
+        other.mesh.probation = TimeDelta::ZERO;
         other.flow.inherit(&self.flow, rendition.bitrate, since);
         other.use_credential(now);
         other
