@@ -32,6 +32,13 @@ For tabs we took this out again. A trial on a line that was still slow froze the
 Viewers with only the edge left it 6 to 12 s later, and a tab stood still for 8 to 11 s. Only a tracker's answer says that it has stopped, and they had been told to ask rarely. A 404 now makes them ask.
 In the next run the tab stood still for 2.1 s. The apps were no quicker, and we do not know why.
 
+## An edge that fails
+
+In one run of the audit a tab with no UDP came back 18.5 s after its edge had stopped lying, where 10 are allowed. An app's log showed how that can be. After 4 s with nothing it said that it had no path,
+and 2 s later it stepped down, as if its swarm had turned it away. That gave up its lease, and it had to wait for another like any newcomer. A viewer whose fetches fail outright now stays for 10 s,
+after which a lighter stream may fit through the origin's own port. With seven such viewers on a nearly full budget and three faults of 8 s, in three runs, 11 of 63 returns took over 7 s before, and one after.
+That one had stepped down for another reason, and waited 24 s. **A change of rendition still loses a viewer its place in a full budget.**
+
 ## A line that falls at a takeover
 
 A viewer whose line halves at the very moment at which its origin, the edge and 30% of the audience are lost stood still for 2.2 to 4.9 s in seven runs. The audit allows 3.

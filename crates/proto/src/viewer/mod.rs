@@ -397,6 +397,7 @@ impl Viewer {
             stalled: now - last_play.map_or(self.subscribed, |(at, _)| at),
             delay: last_play.map_or(TimeDelta::ZERO, |(_, delay)| delay),
             has_fallen_back: self.current.has_fallen_back(),
+            is_edge_down: self.current.is_edge_down(),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };

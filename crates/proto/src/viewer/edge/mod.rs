@@ -88,6 +88,11 @@ impl EdgeClient {
         self.fallback.is_staying
     }
 
+    /// Whether fetches fail outright, and not for want of a faster line.
+    pub fn is_down(&self) -> bool {
+        self.fetches.health.is_down()
+    }
+
     /// Whether to leave the swarm to the edge alone, and until when. `is_too_slow` is the verdict on the downlink.
     /// An uplink that `may_choke` is never taken to have proved itself.
     pub fn falls_back(

@@ -40,6 +40,7 @@ pub(crate) struct Situation {
     pub delay: TimeDelta,
     /// Its line has proved too full for this rendition's swarm, and it has left that for the edge.
     pub has_fallen_back: bool,
+    pub is_edge_down: bool,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -218,6 +219,10 @@ impl Policy {
             (State::Refused(Refusal::NoPath), waited) if now - self.informed > waited + FRESH => {
                 false
             }
+            // Every rendition is on that edge, and to move is to give up a lease that may not be had again.
+            (State::Refused(Refusal::NoPath), waited) if seen.is_edge_down && seen.has_played => {
+                waited >= params.hold_time
+            }
             (State::Queued { .. } | State::Refused(Refusal::Full | Refusal::NoPath), waited) => {
                 waited >= params.refusal_patience
             }
@@ -239,36 +244,58 @@ mod tests {
     use super::*;
     use crate::fixtures::{at, rng};
 
+    fn policy() -> Policy {
+        let mut policy = Policy::new(&RenditionParams::DEFAULT, at(0));
+        let swarm = |rendition, kbps| SwarmLoad {
+            rendition,
+            bitrate: Rate::kbps(kbps),
+            demand: 100,
+            supply: 500,
+        };
+        policy.on_loads(at(0), &[swarm(0, 1_000), swarm(1, 500)]);
+        policy
+    }
+
+    fn watching() -> Situation {
+        Situation {
+            rendition: 0,
+            state: (State::Live, TimeDelta::secs(60)),
+            may_retry: true,
+            has_played: true,
+            uplink: Rate::kbps(4_000),
+            downlink: (None, Rate::kbps(900)),
+            is_saturated: false,
+            acknowledgeable: None,
+            stalled: TimeDelta::ZERO,
+            delay: TimeDelta::secs(1),
+            has_fallen_back: false,
+            is_edge_down: false,
+            is_switching: false,
+            helping: None,
+        }
+    }
+
     #[test]
     fn a_viewer_that_stands_still_on_a_full_line_does_not_wait_for_its_estimate_to_settle() {
         let decision = |stalled| {
-            let mut policy = Policy::new(&RenditionParams::DEFAULT, at(0));
-            let swarm = |rendition, kbps| SwarmLoad {
-                rendition,
-                bitrate: Rate::kbps(kbps),
-                demand: 100,
-                supply: 500,
-            };
-            policy.on_loads(at(0), &[swarm(0, 1_000), swarm(1, 500)]);
-            policy.on_failed(at(0), Some(Rate::kbps(900)));
-            let seen = Situation {
-                rendition: 0,
-                state: (State::Live, TimeDelta::secs(60)),
-                may_retry: true,
-                has_played: true,
-                uplink: Rate::kbps(4_000),
-                downlink: (Some(Rate::kbps(900)), Rate::kbps(900)),
-                is_saturated: true,
-                acknowledgeable: None,
-                stalled,
-                delay: TimeDelta::secs(1),
-                has_fallen_back: false,
-                is_switching: false,
-                helping: None,
-            };
+            let (mut policy, line) = (policy(), Rate::kbps(900));
+            policy.on_failed(at(0), Some(line));
+            let downlink = (Some(line), line);
+            let seen = Situation { downlink, is_saturated: true, stalled, ..watching() };
             policy.decide(at(0) + TimeDelta::secs(1), &seen, &mut rng())
         };
         assert_eq!(decision(TimeDelta::ZERO), None);
         assert_eq!(decision(TimeDelta::secs(3)), Some(Decision::Replace(1)));
+    }
+
+    #[test]
+    fn a_viewer_keeps_its_rendition_through_a_short_outage_of_its_edge() {
+        let decision = |is_edge_down, seconds| {
+            let state = (State::Refused(Refusal::NoPath), TimeDelta::secs(seconds));
+            let seen = Situation { state, is_edge_down, ..watching() };
+            policy().decide(at(0) + TimeDelta::secs(1), &seen, &mut rng())
+        };
+        assert_eq!(decision(true, 4), None);
+        assert_eq!([decision(true, 10), decision(false, 4)], [Some(Decision::Replace(1)); 2]);
     }
 }

@@ -125,6 +125,10 @@ impl Subscription {
         self.edge.as_ref().is_some_and(|it| it.has_fallen_back())
     }
 
+    pub fn is_edge_down(&self) -> bool {
+        self.edge.as_ref().is_some_and(|it| it.is_down())
+    }
+
     pub fn max_delay(&self) -> TimeDelta {
         self.flow.max_delay
     }
