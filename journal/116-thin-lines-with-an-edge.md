@@ -34,6 +34,17 @@ So an uplink that cannot acknowledge twice the stream stays gentle, and may fall
 | Gentle until probed | 0.871 | 1.9 |
 | **Gentle while slim** | 0.899 | 2.3 |
 
+At full size that was the wrong thing to measure. Every tab is gentle until its probe ends, and those beside a TCP transfer for good. `world-edge.toml`, seed 1:
+
+| | Tabs' `served` | Tabs' join p50 / p99, s | Thin `served` |
+|---|---|---|---|
+| Gentle while slim | 0.9958 | 2.03 / 10.5 | 0.49 |
+| That, but no falling back once proven, and repairs asked for sooner | 0.9957 | 2.06 / 10.1 | 0.46 |
+| That first row, with smaller and shorter leases, so that more fit | 0.9960 | 1.77 / 9.7 | 0.51 |
+| **Never gentle** | 0.9974 | 1.60 / 8.1 | 0.50 |
+
+So a tab now joins gently only where there is a ladder.
+
 ## Left
 
 A thin tab still loses about five seconds: it starts at the top, takes 4 to 7 s to find that out, and breaks off in the middle of a keyframe interval.

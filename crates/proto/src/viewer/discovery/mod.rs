@@ -59,6 +59,8 @@ pub(super) struct Mesh {
     short: Instant,
     /// How long a whole stream from few parents must last before it is counted on.
     pub probation: TimeDelta,
+    /// The origin has said that there is no other rendition.
+    pub is_only_rendition: bool,
     pub pex_cache: PexCache,
     pex: PexClient,
     watchdog: Watchdog,
@@ -85,6 +87,7 @@ impl Mesh {
             fed: now,
             short: now,
             probation: params.parents.probation,
+            is_only_rendition: false,
             pex_cache: PexCache::default(),
             pex: PexClient::new(now),
             watchdog: Watchdog::new(now),
@@ -211,6 +214,10 @@ impl Mesh {
     ) {
         if self.last_progress == Instant::NEVER || self.is_stale(now) {
             self.trackers.on_origin_state(from, answer.is_passive);
+        }
+        if self.trackers.is_origin(from) {
+            self.is_only_rendition = answer.swarms.len() < 2;
+            self.parents.is_unhurried &= !self.is_only_rendition;
         }
         if let Some(key) = answer.origin.filter(|_| self.trackers.is_any_origin(from)) {
             // An origin that invites us has forgotten the connection on which it has long been silent.

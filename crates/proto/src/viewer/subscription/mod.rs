@@ -256,7 +256,9 @@ impl Subscription {
     }
 
     fn discover(&mut self, now: Instant, net: &mut impl Net) {
-        self.mesh.parents.is_unhurried = self.flow.upload.may_choke()
+        // A slow start pays only if a slim uplink has a lighter stream to go on to. See journal 116.
+        self.mesh.parents.is_unhurried = !self.mesh.is_only_rendition
+            && self.flow.upload.may_choke()
             && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
         let parents = &self.mesh.parents;
         let worth = |upload_lanes| match self.flow.upload.among_tabs {
