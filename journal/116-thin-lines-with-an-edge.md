@@ -43,7 +43,8 @@ At full size that was the wrong thing to measure. Every tab is gentle until its 
 | That first row, with smaller and shorter leases, so that more fit | 0.9960 | 1.77 / 9.7 | 0.51 |
 | **Never gentle** | 0.9974 | 1.60 / 8.1 | 0.50 |
 
-So a tab now joins gently only where there is a ladder.
+So a tab now joins gently only where there is a ladder. There it is just ahead: `world-ladder.toml` served 0.9950 with it and 0.9945 without, and its thin lines 0.947 and 0.938.
+These runs were of a core that also had [the mesh of the origin's children](117-the-last-tenth.md).
 
 ## Left
 
