@@ -1,19 +1,20 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
+mod cap;
 mod config;
 mod failover;
 mod publish_queue;
+mod role;
 mod seeder;
 mod segmenter;
 mod signer;
+mod standby;
 mod time_server;
-
-use std::net::SocketAddr;
-use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::cap::KEPT_STREAMS;
 pub use self::config::OriginConfig;
 use self::failover::Failover;
 pub use self::failover::Partner;
@@ -22,37 +23,27 @@ use self::signer::Signer;
 use self::time_server::TimeServer;
 use crate::auth::{CredentialIssuer, CredentialVerifier};
 use crate::congestion::uplink::UplinkEstimator;
-use crate::diagnostics::{ChildDrop, Diagnostic};
+use crate::diagnostics::ChildDrop;
 use crate::edge::{EdgeServer, EdgeStats, ObjectStore, OriginRoom, Server};
 use crate::tracker::OriginOffer;
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
-use crate::wire::{SignedExtensions, TrackerMessage, Upstream, Versions};
+use crate::wire::SignedExtensions;
 use crate::{
-    ConnectionId, Epoch, Generation, GenerationId, Instant, IssuerKey, Lanes, MAX_RENDITIONS, Net,
-    Rate, Rendition, Role, Sample, SwarmStats, TimeDelta, Tracker, TrackerConfig,
+    Generation, GenerationId, Instant, IssuerKey, Lanes, MAX_RENDITIONS, Net, Rate, Rendition,
+    Sample, SwarmStats, TimeDelta, Tracker, TrackerConfig,
 };
 
 /// The share of the cap that the origin paces itself to, just inside the connection layer's hard limit.
 const PACED_SHARE: f64 = 0.94;
 /// The most of the cap that the tracker and the time may take from the stream.
 const TRACKER_SHARE: f64 = 0.35;
-/// Tabs are let in only while the stream keeps this many times its own rate...
-const KEPT_STREAMS: f64 = 3.0;
-/// ...but at least this share of the pace...
-const LEAST_KEPT_SHARE: f64 = 0.42;
-/// ...and at most this.
-const MOST_KEPT_SHARE: f64 = 0.85;
-/// An edge's one copy of the stream, with TCP's overhead and room to catch up.
-const EDGE_COPIES: f64 = 1.25;
 /// The origin receives no stream to measure the paths' random loss by, so it allows for this much.
 const USUAL_LOSS: f64 = 0.1;
 /// A rendition this far behind another has stopped.
 const STOPPED_AFTER: TimeDelta = TimeDelta::secs(2);
 /// With no generation this new, viewers have no stream to expect.
 const IDLE_AFTER: TimeDelta = TimeDelta::secs(1);
-/// The partner's last generations were still being cut and sent when it was last known to be broadcasting.
-const TAKEOVER_OVERLAP: TimeDelta = TimeDelta::millis(150);
 /// How long after the end the origin goes on serving, at least.
 const LINGER: TimeDelta = TimeDelta::secs(1);
 
@@ -201,21 +192,6 @@ impl Origin {
         }
     }
 
-    /// Whether it is the one that broadcasts. An origin with no partner always is.
-    pub fn is_active(&self) -> bool {
-        self.failover.as_ref().is_none_or(|it| it.is_active)
-    }
-
-    /// Whether its partner's heartbeats are arriving.
-    pub fn hears_partner(&self, now: Instant) -> bool {
-        self.failover.as_ref().is_some_and(|it| it.is_partner_alive(now))
-    }
-
-    /// Replaces the partner's address, for one that has moved.
-    pub fn set_partner(&mut self, address: SocketAddr) {
-        self.failover.iter_mut().for_each(|it| it.partner.address = address);
-    }
-
     /// A snapshot.
     pub fn stats(&self) -> OriginStats {
         OriginStats {
@@ -224,39 +200,9 @@ impl Origin {
         }
     }
 
-    /// [`Self::spare_egress`], less what the tracker and the viewers who fetch objects take of it. It is
-    /// for a driver that does not count those itself. See journal 95.
-    pub fn stranger_budget(&self) -> Rate {
-        self.spare_egress().less(self.tracker.udp_egress()).less(self.edge.own_leased())
-    }
-
-    /// How much of the cap the stream can spare for letting viewers in.
-    pub fn spare_egress(&self) -> Rate {
-        let pace = self.config.cap.scaled(PACED_SHARE);
-        let kept = self
-            .live_rates()
-            .into_iter()
-            .sum::<Rate>()
-            .scaled(KEPT_STREAMS)
-            .max(pace.scaled(LEAST_KEPT_SHARE));
-        pace.less(kept.min(pace.scaled(MOST_KEPT_SHARE)))
-    }
-
-    /// Replaces [`OriginConfig::cap`]. The node that it runs in must be told too.
-    pub fn set_cap(&mut self, cap: Rate) {
-        self.config.cap = cap;
-        self.uplink.reset(cap);
-        self.tracker.set_budget(cap.scaled(TRACKER_SHARE));
-    }
-
     /// Replaces the sellers whose tickets are good. Passes that have been given out stand.
     pub fn set_ticket_issuers(&mut self, issuers: Vec<IssuerKey>) {
         self.tracker.set_ticket_issuers(issuers);
-    }
-
-    /// What an edge may take ahead of strangers: one copy of each rendition.
-    pub fn edge_allowance(&self) -> Rate {
-        self.live_rates().into_iter().sum::<Rate>().scaled(EDGE_COPIES)
     }
 
     /// Names an edge's budget, or says that there is no edge. Leases that are running stand.
@@ -295,34 +241,6 @@ impl Origin {
             (Rendition { id, bitrate: seeder.mean_rate.get() }, stats)
         };
         self.seeders.iter().zip(0..).map(describe).collect()
-    }
-
-    /// The rate of each rendition, or zero for one that has stopped while others go on.
-    fn live_rates(&self) -> Vec<Rate> {
-        let latest = self.seeders.iter().filter_map(|it| it.recorded).max();
-        let stopped = latest.map(|(epoch, time)| (epoch, time - STOPPED_AFTER));
-        let rate =
-            |it: &Seeder| if it.recorded >= stopped { it.cache.bitrate() } else { Rate::ZERO };
-        self.seeders.iter().map(rate).collect()
-    }
-
-    /// Shares the cap among the renditions, by their rates and their audiences. A prefix has one
-    /// vote, or invented viewers of one rendition could starve the real ones of another.
-    fn share_cap(&mut self, rates: &[Rate]) {
-        let viewers = (0..rates.len()).map(|rendition| self.tracker.prefixes(rendition) as f64);
-        let (viewers, floor): (Vec<_>, _) =
-            (viewers.collect(), self.config.params.renditions.origin_floor);
-        let all = viewers.iter().sum::<f64>().max(1.0);
-        let weights: Vec<_> = rates
-            .iter()
-            .zip(viewers)
-            .map(|(rate, viewers)| rate.scaled(floor + viewers / all))
-            .collect();
-        let total: Rate = weights.iter().copied().sum();
-        for (seeder, weight) in self.seeders.iter_mut().zip(weights).filter(|_| total > Rate::ZERO)
-        {
-            seeder.cap = self.config.cap.scaled(weight.ratio(total));
-        }
     }
 
     fn tick(&mut self, now: Instant, net: &mut impl Net) {
@@ -402,78 +320,6 @@ impl Origin {
         self.edge.tick(now, room, net.sent());
     }
 
-    /// Sends heartbeats, and takes over if it is time to.
-    fn watch_partner(&mut self, now: Instant, net: &mut impl Net) {
-        let Some(failover) = &mut self.failover else { return };
-        let params = &self.config.params.failover;
-        let has_input =
-            now - self.ingested < params.input_timeout || self.signer.finished().is_some();
-        let Some(heartbeat) = failover.poll_heartbeat(now, self.signer.epoch, has_input) else {
-            return;
-        };
-        net.send_unconnected(
-            failover.partner.address,
-            &TrackerMessage::Heartbeat(heartbeat).write(),
-        );
-
-        let progress =
-            self.seeders.iter().map(|it| it.sender.progress(now, now - params.progress_timeout));
-        let (heard, advanced) = progress.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-        if let Some(since) = failover.takeover_from(now, 2 * advanced > heard)
-            && self.signer.take_over(now, since - TAKEOVER_OVERLAP, failover.highest)
-        {
-            failover.is_active = true;
-            self.seeders.iter_mut().for_each(|it| it.take_over(now, net));
-        }
-        if let Some(is_active) = failover.poll_change() {
-            net.log(Diagnostic::OriginActive { is_active });
-        }
-    }
-
-    /// A run after ours is being broadcast.
-    fn on_superseded(&mut self, now: Instant, later: Epoch) {
-        let Some(failover) = &mut self.failover else { return self.signer.catch_up(later) };
-        failover.highest = failover.highest.max(later);
-        self.give_way(now);
-    }
-
-    fn give_way(&mut self, now: Instant) {
-        if let Some(failover) = self.failover.as_mut().filter(|it| it.is_active) {
-            failover.give_way(now);
-            self.signer.give_way();
-            self.seeders.iter_mut().for_each(|it| it.give_way(self.config.max_delay));
-        }
-    }
-
-    /// Gives a new child to the rendition whose slots expect it, if one of these does.
-    fn place(
-        &mut self,
-        now: Instant,
-        conn: ConnectionId,
-        mut renditions: Range<u8>,
-        net: &mut impl Net,
-    ) -> bool {
-        let address = net.address(conn);
-        let Some(rendition) = renditions.find(|&it| self.expects(it, address)) else {
-            return false;
-        };
-        self.tracker.on_origin_connected(rendition, address);
-        self.seeders[usize::from(rendition)].sender.add(now, conn, net);
-        true
-    }
-
-    fn expects(&self, rendition: u8, from: SocketAddr) -> bool {
-        self.seeders.get(usize::from(rendition)).is_some_and(|it| {
-            self.tracker.expects_at_origin(rendition, from)
-                && it.sender.children() < 3 * it.slots() + 16
-        })
-    }
-
-    fn seeder_of(&mut self, conn: ConnectionId) -> &mut Seeder {
-        let index = self.seeders.iter().rposition(|it| it.sender.has_child(conn));
-        &mut self.seeders[index.unwrap_or(0)]
-    }
-
     /// The delay bound that it signs.
     pub fn max_delay(&self) -> TimeDelta {
         self.config.max_delay
@@ -482,151 +328,6 @@ impl Origin {
     /// Signs these fields into every manifest from now on.
     pub fn set_manifest_extensions(&mut self, extensions: SignedExtensions) {
         self.signer.extensions = extensions;
-    }
-
-    fn tell_time(&mut self, now: Instant, net: &mut impl Net) {
-        if now >= self.time_server.due() {
-            let (time, askers) = self.time_server.answer(
-                self.signer.epoch,
-                now - self.signer.clock_began,
-                &self.config,
-            );
-            for to in askers {
-                self.tracker.send_unconnected(to, &time, net);
-            }
-        }
-    }
-}
-
-impl Role for Origin {
-    fn versions(&self) -> Versions {
-        self.config.params.versions
-    }
-
-    fn should_accept(&self, from: SocketAddr) -> bool {
-        (0..self.seeders.len() as u8).any(|rendition| self.expects(rendition, from))
-    }
-
-    fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
-        if !self.place(now, conn, 0..self.seeders.len() as u8, net) {
-            self.seeders[0].sender.add(now, conn, net);
-        }
-    }
-
-    fn on_connected(&mut self, _: Instant, _: ConnectionId, _: SocketAddr, _: &mut impl Net) {
-        unreachable!("the origin never initiates a connection");
-    }
-
-    fn on_closed(&mut self, _: Instant, conn: ConnectionId, net: &mut impl Net) {
-        self.seeder_of(conn).sender.remove(conn, ChildDrop::Closed, net);
-    }
-
-    fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
-        let Some(up) = Upstream::receive(message, conn, net) else { return };
-        self.uplink.record_sent(now, net.sent());
-        if let Upstream::Report(report) = &up
-            && let Some((voter, feedback)) =
-                self.seeder_of(conn).sender.check_feedback(conn, report.feedback)
-        {
-            self.uplink.on_feedback(now, conn, voter, feedback);
-        }
-        let Seeder { sender, cache, .. } = self.seeder_of(conn);
-        sender.on_message(now, conn, &up, cache, net);
-        if let Some(rendition) = sender.take_misdirected() {
-            if self.place(now, conn, rendition..rendition.saturating_add(1), net) {
-                return self.on_message(now, conn, message, net);
-            }
-            return net.close(conn);
-        }
-        let stale = match up {
-            Upstream::StaleEpoch(manifest) if sender.charge_request(conn) => Some(manifest),
-            _ => None,
-        };
-        sender.pump(now, cache, net);
-        if let Some(later) = stale.filter(|it| self.signer.is_superseded_by(it)) {
-            self.on_superseded(now, later.id.epoch.run());
-        }
-    }
-
-    fn on_unconnected(
-        &mut self,
-        now: Instant,
-        from: SocketAddr,
-        payload: &[u8],
-        net: &mut impl Net,
-    ) {
-        if self.tracker.refuse_version(now, from, payload, net) {
-            return;
-        }
-        match TrackerMessage::receive(payload, from, net) {
-            Some(TrackerMessage::TimeRequest { nonce, cookie })
-                if self.tracker.can_reply(now, from, cookie) =>
-            {
-                self.time_server.ask(now, from, nonce);
-                self.tell_time(now, net);
-            }
-            Some(TrackerMessage::Heartbeat(heartbeat)) => {
-                let active = self.failover.as_mut().and_then(|it| it.on_heartbeat(now, &heartbeat));
-                if let Some(later) = active.filter(|&it| it > self.signer.epoch) {
-                    self.on_superseded(now, later);
-                }
-            }
-            Some(payload) => match payload.as_edge_request() {
-                Some((header, request, shown)) => {
-                    if self.tracker.admit_to_edge(now, from, header, shown, net) {
-                        let reply = self.edge.on_request(
-                            now,
-                            (from, header.token),
-                            header.rendition,
-                            request,
-                        );
-                        let (reply, survey) =
-                            (TrackerMessage::EdgeResponse(reply), &mut self.tracker.survey);
-                        if let Some(key) = header.screen.and_then(|it| survey.note(now, from, it)) {
-                            survey.on_reply(now, key, &reply);
-                        }
-                        self.tracker.send_unconnected(from, &reply, net);
-                    }
-                }
-                None => self.tracker.handle(now, from, payload, net),
-            },
-            None => return,
-        }
-        // Shorter blocks cost 1% more bytes, so they are used only once a browser has come to watch.
-        self.signer.small_mtu |= is_tab(from) && self.tracker.is_authorized(from);
-    }
-
-    fn on_overhead(&mut self, bytes: u64) {
-        self.tracker.on_overhead(bytes);
-    }
-
-    fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
-        self.uplink.record_sent(now, net.sent());
-        self.signer.on_timer(now);
-        self.watch_partner(now, net);
-        if now >= self.next_tick {
-            self.tick(now, net);
-        }
-        let has_children = self.seeders.iter().any(|it| it.sender.leased() > 0);
-        self.seeders.iter_mut().for_each(|it| it.on_timer(now, has_children, net));
-        self.tracker.on_timer(now, net);
-        self.tell_time(now, net);
-        // Each paces itself by all that has been sent, so the first has priority. The last is the lightest.
-        for Seeder { sender, cache, .. } in self.seeders.iter_mut().rev() {
-            sender.pump(now, cache, net);
-        }
-    }
-
-    fn next_timer(&self) -> Instant {
-        [
-            self.failover.as_ref().map_or(Instant::NEVER, Failover::next_timer),
-            self.signer.next_timer(),
-            self.tracker.next_timer(),
-            self.time_server.due(),
-        ]
-        .into_iter()
-        .chain(self.seeders.iter().map(Seeder::next_timer))
-        .fold(self.next_tick, Instant::min)
     }
 }
 

@@ -13,7 +13,7 @@ params! {
         reserve: f32 = 1.4,
         /// This many lanes carry a stream, with what can be pulled besides.
         whole_stream: u8 = 28,
-        /// A newcomer with few parents beside the origin starts only once it has had those for this long.
+        /// A newcomer with few parents beside the origin starts once it has held them for this long.
         probation: TimeDelta = TimeDelta::millis(1_500),
         /// A viewer whose connections can carry no more, and that has had fewer for this long, gives
         /// up its place (journal 108)...

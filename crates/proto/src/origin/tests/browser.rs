@@ -3,8 +3,8 @@
 use crate::fixtures::*;
 use crate::origin::*;
 use crate::webrtc::tab_address;
-use crate::wire::RequestHeader;
-use crate::{Params, TicketPolicy};
+use crate::wire::{RequestHeader, TrackerMessage};
+use crate::{Params, Role, TicketPolicy};
 
 fn switches(paid: bool, payload: &[u8]) -> bool {
     let config = OriginConfig {

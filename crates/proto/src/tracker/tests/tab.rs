@@ -1,6 +1,9 @@
 use crate::PeerKey;
 use crate::fixtures::*;
+use crate::tracker::handler::Request;
+use crate::tracker::load_shedder::Priority;
 use crate::tracker::*;
+use crate::tuning::TICK;
 use crate::webrtc::tab_address;
 use crate::wire::{AdmissionDecision, Announcement, RequestHeader};
 

@@ -1,0 +1,248 @@
+//! What a tracker does with each request and timer.
+//!
+//! It checks cookies and credentials, and asks the load shedder whether to reply. Requests that pass
+//! go to the handler of their rendition.
+
+use std::net::SocketAddr;
+
+use super::Tracker;
+use super::handler::Request;
+use super::load_shedder::{CALL_BYTES, HANDSHAKE_BYTES, Priority};
+use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
+use crate::tuning::TICK;
+use crate::webrtc::is_tab;
+use crate::wire::{
+    CredentialProof, PeerResponse, ProvenAddress, RequestHeader, TrackerMessage, Versions,
+};
+use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role};
+
+impl Tracker {
+    /// Whether `payload` is a request from a node that speaks none of our versions. If so, it gets
+    /// a reply that is no longer than the shortest request.
+    pub(crate) fn refuse_version(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) -> bool {
+        let versions = self.versions;
+        let prefix = TrackerMessage::request_prefix(payload);
+        let Some((_, token)) = prefix.filter(|&(theirs, _)| versions.negotiate(theirs).is_err())
+        else {
+            return false;
+        };
+        net.log(Diagnostic::PacketDropped { from, reason: PacketDrop::UnsupportedVersion });
+        if self.can_reply(now, from, 0) {
+            self.send_unconnected(
+                from,
+                &TrackerMessage::UnsupportedVersion { token, versions },
+                net,
+            );
+        }
+        true
+    }
+
+    pub(crate) fn handle(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: TrackerMessage,
+        net: &mut impl Net,
+    ) {
+        let (shown, payload) = match payload {
+            TrackerMessage::WithCredential(shown, inner) => (Some(shown), *inner),
+            bare => (None, bare),
+        };
+        let (TrackerMessage::PeerRequest(header, _)
+        | TrackerMessage::Announce(header, _)
+        | TrackerMessage::CredentialRequest(header, _)) = payload
+        else {
+            return;
+        };
+
+        let overloaded =
+            Diagnostic::ViewerRefused { viewer: from, reason: ViewerRefusal::TrackerOverloaded };
+        let proof = self.cookies.check(now, from, header.cookie);
+        let is_ours = |it: &ProvenAddress| self.cookies.check(now, it.address, it.cookie).is_ok();
+        let header = RequestHeader { ipv6_address: header.ipv6_address.filter(is_ours), ..header };
+        // TCP has proved a tab's address, so it is answered along with its cookie. A pass is bound to that.
+        let is_proven = proof.is_ok() || (is_tab(from) && shown.is_none());
+        let Some(priority) = self.shedder.admit(now, from, is_proven) else {
+            return net.log(overloaded);
+        };
+        if is_proven {
+            let load = self.shedder.load();
+            let surveyed = header.screen.and_then(|it| self.survey.note(now, from, it));
+            self.serve(
+                Request { now, from, header, priority, load, surveyed },
+                payload,
+                shown.as_deref(),
+                net,
+            );
+        }
+        if let Err(cookie) = proof {
+            self.shedder.attribute(from, priority, 0, HANDSHAKE_BYTES * usize::from(is_tab(from)));
+            self.send_unconnected(
+                from,
+                &TrackerMessage::Cookie { token: header.token, cookie, reflexive_address: from },
+                net,
+            );
+        }
+    }
+
+    /// Whether a request for a lease on the edge is to be served. If not, the caller is sent the
+    /// cookie or the denial that it is due.
+    pub(crate) fn admit_to_edge(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        header: &RequestHeader,
+        shown: Option<&CredentialProof>,
+        net: &mut impl Net,
+    ) -> bool {
+        let (token, proof) = (header.token, self.cookies.check(now, from, header.cookie));
+        // TCP has proved a tab's address, but a pass is tied to a cookie.
+        let proof = if is_tab(from) && shown.is_none() { Ok(()) } else { proof.map(drop) };
+        if self.shedder.admit(now, from, proof.is_ok()).is_none() {
+            return false;
+        }
+        let reply = match proof.map(|()| self.authorizer.admit(now, from, header.cookie, shown)) {
+            Ok(Some(Ok(_))) => return true,
+            Ok(None) => return false,
+            Ok(Some(Err(why))) => TrackerMessage::Denied(token, why),
+            Err(cookie) => TrackerMessage::Cookie { token, cookie, reflexive_address: from },
+        };
+        self.send_unconnected(from, &reply, net);
+        false
+    }
+
+    /// For a caller that has proved its address.
+    fn serve(
+        &mut self,
+        request: Request,
+        payload: TrackerMessage,
+        shown: Option<&CredentialProof>,
+        net: &mut impl Net,
+    ) {
+        let Request { now, from, header, priority, .. } = request;
+        let denied = |why| TrackerMessage::Denied(header.token, why);
+        let reply = match payload {
+            TrackerMessage::CredentialRequest(_, credential_request) => {
+                self.authorizer.exchange(now, from, &credential_request).map(|outcome| {
+                    outcome.map_or_else(denied, |pass| {
+                        TrackerMessage::Credential(header.token, Box::new(pass))
+                    })
+                })
+            }
+            _ => match self.authorizer.admit(now, from, header.cookie, shown) {
+                Some(Ok(relay)) => {
+                    let priority = if relay { Priority::Relay } else { priority };
+                    let request = Request { priority, ..request };
+                    let answer = self.answer(&request, &payload, net);
+                    answer.map(|it| {
+                        TrackerMessage::PeerResponse(PeerResponse {
+                            swarms: self.swarm_loads(),
+                            is_passive: self.is_passive,
+                            ..it
+                        })
+                    })
+                }
+                Some(Err(why)) => Some(denied(why)),
+                None => None,
+            },
+        };
+        if let Some((key, reply)) = request.surveyed.zip(reply.as_ref()) {
+            self.survey.on_reply(now, key, reply);
+        }
+        if let Some(reason) = ViewerRefusal::of(reply.as_ref()) {
+            net.log(Diagnostic::ViewerRefused { viewer: from, reason });
+        }
+        let bytes = reply.map_or(0, |reply| self.send_unconnected(from, &reply, net));
+        self.shedder.attribute(from, priority, bytes, 0);
+    }
+
+    fn answer(
+        &mut self,
+        request: &Request,
+        payload: &TrackerMessage,
+        net: &mut impl Net,
+    ) -> Option<PeerResponse> {
+        let (now, rendition) = (request.now, request.header.rendition);
+        let known = if self.bitrates.is_empty() { MAX_RENDITIONS } else { self.bitrates.len() };
+        if usize::from(rendition) >= known {
+            return None;
+        }
+        let count = match *payload {
+            TrackerMessage::Announce(_, announcement) => {
+                return Some(self.handler(now, rendition).on_announce(request, announcement));
+            }
+            TrackerMessage::PeerRequest(_, count) => count.into(),
+            _ => return None,
+        };
+        let (answer, parents) = self.handler(now, rendition).on_peer_request(request, count);
+        let (mut punch_bytes, mut calls) = (0, 0);
+        for (parent, route) in parents {
+            if is_tab(request.from) || is_tab(parent.contact.address) {
+                calls += 1;
+            } else if route.needs_punch {
+                let (token, viewers) = (parent.token, vec![route.child]);
+                let punch = TrackerMessage::PunchRequest { token, viewers };
+                punch_bytes += self.send_unconnected(parent.contact.address, &punch, net);
+            }
+        }
+        self.shedder.attribute(request.from, request.priority, punch_bytes, calls * CALL_BYTES);
+        Some(answer)
+    }
+}
+
+impl Role for Tracker {
+    fn versions(&self) -> Versions {
+        self.versions
+    }
+
+    fn should_accept(&self, _: SocketAddr) -> bool {
+        false
+    }
+
+    fn on_accepted(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
+
+    fn on_connected(&mut self, _: Instant, _: ConnectionId, _: SocketAddr, _: &mut impl Net) {}
+
+    fn on_closed(&mut self, _: Instant, _: ConnectionId, _: &mut impl Net) {}
+
+    fn on_message(&mut self, _: Instant, _: ConnectionId, _: &[u8], _: &mut impl Net) {}
+
+    fn on_unconnected(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        payload: &[u8],
+        net: &mut impl Net,
+    ) {
+        if !self.refuse_version(now, from, payload, net)
+            && let Some(payload) = TrackerMessage::receive(payload, from, net)
+        {
+            self.handle(now, from, payload, net);
+        }
+    }
+
+    fn on_overhead(&mut self, bytes: u64) {
+        self.shedder.note_overhead(bytes);
+    }
+
+    fn on_timer(&mut self, now: Instant, _: &mut impl Net) {
+        if now < self.next_tick {
+            return;
+        }
+        self.next_tick = now + TICK;
+        self.shedder.tick();
+        self.authorizer.tick(now);
+        let load = self.shedder.load();
+        self.handlers.iter_mut().for_each(|it| it.tick(now, load));
+    }
+
+    fn next_timer(&self) -> Instant {
+        self.next_tick
+    }
+}
