@@ -87,7 +87,7 @@ def order_increases_and_no_picture_repeats(record):
 def screens_go_forward_and_are_never_late(record):
     faults, ages = [], []
     for screen in record.screens:
-        for (_, before, _), (at, frame, _) in itertools.pairwise(screen.sightings):
+        for (_, before, _), (at, frame, _) in itertools.pairwise([(0, 0, 0), *screen.sightings]):
             ages.append(at - record.offered[frame])
             if frame < before or not 0 < ages[-1] <= MAX_DELAY_S:
                 faults.append(f"{screen.name} showed frame {frame} after {before}, {ages[-1]:.2f} s old")
