@@ -56,4 +56,4 @@ It must find the new epoch, then see that its line is full, and then call new pa
 | With all of these | 1.9, 1.9, 2.1, 2.1, 2.5, 3.4 |
 
 In the lab, 60 viewers through a takeover get 0.02 less `quality` at most, over ten seeds, since none is sent up any more. `on_time` is the same.
-**The 3 s is still not certain:** a viewer whose parents have all died has no packets by which to measure its line.
+**The 3 s is still not certain.** In three whole broadcasts afterwards the longest was 2.4, 2.4 and 3.1 s. A viewer whose parents have all died has no packets by which to measure its line.
