@@ -27,8 +27,19 @@ A tab that is behind has spent every connection's allowance for pulls, and so as
 then queue, every parent's window slows, and it stays behind. In the model an acknowledgement never waits in the receiver's queue.
 
 A spent allowance now refills to a window before it is used. Frames lost mid-stream fell from 2.9% to 1.3%, in one run each. The simulator sees no difference
-beyond its noise. **It is not cured:** four tabs with 300 to 540 kbit/s still lost a fifth to three quarters of the match mid-stream. What we would do next is to put that queue in the model,
-and have such a tab dial fewer parents, since ICE's checks take another 10 to 80 kbit/s. The kernel also charges 14 bytes of Ethernet for each packet, which the format does not.
+beyond its noise. It was not cured: four tabs with 300 to 540 kbit/s still lost a fifth to three quarters of the match mid-stream.
+
+So we put that queue in the model (`sctp_acks`), which then showed the collapse too. The remedy is the usual one for congestion collapse, a budget. A tab whose uplink is under 0.35 of the bitrate
+charges acknowledgements and reports to 60% of it, and while that is spent its pulls wait for the routine reports. Simulated tabs with 300 to 380 kbit/s, in `thin-tabs.toml`:
+
+| | Seeds | `on_time` | Its worst | `served` |
+|---|---|---|---|---|
+| No budget | 12 | 0.830 | 0.502 | 0.68 |
+| **60% of the uplink** | 12 | 1.000 | 1.000 | 0.92 |
+| 85% | 3 | 0.994 | 0.983 | 0.87 |
+| 60%, and fewer handshakes while it is spent | 6 | 0.998 | 0.994 | 0.89 |
+
+Real Chromiums with about 370 kbit/s, cut off for 3 s, were served 0.53 and 0.26 without it, and 0.64, 0.83 and 0.87 with it. The first run of each was in a smaller swarm.
 
 ## A tab that wakes shows what it had in hand
 
