@@ -72,9 +72,11 @@ impl Splicer {
 
     /// What comes from now on is of another rendition. `at` is the keyframe that the old one had reached.
     pub fn cut(&mut self, at: Option<Position>, frontier: Instant) {
-        // A subscription that played nothing knows of no frontier.
-        let frontier = self.cut.map_or(frontier, |it| it.frontier.max(frontier));
-        self.cut = Some(Cut { at, frontier });
+        // If nothing has been passed on since the last cut, the player is still where that left it.
+        self.cut = Some(match self.cut {
+            Some(first) => Cut { frontier: first.frontier.max(frontier), ..first },
+            None => Cut { at, frontier },
+        });
     }
 
     /// Passes an event on, unless it is a play or a skip from before the new rendition begins.
@@ -106,5 +108,28 @@ impl Splicer {
             _ => {}
         }
         out.push_back(event);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{EPOCH, KEYFRAME_EVERY, at, generation};
+
+    #[test]
+    fn a_gap_is_reported_though_a_second_switch_ends_it_at_a_keyframe() {
+        let keyframe = |rendition, seq| generation(Epoch { rendition, ..EPOCH }, seq, 100);
+        let play = |generation| Event::Play {
+            generation,
+            delay: TimeDelta::ZERO,
+            deadline: Instant::NEVER,
+        };
+        let (first, later) = (keyframe(0, 0), keyframe(2, 2 * KEYFRAME_EVERY));
+        let (mut splicer, mut out) = (Splicer::default(), VecDeque::new());
+        splicer.pass(at(0), play(first.clone()), &mut out);
+        splicer.cut(None, Instant::LONG_AGO);
+        splicer.cut(Some(Position::of(later.manifest())), Instant::LONG_AGO);
+        splicer.pass(at(0), play(later), &mut out);
+        assert!(matches!(out[1], Event::Skip { from, .. } if from == first.id().next()));
     }
 }
