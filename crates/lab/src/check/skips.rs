@@ -22,11 +22,20 @@ impl Skips {
     /// The viewer played `id`, having `passed` over these. Counts those that it kept quiet about.
     /// After a switch, each comes with the generation of the same moment in the new rendition: a
     /// frozen page drops both sides of a switch, and names each moment only in the one that it held.
+    /// `is_later` says whether a generation, of any rendition, is of a later moment than `id`.
     pub fn unreported(
         &mut self,
         passed: impl Iterator<Item = (GenerationId, Option<GenerationId>)>,
         id: GenerationId,
+        is_later: impl Fn(GenerationId) -> bool,
     ) -> u64 {
+        // A tab reports a skip while it is still showing what came before, perhaps of another rendition.
+        // Such a skip excuses nothing yet.
+        let is_ahead = |skip: &mut Range<GenerationId>| match skip.start.epoch == id.epoch {
+            true => skip.start > id,
+            false => is_later(skip.start),
+        };
+        let mut ahead: Vec<_> = self.reported.extract_if(.., is_ahead).collect();
         // One that ends in another rendition covers the rest of its own.
         let covers = |skip: &Range<GenerationId>, id: &GenerationId| {
             let is_switch = skip.start.epoch.rendition != skip.end.epoch.rendition;
@@ -39,9 +48,8 @@ impl Skips {
         let quiet = passed
             .filter(|&(id, twin)| !is_reported(id) && !twin.is_some_and(is_reported_there))
             .count();
-        // A tab reports a skip while it is still showing what came before, perhaps of another rendition.
-        let is_ahead = |skip: &Range<GenerationId>| skip.start.epoch == id.epoch && skip.start > id;
-        self.reported.retain(|skip| skip.end > id || is_ahead(skip));
+        self.reported.retain(|skip| skip.end > id);
+        self.reported.append(&mut ahead);
         quiet as u64
     }
 }
@@ -62,7 +70,9 @@ mod tests {
             let mut skips = Skips::default();
             skips.reported(id(1, 10)..id(1, 12));
             skips.reported(id(0, 12)..id(0, resumed));
-            skips.unreported((10..20).map(|seq| (id(1, seq), Some(id(0, seq)))), id(0, 20))
+            skips.unreported((10..20).map(|seq| (id(1, seq), Some(id(0, seq)))), id(0, 20), |_| {
+                false
+            })
         };
         assert_eq!([unreported(20), unreported(17)], [0, 3]);
     }
@@ -72,6 +82,15 @@ mod tests {
         let mut skips = Skips::default();
         skips.reported(id(1, 15)..id(2, 20));
         let passed = (10..20).map(|seq| (id(1, seq), Some(id(2, seq))));
-        assert_eq!(skips.unreported(passed, id(2, 20)), 5);
+        assert_eq!(skips.unreported(passed, id(2, 20), |_| false), 5);
+    }
+
+    #[test]
+    fn a_skip_that_is_reported_ahead_of_the_screen_counts_once_the_screen_gets_there() {
+        let mut skips = Skips::default();
+        skips.reported(id(0, 30)..id(1, 40));
+        let passed = |rendition, seqs: Range<u32>| seqs.map(move |seq| (id(rendition, seq), None));
+        assert_eq!(skips.unreported(passed(2, 10..12), id(2, 12), |_| true), 2);
+        assert_eq!(skips.unreported(passed(0, 30..40), id(1, 40), |_| false), 0);
     }
 }

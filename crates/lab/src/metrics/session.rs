@@ -172,7 +172,8 @@ impl ViewerSession {
         let passed = passed.filter(|it| it.id.epoch.run() <= id.epoch.run());
         let twin = |time| ledger.rendition_of(index).at(time).filter(|_| is_switch).map(|it| it.id);
         let passed = passed.map(|it| (it.id, twin(it.time)));
-        violations.unreported_skip += self.skips.unreported(passed, id);
+        let is_later = |other| ledger.find(other).is_some_and(|(_, it)| it.time > entry.time);
+        violations.unreported_skip += self.skips.unreported(passed, id, is_later);
         self.played = Some((first, index));
         let delay = at - entry.time;
         metrics.delay.record(entry.time, delay);
