@@ -17,18 +17,9 @@ use crate::status::{Meter, Status};
 const KEY_FILE: &str = "edge-key";
 const NGINX_FILE: &str = "edge-nginx.conf";
 const NGINX_TEMPLATE: &str = include_str!("../../../../deploy/nginx/edge.conf");
-/// A range is small if it spans at most two steps of this many bytes, which a regular expression can tell.
-const RANGE_STEP: usize = 10_000;
-/// Viewers all ask for an object as soon as it is made.
-const WHOLE: RequestClass = RequestClass {
-    name: "whole",
-    most_bytes: Fetch::MAX_BODY_LEN,
-    share: 0.875,
-    burst_share: 0.08,
-};
-/// When the swarm is late with a generation, everybody asks for a repair at once. See journal 103.
-const SMALL: RequestClass =
-    RequestClass { name: "small", most_bytes: 2 * RANGE_STEP, share: 0.125, burst_share: 0.4 };
+/// Of the requests that ten seconds of the budget allow, nginx takes this share at once. Viewers all
+/// ask for an object as soon as it is made.
+const BURST_SHARE: f64 = 0.08;
 /// Viewers say what they have drawn when they renew a lease, so rates are taken over longer than one.
 const RATE_WINDOW: TimeDelta = TimeDelta::secs(30);
 
@@ -114,47 +105,17 @@ fn write_secret(path: &Path, text: &str) -> Result<()> {
         .with_context(|| path.display().to_string())
 }
 
-/// Requests that nginx prices alike, since it can count requests and not bytes.
-struct RequestClass {
-    name: &'static str,
-    most_bytes: usize,
-    /// Its share of the budget.
-    share: f64,
-    /// Of the requests that ten seconds allow, nginx takes this share at once.
-    burst_share: f64,
-}
-
-impl RequestClass {
-    /// Its values in the template.
-    fn limits(&self, budget: Rate) -> [(String, String); 4] {
-        let cost = self.most_bytes as f64 * Params::DEFAULT.edge.overhead;
-        let requests = budget.bytes_in(TimeDelta::secs(10)) as f64 * self.share / cost;
-        let burst = requests * self.burst_share;
-        let per_minute = (requests - burst) * 6.0;
-        // Even under a small budget, one address must have room for one viewer's start.
-        [
-            ("per_minute", per_minute.max(1.0)),
-            ("per_minute_each", (per_minute / 3.0).max(200.0)),
-            ("burst", (burst - 1.0).max(1.0)),
-            ("burst_each", (burst / 3.0).max(10.0)),
-        ]
-        .map(|(key, number)| (format!("{}_{key}", self.name), number.floor().to_string()))
-    }
-}
-
-/// A regular expression for the ranges that end in the step in which they begin, or in the next.
-fn small_ranges() -> String {
-    let within = |step| if step == 0 { r"\d{1,4}".into() } else { format!(r"{step}\d{{4}}") };
-    let from = |step| format!("{0}-(?:{0}|{1})", within(step), within(step + 1));
-    (0..=Fetch::MAX_BODY_LEN / RANGE_STEP).map(from).collect::<Vec<_>>().join("|")
-}
-
 fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     let NginxFile { url, link, secret, key_prefix, serves_hls, .. } = file;
     let (scheme, rest) = url.split_once("://").unwrap_or_default();
     let (authority, path) = rest.split_at(rest.find('/').unwrap_or(rest.len()));
     let port = authority.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     let port: u16 = port.unwrap_or(if scheme == "https" { 443 } else { 80 });
+    let cost = Fetch::MAX_BODY_LEN as f64 * Params::DEFAULT.edge.overhead;
+    let requests = budget.bytes_in(TimeDelta::secs(10)) as f64 / cost;
+    let (burst, per_minute) = (requests * BURST_SHARE, requests * (1.0 - BURST_SHARE) * 6.0);
+    // Even under a small budget, one address must have room for one viewer's start.
+    let whole = |number: f64, least: f64| number.max(least).floor().to_string();
     let host = authority.strip_suffix(&format!(":{port}")).unwrap_or(authority);
     let if_https =
         |text: &str, otherwise: &str| if scheme == "https" { text } else { otherwise }.into();
@@ -162,7 +123,10 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("host", host.into()),
-        ("small_ranges", small_ranges()),
+        ("requests_per_minute", whole(per_minute, 1.0)),
+        ("requests_per_minute_each", whole(per_minute / 3.0, 200.0)),
+        ("burst", whole(burst - 1.0, 1.0)),
+        ("burst_each", whole(burst / 3.0, 10.0)),
         ("origin", link.origin.clone()),
         ("standby", link.standby.as_ref().unwrap_or(&link.origin).clone()),
         ("port", port.to_string()),
@@ -171,12 +135,9 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("key_prefix", format!("{key_prefix:08x}")),
         ("serves_hls", serves_hls.to_string()),
     ];
-    let values = values.into_iter().map(|(name, value)| (name.to_owned(), value));
-    let fill = |text: String, (name, value): (String, String)| {
-        text.replace(&format!("{{{{{name}}}}}"), &value)
-    };
-    let limits = [WHOLE, SMALL].into_iter().flat_map(|class| class.limits(budget));
-    values.chain(limits).fold(NGINX_TEMPLATE.to_owned(), fill)
+    let fill =
+        |text: String, (name, value): (_, String)| text.replace(&format!("{{{{{name}}}}}"), &value);
+    values.into_iter().fold(NGINX_TEMPLATE.to_owned(), fill)
 }
 
 /// Turns the origin's counts into rates.
