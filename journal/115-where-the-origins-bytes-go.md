@@ -45,7 +45,7 @@ The whole storm, for 160 s:
 | That, and repairs wait until 3 s, not 2 | 0.985 | 0.994 | 0.993 | 0.85 | 1.5 / 18 |
 | That, with half a copy more kept for the stream, and no switches for tabs while the tracker is busy | 0.986 | 0.994 | 0.994 | 0.86 | 1.5 / 16 |
 
-RESULTS
+The whole scenario then served 0.994 to 0.995 on three seeds. Fewer parents are named only while the edge is granting three quarters of its quick starts, since a tab that is refused one still needs seven.
 
 ## Left
 
