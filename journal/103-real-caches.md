@@ -45,7 +45,7 @@ HLS requests are strangers' even when they come through the edge. Anyone can inv
 ## Against p2p-media-loader
 
 We wanted a first picture as soon as its, for a fifth of its server's bytes. **That is not shown.** `make compare` has a third entry, with nginx on the origin's
-host. It has been run only with 8 viewers for 50 s, on a machine whose load was above its 32 cores, where our tabs stalled with or without an edge. Two rounds:
+host. At first it was run only with 8 viewers for 50 s, on a machine whose load was above its 32 cores, where our tabs stalled with or without an edge. Two rounds:
 
 | | p2p-media-loader | No edge | Edge |
 |---|---|---|---|
@@ -54,3 +54,21 @@ host. It has been run only with 8 viewers for 50 s, on a machine whose load was 
 | Picture's age, median, s | 7.5, 7.4 | 2.6, 2.5 | 3.5, 3.6 |
 
 A lease costs a round trip that plain HLS does not have. So small a crowd leaves most of the bytes to the origin's 8 Mbit/s cap, and the edge added about 2 MB for each join.
+
+## A small swarm that collapses
+
+With sixteen viewers on an idle machine, four runs of nine played only 65 to 98% ([results](../docs/results/real.md#sixteen-browsers)). Without the edge, none skipped.
+In a bad run nginx refused over half of all requests. Most are ranges of a few kB, which its limit prices as whole objects, and a viewer that is refused leaves the edge alone for up to 8 s.
+We took that for the cause. These runs shared their machine with other work:
+
+| nginx's limit on requests | Generations played, in each run | Requests refused |
+|---|---|---|
+| As shipped | 70% | 1,596 of 3,038 |
+| Ranges under 20 kB have an eighth of the budget to themselves (`9709484`) | 69% | 1,257 of 3,308 |
+| None | 100, 100, 94, 100, 98, 100 and 97% | 0 |
+
+So the limit turns a bad run into a very bad one, but does not begin it. A tab that falls behind fetches the whole stream a generation at a time, so a class for small ranges was soon full too, and we took it out.
+
+**What we suspect.** The fill takes 2.3 of the origin's 8 Mbit/s from a swarm that is short already, and a quick start lets a tab begin before [it is sure of its parents](108-few-parents.md).
+The lab agrees, but far more mildly. Over 30 seeds of a like swarm, no run is under 99% without an edge, and two are with one, the worst at 96%. That falls to one with either a cap of 10.5 Mbit/s or no quick starts.
+It is not mended.

@@ -58,3 +58,9 @@ The whole scenario then served 0.994 to 0.995 on three seeds. Fewer parents are 
 
 The first run also counted 105 unreported skips. In a small swarm with many pauses we got the like, when a tab was frozen with a switch in its page's buffer. It reported the old
 rendition up to the keyframe and the new one from there, so every moment once. The check wanted the old rendition's generations after the switch too. It now takes a report of the same moment in the new one.
+
+A later run counted ten more. A tab had reported a skip in one rendition while its page still showed another, and the check forgot the report, since it compared numbers that do not order across
+renditions. It now goes by dates. On 200,000 made-up honest traces the old check raised 26,081 false alarms and the new one none; with a report left out, the old missed 654 and the new none.
+One gap is known: a skip that ends in another rendition is taken to cover all of every higher-numbered one.
+
+Reading the code for this, we found that a gap went unreported if a second switch ended it exactly at a keyframe. That was the viewer's fault, and is mended.
