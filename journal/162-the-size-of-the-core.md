@@ -34,6 +34,9 @@ In `crates/proto/src`, leaving out files of tests.
 | Both together | 465 | 641 |
 | Files of over 300 lines; the longest | 6; 340 | 15; 608 |
 
+That was counted before the last mends, most of them for [small swarms](108-few-parents.md), which added mechanisms too. At release the core has 28,669 lines, 78% more than 0.1, and 450 named constants.
+17 files are over 300 lines, and the longest has 480.
+
 The constants seem to have held steady only because tunables are no longer written as constants. Some of those were unnamed literals before.
 
 About 3,100 of the new lines are the folders of the edge, renditions and reachability, 1,400 the wire format, and 700 `params/`. Some of the rest is those
@@ -48,5 +51,6 @@ deadline order starves new generations, ranks do not say what is worth finishing
 
 - **Rules for tabs** are tested for in 33 files, where the review found 32. `Profile` names the kind of node, but does not carry its policy.
 - **`Viewer` reaches through `Subscription`** into the mesh and the flow, and the edge's client borrows both.
-- **`origin/mod.rs`, `tracker/mod.rs` and `tracker_client.rs`** each do several jobs. The last keeps trackers and two origins in one list, by position.
+- **`sender/guarantees.rs`** is one intricate rule, fitted to a few small swarms.
+- **`tracker_client.rs`** does several jobs. It keeps trackers and two origins in one list, by position.
 - **`tuning.rs`** still has about thirty constants that the lab cannot override.
