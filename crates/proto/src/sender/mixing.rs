@@ -14,6 +14,8 @@ pub(crate) struct Mixing {
     hold: TimeDelta,
     /// The running totals of bytes received and of dependent bytes, at the last update.
     totals: (u64, u64),
+    /// The lanes that we lease from the origin.
+    pub seeded: u8,
 }
 
 /// When each round of one generation's pushes may go.
@@ -24,11 +26,14 @@ pub(super) struct Release {
     spacing: TimeDelta,
     first_rank: u8,
     rank_step: u8,
+    seeded: u8,
+    fresh: u8,
+    thick_timer: u8,
 }
 
 impl Mixing {
     pub fn new(params: &'static MixingParams) -> Self {
-        Self { params, hold: params.initial_hold, totals: (0, 0) }
+        Self { params, hold: params.initial_hold, totals: (0, 0), seeded: 0 }
     }
 
     /// Takes the running totals of stream bytes. About `per_sec` of them come each second.
@@ -50,6 +55,9 @@ impl Mixing {
             hold,
             spacing: hold.scaled(params.spacing),
             first_rank: params.first_rank,
+            seeded: self.seeded,
+            fresh: params.fresh,
+            thick_timer: params.thick_timer,
             rank_step: params.rank_step + (caution * f64::from(params.extra_step)).round() as u8,
         }
     }
@@ -65,7 +73,13 @@ impl Release {
             >= u16::from(self.first_rank + self.rank_step * thin) + 2 * u16::from(thick)
         {
             Instant::LONG_AGO
-        } else if thick == 0 {
+        } else if self.fresh == 3 && round < self.seeded && rank >= self.seeded {
+            Instant::LONG_AGO
+        } else if self.fresh >= 2 && round < self.seeded {
+            self.began + self.hold
+        } else if self.fresh == 1 && round < self.seeded || self.thick_timer == 1 {
+            self.began + self.hold + self.spacing * thin.into()
+        } else if thick == 0 || self.thick_timer == 2 {
             self.began + self.hold + self.spacing * round.into()
         } else {
             Instant::NEVER

@@ -46,6 +46,7 @@ pub(crate) struct Sender {
     misdirected: Option<u8>,
     /// Packets a second of one stream.
     stream_pps: f32,
+    uplink: f32,
     /// Checks passes: at the origin, and at every viewer of a paid stream.
     pub authorizer: Option<Box<PeerAuthorizer>>,
 }
@@ -65,6 +66,7 @@ impl Sender {
             rendition: 0,
             misdirected: None,
             stream_pps: 0.0,
+            uplink: 0.0,
             authorizer: None,
         }
     }
@@ -106,7 +108,7 @@ impl Sender {
 
     /// The uplink, in lanes.
     pub fn capacity(&self) -> f32 {
-        self.children.allocator.capacity / self.leasable()
+        self.uplink
     }
 
     /// The share of the uplink that leases are reckoned against.
@@ -168,8 +170,9 @@ impl Sender {
 
     /// Sets what may be leased, and how fast it is sent.
     pub fn set_uplink(&mut self, capacity: Rate, pace: Rate, bitrate: Rate) {
-        self.children.allocator.capacity =
-            capacity.ratio(Lanes::price(bitrate)) as f32 * self.leasable();
+        self.uplink = capacity.ratio(Lanes::price(bitrate)) as f32;
+        self.children.allocator.capacity = (self.uplink * self.leasable())
+            .max(self.uplink.min(self.children.allocator.params.least_leasable));
         self.children.allocator.timers = MeshTimers::of(bitrate);
         self.stream_pps = bitrate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.scheduler.set_pace(pace);

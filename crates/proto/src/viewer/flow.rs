@@ -323,6 +323,12 @@ impl Flow {
             self.receiver.pollution.level(now),
         );
         self.upload.sender.set_fed_by_origin(mesh.parents.iter().any(|(_, it)| it.is_origin()));
+        self.upload.sender.mixing.seeded = mesh
+            .parents
+            .iter()
+            .filter(|(_, it)| it.is_origin())
+            .map(|(_, it)| it.granted().count())
+            .sum();
         let (counters, bitrate) = (&self.receiver.counters, self.receiver.cache.bitrate());
         self.upload.sender.mixing.update(
             counters.received,

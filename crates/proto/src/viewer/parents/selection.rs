@@ -82,7 +82,8 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     let (params, count, surplus) = (parents.params, parents.iter().count(), surplus(parents, now));
     let mean = parents.iter().map(|(_, it)| it.delivery()).sum::<f32>() / count as f32;
     let is_poor = |it: &Parent| {
-        it.delivery() < params.poor_delivery.min(mean - params.poor_margin)
+        (it.delivery() < params.poor_delivery.min(mean - params.poor_margin)
+            && parents.select(|it| it.is_live(now)).len() > params.keep_poor)
             || it.consecutive_timeouts() >= params.max_timeouts
     };
     let is_spare = |it: &Parent| {
