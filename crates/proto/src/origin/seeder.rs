@@ -86,9 +86,8 @@ impl Seeder {
     ) {
         self.sender.set_uplink(capacity, pace, self.cache.bitrate());
         // A large audience waits for the origin's pushes, and only one viewer for a repair. See journal 107.
-        self.sender.scheduler.pushes_first = self.audience as f64 * self.params.child_share
-            >= self.slots() as f64
-            || self.sender.capacity() < self.params.first_below;
+        self.sender.scheduler.pushes_first =
+            self.audience as f64 * self.params.child_share >= self.slots() as f64;
         self.sender.tick(now, net);
         self.confirm(now);
         self.retransmit(now, signer);

@@ -39,8 +39,6 @@ params! {
         poor_delivery: f32 = 0.5,
         /// It must also be this far below the mean, or the fault is probably ours.
         poor_margin: f32 = 0.2,
-        /// A poor parent is kept unless more than this many are live.
-        keep_poor: usize = 0,
         /// So is one that ignores this many pulls in a row.
         max_timeouts: u8 = 6,
         /// A full uplink counts against a parent as much as this many lanes already leased from it.

@@ -12,8 +12,6 @@ params! {
         most_lease: f64 = 8.0,
         /// ...so that they are no more than this share of the audience, and can be its strongest.
         child_share: f64 = 0.125,
-        /// The origin also pushes first if its uplink has fewer lanes than this.
-        first_below: f32 = 0.0,
         /// A backlog or a retransmission goes at this many times the stream's rate. Any faster,
         /// and pushes would expire in viewers' queues.
         pace: f64 = 2.0,

@@ -24,8 +24,6 @@ params! {
         /// The origin keeps this share out of leases. It alone can repair a generation that nobody
         /// has completed, and a keyframe must not queue there for long.
         origin_reserve: f32 = 0.25,
-        /// The origin leases at least this many lanes, if it has them.
-        least_leasable: f32 = 0.0,
         /// In a small swarm the origin guarantees shortfalls up to this share of its uplink (journal 108)...
         guarantee_load: f32 = 0.9,
         /// ...less this for newcomers...
@@ -76,10 +74,6 @@ params! {
         least_hold: TimeDelta = TimeDelta::millis(35),
         /// ...and at most.
         most_hold: TimeDelta = TimeDelta::millis(300),
-        /// When rows that came from the origin go: as others (0), with the last thin round (1), after the hold (2), or once all have come (3).
-        fresh: u8 = 0,
-        /// When a thick round goes for want of rank: never (0), with the last thin round (1), or in its turn (2).
-        thick_timer: u8 = 0,
         /// Each further round waits this share of the hold longer.
         spacing: f64 = 0.5,
         /// The first round goes at once at this rank...

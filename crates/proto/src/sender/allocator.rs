@@ -42,8 +42,8 @@ pub(super) struct LaneAllocator {
     pub of_origin: bool,
     /// That origin has nothing to send, since its partner is broadcasting.
     pub is_passive: bool,
-    /// The origin feeds us, so what we push is at first all that our part of the swarm has.
-    pub is_seed: bool,
+    /// The lanes that the origin leases us. What they bring is at first all that our part of the swarm has.
+    pub seeded: u8,
     pub among_tabs: bool,
 }
 
@@ -60,7 +60,7 @@ impl LaneAllocator {
             timers: MeshTimers::default(),
             of_origin: false,
             is_passive: false,
-            is_seed: false,
+            seeded: 0,
             among_tabs: false,
         }
     }

@@ -4,6 +4,8 @@
 //! rows cures that, at a cost in delay at every hop. How long is enough depends on the origin, the
 //! swarm's size and its links, none of which a viewer knows. But it sees the result, as the share of
 //! its own packets that are linearly dependent, so an integral controller holds that at a target.
+//!
+//! Rows that came straight from the origin are new to everybody else, so they wait for no others.
 
 use crate::params::MixingParams;
 use crate::tuning::THIN_LEASE;
@@ -14,8 +16,6 @@ pub(crate) struct Mixing {
     hold: TimeDelta,
     /// The running totals of bytes received and of dependent bytes, at the last update.
     totals: (u64, u64),
-    /// The lanes that we lease from the origin.
-    pub seeded: u8,
 }
 
 /// When each round of one generation's pushes may go.
@@ -24,16 +24,15 @@ pub(super) struct Release {
     pub began: Instant,
     hold: TimeDelta,
     spacing: TimeDelta,
+    /// This many rows come from the origin.
+    seeded: u8,
     first_rank: u8,
     rank_step: u8,
-    seeded: u8,
-    fresh: u8,
-    thick_timer: u8,
 }
 
 impl Mixing {
     pub fn new(params: &'static MixingParams) -> Self {
-        Self { params, hold: params.initial_hold, totals: (0, 0), seeded: 0 }
+        Self { params, hold: params.initial_hold, totals: (0, 0) }
     }
 
     /// Takes the running totals of stream bytes. About `per_sec` of them come each second.
@@ -45,8 +44,9 @@ impl Mixing {
         self.hold = self.hold.scaled(factor).clamp(params.least_hold, params.most_hold);
     }
 
-    /// For a generation that begins `now`, of a stream whose packets gather this much more slowly than usual.
-    pub(super) fn release(&self, now: Instant, slowness: f64) -> Release {
+    /// For a generation that begins `now`, of a stream whose packets gather this much more slowly than
+    /// usual. The origin leases us `seeded` lanes.
+    pub(super) fn release(&self, now: Instant, slowness: f64, seeded: u8) -> Release {
         let (params, hold) = (self.params, self.hold.scaled(slowness));
         let caution = (self.hold - params.least_hold).as_secs_f64()
             / (params.most_hold - params.least_hold).as_secs_f64().max(1e-3);
@@ -54,10 +54,8 @@ impl Mixing {
             began: now,
             hold,
             spacing: hold.scaled(params.spacing),
+            seeded,
             first_rank: params.first_rank,
-            seeded: self.seeded,
-            fresh: params.fresh,
-            thick_timer: params.thick_timer,
             rank_step: params.rank_step + (caution * f64::from(params.extra_step)).round() as u8,
         }
     }
@@ -73,13 +71,9 @@ impl Release {
             >= u16::from(self.first_rank + self.rank_step * thin) + 2 * u16::from(thick)
         {
             Instant::LONG_AGO
-        } else if self.fresh == 3 && round < self.seeded && rank >= self.seeded {
-            Instant::LONG_AGO
-        } else if self.fresh >= 2 && round < self.seeded {
+        } else if round < self.seeded {
             self.began + self.hold
-        } else if self.fresh == 1 && round < self.seeded || self.thick_timer == 1 {
-            self.began + self.hold + self.spacing * thin.into()
-        } else if thick == 0 || self.thick_timer == 2 {
+        } else if thick == 0 {
             self.began + self.hold + self.spacing * round.into()
         } else {
             Instant::NEVER
@@ -100,7 +94,7 @@ mod tests {
             let more = PER_SEC / 10;
             mixing.update(received + more, before + (more as f64 * dependent) as u64, PER_SEC);
         }
-        mixing.release(Instant::ZERO, 1.0).due(0, 1) - Instant::ZERO
+        mixing.release(Instant::ZERO, 1.0, 0).due(0, 1) - Instant::ZERO
     }
 
     #[test]
@@ -114,9 +108,16 @@ mod tests {
 
     #[test]
     fn no_more_rounds_go_than_there_are_rows_and_none_waits_when_there_are_many() {
-        let release = Mixing::new(&MixingParams::DEFAULT).release(Instant::ZERO, 1.0);
+        let release = Mixing::new(&MixingParams::DEFAULT).release(Instant::ZERO, 1.0, 0);
         assert_eq!(release.due(2, 2), Instant::NEVER);
         assert!(release.due(0, 2) < release.due(1, 2) && release.due(1, 2) < Instant::NEVER);
         assert_eq!(release.due(THIN_LEASE - 1, 24), Instant::LONG_AGO);
+    }
+
+    #[test]
+    fn all_rows_from_the_origin_go_with_the_first_and_no_more() {
+        let release = Mixing::new(&MixingParams::DEFAULT).release(Instant::ZERO, 1.0, 9);
+        assert_eq!(release.due(8, 9), release.due(0, 9));
+        assert_eq!(release.due(9, 10), Instant::NEVER);
     }
 }

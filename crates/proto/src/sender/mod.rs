@@ -29,6 +29,7 @@ use crate::params::SenderParams;
 use crate::prefix::{IpPrefix, Principal};
 use crate::stream::generation::MAX_BLOCK_LEN;
 use crate::tracker::SlotHolder;
+use crate::tuning::MAX_LANES;
 use crate::webrtc::is_tab;
 use crate::wire::{
     CloseReason, CredentialProof, Downstream, DownstreamBody, Feedback, ReceiverReport, Status,
@@ -44,9 +45,10 @@ pub(crate) struct Sender {
     rendition: u8,
     /// The last message came from a child of this other rendition, which has been let go.
     misdirected: Option<u8>,
+    /// The uplink, in lanes.
+    capacity: f32,
     /// Packets a second of one stream.
     stream_pps: f32,
-    uplink: f32,
     /// Checks passes: at the origin, and at every viewer of a paid stream.
     pub authorizer: Option<Box<PeerAuthorizer>>,
 }
@@ -65,8 +67,8 @@ impl Sender {
             trains: Trains::default(),
             rendition: 0,
             misdirected: None,
+            capacity: 0.0,
             stream_pps: 0.0,
-            uplink: 0.0,
             authorizer: None,
         }
     }
@@ -108,16 +110,16 @@ impl Sender {
 
     /// The uplink, in lanes.
     pub fn capacity(&self) -> f32 {
-        self.uplink
+        self.capacity
     }
 
-    /// The share of the uplink that leases are reckoned against.
+    /// The part of the uplink that leases are reckoned against. The origin keeps a reserve for repairs,
+    /// but not out of the one stream that a swarm needs from it, or every generation would need them.
     fn leasable(&self) -> f32 {
-        if self.children.allocator.of_origin {
-            1.0 - self.children.allocator.params.origin_reserve
-        } else {
-            1.0
-        }
+        let LaneAllocator { params, of_origin, .. } = self.children.allocator;
+        let reserve = if of_origin { self.capacity * params.origin_reserve } else { 0.0 };
+        let one_stream = f32::from(MAX_LANES) / params.viewer_load;
+        (self.capacity - reserve).max(self.capacity.min(one_stream))
     }
 
     /// The most lanes that it will lease.
@@ -134,8 +136,8 @@ impl Sender {
         self.children.allocator.room(PriorityClass::Newcomer)
     }
 
-    pub fn set_fed_by_origin(&mut self, is_seed: bool) {
-        self.children.allocator.is_seed = is_seed;
+    pub fn set_lanes_from_origin(&mut self, lanes: u8) {
+        self.children.allocator.seeded = lanes;
     }
 
     /// Among tabs, more of the uplink is kept from newcomers.
@@ -170,9 +172,8 @@ impl Sender {
 
     /// Sets what may be leased, and how fast it is sent.
     pub fn set_uplink(&mut self, capacity: Rate, pace: Rate, bitrate: Rate) {
-        self.uplink = capacity.ratio(Lanes::price(bitrate)) as f32;
-        self.children.allocator.capacity = (self.uplink * self.leasable())
-            .max(self.uplink.min(self.children.allocator.params.least_leasable));
+        self.capacity = capacity.ratio(Lanes::price(bitrate)) as f32;
+        self.children.allocator.capacity = self.leasable();
         self.children.allocator.timers = MeshTimers::of(bitrate);
         self.stream_pps = bitrate.as_bytes_per_sec() as f32 / MAX_BLOCK_LEN as f32;
         self.scheduler.set_pace(pace);
@@ -262,7 +263,8 @@ impl Sender {
 
     /// Starts to push a generation, of which something has just arrived.
     pub fn start_push(&mut self, now: Instant, seq: u32, blocks: usize) {
-        let schedule = self.mixing.release(now, self.children.allocator.timers.slowness);
+        let LaneAllocator { timers, seeded, .. } = self.children.allocator;
+        let schedule = self.mixing.release(now, timers.slowness, seeded);
         self.scheduler.start_push(schedule, seq, blocks);
     }
 

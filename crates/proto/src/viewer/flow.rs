@@ -322,13 +322,7 @@ impl Flow {
             self.playout.lag(),
             self.receiver.pollution.level(now),
         );
-        self.upload.sender.set_fed_by_origin(mesh.parents.iter().any(|(_, it)| it.is_origin()));
-        self.upload.sender.mixing.seeded = mesh
-            .parents
-            .iter()
-            .filter(|(_, it)| it.is_origin())
-            .map(|(_, it)| it.granted().count())
-            .sum();
+        self.upload.sender.set_lanes_from_origin(mesh.parents.granted_by_origin());
         let (counters, bitrate) = (&self.receiver.counters, self.receiver.cache.bitrate());
         self.upload.sender.mixing.update(
             counters.received,

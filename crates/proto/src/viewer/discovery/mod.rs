@@ -178,9 +178,10 @@ impl Mesh {
     }
 
     /// Punches towards `viewers`, but once into each prefix, so that a list multiplies no flood.
-    pub fn punch_towards(&self, viewers: &[SocketAddr], net: &mut impl Net) {
+    pub fn punch_towards(&mut self, viewers: &[SocketAddr], net: &mut impl Net) {
         for (index, &viewer) in viewers.iter().enumerate() {
             if self.may_contact(viewer) && !IpPrefix::is_shared(viewer, &viewers[..index]) {
+                self.filter_test.on_punching(viewer);
                 net.punch(viewer);
             }
         }

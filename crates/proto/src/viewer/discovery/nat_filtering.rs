@@ -3,6 +3,8 @@
 //! Each parent behind a NAT punches towards a newcomer. The newcomer calls one of its first parents
 //! late, and if that one's punch gets in meanwhile, so would anyone's packet. It costs no message.
 
+use std::net::SocketAddr;
+
 use crate::prefix::IpPrefix;
 use crate::{Instant, PeerAddress, TimeDelta};
 
@@ -18,6 +20,8 @@ pub(crate) enum FilterTest {
     Ready,
     /// This parent is not to be called before then.
     Waiting(PeerAddress, Instant),
+    /// We have since punched towards that parent ourselves, so its punch would show nothing.
+    Spoilt(PeerAddress),
     Over,
 }
 
@@ -33,10 +37,21 @@ impl FilterTest {
                 *self = Self::Waiting(last, now + PATIENCE);
                 return rest;
             }
-            Self::Waiting(held, _) if !parents.contains(&held) => {}
+            Self::Waiting(held, _) | Self::Spoilt(held) if !parents.contains(&held) => {}
             _ => *self = Self::Over,
         }
         parents
+    }
+
+    /// We have opened our NAT to `viewer`, which wants us for a parent.
+    pub fn on_punching(&mut self, viewer: SocketAddr) {
+        match *self {
+            Self::Ready => *self = Self::Over,
+            Self::Waiting(held, _) if held.address.ip() == viewer.ip() => {
+                *self = Self::Spoilt(held)
+            }
+            _ => {}
+        }
     }
 
     /// Whether a punch from `peer` shows a full cone. If so, that parent is due.
@@ -48,7 +63,40 @@ impl FilterTest {
 
     /// The parent that was held back, once it is to be called.
     pub fn take_due(&mut self, now: Instant) -> Option<PeerAddress> {
-        let Self::Waiting(held, due) = *self else { return None };
-        (now >= due).then(|| *self = Self::Over).map(|()| held)
+        let held = match *self {
+            Self::Waiting(held, due) if now >= due => held,
+            Self::Spoilt(held) => held,
+            _ => return None,
+        };
+        *self = Self::Over;
+        Some(held)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PeerKey;
+
+    const NOW: Instant = Instant::ZERO;
+
+    fn parents() -> [PeerAddress; 3] {
+        [1, 2, 3].map(|n| PeerAddress { address: ([11, n, 0, 2], 7).into(), key: PeerKey([n; 32]) })
+    }
+
+    #[test]
+    fn a_punch_shows_a_full_cone_only_if_we_had_sent_that_peer_nothing() {
+        let parents @ [other, _, held] = parents();
+        let shows = |before: Option<PeerAddress>, meanwhile: Option<PeerAddress>| {
+            let mut test = FilterTest::default();
+            before.into_iter().for_each(|it| test.on_punching(it.address));
+            let called = test.hold_one(NOW, &parents).len();
+            meanwhile.into_iter().for_each(|it| test.on_punching(it.address));
+            let shows = test.on_punch(held);
+            assert_eq!(called + test.take_due(NOW).iter().len(), parents.len());
+            shows
+        };
+        assert!(shows(None, None) && shows(None, Some(other)));
+        assert!(!shows(Some(held), None) && !shows(None, Some(held)));
     }
 }

@@ -140,6 +140,11 @@ impl Parents {
         self.iter().map(|(_, it)| it.granted().count()).sum()
     }
 
+    /// Those of them that are the origin's.
+    pub fn granted_by_origin(&self) -> u8 {
+        self.iter().filter(|(_, it)| it.is_origin()).map(|(_, it)| it.granted().count()).sum()
+    }
+
     /// The lanes that we need beyond what other viewers offer and their connections can carry.
     pub fn shortfall(&self, now: Instant) -> u8 {
         let peers = self.iter().filter(|(_, it)| !it.is_origin());

@@ -254,10 +254,8 @@ impl Subscription {
                     pex_cache.refer(now, (conn, reach, count), parents, &mut self.flow.rng, net);
                 sender.say(now, conn, DownstreamBody::PexResponse(contacts), net);
             }
-            Upstream::PunchRequest(viewer)
-                if self.mesh.may_contact(viewer) && sender.charge_request(conn) =>
-            {
-                net.punch(viewer)
+            Upstream::PunchRequest(viewer) if sender.charge_request(conn) => {
+                self.mesh.punch_towards(&[viewer], net)
             }
             _ => {}
         }
