@@ -2,8 +2,9 @@
 //!
 //! The paths to all children are coupled into one estimate and one pacing rate, as in RFC 8699.
 //! While most of them show a queue or unusual loss, the estimate is their delivery rate, and the pace
-//! is below it. So a viewer yields to a transfer that keeps the queue full, as LEDBAT does. At other
-//! times a delivery rate is only a lower bound, and can only raise the estimate, as in BBR.
+//! is below it. So a viewer yields to a transfer that keeps the queue full, as LEDBAT does, though only
+//! down to a share of the line (journal 163). At other times a delivery rate is only a lower bound,
+//! and can only raise the estimate, as in BBR.
 
 use super::path::{Path, PathSample};
 use super::send_history::SendHistory;
@@ -26,6 +27,8 @@ pub(crate) struct UplinkEstimator {
     congested_for: TimeDelta,
     /// Since when there has been neither congestion nor much of a queue.
     calm_since: Instant,
+    /// When it was last clear, and the estimate then.
+    clear: (Instant, Rate),
     /// Its paths are a browser's data channels, each of which has a queue of its own.
     pub by_channels: bool,
 }
@@ -50,6 +53,7 @@ impl UplinkEstimator {
             updated: now,
             congested_for: TimeDelta::ZERO,
             calm_since: now,
+            clear: (now, initial),
             by_channels: false,
         }
     }
@@ -109,7 +113,8 @@ impl UplinkEstimator {
         let Consensus { queue, delivered, rate } = self.consensus(now, usual_loss);
         // On a slow link even a lone packet takes a while.
         let target = params.queue_target + self.estimate.time_for(MAX_MESSAGE as u64);
-        let is_congested = queue > target || delivered < 1.0 - params.loss_threshold;
+        let is_lossy = delivered < 1.0 - params.loss_threshold;
+        let is_congested = queue > target || is_lossy;
         // A short queue that a transfer keeps full may never reach the target.
         if is_congested || queue > target / 2 {
             self.calm_since = now;
@@ -121,6 +126,7 @@ impl UplinkEstimator {
             self.estimate = self.estimate.max(rate).max(self.recovered(now, elapsed));
             self.ceiling = self.ceiling.max(self.estimate);
             self.pace = self.estimate.scaled(params.pacing_gain);
+            self.clear = (now, self.estimate);
         } else if self.congested_for == params.patience && is_congested {
             self.estimate = rate
                 .max(self.estimate.scaled(params.least_cut))
@@ -128,7 +134,18 @@ impl UplinkEstimator {
                 .min(self.ceiling);
             let drain = queue.as_secs_f64() / params.drain_time.as_secs_f64();
             self.pace = self.estimate.scaled((1.0 - drain).clamp(0.5, params.drain_gain));
+            let is_usable = queue < params.competing_queue && !is_lossy;
+            let kept = if is_usable { self.competing_rate(now) } else { Rate::ZERO };
+            (self.estimate, self.pace) = (self.estimate.max(kept), self.pace.max(kept));
         }
+    }
+
+    /// What to go on sending beside a flow that keeps the queue full, as in Copa's competitive mode.
+    fn competing_rate(&self, now: Instant) -> Rate {
+        let (params, (cleared, before)) = (self.params, self.clear);
+        let halvings = (now - cleared).as_secs_f64() / params.competing_half_life.as_secs_f64();
+        let is_competing = now - cleared >= params.competing_after;
+        before.scaled(if is_competing { params.competing_share * (-halvings).exp2() } else { 0.0 })
     }
 
     /// A sender with little to send proves nothing, so an old cut is taken back without proof. As in

@@ -97,6 +97,14 @@ params! {
         least_cut: f64 = 0.5,
         /// ...and at least this much.
         floor: Rate = Rate::kbps(40),
+        /// A queue that outlasts our yielding by this long is another flow's...
+        competing_after: TimeDelta = TimeDelta::secs(2),
+        /// ...which is left all but this share of what we had before it came...
+        competing_share: f64 = 0.4,
+        /// ...halved in this time, in case it is the line that has slowed...
+        competing_half_life: TimeDelta = TimeDelta::secs(30),
+        /// ...and only while the queue is under this, since later packets are of no use.
+        competing_queue: TimeDelta = TimeDelta::millis(500),
         /// The pace is then set to empty the queue in this time...
         drain_time: TimeDelta = TimeDelta::millis(600),
         /// ...and to at most this share of the estimate.

@@ -64,6 +64,8 @@ struct Home {
     liars: u16,
     /// Packets that set out before this are held up on the path, beyond our own queue.
     hiccup_ends: Instant,
+    /// Another flow keeps the uplink's queue at least this long.
+    standing_queue: TimeDelta,
     parent: Sender,
     children: Vec<Parents>,
     /// By arrival and a number to break ties: the link, whether it is inbound, and the message.
@@ -90,6 +92,7 @@ impl Home {
             loss,
             liars: 0,
             hiccup_ends: Instant::LONG_AGO,
+            standing_queue: TimeDelta::ZERO,
             parent: Sender::new(&crate::Params::DEFAULT.sender, 1, [2; 32], at(0)),
             children: Vec::new(),
             flying: BTreeMap::new(),
@@ -120,6 +123,7 @@ impl Home {
     fn run(&mut self, secs: i64) {
         for _ in 0..secs * 1_000 {
             self.now += TimeDelta::millis(1);
+            self.uplink.free = self.uplink.free.max(self.now + self.standing_queue);
             self.upload.note(self.now, &self.net);
             while let Some(entry) = self.flying.first_entry().filter(|it| it.key().0 <= self.now) {
                 match entry.remove_entry() {
@@ -254,6 +258,18 @@ fn a_sudden_drop_is_followed_and_the_households_queue_drains() {
     home.run(3);
     home.assert_knows_its_uplink(10);
     assert!(home.uplink.free - home.now < BUFFER / 2);
+}
+
+#[test]
+fn a_transfer_that_keeps_the_queue_full_is_left_most_of_the_uplink_but_not_all() {
+    let mut home = Home::busy(10_000, 0.05);
+    home.standing_queue = BUFFER / 2;
+    home.run(5);
+    let kept = home.upload.estimate().ratio(home.uplink.rate);
+    assert!((0.25..0.45).contains(&kept), "{kept} of the uplink");
+    home.standing_queue = TimeDelta::ZERO;
+    home.run(15);
+    home.assert_knows_its_uplink(5);
 }
 
 #[test]
