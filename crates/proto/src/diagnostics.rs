@@ -166,6 +166,8 @@ pub enum FetchFailure {
     NotYet,
     /// The origin no longer has it.
     Gone,
+    /// The server limits the number of requests, and has had too many.
+    Throttled,
     /// The server answered with another error.
     Refused,
 }

@@ -15,7 +15,7 @@ use crate::wire::Grant;
 use crate::{Fidelity, Generation, GenerationId, Instant, Net, Rate, StreamKey, TimeDelta};
 
 /// What a browser allows one server.
-const MAX_FETCHES: i64 = 6;
+const MAX_FETCHES: usize = 6;
 
 /// How often a server that has fallen silent is asked for one byte. A fetch takes seconds to fail,
 /// and is paid for in full.
@@ -88,8 +88,11 @@ impl Fetches {
     /// Whether another may begin, if generations are `interval` apart.
     pub fn has_room(&self, now: Instant, interval: TimeDelta) -> bool {
         let objects = PIPELINE.as_micros() / (interval * GENERATIONS.into()).as_micros();
-        let most = self.health.allowed_fetches(now, objects.clamp(2, MAX_FETCHES) as usize);
-        self.probing.map_or(self.count() < most, |(_, due)| now >= due)
+        let objects = objects.clamp(2, MAX_FETCHES as i64) as usize;
+        let coming: usize = self.in_flight.iter().map(|it| it.part.seqs.len()).sum();
+        let has_room = coming <= (objects - 1) * GENERATIONS as usize
+            && self.count() < self.health.allowed_fetches(now, MAX_FETCHES);
+        self.probing.map_or(has_room, |(_, due)| now >= due)
     }
 
     /// Returns `false` if the grant does not name the object.
@@ -176,9 +179,12 @@ impl Fetches {
                             }
                         }
                         FetchFailure::Gone => lease.invalidate(now),
+                        FetchFailure::Throttled => schedule.on_throttled(now),
                         _ => {}
                     }
-                    let capacity = self.health.on_failure(now, schedule.is_fed());
+                    // A limit on requests has room again in a moment, and a refusal costs it nothing.
+                    let can_wait = schedule.is_fed() && reason != FetchFailure::Throttled;
+                    let capacity = self.health.on_failure(now, can_wait);
                     if response.status == 0 && self.health.is_down() && !schedule.is_fed() {
                         self.probing.get_or_insert((self.next_id, now));
                     }
@@ -220,6 +226,7 @@ fn failure_of(status: u16) -> FetchFailure {
         200..300 => FetchFailure::Corrupt,
         404 => FetchFailure::NotYet,
         410 => FetchFailure::Gone,
+        429 => FetchFailure::Throttled,
         _ => FetchFailure::Refused,
     }
 }

@@ -5,7 +5,7 @@ use crate::{Instant, Rate, TimeDelta};
 
 /// The pause after a failure. It doubles with each one in a row...
 const FIRST_PAUSE: TimeDelta = TimeDelta::millis(125);
-/// ...this many times for a viewer that has no other path, and this many for one that has.
+/// ...this many times for a viewer that cannot wait, and this many for one that can.
 const DOUBLINGS: (u32, u32) = (1, 6);
 /// After this many failures in a row, the other server is asked for.
 const FAILOVER: u32 = 3;
@@ -61,8 +61,8 @@ impl Health {
     }
 
     /// Returns the path's capacity, if a timeout after slow fetches shows that it is too low.
-    pub fn on_failure(&mut self, now: Instant, has_other_path: bool) -> Option<Rate> {
-        let most = if has_other_path { DOUBLINGS.1 } else { DOUBLINGS.0 };
+    pub fn on_failure(&mut self, now: Instant, can_wait: bool) -> Option<Rate> {
+        let most = if can_wait { DOUBLINGS.1 } else { DOUBLINGS.0 };
         self.retry_at = now + FIRST_PAUSE * (1 << self.failures.min(most));
         self.failures = self.failures.saturating_add(u32::from(!self.wants_failover()));
         self.count_slow(Some(Rate::ZERO).filter(|_| self.slow.0 > 0 && self.failures <= 2))

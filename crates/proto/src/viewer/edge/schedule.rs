@@ -11,6 +11,8 @@ use crate::{Fidelity, GenerationId, Instant, TimeDelta};
 
 /// For this long a grant's keyframe is good to start at.
 const START_TIME: TimeDelta = TimeDelta::secs(3);
+/// After a server has refused a request as one too many, requests are saved for this long.
+const THROTTLED_TIME: TimeDelta = TimeDelta::secs(10);
 /// Bounds the search for the next generation to fetch.
 const MAX_SCAN: usize = 1_024;
 
@@ -43,6 +45,8 @@ pub(super) struct Schedule {
     pub fed: Instant,
     /// The age by which they should have brought a generation.
     due_age: TimeDelta,
+    /// Until then requests are scarcer than bytes.
+    throttled_until: Instant,
     /// Source blocks did not complete this generation, so all of it is to be fetched.
     pub uncompleted: Option<GenerationId>,
 }
@@ -69,6 +73,7 @@ impl Schedule {
             fed_from: None,
             fed: Instant::LONG_AGO,
             due_age: params.overdue_age,
+            throttled_until: Instant::LONG_AGO,
             uncompleted: None,
         }
     }
@@ -110,6 +115,10 @@ impl Schedule {
         if let Some(newest) = flow.receiver.cache.newest() {
             self.anchor = Some((newest.id.next(), now));
         }
+    }
+
+    pub fn on_throttled(&mut self, now: Instant) {
+        self.throttled_until = now + THROTTLED_TIME;
     }
 
     /// About the origin's newest generation when it last said, in the epoch of `id`.
@@ -185,7 +194,8 @@ impl Schedule {
         if self.is_overdue(id, present) { Need::Generation(id) } else { Need::Nothing }
     }
 
-    /// What to fetch for the sake of generation `id`, once its object should exist.
+    /// What to fetch for the sake of generation `id`, once its object should exist. That is as little
+    /// as will do, or if the server counts requests, all that is missing of the object.
     pub fn part_for(&self, id: GenerationId, present: Present, fidelity: Fidelity) -> Option<Part> {
         let (object, at) = (object_of(id.seq), |seq| GenerationId { seq, ..id });
         let Present { now, flow, .. } = present;
@@ -195,8 +205,13 @@ impl Schedule {
                 && is_missing(at(seq), present)
                 && self.is_overdue(at(seq), present)
         };
-        let count = (id.seq..object.end).take_while(is_whole).count().max(1) as u32;
-        let (seqs, may_complete) = (id.seq..id.seq + count, self.uncompleted != Some(id));
+        let rest = id.seq..object.end;
+        let last = match now < self.throttled_until {
+            true => rest.filter(|&seq| is_missing(at(seq), present)).next_back(),
+            false => rest.take_while(is_whole).last(),
+        };
+        let (seqs, may_complete) =
+            (id.seq..last.unwrap_or(id.seq) + 1, self.uncompleted != Some(id));
         Some(Part::covering(id.epoch, seqs, may_complete, &flow.receiver, fidelity))
     }
 }
