@@ -23,6 +23,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [107. A large swarm on a small origin](107-a-small-origin.md)
 - [108. When there are too few parents](108-few-parents.md)
 - [109. Admitting for the peak](109-admitting-for-the-peak.md)
+- [164. A few viewers behind a narrow origin](164-a-few-viewers.md)
 - [82. The origin's children are drawn by lot](82-origin-slots.md)
 - [70. One budget for strangers](70-one-budget-for-strangers.md)
 - [71. The kernel's share of the cap](71-the-kernels-share-of-the-cap.md)
@@ -45,6 +46,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [11. Finding an uplink that nobody has measured](11-uplink.md)
 - [89. A line that is too slow](89-downlink.md)
 - [90. One estimator for every uplink](90-uplink.md)
+- [163. How much to yield to a transfer](163-beside-a-transfer.md)
 - [91. Short of processor](91-processor.md)
 - [76. The household's TCP, and how near the model is to Linux](76-competing-tcp.md)
 
