@@ -269,7 +269,7 @@ impl Mesh {
         }
         let detector = &mut self.trackers.nat_detector;
         let has_ipv6 = detector.reach().ipv6;
-        detector.on_connected();
+        detector.on_connected(self.parents.get(slot).is_some_and(Parent::is_origin));
         // A tab repeats the address that it was given, whichever version of IP its channel uses.
         let is_witness = |it: &Parent| !(it.is_origin() || (it.by_channel() && has_ipv6));
         if !self.parents.in_tab && self.parents.get(slot).is_some_and(is_witness) {

@@ -9,6 +9,10 @@ use crate::wire::{Nat, Reach};
 /// Agreeing peers count up to this many, so that a liar or a stale address cannot outvote them.
 const MAX_VOTES: i8 = 3;
 
+/// Connections to this many peers by IPv4 show a path, though a browser may not say how they were
+/// made. One could be a housemate.
+const ENOUGH_PEERS: u8 = 2;
+
 /// Something that a connection attempt has shown. A browser's driver reports these, since only it
 /// can see ICE; a native viewer sees them for itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,8 +42,11 @@ pub(crate) struct NatDetector {
     admits_strangers: bool,
     /// Peers who saw the same mapping, less those who saw another.
     votes: i8,
-    has_failed: bool,
+    /// How many attempts to connect have failed.
+    failures: u8,
     has_connected: bool,
+    /// How many connections to other viewers have been made.
+    peers: u8,
 }
 
 impl NatDetector {
@@ -51,22 +58,30 @@ impl NatDetector {
             has_ipv6: false,
             admits_strangers: false,
             votes: 0,
-            has_failed: false,
+            failures: 0,
             has_connected: false,
+            peers: 0,
         }
     }
 
     pub fn reach(&self) -> Reach {
         let has_udp = self.has_ipv4 || (self.has_connected && !self.has_ipv6);
+        // A peer that has crashed fails us too.
+        let mostly_fails = self.failures > self.ipv4_peers();
         let nat = match self.votes {
             _ if self.is_open() => Nat::Open,
             _ if self.local.is_ipv6() => Nat::Blocked,
             ..0 => Nat::Symmetric,
-            0 if self.has_failed && has_udp => Nat::Symmetric,
-            0 if self.has_failed => Nat::Blocked,
+            0 if mostly_fails && has_udp => Nat::Symmetric,
+            0 if mostly_fails => Nat::Blocked,
             _ => Nat::Cone,
         };
         Reach { nat, ipv6: self.has_ipv6 }
+    }
+
+    /// Those that are known to have been reached by IPv4.
+    fn ipv4_peers(&self) -> u8 {
+        if self.has_ipv6 { 0 } else { self.peers }
     }
 
     fn is_open(&self) -> bool {
@@ -75,7 +90,8 @@ impl NatDetector {
 
     /// Whether the NAT's kind is more than a guess.
     pub fn is_tested(&self) -> bool {
-        self.votes != 0 || self.is_open() || self.local.is_ipv6()
+        let has_ipv4_path = self.ipv4_peers() >= ENOUGH_PEERS;
+        self.votes != 0 || has_ipv4_path || self.is_open() || self.local.is_ipv6()
     }
 
     pub fn has_public_address(&self) -> bool {
@@ -94,7 +110,7 @@ impl NatDetector {
             PathEvent::SameMapping => self.votes = (self.votes + 1).min(MAX_VOTES),
             PathEvent::DifferentMapping => self.votes = (self.votes - 1).max(-1),
             PathEvent::Unsolicited => self.admits_strangers = true,
-            PathEvent::Failed => self.has_failed = true,
+            PathEvent::Failed => self.failures = self.failures.saturating_add(1),
         }
     }
 
@@ -114,9 +130,9 @@ impl NatDetector {
         }
     }
 
-    /// Some connection has been made, if only to the origin.
-    pub fn on_connected(&mut self) {
+    pub fn on_connected(&mut self, to_origin: bool) {
         self.has_connected = true;
+        self.peers = self.peers.saturating_add((!to_origin).into());
     }
 
     pub fn set_local(&mut self, local: SocketAddr) {
@@ -143,6 +159,24 @@ mod tests {
         assert_eq!(after(&[IPV4]).nat, Nat::Cone);
         assert_eq!(after(&[IPV4, Failed]).nat, Nat::Symmetric);
         assert_eq!(after(&[IPV4, Failed, SameMapping, Failed]).nat, Nat::Cone);
+    }
+
+    #[test]
+    fn a_tab_that_reaches_peers_needs_no_other_test() {
+        let mut detector = NatDetector::new(([192, 168, 1, 2], 7).into());
+        let mut is_tested_after = |to_origin| {
+            detector.on_connected(to_origin);
+            detector.is_tested()
+        };
+        assert_eq!(
+            [true, true, false, false].map(&mut is_tested_after),
+            [false, false, false, true]
+        );
+        let mut nat_after_a_failure = |()| {
+            detector.on_event(Failed);
+            detector.reach().nat
+        };
+        assert_eq!([(); 3].map(&mut nat_after_a_failure), [Nat::Cone, Nat::Cone, Nat::Symmetric]);
     }
 
     #[test]

@@ -77,11 +77,11 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
 }
 
 /// A parent that is better let go: one that fails where the rest do not, or is idle and either has
-/// nothing to give or is not needed. One that delivers something is kept while few others are to be had.
+/// nothing to give or is not needed. One that delivers something is kept while we look for more.
 pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     let (params, count, surplus) = (parents.params, parents.iter().count(), surplus(parents, now));
     let mean = parents.iter().map(|(_, it)| it.delivery()).sum::<f32>() / count as f32;
-    let has_choice = 2 * parents.select(|it| it.is_live(now)).len() > parents.timers.parents;
+    let has_choice = need(parents, now).parents == 0;
     let is_poor = |it: &Parent| {
         (has_choice && it.delivery() < params.poor_delivery.min(mean - params.poor_margin))
             || it.consecutive_timeouts() >= params.max_timeouts
