@@ -39,6 +39,8 @@ pub(crate) struct ReceiveStats {
     received: u8,
     expected: u8,
     surplus: u8,
+    /// The runs of missing messages since they were last taken.
+    gaps: u8,
     /// Since the delivery ratio was last taken.
     interval: Interval,
 }
@@ -79,6 +81,7 @@ impl ReceiveStats {
         let latest = first || gap > TimeDelta::ZERO || (gap == TimeDelta::ZERO && ahead < 128);
         if latest {
             self.expected = self.expected.saturating_add(ahead);
+            self.gaps = self.gaps.saturating_add((ahead > 1).into());
             self.interval.expected += u32::from(ahead);
             self.interval.start.get_or_insert((status.stamp, TimeDelta::ZERO));
             (self.counter, self.latest, self.queuing_delay) =
@@ -108,6 +111,11 @@ impl ReceiveStats {
         Some(share * sending.max(MIN_SPAN).as_secs_f64() / arriving.as_secs_f64())
     }
 
+    /// The runs in which `lost` messages went missing since the last call: TFRC's loss events.
+    pub fn take_loss_events(&mut self, lost: u8) -> u8 {
+        std::mem::take(&mut self.gaps).min(lost)
+    }
+
     /// What has been seen since the last call.
     pub fn take_feedback(&mut self, jitter: Jitter) -> Feedback {
         let (received, expected) =
@@ -117,5 +125,24 @@ impl ReceiveStats {
         self.surplus = self.surplus.saturating_add(received).saturating_sub(expected).min(8);
         let queuing_delay = self.queue(jitter).as_4ms();
         Feedback { stamp: self.latest, queuing_delay, received, lost }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_of_losses_is_one_event_and_an_overtaken_message_is_none() {
+        let losses = |counters: &[u8]| {
+            let (mut stats, mut jitter) = (ReceiveStats::default(), Jitter::new());
+            for &counter in counters {
+                stats.note(Instant::ZERO, &Status { counter, ..Status::default() }, &mut jitter);
+            }
+            let lost = stats.take_feedback(jitter).lost;
+            (lost, stats.take_loss_events(lost))
+        };
+        assert_eq!(losses(&[1, 2, 7, 8, 10]), (5, 2));
+        assert_eq!(losses(&[1, 3, 2, 4]), (0, 0));
     }
 }

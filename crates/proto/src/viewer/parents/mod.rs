@@ -57,9 +57,10 @@ pub(super) struct Parents {
     upstream: Option<UpstreamBudget>,
     /// An edge feeds us meanwhile, and our uplink has yet to show that it can take many handshakes.
     pub is_unhurried: bool,
-    /// Recent packets sent to us, and those of them that were lost.
+    /// Recent packets sent to us, those of them that were lost, and the runs in which they were.
     sent: f32,
     lost: f32,
+    loss_events: f32,
     /// How many lanes to lease.
     demand: u8,
     /// The most payload to ask for, if the downlink limits it, and the most lanes of that.
@@ -81,6 +82,7 @@ impl Parents {
             is_unhurried: false,
             sent: 100.0,
             lost: 100.0 * ASSUMED_LOSS,
+            loss_events: 100.0 * ASSUMED_LOSS,
             demand: ideal_lanes(params, ASSUMED_LOSS).round() as u8,
             budget: None,
             departed: ParentSet::EMPTY,
@@ -271,6 +273,8 @@ impl Parents {
         let id = self.due.iter().next()?;
         let parent = self.slots[id.index()].as_mut()?;
         let mut report = parent.take_report(now, self.jitter);
+        let Feedback { received, lost, .. } = report.feedback;
+        let loss_events = parent.take_loss_events(lost.min(received));
         if !parent.has_queued_pulls() {
             self.due.remove(id);
         }
@@ -280,14 +284,14 @@ impl Parents {
             report.shortfall = self.shortfall(now);
         }
         self.upstream.iter_mut().for_each(|budget| budget.on_report(now));
-        let Feedback { received, lost, .. } = report.feedback;
-        self.note_loss(received.into(), lost.min(received).into());
+        self.note_loss(received.into(), lost.min(received).into(), loss_events.into());
         Some((self.get_mut(id)?, report))
     }
 
-    fn note_loss(&mut self, received: f32, lost: f32) {
+    fn note_loss(&mut self, received: f32, lost: f32, events: f32) {
         let kept = (LOSS_MEMORY / self.sent).min(1.0);
         (self.sent, self.lost) = (self.sent * kept + received + lost, self.lost * kept + lost);
+        self.loss_events = self.loss_events * kept + events;
         let ideal = ideal_lanes(self.params, self.loss());
         if (ideal - f32::from(self.demand)).abs() > 0.7 {
             self.demand = (ideal.round() as u8).clamp(32, MAX_LANES);
@@ -296,7 +300,7 @@ impl Parents {
 
     /// Works out afresh what each connection between browsers can carry.
     pub fn update_sctp_models(&mut self, now: Instant, bitrate: Rate) {
-        let (loss, in_tab) = (self.loss(), self.in_tab);
+        let (loss, in_tab) = (self.loss_event_rate(), self.in_tab);
         for (_, it) in self.iter_mut().take_while(|_| in_tab) {
             it.update_sctp_model(now, loss, bitrate);
         }
@@ -305,6 +309,12 @@ impl Parents {
     /// The share of what is sent to us that is lost.
     pub fn loss(&self) -> f32 {
         self.lost / self.sent
+    }
+
+    /// The same with each run of losses counted once, which is what sets a congestion window. It leaves
+    /// out most of what a page drops while its channel is stalled.
+    pub fn loss_event_rate(&self) -> f32 {
+        self.loss_events / self.sent
     }
 
     /// The lanes to lease: a generation's worth, after loss.

@@ -287,6 +287,11 @@ impl Parent {
         }
     }
 
+    /// See [`ReceiveStats::take_loss_events`].
+    pub(super) fn take_loss_events(&mut self, lost: u8) -> u8 {
+        self.stats.take_loss_events(lost)
+    }
+
     pub(super) fn has_queued_pulls(&self) -> bool {
         !self.pulls.is_empty()
     }

@@ -262,7 +262,7 @@ impl Subscription {
             && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
         let parents = &self.mesh.parents;
         let worth = |upload_lanes| match self.flow.upload.among_tabs {
-            true => overheads::worth(upload_lanes, parents.loss()),
+            true => overheads::worth(upload_lanes, parents.loss_event_rate()),
             false => upload_lanes,
         };
         // A slow line of our own is no sign of shortage in the swarm, and makes us a poor parent.
