@@ -43,9 +43,9 @@ params! {
         downlink_shortfall: f64 = 0.85,
         /// ...or stays full at less than this multiple, and so cannot make up for a loss. See journal 157.
         downlink_margin: f64 = 1.15,
-        /// It takes about this long to see that the downlink has slowed, so a viewer that could step
-        /// down keeps at least this much in hand.
-        least_delay: TimeDelta = TimeDelta::millis(1_200),
+        /// It takes about this long to see that the downlink has slowed and to join another swarm, so a
+        /// viewer that could step down keeps at least this much in hand (journal 157).
+        least_delay: TimeDelta = TimeDelta::secs(2),
         /// Having stepped down, it starts from no older a keyframe than this. A line that is nearly
         /// full brings the next one sooner than it can fetch the past. See journal 112.
         look_back: TimeDelta = TimeDelta::millis(750),

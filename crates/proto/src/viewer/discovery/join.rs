@@ -169,6 +169,11 @@ impl Join {
         self.times
     }
 
+    /// Has the next [`Self::take_change`] tell the state as if for the first time.
+    pub fn retell(&mut self) {
+        (self.has_changed, self.reported) = (true, State::Connecting);
+    }
+
     /// The state, if it has changed since the last call, and what to tell the user, if that has.
     #[inline]
     pub fn take_change(&mut self) -> Option<(JoinState, Option<State>)> {

@@ -2,6 +2,7 @@
 
 use super::Subscription;
 use crate::viewer::discovery::join::JoinEvent;
+use crate::viewer::edge::EdgeClient;
 use crate::viewer::{Refusal, Rendition, ViewerConfig};
 use crate::{Instant, Net, TimeDelta};
 
@@ -22,6 +23,14 @@ impl Subscription {
         other.flow.inherit(&self.flow, rendition.bitrate, since);
         other.use_credential(now);
         other
+    }
+
+    /// One that was carried only for others is now to be watched.
+    pub fn promote(mut self, now: Instant, config: &ViewerConfig) -> Self {
+        self.edge = EdgeClient::new(config, self.rendition(), now).map(Box::new);
+        self.flow.upload.set_share(1.0);
+        self.mesh.join.retell();
+        self
     }
 
     /// Says goodbye to every neighbour.
