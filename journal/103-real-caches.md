@@ -69,6 +69,4 @@ We took that for the cause. These runs shared their machine with other work:
 
 So the limit turns a bad run into a very bad one, but does not begin it. A tab that falls behind fetches the whole stream a generation at a time, so a class for small ranges was soon full too, and we took it out.
 
-**What we suspect.** The fill takes 2.3 of the origin's 8 Mbit/s from a swarm that is short already, and a quick start lets a tab begin before [it is sure of its parents](108-few-parents.md).
-The lab agrees, but far more mildly. Over 30 seeds of a like swarm, no run is under 99% without an edge, and two are with one, the worst at 96%. That falls to one with either a cap of 10.5 Mbit/s or no quick starts.
-It is not mended.
+We suspected that the fill took too much of a small origin, or that a quick start let a tab begin too soon. It was neither: [entry 165](165-asking-the-tabs.md) found the cause.

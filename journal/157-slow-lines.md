@@ -56,4 +56,20 @@ It must find the new epoch, then see that its line is full, and then call new pa
 | With all of these | 1.9, 1.9, 2.1, 2.1, 2.5, 3.4 |
 
 In the lab, 60 viewers through a takeover get 0.02 less `quality` at most, over ten seeds, since none is sent up any more. `on_time` is the same.
-**The 3 s is still not certain.** In three whole broadcasts afterwards the longest was 2.4, 2.4 and 3.1 s. A viewer whose parents have all died has no packets by which to measure its line.
+In three whole broadcasts afterwards the longest was 2.4, 2.4 and 3.1 s, so we went through the logs again. From the fall, a viewer took 1.6 s to see it in the new epoch, 0.3 s to be named
+parents, 0.3 s to connect, and 0.7 to 1.7 s to get a keyframe. That last step varied most, for two reasons:
+
+- **The lightest rendition's swarm was one or two viewers,** and one of those carried it only for others. When that one's own line slowed, it left the swarm and joined it again as a newcomer, with everybody else. It now just starts to watch what it carries.
+- **The origin had 1.2 streams for it,** since its cap is shared by audience. The lightest now has room for five, within a fifth of the cap.
+
+A step down takes about 2 s over real distances, and [we had chosen](112-switching-on-the-screen.md) 1.2 s in hand on links with no delay. A viewer of a ladder now keeps 2 s, which is about what a tab does. That costs up to 0.8 s of delay, and only with a ladder.
+
+| That minute alone, real, on a loaded machine | Longest standstill of an app, in each run, s | Over 3 s |
+|---|---|---|
+| Before | 1.8, 2.1, 2.2, 2.7, 3.0, 3.4, 4.0 | 2 of 7 |
+| Five streams for the lightest | 1.8, 1.9, 2.6, 2.7, 3.2, 3.4 | 2 of 6 |
+| That, and a carrier stays | 2.0, 2.0, 2.2, 2.2, 2.2, 2.4, 2.9, 3.4 | 1 of 8 |
+| **That, and 2 s in hand** | 1.4, 1.4, 1.5, 1.5, 1.5, 1.8, 2.1, 2.3, 2.4, 2.8, 3.2 | 1 of 11 |
+
+The five streams showed no gain alone, and we kept them for what the logs showed. The tab stood still for 2.1 s at most in these runs.
+**The 3 s is still not certain.** One lost request to the tracker costs a second, since the next goes to the origin that is dead.

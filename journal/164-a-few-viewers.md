@@ -8,7 +8,8 @@ only some of each other. The lab failed the same swarm in 15 seeds of 80, the wo
 ## What was wrong
 
 - **Viewers dropped parents that they could not replace.** A parent is judged by the share of its lanes that bring something new. Among a few viewers that share is low for no fault of the parent's.
-  One was left with a single parent, and four seconds to wait before it might call the others again. A poor parent is now kept until a viewer has over half the usual number.
+  One was left with a single parent, and four seconds to wait before it might call the others again. We first kept a poor parent until a viewer had over half the usual number,
+  and the table has that rule. [Real tabs](165-asking-the-tabs.md) then showed a better one, with the same figures here: it is kept while the viewer is looking for more.
 - **The origin's children sat on what it had sent them.** Pushes beyond the fourth wait for rank, so as to be well mixed. With three siblings, each waited for the others' rows, and then all pulled
   from the origin. But rows from the origin are new to everybody, and need no mixing. They now go with the first push.
 - **The origin leased less than one stream.** It keeps a quarter for repairs. Under a cap of 3.5 Mbit/s that left 32 lanes, so that with any loss most generations needed a repair. The reserve now comes only out of what is beyond a stream.

@@ -24,6 +24,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [108. When there are too few parents](108-few-parents.md)
 - [109. Admitting for the peak](109-admitting-for-the-peak.md)
 - [164. A few viewers behind a narrow origin](164-a-few-viewers.md)
+- [165. Asking the tabs what they decided](165-asking-the-tabs.md)
 - [82. The origin's children are drawn by lot](82-origin-slots.md)
 - [70. One budget for strangers](70-one-budget-for-strangers.md)
 - [71. The kernel's share of the cap](71-the-kernels-share-of-the-cap.md)
