@@ -134,18 +134,21 @@ impl UplinkEstimator {
                 .min(self.ceiling);
             let drain = queue.as_secs_f64() / params.drain_time.as_secs_f64();
             self.pace = self.estimate.scaled((1.0 - drain).clamp(0.5, params.drain_gain));
-            let is_usable = queue < params.competing_queue && !is_lossy;
-            let kept = if is_usable { self.competing_rate(now) } else { Rate::ZERO };
-            (self.estimate, self.pace) = (self.estimate.max(kept), self.pace.max(kept));
+            self.compete(now, queue, is_lossy);
         }
     }
 
-    /// What to go on sending beside a flow that keeps the queue full, as in Copa's competitive mode.
-    fn competing_rate(&self, now: Instant) -> Rate {
-        let (params, (cleared, before)) = (self.params, self.clear);
-        let halvings = (now - cleared).as_secs_f64() / params.competing_half_life.as_secs_f64();
-        let is_competing = now - cleared >= params.competing_after;
-        before.scaled(if is_competing { params.competing_share * (-halvings).exp2() } else { 0.0 })
+    /// Goes on sending beside a flow that keeps the queue full, as in Copa's competitive mode.
+    fn compete(&mut self, now: Instant, queue: TimeDelta, is_lossy: bool) {
+        let (params, (cleared, before)) = (self.params, &mut self.clear);
+        // TCP backs off long before such loss lasts, so it is the line that has slowed.
+        if is_lossy {
+            *before = before.scaled(params.least_cut);
+        } else if now - *cleared >= params.competing_after && queue < params.competing_queue {
+            let halvings = (now - *cleared).as_secs_f64() / params.competing_half_life.as_secs_f64();
+            let kept = before.scaled(params.competing_share * (-halvings).exp2());
+            (self.estimate, self.pace) = (self.estimate.max(kept), self.pace.max(kept));
+        }
     }
 
     /// A sender with little to send proves nothing, so an old cut is taken back without proof. As in

@@ -131,6 +131,8 @@ impl UplinkParams {
         rate_rank: 0.5,
         patience: TimeDelta::secs(1),
         least_cut: 0.9,
+        // What it had before may be only its owner's word.
+        competing_share: 0.0,
         recovery: 0.002,
         recovery_limit: 1.0,
         ..Self::DEFAULT

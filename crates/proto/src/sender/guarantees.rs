@@ -69,7 +69,8 @@ impl Sender {
             let upload = if wanted < MAX_BLOCKS as f32 { child.upload_lanes } else { 0 };
             let passed_on = wanted.min(f32::from(upload) / 2.0).min(unseeded);
             let mut kept = unseeded - passed_on;
-            if child.newcomer {
+            // One who brings more than it takes relieves the rest, once it has started.
+            if child.newcomer && child.upload_lanes < u16::from(LANES) {
                 kept += capacity * params.newcomer_reserve;
                 kept += if is_weak(child) { reserve } else { 0.0 };
             }
