@@ -8,7 +8,7 @@ the estimate fell to about 3% of the line, as LEDBAT's does. It then took 8 s to
 We had promised the household half of its line, and were giving it nearly all.
 
 What the estimator did not know is **whose queue it is**. Ours drains within a second or two of our slowing down. One that does not is another flow's, which is how Copa tells too.
-Beside such a flow a viewer now goes on sending a share of what it had before. Three things guard against a line that has really slowed. Heavy loss suspends the share, so does a queue of half a second, and it halves every 30 s.
+Beside such a flow a viewer now goes on sending a share of what it had before. Three things guard against a line that has really slowed. Each tick of heavy loss halves the share, so does every half minute, and a queue of half a second suspends it.
 
 Those 21 swarms, simulated, with [the changes of the next entry](164-a-few-viewers.md) in every row:
 
@@ -22,6 +22,8 @@ Those 21 swarms, simulated, with [the changes of the next entry](164-a-few-viewe
 | 0.5, at once | 0.974 | 0.990 | 7 | 0.946 | 0.73 |
 
 A half serves more, but leaves no slack in the household's half. After one second, a line that fell to 30% was taken for a shared one, and two older tests caught that.
+Two more tests caught the first draft, in which loss only suspended the share. An origin took two fifths of a cap that its line never had, so servers keep none. And when every uplink fell to 4%,
+`served` with an edge was 0.55 for 0.59, which the halving mends. With that and [later changes](165-asking-the-tabs.md), the 21 have an `on_time` of 0.975, and 8 are under 0.99.
 These swarms were chosen for having failed, so the gain elsewhere is smaller.
 
 **What did not help.** Taking cuts back further (to 85% of the best rate seen), a larger reserve at the origin, and more children for it, all left `on_time` within 0.005.

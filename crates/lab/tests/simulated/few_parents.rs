@@ -67,6 +67,22 @@ fn so_are_thirty_tabs_on_two_continents() {
 }
 
 #[test]
+fn five_apps_that_can_each_reach_only_some_of_the_others_share_a_narrow_origin() {
+    let keys = "upload_kbps = [12_000, 12_000]";
+    let tables = format!(
+        "stream = {{ bitrate_kbps = 2000, keyframe_every_s = 1 }}
+        viewers = [
+            {{ name = 'bridge', count = 1, join_s = [2, 2], nat = 'cone', ipv6 = 1.0, {keys} }},
+            {{ name = 'phones', count = 3, join_s = [4, 4], nat = 'symmetric', ipv6 = 1.0, {keys} }},
+            {{ name = 'old', count = 1, join_s = [4, 4], nat = 'cone', {keys} }},
+        ]"
+    );
+    for seed in 1..=12 {
+        assert_at_least(&simulate(seed, 3_500, 50, &tables), "on_time", 0.99);
+    }
+}
+
+#[test]
 fn those_let_in_on_the_upload_of_viewers_who_have_just_left_do_not_all_starve() {
     for transport in ["udp", "webrtc"] {
         let keys = format!("upload_kbps = [8_000, 10_000], transport = '{transport}'");

@@ -145,7 +145,8 @@ impl UplinkEstimator {
         if is_lossy {
             *before = before.scaled(params.least_cut);
         } else if now - *cleared >= params.competing_after && queue < params.competing_queue {
-            let halvings = (now - *cleared).as_secs_f64() / params.competing_half_life.as_secs_f64();
+            let halvings =
+                (now - *cleared).as_secs_f64() / params.competing_half_life.as_secs_f64();
             let kept = before.scaled(params.competing_share * (-halvings).exp2());
             (self.estimate, self.pace) = (self.estimate.max(kept), self.pace.max(kept));
         }

@@ -49,6 +49,8 @@ impl Sender {
         let has_mesh = children.iter().any(|it| !is_large_claim(it));
         let mut unseeded = if has_mesh { f32::from(LANES) } else { 0.0 };
         let watching = children.iter().filter(|it| !it.newcomer);
+        // Unless a strong newcomer may then use the reserve, a few weak viewers keep everybody else out.
+        let has_no_forwarder = watching.clone().all(|it| is_weak(it));
         let from_peers: f32 =
             watching.map(|it| f32::from((MAX_BLOCKS as u8).saturating_sub(it.shortfall))).sum();
         let reserve = from_peers.min(capacity * params.guarantee_reserve);
@@ -69,8 +71,7 @@ impl Sender {
             let upload = if wanted < MAX_BLOCKS as f32 { child.upload_lanes } else { 0 };
             let passed_on = wanted.min(f32::from(upload) / 2.0).min(unseeded);
             let mut kept = unseeded - passed_on;
-            // One who brings more than it takes relieves the rest, once it has started.
-            if child.newcomer && child.upload_lanes < u16::from(LANES) {
+            if child.newcomer && !(has_no_forwarder && child.upload_lanes >= LANES.into()) {
                 kept += capacity * params.newcomer_reserve;
                 kept += if is_weak(child) { reserve } else { 0.0 };
             }
