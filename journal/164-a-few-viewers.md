@@ -32,3 +32,5 @@ Seven small swarms of tabs were no different, over 16 seeds each: their connecti
 The failed run's log had a viewer behind an ordinary NAT say "port open". A viewer [finds a full cone](78-reachability.md) by a punch that gets in from a peer to which it has sent nothing.
 But it counted only its calls to parents, and not its own punches towards children. In a small swarm they are the same people. Others were then told that they needed no punch to reach it.
 That is the likely cause of a second of the three failures; we have no log of it, or of the third. The five tests of that file then passed twelve times at once, on a loaded machine.
+
+The opposite happened too. A cone that failed to reach someone by IPv6 presumed its IPv4 NAT symmetric, and lost the one viewer to whom it was the only path. Only failures by IPv4 now count.

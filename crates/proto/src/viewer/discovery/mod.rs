@@ -33,6 +33,7 @@ use crate::mesh_timers::MeshTimers;
 use crate::params::Params;
 use crate::prefix::{IpPrefix, is_on_link, may_contact};
 use crate::stream::cache::GenerationCache;
+use crate::webrtc::is_tab;
 use crate::wire::{AdmissionDecision, Nat, PeerResponse, Reach, Status, Upstream};
 use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Rate, TimeDelta};
 
@@ -284,8 +285,12 @@ impl Mesh {
         }
     }
 
-    /// A handshake has gone unanswered.
-    pub fn on_unreachable(&mut self) {
+    /// A handshake with `peer` has gone unanswered.
+    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+        // One by IPv6 says nothing of our NAT.
+        if peer.is_ipv6() && !is_tab(peer) {
+            return;
+        }
         // A tab's offer may just have been lost, so its driver says when ICE has failed.
         let detector = &mut self.trackers.nat_detector;
         if !self.parents.in_tab || !detector.has_public_address() {

@@ -54,7 +54,7 @@ impl Role for Subscription {
                 let connected =
                     self.mesh.parents.remove(slot, now).is_some_and(|it| it.is_connected());
                 if !connected {
-                    self.mesh.on_unreachable();
+                    self.mesh.on_unreachable(net.address(conn));
                 }
                 let reason = if connected { ParentDrop::Closed } else { ParentDrop::Unreachable };
                 net.log(Diagnostic::ParentDropped { peer: net.address(conn), reason });
