@@ -205,9 +205,9 @@ impl Schedule {
                 && is_missing(at(seq), present)
                 && self.is_overdue(at(seq), present)
         };
-        let rest = id.seq..object.end;
+        let mut rest = id.seq..object.end;
         let last = match now < self.throttled_until {
-            true => rest.filter(|&seq| is_missing(at(seq), present)).next_back(),
+            true => rest.rfind(|&seq| is_missing(at(seq), present)),
             false => rest.take_while(is_whole).last(),
         };
         let (seqs, may_complete) =
