@@ -41,8 +41,9 @@ fewer than four report and half the uplink is idle, the queue is taken to be the
 Where prefixes are few, they now share 48 places equally. Eight seeds, on a 5 Mbit/s origin: `served` from 0.65 to 1.00, and `on_time` from 0.82 to 1.00.
 An audience that is all in one prefix is still believed for only about 17 viewers, since a tracker cannot tell it from one liar.
 
-**Two weak viewers could keep everybody else out.** They had the origin's guarantees, and what was left, less the reserve, was too little to start a third. While nobody who is watching forwards, a strong newcomer may now use the reserve.
-Over 300 runs of three small swarms that gave 0.006 more `served`, and 12 runs under 0.99 for 9. Letting every strong newcomer use it (`701c94e`) gave about 0.03 in the smallest, but 5 such runs of 120 for 2.
+**Two weak viewers could keep everybody else out.** They had the origin's guarantees, and what was left, less the reserve, was too little to start a third. While nobody who is watching forwards, one strong newcomer may now use the reserve.
+Over 500 runs of two small swarms that gave about 0.005 more `served`, and 31 runs under 0.99 for 29. Letting every strong newcomer use it (`701c94e`) gave about 0.03, but 5 such runs of 120 for 2,
+and letting two in at once cost an older viewer its picture.
 
 ## Left
 

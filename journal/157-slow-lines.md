@@ -60,7 +60,7 @@ In three whole broadcasts afterwards the longest was 2.4, 2.4 and 3.1 s, so we w
 parents, 0.3 s to connect, and 0.7 to 1.7 s to get a keyframe. That last step varied most, for two reasons:
 
 - **The lightest rendition's swarm was one or two viewers,** and one of those carried it only for others. When that one's own line slowed, it left the swarm and joined it again as a newcomer, with everybody else. It now just starts to watch what it carries.
-- **The origin had 1.2 streams for it,** since its cap is shared by audience. The lightest now has room for five, within a fifth of the cap.
+- **The origin had 1.2 streams for it,** since its cap is shared by audience. We tried keeping five for it (`c9c9747`).
 
 A step down takes about 2 s over real distances, and [we had chosen](112-switching-on-the-screen.md) 1.2 s in hand on links with no delay. A viewer of a ladder now keeps 2 s, which is about what a tab does. That costs up to 0.8 s of delay, and only with a ladder.
 
@@ -69,7 +69,7 @@ A step down takes about 2 s over real distances, and [we had chosen](112-switchi
 | Before | 1.8, 2.1, 2.2, 2.7, 3.0, 3.4, 4.0 | 2 of 7 |
 | Five streams for the lightest | 1.8, 1.9, 2.6, 2.7, 3.2, 3.4 | 2 of 6 |
 | That, and a carrier stays | 2.0, 2.0, 2.2, 2.2, 2.2, 2.4, 2.9, 3.4 | 1 of 8 |
-| **That, and 2 s in hand** | 1.4, 1.4, 1.5, 1.5, 1.5, 1.8, 2.1, 2.3, 2.4, 2.8, 3.2 | 1 of 11 |
+| That, and 2 s in hand | 1.4, 1.4, 1.5, 1.5, 1.5, 1.8, 2.1, 2.3, 2.4, 2.8, 3.2 | 1 of 11 |
 
-The five streams showed no gain alone, and we kept them for what the logs showed. The tab stood still for 2.1 s at most in these runs.
+The five streams showed no gain alone, and slowed a crowd that moved to another rendition, so we took them out again. The tab stood still for 2.1 s at most in these runs.
 **The 3 s is still not certain.** One lost request to the tracker costs a second, since the next goes to the origin that is dead.

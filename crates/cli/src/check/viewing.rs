@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use swarmcast_client::{Client, Nat, Reach, Refusal, State, Stats};
+use swarmcast_client::{Client, Nat, Reach, Refusal, State, Stats, Upload};
 use swarmcast_proto::StreamUrl;
 
 use super::finding::{Check, Finding};
@@ -17,7 +17,9 @@ const SEE_ABOVE: &str =
     "Mend the failures above first. With none, the swarm is failing: see the dashboard.";
 
 pub fn check(link: &StreamUrl) -> Vec<Finding> {
-    let client = match Client::builder(link.to_string()).port_mapping(false).start() {
+    // It will be gone in seconds, and whoever then called it would suspect their own NAT.
+    let builder = Client::builder(link.to_string()).port_mapping(false).upload(Upload::Off);
+    let client = match builder.start() {
         Ok(client) => client,
         Err(error) => return vec![STREAM.fail(error.to_string(), SEE_ABOVE)],
     };

@@ -10,10 +10,6 @@ pub(super) const KEPT_STREAMS: f64 = 3.0;
 const LEAST_KEPT_SHARE: f64 = 0.42;
 /// ...and at most this.
 const MOST_KEPT_SHARE: f64 = 0.85;
-/// The lightest rendition has room for this many streams, however few watch it...
-const LIGHTEST_STREAMS: f64 = 5.0;
-/// ...but for that, no more than this share of the cap.
-const MOST_LIGHTEST_SHARE: f64 = 0.2;
 /// An edge's one copy of the stream, with TCP's overhead and room to catch up.
 const EDGE_COPIES: f64 = 1.25;
 
@@ -64,19 +60,11 @@ impl Origin {
         let (viewers, floor): (Vec<_>, _) =
             (viewers.collect(), self.config.params.renditions.origin_floor);
         let all = viewers.iter().sum::<f64>().max(1.0);
-        let mut weights: Vec<_> = rates
+        let weights: Vec<_> = rates
             .iter()
             .zip(viewers)
             .map(|(rate, viewers)| rate.scaled(floor + viewers / all))
             .collect();
-        // Everybody whose line slows comes to the lightest, perhaps many at once, and it costs least.
-        let live = || rates.iter().enumerate().filter(|&(_, &rate)| rate > Rate::ZERO);
-        if let Some((lightest, rate)) = live().min_by_key(|&(_, rate)| rate) {
-            let others = weights.iter().copied().sum::<Rate>().less(weights[lightest]);
-            let share =
-                rate.scaled(LIGHTEST_STREAMS).ratio(self.config.cap).min(MOST_LIGHTEST_SHARE);
-            weights[lightest] = weights[lightest].max(others.scaled(share / (1.0 - share)));
-        }
         let total: Rate = weights.iter().copied().sum();
         for (seeder, weight) in self.seeders.iter_mut().zip(weights).filter(|_| total > Rate::ZERO)
         {

@@ -50,7 +50,7 @@ impl Sender {
         let mut unseeded = if has_mesh { f32::from(LANES) } else { 0.0 };
         let watching = children.iter().filter(|it| !it.newcomer);
         // Unless a strong newcomer may then use the reserve, a few weak viewers keep everybody else out.
-        let has_no_forwarder = watching.clone().all(|it| is_weak(it));
+        let mut has_no_forwarder = watching.clone().all(|it| is_weak(it));
         let from_peers: f32 =
             watching.map(|it| f32::from((MAX_BLOCKS as u8).saturating_sub(it.shortfall))).sum();
         let reserve = from_peers.min(capacity * params.guarantee_reserve);
@@ -94,6 +94,7 @@ impl Sender {
             if !is_refused && granted > 0.0 {
                 child.guaranteed = granted as u8;
                 taken += granted;
+                has_no_forwarder &= is_weak(child);
                 for_large_claims -= if is_bounded { granted } else { 0.0 };
                 unseeded -= passed_on.min(granted);
                 prefixes.extend(child.prefix);

@@ -278,12 +278,14 @@ impl Viewer {
         // If we carry it already, others who are coming down depend on us.
         let carried = self.helping.pop_if(|it| it.rendition() == rendition);
         self.end_others(now, net);
-        if let Some(subscription) = carried {
-            let config = ViewerConfig { seed: self.rng.random(), ..self.config.clone() };
-            return self.make_current(now, subscription.promote(now, &config), None, net);
-        }
         let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
-        let mut subscription = self.fork(now, rendition, since, self.config.http);
+        let mut subscription = match carried {
+            Some(carried) => {
+                let config = ViewerConfig { seed: self.rng.random(), ..self.config.clone() };
+                carried.promote(now, &config, since)
+            }
+            None => self.fork(now, rendition, since, self.config.http),
+        };
         if self.current.flow.download.capacity().is_some() && self.splicer.last_play().is_some() {
             let look_back = self.config.params.renditions.look_back;
             subscription.flow.playout.start_no_earlier(since.max(now - look_back));

@@ -65,6 +65,14 @@ impl PlayoutController {
         self.playout.seek(since);
     }
 
+    /// Forgets what it has played, and starts again as if it had been wanted `since` then.
+    pub fn rewind(&mut self, since: Instant) {
+        (self.playout.expected, self.playout.frontier) = (None, Instant::LONG_AGO);
+        self.playout.previous_epoch.clear();
+        self.playout.seek(since);
+        self.invalidate();
+    }
+
     /// The player is running dry on a full line, so play starts with the first keyframe after `since`.
     pub fn start_no_earlier(&mut self, since: Instant) {
         self.playout.seek(since);

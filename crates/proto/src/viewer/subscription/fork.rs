@@ -25,8 +25,9 @@ impl Subscription {
         other
     }
 
-    /// One that was carried only for others is now to be watched.
-    pub fn promote(mut self, now: Instant, config: &ViewerConfig) -> Self {
+    /// One that was carried only for others is now to be watched, from a keyframe `since` then.
+    pub fn promote(mut self, now: Instant, config: &ViewerConfig, since: Instant) -> Self {
+        self.flow.playout.rewind(since);
         self.edge = EdgeClient::new(config, self.rendition(), now).map(Box::new);
         self.flow.upload.set_share(1.0);
         self.mesh.join.retell();
