@@ -76,4 +76,4 @@ Then the swarm collapses, again and again. Those already watching suffer, which 
 With the origin's HTTPS for nothing, that time stays near 1.2 s at 6,000 tabs. So we think the cause is thin seeding: the deeper a swarm
 that hangs on a dozen children, the more of its packets are dependent. A tab's wire cost of 1.43 leaves no margin for them.
 Left to try: a first contact without TLS, a lighter tab, and better mixing below the origin's children.
-The quick way to see it is 1,400 tabs on an origin of 8.5 Mbit/s. `final-tabs.toml` has not been run.
+The quick way to see it is 1,400 tabs on an origin of 8.5 Mbit/s.
