@@ -73,3 +73,9 @@ A step down takes about 2 s over real distances, and [we had chosen](112-switchi
 
 The five streams showed no gain alone, and slowed a crowd that moved to another rendition, so we took them out again. The tab stood still for 2.1 s at most in these runs.
 **The 3 s is still not certain.** One lost request to the tracker costs a second, since the next goes to the origin that is dead.
+
+## A quick start on a full line
+
+The next whole audit kept that check, at 1.9 s, and broke another: at an ordinary step down the tab stood still for 2.5 s, where 2 are allowed. Its log showed it fetching two objects of the lower rendition's past from the edge,
+while its new parents pushed the present down the same full line, and a fifth of all packets were lost. A tab that was fed by parents now takes no quick start when it steps down on a full line.
+In three short runs before, it stood still for 0.9, 1.7 and 2.2 s. In eight after, it did for 1.1 s once, and otherwise for under 0.6 s.

@@ -289,6 +289,10 @@ impl Viewer {
         if self.current.flow.download.capacity().is_some() && self.splicer.last_play().is_some() {
             let look_back = self.config.params.renditions.look_back;
             subscription.flow.playout.start_no_earlier(since.max(now - look_back));
+            // The line has no room for the edge's past beside the swarm's present.
+            if self.current.mesh.parents.granted() > 0 {
+                subscription.forgo_quick_start();
+            }
         }
         self.make_current(now, subscription, None, net);
     }

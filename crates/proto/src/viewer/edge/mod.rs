@@ -36,7 +36,7 @@ pub(super) struct EdgeClient {
     header: RequestHeader,
     has_edge: bool,
     /// It has yet to hear whether it may have one.
-    wants_quick_start: bool,
+    pub wants_quick_start: bool,
     /// It has drawn the lot to be a seed, if it is strong enough.
     may_seed: bool,
     lease: Lease,

@@ -34,6 +34,10 @@ impl Subscription {
         self
     }
 
+    pub fn forgo_quick_start(&mut self) {
+        self.edge.iter_mut().for_each(|edge| edge.wants_quick_start = false);
+    }
+
     /// Says goodbye to every neighbour.
     pub fn leave(&mut self, now: Instant, net: &mut impl Net) {
         self.disconnect_all(now, net);
