@@ -17,6 +17,9 @@ Reaching peers is itself the test. Two connections by IPv4 now count as one, and
 In 75 s, sixteen tabs dropped 268 parents for delivering little, when each had only fifteen to choose from and was looking for more. A poor parent is now kept for as long as that search goes on.
 Its lanes move to better ones anyway. In the next run 9 were dropped.
 
+The auditor then found that this also kept a parent that sends nothing and offers no pulls. Three of those among twelve simulated tabs left an `on_time` of 0.84, where it had been 0.94. So a poor parent is kept only if
+it has once been of use, which gives 0.94 again. Leaving such parents' offers out of a viewer's shortfall was worse: 30 runs of 48 under 0.99, for 20.
+
 ## An edge that counts requests
 
 A tab that was behind fetched one generation at a time, and had two fetches under way, which is slower than the stream. The pipeline is now measured in generations.

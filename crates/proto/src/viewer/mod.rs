@@ -276,7 +276,8 @@ impl Viewer {
 
     fn replace(&mut self, now: Instant, rendition: u8, net: &mut impl Net) {
         // If we carry it already, others who are coming down depend on us.
-        let carried = self.helping.pop_if(|it| it.rendition() == rendition);
+        let carried =
+            self.helping.pop_if(|it| it.rendition() == rendition && !it.flow.playout.has_ended());
         self.end_others(now, net);
         let since = self.splicer.last_play().map_or(self.asked, |(at, delay)| at - delay);
         let mut subscription = match carried {

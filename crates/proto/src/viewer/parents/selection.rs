@@ -77,13 +77,14 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
 }
 
 /// A parent that is better let go: one that fails where the rest do not, or is idle and either has
-/// nothing to give or is not needed. One that delivers something is kept while we look for more.
+/// nothing to give or is not needed. One that has ever been of use is kept while we look for more.
 pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     let (params, count, surplus) = (parents.params, parents.iter().count(), surplus(parents, now));
     let mean = parents.iter().map(|(_, it)| it.delivery()).sum::<f32>() / count as f32;
     let has_choice = need(parents, now).parents == 0;
     let is_poor = |it: &Parent| {
-        (has_choice && it.delivery() < params.poor_delivery.min(mean - params.poor_margin))
+        ((has_choice || !it.has_verified_data())
+            && it.delivery() < params.poor_delivery.min(mean - params.poor_margin))
             || it.consecutive_timeouts() >= params.max_timeouts
     };
     let is_spare = |it: &Parent| {
