@@ -32,7 +32,7 @@ We also worked out how stock nginx could charge by size: sixteen zones, of which
 | Before | 65, 74, 85, 97.6, 99.8, and 100% four times | 0.6 to 48% |
 | Fetching mended | 95.2, 98.6, 99.0, 99.6, and 100% six times | 1 to 9% |
 | And two peers are a test | 98.3% | 5% |
-| **And all the rest** | See [the results](../docs/results/real.md#sixteen-browsers) | |
+| **And all the rest** | 100% five times | 0.5 to 1.1% |
 
 **Wrong guess:** that fetching was the cause. Mending it hid most of the harm, for up to twice the bytes.
 
