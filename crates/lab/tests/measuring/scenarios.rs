@@ -4,7 +4,7 @@ use std::fs;
 
 use swarmcast_lab::scenario::{
     Behaviour, Between, Bound, Disk, Expectation, FaultKind, Nat, Pick, Quota, Scenario, Victims,
-    ViewerFault,
+    ViewerFault, WhenFull,
 };
 use swarmcast_proto::{Rate, TimeDelta};
 
@@ -43,6 +43,7 @@ fn every_key_reaches_its_field() {
     assert_eq!((stream.bitrate, stream.keyframe_share), (Rate::kbps(1_500), 0.1));
     assert_eq!((stream.keyframe_every, stream.max_delay), (TimeDelta::secs(1), TimeDelta::secs(6)));
     assert_eq!((origin.cap, origin.region, origin.trackers), (Rate::kbps(20_000), 1, 2));
+    assert_eq!(origin.when_full, WhenFull::Soften);
     assert_eq!(
         (network.loss, network.loss_burst, network.jitter),
         (0.02, 3.0, TimeDelta::millis(15))
@@ -94,7 +95,7 @@ fn every_key_reaches_its_field() {
 fn keys_left_out_take_their_defaults() {
     let spelt_out = SCENARIO
         .replace("[stream]", "seed = 1\n[stream]\nkeyframe_every_s = 2\nmax_delay_s = 8")
-        .replace("[origin]", "[origin]\ntrackers = 0.0")
+        .replace("[origin]", "[origin]\ntrackers = 0.0\nwhen_full = 'queue'")
         .replace("[network]", "[network]\nloss_burst = 1\njitter_ms = 0")
         .replace(
             "\"fans\"",
@@ -116,6 +117,7 @@ fn a_mistake_is_reported_with_its_key_and_line() {
         ("loss = 0.02", "loss = \"low\"", "network.loss"),
         ("[90, 25.5]", "[90]", "network.rtt_ms"),
         ("region = \"south\"", "region = \"mars\"", "origin.region"),
+        ("when_full = \"soften\"", "when_full = \"shed\"", "origin.when_full"),
         ("count = 200", "count = 2.5", "viewers.count"),
         ("count = 200", "count = -1", "viewers.count"),
         ("name = \"phones\"", "name = \"homes\"", "viewers.name"),

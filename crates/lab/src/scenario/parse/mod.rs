@@ -20,7 +20,7 @@ use serde::Deserialize;
 use swarmcast_proto::{Instant, MAX_RENDITIONS, TimeDelta};
 use toml::Spanned;
 
-use super::{Between, Edge, Network, OriginHost, Scenario, Stream, TraceError};
+use super::{Between, Edge, Network, OriginHost, Scenario, Stream, TraceError, WhenFull};
 
 /// From one frame to an hour, in seconds.
 type Interval = Number<1, { 25 * 3_600 }, 25>;
@@ -135,6 +135,8 @@ struct OriginTable {
     tickets: bool,
     #[serde(default)]
     standby: bool,
+    #[serde(default)]
+    when_full: WhenFull,
 }
 
 impl OriginTable {
@@ -145,6 +147,7 @@ impl OriginTable {
             trackers: self.trackers.0 as usize,
             tickets: self.tickets,
             standby: self.standby,
+            when_full: self.when_full,
         })
     }
 }
