@@ -155,3 +155,4 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [160. A stranger's first hour](160-a-strangers-first-hour.md)
 - [161. What moved to a library, and what did not](161-libraries.md)
 - [162. The size of the core, before and after](162-the-size-of-the-core.md)
+- [180. Tests that were loosened](180-loosened-tests.md)

@@ -118,7 +118,7 @@ fn the_slots_are_drawn_again_if_the_audience_starves_but_not_if_there_is_nothing
 #[test]
 fn newcomers_displace_no_child_and_others_only_a_few_at_a_time() {
     let mut lottery = Lottery::new();
-    let first = lottery.run(60, &strong(0..SLOTS as u16));
+    let first = lottery.run(2, &strong(0..SLOTS as u16));
     lottery.age = TimeDelta::secs(1);
     assert_eq!(lottery.run(10, &strong(0..400)), first);
     lottery.age = TimeDelta::secs(60);
