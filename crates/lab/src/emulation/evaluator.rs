@@ -77,6 +77,7 @@ impl<'w> Evaluator<'w> {
             ("load", json!(load)),
         ];
         Run {
+            why: None,
             dashboard: Vec::new(),
             mode: "run".into(),
             payloads: "full".into(),

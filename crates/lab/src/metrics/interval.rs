@@ -41,6 +41,8 @@ pub struct ViewerTotals {
     pub quality: Fraction,
     /// The frames that its owed generations hold.
     pub owed_frames: u64,
+    /// Wanted frames after its first picture that were not watchable.
+    pub frames_missed_later: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -152,6 +154,7 @@ impl ConnectedInterval {
         *if self.resumed { &mut unserved.after_return } else { &mut unserved.before_first_play } +=
             waited;
         unserved.mid_stream += wanted - watchable - waited;
+        totals.frames_missed_later += wanted - watchable - if self.resumed { 0 } else { waited };
         totals.served.merge(Fraction { part: watchable, whole: wanted });
     }
 }

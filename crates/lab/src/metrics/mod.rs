@@ -19,7 +19,7 @@ mod traffic;
 
 pub use ledger::Ledger;
 pub use overrun::Overrun;
-pub use session::ViewerSession;
+pub use session::{SessionOutcome, ViewerSession};
 pub(crate) use steps::TICK;
 pub use sums::Metrics;
 pub(crate) use sums::{Audience, Fraction};

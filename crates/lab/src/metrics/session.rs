@@ -19,9 +19,23 @@ use crate::source::FRAME_RATE;
 /// A viewer is ranked among the others once it has wanted, or been owed, this much.
 const RANKED_FRAMES: u64 = 30 * FRAME_RATE as u64;
 
+/// How one viewer fared.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionOutcome {
+    /// When it asked to watch.
+    pub asked: Instant,
+    /// When it left or crashed, or the run ended.
+    pub ended: Instant,
+    /// How long it waited for a steady picture, if it got one.
+    pub join: Option<TimeDelta>,
+    /// Wanted frames after its first picture that were not watchable.
+    pub frames_missed_later: u64,
+}
+
 /// One viewer, from asking to watch until it leaves or crashes, or the run ends.
 #[derive(Clone, Debug)]
 pub struct ViewerSession {
+    asked: Instant,
     group: usize,
     behaviour: Behaviour,
     order: Order,
@@ -46,6 +60,7 @@ impl ViewerSession {
     /// A viewer of the scenario's `group` asks to watch. Attackers' sessions count for nothing.
     pub fn new(at: Instant, group: usize, ledger: &Ledger) -> Self {
         Self {
+            asked: at,
             group,
             behaviour: ledger.behaviours[group],
             order: Order::default(),
@@ -113,20 +128,26 @@ impl ViewerSession {
         }
     }
 
-    /// It left or crashed at `at`, or `at` is the end of the run.
-    pub fn close(mut self, at: Instant, ledger: &Ledger, metrics: &mut Metrics) {
+    /// It left or crashed at `at`, or `at` is the end of the run. An attacker has no outcome.
+    pub fn close(
+        mut self,
+        at: Instant,
+        ledger: &Ledger,
+        metrics: &mut Metrics,
+    ) -> Option<SessionOutcome> {
         if !self.behaviour.is_counted() {
-            return;
+            return None;
         }
         self.disconnect(at.min(ledger.end), ledger, metrics);
-        let ViewerTotals { served, on_time, quality, owed_frames } = self.totals;
+        let ViewerTotals { served, on_time, quality, owed_frames, frames_missed_later } =
+            self.totals;
         let audience = metrics.group(self.group);
         audience.served.merge(served);
         audience.on_time.merge(on_time);
         audience.quality.merge(quality);
         audience.served_each.extend((served.whole >= RANKED_FRAMES).then_some(served));
         audience.on_time_each.extend((owed_frames >= RANKED_FRAMES).then_some(on_time));
-        self.join_timer.close(audience);
+        let join = self.join_timer.close(audience);
         audience.shed += u64::from(self.shed);
         match self.presence.admission {
             _ if self.played.is_some() => audience.admitted += 1,
@@ -134,6 +155,7 @@ impl ViewerSession {
             AdmissionState::Refused => audience.refused += 1,
             AdmissionState::Waiting | AdmissionState::Admitted => audience.queued_at_end += 1,
         }
+        Some(SessionOutcome { asked: self.asked, ended: at, join, frames_missed_later })
     }
 
     /// Holds a play against the promises. Returns its index if it was right, in order and in time.

@@ -39,6 +39,11 @@ impl Steps {
         self.add(seconds.clone(), total / seconds.len() as u64);
     }
 
+    /// Whether nothing has been added, not even 0.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(&other.0).for_each(|(step, more)| *step += more);

@@ -60,6 +60,14 @@ impl Metrics {
         self.tcp_down.merge(Fraction { part: down.used_ns, whole: down.available_ns });
     }
 
+    /// A relay or an honest viewer could have sent `bytes` more in the second that ends at `at`.
+    pub fn add_unused_upload(&mut self, at: Instant, bytes: u64, is_relay: bool) {
+        let Timeline { unused_relay_by_second: relays, unused_upload_by_second: viewers, .. } =
+            &mut self.timeline;
+        let second = second_of(at);
+        if is_relay { relays } else { viewers }.add(second.saturating_sub(1)..second, bytes);
+    }
+
     pub(super) fn group(&mut self, group: usize) -> &mut Audience {
         grown(&mut self.groups, group)
     }
@@ -215,6 +223,8 @@ pub struct Timeline {
     pub queued_by_tick: Steps,
     pub received_by_second: Steps,
     pub wasted_by_second: Steps,
+    pub unused_relay_by_second: Steps,
+    pub unused_upload_by_second: Steps,
 }
 
 impl Timeline {
@@ -229,5 +239,7 @@ impl Timeline {
         self.queued_by_tick.merge(&other.queued_by_tick);
         self.received_by_second.merge(&other.received_by_second);
         self.wasted_by_second.merge(&other.wasted_by_second);
+        self.unused_relay_by_second.merge(&other.unused_relay_by_second);
+        self.unused_upload_by_second.merge(&other.unused_upload_by_second);
     }
 }

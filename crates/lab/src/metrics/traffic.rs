@@ -28,6 +28,12 @@ impl Traffic {
         self.edge_bytes[bin] += ip_bytes;
     }
 
+    /// What the edge sent in one second of the run.
+    pub(crate) fn edge_bytes_in(&self, second: usize) -> u64 {
+        let bins = (TimeDelta::secs(1).as_micros() / Self::EDGE_BIN.as_micros()) as usize;
+        self.edge_bytes.chunks(bins).nth(second).map_or(0, |bytes| bytes.iter().sum())
+    }
+
     /// A node sent a packet, whatever then became of it.
     #[inline]
     pub fn sent(&mut self, ip_bytes: u64, by_broadcaster: bool) {

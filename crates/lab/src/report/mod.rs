@@ -5,6 +5,7 @@
 mod audience;
 mod chart;
 mod edge;
+mod idle;
 mod page;
 mod run;
 mod series;
@@ -15,6 +16,7 @@ use std::collections::BTreeMap;
 pub use audience::{AudienceFigures, ViewerCounts};
 pub use chart::{Chart, charts};
 pub use edge::EdgeBill;
+pub use idle::{Idle, IdleSecond, Unused};
 pub use page::page;
 pub use run::Run;
 use serde::Serialize;
@@ -65,6 +67,8 @@ pub struct Report {
     pub violations: Violations,
     /// What `served` lost, and where.
     pub diagnosis: Diagnosis,
+    /// What lay unused while viewers waited or skipped.
+    pub idle: Idle,
     /// Each group's own figures.
     pub groups: BTreeMap<String, AudienceFigures>,
     /// How the run was made.
@@ -168,6 +172,7 @@ impl Report {
         let paid_for = origin_sent + metrics.traffic.broadcaster_ip_bytes;
         let of_received = |part| Fraction { part, whole: metrics.payload.received }.value();
         let of_wanted = |part| Fraction { part, whole: everyone.served.whole }.value();
+        let series = Series::new(scenario, ledger, metrics, &everyone);
         Self {
             audience: AudienceFigures::new(&everyone, ticks),
             on_time_worst_10s: series::worst_on_time(ledger, metrics),
@@ -199,9 +204,10 @@ impl Report {
                 after_return: of_wanted(metrics.unserved.after_return),
                 mid_stream: of_wanted(metrics.unserved.mid_stream),
             },
+            idle: Idle::new(scenario, &series),
             groups: groups.collect(),
             run,
-            series: Series::new(scenario, ledger, metrics, &everyone),
+            series,
         }
     }
 

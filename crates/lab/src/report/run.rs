@@ -23,6 +23,9 @@ pub struct Run {
     /// What a simulated origin's dashboard showed each second. No figure is worked out from it.
     #[serde(skip)]
     pub dashboard: Vec<(Instant, SwarmStats, Sample)>,
+    /// Why viewers waited or skipped, if a simulation was asked to say. The terminal shows it.
+    #[serde(skip)]
+    pub why: Option<String>,
     /// Whatever else the mode has to say about itself.
     #[serde(flatten)]
     pub details: serde_json::Map<String, serde_json::Value>,

@@ -1,7 +1,7 @@
 //! A run, second by second.
 
 use serde::Serialize;
-use swarmcast_proto::TimeDelta;
+use swarmcast_proto::{Rate, TimeDelta};
 
 use crate::histogram::Histogram;
 use crate::metrics::{Audience, Fraction, Ledger, Metrics, TICK};
@@ -38,6 +38,17 @@ pub struct Second {
     pub origin_kbps: f64,
     /// The share of received payload that was of no use. Arrivals are only roughly dated.
     pub wasted: Option<f64>,
+    /// Wanted frames that were not watchable, counted in viewers: 25 frames make one.
+    pub unserved: f64,
+    /// What the origin left of its cap.
+    pub unused_cap_kbps: f64,
+    /// What the edge left of its budget.
+    pub unused_budget_kbps: Option<f64>,
+    /// What the running relays left of their caps. Only a simulation measures it.
+    pub unused_relay_kbps: Option<f64>,
+    /// What connected honest viewers left of their uplinks, unless their networks block UDP. Only a
+    /// simulation measures it.
+    pub unused_upload_kbps: Option<f64>,
 }
 
 /// Every whole second of a run.
@@ -66,12 +77,18 @@ impl Series {
             timeline.received_by_second.values(seconds),
         );
         let on_time = on_time_by_frame(ledger, metrics);
+        let [relay_bytes, upload_bytes] =
+            [&timeline.unused_relay_by_second, &timeline.unused_upload_by_second]
+                .map(|steps| (!steps.is_empty()).then(|| steps.values(seconds)));
         let second = |time_s: usize| {
             let tick = time_s * TICKS_PER_SECOND;
             let frames = time_s * FRAME_RATE as usize..(time_s + 1) * FRAME_RATE as usize;
             let quantile = |by_second: &[Histogram<_>], per_mille| {
                 Some(by_second.get(time_s)?.quantile(per_mille)?.as_millis() as f64 / 1e3)
             };
+            let origin_bytes = ledger.egress_by_second[time_s];
+            let left_of = |limit: Rate, sent| kbps(limit.as_bytes_per_sec().saturating_sub(sent));
+            let unserved = served[frames.clone()].iter().map(|frame| frame.whole - frame.part);
             Second {
                 time_s,
                 connected: connected[tick],
@@ -83,8 +100,14 @@ impl Series {
                 ready_p99_s: quantile(&metrics.ready.by_second, 990),
                 delay_p50_s: quantile(&metrics.delay.by_second, 500),
                 delay_p99_s: quantile(&metrics.delay.by_second, 990),
-                origin_kbps: ledger.egress_by_second[time_s] as f64 / 125.0,
+                origin_kbps: kbps(origin_bytes),
                 wasted: wasted[time_s].value().map(|share| share.min(1.0)),
+                unserved: unserved.sum::<u64>() as f64 / f64::from(FRAME_RATE),
+                unused_cap_kbps: left_of(scenario.origin.cap, origin_bytes),
+                unused_budget_kbps: (scenario.edge)
+                    .map(|edge| left_of(edge.budget, metrics.traffic.edge_bytes_in(time_s))),
+                unused_relay_kbps: relay_bytes.as_ref().map(|bytes| kbps(bytes[time_s])),
+                unused_upload_kbps: upload_bytes.as_ref().map(|bytes| kbps(bytes[time_s])),
             }
         };
         Self((0..seconds).map(second).collect())
@@ -120,6 +143,10 @@ fn on_time_by_frame(ledger: &Ledger, metrics: &Metrics) -> Vec<Fraction> {
         }
     }
     by_frame
+}
+
+fn kbps(bytes_per_sec: u64) -> f64 {
+    bytes_per_sec as f64 / 125.0
 }
 
 fn fractions(parts: Vec<u64>, wholes: Vec<u64>) -> Vec<Fraction> {

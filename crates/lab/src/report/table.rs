@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Percentiles, Report};
+use super::{Idle, Percentiles, Report};
 use crate::scenario::Expectation;
 
 /// A report with its expectations judged. Its last line holds all the main figures.
@@ -57,6 +57,7 @@ impl Table<'_> {
         let rows = [
             ("served", served),
             ("unserved", shares(all.served.map(|served| 1.0 - served), &causes)),
+            ("idle", idle(&report.idle)),
             ("on_time", shares(all.on_time, &worst)),
             ("stalled", shown(all.stalled, 4)),
             ("quality", shares(all.quality, &[("switches a minute", all.switches_per_min)])),
@@ -139,6 +140,9 @@ impl Table<'_> {
 
 impl fmt::Display for Table<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(why) = &self.report.run.why {
+            writeln!(f, "{why}")?;
+        }
         for (name, text) in self.rows() {
             writeln!(f, "{name:<17} {text}")?;
         }
@@ -167,6 +171,27 @@ fn shares(main: Option<f64>, others: &[(&str, Option<f64>)]) -> String {
 
 fn spread(&Percentiles { p50, p90, p99, p999, max }: &Percentiles, decimals: usize) -> String {
     named(&[("p50", p50), ("p90", p90), ("p99", p99), ("p99.9", p999), ("max", max)], decimals)
+}
+
+fn idle(idle: &Idle) -> String {
+    if idle.seconds == 0 {
+        return "nobody went without".to_owned();
+    }
+    let unused = [
+        ("cap", idle.mean.cap_kbps),
+        ("budget", idle.mean.budget_kbps),
+        ("relays", idle.mean.relay_kbps),
+        ("upload", idle.mean.upload_kbps),
+    ];
+    format!(
+        "{:.0} viewer-seconds unserved in {} s, beside unused kbit/s: {}; \
+         the broadcaster had room for {} of them, and with the viewers {}",
+        idle.unserved_s,
+        idle.seconds,
+        named(&unused, 0),
+        shown(idle.broadcaster_could_serve, 2),
+        shown(idle.anyone_could_serve, 2),
+    )
 }
 
 fn pair(percentiles: &Percentiles) -> String {

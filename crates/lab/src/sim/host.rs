@@ -17,7 +17,7 @@ use crate::network::{
     AccessLink, Action, Change, HostId, HostKind, Protocol, Rng, RngStream, World,
 };
 use crate::prefetch;
-use crate::scenario::Nat;
+use crate::scenario::{Behaviour, Nat};
 
 /// What the 4 MiB that a node asks for holds, with the kernel's overhead for each datagram.
 const SOCKET_BUFFER_DATAGRAMS: usize = 1800;
@@ -47,7 +47,9 @@ pub struct SimHost<'w> {
     objects: Option<Box<Objects>>,
     actions: VecDeque<Action>,
     id: HostId,
-    uploaded_at_last_reading: u64,
+    /// What had gone up its link by the last tick, and how much of that in the second before.
+    uploaded_at_tick: u64,
+    sent_last_second: u64,
     rng: Rng,
 }
 
@@ -71,7 +73,8 @@ impl<'w> SimHost<'w> {
             objects: None,
             actions: VecDeque::new(),
             id,
-            uploaded_at_last_reading: 0,
+            uploaded_at_tick: 0,
+            sent_last_second: 0,
             rng: world.rng(RngStream::Machine, id),
         }
     }
@@ -132,6 +135,9 @@ impl<'w> SimHost<'w> {
     pub fn tick(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
         self.sample(now, context);
         self.count_tcp_usage(now, context);
+        self.sent_last_second = self.link.uploaded() - self.uploaded_at_tick;
+        self.uploaded_at_tick = self.link.uploaded();
+        self.count_unused_upload(now, context);
         let is_paused = self.unread.is_some();
         if !is_paused && self.program.as_ref().is_some_and(|program| program.wants_new_identity()) {
             for change in [Change::Leave, Change::Start] {
@@ -150,13 +156,12 @@ impl<'w> SimHost<'w> {
 
     /// A line for the trace, if a viewer is running.
     pub fn reading(&mut self, now: Instant) -> Option<Reading> {
-        let before = std::mem::replace(&mut self.uploaded_at_last_reading, self.link.uploaded());
         Some(Reading {
             stats: self.program.as_ref()?.stats()?,
             at: now,
             host: self.id,
             uplink: self.link.uplink(now),
-            sent_bytes: self.link.uploaded() - before,
+            sent_bytes: self.sent_last_second,
             suspension: match (self.unread.is_some(), self.link.is_cut()) {
                 (true, _) => "paused",
                 (_, true) => "cut",
@@ -178,10 +183,27 @@ impl<'w> SimHost<'w> {
     /// Only the time for which a viewer is connected counts, since otherwise TCP has no rival.
     fn count_tcp_usage(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
         let (up, down) = self.link.take_tcp_usage(now);
-        let is_connected = self.program.is_some() && self.unread.is_none() && !self.link.is_cut();
-        if is_connected && self.class == SenderClass::Viewer {
+        if self.is_connected() && self.class == SenderClass::Viewer {
             context.outputs.metrics.add_tcp_usage(up, down);
         }
+    }
+
+    fn count_unused_upload(&mut self, now: Instant, context: &mut Context<'_, 'w>) {
+        let Some(group) = context.world.group_of(self.id).filter(|_| self.is_connected()) else {
+            return;
+        };
+        let uplink = self.link.uplink(now);
+        let (limit, is_relay) = match group.behaviour {
+            Behaviour::Relay(cap) => (uplink.min(cap), true),
+            Behaviour::Honest if group.nat != Nat::NoUdp => (uplink, false),
+            _ => return,
+        };
+        let unused = limit.as_bytes_per_sec().saturating_sub(self.sent_last_second);
+        context.outputs.metrics.add_unused_upload(now, unused, is_relay);
+    }
+
+    fn is_connected(&self) -> bool {
+        self.program.is_some() && self.unread.is_none() && !self.link.is_cut()
     }
 
     fn sample(&mut self, now: Instant, context: &mut Context<'_, 'w>) {

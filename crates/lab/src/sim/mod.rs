@@ -66,6 +66,13 @@ pub struct Options {
     /// viewers
     #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
     pub story: Vec<usize>,
+    /// Say where the time of waiting went, and why the N slowest to join and the N who missed most
+    /// did so
+    #[arg(long, value_name = "N")]
+    pub why: Option<usize>,
+    /// Say why the viewers on these hosts waited or skipped
+    #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
+    pub why_host: Vec<usize>,
     /// Override a tunable on every node, with times in seconds and rates in kbit/s (see `params`)
     #[arg(long = "set", value_name = "SECTION.KEY=VALUE")]
     pub overrides: Vec<Override>,
@@ -136,6 +143,7 @@ fn simulate(
     };
     let ledger = Ledger::new(&world.scenario, fidelity.block_limit);
     let outcome = engine::run(world, factory, ledger, settings, publish);
+    run.why = factory.why();
     run.dashboard = factory.dashboard();
     run.details.insert("shunned".into(), factory.bans());
     run.details.insert("join_steps_s".into(), factory.join_steps());

@@ -159,6 +159,11 @@ pub trait NodeFactory: Sync {
         serde_json::Value::Null
     }
 
+    /// Why viewers waited or skipped, if that was asked for.
+    fn why(&self) -> Option<String> {
+        None
+    }
+
     /// When the origin last sent this host stream data.
     fn last_fed_by_origin(&self, host: HostId) -> Option<Instant>;
 }

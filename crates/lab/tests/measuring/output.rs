@@ -57,7 +57,7 @@ fn a_job_writes_the_report_the_page_the_series_and_the_charts() {
         assert!(json.pointer(&format!("/{key}")).is_some(), "{key} is missing");
     }
     let page = read("r.html");
-    assert_eq!(page.matches("<svg").count(), 7);
+    assert_eq!(page.matches("<svg").count(), 9);
     assert!(page.contains("cup&lt;tie&gt;") && page.contains("origin crash: kept disk"));
     assert!(page.contains(&read("svg/served.svg")));
     assert_eq!(read("r.csv").lines().count(), 1 + 60);

@@ -3,6 +3,7 @@
 mod admission;
 mod edge;
 mod few_parents;
+mod instruments;
 mod match_day;
 mod reachability;
 mod renditions;

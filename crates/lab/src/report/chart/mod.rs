@@ -9,7 +9,7 @@ use plotters::prelude::*;
 use swarmcast_proto::Instant;
 
 use self::lines::Line;
-use super::Series;
+use super::{Second, Series};
 use crate::scenario::Scenario;
 
 const WIDTH: u32 = 900;
@@ -28,7 +28,7 @@ pub struct Chart {
     pub svg: String,
 }
 
-/// The fault plan, audience, queue, served, delay, origin egress and waste, on one time axis.
+/// The fault plan, audience, queue, served, delay, origin egress, unused capacity and waste, on one time axis.
 pub fn charts(scenario: &Scenario, series: &Series) -> Drawn<Vec<Chart>> {
     let cap_mbps = scenario.origin.cap.as_kbps() as f64 / 1e3;
     let audience: &[Line] = &[
@@ -48,6 +48,15 @@ pub fn charts(scenario: &Scenario, series: &Series) -> Drawn<Vec<Chart>> {
     ];
     let egress: &[Line] =
         &[("sent", &|second| Some(second.origin_kbps / 1e3)), ("cap", &|_| Some(cap_mbps))];
+    let while_short =
+        |second: &Second, kbps: Option<f64>| Some(kbps.filter(|_| second.unserved > 0.0)? / 1e3);
+    let idle: &[Line] = &[
+        ("cap", &|second| while_short(second, Some(second.unused_cap_kbps))),
+        ("edge budget", &|second| while_short(second, second.unused_budget_kbps)),
+        ("relays", &|second| while_short(second, second.unused_relay_kbps)),
+    ];
+    let upload: &[Line] =
+        &[("viewers' upload", &|second| while_short(second, second.unused_upload_kbps))];
     let waste: &[Line] = &[("wasted", &|second| Some(second.wasted? * 100.0))];
 
     let mut charts = Vec::new();
@@ -60,6 +69,8 @@ pub fn charts(scenario: &Scenario, series: &Series) -> Drawn<Vec<Chart>> {
         ("served", "Served (%)", served),
         ("delay", "Delay behind the origin (s)", delay),
         ("egress", "Origin egress (Mbit/s)", egress),
+        ("idle", "Idle while unserved (Mbit/s)", idle),
+        ("idle-upload", "Idle while unserved (Mbit/s)", upload),
         ("waste", "Waste (% of payload)", waste),
     ] {
         charts.push(Chart { name, svg: lines::draw(title, lines, scenario, series)? });

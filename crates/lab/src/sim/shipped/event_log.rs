@@ -7,22 +7,29 @@ use parking_lot::Mutex;
 use swarmcast_proto::Instant;
 use swarmcast_proto::diagnostics::{Diagnostic, DropCounters};
 
+use super::why::History;
+
 /// One node's log. Its counts join the run's totals when the node ends.
 pub struct EventLog {
     /// The host, if its events are printed.
     prints: Option<usize>,
+    /// A viewer's events, if the run is to say why it waited.
+    pub history: Option<Box<History>>,
     drops: DropCounters,
     totals: Arc<Mutex<DropCounters>>,
 }
 
 impl EventLog {
     pub fn new(prints: Option<usize>, totals: Arc<Mutex<DropCounters>>) -> Self {
-        Self { prints, drops: DropCounters::default(), totals }
+        Self { prints, history: None, drops: DropCounters::default(), totals }
     }
 
     pub fn record(&mut self, now: Instant, event: &Diagnostic) {
         self.drops.count(event);
         self.print(now, event);
+        if let Some(history) = &mut self.history {
+            history.on_diagnostic(now, event);
+        }
     }
 
     pub fn print(&self, now: Instant, event: &impl Debug) {

@@ -8,6 +8,7 @@ mod join_stats;
 mod origin;
 mod page_player;
 mod viewer;
+mod why;
 
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use swarmcast_proto::edge::{EdgeStats, HttpSources, Purpose};
 use swarmcast_proto::simulation::Fidelity;
 use swarmcast_proto::{Instant, Origin, Role, Sample, SwarmStats, Tracker, ViewerConfig};
 use viewer::ViewerProgram;
+use why::Why;
 
 use super::program::{Launch, NoProgram, NodeFactory, Program};
 use crate::attackers::Actor;
@@ -51,6 +53,7 @@ pub struct Shipped<'w, C> {
     drops: Arc<Mutex<DropCounters>>,
     /// The hosts whose diagnostics are printed.
     story: Vec<usize>,
+    why: Option<Why<'w>>,
     cipher: PhantomData<fn() -> C>,
 }
 
@@ -68,6 +71,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             joins: JoinStats::default(),
             drops: Arc::default(),
             story: options.story.clone(),
+            why: Why::new(world, options),
             cipher: PhantomData,
         }
     }
@@ -138,7 +142,10 @@ impl<'w, C: Cipher> Shipped<'w, C> {
                 viewer.node.role_mut().viewer_mut().set_ipv6_route(ipv4, ipv6);
             }
         }
+        viewer.log.history = self.why.is_some().then(Box::default);
         ViewerProgram {
+            host,
+            why: self.why.as_ref(),
             viewer,
             session: ViewerSession::new(launch.now, group, launch.ledger),
             fetches: Default::default(),
@@ -197,6 +204,10 @@ where
 
     fn join_steps(&self) -> serde_json::Value {
         self.joins.summary()
+    }
+
+    fn why(&self) -> Option<String> {
+        self.why.as_ref().map(Why::to_string)
     }
 
     fn drops(&self) -> serde_json::Value {

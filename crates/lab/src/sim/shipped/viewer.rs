@@ -11,17 +11,20 @@ use super::ban_stats::BanStats;
 use super::clocked::Clocked;
 use super::join_stats::JoinStats;
 use super::page_player::PagePlayer;
+use super::why::Why;
 use crate::attackers::Actor;
 use crate::metrics::ViewerSession;
-use crate::network::Change;
+use crate::network::{Change, HostId};
 use crate::observation::ViewerObservation;
 use crate::sim::program::{Outputs, Program, SentBytes};
 
 pub struct ViewerProgram<'w, C: Cipher> {
+    pub host: HostId,
     pub viewer: Clocked<Actor, C>,
     pub session: ViewerSession,
     pub bans: &'w BanStats<'w>,
     pub joins: &'w JoinStats,
+    pub why: Option<&'w Why<'w>>,
     /// Only a tab has one.
     pub page: Option<Box<PagePlayer>>,
     pub fetches: VecDeque<Fetch>,
@@ -73,7 +76,14 @@ where
                 }
             }
         });
-        skips.iter().for_each(|skip| self.viewer.log.print(now, skip));
+        for skip in skips {
+            self.viewer.log.print(now, &skip);
+            if let (Some(history), Event::Skip { reason, .. }) =
+                (&mut self.viewer.log.history, skip)
+            {
+                history.on_skip(now, reason, &self.viewer.node.role().stats());
+            }
+        }
         let Some(page) = &mut self.page else { return due };
         while let Some(seen) = page.poll(now) {
             self.session.observe(now, seen, outputs.ledger, outputs.metrics);
@@ -83,6 +93,9 @@ where
 
     fn on_change(&mut self, now: Instant, change: Change, outputs: &mut Outputs<'_>) {
         self.viewer.log.print(now, &change);
+        if let Some(history) = &mut self.viewer.log.history {
+            history.on_fault(now, change);
+        }
         let seen = match change {
             Change::Pause => ViewerObservation::Paused,
             Change::Cut | Change::Isolate => ViewerObservation::Cut,
@@ -137,6 +150,11 @@ where
         }
         self.read_intake(now, outputs);
         self.joins.record(&self.viewer.node.role().stats());
-        self.session.close(now, outputs.ledger, outputs.metrics);
+        let outcome = self.session.close(now, outputs.ledger, outputs.metrics);
+        if let (Some(why), Some(history), Some(outcome)) =
+            (self.why, self.viewer.log.history.take(), outcome)
+        {
+            why.record(self.host, *history, outcome);
+        }
     }
 }

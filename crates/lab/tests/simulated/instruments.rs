@@ -1,0 +1,81 @@
+//! What the lab says about a run that went badly: what lay idle, and why viewers waited.
+
+use std::num::NonZeroUsize;
+
+use swarmcast_lab::report::Report;
+use swarmcast_lab::sim;
+
+/// The lines of `thin` are too slow for the stream, so they go without whatever else is idle.
+const SCENARIO: &str = "
+    duration_s = 40
+    stream = { bitrate_kbps = 1000 }
+    origin = { cap_kbps = 50_000, region = 'here' }
+    edge = { budget_kbps = 30_000 }
+    network = { loss = 0.01, regions = ['here'], rtt_ms = [[40]] }
+    viewers = [
+        { name = 'homes', count = 4, join_s = [0, 1], upload_kbps = [5000, 5000] },
+        { name = 'takers', count = 1, join_s = [0, 1], upload_kbps = [90_000, 90_000], behaviour = 'freeload' },
+        { name = 'thin', count = 2, join_s = [10, 10], upload_kbps = [100, 100], download_kbps = [100, 100] },
+    ]
+    relays = [{ name = 'rented', count = 1, cap_kbps = 10_000, upload_kbps = [80_000, 80_000] }]
+";
+
+fn simulate(scenario: &str, options: sim::Options) -> Report {
+    sim::run(&scenario.parse().unwrap(), &sim::Options { quiet: true, ..options }).unwrap()
+}
+
+#[test]
+fn each_second_in_which_someone_goes_without_lists_what_was_left_unused() {
+    let report = simulate(SCENARIO, sim::Options::default());
+    let second = report.idle.by_second.iter().find(|second| second.time_s == 20).unwrap();
+    assert_eq!(second.unserved, 2.0);
+    let unused = second.unused;
+    assert_eq!(unused.cap_kbps, Some(50_000.0 - report.series.0[20].origin_kbps));
+    // The others play 5 Mbit/s between them, and the freeloader's uplink is not to be had.
+    for (kbps, limit) in [
+        (unused.budget_kbps, 30_000.0),
+        (unused.relay_kbps, 10_000.0),
+        (unused.upload_kbps, 20_200.0),
+    ] {
+        assert!((limit - 8_000.0..=limit).contains(&kbps.unwrap()), "{unused:?}");
+    }
+    assert!(unused.upload_kbps < Some(20_200.0));
+    assert_eq!(report.idle.broadcaster_could_serve, Some(1.0));
+    let seconds = report.idle.by_second.iter().map(|second| second.time_s);
+    assert!(seconds.filter(|&time_s| time_s >= 5).eq(10..32));
+}
+
+#[test]
+fn the_account_of_a_wait_names_the_slowest_viewers_and_adds_up_to_what_the_lab_measured() {
+    let why_on = |threads| {
+        let threads = NonZeroUsize::new(threads);
+        let options =
+            sim::Options { why: Some(2), why_host: vec![1], threads, ..Default::default() };
+        simulate(SCENARIO, options).run.why.unwrap()
+    };
+    let why = why_on(1);
+    let hosts: Vec<_> = why.lines().filter_map(|line| line.strip_prefix("host ")).collect();
+    for (host, start) in hosts.iter().zip(["1 of homes", "6 of thin", "7 of thin"]) {
+        assert!(host.starts_with(start), "{why}");
+    }
+    assert!(why.contains("asked at 10.00 s; no steady picture"), "{why}");
+    assert!(why.contains("a steady picture begins"), "{why}");
+    assert!(why.contains("slowest 10% (1): 30.00 = "), "{why}");
+    assert_eq!(why, why_on(2));
+}
+
+#[test]
+fn a_viewer_that_skips_is_named_with_the_reason() {
+    let starved = "
+        duration_s = 45
+        stream = { bitrate_kbps = 1000 }
+        origin = { cap_kbps = 5000, region = 'here' }
+        network = { loss = 0.01, regions = ['here'], rtt_ms = [[40]] }
+        viewers = [{ name = 'lone', count = 1, join_s = [0, 0], upload_kbps = [5000, 5000] }]
+        faults = [{ kind = 'hiccup', during_s = [15, 15], back_after_s = [12, 12] }]
+    ";
+    let why =
+        simulate(starved, sim::Options { why: Some(1), ..Default::default() }).run.why.unwrap();
+    let (_, missed) = why.split_once("== Missed most\nhost 1 of lone").expect(&why);
+    assert!(missed.contains("skips begin: "), "{why}");
+}
