@@ -3,7 +3,7 @@
 use swarmcast_media::ts::{PACKET_BYTES, Packet, Reader, Restamper};
 use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
 use swarmcast_proto::wire::{Downstream, TrackerMessage, Upstream};
-use swarmcast_proto::{Instant, MAX_MESSAGE, Params, StreamUrl, TimeDelta};
+use swarmcast_proto::{Instant, MAX_MESSAGE, StreamUrl, TimeDelta};
 
 /// Whatever parses is written back to the same meaning, and no datagram earns a stranger more than
 /// three times its length from an origin.
@@ -22,7 +22,7 @@ pub fn wire(input: &[u8]) {
     let (now, mut out) = (Instant::ZERO, Outbox::default());
     let config =
         NodeConfig { stream: crate::key().stream(), seed: [1; 32], cap: None, max_connections: 4 };
-    let mut node: Node<_> = Node::new(crate::origin(0, 1, &Params::DEFAULT, now), config, now);
+    let mut node: Node<_> = Node::new(crate::origin(0, 1, now), config, now);
     node.handle_datagram(now, ([64, 0, 0, 1], 1).into(), &mut input.to_vec(), &mut out);
     node.handle_timer(now + TimeDelta::secs(1), &mut out);
     assert!(out.iter().map(|it| it.datagram.len()).sum::<usize>() <= 3 * input.len());

@@ -29,7 +29,7 @@ pub use ticket::ticket;
 pub use time_limit::time_limited;
 pub use tracker::tracker;
 
-use self::quick::QUICK_PARAMS;
+use self::quick::QUICK;
 
 const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 
@@ -38,7 +38,7 @@ fn key() -> SigningKey {
 }
 
 /// An origin with an empty disk. Its cap is too small for three viewers to do without each other.
-fn origin(run: u8, wall_clock: u64, params: &'static Params, now: Instant) -> Origin {
+fn origin(run: u8, wall_clock: u64, now: Instant) -> Origin {
     let config = OriginConfig {
         partner: None,
         key: key(),
@@ -48,7 +48,7 @@ fn origin(run: u8, wall_clock: u64, params: &'static Params, now: Instant) -> Or
         last_epoch: None,
         wall_clock,
         seed: [run; 32],
-        params,
+        params: &Params::DEFAULT,
     };
     Origin::new(config, now)
 }

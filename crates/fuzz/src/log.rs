@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use swarmcast_proto::{Generation, Instant, Params};
+use swarmcast_proto::{Generation, Instant};
 use swarmcast_server::log::{DEFAULT_RETENTION_BYTES, DataFolder, Finding, Log, LogError, replay};
 
 use crate::script::Script;
@@ -12,7 +12,7 @@ use crate::script::Script;
 /// Two generations from each of four runs. The last run's are recorded after the damage.
 static RUNS: LazyLock<[[Generation; 2]; 4]> = LazyLock::new(|| {
     [1, 2, 3, 4].map(|run| {
-        let mut origin = crate::origin(run, run.into(), &Params::DEFAULT, Instant::ZERO);
+        let mut origin = crate::origin(run, run.into(), Instant::ZERO);
         origin.ingest(Instant::ZERO, &[run; 188], true);
         origin.finish(Instant::ZERO);
         [(); 2].map(|()| origin.poll_record().expect("one was cut, and one marks the end"))

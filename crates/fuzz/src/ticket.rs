@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde_json::Value;
 use swarmcast_proto::simulation::{Fidelity, Signatures};
-use swarmcast_proto::{IssuerKey, Signature, SigningKey, StreamKey, Ticket};
+use swarmcast_proto::{IssuerKey, Signature, StreamKey, Ticket};
 
 const TODAY_S: u64 = 1_800_000_000;
 const STREAM: StreamKey = StreamKey([0xab; 32]);
@@ -15,12 +15,12 @@ const ISSUER: IssuerKey = IssuerKey([1; 32]);
 struct Gullible;
 
 impl Signatures for Gullible {
-    fn sign(&self, _: &SigningKey, _: &[u8]) -> Signature {
+    fn sign(&self, _: &[u8; 32], _: &[u8]) -> Signature {
         [0; 64]
     }
 
-    fn verify(&self, key: &StreamKey, _: &[u8], _: &Signature) -> bool {
-        key.0 == ISSUER.0
+    fn verify(&self, key: &[u8; 32], _: &[u8], _: &Signature) -> bool {
+        *key == ISSUER.0
     }
 }
 
@@ -30,11 +30,11 @@ pub fn ticket(input: &[u8]) {
     let mut parts = input.splitn(2, |&byte| byte == b'\n').map(|part| BASE64.encode(part));
     let (header, payload) = (parts.next().unwrap_or_default(), parts.next().unwrap_or_default());
     let encoded = format!("{header}.{payload}.{}", BASE64.encode([0; 64]));
-    let fidelity = Fidelity { signatures: &Gullible, ..Fidelity::REAL };
+    let _stand_ins = Fidelity { signatures: Some(&Gullible), ..Fidelity::REAL }.enter();
     for text in [&*String::from_utf8_lossy(input), &encoded] {
         let Ok(ticket) = text.parse::<Ticket>() else { continue };
         assert!(ticket.as_str() == text && text.is_ascii() && text.len() <= Ticket::MAX_LEN);
-        let Ok(claims) = fidelity.check_ticket(&ticket, &STREAM, &[ISSUER], TODAY_S) else {
+        let Ok(claims) = ticket.check(&STREAM, &[ISSUER], TODAY_S) else {
             continue;
         };
         assert!(claims.expires_s > TODAY_S && !claims.relay);

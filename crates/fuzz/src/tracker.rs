@@ -118,8 +118,9 @@ impl Broadcast {
 /// The input is a list of requests, each from one or many callers, and of waits. Whatever they
 /// claim, the origin does not panic, nor lease more than the edge's budget.
 pub fn tracker(input: &[u8]) {
+    let _stand_ins = crate::QUICK.enter();
     let (now, mut script) = (Instant::ZERO, Script(input));
-    let mut origin = crate::origin(0, 100, &crate::QUICK_PARAMS, now);
+    let mut origin = crate::origin(0, 100, now);
     origin.set_edge_budget(Some(EDGE_BUDGET));
     let mut broadcast =
         Broadcast { origin, net: Callers::default(), totals: ScreenTotals::default(), now };

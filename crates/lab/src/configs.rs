@@ -30,7 +30,7 @@ impl<'w> Configs<'w> {
         Self { world, key: world.origin_key(), params: &Params::DEFAULT }
     }
 
-    /// The same with other tunables, or another fidelity.
+    /// The same with other tunables.
     pub fn with_params(self, params: &'static Params) -> Self {
         Self { params, ..self }
     }
@@ -98,10 +98,7 @@ impl<'w> Configs<'w> {
         (relay || self.world.scenario.origin.tickets).then(|| {
             let claims =
                 Claims { expires_s: u32::MAX.into(), subject: Some(host.0.to_string()), relay };
-            self.params
-                .fidelity
-                .mint_ticket(&claims, &self.stream(), &self.key)
-                .expect("the subject is short")
+            Ticket::mint(&claims, &self.stream(), &self.key).expect("the subject is short")
         })
     }
 

@@ -8,25 +8,15 @@ use swarmcast_proto::connection::{
     Cipher, InitPayload, ResponsePayload, SealedInit, SealedResponse,
 };
 use swarmcast_proto::simulation::Signatures;
-use swarmcast_proto::{PeerKey, Signature, SigningKey, StreamKey};
+use swarmcast_proto::{PeerKey, Signature, StreamKey};
 
 /// Stands in for Ed25519, with a 64-bit checksum of the key and the message.
 #[derive(Clone, Copy, Debug)]
 pub struct StandInSignatures;
 
-impl StandInSignatures {
-    fn signature(stream: &StreamKey, message: &[u8]) -> Signature {
-        padded(checksum(checksum(0, &stream.0), message), &[])
-    }
-}
-
 impl Signatures for StandInSignatures {
-    fn sign(&self, key: &SigningKey, message: &[u8]) -> Signature {
-        Self::signature(&key.stream(), message)
-    }
-
-    fn verify(&self, stream: &StreamKey, message: &[u8], signature: &Signature) -> bool {
-        Self::signature(stream, message) == *signature
+    fn sign(&self, key: &[u8; 32], message: &[u8]) -> Signature {
+        padded(checksum(checksum(0, key), message), &[])
     }
 }
 

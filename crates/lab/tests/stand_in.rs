@@ -136,18 +136,19 @@ fn a_simulated_link_fits_in_a_cache_line() {
 #[test]
 fn both_schemes_refuse_a_signature_after_any_change() {
     let [key, other] = [1, 2].map(|seed| SigningKey::from_bytes(&[seed; 32]));
-    for scheme in [Fidelity::REAL.signatures, &StandInSignatures] {
+    for signatures in [None, Some(&StandInSignatures as _)] {
+        let _scheme = Fidelity { signatures, ..Fidelity::REAL }.enter();
         let (message, stream) = ([0; 67], key.stream());
-        let signature = scheme.sign(&key, &message);
-        assert!(scheme.verify(&stream, &message, &signature));
-        assert!(!scheme.verify(&other.stream(), &message, &signature));
+        let signature = key.sign(&message);
+        assert!(stream.verify(&message, &signature));
+        assert!(!other.stream().verify(&message, &signature));
         for place in 0..message.len() {
             let (mut changed, mut forged) = (message, signature);
             changed[place] ^= 0x80;
             forged[place % 64] ^= 1;
-            assert!(!scheme.verify(&stream, &changed, &signature));
-            assert!(!scheme.verify(&stream, &message[..place], &signature));
-            assert!(!scheme.verify(&stream, &message, &forged));
+            assert!(!stream.verify(&changed, &signature));
+            assert!(!stream.verify(&message[..place], &signature));
+            assert!(!stream.verify(&message, &forged));
         }
     }
 }

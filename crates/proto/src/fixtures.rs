@@ -52,7 +52,7 @@ pub fn generation(epoch: Epoch, seq: u32, len: usize) -> Generation {
         extensions: Default::default(),
         signature: [0; 64],
     };
-    Generation::sign(manifest, bytes, &key(), Fidelity::REAL)
+    Generation::sign(manifest, bytes, &key())
 }
 
 /// A generation with the most blocks that there can be.

@@ -9,6 +9,7 @@ mod congestion;
 pub mod connection;
 pub mod diagnostics;
 pub mod edge;
+mod fidelity;
 #[cfg(test)]
 mod fixtures;
 mod mesh_timers;
@@ -37,7 +38,6 @@ pub use profile::Profile;
 pub use role::{
     CONNECTION_OVERHEAD, ConnectionId, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role, UDP_OVERHEAD,
 };
-use stream::fidelity::Fidelity;
 pub use stream::generation::{Generation, Manifest};
 pub use stream::id::{Epoch, GenerationId, MAX_RENDITIONS};
 pub use stream::keys::{Signature, SigningKey, StreamKey};

@@ -64,6 +64,7 @@ fn dishonest_response(swarm: &Swarm, mut fetch: Fetch, mut lie: Script) -> Optio
 /// The input is a list of lies in responses, and of all that [`neighbour`](super::neighbour) can
 /// do, such as to forge grants. The viewers are held to the same promises.
 pub fn edge(input: &[u8]) {
+    let _stand_ins = crate::QUICK.enter();
     let (mut swarm, mut script) = (Swarm::new(HttpSources::Edge), Script(input));
     let mut adversary = Adversary { isolated: Some(NODES - 1), ..Adversary::default() };
     serve(&mut swarm, &mut adversary, WARM_UP_STEPS, &[]);

@@ -133,6 +133,7 @@ fn say(swarm: &mut Swarm, which: u8, message: &[u8]) {
 /// The input is a list of lies, replays, pauses and restarts. Whatever they are, nobody panics or
 /// spins, plays anything wrong, late or out of order, or bans an honest node.
 pub fn neighbour(input: &[u8]) {
+    let _stand_ins = crate::QUICK.enter();
     let (mut swarm, mut adversary, mut script) =
         (Swarm::new(HttpSources::None), Adversary::default(), Script(input));
     adversary.run(&mut swarm, WARM_UP_STEPS);

@@ -6,7 +6,7 @@ use swarmcast_proto::edge::{Fetch, HttpSources};
 use swarmcast_proto::*;
 
 use super::wires::{NODES, Port, Wires, address};
-use crate::{MAX_DELAY, QUICK_PARAMS};
+use crate::MAX_DELAY;
 
 pub const ORIGIN: usize = 0;
 pub const LIAR: usize = 1;
@@ -42,7 +42,7 @@ fn viewer(node: usize, start: u8, http: HttpSources, now: Instant) -> Viewer {
         ticket: None,
         max_upload: Some(Rate::kbps(4_000)),
         seed: std::array::from_fn(|at| [node as u8, start][at % 2]),
-        params: &QUICK_PARAMS,
+        params: &Params::DEFAULT,
     };
     Viewer::new(config, now)
 }
@@ -62,7 +62,7 @@ impl Swarm {
     pub fn new(http: HttpSources) -> Self {
         Self {
             wires: Wires::default(),
-            origin: crate::origin(0, 100, &QUICK_PARAMS, Instant::ZERO),
+            origin: crate::origin(0, 100, Instant::ZERO),
             viewers: std::array::from_fn(|index| viewer(index + 1, 0, http, Instant::ZERO)),
             http,
             fetches: Vec::new(),
@@ -78,9 +78,7 @@ impl Swarm {
         self.wires.reset(node);
         self.played[node] = None;
         match node {
-            ORIGIN => {
-                self.origin = crate::origin(self.starts, wall_clock, &QUICK_PARAMS, self.wires.now)
-            }
+            ORIGIN => self.origin = crate::origin(self.starts, wall_clock, self.wires.now),
             _ => self.viewers[node - 1] = viewer(node, self.starts, self.http, self.wires.now),
         }
     }

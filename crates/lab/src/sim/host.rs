@@ -316,7 +316,7 @@ impl<'w> SimHost<'w> {
     }
 
     fn objects(&mut self, now: Instant, context: &Context<'_, 'w>) -> &mut Objects {
-        let new = || Objects::new(context.world, self.id, context.factory.fidelity(), now).into();
+        let new = || Objects::new(context.world, self.id, now).into();
         self.objects.get_or_insert_with(new)
     }
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_utils::CachePadded;
 use parking_lot::{Condvar, Mutex};
+use swarmcast_proto::simulation::Fidelity;
 
 /// How long an idle thread offers its core to others before it sleeps. Waking takes about as long.
 const PATIENCE: Duration = Duration::from_micros(200);
@@ -47,11 +48,13 @@ pub fn run<W: Worker>(
         sleepers: (Mutex::new(()), Condvar::new()),
     };
     let before = Mutex::new(before);
+    let fidelity = Fidelity::current();
     thread::scope(|scope| {
         for thread in 0..threads {
             let (rounds, worker, before) = (&rounds, &worker, &before);
             scope.spawn(move || {
                 let _end = EndOnExit(rounds);
+                let _stand_ins = fidelity.enter();
                 rounds.work(thread, worker(thread), |round| before.lock()(round));
             });
         }

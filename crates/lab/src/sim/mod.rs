@@ -43,7 +43,7 @@ use crate::scenario::Scenario;
 use crate::stand_in::{StandInCipher, StandInSignatures};
 
 /// Eight bytes of each block are enough for pollution to show, all but once in 2⁶⁴ times.
-const STAND_IN: Fidelity = Fidelity { signatures: &StandInSignatures, block_limit: 8 };
+const STAND_IN: Fidelity = Fidelity { signatures: Some(&StandInSignatures), block_limit: 8 };
 /// With fewer hosts than this, a thread spends longer waiting for the others than working.
 const LEAST_HOSTS_PER_THREAD: usize = 50;
 
@@ -91,15 +91,14 @@ pub fn run(scenario: &Scenario, options: &Options) -> io::Result<Report> {
     let mut run = Run { mode: "sim".into(), seed: scenario.seed, ..Run::default() };
     let outcome = if options.full_payloads {
         run.payloads = "full".into();
-        let factory = Shipped::<Noise>::new(&world, Fidelity::REAL, options);
-        simulate(&world, &factory, Fidelity::REAL, options, &mut run)?
+        simulate(&world, &Shipped::<Noise>::new(&world, options), options, &mut run)?
     } else {
         run.payloads = format!(
             "{} bytes of each block, charged at full size; checksums for signatures and encryption",
             STAND_IN.block_limit
         );
-        let factory = Shipped::<StandInCipher>::new(&world, STAND_IN, options);
-        simulate(&world, &factory, STAND_IN, options, &mut run)?
+        let _stand_ins = STAND_IN.enter();
+        simulate(&world, &Shipped::<StandInCipher>::new(&world, options), options, &mut run)?
     };
     run.wall_s = started.elapsed().as_secs_f64();
     if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
@@ -117,7 +116,6 @@ pub fn run(scenario: &Scenario, options: &Options) -> io::Result<Report> {
 fn simulate(
     world: &World,
     factory: &dyn NodeFactory,
-    fidelity: Fidelity,
     options: &Options,
     run: &mut Run,
 ) -> io::Result<Outcome> {
@@ -141,7 +139,7 @@ fn simulate(
             }
         }
     };
-    let ledger = Ledger::new(&world.scenario, fidelity.block_limit);
+    let ledger = Ledger::new(&world.scenario, Fidelity::current().block_limit);
     let outcome = engine::run(world, factory, ledger, settings, publish);
     run.why = factory.why();
     run.dashboard = factory.dashboard();

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Outbox;
 use swarmcast_proto::edge::{Fetch, ObjectStore, Response};
-use swarmcast_proto::simulation::Fidelity;
 use swarmcast_proto::{Instant, PathEvent, Rate, Sample, SwarmStats, ViewerStats};
 
 use crate::metrics::{Ledger, Metrics};
@@ -125,11 +124,6 @@ pub struct Launch<'a> {
 pub trait NodeFactory: Sync {
     /// Starts a host's program.
     fn launch(&self, launch: Launch<'_>) -> Box<dyn Program + '_>;
-
-    /// How much of the stream's bytes its programs carry.
-    fn fidelity(&self) -> Fidelity {
-        Fidelity::REAL
-    }
 
     /// What the last origin knew of its leases on HTTP.
     fn leases(&self) -> serde_json::Value {

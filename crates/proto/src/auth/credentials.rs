@@ -2,7 +2,7 @@
 
 use super::{CredentialVerifier, PeerAuthorizer, Ticket};
 use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest};
-use crate::{Fidelity, Instant, PeerKey, SigningKey, StreamKey, TimeDelta};
+use crate::{Instant, PeerKey, SigningKey, StreamKey, TimeDelta};
 
 /// How often a relay tells its children what it is.
 const RELAY_PROOF_INTERVAL: TimeDelta = TimeDelta::secs(1);
@@ -18,8 +18,8 @@ pub(crate) struct Credentials {
 }
 
 impl Credentials {
-    pub fn new(ticket: Ticket, stream: StreamKey, fidelity: Fidelity, secret: &[u8; 32]) -> Self {
-        let verifier = CredentialVerifier { stream, fidelity, wall_clock: (0, Instant::ZERO) };
+    pub fn new(ticket: Ticket, stream: StreamKey, secret: &[u8; 32]) -> Self {
+        let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
         let key = SigningKey::from_bytes(secret);
         Self { ticket, key, pass: None, verifier, next_relay_proof: Instant::LONG_AGO }
     }
@@ -88,7 +88,7 @@ impl Credentials {
     }
 
     fn show(&self, pass: &Credential, challenge: Challenge) -> Box<CredentialProof> {
-        let proof = self.verifier.fidelity.signatures.sign(&self.key, &challenge.signed_bytes());
+        let proof = self.key.sign(&challenge.signed_bytes());
         Box::new(CredentialProof { pass: pass.clone(), proof })
     }
 }

@@ -45,9 +45,8 @@ impl CredentialIssuer {
         CredentialRequest { holder, ticket }: &CredentialRequest,
         verifier: &CredentialVerifier,
     ) -> Result<Credential, Denial> {
-        let (CredentialVerifier { stream, fidelity, .. }, issued_s) =
-            (verifier, verifier.unix_s(now));
-        let claims = ticket.check_with(stream, &self.policy.issuers, issued_s, *fidelity)?;
+        let (stream, issued_s) = (&verifier.stream, verifier.unix_s(now));
+        let claims = ticket.check(stream, &self.policy.issuers, issued_s)?;
         if !claims.relay && self.policy.required && self.uses.len() < MAX_TICKETS {
             let hash = blake3::hash(ticket.as_str().as_bytes());
             let id = *hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
@@ -63,7 +62,7 @@ impl CredentialIssuer {
             extensions: Default::default(),
             signature: [0; 64],
         };
-        pass.signature = fidelity.signatures.sign(&self.key, &pass.signed_bytes(stream));
+        pass.signature = self.key.sign(&pass.signed_bytes(stream));
         Ok(pass)
     }
 

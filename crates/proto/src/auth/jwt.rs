@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::IssuerKey;
 use crate::wire::Denial;
-use crate::{Fidelity, Signature, SigningKey, StreamKey};
+use crate::{Signature, SigningKey, StreamKey};
 
 const HEADER: &str = r#"{"alg":"EdDSA","typ":"JWT"}"#;
 /// An issuer's clock may run this far ahead of the origin's.
@@ -89,15 +89,6 @@ impl Ticket {
         stream: &StreamKey,
         key: &SigningKey,
     ) -> Result<Self, MalformedTicket> {
-        Self::mint_with(claims, stream, key, Fidelity::REAL)
-    }
-
-    pub(crate) fn mint_with(
-        claims: &Claims,
-        stream: &StreamKey,
-        key: &SigningKey,
-        fidelity: Fidelity,
-    ) -> Result<Self, MalformedTicket> {
         let payload = Payload {
             aud: Audience::One(hex::encode(stream.0)),
             exp: claims.expires_s.into(),
@@ -107,7 +98,7 @@ impl Ticket {
         };
         let payload = serde_json::to_vec(&payload).map_err(|_| MalformedTicket)?;
         let signed = format!("{}.{}", BASE64.encode(HEADER), BASE64.encode(payload));
-        let signature = fidelity.signatures.sign(key, signed.as_bytes());
+        let signature = key.sign(signed.as_bytes());
         format!("{signed}.{}", BASE64.encode(signature)).parse()
     }
 
@@ -119,22 +110,11 @@ impl Ticket {
         issuers: &[IssuerKey],
         unix_s: u64,
     ) -> Result<Claims, Denial> {
-        self.check_with(stream, issuers, unix_s, Fidelity::REAL)
-    }
-
-    pub(crate) fn check_with(
-        &self,
-        stream: &StreamKey,
-        issuers: &[IssuerKey],
-        unix_s: u64,
-        fidelity: Fidelity,
-    ) -> Result<Claims, Denial> {
         let read = || {
             let (signed, signature) = self.0.rsplit_once('.')?;
             let signature = Signature::try_from(BASE64.decode(signature).ok()?).ok()?;
             let mut keys = issuers.iter().map(|key| StreamKey(key.0)).chain([*stream]);
-            let signer =
-                keys.find(|key| fidelity.signatures.verify(key, signed.as_bytes(), &signature))?;
+            let signer = keys.find(|key| key.verify(signed.as_bytes(), &signature))?;
             let (header, payload) = signed.split_once('.')?;
             let (header, payload): (Header, Payload) = (decode(header)?, decode(payload)?);
             let good = matches!(header.alg.as_str(), "EdDSA" | "Ed25519")

@@ -17,7 +17,7 @@ pub use self::jwt::{Claims, MalformedTicket, Ticket};
 pub(crate) use self::peer_authorizer::PeerAuthorizer;
 pub(crate) use self::tracker_authorizer::TrackerAuthorizer;
 use crate::wire::{Challenge, Credential, CredentialProof, Denial};
-use crate::{Fidelity, Instant, PeerKey, StreamKey};
+use crate::{Instant, PeerKey, StreamKey};
 
 /// The Ed25519 public key of someone who sells tickets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,13 +34,8 @@ pub struct TicketPolicy {
 
 /// Whether `shown` proves that the node with this connection `key` is a relay. A viewer of a free stream
 /// does not know the date, so one whose ticket has run out can still pass for a relay.
-pub(crate) fn proves_relay(
-    shown: &CredentialProof,
-    key: PeerKey,
-    stream: StreamKey,
-    fidelity: Fidelity,
-) -> bool {
-    let verifier = CredentialVerifier { stream, fidelity, wall_clock: (0, Instant::ZERO) };
+pub(crate) fn proves_relay(shown: &CredentialProof, key: PeerKey, stream: StreamKey) -> bool {
+    let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
     shown.pass.relay && verifier.inspect(Instant::ZERO, shown, Challenge::Relay(key)).is_ok()
 }
 
@@ -48,7 +43,6 @@ pub(crate) fn proves_relay(
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CredentialVerifier {
     pub stream: StreamKey,
-    pub fidelity: Fidelity,
     /// These Unix seconds were the time at that instant.
     pub wall_clock: (u64, Instant),
 }
@@ -61,7 +55,7 @@ impl CredentialVerifier {
 
     fn is_genuine(&self, pass: &Credential) -> bool {
         let signed = pass.signed_bytes(&self.stream);
-        self.fidelity.signatures.verify(&self.stream, &signed, &pass.signature)
+        self.stream.verify(&signed, &pass.signature)
     }
 
     /// Whether a pass is the origin's, still good, and shown to us by its holder.
@@ -76,8 +70,7 @@ impl CredentialVerifier {
             return Err(Denial::Expired);
         }
         let holder = StreamKey(pass.holder);
-        let good = self.is_genuine(pass)
-            && self.fidelity.signatures.verify(&holder, &challenge.signed_bytes(), proof);
+        let good = self.is_genuine(pass) && holder.verify(&challenge.signed_bytes(), proof);
         good.then_some(()).ok_or(Denial::Invalid)
     }
 }

@@ -39,11 +39,7 @@ fn for_an_hour() -> Ticket {
 }
 
 fn verifier() -> CredentialVerifier {
-    CredentialVerifier {
-        stream: origin().stream(),
-        fidelity: Fidelity::REAL,
-        wall_clock: (TODAY_S, START),
-    }
+    CredentialVerifier { stream: origin().stream(), wall_clock: (TODAY_S, START) }
 }
 
 fn gate() -> TrackerAuthorizer {
@@ -58,7 +54,7 @@ fn host(number: u8) -> SocketAddr {
 }
 
 fn credentials(secret: u8) -> Credentials {
-    Credentials::new(for_an_hour(), origin().stream(), Fidelity::REAL, &[secret; 32])
+    Credentials::new(for_an_hour(), origin().stream(), &[secret; 32])
 }
 
 fn pass_for(credentials: &Credentials) -> Credential {

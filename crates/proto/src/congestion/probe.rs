@@ -4,8 +4,9 @@
 //! in a join storm the wait is set by how soon newcomers upload.
 
 use super::sctp_model::FIRST_WINDOW;
+use crate::fidelity::carried_len;
 use crate::wire::{Probe, ProbeResult, Upstream};
-use crate::{ConnectionId, Fidelity, Instant, Net, Profile, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
 
 const FILLER: usize = 1_100;
 /// A probe's size on the wire.
@@ -46,7 +47,6 @@ pub(crate) struct Prober {
     sent: Instant,
     /// How often the whole measurement has been repeated.
     repeats: u8,
-    fidelity: Fidelity,
     /// A browser sends only its first window back to back, so a tab's trains are of that length.
     profile: Profile,
     /// The gap that a tab goes by, and how many more trains it may send.
@@ -55,7 +55,7 @@ pub(crate) struct Prober {
 }
 
 impl Prober {
-    pub fn new(uploads: bool, profile: Profile, fidelity: Fidelity) -> Self {
+    pub fn new(uploads: bool, profile: Profile) -> Self {
         Self {
             length: uploads.then_some(SHORT_TRAIN),
             train: 0,
@@ -64,7 +64,6 @@ impl Prober {
             was_vague: false,
             sent: Instant::LONG_AGO,
             repeats: 0,
-            fidelity,
             profile,
             tab_gap: None,
             retries: TAB_RETRIES,
@@ -124,7 +123,7 @@ impl Prober {
         self.train = self.train.wrapping_add(1);
         self.untimed = self.untimed.saturating_add(1);
         (self.pending, self.sent) = (Some((conn, now + TIMEOUT)), now);
-        let filler = FILLER.min(self.fidelity.block_limit);
+        let filler = carried_len(FILLER);
         let length =
             if self.profile.is_browser() { FIRST_WINDOW } else { self.length.unwrap_or(0) };
         for left in (0..length).rev() {
@@ -197,8 +196,7 @@ mod tests {
 
     /// What a tab makes of its uplink, in kbit/s, if its trains have these gaps and errors in µs.
     fn findings(trains: &[(u32, u32)]) -> Vec<u64> {
-        let (mut prober, mut net) =
-            (Prober::new(true, Profile::Browser, Fidelity::REAL), Notepad::default());
+        let (mut prober, mut net) = (Prober::new(true, Profile::Browser), Notepad::default());
         prober.send(at(0), ConnectionId(0), &mut net);
         let measure = |&(gap_us, error_us)| {
             let rate = prober.on_measured(

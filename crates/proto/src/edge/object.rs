@@ -10,7 +10,7 @@ use std::str::FromStr;
 use crate::stream::generation::MAX_GENERATION_LEN;
 use crate::wire::format::Field;
 use crate::wire::{ObjectKeys, Reader, SignedExtensions};
-use crate::{Epoch, Fidelity, Manifest};
+use crate::{Epoch, Manifest};
 
 /// Generations in an object. Only the last of a broadcast may have fewer.
 pub(crate) const GENERATIONS: u32 = 4;
@@ -79,16 +79,22 @@ impl ObjectKeys {
 }
 
 /// The bytes that a generation takes in an object.
-pub(crate) fn record_len(manifest: &Manifest, fidelity: Fidelity) -> usize {
-    manifest.encoded_len() + manifest.layout(fidelity).map_or(0, |layout| layout.shape.len())
+pub(crate) fn record_len(manifest: &Manifest) -> usize {
+    manifest.encoded_len() + manifest.layout().map_or(0, |layout| layout.shape.len())
+}
+
+/// The bytes that fetching a generation costs: its [`record_len`], and what a simulator leaves out.
+pub(crate) fn record_cost(manifest: &Manifest) -> usize {
+    let blocks = manifest.layout().map_or(0, |layout| layout.shape.blocks() * layout.block_len());
+    manifest.encoded_len() + blocks
 }
 
 /// The manifests and blocks in `bytes`, unverified, as far as they are well formed.
-pub(crate) fn records(bytes: &[u8], fidelity: Fidelity) -> impl Iterator<Item = (Manifest, &[u8])> {
+pub(crate) fn records(bytes: &[u8]) -> impl Iterator<Item = (Manifest, &[u8])> {
     let mut from = Reader::new(bytes);
     std::iter::from_fn(move || {
         let manifest = Manifest::read(&mut from)?;
-        let blocks = from.bytes(manifest.layout(fidelity).map_or(0, |it| it.shape.len()))?;
+        let blocks = from.bytes(manifest.layout().map_or(0, |it| it.shape.len()))?;
         Some((manifest, blocks))
     })
 }

@@ -8,7 +8,7 @@ use super::store::Objects;
 use super::*;
 use crate::fixtures::*;
 use crate::params::EdgeParams;
-use crate::{Epoch, Fidelity, Instant, Rate};
+use crate::{Epoch, Instant, Rate};
 
 const BUDGET: Rate = Rate::kbps(300_000);
 
@@ -25,7 +25,7 @@ fn an_object_is_served_only_once_it_is_whole_and_holds_its_four_generations() {
     assert_eq!((store.get(&name), store.get(&store.name(99))), (Lookup::Soon, Lookup::NotYet));
     store.push(full_generation(7));
     let Lookup::Found(object) = store.get(&name) else { panic!("it is whole") };
-    assert!(records(&object, Fidelity::REAL).map(|(it, _)| it.id.seq).eq(4..8));
+    assert!(records(&object).map(|(it, _)| it.id.seq).eq(4..8));
 }
 
 #[test]

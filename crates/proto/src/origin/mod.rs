@@ -80,9 +80,9 @@ impl Origin {
     pub fn new(config: OriginConfig, now: Instant) -> Self {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let budget = config.cap.scaled(TRACKER_SHARE);
-        let (wall_clock, fidelity) = (config.wall_clock, config.params.fidelity);
+        let wall_clock = config.wall_clock;
         let (stream, paid) = (config.key.stream(), config.tickets.required);
-        let verifier = CredentialVerifier { stream, fidelity, wall_clock: (wall_clock, now) };
+        let verifier = CredentialVerifier { stream, wall_clock: (wall_clock, now) };
         let mut seeder = Seeder::new(&config, 0, verifier, &mut rng, now);
         seeder.sender.set_passive(config.partner.is_some());
         let failover = config.partner.map(|partner| {

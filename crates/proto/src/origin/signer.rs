@@ -7,9 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use super::OriginConfig;
 use super::segmenter::{Segment, Segmenter};
 use crate::wire::SignedExtensions;
-use crate::{
-    Epoch, Fidelity, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta,
-};
+use crate::{Epoch, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 /// A run steps past a later epoch only this often, so that two origins with one key cannot
 /// leapfrog for ever. See `journal/20-epochs-and-time.md`.
@@ -28,7 +26,6 @@ struct Input {
 pub(super) struct Signer {
     pub extensions: SignedExtensions,
     key: SigningKey,
-    fidelity: Fidelity,
     catch_ups: u8,
     /// That of rendition 0.
     pub epoch: Epoch,
@@ -55,7 +52,6 @@ impl Signer {
         Self {
             extensions: SignedExtensions::default(),
             key: config.key.clone(),
-            fidelity: config.params.fidelity,
             catch_ups: 0,
             epoch: Epoch::draw(
                 count,
@@ -173,12 +169,12 @@ impl Signer {
             signature: [0; 64],
         };
         input.next_seq += 1;
-        self.unrecorded.push_back(Generation::sign(manifest, cut.bytes, &self.key, self.fidelity));
+        self.unrecorded.push_back(Generation::sign(manifest, cut.bytes, &self.key));
     }
 
     /// Whether `manifest` is genuine, and of a later run than ours.
     pub fn is_superseded_by(&self, manifest: &Manifest) -> bool {
-        manifest.id.epoch.run() > self.epoch && manifest.verify(&self.key.stream(), self.fidelity)
+        manifest.id.epoch.run() > self.epoch && manifest.is_signed_by(&self.key.stream())
     }
 
     /// A viewer holds a `later` epoch than ours, so our disk and clock were both behind. Viewers

@@ -48,8 +48,7 @@ impl TimeServer {
             extensions: Default::default(),
             signature: [0; 64],
         };
-        signed.signature =
-            params.fidelity.signatures.sign(key, &signed.signed_bytes(&key.stream()));
+        signed.signature = key.sign(&signed.signed_bytes(&key.stream()));
         (TrackerMessage::TimeResponse(signed), askers)
     }
 }

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::wire::Versions;
-use crate::{Fidelity, Rate, TimeDelta};
+use crate::{Rate, TimeDelta};
 
 /// Defines a struct of tunables and its `DEFAULT`, from fields of the form `name: Type = default`.
 macro_rules! params {
@@ -62,9 +62,6 @@ params! {
     ///
     /// When serialised, times are in seconds and rates in kbit/s.
     pub struct Params {
-        #[doc(hidden)]
-        #[serde(skip)]
-        fidelity: Fidelity = Fidelity::REAL,
         /// The protocol versions to claim. Tests change it to stand for another release.
         versions: Versions = Versions::SUPPORTED,
         /// Measuring a line in both directions, and staying within it.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use swarmcast_codec::{MAX_BLOCKS, Shape};
 
+use crate::fidelity::carried_len;
 use crate::wire::format::{
     Bits, Field, Message, Micros, Reader, SignedExtensions, signed_bytes, wire_struct,
 };
-use crate::{Fidelity, GenerationId, Rate, Signature, SigningKey, StreamKey, TimeDelta};
+use crate::{GenerationId, Rate, Signature, SigningKey, StreamKey, TimeDelta};
 
 /// The longest block: what is left of a message after its status, header and coefficients.
 pub(crate) const MAX_BLOCK_LEN: usize = 1175;
@@ -42,17 +43,17 @@ pub(crate) struct Layout {
     pub small_mtu: bool,
     /// What is coded of it.
     pub shape: Shape,
-    /// The bytes of each block that [`Fidelity::block_limit`] leaves out.
+    /// The bytes of each block that a simulator leaves out. In a product it is 0.
     pub omitted: u16,
 }
 
 impl Layout {
     /// `None` if there are no bytes, or too many.
     #[inline]
-    pub fn of(len: u16, small_mtu: bool, fidelity: Fidelity) -> Option<Self> {
+    pub fn of(len: u16, small_mtu: bool) -> Option<Self> {
         let blocks = blocks_for(len, small_mtu);
         let block_len = len.div_ceil(blocks.max(1) as u16);
-        let kept = usize::from(block_len).min(fidelity.block_limit);
+        let kept = carried_len(block_len.into());
         Some(Self {
             len,
             small_mtu,
@@ -105,15 +106,11 @@ impl Manifest {
 
     /// Whether the owner of `stream` signed it.
     pub fn is_signed_by(&self, stream: &StreamKey) -> bool {
-        self.verify(stream, Fidelity::REAL)
+        stream.verify(&self.signed_bytes(stream), &self.signature)
     }
 
-    pub(crate) fn verify(&self, stream: &StreamKey, fidelity: Fidelity) -> bool {
-        fidelity.signatures.verify(stream, &self.signed_bytes(stream), &self.signature)
-    }
-
-    pub(crate) fn layout(&self, fidelity: Fidelity) -> Option<Layout> {
-        Layout::of(self.len, self.small_mtu, fidelity)
+    pub(crate) fn layout(&self) -> Option<Layout> {
+        Layout::of(self.len, self.small_mtu)
     }
 
     fn signed_bytes(&self, stream: &StreamKey) -> Message {
@@ -147,15 +144,10 @@ impl Contents {
 
 impl Generation {
     /// Makes a generation of `bytes`, filling in the manifest's length, hash and signature.
-    pub(crate) fn sign(
-        mut manifest: Manifest,
-        mut bytes: Vec<u8>,
-        key: &SigningKey,
-        fidelity: Fidelity,
-    ) -> Self {
+    pub(crate) fn sign(mut manifest: Manifest, mut bytes: Vec<u8>, key: &SigningKey) -> Self {
         assert!(bytes.len() <= MAX_GENERATION_LEN);
         manifest.len = bytes.len() as u16;
-        let layout = manifest.layout(fidelity);
+        let layout = manifest.layout();
         if let Some(layout) = layout {
             bytes.resize(layout.shape.blocks() * layout.block_len(), 0);
             let kept =
@@ -165,13 +157,13 @@ impl Generation {
         let mut contents = Contents { layout, blocks: bytes, manifest };
         contents.manifest.hash = blake3::hash(contents.bytes()).into();
         let signed = contents.manifest.signed_bytes(&key.stream());
-        contents.manifest.signature = fidelity.signatures.sign(key, &signed);
+        contents.manifest.signature = key.sign(&signed);
         Self(Arc::new(contents))
     }
 
     /// Checks decoded blocks against a manifest whose signature has been checked.
-    pub(crate) fn check(manifest: &Manifest, blocks: Vec<u8>, fidelity: Fidelity) -> Option<Self> {
-        let layout = manifest.layout(fidelity);
+    pub(crate) fn check(manifest: &Manifest, blocks: Vec<u8>) -> Option<Self> {
+        let layout = manifest.layout();
         if blocks.len() != layout.map_or(0, |layout| layout.shape.len()) {
             return None;
         }
@@ -213,6 +205,6 @@ impl Generation {
     pub fn from_record(record: &[u8], stream: &StreamKey) -> Option<Self> {
         let mut from = Reader::new(record);
         let manifest = Manifest::read(&mut from).filter(|it| it.is_signed_by(stream))?;
-        Self::check(&manifest, from.rest().to_vec(), Fidelity::REAL)
+        Self::check(&manifest, from.rest().to_vec())
     }
 }

@@ -4,6 +4,8 @@ use std::fmt;
 
 use ed25519_dalek::Signer;
 
+use crate::fidelity::Fidelity;
+
 /// The origin's public key, which is also the stream's identity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StreamKey(pub [u8; 32]);
@@ -11,6 +13,9 @@ pub struct StreamKey(pub [u8; 32]);
 impl StreamKey {
     /// Whether its owner signed `message`.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
+        if let Some(stand_in) = Fidelity::current().signatures {
+            return stand_in.verify(&self.0, message, signature);
+        }
         ed25519_dalek::VerifyingKey::from_bytes(&self.0)
             .is_ok_and(|key| key.verify_strict(message, &signature.into()).is_ok())
     }
@@ -31,6 +36,9 @@ impl SigningKey {
 
     /// Signs `message`.
     pub fn sign(&self, message: &[u8]) -> Signature {
+        if let Some(stand_in) = Fidelity::current().signatures {
+            return stand_in.sign(&self.stream().0, message);
+        }
         self.0.sign(message).to_bytes()
     }
 

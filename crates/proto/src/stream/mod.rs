@@ -1,7 +1,6 @@
 //! The stream itself: generations, their numbers, their signatures and their division into lanes.
 
 pub(crate) mod cache;
-pub(crate) mod fidelity;
 pub(crate) mod generation;
 pub(crate) mod id;
 pub(crate) mod keys;

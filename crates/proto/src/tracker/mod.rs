@@ -92,9 +92,8 @@ impl Tracker {
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         let secret: [u8; 32] = rng.random();
         let index_key = blake3::derive_key("swarmcast peer index", &secret);
-        let (stream, fidelity) = (config.stream, config.params.fidelity);
-        let verifier =
-            CredentialVerifier { stream, fidelity, wall_clock: (config.wall_clock, now) };
+        let stream = config.stream;
+        let verifier = CredentialVerifier { stream, wall_clock: (config.wall_clock, now) };
         Self {
             versions: config.params.versions,
             shedder: LoadShedder::new(

@@ -28,9 +28,7 @@ use crate::wire::{
     CredentialProof, Downstream, DownstreamBody, ReceiverReport, SignedTime, TrackerMessage,
     Upstream, Versions,
 };
-use crate::{
-    Fidelity, Generation, GenerationId, Instant, Lanes, Manifest, Net, Rate, StreamKey, TimeDelta,
-};
+use crate::{Generation, GenerationId, Instant, Lanes, Manifest, Net, Rate, StreamKey, TimeDelta};
 
 /// A manifest from before we joined is not passed on once it is this much older than the newest.
 const FRESH_MANIFEST_AGE: TimeDelta = TimeDelta::secs(1);
@@ -51,7 +49,6 @@ pub(super) struct Flow {
     pub events: VecDeque<Event>,
     pub rng: ChaCha8Rng,
     stream: StreamKey,
-    fidelity: Fidelity,
     pub versions: Versions,
     player_buffer: TimeDelta,
     /// The signed delay bound, less the player's buffer.
@@ -61,17 +58,15 @@ pub(super) struct Flow {
 impl Flow {
     pub fn new(config: &ViewerConfig, rendition: u8, mut rng: ChaCha8Rng, now: Instant) -> Self {
         let ViewerConfig { stream, player_buffer, max_upload, .. } = *config;
-        let fidelity = config.params.fidelity;
         let max_delay = ASSUMED_MAX_DELAY - player_buffer;
         let mut flow = Self {
-            receiver: Receiver::new(&config.params.repair, max_delay, fidelity, now),
+            receiver: Receiver::new(&config.params.repair, max_delay, now),
             playout: PlayoutController::new(&config.params.playout, config.profile, max_delay, now),
             upload: Upload::new(config.params, config.profile, max_upload, rng.random(), now),
             download: Download::new(&config.params.congestion.downlink, now),
             events: VecDeque::new(),
             rng,
             stream,
-            fidelity,
             versions: config.params.versions,
             player_buffer,
             max_delay,
@@ -126,7 +121,7 @@ impl Flow {
     }
 
     pub fn on_time(&mut self, now: Instant, time: &SignedTime, mesh: &mut Mesh) {
-        if !self.playout.clock.on_time(now, time, &self.stream, self.fidelity) {
+        if !self.playout.clock.on_time(now, time, &self.stream) {
             return;
         }
         self.max_delay = time.max_delay - self.player_buffer;
@@ -153,7 +148,7 @@ impl Flow {
         net: &mut impl Net,
     ) {
         let Some(parent) = mesh.parents.get_mut(slot).filter(|it| !it.is_relay()) else { return };
-        if proves_relay(shown, parent.contact().key, self.stream, self.fidelity) {
+        if proves_relay(shown, parent.contact().key, self.stream) {
             parent.mark_as_relay();
         } else {
             self.ban(slot, mesh, net);
@@ -215,7 +210,7 @@ impl Flow {
                 net.send(parent.conn(), &Upstream::StaleEpoch(Box::new(newest.clone())).write());
             } else if !cache.lacks(&manifest) {
                 continue;
-            } else if manifest.verify(&self.stream, self.fidelity) {
+            } else if manifest.is_signed_by(&self.stream) {
                 self.adopt(now, manifest, mesh, net);
             } else {
                 self.ban(slot, mesh, net);

@@ -58,7 +58,7 @@ impl Upload {
             params,
             uplink: UplinkEstimator::new(&params.congestion.uplink, UNMEASURED, now),
             processor: ProcessorLimit::new(&params.congestion.processor, now),
-            prober: Prober::new(limit != Some(Rate::ZERO), profile, params.fidelity),
+            prober: Prober::new(limit != Some(Rate::ZERO), profile),
             probed: UNMEASURED,
             is_relay: false,
             limit: planned(limit),

@@ -271,7 +271,7 @@ proptest! {
         (seq, small_mtu, verified, request_id, left) in any::<(u16, bool, bool, u8, u8)>(),
     ) {
         let small_mtu = small_mtu && blocks_for(len as u16, true) <= MAX_BLOCKS;
-        let shape = Layout::of(len as u16, small_mtu, Fidelity::REAL).unwrap().shape;
+        let shape = Layout::of(len as u16, small_mtu).unwrap().shape;
         let header = PacketHeader { seq: TruncatedSeq(seq), len: len as u16, small_mtu, verified, request_id: request_id % 16, half_rank: request_id / 16, left: left % 64 };
         let (coefficients, rest) = bytes.split_at(coefficients_len(shape.blocks(), small_mtu));
         let coded = CodedPacket { header, coefficients, payload: &rest[..shape.block_len()] };
@@ -329,7 +329,7 @@ fn a_request_for_the_time_without_its_padding_is_ignored() {
 fn a_generation_with_a_wrong_byte_or_dirty_padding_does_not_verify() {
     let truth = generation(EPOCH, 1, 2_001);
     let blocks = truth.blocks().unwrap().1;
-    let check = |blocks| Generation::check(truth.manifest(), blocks, Fidelity::REAL);
+    let check = |blocks| Generation::check(truth.manifest(), blocks);
     assert_eq!(check(blocks.to_vec()).as_ref(), Some(&truth));
     for index in [0, 2_000, 2_001] {
         let mut wrong = blocks.to_vec();

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use swarmcast_proto::edge::{ObjectName, Response};
-use swarmcast_proto::simulation::Fidelity;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::client::Client;
@@ -37,40 +36,33 @@ impl Cache {
     }
 
     /// Returns how many requests there were.
-    pub fn serve(&mut self, now: Instant, https: &mut Https, fidelity: Fidelity) -> u64 {
+    pub fn serve(&mut self, now: Instant, https: &mut Https) -> u64 {
         let mut requests = 0;
         while let Some(event) = https.poll() {
             match event {
                 Event::Message(socket, message) if !self.upstream.owns(socket) => {
                     requests += 1;
                     if let Some(request) = Request::parse(&message) {
-                        self.on_request(now, socket, request, https, fidelity);
+                        self.on_request(now, socket, request, https);
                     }
                 }
                 event => {
                     if let Some(ended) = self.upstream.on_event(now, event) {
-                        self.on_filled(now, ended, https, fidelity);
+                        self.on_filled(now, ended, https);
                     }
                 }
             }
         }
         while let Some(ended) = self.upstream.poll_timeout(now, https) {
-            self.on_filled(now, ended, https, fidelity);
+            self.on_filled(now, ended, https);
         }
         requests
     }
 
-    fn on_request(
-        &mut self,
-        now: Instant,
-        socket: Socket,
-        request: Request,
-        https: &mut Https,
-        fidelity: Fidelity,
-    ) {
+    fn on_request(&mut self, now: Instant, socket: Socket, request: Request, https: &mut Https) {
         let name = request.name;
         if let Some((object, _)) = self.objects.get(&name) {
-            return request.answer(now, socket, Ok(object), https, fidelity);
+            return request.answer(now, socket, Ok(object), https);
         }
         let waiting = self.waiting.entry(name).or_default();
         if waiting.is_empty() {
@@ -85,7 +77,6 @@ impl Cache {
         now: Instant,
         (name, Response { status, body }): (ObjectName, Response),
         https: &mut Https,
-        fidelity: Fidelity,
     ) {
         let object = match status {
             200 => Ok(&body[..]),
@@ -93,7 +84,7 @@ impl Cache {
             _ => Err(status),
         };
         for (socket, request) in self.waiting.remove(&name).unwrap_or_default() {
-            request.answer(now, socket, object, https, fidelity);
+            request.answer(now, socket, object, https);
         }
         if object.is_ok() {
             self.objects.retain(|_, (_, came)| now - *came < MAX_AGE);

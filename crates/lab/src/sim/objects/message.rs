@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use swarmcast_proto::Instant;
 use swarmcast_proto::edge::{ObjectName, Response};
-use swarmcast_proto::simulation::Fidelity;
+use swarmcast_proto::simulation::object_len;
 
 use crate::sim::https::{Https, Socket};
 
@@ -38,7 +38,6 @@ impl Request {
         socket: Socket,
         object: Result<&[u8], u16>,
         https: &mut Https,
-        fidelity: Fidelity,
     ) {
         let (status, object) = match object {
             Ok(object) => (if self.range.is_some() { 206 } else { 200 }, object),
@@ -46,7 +45,7 @@ impl Request {
         };
         let Range { start, end } = self.range.clone().unwrap_or(0..usize::MAX);
         let range = start.min(object.len())..end.min(object.len());
-        let len = fidelity.object_len(object, range.clone());
+        let len = object_len(object, range.clone());
         let extra =
             RESPONSE_HEADER_BYTES + len - range.len() + len / RECORD_BYTES.1 * RECORD_BYTES.0;
         https.send(now, socket, &[&u16::to_be_bytes(status), &object[range]].concat(), extra);

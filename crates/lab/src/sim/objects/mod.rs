@@ -14,7 +14,6 @@ use swarmcast_proto::connection::EgressLimiter;
 use swarmcast_proto::edge::{
     FETCH_TIMEOUT, Fetch, HOLD_TIME, Lookup, ObjectStore, Response, Server,
 };
-use swarmcast_proto::simulation::Fidelity;
 
 use self::cache::Cache;
 use self::client::Client;
@@ -32,7 +31,6 @@ const ORIGIN_SHARE: f64 = 0.45;
 pub struct Objects {
     https: Https,
     role: Role,
-    fidelity: Fidelity,
 }
 
 enum Role {
@@ -47,7 +45,7 @@ impl Objects {
         packet.first() == Some(&MARK)
     }
 
-    pub fn new(world: &World, id: HostId, fidelity: Fidelity, now: Instant) -> Self {
+    pub fn new(world: &World, id: HostId, now: Instant) -> Self {
         let role = match world.host(id).kind {
             HostKind::Origin => {
                 let rate = world.scenario.origin.cap.scaled(ORIGIN_SHARE);
@@ -59,7 +57,7 @@ impl Objects {
             )),
             _ => Role::Viewer(Client::default()),
         };
-        Self { https: Https::default(), role, fidelity }
+        Self { https: Https::default(), role }
     }
 
     /// A viewer that has no connection left needs none of this.
@@ -102,9 +100,9 @@ impl Objects {
 
     /// Answers what a server has been asked, and says how many new requests there were.
     pub fn serve(&mut self, now: Instant, store: Option<&ObjectStore>) -> u64 {
-        let Self { https, role, fidelity } = self;
+        let Self { https, role } = self;
         match (role, store) {
-            (Role::Edge(cache), _) => cache.serve(now, https, *fidelity),
+            (Role::Edge(cache), _) => cache.serve(now, https),
             (Role::Origin(waiting, _), Some(store)) => {
                 let before = waiting.len();
                 while let Some(event) = https.poll() {
@@ -121,13 +119,7 @@ impl Objects {
                         Lookup::Found(object) => Ok(object),
                         missing => Err(missing.status()),
                     };
-                    request.answer(
-                        now,
-                        *socket,
-                        outcome.as_deref().map_err(|it| *it),
-                        https,
-                        *fidelity,
-                    );
+                    request.answer(now, *socket, outcome.as_deref().map_err(|it| *it), https);
                     false
                 });
                 requests as u64

@@ -22,7 +22,6 @@ use parking_lot::Mutex;
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::diagnostics::DropCounters;
 use swarmcast_proto::edge::{EdgeStats, HttpSources, Purpose};
-use swarmcast_proto::simulation::Fidelity;
 use swarmcast_proto::{Instant, Origin, Role, Sample, SwarmStats, Tracker, ViewerConfig};
 use viewer::ViewerProgram;
 use why::Why;
@@ -47,7 +46,6 @@ pub struct Shipped<'w, C> {
     configs: Configs<'w>,
     /// The origin's, and the standby's.
     states: [Mutex<OriginState>; 2],
-    fidelity: Fidelity,
     bans: BanStats<'w>,
     joins: JoinStats,
     drops: Arc<Mutex<DropCounters>>,
@@ -58,15 +56,12 @@ pub struct Shipped<'w, C> {
 }
 
 impl<'w, C: Cipher> Shipped<'w, C> {
-    pub fn new(world: &'w World, fidelity: Fidelity, options: &Options) -> Self {
+    pub fn new(world: &'w World, options: &Options) -> Self {
         Self {
             world,
-            configs: Configs::new(world).with_params(Box::leak(Box::new(
-                params_with(&options.overrides).clone().with_fidelity(fidelity),
-            ))),
+            configs: Configs::new(world).with_params(params_with(&options.overrides)),
             states: [HostId::ORIGIN, world.standby().unwrap_or(HostId::ORIGIN)]
                 .map(|host| Mutex::new(OriginState::new(world, host))),
-            fidelity,
             bans: BanStats::new(world),
             joins: JoinStats::default(),
             drops: Arc::default(),
@@ -167,10 +162,6 @@ where
             HostKind::Edge => Box::new(NoProgram),
             HostKind::Viewer { group } => Box::new(self.viewer(launch, group)),
         }
-    }
-
-    fn fidelity(&self) -> Fidelity {
-        self.fidelity
     }
 
     fn leases(&self) -> serde_json::Value {

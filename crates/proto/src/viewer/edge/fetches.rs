@@ -6,13 +6,13 @@ use super::lease::Lease;
 use super::part::Part;
 use super::schedule::Schedule;
 use crate::diagnostics::{Diagnostic, FetchFailure};
-use crate::edge::object::{GENERATIONS, record_len};
+use crate::edge::object::{GENERATIONS, record_cost};
 use crate::edge::{Fetch, ObjectName, Response};
 use crate::viewer::discovery::Mesh;
 use crate::viewer::flow::Flow;
 use crate::viewer::{Event, ViewerConfig};
 use crate::wire::Grant;
-use crate::{Fidelity, Generation, GenerationId, Instant, Net, Rate, StreamKey, TimeDelta};
+use crate::{Generation, GenerationId, Instant, Net, Rate, StreamKey, TimeDelta};
 
 /// What a browser allows one server.
 const MAX_FETCHES: usize = 6;
@@ -31,7 +31,6 @@ struct InFlight {
 
 pub(super) struct Fetches {
     stream: StreamKey,
-    pub fidelity: Fidelity,
     in_flight: Vec<InFlight>,
     pub responses: Vec<(u32, Response)>,
     next_id: u32,
@@ -47,7 +46,6 @@ impl Fetches {
     pub fn new(config: &ViewerConfig, now: Instant) -> Self {
         Self {
             stream: config.stream,
-            fidelity: config.params.fidelity,
             in_flight: Vec::new(),
             responses: Vec::new(),
             // The driver may still be busy with those of a subscription that has ended.
@@ -144,7 +142,7 @@ impl Fetches {
             };
             let InFlight { part, began, concurrency, .. } = self.in_flight.remove(index);
             let first = GenerationId { epoch: part.epoch, seq: part.seqs.start };
-            let verify = |body| part.verify(body, &flow.receiver, &self.stream, self.fidelity);
+            let verify = |body| part.verify(body, &flow.receiver, &self.stream);
             let (rate, capacity) = match part.body(&response).and_then(verify) {
                 Some(generations) => {
                     let bytes = bytes_of(&part, &generations).max(response.body.len());
@@ -216,7 +214,7 @@ impl Fetches {
 
 /// What the body came to, or would have outside a simulator.
 fn bytes_of(part: &Part, generations: &[Generation]) -> usize {
-    let records = generations.iter().map(|it| record_len(it.manifest(), Fidelity::REAL));
+    let records = generations.iter().map(|it| record_cost(it.manifest()));
     if part.is_blocks { part.cost } else { records.sum() }
 }
 

@@ -241,7 +241,7 @@ impl EdgeClient {
             let present = Present { now, flow, has_lease: grant.is_some(), is_coming };
             let need = self.schedule.need(present, self.fetches.health.fetch_time());
             let (Need::Generation(id), Some(grant)) = (need, grant) else { return (need, false) };
-            let part = self.schedule.part_for(id, present, self.fetches.fidelity);
+            let part = self.schedule.part_for(id, present);
             let Some(part) = part.filter(|_| self.fetches.has_room(now, self.schedule.interval))
             else {
                 return (need, false);

@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use crate::edge::Response;
-use crate::edge::object::{MAX_OBJECT_LEN, MAX_RECORD_LEN, object_of, record_len, records};
+use crate::edge::object::{
+    MAX_OBJECT_LEN, MAX_RECORD_LEN, object_of, record_cost, record_len, records,
+};
 use crate::viewer::receive::Receiver;
-use crate::{Epoch, Fidelity, Generation, GenerationId, Manifest, StreamKey};
+use crate::{Epoch, Generation, GenerationId, Manifest, StreamKey};
 
 pub(super) struct Part {
     pub epoch: Epoch,
@@ -26,14 +28,13 @@ impl Part {
         seqs: Range<u32>,
         may_complete: bool,
         receiver: &Receiver,
-        fidelity: Fidelity,
     ) -> Self {
         let (object, cache) = (object_of(seqs.start), &receiver.cache);
         let manifest = |seq| cache.manifest(seq).filter(|_| cache.epoch() == epoch);
         let offset = |end: u32| -> Option<usize> {
-            (object.start..end).map(|seq| Some(record_len(manifest(seq)?, fidelity))).sum()
+            (object.start..end).map(|seq| Some(record_len(manifest(seq)?))).sum()
         };
-        let cost = |seq| manifest(seq).map_or(MAX_RECORD_LEN, |it| record_len(it, Fidelity::REAL));
+        let cost = |seq| manifest(seq).map_or(MAX_RECORD_LEN, record_cost);
 
         let lacking = receiver.lacking(seqs.start).filter(|_| may_complete && seqs.len() == 1);
         if let Some(((layout, blocks), end)) = lacking.zip(offset(seqs.end)) {
@@ -65,7 +66,6 @@ impl Part {
         body: &[u8],
         receiver: &Receiver,
         stream: &StreamKey,
-        fidelity: Fidelity,
     ) -> Option<Vec<Generation>> {
         if self.is_blocks {
             // Either the blocks or a parent's packets may be at fault, so a mismatch blames nobody.
@@ -73,14 +73,13 @@ impl Part {
         }
         let is_genuine = |manifest: &Manifest| {
             receiver.cache.manifest(manifest.id.seq) == Some(manifest)
-                || manifest.verify(stream, fidelity)
+                || manifest.is_signed_by(stream)
         };
         let check = |(seq, (manifest, blocks)): (u32, (Manifest, &[u8]))| {
             (manifest.id == GenerationId { epoch: self.epoch, seq } && is_genuine(&manifest))
-                .then(|| Generation::check(&manifest, blocks.to_vec(), fidelity))?
+                .then(|| Generation::check(&manifest, blocks.to_vec()))?
         };
-        let all: Vec<_> =
-            self.seqs.clone().zip(records(body, fidelity)).map(check).collect::<Option<_>>()?;
+        let all: Vec<_> = self.seqs.clone().zip(records(body)).map(check).collect::<Option<_>>()?;
         (all.len() == self.seqs.len() || all.last()?.manifest().last).then_some(all)
     }
 }

@@ -7,7 +7,7 @@ use crate::tuning::GENERATION_TIME;
 use crate::viewer::flow::Flow;
 use crate::viewer::parents::Parents;
 use crate::wire::Grant;
-use crate::{Fidelity, GenerationId, Instant, TimeDelta};
+use crate::{GenerationId, Instant, TimeDelta};
 
 /// For this long a grant's keyframe is good to start at.
 const START_TIME: TimeDelta = TimeDelta::secs(3);
@@ -196,7 +196,7 @@ impl Schedule {
 
     /// What to fetch for the sake of generation `id`, once its object should exist. That is as little
     /// as will do, or if the server counts requests, all that is missing of the object.
-    pub fn part_for(&self, id: GenerationId, present: Present, fidelity: Fidelity) -> Option<Part> {
+    pub fn part_for(&self, id: GenerationId, present: Present) -> Option<Part> {
         let (object, at) = (object_of(id.seq), |seq| GenerationId { seq, ..id });
         let Present { now, flow, .. } = present;
         self.age(now, at(object.end), flow).filter(|&age| age >= TimeDelta::ZERO)?;
@@ -212,7 +212,7 @@ impl Schedule {
         };
         let (seqs, may_complete) =
             (id.seq..last.unwrap_or(id.seq) + 1, self.uncompleted != Some(id));
-        Some(Part::covering(id.epoch, seqs, may_complete, &flow.receiver, fidelity))
+        Some(Part::covering(id.epoch, seqs, may_complete, &flow.receiver))
     }
 }
 

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use rand::Rng;
 
 use crate::wire::SignedTime;
-use crate::{Epoch, Fidelity, Instant, StreamKey, TimeDelta};
+use crate::{Epoch, Instant, StreamKey, TimeDelta};
 
 /// How often the time is asked for again, against drift.
 const REFRESH: TimeDelta = TimeDelta::secs(600);
@@ -82,20 +82,13 @@ impl ClockSync {
     }
 
     /// Returns whether the origin signed it in response to a request of ours.
-    pub fn on_time(
-        &mut self,
-        now: Instant,
-        signed: &SignedTime,
-        stream: &StreamKey,
-        fidelity: Fidelity,
-    ) -> bool {
+    pub fn on_time(&mut self, now: Instant, signed: &SignedTime, stream: &StreamKey) -> bool {
         let Some(&(_, sent)) = self.nonces.iter().find(|(nonce, _)| signed.nonces.contains(nonce))
         else {
             return false;
         };
         // Any epoch will do: the nonce shows that it is the origin's now, even if it is a lower one.
-        let genuine =
-            fidelity.signatures.verify(stream, &signed.signed_bytes(stream), &signed.signature);
+        let genuine = stream.verify(&signed.signed_bytes(stream), &signed.signature);
         if genuine {
             // Both readings err early, so the later is the truer.
             let began = (sent - signed.time)

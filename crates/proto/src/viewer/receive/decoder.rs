@@ -6,7 +6,7 @@ use crate::sender::PartialGeneration;
 use crate::stream::generation::Layout;
 use crate::viewer::parents::{ParentId, ParentSet};
 use crate::wire::CodedPacket;
-use crate::{Fidelity, Generation, Manifest};
+use crate::{Generation, Manifest};
 
 /// After this many failures nothing held is worth keeping.
 const MAX_FAILURES: u8 = 4;
@@ -142,10 +142,10 @@ impl GenerationDecoder {
     }
 
     /// Decodes a complete generation and checks it.
-    pub fn verify(&mut self, manifest: &Manifest, fidelity: Fidelity) -> Option<Generation> {
+    pub fn verify(&mut self, manifest: &Manifest) -> Option<Generation> {
         let mut blocks = vec![0; self.layout.shape.len()];
         self.decoder.decode(&mut blocks);
-        let generation = Generation::check(manifest, blocks, fidelity);
+        let generation = Generation::check(manifest, blocks);
         if generation.is_none() {
             self.count_failure();
         }

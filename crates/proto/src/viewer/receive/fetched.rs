@@ -34,7 +34,7 @@ impl Receiver {
         }
         let mut blocks = vec![0; shape.len()];
         decoder.is_full().then(|| decoder.decode(&mut blocks))?;
-        Generation::check(self.cache.manifest(seq)?, blocks, self.fidelity)
+        Generation::check(self.cache.manifest(seq)?, blocks)
     }
 
     /// Takes in a verified generation whose manifest it holds, and for which `bytes` were fetched.

@@ -30,7 +30,7 @@ use crate::stream::cache::GenerationCache;
 use crate::stream::generation::{Layout, MAX_BLOCK_LEN};
 use crate::token_bucket::TokenBucket;
 use crate::wire::{CodedPacket, Have, Ranks, TruncatedSeq, Wants};
-use crate::{Fidelity, Generation, GenerationId, Instant, Lanes, Net, TimeDelta};
+use crate::{Generation, GenerationId, Instant, Lanes, Net, TimeDelta};
 
 /// What came of a packet, a manifest or a digest.
 #[derive(Default)]
@@ -55,7 +55,6 @@ pub(super) struct Receiver {
     params: &'static RepairParams,
     pub pollution: PollutionAlert,
     pub counters: ReceiveCounters,
-    fidelity: Fidelity,
 }
 
 impl GenerationSource for Receiver {
@@ -70,12 +69,7 @@ impl GenerationSource for Receiver {
 }
 
 impl Receiver {
-    pub fn new(
-        params: &'static RepairParams,
-        keep: TimeDelta,
-        fidelity: Fidelity,
-        now: Instant,
-    ) -> Self {
+    pub fn new(params: &'static RepairParams, keep: TimeDelta, now: Instant) -> Self {
         Self {
             cache: GenerationCache::new(keep),
             window: ReceiveWindow::default(),
@@ -85,7 +79,6 @@ impl Receiver {
             budget: TokenBucket::new(params.burst, now),
             pollution: PollutionAlert::new(now),
             counters: ReceiveCounters::default(),
-            fidelity,
         }
     }
 
@@ -138,7 +131,7 @@ impl Receiver {
                 }
             }
             if let Some(manifest) = self.cache.manifest(seq) {
-                self.set_layout(index, manifest.layout(self.fidelity));
+                self.set_layout(index, manifest.layout());
             }
         }
     }
@@ -159,7 +152,7 @@ impl Receiver {
         self.open_through(now, self.cache.seqs().end.saturating_sub(1), parents);
         // If the end was signed before we joined, no packet will ever come to complete it.
         let end = self.cache.newest().filter(|newest| newest.last);
-        if let Some(end) = end.and_then(|end| Generation::check(end, Vec::new(), self.fidelity)) {
+        if let Some(end) = end.and_then(|end| Generation::check(end, Vec::new())) {
             self.window.find(end.id().seq).map(|index| self.window.remove(index));
             self.cache.add_generation(end);
         }
@@ -228,7 +221,7 @@ impl Receiver {
     ) -> Option<Outcome> {
         self.open_through(now, seq, parents);
         let index = self.window.find(seq)?;
-        self.set_layout(index, self.cache.manifest(seq)?.layout(self.fidelity));
+        self.set_layout(index, self.cache.manifest(seq)?.layout());
         Some(self.verify(now, index, parents, rng))
     }
 
@@ -243,7 +236,7 @@ impl Receiver {
         parents: &mut Parents,
         rng: &mut impl Rng,
     ) -> Option<Outcome> {
-        let layout = Layout::of(coded.header.len, coded.header.small_mtu, self.fidelity)
+        let layout = Layout::of(coded.header.len, coded.header.small_mtu)
             .filter(|it| it.shape.block_len() == coded.payload.len())?;
         let size = layout.block_len() as u64;
         self.counters.received += size;
@@ -312,12 +305,12 @@ impl Receiver {
             return outcome;
         };
         let Some(decoder) = &mut pending.decoder else {
-            outcome.verified = Generation::check(manifest, Vec::new(), self.fidelity);
+            outcome.verified = Generation::check(manifest, Vec::new());
             outcome.verified.iter().for_each(|generation| self.finish(index, generation));
             return outcome;
         };
         let held = decoder.held();
-        outcome.verified = decoder.verify(manifest, self.fidelity);
+        outcome.verified = decoder.verify(manifest);
         let Some(generation) = &outcome.verified else {
             self.pollution.on_bad_hash();
             outcome.convicted = pending.recovery.on_bad_hash(decoder, rng).into_iter().collect();

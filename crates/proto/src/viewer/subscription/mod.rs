@@ -52,9 +52,10 @@ impl Subscription {
             now,
             &mut rng,
         );
-        trackers.credentials = config.ticket.clone().map(|ticket| {
-            Box::new(Credentials::new(ticket, config.stream, config.params.fidelity, &rng.random()))
-        });
+        trackers.credentials = config
+            .ticket
+            .clone()
+            .map(|ticket| Box::new(Credentials::new(ticket, config.stream, &rng.random())));
         Self {
             profile: config.profile,
             mesh: Mesh::new(trackers, config.params, config.profile, now),

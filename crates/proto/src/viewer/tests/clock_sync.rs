@@ -1,7 +1,7 @@
 use crate::fixtures::*;
 use crate::viewer::playout::clock_sync::ClockSync;
 use crate::wire::SignedTime;
-use crate::{Epoch, Fidelity, Instant, SigningKey};
+use crate::{Epoch, Instant, SigningKey};
 
 /// The clock's request, if it makes one.
 fn ask(clock: &mut ClockSync, now: Instant, epoch: Epoch) -> Option<u64> {
@@ -27,7 +27,7 @@ fn sign(key: &SigningKey, read: Instant, nonce: u64) -> SignedTime {
 }
 
 fn deliver(clock: &mut ClockSync, now: Instant, signed: &SignedTime) {
-    clock.on_time(now, signed, &key().stream(), Fidelity::REAL);
+    clock.on_time(now, signed, &key().stream());
 }
 
 /// One exchange that takes these times there and back.

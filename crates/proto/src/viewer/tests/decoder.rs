@@ -2,11 +2,11 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use swarmcast_codec::{Digest, MAX_BLOCKS, encode};
 
+use crate::Generation;
 use crate::fixtures::{full_generation, rng};
 use crate::viewer::parents::{ParentId, ParentSet};
 use crate::viewer::receive::decoder::{Finding, GenerationDecoder};
 use crate::wire::{CodedPacket, PacketHeader, TruncatedSeq};
-use crate::{Fidelity, Generation};
 
 const HONEST: ParentId = ParentId::new(1);
 const SUSPECT: ParentId = ParentId::new(2);
@@ -65,7 +65,7 @@ impl Bench {
         while self.decoder.missing() > 0 {
             self.receive(HONEST, Packet::Good, true);
         }
-        self.decoder.verify(self.truth.manifest(), Fidelity::REAL)
+        self.decoder.verify(self.truth.manifest())
     }
 
     fn checksum_request(&mut self) -> Finding {

@@ -6,8 +6,7 @@ use crate::params::PlayoutParams;
 use crate::stream::cache::GenerationCache;
 use crate::viewer::playout::{Playout, Timeline};
 use crate::{
-    Epoch, Event, Fidelity, Generation, GenerationId, Instant, Manifest, SkipReason, State,
-    TimeDelta,
+    Epoch, Event, Generation, GenerationId, Instant, Manifest, SkipReason, State, TimeDelta,
 };
 
 /// How long after its birth a generation is verified, unless a test says otherwise.
@@ -222,7 +221,7 @@ fn the_delay_that_an_origins_backlog_called_for_is_not_sat_out_again_after_it() 
     }
     for (seq, time) in [(seq, stopped), (seq + 1, stopped + TimeDelta::secs(3))] {
         let manifest = Manifest { time, ..generation(EPOCH, seq, 10).manifest().clone() };
-        verify(&mut cinema.cache, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
+        verify(&mut cinema.cache, Generation::sign(manifest, vec![0; 10], &key()));
     }
     cinema.show();
     assert_eq!(
@@ -244,7 +243,7 @@ fn nor_is_a_long_delay_after_a_standstill_that_left_nothing_in_the_window() {
     }
     let time = cinema.now - cinema.began - LAG;
     let manifest = Manifest { time, ..generation(EPOCH, seq, 10).manifest().clone() };
-    verify(&mut cinema.cache, Generation::sign(manifest, vec![0; 10], &key(), Fidelity::REAL));
+    verify(&mut cinema.cache, Generation::sign(manifest, vec![0; 10], &key()));
     cinema.show();
     assert_eq!(cinema.plays().last(), Some((cinema.now, GenerationId { epoch: EPOCH, seq })));
 }

@@ -46,7 +46,7 @@ impl Bench {
             parents.on_status(now, slot, &status(0));
             parents.get_mut(slot).unwrap().on_data(now, 0);
         }
-        let mut receiver = Receiver::new(PARAMS, MAX_DELAY, Fidelity::REAL, now);
+        let mut receiver = Receiver::new(PARAMS, MAX_DELAY, now);
         receiver.cache.add_manifest(full_generation(SEQ).manifest().clone());
         receiver.follow_from(now, SEQ, &parents);
         let position = PlayoutPosition {

@@ -88,7 +88,7 @@ fn a_generation_is_signed_coded_and_checksummed_as_its_vector_says() {
     let (seq, len, seed, coefficients) = (20, 1_201, [9; 16], [0x53, 0xca]);
     let bytes: Vec<_> = (0..len).map(|at| (at % 251) as u8).collect();
     let manifest = generation(EPOCH, seq, len).manifest().clone();
-    let generation = Generation::sign(manifest, bytes.clone(), &key(), Fidelity::REAL);
+    let generation = Generation::sign(manifest, bytes.clone(), &key());
     let (layout, blocks) = generation.blocks().unwrap();
     let mut payload = vec![0; layout.block_len()];
     swarmcast_codec::encode(layout.shape, blocks, &coefficients, &mut payload);
