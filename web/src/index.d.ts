@@ -35,6 +35,7 @@ export type ErrorState =
   /** The WebAssembly did not load. */
   | "no-core";
 
+/** After "ended", the player joins again by itself if the same link goes live. */
 export type State = PassingState | ErrorState | "ended";
 
 export interface StateChange<S = State> {

@@ -3,11 +3,12 @@
 import { canLoadCore } from "./core.js";
 import { canPlay } from "./media-source.js";
 import { isMetered } from "./metered.js";
+import { awaitNextBroadcast } from "./next-broadcast.js";
 import { Session } from "./session.js";
 import { describeState } from "./strings.js";
 
 const REFRESH_MS = 500;
-/** The states that only another `loadSource` leads out of, besides "ended". */
+/** The states that only another `loadSource` leads out of. */
 const ERROR = /^(ticket-|version-|bad-link|no-video|no-key|no-core)/;
 
 function checkedRate(rate) {
@@ -125,7 +126,10 @@ export class Swarmcast {
     const later = (tell) => (value, detail) =>
       queueMicrotask(() => signal.aborted || tell(value, detail));
     const listener = {
-      state: later((state, detail) => this.#setState(state, detail)),
+      state: later((state, detail) => {
+        if (state === "ended") awaitNextBroadcast(this.#link, signal, () => this.#rejoin());
+        this.#setState(state, detail);
+      }),
       stale: later((isStale) => this.#emitChange("stalechange", { isStale })),
       reset: () => this.#emit("reset", {}),
     };
@@ -140,6 +144,13 @@ export class Swarmcast {
     this.#told.delete("statechange");
     this.#state = "connecting";
     listener.state("connecting");
+  }
+
+  /** Whoever was watching when the broadcast ended need not press play again. */
+  #rejoin() {
+    const wasPlaying = !this.#media.paused;
+    this.#restart();
+    if (wasPlaying) this.play();
   }
 
   #configure() {

@@ -2,8 +2,8 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { test } from "node:test";
-import { DIST, scratchFolder } from "./rig/broadcast.js";
-import { open, until } from "./rig/browser.js";
+import { DIST, Origin, scratchFolder } from "./rig/broadcast.js";
+import { open, read, until } from "./rig/browser.js";
 import { Stage, expectMotion, expectState } from "./rig/stage.js";
 
 test("the origin's own page plays over HTTPS, with sound and full screen, to the end", async (t) => {
@@ -31,6 +31,27 @@ test("the origin's own page plays over HTTPS, with sound and full screen, to the
   await until(page, () => origin.process.log.slice(line).some((it) => /published/.test(it)));
   const counted = /([\d.]+) MB sent/.exec(origin.process.log.at(-1))[1] * 1e6;
   assert(counted + 50_000 >= sent, `${counted} counted of ${sent}`);
+});
+
+test("after the end, the page plays again when its link goes live, and not for another link", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin();
+  const page = await stage.visit(`${await stage.site()}/#${origin.link}`);
+  await expectMotion(page);
+  origin.end();
+  await until(page, ({ state }) => state === "ended");
+  await origin.crash();
+
+  const other = await Origin.start(origin.host, origin.frames);
+  const isLive = async (response) =>
+    response.url().endsWith("/status") && (await response.json()).state === "live";
+  for (let asked = 0; asked < 2; asked++) await page.waitForResponse(isLive);
+  assert.equal((await read(page)).state, "ended");
+  await other.crash();
+
+  await origin.resume();
+  await expectMotion(page);
+  await expectState(page, "live", "Live");
 });
 
 test("a script tag and an element embed it, and it talks to nobody but the broadcaster", async (t) => {

@@ -46,8 +46,7 @@ export class Origin {
   }
 
   async crash() {
-    this.process.kill("SIGKILL");
-    await once(this.process, "exit");
+    if (this.process.kill("SIGKILL")) await once(this.process, "exit");
   }
 
   /** Ends the input, and so the broadcast. */

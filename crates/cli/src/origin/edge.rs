@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use swarmcast_proto::edge::{EdgeStats, Fetch, Purpose, Server, object_key_prefix};
 use swarmcast_proto::{Origin, Params, Rate, SigningKey, StreamUrl, TimeDelta};
-use swarmcast_server::gateway::{Hls, Objects};
+use swarmcast_server::gateway::{Hls, Objects, PublicStatus};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use crate::quantity::{megabits, parse_rate};
@@ -60,6 +60,7 @@ pub fn prepare(
         status.note(nginx.write(budget)?);
     }
     let mut objects = Objects::new(&secret);
+    objects.status = PublicStatus::of(&link.stream);
     if args.hls {
         objects.hls = Some(Hls::default());
         let server = args.edge.clone().unwrap_or(format!("http://{}", link.origin));
