@@ -12,6 +12,8 @@ pub mod edge;
 mod fidelity;
 #[cfg(test)]
 mod fixtures;
+mod inbound;
+mod join_state;
 mod mesh_timers;
 mod origin;
 pub mod params;
@@ -21,6 +23,7 @@ mod role;
 mod sender;
 #[cfg(feature = "simulation")]
 pub mod simulation;
+mod slot_holder;
 mod stream;
 mod token_bucket;
 mod tracker;
@@ -31,6 +34,7 @@ pub mod webrtc;
 pub mod wire;
 
 pub use auth::{Claims, IssuerKey, MalformedTicket, Ticket, TicketPolicy};
+pub use join_state::{JoinState, JoinStep, Refusal};
 pub use origin::{Origin, OriginConfig, OriginStats, Partner};
 pub use params::Params;
 pub use prefix::IpPrefix;
@@ -46,6 +50,6 @@ pub use stream::url::{StreamUrl, StreamUrlError};
 pub use tracker::{Respondent, Sample, Start, SwarmStats, Tracker, TrackerConfig, TrackerStats};
 pub use units::{Instant, Rate, TimeDelta};
 pub use viewer::{
-    Event, JoinState, JoinStep, PathEvent, Picture, ReceiveCounters, Refusal, Rendition,
-    SkipReason, State, Viewer, ViewerConfig, ViewerStats,
+    Event, PathEvent, Picture, ReceiveCounters, Rendition, SkipReason, State, Viewer, ViewerConfig,
+    ViewerStats,
 };

@@ -1,12 +1,10 @@
 //! How the cap is shared: among the renditions, and between the stream and those who ask to join.
 
 use super::seeder::Seeder;
-use super::{Origin, PACED_SHARE, STOPPED_AFTER, TRACKER_SHARE};
+use super::{KEPT_STREAMS, Origin, PACED_SHARE, STOPPED_AFTER, TRACKER_SHARE};
 use crate::Rate;
 
-/// Tabs are let in only while the stream keeps this many times its own rate...
-pub(super) const KEPT_STREAMS: f64 = 3.0;
-/// ...but at least this share of the pace...
+/// While browsers are let in, the stream keeps at least this share of the pace...
 const LEAST_KEPT_SHARE: f64 = 0.42;
 /// ...and at most this.
 const MOST_KEPT_SHARE: f64 = 0.85;

@@ -14,7 +14,6 @@ mod time_server;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::cap::KEPT_STREAMS;
 pub use self::config::OriginConfig;
 use self::failover::Failover;
 pub use self::failover::Partner;
@@ -36,6 +35,8 @@ use crate::{
 
 /// The share of the cap that the origin paces itself to, just inside the connection layer's hard limit.
 const PACED_SHARE: f64 = 0.94;
+/// Browsers are let in only while the stream keeps this many times its own rate.
+const KEPT_STREAMS: f64 = 3.0;
 /// The most of the cap that the tracker and the time may take from the stream.
 const TRACKER_SHARE: f64 = 0.35;
 /// The origin receives no stream to measure the paths' random loss by, so it allows for this much.

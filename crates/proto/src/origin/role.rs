@@ -9,7 +9,7 @@ use super::seeder::Seeder;
 use crate::diagnostics::ChildDrop;
 use crate::webrtc::is_tab;
 use crate::wire::{TrackerMessage, Upstream, Versions};
-use crate::{ConnectionId, Instant, Net, Role};
+use crate::{ConnectionId, Instant, Net, Role, inbound};
 
 impl Origin {
     /// Gives a new child to the rendition whose slots expect it, if one of these does.
@@ -79,7 +79,7 @@ impl Role for Origin {
     }
 
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
-        let Some(up) = Upstream::receive(message, conn, net) else { return };
+        let Some(up) = inbound::upstream(message, conn, net) else { return };
         self.uplink.record_sent(now, net.sent());
         if let Upstream::Report(report) = &up
             && let Some((voter, feedback)) =
@@ -115,7 +115,7 @@ impl Role for Origin {
         if self.tracker.refuse_version(now, from, payload, net) {
             return;
         }
-        match TrackerMessage::receive(payload, from, net) {
+        match inbound::tracker_message(payload, from, net) {
             Some(TrackerMessage::TimeRequest { nonce, cookie })
                 if self.tracker.can_reply(now, from, cookie) =>
             {

@@ -3,7 +3,7 @@
 //! Each class may lease until the uplink's load reaches that class's limit, which is trunk
 //! reservation. When the load is pushed above it, the class gives lanes back, largest lease first.
 
-use super::children::{Child, Standing};
+use super::child::{Child, Standing};
 use crate::Lanes;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use swarmcast_codec::MAX_BLOCKS;
 
 use super::Sender;
-use super::children::Child;
+use super::child::Child;
 use crate::Instant;
 use crate::tuning::LANES;
 

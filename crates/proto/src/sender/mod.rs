@@ -4,6 +4,7 @@
 //! still lack once it is verified. Repairs go first, then pushes, then large pulls.
 
 mod allocator;
+mod child;
 mod children;
 mod guarantees;
 mod mixing;
@@ -18,7 +19,8 @@ use crate::diagnostics::{ChildDrop, Diagnostic};
 use swarmcast_codec::Digest;
 
 use self::allocator::{LaneAllocator, PriorityClass};
-use self::children::{Child, Children, Standing};
+use self::child::{Child, Standing};
+use self::children::Children;
 pub(crate) use self::recode::{GenerationSource, PartialGeneration};
 use self::scheduler::SendScheduler;
 use crate::auth::PeerAuthorizer;
@@ -27,8 +29,8 @@ use crate::congestion::vote::Voter;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
 use crate::prefix::{IpPrefix, Principal};
+use crate::slot_holder::SlotHolder;
 use crate::stream::generation::MAX_BLOCK_LEN;
-use crate::tracker::SlotHolder;
 use crate::tuning::MAX_LANES;
 use crate::webrtc::is_tab;
 use crate::wire::{

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use super::push::Due;
+use super::recode::Due;
 use crate::params::SenderParams;
 use crate::token_bucket::TokenBucket;
 use crate::tuning::{PULL_LIFE, REPAIR};

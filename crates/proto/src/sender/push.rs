@@ -1,10 +1,12 @@
 //! Pushing: each generation goes round the children, one packet to each in every round.
 
 use super::GenerationSource;
-use super::children::{Child, Children};
+use super::child::Child;
+use super::children::Children;
 use super::mixing::Release;
+use super::recode::Due;
 use crate::tuning::{LANES, MAX_LANES};
-use crate::{ConnectionId, Instant, Lanes, TimeDelta};
+use crate::{Instant, Lanes, TimeDelta};
 
 /// By now the children have pulled what a push has not brought.
 const PUSH_LIFE: TimeDelta = TimeDelta::millis(2_100);
@@ -54,16 +56,6 @@ impl Push {
         }
         self.schedule.due(self.released, rank)
     }
-}
-
-/// A packet that is due.
-pub(super) struct Due {
-    pub conn: ConnectionId,
-    pub seq: u32,
-    /// The pull's id, or 0 for a push.
-    pub request_id: u8,
-    /// How many more will follow it.
-    pub left: u8,
 }
 
 /// The pushes under way, oldest first. They hold no packets: each is coded as it is sent.

@@ -3,10 +3,20 @@
 use rand::RngCore;
 use swarmcast_codec::{Decoder, MAX_BLOCKS, encode, subfield};
 
-use super::push::Due;
+use crate::ConnectionId;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::{Layout, coefficients_len};
 use crate::wire::{Message, PacketHeader, Pull, Ranks, Status, TruncatedSeq};
+
+/// A packet that is due.
+pub(super) struct Due {
+    pub conn: ConnectionId,
+    pub seq: u32,
+    /// The pull's id, or 0 for a push.
+    pub request_id: u8,
+    /// How many more will follow it.
+    pub left: u8,
+}
 
 /// A partly received generation.
 pub(crate) struct PartialGeneration<'a> {

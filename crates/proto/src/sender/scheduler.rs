@@ -5,7 +5,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::children::Children;
 use super::pulls::{Pulls, Request, Urgency, WHOLE};
-use super::push::{Due, PushQueue};
+use super::push::PushQueue;
+use super::recode::Due;
 use super::recode::{self, GenerationSource};
 use crate::congestion::pacer::Pacer;
 use crate::params::SenderParams;

@@ -6,7 +6,7 @@
 use swarmcast_codec::MAX_BLOCKS;
 
 use super::Sender;
-use super::children::Child;
+use super::child::Child;
 use crate::{Epoch, Instant, Lanes};
 
 /// Fewer children than this may well be late together by chance.

@@ -1,11 +1,8 @@
 //! Answering callers that have proved their address and, if need be, their right to watch.
 
-use std::net::SocketAddr;
-
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::TrackerStats;
 use super::admission::{Admission, OwnUpload};
 use super::load::Load;
 use super::load_shedder::Priority;
@@ -14,9 +11,9 @@ use super::panel::Panel;
 use super::peer_table::{Entry, PeerTable};
 use super::qoe::{QoeAggregator, SwarmStats};
 use super::queue::QueueEstimator;
-use super::reachability::{Paths, Reachability, Route};
+use super::reachability::{Reachability, Route};
 use super::relays::Relays;
-use crate::prefix::Principal;
+use super::request::Request;
 use crate::tuning::{LANES, PARENTS};
 use crate::webrtc::{SOCKET_IDLE_TIMEOUT, is_tab};
 use crate::wire::{AdmissionDecision, Announcement, Nat, PeerResponse, Reach, RequestHeader};
@@ -28,49 +25,13 @@ const RETEST_S: u16 = 10;
 const SMALL_AUDIENCE: usize = 32;
 const LEAST_ANNOUNCE_INTERVAL: TimeDelta = TimeDelta::secs(2);
 
-/// Who is calling, and when.
-pub(super) struct Request {
-    pub now: Instant,
-    pub from: SocketAddr,
-    pub header: RequestHeader,
-    pub priority: Priority,
-    pub load: Load,
-    /// The caller's key in the dashboard's sample, if it has one.
-    pub surveyed: Option<u64>,
-}
-
-impl Request {
-    fn prefix(&self) -> Principal {
-        Principal::of(self.from)
-    }
-
-    pub fn reach(&self) -> Reach {
-        Paths::new(self.from, &self.header).reach
-    }
-
-    fn is_relay(&self) -> bool {
-        self.priority == Priority::Relay
-    }
-
-    /// A prefix that asks more than its share is answered, but changes nothing for anyone else.
-    pub fn counts(&self) -> bool {
-        self.priority >= Priority::Proven
-    }
-
-    fn answer(&self, decision: AdmissionDecision, retry_after: TimeDelta) -> PeerResponse {
-        let token = self.header.token;
-        PeerResponse {
-            token,
-            decision,
-            retry_after,
-            origin: None,
-            parents: vec![],
-            relays: 0,
-            overloaded: self.load.is_overloaded(),
-            swarms: vec![],
-            is_passive: false,
-        }
-    }
+/// A snapshot of a tracker.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TrackerStats {
+    /// Viewers whose announcements it holds.
+    pub announcements: usize,
+    /// Requests for parents that it has answered.
+    pub answered: u64,
 }
 
 pub(super) struct RequestHandler {

@@ -17,6 +17,7 @@ mod queue;
 mod reachability;
 mod recent_demand;
 mod relays;
+mod request;
 mod role;
 mod survey;
 mod totals;
@@ -28,13 +29,15 @@ use rand_chacha::ChaCha8Rng;
 
 use self::cookies::Cookies;
 use self::handler::RequestHandler;
+pub use self::handler::TrackerStats;
 use self::load_shedder::LoadShedder;
-pub(crate) use self::origin_slots::{OriginOffer, SlotHolder};
+pub(crate) use self::origin_slots::OriginOffer;
 pub use self::qoe::SwarmStats;
 use self::survey::Survey;
 pub use self::survey::{Respondent, Sample, Start};
 use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
 use crate::prefix::Principal;
+use crate::slot_holder::SlotHolder;
 use crate::tuning::LANES;
 use crate::webrtc::is_tab;
 use crate::wire::{Message, SwarmLoad, TrackerMessage, Versions};
@@ -58,15 +61,6 @@ pub struct TrackerConfig {
     pub seed: [u8; 32],
     /// [`Params::DEFAULT`], outside the lab.
     pub params: &'static Params,
-}
-
-/// A snapshot of a tracker.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct TrackerStats {
-    /// Viewers whose announcements it holds.
-    pub announcements: usize,
-    /// Requests for parents that it has answered.
-    pub answered: u64,
 }
 
 /// Soft state only: it shares nothing, and starts empty.

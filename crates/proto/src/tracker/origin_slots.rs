@@ -7,7 +7,6 @@
 
 use std::collections::{BTreeMap, BinaryHeap};
 use std::hash::{Hash, Hasher};
-use std::net::SocketAddr;
 
 use siphasher::sip::SipHasher13;
 
@@ -15,6 +14,7 @@ use super::admission::OwnUpload;
 use super::prefix_totals::Summary;
 use crate::params::OriginSlotParams;
 use crate::prefix::Principal;
+use crate::slot_holder::SlotHolder;
 use crate::token_bucket::TokenBucket;
 use crate::tuning::{STRONG, TICK};
 use crate::{ConnectionId, Instant, PeerKey, Rate, TimeDelta};
@@ -44,14 +44,6 @@ pub(crate) struct OriginOffer {
     pub is_sending: bool,
     /// What it can send beside the stream.
     pub afford: Rate,
-}
-
-/// One of the origin's children, other than a relay.
-pub(crate) struct SlotHolder {
-    pub conn: ConnectionId,
-    pub address: SocketAddr,
-    pub prefix: Principal,
-    pub upload_lanes: u16,
 }
 
 /// A result in the lottery. Lower is better. It is a float above zero, and those sort as their bits do.

@@ -6,15 +6,15 @@
 use std::net::SocketAddr;
 
 use super::Tracker;
-use super::handler::Request;
 use super::load_shedder::{CALL_BYTES, HANDSHAKE_BYTES, Priority};
+use super::request::Request;
 use crate::diagnostics::{Diagnostic, PacketDrop, ViewerRefusal};
 use crate::tuning::TICK;
 use crate::webrtc::is_tab;
 use crate::wire::{
     CredentialProof, PeerResponse, ProvenAddress, RequestHeader, TrackerMessage, Versions,
 };
-use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role};
+use crate::{ConnectionId, Instant, MAX_RENDITIONS, Net, Role, inbound};
 
 impl Tracker {
     /// Whether `payload` is a request from a node that speaks none of our versions. If so, it gets
@@ -221,7 +221,7 @@ impl Role for Tracker {
         net: &mut impl Net,
     ) {
         if !self.refuse_version(now, from, payload, net)
-            && let Some(payload) = TrackerMessage::receive(payload, from, net)
+            && let Some(payload) = inbound::tracker_message(payload, from, net)
         {
             self.handle(now, from, payload, net);
         }

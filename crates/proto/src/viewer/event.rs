@@ -2,10 +2,8 @@
 
 use std::net::SocketAddr;
 
-use super::JoinStep;
 use crate::edge::Fetch;
-use crate::wire::{Denial, VersionMismatch};
-use crate::{Generation, GenerationId, Instant, Rate, TimeDelta};
+use crate::{Generation, GenerationId, Instant, JoinStep, Rate, Refusal, TimeDelta};
 
 /// Something that happened to a viewer, at the time of the call that caused it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,23 +80,6 @@ pub enum State {
     Live,
     /// The broadcast is over and all of it has been played.
     Ended,
-}
-
-/// Why a viewer was turned away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Refusal {
-    /// The swarm has no upload to spare, and none is in sight.
-    Full,
-    /// Upload ran short, and this viewer was among the newest.
-    Shed,
-    /// Its network lets it reach too few other viewers, and the origin cannot feed it alone.
-    NoPath,
-    /// Something is wrong with its ticket. Waiting is unlikely to help.
-    Ticket(Denial),
-    /// The origin has signed that it speaks none of this viewer's protocol versions.
-    Version(VersionMismatch),
-    /// Its own line cannot carry the stream, so it has left the swarm. It tries again by itself.
-    DownlinkTooSlow,
 }
 
 impl State {

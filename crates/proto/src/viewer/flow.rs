@@ -14,9 +14,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::config::ViewerConfig;
 use super::discovery::Mesh;
-use super::discovery::join::{JoinEvent, JoinStep};
+use super::discovery::join::JoinEvent;
 use super::download::Download;
-use super::event::{Event, Refusal};
+use super::event::Event;
 use super::parents::{ParentId, PathReport};
 use super::playout::controller::PlayoutController;
 use super::receive::PlayoutPosition;
@@ -28,7 +28,10 @@ use crate::wire::{
     CredentialProof, Downstream, DownstreamBody, ReceiverReport, SignedTime, TrackerMessage,
     Upstream, Versions,
 };
-use crate::{Generation, GenerationId, Instant, Lanes, Manifest, Net, Rate, StreamKey, TimeDelta};
+use crate::{
+    Generation, GenerationId, Instant, JoinStep, Lanes, Manifest, Net, Rate, Refusal, StreamKey,
+    TimeDelta,
+};
 
 /// A manifest from before we joined is not passed on once it is this much older than the newest.
 const FRESH_MANIFEST_AGE: TimeDelta = TimeDelta::secs(1);

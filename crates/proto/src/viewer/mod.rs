@@ -37,9 +37,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::config::ViewerConfig;
-pub use self::discovery::join::{JoinState, JoinStep};
 pub use self::discovery::nat::PathEvent;
-pub use self::event::{Event, ReceiveCounters, Refusal, SkipReason, State, ViewerStats};
+pub use self::event::{Event, ReceiveCounters, SkipReason, State, ViewerStats};
 pub use self::renditions::Rendition;
 use self::renditions::{Decision, Move, Policy, Position, Situation, Splicer, Switch};
 pub use self::screen::Picture;
@@ -49,7 +48,7 @@ use crate::diagnostics::Diagnostic;
 use crate::edge::{HttpSources, Response};
 use crate::tuning::{ASSUMED_BITRATE, TICK};
 use crate::wire::{Reach, ScreenReport};
-use crate::{Instant, Net, Profile, Rate, TimeDelta};
+use crate::{Instant, Net, Profile, Rate, Refusal, TimeDelta};
 
 /// With nothing played for this long, a switch does not wait for the old rendition's next keyframe.
 const SILENCE: TimeDelta = TimeDelta::millis(700);

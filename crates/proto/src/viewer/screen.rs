@@ -4,9 +4,9 @@
 //! it is handed to the player.
 
 use crate::params::SurveyParams;
-use crate::viewer::{Refusal, State};
+use crate::viewer::State;
 use crate::wire::{ScreenReport, Viewing};
-use crate::{Instant, TimeDelta};
+use crate::{Instant, Refusal, TimeDelta};
 
 /// What a driver has found on the screen since it last looked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -16,7 +16,6 @@ mod heartbeat;
 mod peer_response;
 mod qoe;
 mod reach;
-mod receive;
 mod request_header;
 mod screen;
 mod swarm_load;

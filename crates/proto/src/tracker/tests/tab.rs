@@ -1,7 +1,7 @@
 use crate::PeerKey;
 use crate::fixtures::*;
-use crate::tracker::handler::Request;
 use crate::tracker::load_shedder::Priority;
+use crate::tracker::request::Request;
 use crate::tracker::*;
 use crate::tuning::TICK;
 use crate::webrtc::tab_address;

@@ -7,45 +7,8 @@
 //! Queued, Refused ◀──────────────────── shed, or denied ───────────────┘
 //! ```
 
-use strum::IntoStaticStr;
-
-use crate::viewer::event::{Refusal, State};
-use crate::{Instant, TimeDelta};
-
-/// The steps of an admitted viewer, in order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum JoinStep {
-    /// A tracker has let it in. It is connecting to the parents that were named.
-    Admitted,
-    /// It has a parent, and is asking for manifests.
-    Connected,
-    /// It knows the newest generation, and parents push from there on.
-    Subscribed,
-    /// It has verified a generation, and is fetching from the keyframe that it will start at.
-    Receiving,
-    /// The player has been given that keyframe.
-    Playing,
-}
-
-impl JoinStep {
-    /// In order.
-    pub const ALL: [Self; 5] =
-        [Self::Admitted, Self::Connected, Self::Subscribed, Self::Receiving, Self::Playing];
-}
-
-/// Where a viewer is in its join.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum JoinState {
-    /// No tracker has answered yet.
-    Requesting,
-    /// Waiting for room, for about this long if that is known. It may connect only to measure its uplink.
-    Queued(Option<TimeDelta>),
-    /// Turned away. It goes on asking, slowly.
-    Refused(Refusal),
-    /// A member of the swarm.
-    Member(JoinStep),
-}
+use crate::viewer::event::State;
+use crate::{Instant, JoinState, JoinStep, Refusal, TimeDelta};
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum JoinEvent {

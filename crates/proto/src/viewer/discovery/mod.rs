@@ -17,7 +17,7 @@ use std::net::SocketAddr;
 use rand::Rng;
 
 use self::former_parents::FormerParents;
-use self::join::{Join, JoinEvent, JoinStep};
+use self::join::{Join, JoinEvent};
 use self::nat::PathEvent;
 use self::nat_filtering::FilterTest;
 use self::pex_cache::PexCache;
@@ -35,7 +35,7 @@ use crate::prefix::{IpPrefix, is_on_link, may_contact};
 use crate::stream::cache::GenerationCache;
 use crate::webrtc::is_tab;
 use crate::wire::{AdmissionDecision, Nat, PeerResponse, Reach, Status, Upstream};
-use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, JoinStep, Net, PeerAddress, Profile, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
 const COOLING_OFF: TimeDelta = TimeDelta::secs(4);

@@ -4,21 +4,20 @@ use std::net::SocketAddr;
 
 use rand::Rng;
 
-use super::join::{Join, JoinEvent, JoinStep};
+use super::join::{Join, JoinEvent};
 use super::nat::NatDetector;
 use super::qoe::QoeStats;
 use super::tracker_session::TrackerSession;
 use crate::auth::Credentials;
 use crate::diagnostics::Diagnostic;
 use crate::tuning::OVERLOAD_TIME;
-use crate::viewer::event::Refusal;
 use crate::viewer::parents::selection::Need;
 use crate::webrtc::is_tab;
 use crate::wire::{
     AdmissionDecision, Announcement, EdgeRequest, Nat, PeerResponse, ProvenAddress, QoeReport,
     Reach, RequestHeader, ScreenReport, TrackerMessage,
 };
-use crate::{Instant, Net, TimeDelta};
+use crate::{Instant, JoinStep, Net, Refusal, TimeDelta};
 
 /// Besides the origin's, a viewer uses this many trackers, drawn from those in the link.
 const SEPARATE_TRACKERS: usize = 2;

@@ -1,7 +1,6 @@
 //! The fetches that are under way, and what becomes of each.
 
-use super::PIPELINE;
-use super::health::Health;
+use super::health::{Health, PIPELINE};
 use super::lease::Lease;
 use super::part::Part;
 use super::schedule::Schedule;

@@ -1,8 +1,9 @@
 //! How fetches have been going: when to leave a server alone, and whether the path is too slow.
 
-use super::PIPELINE;
 use crate::{Instant, Rate, TimeDelta};
 
+/// Enough fetches are under way to cover this much of the stream.
+pub(super) const PIPELINE: TimeDelta = TimeDelta::millis(1_200);
 /// The pause after a failure. It doubles with each one in a row...
 const FIRST_PAUSE: TimeDelta = TimeDelta::millis(125);
 /// ...this many times for a viewer that cannot wait, and this many for one that can.

@@ -25,10 +25,7 @@ use super::low_bandwidth;
 use crate::edge::{FETCH_TIMEOUT, HttpSources, Purpose, Response, Server};
 use crate::params::EdgeParams;
 use crate::wire::{EdgeResponse, RequestHeader};
-use crate::{Instant, Net, TimeDelta};
-
-/// Enough fetches are under way to cover this much of the stream.
-const PIPELINE: TimeDelta = TimeDelta::millis(1_200);
+use crate::{Instant, Net};
 
 pub(super) struct EdgeClient {
     params: &'static EdgeParams,

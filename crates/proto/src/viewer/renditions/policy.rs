@@ -6,9 +6,9 @@ use rand::Rng;
 use super::balance::{Balancer, Move};
 use super::ladder::{Ladder, Rung};
 use crate::params::RenditionParams;
-use crate::viewer::event::{Refusal, State};
+use crate::viewer::event::State;
 use crate::wire::SwarmLoad;
-use crate::{Instant, Rate, TimeDelta};
+use crate::{Instant, Rate, Refusal, TimeDelta};
 
 const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX);
 /// Moves between swarms are weighed only on loads that are this new.

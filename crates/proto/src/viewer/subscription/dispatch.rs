@@ -7,7 +7,7 @@ use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::viewer::discovery::Mesh;
 use crate::viewer::parents::ParentId;
 use crate::wire::{Downstream, DownstreamBody, EdgeDecision, TrackerMessage, Upstream, Versions};
-use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta, inbound};
 
 impl Role for Subscription {
     fn profile(&self) -> Profile {
@@ -67,13 +67,13 @@ impl Role for Subscription {
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
         self.wake(now, net);
         if let Some(slot) = self.mesh.parents.slot_of(conn) {
-            if let Some(down) = Downstream::receive(message, conn, net) {
+            if let Some(down) = inbound::downstream(message, conn, net) {
                 if !matches!(down.body, DownstreamBody::Coded(_)) {
                     self.flow.download.on_control(message.len());
                 }
                 self.on_parent_message(now, slot, down, net);
             }
-        } else if let Some(up) = Upstream::receive(message, conn, net) {
+        } else if let Some(up) = inbound::upstream(message, conn, net) {
             self.flow.download.on_control(message.len());
             self.on_child_message(now, conn, &up, net);
         }
@@ -89,7 +89,7 @@ impl Role for Subscription {
     ) {
         self.wake(now, net);
         let trackers = &mut self.mesh.trackers;
-        match TrackerMessage::receive(payload, source, net) {
+        match inbound::tracker_message(payload, source, net) {
             Some(TrackerMessage::TimeResponse(time)) => {
                 self.flow.on_time(now, &time, &mut self.mesh)
             }

@@ -3,8 +3,8 @@
 use super::Subscription;
 use crate::viewer::discovery::join::JoinEvent;
 use crate::viewer::edge::EdgeClient;
-use crate::viewer::{Refusal, Rendition, ViewerConfig};
-use crate::{Instant, Net, TimeDelta};
+use crate::viewer::{Rendition, ViewerConfig};
+use crate::{Instant, Net, Refusal, TimeDelta};
 
 impl Subscription {
     /// A subscription to another rendition, wanted `since` then. It starts from all that this one has

@@ -18,7 +18,7 @@ use super::edge::EdgeClient;
 use super::flow::Flow;
 use super::parents::ParentId;
 use super::parents::parent::Parent;
-use super::{Event, PathEvent, Refusal, ViewerConfig, ViewerStats, overheads};
+use super::{Event, PathEvent, ViewerConfig, ViewerStats, overheads};
 use crate::auth::Credentials;
 use crate::congestion::circuit_breaker::BreakerState;
 use crate::edge::Response;
@@ -27,7 +27,7 @@ use crate::wire::{
     AdmissionDecision, Credential, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
     Reach, RequestHeader,
 };
-use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Net, Profile, Rate, Refusal, TimeDelta};
 
 pub(super) struct Subscription {
     profile: Profile,

@@ -2,27 +2,32 @@
 
 use std::net::SocketAddr;
 
-use super::{Downstream, Skipped, TrackerMessage, Upstream};
 use crate::diagnostics::{Diagnostic, PacketDrop};
+use crate::wire::{Downstream, Skipped, TrackerMessage, Upstream};
 use crate::{ConnectionId, Net};
 
-impl<'a> Downstream<'a> {
-    #[inline]
-    pub(crate) fn receive(bytes: &'a [u8], conn: ConnectionId, net: &mut impl Net) -> Option<Self> {
-        receive(|skipped| Self::parse_counting(bytes, skipped), |net| net.address(conn), net)
-    }
+/// Parses a message from the parent on `conn`.
+#[inline]
+pub fn downstream<'a>(
+    bytes: &'a [u8],
+    conn: ConnectionId,
+    net: &mut impl Net,
+) -> Option<Downstream<'a>> {
+    receive(|skipped| Downstream::parse_counting(bytes, skipped), |net| net.address(conn), net)
 }
 
-impl Upstream {
-    pub(crate) fn receive(bytes: &[u8], conn: ConnectionId, net: &mut impl Net) -> Option<Self> {
-        receive(|skipped| Self::parse_counting(bytes, skipped), |net| net.address(conn), net)
-    }
+/// Parses a message from the child on `conn`.
+pub fn upstream(bytes: &[u8], conn: ConnectionId, net: &mut impl Net) -> Option<Upstream> {
+    receive(|skipped| Upstream::parse_counting(bytes, skipped), |net| net.address(conn), net)
 }
 
-impl TrackerMessage {
-    pub(crate) fn receive(bytes: &[u8], from: SocketAddr, net: &mut impl Net) -> Option<Self> {
-        receive(|skipped| Self::parse_counting(bytes, skipped), |_| from, net)
-    }
+/// Parses a message that came outside any connection.
+pub fn tracker_message(
+    bytes: &[u8],
+    from: SocketAddr,
+    net: &mut impl Net,
+) -> Option<TrackerMessage> {
+    receive(|skipped| TrackerMessage::parse_counting(bytes, skipped), |_| from, net)
 }
 
 #[inline]

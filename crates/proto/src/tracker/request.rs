@@ -1,0 +1,55 @@
+//! One viewer's request to a tracker.
+
+use std::net::SocketAddr;
+
+use super::load::Load;
+use super::load_shedder::Priority;
+use super::reachability::Paths;
+use crate::prefix::Principal;
+use crate::wire::{AdmissionDecision, PeerResponse, Reach, RequestHeader};
+use crate::{Instant, TimeDelta};
+
+/// Who is calling, and when.
+pub(super) struct Request {
+    pub now: Instant,
+    pub from: SocketAddr,
+    pub header: RequestHeader,
+    pub priority: Priority,
+    pub load: Load,
+    /// The caller's key in the dashboard's sample, if it has one.
+    pub surveyed: Option<u64>,
+}
+
+impl Request {
+    pub fn prefix(&self) -> Principal {
+        Principal::of(self.from)
+    }
+
+    pub fn reach(&self) -> Reach {
+        Paths::new(self.from, &self.header).reach
+    }
+
+    pub fn is_relay(&self) -> bool {
+        self.priority == Priority::Relay
+    }
+
+    /// A prefix that asks more than its share is answered, but changes nothing for anyone else.
+    pub fn counts(&self) -> bool {
+        self.priority >= Priority::Proven
+    }
+
+    pub fn answer(&self, decision: AdmissionDecision, retry_after: TimeDelta) -> PeerResponse {
+        let token = self.header.token;
+        PeerResponse {
+            token,
+            decision,
+            retry_after,
+            origin: None,
+            parents: vec![],
+            relays: 0,
+            overloaded: self.load.is_overloaded(),
+            swarms: vec![],
+            is_passive: false,
+        }
+    }
+}
