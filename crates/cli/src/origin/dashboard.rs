@@ -137,7 +137,7 @@ impl Snapshot {
         let time = |name, help, span: Option<TimeDelta>| {
             Figure::new(name, help, span.map(TimeDelta::as_secs_f64))
         };
-        let queue_at = audience.supply.scaled(SwarmStats::QUEUE_LOAD);
+        let queue_at = audience.supply.scaled(audience.queue_load);
         vec![
             count("viewers", "Viewers admitted and still heard from", audience.watching as u64),
             Figure::new(
@@ -180,12 +180,12 @@ fn lateness(audience: &SwarmStats) -> Option<Warning> {
 
 /// The sum allows nothing for the upload that those in the queue will bring, so it errs high.
 fn shortage(audience: &SwarmStats) -> Option<Warning> {
-    let &SwarmStats { demand, demand_each, supply, .. } = audience;
+    let &SwarmStats { demand, demand_each, supply, queue_load, .. } = audience;
     let queued = audience.queued.round();
     let needed = |viewers: f64| {
         let bytes_per_sec =
             demand.as_bytes_per_sec() + demand_each.scaled(viewers).as_bytes_per_sec();
-        Rate::bytes_per_sec(bytes_per_sec).scaled(1.0 / SwarmStats::QUEUE_LOAD)
+        Rate::bytes_per_sec(bytes_per_sec).scaled(1.0 / queue_load)
     };
     // Those who are being admitted as fast as they ask are no sign of a shortage.
     if needed(1.0) <= supply || supply == Rate::ZERO {
@@ -212,19 +212,28 @@ mod tests {
     use super::*;
 
     /// Viewers who need 2 Mbit/s each, in a swarm that can send 100.
+    const QUEUE_LOAD: f64 = swarmcast_proto::Params::DEFAULT.admission.usable_share;
+
     fn swarm(watching: u64, queued: f64) -> SwarmStats {
         let (demand_each, supply) = (Rate::kbps(2_000), Rate::kbps(100_000));
         let demand = Rate::kbps(2_000 * watching);
-        SwarmStats { queued, demand, demand_each, supply, ..SwarmStats::default() }
+        SwarmStats {
+            queued,
+            demand,
+            demand_each,
+            supply,
+            queue_load: QUEUE_LOAD,
+            ..SwarmStats::default()
+        }
     }
 
     #[test]
     fn a_shortage_is_announced_as_it_nears_and_then_priced() {
-        let full = (50.0 * SwarmStats::QUEUE_LOAD) as u64;
+        let full = (50.0 * QUEUE_LOAD) as u64;
         assert_eq!(shortage(&swarm(full - 2, 30.0)), None);
         assert_eq!(shortage(&swarm(full + 1, 0.2)).unwrap().code, "supply_tight");
         let Warning { code, text } = shortage(&swarm(50, 50.0)).unwrap();
-        let lack = format!("{:.1} Mbit/s", 200.0 / SwarmStats::QUEUE_LOAD - 100.0);
+        let lack = format!("{:.1} Mbit/s", 200.0 / QUEUE_LOAD - 100.0);
         assert_eq!(code, "supply_short");
         assert!(text.contains("50 viewers are waiting") && text.contains(&lack), "{text}");
     }

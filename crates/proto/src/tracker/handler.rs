@@ -58,7 +58,7 @@ impl RequestHandler {
             table: PeerTable::of_viewers(hash_key, &params.admission),
             panel: Panel::new(&params.discovery, hash_key),
             newcomer_time: params.discovery.newcomer_time,
-            relays: Relays::new(),
+            relays: Relays::new(&params.admission),
             qoe: QoeAggregator::new(),
             admission: Admission::new(&params.admission),
             queue: QueueEstimator::default(),
@@ -101,6 +101,7 @@ impl RequestHandler {
             supply: price(u64::from(all.capacity) + u64::from(self.own_upload().capacity)),
             demand: price(u64::from(all.viewers) * u64::from(LANES)),
             demand_each: price(LANES.into()),
+            queue_load: self.params.admission.usable_share,
             relays: self.relays.count(),
             relay_supply: price(self.relays.capacity().into()),
             ..self.qoe.audience()

@@ -31,6 +31,8 @@ pub struct SwarmStats {
     pub demand: Rate,
     /// What it takes for each one of them.
     pub demand_each: Rate,
+    /// The share of the supply that the demand may take before weak uploaders are queued.
+    pub queue_load: f64,
     /// The broadcaster's relays.
     pub relays: usize,
     /// Their part of the supply.
@@ -38,9 +40,6 @@ pub struct SwarmStats {
 }
 
 impl SwarmStats {
-    /// The share of the supply that the demand may take before weak uploaders are queued.
-    pub const QUEUE_LOAD: f64 = crate::Params::DEFAULT.admission.usable_share;
-
     /// The figures of two renditions' swarms together. Relays carry both. Percentiles do not add,
     /// so the median is the larger swarm's, and the tail the worse.
     pub(crate) fn merge(self, other: Self) -> Self {
@@ -56,6 +55,7 @@ impl SwarmStats {
             supply: self.supply + other.supply,
             demand: self.demand + other.demand,
             demand_each: self.demand_each.scaled(1.0 - weight) + other.demand_each.scaled(weight),
+            queue_load: self.queue_load.max(other.queue_load),
             relays: self.relays.max(other.relays),
             relay_supply: self.relay_supply + other.relay_supply,
         }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use super::peer_table::PeerTable;
 use super::reachability::Caller;
 use super::reachability::Supply;
+use crate::params::AdmissionParams;
 use crate::wire::{Announcement, RequestHeader};
 use crate::{Instant, TimeDelta};
 
@@ -17,8 +18,8 @@ pub(super) struct Relays {
 }
 
 impl Relays {
-    pub fn new() -> Self {
-        Self { table: PeerTable::of_relays() }
+    pub fn new(params: &'static AdmissionParams) -> Self {
+        Self { table: PeerTable::of_relays(params) }
     }
 
     pub fn count(&self) -> usize {

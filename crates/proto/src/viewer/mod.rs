@@ -91,7 +91,7 @@ impl Viewer {
             subscribed: now,
             switch: None,
             helping: Vec::new(),
-            policy: Policy::new(&config.params.renditions, now),
+            policy: Policy::new(config.params, now),
             splicer: Splicer::default(),
             screen: ScreenMeter::new(&config.params.survey, now),
             screen_reported: Instant::LONG_AGO,

@@ -115,13 +115,8 @@ impl PeerTable {
         }
     }
 
-    pub fn of_relays() -> Self {
-        Self {
-            trusting: true,
-            limit: None,
-            offer_limit: None,
-            ..Self::of_viewers([0; 16], &AdmissionParams::DEFAULT)
-        }
+    pub fn of_relays(params: &'static AdmissionParams) -> Self {
+        Self { trusting: true, limit: None, offer_limit: None, ..Self::of_viewers([0; 16], params) }
     }
 
     pub fn prefix_totals(&self) -> &PrefixTotals {

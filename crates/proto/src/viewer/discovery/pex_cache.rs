@@ -48,11 +48,18 @@ impl PexEntry {
     }
 }
 
-/// The announcements that children have sent, oldest first, each with when it lapses.
-#[derive(Default)]
-pub(crate) struct PexCache(Vec<(Instant, PexEntry)>);
+pub(crate) struct PexCache {
+    /// The announcements that children have sent, oldest first, each with when it lapses.
+    announced: Vec<(Instant, PexEntry)>,
+    /// The load up to which a parent leases to newcomers.
+    newcomer_load: f32,
+}
 
 impl PexCache {
+    pub fn new(params: &SenderParams) -> Self {
+        Self { announced: Vec::new(), newcomer_load: params.newcomer_load }
+    }
+
     pub fn insert(
         &mut self,
         now: Instant,
@@ -60,9 +67,9 @@ impl PexCache {
         announcement: PexAnnounce,
         net: &impl Net,
     ) {
-        self.0.retain(|&(lapses, it)| now < lapses && it.conn != conn);
-        if self.0.len() == MOST_ANNOUNCEMENTS {
-            self.0.remove(0);
+        self.announced.retain(|&(lapses, it)| now < lapses && it.conn != conn);
+        if self.announced.len() == MOST_ANNOUNCEMENTS {
+            self.announced.remove(0);
         }
         let entry = PexEntry {
             conn,
@@ -72,7 +79,7 @@ impl PexCache {
             rtt: TimeDelta::from_4ms(announcement.distance),
             is_child: true,
         };
-        self.0.push((now + ANNOUNCEMENT_LIFE, entry));
+        self.announced.push((now + ANNOUNCEMENT_LIFE, entry));
     }
 
     /// Up to `count` of our parents and children that have room for a `child` of class `reach`, drawn
@@ -96,8 +103,7 @@ impl PexCache {
                 conn: it.conn(),
                 contact: it.contact(),
                 reach: Reach::ipv4(status.nat),
-                room: (SenderParams::DEFAULT.newcomer_load - f32::from(status.load) / 100.0)
-                    .max(0.01)
+                room: (self.newcomer_load - f32::from(status.load) / 100.0).max(0.01)
                     * USUAL_UPLINK,
                 rtt: it.min_rtt(),
                 is_child: false,
@@ -114,8 +120,10 @@ impl PexCache {
         let needs_punch = |it: &PexEntry| {
             !by_channel(it) && (it.reach.nat != Nat::Open || it.contact.address.is_ipv6())
         };
-        let announced =
-            self.0.iter().filter(|(lapses, it)| now < *lapses && it.room > 0.0 && !needs_punch(it));
+        let announced = self
+            .announced
+            .iter()
+            .filter(|(lapses, it)| now < *lapses && it.room > 0.0 && !needs_punch(it));
         let mut candidates: Vec<(f32, PexEntry)> = (ours.chain(announced.map(|&(_, it)| it)))
             .filter(|it| it.contact.address != address && connects(it))
             .map(|it| (-(1.0 - rng.random::<f32>()).ln() / it.score(), it))
@@ -124,7 +132,7 @@ impl PexCache {
         candidates.truncate(count.min(MAX_PEX_ENTRIES).into());
         for (_, drawn) in &candidates {
             if drawn.is_child {
-                let same = self.0.iter_mut().filter(|(_, it)| it.conn == drawn.conn);
+                let same = self.announced.iter_mut().filter(|(_, it)| it.conn == drawn.conn);
                 same.for_each(|(_, it)| it.room -= DEBIT);
             } else if needs_punch(drawn) {
                 net.send(drawn.conn, &Upstream::PunchRequest(address).write());

@@ -2,7 +2,7 @@
 
 use crate::tuning::LANES;
 use crate::wire::SwarmLoad;
-use crate::{Lanes, Rate, SwarmStats};
+use crate::{Lanes, Rate};
 
 /// One encoding of the stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub(crate) struct Rung {
     pub bitrate: Rate,
     pub demand: f64,
     pub supply: f64,
+    /// The share of an uplink that admission counts on.
+    pub usable_share: f64,
 }
 
 impl Rung {
@@ -43,7 +45,7 @@ impl Rung {
 
     /// The room that a member with this `uplink` makes. It is negative for one that takes room.
     pub fn surplus(&self, uplink: Rate) -> f64 {
-        uplink.ratio(self.price()) * SwarmStats::QUEUE_LOAD - 1.0
+        uplink.ratio(self.price()) * self.usable_share - 1.0
     }
 }
 
@@ -52,11 +54,11 @@ impl Rung {
 pub(crate) struct Ladder(Vec<Rung>);
 
 impl Ladder {
-    pub fn update(&mut self, swarms: &[SwarmLoad]) {
+    pub fn update(&mut self, swarms: &[SwarmLoad], usable_share: f64) {
         let rung = |swarm: &SwarmLoad| {
             let [demand, supply] =
                 [swarm.demand, swarm.supply].map(|it| f64::from(it) / f64::from(LANES));
-            Rung { id: swarm.rendition, bitrate: swarm.bitrate, demand, supply }
+            Rung { id: swarm.rendition, bitrate: swarm.bitrate, demand, supply, usable_share }
         };
         self.0 = swarms.iter().map(rung).collect();
         self.0.sort_by_key(|it| (std::cmp::Reverse(it.bitrate), it.id));

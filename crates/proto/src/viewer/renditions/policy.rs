@@ -8,7 +8,7 @@ use super::ladder::{Ladder, Rung};
 use crate::params::RenditionParams;
 use crate::viewer::event::State;
 use crate::wire::SwarmLoad;
-use crate::{Instant, Rate, Refusal, TimeDelta};
+use crate::{Instant, Params, Rate, Refusal, TimeDelta};
 
 const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX);
 /// Moves between swarms are weighed only on loads that are this new.
@@ -56,6 +56,7 @@ pub(crate) enum Decision {
 
 pub(crate) struct Policy {
     params: &'static RenditionParams,
+    usable_share: f64,
     pub ladder: Ladder,
     /// When the origin last sent it.
     informed: Instant,
@@ -73,9 +74,10 @@ pub(crate) struct Policy {
 }
 
 impl Policy {
-    pub fn new(params: &'static RenditionParams, now: Instant) -> Self {
+    pub fn new(params: &'static Params, now: Instant) -> Self {
         Self {
-            params,
+            params: &params.renditions,
+            usable_share: params.admission.usable_share,
             ladder: Ladder::default(),
             informed: now,
             pinned: None,
@@ -83,13 +85,13 @@ impl Policy {
             downlink: None,
             uplink: None,
             settled: now,
-            hold: (Instant::LONG_AGO, params.hold_time),
+            hold: (Instant::LONG_AGO, params.renditions.hold_time),
             next_review: now,
         }
     }
 
     pub fn on_loads(&mut self, now: Instant, swarms: &[SwarmLoad]) {
-        self.ladder.update(swarms);
+        self.ladder.update(swarms, self.usable_share);
         self.informed = now;
     }
 
@@ -245,7 +247,7 @@ mod tests {
     use crate::fixtures::{at, rng};
 
     fn policy() -> Policy {
-        let mut policy = Policy::new(&RenditionParams::DEFAULT, at(0));
+        let mut policy = Policy::new(&Params::DEFAULT, at(0));
         let swarm = |rendition, kbps| SwarmLoad {
             rendition,
             bitrate: Rate::kbps(kbps),
