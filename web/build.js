@@ -27,6 +27,13 @@ writeFileSync("core/core.js", glue.replace(/new URL\(.*import\.meta\.url\)/, "un
 
 await build({
   ...common,
+  entryPoints: ["src/worker/main.js"],
+  outfile: "dist/swarmcast-worker.js",
+  minify: true,
+});
+copyFileSync("dist/swarmcast-worker.js", "core/worker.txt");
+await build({
+  ...common,
   entryPoints: ["src/script.js"],
   outfile: "dist/swarmcast.js",
   minify: true,

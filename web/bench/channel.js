@@ -13,28 +13,22 @@ const SIZES = process.argv.length > 2 ? process.argv.slice(2).map(Number) : [116
 const [SECONDS] = list("DURATION", [30]);
 
 /** In the page: one end, made by the player's own code. Resolves to its description. */
-function connect(offer) {
+async function connect(offer) {
   window.delays = [];
-  return new Promise((described) => {
-    window.opened = new Promise((open) => {
-      const datagram = (bytes) =>
-        delays.push(Date.now() - new DataView(bytes.buffer).getFloat64(0));
-      const observer = {
-        watch: (peer) => ({
-          gathered: new Promise((done) => (peer.onicecandidate = (it) => it.candidate || done())),
-          beforeAnswer: async () => {},
-          opened() {},
-          closing() {},
-        }),
-      };
-      const listener = { described, open, datagram, closed() {} };
-      const create = () => new RTCPeerConnection();
-      window.end = new Connection(create, { offer, gathers: true }, observer, listener);
-      // The receiver reports, as a child does, so acknowledgements go both ways.
-      clearInterval(window.reporter);
-      if (offer) window.reporter = setInterval(() => end.send(new Uint8Array(45)), 300);
-    });
+  const peer = (window.peer = new RTCPeerConnection());
+  const gathered = new Promise((done) => (peer.onicecandidate = (it) => it.candidate || done()));
+  window.opened = new Promise((open) => {
+    const datagram = (bytes) => delays.push(Date.now() - new DataView(bytes.buffer).getFloat64(0));
+    const channel = peer.createDataChannel("", CHANNEL_OPTIONS);
+    window.end = new DataChannel(channel, { open, datagram, closed() {} });
   });
+  // The receiver reports, as a child does, so acknowledgements go both ways.
+  clearInterval(window.reporter);
+  if (offer) window.reporter = setInterval(() => end.send(new Uint8Array(45)), 300);
+  if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
+  await peer.setLocalDescription();
+  await gathered;
+  return peer.localDescription.sdp;
 }
 
 /** In the page: sends bursts, and resolves to how many datagrams it offered. */
@@ -51,10 +45,7 @@ async function offerLoad({ size, burst, seconds }) {
 }
 
 async function measure(network, roundTrip) {
-  const source = readFileSync(here("../../src/connection.js"), "utf8").replace(
-    "export class",
-    "window.Connection = class",
-  );
+  const source = readFileSync(here("../../src/data-channel.js"), "utf8").replaceAll("export ", "");
   const openPage = async () => {
     const host = await network.addHost({ delay_ms: roundTrip / 4, loss: LOSS });
     const page = await (
@@ -68,7 +59,10 @@ async function measure(network, roundTrip) {
   for (const [size, burst] of SIZES.flatMap((size) => BURSTS.map((burst) => [size, burst]))) {
     const answer = await receiver.page.evaluate(connect, await sender.page.evaluate(connect));
     const began = Date.now();
-    await sender.page.evaluate((answer) => (end.accept(answer), opened), answer);
+    await sender.page.evaluate(
+      (answer) => (peer.setRemoteDescription({ type: "answer", sdp: answer }), opened),
+      answer,
+    );
     const opening_ms = Date.now() - began;
     const sent = async () => {
       const [out, back] = await Promise.all([sender, receiver].map((it) => it.host.traffic()));
@@ -91,7 +85,7 @@ async function measure(network, roundTrip) {
         bytes_back: Math.round(back / delays.length),
       },
     });
-    await Promise.all([sender, receiver].map(({ page }) => page.evaluate(() => end.close())));
+    await Promise.all([sender, receiver].map(({ page }) => page.evaluate(() => peer.close())));
   }
   return rows;
 }

@@ -1,64 +1,58 @@
-// One peer connection, with the one data channel that carries our datagrams.
+// One peer connection. Only the page can make one, but its datagrams go straight to the worker.
 
-/** Both ends make the channel alike, which saves a round trip. Coding repairs what is lost. */
-const CHANNEL = { negotiated: true, id: 0, ordered: false, maxRetransmits: 0 };
-/** While its oldest datagram has waited this long, a channel takes no more: they would be late. */
-const LONGEST_WAIT_MS = 250;
+import { CHANNEL_OPTIONS, DataChannel } from "./data-channel.js";
 
 export class Connection {
+  #id;
+  #port;
   #peer;
-  #channel;
-  #listener;
   #ice;
-  /** The datagrams that the browser may still hold, oldest first, and their total length. */
-  #waiting = [];
-  #waitingBytes = 0;
+  /** The data channel, in a browser that cannot hand it to the worker. */
+  #relayed;
 
-  /** `listener` has `described(sdp)`, `open()`, `datagram(bytes)` and `closed()`. */
-  constructor(create, { offer, gathers }, observer, listener) {
-    this.#listener = listener;
-    this.#open(create, offer, gathers, observer).catch(() => listener.closed());
+  /** `id` is the core's number for it, and `port` leads to the worker. */
+  constructor(id, port, create, { offer, gathers }, observer) {
+    [this.#id, this.#port] = [id, port];
+    this.#open(create, offer, gathers, observer).catch(() => this.#tell("onClosed"));
   }
 
   async #open(create, offer, gathers, observer) {
     const peer = (this.#peer = create());
-    const channel = (this.#channel = peer.createDataChannel("", CHANNEL));
-    channel.binaryType = "arraybuffer";
-    const ice = (this.#ice = observer.watch(peer));
-    channel.onopen = () => {
-      ice.opened();
-      this.#listener.open();
-    };
-    channel.onclose = this.#listener.closed;
-    channel.onmessage = ({ data }) => this.#listener.datagram(new Uint8Array(data));
-
+    this.#addChannel();
+    this.#ice = observer.watch(peer);
     if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await peer.setLocalDescription();
-    if (gathers) await ice.gathered;
-    this.#listener.described(peer.localDescription.sdp);
+    if (gathers) await this.#ice.gathered;
+    this.#tell("onDescribed", peer.localDescription.sdp);
+  }
+
+  #addChannel() {
+    const channel = this.#peer.createDataChannel("", CHANNEL_OPTIONS);
+    if (this.#port.transfer(channel, "takeChannel", this.#id)) return;
+    this.#relayed = new DataChannel(channel, {
+      open: () => this.#tell("onOpen"),
+      datagram: (bytes) => this.#tell("onDatagram", bytes),
+      closed: () => this.#tell("onClosed"),
+    });
+  }
+
+  #tell(event, ...details) {
+    this.#port.call(event, this.#id, ...details);
   }
 
   accept(answer) {
     this.#ice
       ?.beforeAnswer()
       .then(() => this.#peer.setRemoteDescription({ type: "answer", sdp: answer }))
-      .catch(this.#listener.closed);
+      .catch(() => this.#tell("onClosed"));
   }
 
-  send(datagram) {
-    const channel = this.#channel;
-    const [waiting, now] = [this.#waiting, performance.now()];
-    while (waiting.length > 0 && this.#waitingBytes - waiting[0].length >= channel.bufferedAmount) {
-      this.#waitingBytes -= waiting.shift().length;
-    }
-    if (channel.readyState !== "open" || now - waiting[0]?.since > LONGEST_WAIT_MS) return;
-    try {
-      channel.send(datagram);
-      waiting.push({ since: now, length: datagram.length });
-      this.#waitingBytes += datagram.length;
-    } catch {
-      // It closed this very moment, and will say so.
-    }
+  opened() {
+    this.#ice.opened();
+  }
+
+  relay(datagram) {
+    this.#relayed?.send(datagram);
   }
 
   close() {

@@ -1,23 +1,43 @@
-// Loading the protocol core, in the fastest build that the browser can run.
+// Loading the protocol core, in the fastest build that the browser can run, and the worker that runs it.
 
 import { readCore } from "#core-source";
-import init from "../core/core.js";
+import WORKER_SOURCE from "../core/worker.txt";
 
 /** A module with one function, which returns `i8x16.splat(0)`. */
 const USES_SIMD =
   "\0asm\x01\0\0\0\x01\x05\x01\x60\0\x01\x7b\x03\x02\x01\0\x0a\x08\x01\x06\0\x41\0\xfd\x0f\x0b";
 
-let loading;
+let compiling;
 
-export const canLoadCore = () => typeof WebAssembly === "object";
+export const canLoadCore = () => typeof WebAssembly === "object" && typeof Worker === "function";
 
-/** Once for all the players on a page. */
-export async function loadCore() {
+async function compile() {
   const hasSimd = WebAssembly.validate(Uint8Array.from(USES_SIMD, (it) => it.charCodeAt(0)));
-  loading ??= init({ module_or_path: readCore(hasSimd) }).catch((error) => {
+  const source = await readCore(hasSimd);
+  if (!(source instanceof Response)) return WebAssembly.compile(source);
+  // Only a file that is served with the right type can be compiled while it downloads.
+  const canStream = source.headers.get("Content-Type") === "application/wasm";
+  return canStream
+    ? WebAssembly.compileStreaming(source)
+    : WebAssembly.compile(await source.arrayBuffer());
+}
+
+/** Resolves to the compiled module, which all the players on a page share. */
+export function compileCore() {
+  return (compiling ??= compile().catch((error) => {
     // The next player on the page tries the download again.
-    loading = undefined;
+    compiling = undefined;
     throw error;
-  });
-  await loading;
+  }));
+}
+
+/** The worker's source is inside this script, so that it needs no file on the page's own site. */
+export function startWorker(workerUrl) {
+  if (workerUrl) return new Worker(workerUrl);
+  const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
+  try {
+    return new Worker(url);
+  } finally {
+    URL.revokeObjectURL(url);
+  }
 }

@@ -6,7 +6,7 @@ import { Sharing } from "./sharing.js";
 import { describeSharing } from "./strings.js";
 import { View } from "./view.js";
 
-const ATTRIBUTES = ["link", "ticket", "stun", "key-system", "license-url"];
+const ATTRIBUTES = ["link", "ticket", "stun", "key-system", "license-url", "worker-url"];
 
 // A server has no elements.
 export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
@@ -33,7 +33,7 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
   connectedCallback() {
     this.disconnectedCallback();
     const [view, { signal }] = [this.#view, (this.#viewing = new AbortController())];
-    const [link, ticket, stun, keySystem, licenseUrl] = ATTRIBUTES.map((it) =>
+    const [link, ticket, stun, keySystem, licenseUrl, workerUrl] = ATTRIBUTES.map((it) =>
       this.getAttribute(it)?.trim(),
     );
     const player = (this.#player = new Swarmcast({
@@ -41,6 +41,7 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
       stun: stun ? stun.split(/[\s,]+/) : undefined,
       keySystem,
       licenseUrl,
+      workerUrl,
       // The menu sees to that, and lets the viewer overrule it.
       uploadOnMetered: true,
     }));

@@ -1,7 +1,5 @@
 // What ICE shows of this tab's network, for the core to choose parents that it can reach.
 
-import { PathEvent } from "../core/core.js";
-
 /** If no STUN server has answered by now, we make do with local addresses. */
 const GATHERING_MS = 1000;
 /** After one public address, one in the other version of IP is given this long if it might come. */
@@ -24,7 +22,7 @@ async function candidatePairs(peer) {
   }));
 }
 
-/** One for a page. `report` takes a `PathEvent`. */
+/** One for a page. `report` takes the name of one of the core's `PathEvent`s. */
 export class IceObserver {
   #report;
   /** For each version of IP in which we have had a public address, whether it is IPv6. */
@@ -67,7 +65,7 @@ export class IceObserver {
       },
       closing: () => {
         const isChecking = ["new", "checking", "failed"].includes(peer.iceConnectionState);
-        if (isChecking && performance.now() - answered > CHECK_MS) this.#report(PathEvent.Failed);
+        if (isChecking && performance.now() - answered > CHECK_MS) this.#report("failed");
       },
     };
   }
@@ -82,7 +80,7 @@ export class IceObserver {
         if (candidate.type !== "srflx") return;
         versions.add(isIpv6(candidate));
         this.#versions.add(isIpv6(candidate));
-        this.#report(isIpv6(candidate) ? PathEvent.PublicIpv6 : PathEvent.PublicIpv4);
+        this.#report(isIpv6(candidate) ? "public-ipv6" : "public-ipv4");
         if (versions.size === 2) resolve();
         else if (this.#versions.size < 2) setTimeout(resolve, OTHER_VERSION_MS);
       };
@@ -96,11 +94,10 @@ export class IceObserver {
     const remapped = pairs.some(({ local }) => local?.candidateType === "prflx" && !isIpv6(local));
     if (mapped.length === 0 && !remapped) return;
     this.#inspected += 1;
-    this.#report(mapped.length > 0 ? PathEvent.SameMapping : PathEvent.DifferentMapping);
+    this.#report(mapped.length > 0 ? "same-mapping" : "different-mapping");
     // An early check may have come by the local network, in which case that pair works too.
     const isStranger = ({ remote }) =>
       remote?.candidateType === "prflx" || unsolicited.includes(remote?.port);
-    if (mapped.length === pairs.length && mapped.some(isStranger))
-      this.#report(PathEvent.Unsolicited);
+    if (mapped.length === pairs.length && mapped.some(isStranger)) this.#report("unsolicited");
   }
 }

@@ -107,6 +107,8 @@ export interface Config {
   pinnedLevel?: number;
   /** STUN addresses. By default the broadcaster's own servers answer, and nobody else is contacted. */
   stun?: string[];
+  /** Your own site's copy of `dist/swarmcast-worker.js`, if its policy forbids `blob:` workers. */
+  workerUrl?: string;
   /** For an encrypted stream, the licence server. */
   licenseUrl?: string;
   /** For an encrypted stream. By default, "org.w3.clearkey". */

@@ -1,8 +1,12 @@
 // What is on the screen, as the broadcaster's dashboard is told it.
 
-import { Picture } from "../core/core.js";
-
-export { Picture };
+/** The core's names for it. */
+export const Picture = {
+  Moving: "moving",
+  Still: "still",
+  NeedsTap: "needs-tap",
+  Undecodable: "undecodable",
+};
 
 /** Looks at a video element, and says whether its picture has changed since the last look. */
 export class PictureWatch {

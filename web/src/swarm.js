@@ -1,39 +1,21 @@
-// The protocol core, joined to the browser's connections and clocks.
+// The page's side of the protocol core, which runs in a worker: peer connections and WebSockets.
 
-import { Tab } from "../core/core.js";
-import { loadCore } from "./core.js";
-import { Timer } from "./timer.js";
 import { Connection } from "./connection.js";
-import { fetchObject, preconnectEdge } from "./edge.js";
+import { compileCore, startWorker } from "./core.js";
+import { preconnectEdge } from "./edge.js";
 import { IceObserver } from "./ice.js";
+import { Port } from "./port.js";
 import { Spares } from "./spares.js";
 import { TrackerSocket } from "./tracker-socket.js";
 
-/** If the wall clock gains this much on the page's, the machine has slept. */
-const SLEEP_MS = 500;
+/** Connections stay open this long after leaving, for the worker to say goodbye on them. */
+const GOODBYE_MS = 200;
+const CERTIFICATE = { name: "ECDSA", namedCurve: "P-256" };
 
 export const hasWebRtc = () => typeof RTCPeerConnection === "function";
 
 /** The core counts in kbit/s, and has no limit for `undefined`. */
 const toKbps = (rate) => (!hasWebRtc() ? 0 : rate < 2 ** 40 ? Math.floor(rate / 1000) : undefined);
-
-/** Opens a socket to the link's origin while the core is still loading. */
-function preconnect({ link, signal }) {
-  const [, authority] = /@([\w.:[\]-]+)/.exec(link) ?? [];
-  const socket = authority && new TrackerSocket(authority);
-  signal.addEventListener("abort", () => socket?.close());
-  return socket;
-}
-
-/** The same methods, run once the core has returned: an exception must not unwind through it. */
-function deferred(listener) {
-  const copy = (it) => (it instanceof Uint8Array ? it.slice() : it);
-  const defer =
-    (method) =>
-    (...details) =>
-      queueMicrotask(method.bind(listener, ...details.map(copy)));
-  return Object.fromEntries(Object.entries(listener).map(([name, it]) => [name, defer(it)]));
-}
 
 export class BadLink extends Error {}
 
@@ -42,163 +24,171 @@ export class BadLink extends Error {}
  * `listener` has the methods of the core's `Host` that concern the video and the state.
  */
 export class Swarm {
-  /** Whether a tracker has ever replied, and whether a channel has ever opened. */
+  /** Whether a tracker has ever replied, and whether a link to a peer has ever opened. */
   reached = { tracker: false, peer: false };
-  #tab;
-  #timer;
+  #worker;
+  #port;
   #signal;
+  #listener;
+  /** What the worker may call, besides the listener's methods. */
+  #methods;
   #configuration;
   #connections = new Map();
-  // The core may be in the middle of a call of its own.
-  #ice = new IceObserver((event) => queueMicrotask(() => this.#call("onPathEvent", event)));
+  #ice = new IceObserver((event) => this.#port.call("onPathEvent", event));
   #spares;
   /** By tracker, with the origin's first. */
   #sockets = [];
-  #clockGap = Infinity;
-  #calledAt;
-  #began = performance.now();
+  /** A socket to the link's origin, opened while the core is still loading. */
+  #early;
+  #snapshot;
 
   /** It begins once the listener is `ready`, which is a promise. */
   static async join(options, ready) {
-    const early = preconnect(options);
-    preconnectEdge(options.link, options.signal);
-    const algorithm = { name: "ECDSA", namedCurve: "P-256" };
-    const [certificate] = await Promise.all([
-      hasWebRtc() && RTCPeerConnection.generateCertificate(algorithm),
-      loadCore(),
-      ready,
-    ]);
-    options.signal.throwIfAborted();
-    return new Swarm(options, certificate, early);
+    const swarm = new Swarm(options);
+    await swarm.#join(options, ready);
+    return swarm;
   }
 
-  constructor({ link, asked, stun, maxUpload, listener, signal }, certificate, early) {
-    const setState = (state, detail) => {
-      // With no parent to dial, we would never find out that we have IPv6.
-      if (state === "no-path") this.#ice.findAddresses(this.#configuration).catch(() => {});
-      listener.setState(state, detail);
-    };
-    const told = deferred({ ...listener, setState });
-    const host = {
-      ...told,
-      // The page may be frozen in the middle of a call, and the core's delay is as of its start.
-      play: (delay) => told.play(this.#calledAt / 1000 - delay),
+  constructor({ link, workerUrl, listener, signal }) {
+    [this.#listener, this.#signal] = [listener, signal];
+    const [, authority] = /@([\w.:[\]-]+)/.exec(link) ?? [];
+    this.#early = authority && new TrackerSocket(authority);
+    preconnectEdge(link, signal);
+    signal.addEventListener("abort", () => this.#leave());
+    this.#worker = startWorker(workerUrl);
+    this.#port = new Port(this.#worker, (method, ...details) => this.#take(method, details));
+    this.#methods = {
       connect: (...details) => this.#connect(...details),
-      accept: (channel, answer) => this.#connections.get(channel).accept(answer),
-      send: (channel, datagram) => this.#connections.get(channel).send(datagram),
+      accept: (id, answer) => this.#connections.get(id).accept(answer),
+      relay: (id, datagram) => this.#connections.get(id)?.relay(datagram),
+      opened: (id) => {
+        this.reached.peer = true;
+        this.#connections.get(id)?.opened();
+      },
+      hangUp: (id) => {
+        this.#connections.get(id).close();
+        this.#connections.delete(id);
+      },
       addSpare: () => this.#spares.add(),
       dropSpare: () => this.#spares.take()?.close(),
-      openSocket: (tracker, authority) => {
-        const isEarly = early?.authority === authority;
-        this.#openSocket(tracker, isEarly ? early : new TrackerSocket(authority));
-        if (isEarly) early = undefined;
-      },
+      openSocket: (tracker, authority) => this.#openSocket(tracker, authority),
       sendToTracker: (tracker, bytes) => this.#sockets[tracker].send(bytes),
-      fetch: async (id, ...request) =>
-        this.#call("onFetched", id, ...(await fetchObject(...request, signal))),
       closeSocket: (tracker) => this.#sockets[tracker].close(),
-      hangUp: (channel) => {
-        this.#connections.get(channel).close();
-        this.#connections.delete(channel);
+      snapshot: (stats, renditions) => (this.#snapshot = { stats, renditions }),
+      setState: (state, detail) => {
+        // With no parent to dial, we would never find out that we have IPv6.
+        if (state === "no-path") this.#ice.findAddresses(this.#configuration).catch(() => {});
+        if (!signal.aborted) listener.setState(state, detail);
       },
     };
-    const entropy = crypto.getRandomValues(new Uint8Array(32));
-    try {
-      this.#tab = new Tab(performance.now(), asked, link, entropy, toKbps(maxUpload), host);
-    } catch (problem) {
-      throw new BadLink(problem);
-    }
-    const [origin, ...trackers] = this.#tab.authorities();
-    // A second server, the standby or a tracker, keeps connections coming if the origin is lost.
-    const builtIn = [origin, trackers[entropy[0] % trackers.length]].filter(Boolean);
-    const urls = stun ?? builtIn.map((authority) => `stun:${authority}`);
-    this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };
-    this.#spares = new Spares(this.#configuration);
-    this.#signal = signal;
-    if (!hasWebRtc()) this.#tab.doWithoutChannels();
-    this.#timer = new Timer(() => this.#call("onTimer"), signal);
+  }
+
+  async #join({ link, asked, stun, maxUpload }, ready) {
+    const [certificate] = await Promise.all([
+      hasWebRtc() && RTCPeerConnection.generateCertificate(CERTIFICATE),
+      this.#load(),
+      ready,
+    ]);
+    this.#signal.throwIfAborted();
+    this.#port.call("join", {
+      link,
+      asked,
+      maxUploadKbps: toKbps(maxUpload),
+      hasWebRtc: hasWebRtc(),
+      base: location.href,
+      pageMethods: Object.keys({ ...this.#listener, ...this.#methods }),
+    });
+    await new Promise((resolve, reject) => {
+      this.#methods.badLink = (problem) => reject(new BadLink(problem));
+      this.#methods.joined = ([origin, ...trackers]) => {
+        // A second server, the standby or a tracker, keeps connections coming if the origin is lost.
+        const second = trackers[Math.floor(Math.random() * trackers.length)];
+        const urls = stun ?? [origin, second].filter(Boolean).map((it) => `stun:${it}`);
+        this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };
+        this.#spares = new Spares(this.#configuration);
+        resolve();
+      };
+    });
     // This says goodbye, and leaves a fresh viewer in case the browser brings the page back.
-    addEventListener("pagehide", () => this.#call("restart"), { signal });
-    signal.addEventListener("abort", () => queueMicrotask(() => this.#leave()));
-    this.#timer.fireBy(0);
+    addEventListener("pagehide", () => this.#port.call("restart"), { signal: this.#signal });
+  }
+
+  #load() {
+    return new Promise((resolve, reject) => {
+      this.#methods.loaded = resolve;
+      this.#methods.failed = this.#worker.onerror = () => reject(new Error("no core"));
+      compileCore().then((module) => this.#port.call("load", module), reject);
+    });
   }
 
   /** In bit/s; `Infinity` for whatever the line can spare. */
   set maxUpload(rate) {
-    if (!this.#signal.aborted) this.#tab.setMaxUpload(toKbps(rate));
+    this.#port.call("setMaxUpload", toKbps(rate));
   }
 
   /** A rendition's id; `undefined` to choose by the line and the swarm. */
   set pinned(rendition) {
-    if (!this.#signal.aborted) this.#tab.pinRendition(rendition);
+    this.#port.call("pinRendition", rendition);
   }
 
   /** What is on the screen, and how many seconds that is behind the origin. */
   onPicture(picture, age) {
-    if (!this.#signal.aborted) this.#tab.onPicture(performance.now(), picture, age);
+    this.#port.call("onPicture", picture, age);
   }
 
   /** Each with its `id` and `bitrate`, highest first. */
   get renditions() {
-    const fields = this.#signal.aborted ? [] : this.#tab.renditions();
+    const fields = this.#signal.aborted ? [] : this.#snapshot.renditions;
     const read = (_, nth) => ({ id: fields[2 * nth], bitrate: 1000 * fields[2 * nth + 1] });
     return Array.from({ length: fields.length / 2 }, read);
   }
 
+  /** As of a moment ago. */
   get stats() {
-    if (this.#signal.aborted) return undefined;
-    const stats = this.#tab.stats();
-    const { received, fetched, forwarded, parents, children, uplink, lanes, lag, rendition } =
-      stats;
-    stats.free();
-    const join = Array.from(this.#tab.joinTimes(), (ms) => this.#began + ms);
-    return { received, fetched, forwarded, parents, children, uplink, lanes, lag, rendition, join };
+    return this.#signal.aborted ? undefined : this.#snapshot.stats;
   }
 
-  #call(method, ...details) {
-    if (this.#signal.aborted) return;
-    // The page's clock may stop during sleep, and old video would then pass for new.
-    const [before, wall, now] = [performance.now(), Date.now(), performance.now()];
-    if (wall - now - this.#clockGap > SLEEP_MS) this.#tab.restart(now);
-    [this.#clockGap, this.#calledAt] = [wall - before, now];
-    this.#tab[method](now, ...details);
-    this.#timer.fireBy(this.#tab.nextTimer());
+  #take(method, details) {
+    try {
+      if (method in this.#methods) this.#methods[method](...details);
+      else if (!this.#signal.aborted) this.#listener[method](...details);
+    } catch (error) {
+      // The calls that came with this one are still to be made.
+      reportError(error);
+    }
   }
 
-  #connect(channel, offer, gathers) {
+  #connect(id, offer, gathers) {
     const configuration = { ...this.#configuration, ...(gathers ? {} : { iceServers: [] }) };
     // A browser ignores checks from a connection's own STUN server, so the origin gets no spare.
     const create = () => (gathers && this.#spares.take()) || new RTCPeerConnection(configuration);
-    const listener = {
-      described: (sdp) => this.#call("onDescribed", channel, sdp),
-      datagram: (bytes) => this.#call("onDatagram", channel, bytes),
-      closed: () => this.#call("onClosed", channel),
-      open: () => {
-        this.reached.peer = true;
-        this.#call("onOpen", channel);
-      },
-    };
-    this.#connections.set(channel, new Connection(create, { offer, gathers }, this.#ice, listener));
+    const connection = new Connection(id, this.#port, create, { offer, gathers }, this.#ice);
+    this.#connections.set(id, connection);
   }
 
-  #openSocket(tracker, socket) {
+  #openSocket(tracker, authority) {
+    const isEarly = this.#early?.authority === authority;
+    const socket = isEarly ? this.#early : new TrackerSocket(authority);
+    if (isEarly) this.#early = undefined;
     this.#sockets[tracker]?.close();
     this.#sockets[tracker] = socket;
     socket.listen({
-      open: () => this.#call("onSocketOpen", tracker),
-      closed: () => this.#call("onSocketClosed", tracker),
+      open: () => this.#port.call("onSocketOpen", tracker),
+      closed: () => this.#port.call("onSocketClosed", tracker),
       datagram: (bytes) => {
         this.reached.tracker = true;
-        this.#call("onSocketMessage", tracker, bytes);
+        this.#port.call("onSocketMessage", tracker, bytes);
       },
     });
   }
 
   #leave() {
-    this.#tab.leave(performance.now());
-    this.#connections.forEach((connection) => connection.close());
-    this.#sockets.forEach((socket) => socket.close());
-    this.#spares.close();
-    this.#tab.free();
+    this.#port?.call("leave");
+    setTimeout(() => {
+      if (this.#worker) Object.assign(this.#worker, { onmessage: null, onerror: null }).terminate();
+      this.#connections.forEach((connection) => connection.close());
+      [this.#early, ...this.#sockets].forEach((socket) => socket?.close());
+      this.#spares?.close();
+    }, GOODBYE_MS);
   }
 }

@@ -113,12 +113,11 @@ test("the picture comes back, still in order, after an outage, a sleep and an or
   assert((await expectMotion(page)).skipped > 0);
   assert(!(await isHidden()));
 
-  // What a page sees of a laptop's sleep: the wall clock jumps, and its own does not.
-  const { received } = await page.evaluate(() => {
+  // What the worker sees of a laptop's sleep: the wall clock jumps, and its own does not.
+  const { received } = await read(page);
+  await page.workers()[0].evaluate(() => {
     const wall = Date.now;
-    const { stats } = document.querySelector("swarmcast-player");
     Date.now = () => wall() + 60_000;
-    return stats;
   });
   await until(page, (seen) => seen.received < received);
   await expectMotion(page);

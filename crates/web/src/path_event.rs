@@ -1,4 +1,4 @@
-//! What the page has seen of ICE, as an enum that JavaScript can name.
+//! What the page has seen of ICE, by the names that it sends to the worker.
 
 use swarmcast_proto as proto;
 use wasm_bindgen::prelude::wasm_bindgen;
@@ -7,12 +7,12 @@ use wasm_bindgen::prelude::wasm_bindgen;
 #[wasm_bindgen]
 #[derive(Clone, Copy)]
 pub enum PathEvent {
-    PublicIpv4,
-    PublicIpv6,
-    SameMapping,
-    DifferentMapping,
-    Unsolicited,
-    Failed,
+    PublicIpv4 = "public-ipv4",
+    PublicIpv6 = "public-ipv6",
+    SameMapping = "same-mapping",
+    DifferentMapping = "different-mapping",
+    Unsolicited = "unsolicited",
+    Failed = "failed",
 }
 
 impl From<PathEvent> for proto::PathEvent {
@@ -23,7 +23,7 @@ impl From<PathEvent> for proto::PathEvent {
             PathEvent::SameMapping => Self::SameMapping,
             PathEvent::DifferentMapping => Self::DifferentMapping,
             PathEvent::Unsolicited => Self::Unsolicited,
-            PathEvent::Failed => Self::Failed,
+            PathEvent::Failed | PathEvent::__Invalid => Self::Failed,
         }
     }
 }

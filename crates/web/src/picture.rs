@@ -8,20 +8,20 @@ use wasm_bindgen::prelude::wasm_bindgen;
 #[derive(Clone, Copy)]
 pub enum Picture {
     /// A new frame.
-    Moving,
+    Moving = "moving",
     /// The same frame, or none.
-    Still,
+    Still = "still",
     /// The browser waits for a tap.
-    NeedsTap,
+    NeedsTap = "needs-tap",
     /// The player has given up.
-    Undecodable,
+    Undecodable = "undecodable",
 }
 
 impl Picture {
     pub(crate) fn aged(self, seconds: f64) -> proto::Picture {
         match self {
             Self::Moving => proto::Picture::Moving(TimeDelta::from_secs_f64(seconds)),
-            Self::Still => proto::Picture::Still,
+            Self::Still | Self::__Invalid => proto::Picture::Still,
             Self::NeedsTap => proto::Picture::NeedsTap,
             Self::Undecodable => proto::Picture::Undecodable,
         }

@@ -1,0 +1,30 @@
+// The worker in which the protocol core runs, so that no datagram waits for the page.
+
+import init from "../../core/core.js";
+import { Port } from "../port.js";
+import { Member } from "./member.js";
+
+let member;
+
+const port = new Port(self, (method, ...details) =>
+  method in lifecycle ? lifecycle[method](...details) : member?.take(method, ...details),
+);
+
+const lifecycle = {
+  async load(module) {
+    try {
+      await init({ module_or_path: module });
+      port.call("loaded");
+    } catch {
+      port.call("failed");
+    }
+  },
+
+  join(options) {
+    try {
+      member = new Member(options, port);
+    } catch (problem) {
+      port.call("badLink", String(problem));
+    }
+  },
+};

@@ -1,0 +1,111 @@
+// The protocol core, joined to the worker's clock and links, and through a port to the page.
+
+import { Tab } from "../../core/core.js";
+import { DataChannel } from "../data-channel.js";
+import { fetchObject } from "../edge.js";
+import { Timer } from "./timer.js";
+
+/** If the wall clock gains this much on the worker's, the machine has slept. */
+const SLEEP_MS = 500;
+/** The page is sent statistics this often. */
+const SNAPSHOT_MS = 200;
+
+/** A member of one broadcast's swarm, until it is told to `leave`. */
+export class Member {
+  #port;
+  #tab;
+  #timer = new Timer(() => this.#call("onTimer"));
+  #channels = new Map();
+  #left = new AbortController();
+  #clockGap = Infinity;
+  #calledAt;
+  #began = performance.now();
+
+  /** `pageMethods` names the methods of the core's `Host` that the page has. Throws if the link is bad. */
+  constructor({ link, asked, maxUploadKbps, hasWebRtc, base, pageMethods }, port) {
+    this.#port = port;
+    const { signal } = this.#left;
+    const host = {
+      ...Object.fromEntries(pageMethods.map((name) => [name, port.call.bind(port, name)])),
+      // The worker may be frozen in the middle of a call, and the core's delay is as of its start.
+      play: (delay) => port.call("play", (this.#calledAt + port.clockOffset) / 1000 - delay),
+      send: (id, datagram) => {
+        if (this.#channels.has(id)) this.#channels.get(id).send(datagram);
+        else port.call("relay", id, datagram);
+      },
+      hangUp: (id) => {
+        this.#channels.delete(id);
+        port.call("hangUp", id);
+      },
+      fetch: async (id, url, ...limits) =>
+        this.#call("onFetched", id, ...(await fetchObject(new URL(url, base), ...limits, signal))),
+    };
+    const entropy = crypto.getRandomValues(new Uint8Array(32));
+    this.#tab = new Tab(this.#began, asked - port.clockOffset, link, entropy, maxUploadKbps, host);
+    if (!hasWebRtc) this.#tab.doWithoutChannels();
+    this.#sendSnapshot();
+    port.call("joined", this.#tab.authorities());
+    setInterval(() => signal.aborted || this.#sendSnapshot(), SNAPSHOT_MS);
+    this.#call("onTimer");
+  }
+
+  /** Takes a call from the page. Any that is not a method here is one of the core's `Tab`. */
+  take(method, ...details) {
+    if (method in this) this[method](...details);
+    else this.#call(method, ...details);
+  }
+
+  takeChannel(id, channel) {
+    const listener = {
+      open: () => this.onOpen(id),
+      datagram: (bytes) => this.#call("onDatagram", id, bytes),
+      closed: () => {
+        this.#channels.delete(id);
+        this.#call("onClosed", id);
+      },
+    };
+    this.#channels.set(id, new DataChannel(channel, listener));
+  }
+
+  onOpen(id) {
+    this.#port.call("opened", id);
+    this.#call("onOpen", id);
+  }
+
+  setMaxUpload(kbps) {
+    this.#tab.setMaxUpload(kbps);
+  }
+
+  pinRendition(id) {
+    this.#tab.pinRendition(id);
+  }
+
+  leave() {
+    this.#call("leave");
+    this.#left.abort();
+  }
+
+  #call(method, ...details) {
+    if (this.#left.signal.aborted) return;
+    // The monotonic clock may stop during sleep, and old video would then pass for new.
+    const [before, wall, now] = [performance.now(), Date.now(), performance.now()];
+    if (wall - now - this.#clockGap > SLEEP_MS) this.#tab.restart(now);
+    [this.#clockGap, this.#calledAt] = [wall - before, now];
+    this.#tab[method](now, ...details);
+    this.#timer.fireBy(this.#tab.nextTimer());
+  }
+
+  #sendSnapshot() {
+    const stats = this.#tab.stats();
+    const { received, fetched, forwarded, parents, children, uplink, lanes, lag, rendition } =
+      stats;
+    stats.free();
+    const began = this.#began + this.#port.clockOffset;
+    const join = Array.from(this.#tab.joinTimes(), (ms) => began + ms);
+    this.#port.call(
+      "snapshot",
+      { received, fetched, forwarded, parents, children, uplink, lanes, lag, rendition, join },
+      this.#tab.renditions(),
+    );
+  }
+}
