@@ -24,6 +24,8 @@ pub struct Part {
     pub bytes: Vec<u8>,
     /// It begins with the program tables or the initialisation segment, and a keyframe follows.
     pub keyframe: bool,
+    /// How many video frames begin in it. In a stream of sound alone, each keyframe counts as one.
+    pub frames: u32,
     /// How much of its rendition came before it, by the stream's own clock.
     pub start: Duration,
     /// How long an encoder would have had to wait for the rest of it.
@@ -207,7 +209,16 @@ impl TsInput {
             } else if !self.is_undecided {
                 self.elapsed += self.pcr.elapsed_in(&packets);
                 let (start, duration) = (self.elapsed, Duration::ZERO);
-                parts.push(Part { rendition: 0, came, bytes: packets, keyframe, start, duration });
+                let frames = ts::count_video_frames(&packets).max(keyframe.into());
+                parts.push(Part {
+                    rendition: 0,
+                    came,
+                    bytes: packets,
+                    keyframe,
+                    frames,
+                    start,
+                    duration,
+                });
             }
         }
         parts
@@ -242,12 +253,15 @@ impl Mp4Input {
             }
             let (start, duration) = (self.elapsed, chunk.duration(init));
             (self.elapsed, self.has_started) = (start + duration, true);
+            let video = chunk.samples.iter().filter(|it| it.kind == mp4::Kind::Video);
+            let frames = (video.count() as u32).max(chunk.keyframe.into());
             let bytes = [if chunk.keyframe { &init.bytes[..] } else { &[] }, &chunk.bytes].concat();
             parts.push(Part {
                 rendition: 0,
                 came,
                 bytes,
                 keyframe: chunk.keyframe,
+                frames,
                 start,
                 duration,
             });

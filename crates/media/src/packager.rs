@@ -199,6 +199,7 @@ impl Rendition {
         self.elapsed += duration;
         let came = audio.first().map_or(first.came, |(_, it)| it.came.min(first.came));
         let start = self.elapsed - duration;
-        Some(Part { rendition, came, bytes, keyframe: first.keyframe, start, duration })
+        let frames = video.len() as u32;
+        Some(Part { rendition, came, bytes, keyframe: first.keyframe, frames, start, duration })
     }
 }

@@ -142,6 +142,16 @@ fn how_the_input_is_split_into_reads_changes_nothing() {
 }
 
 #[test]
+fn the_same_video_has_the_same_count_of_frames_in_every_container() {
+    let (packaged, mut remuxer) = (ENCODER.parts(), Remuxer::new(Format::Ts));
+    let remux = |part: &Part| remuxer.push_bytes(&part.bytes, part.keyframe, true).bytes.to_vec();
+    let ts = read(TsHandling::Carry, packaged.iter().map(remux).collect()).unwrap();
+    let mp4 = read(TsHandling::Carry, vec![concat(&packaged)]).unwrap();
+    let frames = |parts: Vec<Part>| parts.iter().map(|it| it.frames).sum::<u32>();
+    assert_eq!([packaged, ts, mp4].map(frames), [ENCODER.frames; 3]);
+}
+
+#[test]
 fn each_video_track_becomes_a_rendition_with_all_of_the_sound() {
     let parts = Encoder { tracks: 3, ..ENCODER }.parts();
     for track in 0..3 {

@@ -18,6 +18,7 @@ mod timestamped;
 pub(crate) use demux::Demuxer;
 use framer::Framer;
 pub(crate) use mux::Muxer;
+pub(crate) use packet::count_video_frames;
 pub(crate) use packet::{AAC_STREAM, H264_STREAM};
 pub use packet::{PACKET_BYTES, PAT_PID, Packet};
 pub use pcr::{PcrStep, PcrTracker};

@@ -81,6 +81,10 @@ impl<'a> Packet<'a> {
         self.0[1] & 0x40 != 0
     }
 
+    fn starts_video_frame(self) -> bool {
+        self.starts_unit() && matches!(self.payload(), [0, 0, 1, 0xe0..=0xef, ..])
+    }
+
     /// For a program association table: where the first program's map is.
     pub(super) fn program_map_pid(self) -> Option<u16> {
         let (programs, _) = self.table(0x00)?.as_chunks::<4>();
@@ -161,6 +165,11 @@ impl Codec {
             Self::OtherVideo | Self::Audio | Self::Unknown => false,
         }
     }
+}
+
+/// How many video frames begin in these packets.
+pub(crate) fn count_video_frames(packets: &[u8]) -> u32 {
+    packets.as_chunks().0.iter().filter(|it| Packet(it).starts_video_frame()).count() as u32
 }
 
 fn pid_at(bytes: &[u8]) -> u16 {
