@@ -139,12 +139,13 @@ impl Broadcast {
             self.damage = self.ingest.as_ref().map_or(self.damage, Ingest::damage);
             match input {
                 Input::Media(part) => {
-                    origin.ingest_rendition(
+                    origin.ingest_frames(
                         clock::now(),
                         part.rendition,
                         part.came,
                         &part.bytes,
                         part.keyframe,
+                        part.frames,
                     );
                     self.read_bytes += part.bytes.len() as u64;
                 }

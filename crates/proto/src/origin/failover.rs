@@ -1,15 +1,17 @@
-//! Which of two origins broadcasts. See journal 130.
+//! Which of two origins broadcasts. See journals 130 and 175.
 //!
 //! Safety needs no agreement, since each signs only in epochs of its own and viewers follow the
-//! highest. So this is only a failure detector: a passive origin takes over when heartbeats say that
-//! nobody is broadcasting, and an active one gives way as soon as it hears of a higher epoch.
+//! highest. So this is only a failure detector: a passive origin takes over when nobody is
+//! broadcasting, or the other falls behind the feed, and an active one gives way as soon as it hears
+//! of a higher epoch. All the evidence is signed: heartbeats, and manifests that viewers relay.
 
 use std::net::SocketAddr;
 
+use super::progress::{FeedHistory, RelayedProgress};
 use crate::params::FailoverParams;
 use crate::wire::format::Field;
 use crate::wire::{Heartbeat, Message};
-use crate::{Epoch, Instant, SigningKey, TimeDelta};
+use crate::{Epoch, Instant, Manifest, SigningKey, TimeDelta};
 
 /// The other origin of a broadcast.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,6 +20,15 @@ pub struct Partner {
     pub address: SocketAddr,
     /// We are the one that links name as the standby.
     pub we_are_standby: bool,
+}
+
+/// Counts of video frames, each from any start.
+#[derive(Clone, Copy, Default)]
+pub(super) struct FrameCounts {
+    /// Those that have been published, or could have been.
+    pub accepted: u64,
+    /// Those that have been signed and made durable.
+    pub durable: u64,
 }
 
 pub(super) struct Failover {
@@ -39,10 +50,16 @@ pub(super) struct Failover {
     partner_active: Instant,
     /// It was alive but passive at this time or later.
     partner_passive: Instant,
-    /// When we last had no input. The partner may have had none either.
-    lacked_input: Instant,
-    /// Heartbeats have shown it broadcasting since we became passive. Otherwise we go by our children.
+    /// What the partner's latest heartbeat said of its feed.
+    partner_has_input: bool,
+    /// Our input has run out for good.
+    pub input_ended: bool,
+    feed: FeedHistory,
+    /// Heartbeats have shown it broadcasting since we became passive.
     hears_partner: bool,
+    /// What we go by instead, if it was a viewer that told us of the partner's epoch.
+    relayed: Option<RelayedProgress>,
+    next_poll: Instant,
     /// The highest epoch that we have heard of.
     pub highest: Epoch,
 }
@@ -69,8 +86,12 @@ impl Failover {
             heard: Instant::LONG_AGO,
             partner_active: now,
             partner_passive: Instant::LONG_AGO,
-            lacked_input: Instant::LONG_AGO,
+            partner_has_input: false,
+            input_ended: false,
+            feed: FeedHistory::new(params),
             hears_partner: false,
+            relayed: None,
+            next_poll: now,
             highest: Epoch::default(),
         }
     }
@@ -92,19 +113,23 @@ impl Failover {
         &mut self,
         now: Instant,
         epoch: Epoch,
-        has_input: bool,
+        frames: FrameCounts,
     ) -> Option<Heartbeat> {
         if now < self.next_heartbeat {
             return None;
         }
         self.note_standstill(now);
         self.next_heartbeat = now + self.params.heartbeat_interval;
-        if !has_input {
-            self.lacked_input = now;
-        }
-        let (is_active, stamp, echo) =
-            (self.is_active && has_input, self.stamp(now), self.partner_stamp);
-        let heartbeat = Heartbeat { epoch, is_active, stamp, echo, mac: [0; 16] };
+        self.feed.sample(now, frames.accepted);
+        let heartbeat = Heartbeat {
+            epoch,
+            is_active: self.is_active,
+            stamp: self.stamp(now),
+            echo: self.partner_stamp,
+            mac: [0; 16],
+            durable_frames: frames.durable,
+            has_input: !self.input_ended && self.feed.has_input(now),
+        };
         Some(Heartbeat { mac: *self.mac(&heartbeat).as_bytes().first_chunk()?, ..heartbeat })
     }
 
@@ -134,6 +159,10 @@ impl Failover {
         now - self.heard < self.params.timeout
     }
 
+    pub fn partner_has_input(&self, now: Instant) -> bool {
+        self.is_partner_alive(now) && self.partner_has_input
+    }
+
     pub fn next_timer(&self) -> Instant {
         self.next_heartbeat
     }
@@ -159,8 +188,28 @@ impl Failover {
         let latest =
             if heartbeat.is_active { &mut self.partner_active } else { &mut self.partner_passive };
         *latest = sent_after.max(*latest);
-        self.hears_partner |= heartbeat.is_active;
+        self.partner_has_input = heartbeat.has_input;
+        if heartbeat.is_active {
+            (self.hears_partner, self.relayed) = (true, None);
+        }
+        let report = (heartbeat.epoch, heartbeat.durable_frames);
+        self.feed.on_partner(now, heartbeat.is_active.then_some(report));
         heartbeat.is_active.then_some(heartbeat.epoch)
+    }
+
+    /// A viewer has shown us a genuine manifest of a later run than ours.
+    pub fn on_relayed(&mut self, now: Instant, manifest: &Manifest) {
+        if !self.hears_partner {
+            let first = RelayedProgress::new(now, manifest);
+            self.relayed.get_or_insert(first).update(now, manifest);
+        }
+    }
+
+    /// The partner's epoch, if it is time to ask viewers for their newest manifest of it.
+    pub fn poll_viewers(&mut self, now: Instant) -> Option<Epoch> {
+        let relayed = self.relayed.filter(|_| now >= self.next_poll)?;
+        self.next_poll = now + self.params.poll_interval;
+        Some(relayed.epoch)
     }
 
     /// A higher epoch is in use.
@@ -169,17 +218,29 @@ impl Failover {
         self.partner_active = now + self.params.progress_timeout;
     }
 
+    pub fn take_over(&mut self) {
+        (self.is_active, self.relayed) = (true, None);
+    }
+
     /// If it is time to take over, the date from which the partner's input may not have gone out.
-    /// `children_advance` says that most of our children are still getting a stream from somewhere.
-    pub fn takeover_from(&self, now: Instant, children_advance: bool) -> Option<Instant> {
+    pub fn takeover_from(&self, now: Instant) -> Option<Instant> {
+        if self.is_active {
+            return None;
+        }
+        let FailoverParams { timeout, progress_timeout, .. } = *self.params;
         // When both are waiting, the primary goes first.
-        let both_wait = now - self.partner_passive < self.params.timeout && !self.hears_partner;
-        let patience = match (both_wait, self.partner.we_are_standby) {
-            (true, false) => TimeDelta::ZERO,
-            (true, true) => self.params.timeout * 8,
-            (false, _) => self.params.timeout,
+        let both_wait = now - self.partner_passive < timeout && !self.hears_partner;
+        let relayed = self.relayed.filter(|_| !self.is_partner_alive(now));
+        let (last_seen, patience) = match (relayed, both_wait, self.partner.we_are_standby) {
+            (Some(relayed), ..) => (relayed.signed_by, progress_timeout + self.feed.jitter()),
+            (None, true, false) => (self.partner_active, TimeDelta::ZERO),
+            (None, true, true) => (self.partner_active, timeout * 8),
+            (None, false, _) => (self.partner_active, timeout),
         };
-        let is_due = !self.is_active && now - self.partner_active.max(self.lacked_input) > patience;
-        (is_due && (self.hears_partner || !children_advance)).then_some(self.partner_active)
+        // While we had no feed, the partner may have had none either.
+        if now - last_seen.max(self.feed.began()) > patience {
+            return Some(last_seen);
+        }
+        self.feed.partner_behind().filter(|_| self.is_partner_alive(now))
     }
 }

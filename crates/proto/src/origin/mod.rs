@@ -3,6 +3,7 @@
 mod cap;
 mod config;
 mod failover;
+mod progress;
 mod publish_queue;
 mod role;
 mod seeder;
@@ -71,8 +72,6 @@ pub struct Origin {
     time_server: TimeServer,
     edge: EdgeServer,
     failover: Option<Failover>,
-    /// When input last came.
-    ingested: Instant,
     next_tick: Instant,
 }
 
@@ -108,7 +107,6 @@ impl Origin {
             time_server: TimeServer::new(),
             edge: EdgeServer::new(&config, now),
             failover,
-            ingested: Instant::LONG_AGO,
             next_tick: now,
             config,
         }
@@ -120,7 +118,7 @@ impl Origin {
         self
     }
 
-    /// Takes whole transport packets. `keyframe` says that a player can start at the first of them.
+    /// Takes one frame, in whole transport packets. `keyframe` says that a player can start at it.
     /// Input before the first keyframe is dropped.
     pub fn ingest(&mut self, now: Instant, packets: &[u8], keyframe: bool) {
         self.ingest_dated(now, now, packets, keyframe);
@@ -142,6 +140,20 @@ impl Origin {
         packets: &[u8],
         keyframe: bool,
     ) {
+        self.ingest_frames(now, rendition, came, packets, keyframe, 1);
+    }
+
+    /// The same for packets in which any number of video `frames` begin. Two origins judge each
+    /// other's health by that count.
+    pub fn ingest_frames(
+        &mut self,
+        now: Instant,
+        rendition: u8,
+        came: Instant,
+        packets: &[u8],
+        keyframe: bool,
+        frames: u32,
+    ) {
         assert!(usize::from(rendition) < MAX_RENDITIONS, "rendition {rendition}");
         for new in self.seeders.len() as u8..=rendition {
             let mut seeder = Seeder::new(&self.config, new, self.verifier, &mut self.rng, now);
@@ -151,13 +163,7 @@ impl Origin {
         if keyframe && self.failover.as_mut().is_some_and(|it| it.may_have_taken_over(now, came)) {
             self.give_way(now);
         }
-        self.ingested = now;
-        self.signer.ingest(now, rendition, came, packets, keyframe);
-    }
-
-    /// The input has ended: tells viewers so.
-    pub fn finish(&mut self, now: Instant) {
-        self.signer.finish(now);
+        self.signer.ingest(now, rendition, came, packets, keyframe, frames);
     }
 
     /// Whether the broadcast has ended and viewers have had time to fetch all of it.

@@ -101,7 +101,7 @@ impl Role for Origin {
         };
         sender.pump(now, cache, net);
         if let Some(later) = stale.filter(|it| self.signer.is_superseded_by(it)) {
-            self.on_superseded(now, later.id.epoch.run());
+            self.on_later_manifest(now, &later);
         }
     }
 

@@ -16,7 +16,7 @@ use crate::stream::generation::blocks_for;
 use crate::stream::mean_rate::MeanRate;
 use crate::tuning::TICK;
 use crate::wire::DownstreamBody;
-use crate::{Epoch, GenerationId, Instant, Lanes, Net, Rate, TimeDelta};
+use crate::{Epoch, GenerationId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
 
 /// One IP prefix may have a slot for every this many lanes: about one slot in seven.
 const LANES_PER_PREFIX_CHILD: usize = 64;
@@ -40,6 +40,8 @@ pub(super) struct Seeder {
     pushed: VecDeque<(GenerationId, Instant)>,
     /// All up to this one have got out, whatever becomes of the children that took them.
     confirmed: GenerationId,
+    /// The last that it published before it gave way.
+    superseded: Option<Manifest>,
 }
 
 impl Seeder {
@@ -72,6 +74,7 @@ impl Seeder {
             unseeded: None,
             pushed: VecDeque::new(),
             confirmed: GenerationId::default(),
+            superseded: None,
         }
     }
 
@@ -96,8 +99,17 @@ impl Seeder {
     /// Stops broadcasting, but keeps its children.
     pub fn give_way(&mut self, max_delay: TimeDelta) {
         self.queue.clear();
+        self.superseded = self.cache.newest().cloned().or(self.superseded.take());
         (self.cache, self.recorded) = (GenerationCache::new(max_delay), None);
         self.sender.set_passive(true);
+    }
+
+    /// Asks the children that follow the run `later` for their newest manifest.
+    pub fn ask_for_newest(&mut self, now: Instant, later: Epoch, net: &mut impl Net) {
+        if let Some(ours) = &self.superseded {
+            let later = Epoch { rendition: self.sender.rendition(), ..later };
+            self.sender.ask_for_newest(now, later, ours, net);
+        }
     }
 
     pub fn take_over(&mut self, now: Instant, net: &mut impl Net) {

@@ -65,6 +65,11 @@ impl Segmenter {
         }
     }
 
+    /// Whether input is being kept, and not dropped for want of a keyframe.
+    pub fn has_started(&self) -> bool {
+        self.started
+    }
+
     /// When the open generation must be closed.
     pub fn deadline(&self) -> Instant {
         self.open.as_ref().map_or(Instant::NEVER, |open| {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand_chacha::ChaCha8Rng;
 
 use super::OriginConfig;
+use super::failover::FrameCounts;
 use super::segmenter::{Segment, Segmenter};
 use crate::wire::SignedExtensions;
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
@@ -37,10 +38,11 @@ pub(super) struct Signer {
     is_passive: bool,
     /// One for each rendition.
     inputs: Vec<Input>,
-    /// Signed, but not yet handed to the log.
-    unrecorded: VecDeque<Generation>,
+    pub frames: FrameCounts,
+    /// Signed, but not yet handed to the log. Each comes with the count of frames accepted by then.
+    unrecorded: VecDeque<(Generation, u64)>,
     /// Handed to the log. Only [`Self::recorded`] moves them on.
-    recording: VecDeque<Generation>,
+    recording: VecDeque<(Generation, u64)>,
     ended: Option<Instant>,
     rng: ChaCha8Rng,
 }
@@ -63,6 +65,7 @@ impl Signer {
             small_mtu: false,
             is_passive: config.partner.is_some(),
             inputs: vec![Input::default()],
+            frames: FrameCounts::default(),
             unrecorded: VecDeque::new(),
             recording: VecDeque::new(),
             ended: None,
@@ -83,6 +86,7 @@ impl Signer {
         came: Instant,
         packets: &[u8],
         keyframe: bool,
+        frames: u32,
     ) {
         let index = usize::from(rendition);
         if self.ended.is_some() {
@@ -95,6 +99,10 @@ impl Signer {
         } else {
             segmenter.small_mtu = self.small_mtu;
             segmenter.push(now, came, packets, keyframe);
+            // A passive origin whose disk is still busy with what it last signed could publish nothing.
+            if segmenter.has_started() && (!self.is_passive || self.recording.is_empty()) {
+                self.frames.accepted += u64::from(frames);
+            }
         }
         self.sign_segments(now);
     }
@@ -129,15 +137,18 @@ impl Signer {
     }
 
     pub fn poll_record(&mut self) -> Option<Generation> {
-        self.unrecorded
-            .pop_front()
-            .inspect(|generation| self.recording.push_back(generation.clone()))
+        let (generation, frames) = self.unrecorded.pop_front()?;
+        self.recording.push_back((generation.clone(), frames));
+        Some(generation)
     }
 
     /// Gives up the generations up to `id`, which are durable. There is no other way to get at them.
     pub fn recorded(&mut self, id: GenerationId) -> impl Iterator<Item = Generation> {
-        let count = self.recording.iter().position(|it| it.id() == id).map_or(0, |last| last + 1);
-        self.recording.drain(..count)
+        let last = self.recording.iter().position(|(generation, _)| generation.id() == id);
+        if let Some(last) = last {
+            (_, self.frames.durable) = self.recording[last];
+        }
+        self.recording.drain(..last.map_or(0, |last| last + 1)).map(|(generation, _)| generation)
     }
 
     fn sign_segments(&mut self, now: Instant) {
@@ -169,7 +180,8 @@ impl Signer {
             signature: [0; 64],
         };
         input.next_seq += 1;
-        self.unrecorded.push_back(Generation::sign(manifest, cut.bytes, &self.key));
+        let generation = Generation::sign(manifest, cut.bytes, &self.key);
+        self.unrecorded.push_back((generation, self.frames.accepted));
     }
 
     /// Whether `manifest` is genuine, and of a later run than ours.

@@ -1,11 +1,11 @@
-//! Taking over from the other origin, and giving way to it. See journal 130.
+//! Taking over from the other origin, and giving way to it. See journals 130 and 175.
 
 use std::net::SocketAddr;
 
 use super::Origin;
 use crate::diagnostics::Diagnostic;
 use crate::wire::TrackerMessage;
-use crate::{Epoch, Instant, Net, TimeDelta};
+use crate::{Epoch, Instant, Manifest, Net, TimeDelta};
 
 /// The partner's last generations were still being cut and sent when it was last known to be broadcasting.
 const TAKEOVER_OVERLAP: TimeDelta = TimeDelta::millis(150);
@@ -21,6 +21,21 @@ impl Origin {
         self.failover.as_ref().is_some_and(|it| it.is_partner_alive(now))
     }
 
+    /// Whether its partner is heard and has a feed, so that the broadcast can go on without this one.
+    pub fn partner_has_input(&self, now: Instant) -> bool {
+        self.failover.as_ref().is_some_and(|it| it.partner_has_input(now))
+    }
+
+    /// The input has run out. Viewers are told that the broadcast has ended, unless the partner has
+    /// a feed: then this origin waits until the partner has taken over, or its feed has stopped too.
+    /// Either way [`Self::is_done`] follows, and then [`Self::is_active`] says which it was.
+    pub fn finish(&mut self, now: Instant) {
+        self.failover.iter_mut().for_each(|it| it.input_ended = true);
+        if !(self.is_active() && self.partner_has_input(now)) {
+            self.signer.finish(now);
+        }
+    }
+
     /// Replaces the partner's address, for one that has moved.
     pub fn set_partner(&mut self, address: SocketAddr) {
         self.failover.iter_mut().for_each(|it| it.partner.address = address);
@@ -29,10 +44,8 @@ impl Origin {
     /// Sends heartbeats, and takes over if it is time to.
     pub(super) fn watch_partner(&mut self, now: Instant, net: &mut impl Net) {
         let Some(failover) = &mut self.failover else { return };
-        let params = &self.config.params.failover;
-        let has_input =
-            now - self.ingested < params.input_timeout || self.signer.finished().is_some();
-        let Some(heartbeat) = failover.poll_heartbeat(now, self.signer.epoch, has_input) else {
+        let Some(heartbeat) = failover.poll_heartbeat(now, self.signer.epoch, self.signer.frames)
+        else {
             return;
         };
         net.send_unconnected(
@@ -40,18 +53,27 @@ impl Origin {
             &TrackerMessage::Heartbeat(heartbeat).write(),
         );
 
-        let progress =
-            self.seeders.iter().map(|it| it.sender.progress(now, now - params.progress_timeout));
-        let (heard, advanced) = progress.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-        if let Some(since) = failover.takeover_from(now, 2 * advanced > heard)
+        if let Some(epoch) = failover.poll_viewers(now) {
+            self.seeders.iter_mut().for_each(|it| it.ask_for_newest(now, epoch, net));
+        }
+        if let Some(since) = failover.takeover_from(now)
             && self.signer.take_over(now, since - TAKEOVER_OVERLAP, failover.highest)
         {
-            failover.is_active = true;
+            failover.take_over();
             self.seeders.iter_mut().for_each(|it| it.take_over(now, net));
         }
         if let Some(is_active) = failover.poll_change() {
             net.log(Diagnostic::OriginActive { is_active });
         }
+        if failover.input_ended {
+            self.finish(now);
+        }
+    }
+
+    /// A viewer has shown us a genuine manifest of a run after ours.
+    pub(super) fn on_later_manifest(&mut self, now: Instant, manifest: &Manifest) {
+        self.on_superseded(now, manifest.id.epoch.run());
+        self.failover.iter_mut().for_each(|it| it.on_relayed(now, manifest));
     }
 
     /// A run after ours is being broadcast.

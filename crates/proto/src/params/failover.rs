@@ -1,4 +1,4 @@
-//! Chosen in journal 130.
+//! Chosen in journals 130 and 175.
 
 use crate::TimeDelta;
 
@@ -10,10 +10,17 @@ params! {
         /// A passive origin takes over when it has not heard for this long that the other is
         /// broadcasting. It must be well above the round trip between them.
         timeout: TimeDelta = TimeDelta::millis(600),
-        /// An origin that has had no input for this long says that it is not broadcasting.
-        input_timeout: TimeDelta = TimeDelta::secs(1),
-        /// Where the origins cannot hear each other, a child counts as being fed by the other if it
-        /// has got further in this time.
+        /// A passive origin takes over when the other has fallen this far behind a smooth feed.
+        /// One that publishes a quarter of its frames gets there in a third as long again.
+        max_lag: TimeDelta = TimeDelta::secs(2),
+        /// How far back frames are compared, and how long a pause in our own feed makes us more patient.
+        history: TimeDelta = TimeDelta::secs(30),
+        /// A longer pause in a feed is an outage, and says nothing of how bursty the feed is.
+        longest_pause: TimeDelta = TimeDelta::secs(8),
+        /// Where the origins cannot hear each other, a passive one takes over when viewers can show
+        /// it no manifest that the other has signed in this time.
         progress_timeout: TimeDelta = TimeDelta::millis(1_500),
+        /// How often it asks them for one.
+        poll_interval: TimeDelta = TimeDelta::millis(250),
     }
 }

@@ -35,8 +35,6 @@ pub(super) struct Child {
     pub has_reported: bool,
     pub epoch: u8,
     pub wants: Wants,
-    /// When what it wants last changed. One old generation may be pending while later ones complete.
-    pub advanced: Instant,
     /// The latest run of generations that the origin has pushed to it.
     pub seeded: Range<u32>,
     pub verify_first: bool,

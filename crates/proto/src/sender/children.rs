@@ -63,7 +63,6 @@ impl Children {
             has_reported: false,
             epoch: 0,
             wants: Wants::default(),
-            advanced: Instant::LONG_AGO,
             seeded: 0..0,
             verify_first: false,
             newcomer: true,
@@ -99,11 +98,8 @@ impl Children {
     }
 
     /// Takes in a child's report. Returns whether it asked for other lanes than it had.
-    pub fn update(&mut self, now: Instant, conn: ConnectionId, report: &ReceiverReport) -> bool {
+    pub fn update(&mut self, conn: ConnectionId, report: &ReceiverReport) -> bool {
         let Some(Some(child)) = self.slots.get_mut(usize::from(conn.0)) else { return false };
-        if child.has_reported && child.wants != report.wants {
-            child.advanced = now;
-        }
         child.has_reported = true;
         child.epoch = report.epoch;
         child.wants = report.wants;

@@ -9,7 +9,7 @@ use crate::wire::{Downstream, DownstreamBody, Pull, ReceiverReport};
 use crate::{ConnectionId, Instant, Net, TimeDelta};
 
 /// What a checksum or a list of peers costs a child, in packets of its quota.
-const REQUEST_COST: f32 = 2.0;
+pub(super) const REQUEST_COST: f32 = 2.0;
 /// The most replies to one child's reports between ticks. They go ahead of the stream, and one
 /// small report can earn dozens.
 const MAX_REPLIES: u8 = 8;
@@ -44,7 +44,7 @@ impl Sender {
         net: &mut impl Net,
     ) {
         let cache = source.cache();
-        let renegotiated = self.children.update(now, conn, report);
+        let renegotiated = self.children.update(conn, report);
         if report.epoch != self.scheduler.status().epoch
             && let Some(newest) = cache.newest()
         {

@@ -7,7 +7,9 @@ use swarmcast_codec::MAX_BLOCKS;
 
 use super::Sender;
 use super::child::Child;
-use crate::{Epoch, Instant, Lanes};
+use super::requests::REQUEST_COST;
+use crate::wire::DownstreamBody;
+use crate::{Epoch, Instant, Lanes, Manifest, Net};
 
 /// Fewer children than this may well be late together by chance.
 const FEW: usize = 3;
@@ -21,10 +23,21 @@ impl Sender {
         }
     }
 
-    /// The children that are heard, and how many of them have got further in the stream `since` then.
-    pub fn progress(&self, now: Instant, since: Instant) -> (usize, usize) {
-        let heard = || self.children.iter().filter(|child| now < child.quiet_at);
-        (heard().count(), heard().filter(|child| child.advanced >= since).count())
+    /// Asks the children that follow `epoch` for their newest manifest, by showing them one of an
+    /// `earlier` epoch. A viewer answers that with a `StaleEpoch`, which is paid for here.
+    pub fn ask_for_newest(
+        &mut self,
+        now: Instant,
+        epoch: Epoch,
+        earlier: &Manifest,
+        net: &mut impl Net,
+    ) {
+        for conn in self.children.select(|it| now < it.quiet_at && it.epoch == epoch.tag()) {
+            if let Some(child) = self.children.get_mut(conn) {
+                child.pull_tokens.take(-REQUEST_COST);
+            }
+            self.say(now, conn, DownstreamBody::Manifests(vec![earlier.clone()]), net);
+        }
     }
 
     /// Notes which children a push of generation `seq` goes to.

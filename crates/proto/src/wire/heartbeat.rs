@@ -9,13 +9,17 @@ wire_struct! {
     pub struct Heartbeat {
         /// Its latest epoch. That also says which of the two it is.
         pub epoch: Epoch,
-        /// It is broadcasting in that epoch, and has input.
+        /// It is broadcasting in that epoch.
         pub is_active: bool,
         /// Its clock in microseconds, from a random start.
         pub stamp: u64,
         /// The latest stamp that it has had from the other. A recent one shows that this is no replay.
         pub echo: u64,
-        /// A keyed BLAKE3 of all the above.
+        /// A keyed BLAKE3 of all the other fields.
         pub mac: [u8; 16],
+        /// How many video frames it has signed and made durable, in all renditions, from any start.
+        pub durable_frames: u64 = 1,
+        /// It has a feed, and so could carry on the broadcast.
+        pub has_input: bool = 2,
     }
 }

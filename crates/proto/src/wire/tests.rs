@@ -223,7 +223,16 @@ fn payload() -> impl Strategy<Value = TrackerMessage> {
         signed_time().prop_map(TrackerMessage::TimeResponse),
         (epoch(), any::<(bool, u64, u64, [u8; 16])>()).prop_map(
             |(epoch, (is_active, stamp, echo, mac))| {
-                TrackerMessage::Heartbeat(Heartbeat { epoch, is_active, stamp, echo, mac })
+                let (durable_frames, has_input) = (stamp >> 20, echo & 1 > 0);
+                TrackerMessage::Heartbeat(Heartbeat {
+                    epoch,
+                    is_active,
+                    stamp,
+                    echo,
+                    mac,
+                    durable_frames,
+                    has_input,
+                })
             }
         ),
         call(),

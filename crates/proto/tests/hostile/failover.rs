@@ -9,7 +9,7 @@ use swarmcast_proto::{Claims, Epoch, Ticket, TimeDelta};
 
 use crate::rig::*;
 
-fn pair_with(viewers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
+pub fn pair_with(viewers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
     let mut swarm = Swarm::default();
     swarm.has_standby = true;
     prepare(&mut swarm);
@@ -20,24 +20,24 @@ fn pair_with(viewers: usize, prepare: impl FnOnce(&mut Swarm)) -> Swarm {
     swarm
 }
 
-fn pair() -> Swarm {
+pub fn pair() -> Swarm {
     pair_with(8, |_| {})
 }
 
-fn active(swarm: &Swarm) -> Vec<SocketAddr> {
+pub fn active(swarm: &Swarm) -> Vec<SocketAddr> {
     let is_active = |at: &SocketAddr| matches!(swarm.hosts.get(at).map(|it| &it.program), Some(Program::Origin(node, _)) if node.role().role.is_active());
     [ORIGIN, STANDBY].into_iter().filter(is_active).collect()
 }
 
 /// The epochs that a viewer has played from, in order.
-fn epochs(swarm: &Swarm, viewer: SocketAddr) -> Vec<Epoch> {
+pub fn epochs(swarm: &Swarm, viewer: SocketAddr) -> Vec<Epoch> {
     let mut epochs: Vec<_> = swarm.hosts[&viewer].played().map(|(_, id)| id.epoch).collect();
     epochs.dedup();
     epochs
 }
 
 #[track_caller]
-fn assert_all_follow(swarm: &Swarm, origin: SocketAddr) {
+pub fn assert_all_follow(swarm: &Swarm, origin: SocketAddr) {
     swarm.assert_all_play();
     assert_eq!(active(swarm), [origin]);
     for &viewer in &swarm.audience {
@@ -46,7 +46,7 @@ fn assert_all_follow(swarm: &Swarm, origin: SocketAddr) {
 }
 
 /// Drops the datagrams that `is_cut` picks, for as long as the flag that it returns is set.
-fn cut(
+pub fn cut(
     swarm: &mut Swarm,
     is_cut: impl Fn(SocketAddr, SocketAddr) -> bool + 'static,
 ) -> Rc<Cell<bool>> {

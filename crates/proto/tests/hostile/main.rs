@@ -2,6 +2,7 @@
 
 mod addresses;
 mod failover;
+mod failover_progress;
 mod floods;
 mod forgeries;
 mod memory;

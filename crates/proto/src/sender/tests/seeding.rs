@@ -48,13 +48,3 @@ fn it_is_not_sent_again_to_children_who_have_acknowledged_it() {
     }
     assert!(rig.sender.is_seeded(rig.now, 1));
 }
-
-#[test]
-fn a_child_that_lacks_one_old_generation_but_completes_later_ones_is_making_progress() {
-    let mut rig = Rig::new(200, &[8, 8]);
-    rig.run(SECOND);
-    let since = rig.now;
-    rig.report(0, |report| report.wants.except = 0b110);
-    rig.run(SECOND);
-    assert_eq!(rig.sender.progress(rig.now, since), (2, 1));
-}

@@ -17,7 +17,7 @@ use swarmcast_proto::*;
 pub use self::host::{Host, Program};
 use self::promises::Promises;
 use self::rogue::{Squatter, Tapped};
-pub use self::studio::{FRAME, KEYFRAME_INTERVAL, Studio, filmed_at, filmed_until};
+pub use self::studio::{FRAME, FeedPath, KEYFRAME_INTERVAL, Studio, filmed_at, filmed_until};
 
 pub const MAX_DELAY: TimeDelta = TimeDelta::secs(8);
 pub const CAP: Rate = Rate::kbps(6_000);
@@ -229,7 +229,11 @@ impl Swarm {
     }
 
     pub fn origin(&mut self) -> (&mut Tapped<Origin>, &mut Studio) {
-        let Program::Origin(node, studio) = &mut self.host(ORIGIN).program else { unreachable!() };
+        self.origin_at(ORIGIN)
+    }
+
+    pub fn origin_at(&mut self, at: SocketAddr) -> (&mut Tapped<Origin>, &mut Studio) {
+        let Program::Origin(node, studio) = &mut self.host(at).program else { unreachable!() };
         (node.role_mut(), studio)
     }
 

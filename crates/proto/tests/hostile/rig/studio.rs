@@ -24,6 +24,9 @@ pub fn filmed_until(generation: &Generation) -> Instant {
     Instant::from_micros(i64::from_be_bytes(*last.first_chunk().unwrap()))
 }
 
+/// When a frame that was filmed at a given time reaches the origin, if it does. Frames keep their order.
+pub type FeedPath = Box<dyn FnMut(Instant) -> Option<Instant>>;
+
 #[derive(Default)]
 pub struct Studio {
     pub camera_off: bool,
@@ -34,6 +37,10 @@ pub struct Studio {
     /// How long input takes to get from the camera to the origin, which is told its true date.
     pub backlog: TimeDelta,
     pub disk_stalled: bool,
+    /// A path that holds frames up or loses them. The origin knows only when each arrived.
+    pub path: Option<FeedPath>,
+    /// When each frame on the path will arrive, and when it was filmed, in microseconds.
+    in_transit: VecDeque<(Instant, i64)>,
     /// When the origin last looked for input.
     looked: Option<Instant>,
     unsynced: VecDeque<(Instant, Generation)>,
@@ -49,6 +56,12 @@ impl Studio {
         for micros in
             filmed.step_by(1_000).filter(|it| it % FRAME.as_micros() == 0 && !self.camera_off)
         {
+            let filmed = Instant::from_micros(micros);
+            let arrival = self.path.as_mut().map_or(Some(now), |path| path(filmed));
+            self.in_transit.extend(arrival.map(|arrival| (arrival, micros)));
+        }
+        let arrived = self.in_transit.iter().take_while(|(arrival, _)| *arrival <= now).count();
+        for (_, micros) in self.in_transit.drain(..arrived) {
             let mut frame = vec![0; FRAME_LEN];
             blake3::Hasher::new().update(&micros.to_be_bytes()).finalize_xof().fill(&mut frame);
             frame.chunks_mut(188).for_each(|it| it[..8].copy_from_slice(&micros.to_be_bytes()));

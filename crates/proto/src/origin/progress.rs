@@ -1,0 +1,135 @@
+//! Whether the other origin keeps up with the feed. See journal 175.
+//!
+//! Progress is counted in video frames. Bytes would mislead, since the two origins may see a change
+//! of bitrate at different moments, and timestamps would hide the frames that a feed has lost.
+
+use std::collections::VecDeque;
+
+use crate::params::FailoverParams;
+use crate::{Epoch, Instant, Manifest, TimeDelta};
+
+/// How much faster than ours the other origin's clock may run.
+const CLOCK_TOLERANCE: f64 = 1.001;
+
+struct Sample {
+    time: Instant,
+    /// How many frames we could have published by then.
+    own: u64,
+    /// How many the other had made durable, if it was broadcasting in its present epoch.
+    partner: Option<u64>,
+}
+
+/// The recent history of our own feed, beside what the other origin has published of it.
+pub(super) struct FeedHistory {
+    params: &'static FailoverParams,
+    /// Oldest first. It begins again after an outage, so every pause in it is a short one.
+    samples: VecDeque<Sample>,
+    /// When our feed began, or came back after an outage.
+    began: Instant,
+    /// When our feed last brought a frame.
+    last_input: Instant,
+    frames: u64,
+    /// The epoch that the other says it is broadcasting in, and its count of durable frames.
+    partner: Option<(Epoch, u64)>,
+    /// When that count last rose.
+    partner_advanced: Instant,
+}
+
+impl FeedHistory {
+    pub fn new(params: &'static FailoverParams) -> Self {
+        Self {
+            params,
+            samples: VecDeque::new(),
+            began: Instant::LONG_AGO,
+            last_input: Instant::LONG_AGO,
+            frames: 0,
+            partner: None,
+            partner_advanced: Instant::LONG_AGO,
+        }
+    }
+
+    /// Notes that our feed has brought this many `frames` in all.
+    pub fn sample(&mut self, now: Instant, frames: u64) {
+        if std::mem::replace(&mut self.frames, frames) == frames {
+            return;
+        }
+        if now - std::mem::replace(&mut self.last_input, now) > self.params.longest_pause {
+            self.samples.clear();
+            self.began = now;
+        }
+        while self.samples.front().is_some_and(|it| now - it.time > self.params.history) {
+            self.samples.pop_front();
+        }
+        let partner = self.partner.map(|(_, durable)| durable);
+        self.samples.push_back(Sample { time: now, own: frames, partner });
+    }
+
+    /// Notes the other's epoch and its count of durable frames, or that it is not broadcasting.
+    pub fn on_partner(&mut self, now: Instant, report: Option<(Epoch, u64)>) {
+        let epoch = |report: Option<(Epoch, u64)>| report.map(|(epoch, _)| epoch);
+        if epoch(report) != epoch(self.partner) {
+            self.samples.iter_mut().for_each(|it| it.partner = None);
+        } else if report <= self.partner {
+            return;
+        }
+        (self.partner, self.partner_advanced) = (report, now);
+    }
+
+    pub fn began(&self) -> Instant {
+        self.began
+    }
+
+    /// How long a feed as bursty as ours may seem to stand still, compared with another copy of it.
+    /// One copy may be at the start of a pause when the other is at the end of one.
+    pub fn jitter(&self) -> TimeDelta {
+        let pairs = self.samples.iter().zip(self.samples.iter().skip(1));
+        pairs.map(|(earlier, later)| later.time - earlier.time).max().unwrap_or_default() * 2
+    }
+
+    /// Whether our feed is flowing, or is only between two bursts.
+    pub fn has_input(&self, now: Instant) -> bool {
+        now - self.last_input < self.params.max_lag + self.jitter()
+    }
+
+    /// If the other has fallen too far behind our feed, when it last published anything.
+    ///
+    /// It has, if since some moment it has published fewer frames than we had received by `max_lag`
+    /// before our latest. So a feed that is only delayed, by any constant time, is never behind.
+    pub fn partner_behind(&self) -> Option<Instant> {
+        let (_, durable) = self.partner?;
+        let due_by = self.last_input - self.params.max_lag - self.jitter();
+        let old_enough = self.samples.partition_point(|it| it.time <= due_by);
+        let due = self.samples.get(old_enough.checked_sub(1)?)?.own;
+        let is_behind_since =
+            |start: &Sample| start.partner.is_some_and(|then| durable - then < due - start.own);
+        self.samples.range(..old_enough).any(is_behind_since).then_some(self.partner_advanced)
+    }
+}
+
+/// When the other origin last signed something, judging by manifests that viewers have relayed.
+#[derive(Clone, Copy)]
+pub(super) struct RelayedProgress {
+    pub epoch: Epoch,
+    /// The newest manifest's signed time.
+    signed_time: TimeDelta,
+    /// By our clock, it had been signed by this time.
+    pub signed_by: Instant,
+}
+
+impl RelayedProgress {
+    pub fn new(now: Instant, manifest: &Manifest) -> Self {
+        Self { epoch: manifest.id.epoch.run(), signed_time: manifest.time, signed_by: now }
+    }
+
+    /// Takes in a genuine manifest. It is dated by how much later than the last it was signed, and
+    /// not by its arrival, so a viewer gains nothing by holding manifests back and releasing them slowly.
+    pub fn update(&mut self, now: Instant, manifest: &Manifest) {
+        let (epoch, later_by) = (manifest.id.epoch.run(), manifest.time - self.signed_time);
+        if epoch > self.epoch {
+            *self = Self::new(now, manifest);
+        } else if epoch == self.epoch && later_by > TimeDelta::ZERO {
+            self.signed_time = manifest.time;
+            self.signed_by = now.min(self.signed_by + later_by.scaled(CLOCK_TOLERANCE));
+        }
+    }
+}
