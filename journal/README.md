@@ -157,3 +157,4 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [161. What moved to a library, and what did not](161-libraries.md)
 - [162. The size of the core, before and after](162-the-size-of-the-core.md)
 - [180. Tests that were loosened](180-loosened-tests.md)
+- [198. The simulator's stand-ins, behind one interface](198-stand-ins.md)
