@@ -38,6 +38,7 @@ lint:
 	$(CARGO) fmt --all --check
 	scripts/spec.py --check
 	scripts/links.py
+	scripts/layers.py
 	$(CARGO) clippy --workspace --all-targets --locked --target-dir target/lint -- -D warnings
 
 web-lint: web
@@ -50,7 +51,8 @@ test-programs:
 .PHONY: spec
 spec:
 	scripts/spec.py
-	export UPDATE_VECTORS=1 && $(CARGO) test --quiet --locked --package swarmcast-proto --lib -- as_its_vector as_their_vector
+	export UPDATE_VECTORS=1 && $(CARGO) test --quiet --locked --package swarmcast-wire --package swarmcast-transport --lib \
+		-- as_its_vector as_their_vector
 
 .PHONY: licences cargo-deny
 licences: web cargo-deny

@@ -12,7 +12,7 @@ if [ $# -gt 0 ]; then
   git archive "$1" | tar -xm -C "$out/source"
 else
   tar -c Cargo.* crates deploy docs README.md | tar -xm -C "$out/source"
-  versions=$out/source/crates/proto/src/wire/version.rs
+  versions=$out/source/crates/wire/src/messages/version.rs
   sed -i -E '/const SUPPORTED/ s/newest: ([0-9]+)/newest: \1 + 1/' "$versions"
   grep -q 'newest: [0-9]* + 1' "$versions"
 fi

@@ -11,7 +11,7 @@ HEAD = """# Messages
 The layout of every message. [Encoding](encoding.md) explains the types and how a message is framed.
 Fields travel in the order listed, but one with a tag is in the extension area.
 
-<!-- `make spec` writes this page from the declarations in crates/proto. -->
+<!-- `make spec` writes this page from the declarations in crates/wire. -->
 """
 FAMILIES = ["DownstreamBody", "Upstream", "TrackerMessage"]
 DOCS = r"((?:^ *///.*\n)*)"
@@ -28,7 +28,7 @@ CONSTANT = re.compile(r"pub const (\w+): \w+ = (\d+);")
 def declarations():
     """The text of each declared type and hand-written encoding, and the values of limits."""
     types, constants = {}, {}
-    for path in sorted((ROOT / "crates/proto/src").rglob("*.rs")):
+    for path in sorted((ROOT / "crates/wire/src").rglob("*.rs")):
         if path.parent.name == "format" or "tests" in path.name:
             continue
         source = path.read_text()

@@ -6,50 +6,44 @@
 
 mod auth;
 mod congestion;
-pub mod connection;
-pub mod diagnostics;
 pub mod edge;
-mod fidelity;
 #[cfg(test)]
 mod fixtures;
-mod inbound;
-mod join_state;
 mod mesh_timers;
 mod origin;
 pub mod params;
-mod prefix;
-mod profile;
-mod role;
 mod sender;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 mod slot_holder;
 mod stream;
-mod token_bucket;
 mod tracker;
 mod tuning;
-mod units;
 mod viewer;
-pub mod webrtc;
-pub mod wire;
 
-pub use auth::{Claims, IssuerKey, MalformedTicket, Ticket, TicketPolicy};
-pub use join_state::{JoinState, JoinStep, Refusal};
+/// Every message, as `docs/spec/` specifies it.
+pub mod wire {
+    pub(crate) use swarmcast_wire::format;
+    pub use swarmcast_wire::messages::*;
+}
+
+pub use auth::TicketPolicy;
 pub use origin::{Origin, OriginConfig, OriginStats, Partner};
 pub use params::Params;
-pub use prefix::IpPrefix;
-pub use profile::Profile;
-pub use role::{
-    CONNECTION_OVERHEAD, ConnectionId, MAX_MESSAGE, Net, PeerAddress, PeerKey, Role, UDP_OVERHEAD,
+pub use stream::rendition::Rendition;
+pub use swarmcast_transport::prefix::IpPrefix;
+pub use swarmcast_transport::{
+    ConnectionId, JoinState, JoinStep, Net, Profile, Refusal, Role, connection, diagnostics, webrtc,
 };
-pub use stream::generation::{Generation, Manifest};
-pub use stream::id::{Epoch, GenerationId, MAX_RENDITIONS};
-pub use stream::keys::{Signature, SigningKey, StreamKey};
-pub use stream::lanes::Lanes;
-pub use stream::url::{StreamUrl, StreamUrlError};
+use swarmcast_transport::{inbound, prefix, token_bucket};
+use swarmcast_wire::fidelity;
+pub use swarmcast_wire::{
+    CONNECTION_OVERHEAD, Claims, Epoch, Generation, GenerationId, Instant, IssuerKey, Lanes,
+    MAX_MESSAGE, MAX_RENDITIONS, MalformedTicket, Manifest, PeerAddress, PeerKey, Rate, Signature,
+    SigningKey, StreamKey, StreamUrl, StreamUrlError, Ticket, TimeDelta, UDP_OVERHEAD,
+};
 pub use tracker::{Respondent, Sample, Start, SwarmStats, Tracker, TrackerConfig, TrackerStats};
-pub use units::{Instant, Rate, TimeDelta};
 pub use viewer::{
-    Event, PathEvent, Picture, ReceiveCounters, Rendition, SkipReason, State, Viewer, ViewerConfig,
+    Event, PathEvent, Picture, ReceiveCounters, SkipReason, State, Viewer, ViewerConfig,
     ViewerStats,
 };

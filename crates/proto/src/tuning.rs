@@ -1,6 +1,8 @@
 //! Constants that several subsystems share, each with its reason. Unlike [`params`](crate::params),
 //! the lab cannot override them. Each heading names the journal entry that chose them.
 
+pub use swarmcast_wire::stream::lanes::MAX_LANES;
+
 use crate::{Rate, TimeDelta};
 
 // Generations (journal/10-scheduling.md)
@@ -13,8 +15,6 @@ pub const FEW_BLOCKS: usize = 16;
 pub const LONGEST_GENERATION_TIME: TimeDelta = TimeDelta::millis(300);
 /// What lanes are priced at before the stream's rate is known.
 pub const ASSUMED_BITRATE: Rate = Rate::kbps(2_000);
-/// What a lane costs beside its payload, at least: manifests and control do not shrink (journal 31).
-pub const LANE_OVERHEAD: Rate = Rate::bytes_per_sec(290);
 /// Data is accepted this far beyond the newest signed generation, since it can outrun manifests.
 pub const UNSIGNED_LEAD: u32 = 16;
 
@@ -35,8 +35,6 @@ pub const SLOW_STREAM: Rate = Rate::kbps(1_500);
 
 /// The lanes that a viewer is taken to need: a generation's 32, and two for pushes and pulls against loss.
 pub const LANES: u8 = 34;
-/// The most that it leases, however lossy its connection.
-pub const MAX_LANES: u8 = 38;
 /// A parent can push this many packets soon after it has as many; more must wait for its rank.
 pub const THIN_LEASE: u8 = 4;
 /// How many parents a viewer keeps.

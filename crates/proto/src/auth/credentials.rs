@@ -1,8 +1,8 @@
 //! A viewer's ticket, and then its pass and the key that makes the pass its own.
 
-use super::{CredentialVerifier, PeerAuthorizer, Ticket};
+use super::{CredentialVerifier, PeerAuthorizer};
 use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest};
-use crate::{Instant, PeerKey, SigningKey, StreamKey, TimeDelta};
+use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
 /// How often a relay tells its children what it is.
 const RELAY_PROOF_INTERVAL: TimeDelta = TimeDelta::secs(1);

@@ -5,7 +5,6 @@
 
 mod credentials;
 mod issuer;
-mod jwt;
 mod peer_authorizer;
 #[cfg(test)]
 mod tests;
@@ -13,15 +12,10 @@ mod tracker_authorizer;
 
 pub(crate) use self::credentials::Credentials;
 pub(crate) use self::issuer::CredentialIssuer;
-pub use self::jwt::{Claims, MalformedTicket, Ticket};
 pub(crate) use self::peer_authorizer::PeerAuthorizer;
 pub(crate) use self::tracker_authorizer::TrackerAuthorizer;
 use crate::wire::{Challenge, Credential, CredentialProof, Denial};
-use crate::{Instant, PeerKey, StreamKey};
-
-/// The Ed25519 public key of someone who sells tickets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct IssuerKey(pub [u8; 32]);
+use crate::{Instant, IssuerKey, PeerKey, StreamKey};
 
 /// What an origin asks of viewers. By default, nothing.
 #[derive(Clone, Debug, Default)]

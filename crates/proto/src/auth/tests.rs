@@ -8,7 +8,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::wire::TrackerMessage;
-use crate::{PeerKey, SigningKey, TimeDelta};
+use crate::{Claims, PeerKey, SigningKey, Ticket, TimeDelta};
 
 const TODAY_S: u64 = 1_800_000_000;
 const EDDSA: &str = r#"{"alg":"EdDSA"}"#;

@@ -8,8 +8,9 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use crate::stream::generation::MAX_GENERATION_LEN;
-use crate::wire::format::Field;
-use crate::wire::{ObjectKeys, Reader, SignedExtensions};
+pub(crate) use crate::wire::OBJECTS_PER_KEY;
+use crate::wire::SignedExtensions;
+use crate::wire::format::{Field, Reader};
 use crate::{Epoch, Manifest};
 
 /// Generations in an object. Only the last of a broadcast may have fewer.
@@ -17,8 +18,6 @@ pub(crate) const GENERATIONS: u32 = 4;
 /// The most that one generation takes of an object.
 pub(crate) const MAX_RECORD_LEN: usize = MAX_GENERATION_LEN + 160 + SignedExtensions::MAX_LEN;
 pub(crate) const MAX_OBJECT_LEN: usize = GENERATIONS as usize * MAX_RECORD_LEN;
-/// This many objects share a key: two and a half minutes at 2 Mbit/s.
-pub(crate) const OBJECTS_PER_KEY: u32 = 256;
 
 /// The generations in the same object as `seq`.
 pub(crate) fn object_of(seq: u32) -> Range<u32> {
@@ -67,14 +66,6 @@ impl FromStr for ObjectName {
             Some(Self { epoch, number: next(10)?.try_into().ok()?, key: next(16)? })
         };
         parse().filter(|name| name.to_string() == path).ok_or(NotAnObject)
-    }
-}
-
-impl ObjectKeys {
-    /// The key in the name of object `number`, if it is one of these.
-    pub(crate) fn of(&self, number: u32) -> Option<u64> {
-        let index = (number / OBJECTS_PER_KEY).checked_sub(self.period)?;
-        [self.current, self.next].get(index as usize).copied()
     }
 }
 

@@ -9,7 +9,7 @@ use super::store::{ObjectStore, Objects, secret_of};
 use crate::params::EdgeParams;
 use crate::stream::mean_rate::MeanRate;
 use crate::wire::{EdgeDecision, EdgeRequest, EdgeResponse, Grant, Purpose, Server};
-use crate::{Generation, Instant, Manifest, OriginConfig, Rate, TimeDelta};
+use crate::{Generation, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 /// With no new object for this long, the stream has stopped, and a lease would be of no use.
 const STALE: TimeDelta = TimeDelta::secs(3);
@@ -66,14 +66,18 @@ pub(crate) struct EdgeServer {
 }
 
 impl EdgeServer {
-    pub fn new(config: &OriginConfig, now: Instant) -> Self {
-        let params = &config.params.edge;
+    pub fn new(
+        params: &'static EdgeParams,
+        key: &SigningKey,
+        max_delay: TimeDelta,
+        now: Instant,
+    ) -> Self {
         Self {
             params,
             store: ObjectStore::default(),
             feeds: Vec::new(),
-            secret: secret_of(&config.key),
-            max_delay: config.max_delay,
+            secret: secret_of(key),
+            max_delay,
             budget: None,
             room: OriginRoom::default(),
             sent: (0, Rate::ZERO),

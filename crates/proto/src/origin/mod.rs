@@ -105,7 +105,7 @@ impl Origin {
             rng: ChaCha8Rng::from_seed(blake3::derive_key("swarmcast renditions", &config.seed)),
             tracker: Tracker::new(tracker, now).with_issuer(issuer),
             time_server: TimeServer::new(),
-            edge: EdgeServer::new(&config, now),
+            edge: EdgeServer::new(&config.params.edge, &config.key, config.max_delay, now),
             failover,
             next_tick: now,
             config,

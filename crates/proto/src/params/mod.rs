@@ -1,10 +1,7 @@
 //! The protocol's tunables. Each stands beside its default and its reason, in the section of the
 //! subsystem that reads it. Bounds and wire sizes are not tunables, and stay with their code.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-
 use crate::wire::Versions;
-use crate::{Rate, TimeDelta};
 
 /// Defines a struct of tunables and its `DEFAULT`, from fields of the form `name: Type = default`.
 macro_rules! params {
@@ -94,30 +91,5 @@ params! {
         survey: SurveyParams = SurveyParams::DEFAULT,
         /// Which viewers the origin sends to.
         origin_slots: OriginSlotParams = OriginSlotParams::DEFAULT,
-    }
-}
-
-impl Serialize for TimeDelta {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.as_micros() as f64 / 1e6).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for TimeDelta {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        f64::deserialize(deserializer).map(|secs| Self::micros((secs * 1e6).round() as i64))
-    }
-}
-
-impl Serialize for Rate {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.as_bytes_per_sec() as f64 / 125.0).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Rate {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        f64::deserialize(deserializer)
-            .map(|kbps| Self::bytes_per_sec((kbps * 125.0).round() as u64))
     }
 }

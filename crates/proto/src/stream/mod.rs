@@ -1,9 +1,7 @@
-//! The stream itself: generations, their numbers, their signatures and their division into lanes.
+//! What a node remembers of the stream. Its format is in [`swarmcast_wire`].
 
 pub(crate) mod cache;
-pub(crate) mod generation;
-pub(crate) mod id;
-pub(crate) mod keys;
-pub(crate) mod lanes;
 pub(crate) mod mean_rate;
-pub(crate) mod url;
+pub(crate) mod rendition;
+
+pub(crate) use swarmcast_wire::stream::generation;

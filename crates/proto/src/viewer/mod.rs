@@ -39,7 +39,6 @@ use rand_chacha::ChaCha8Rng;
 pub use self::config::ViewerConfig;
 pub use self::discovery::nat::PathEvent;
 pub use self::event::{Event, ReceiveCounters, SkipReason, State, ViewerStats};
-pub use self::renditions::Rendition;
 use self::renditions::{Decision, Move, Policy, Position, Situation, Splicer, Switch};
 pub use self::screen::Picture;
 use self::screen::ScreenMeter;
@@ -48,7 +47,7 @@ use crate::diagnostics::Diagnostic;
 use crate::edge::{HttpSources, Response};
 use crate::tuning::{ASSUMED_BITRATE, TICK};
 use crate::wire::{Reach, ScreenReport};
-use crate::{Instant, Net, Profile, Rate, Refusal, TimeDelta};
+use crate::{Instant, Net, Profile, Rate, Refusal, Rendition, TimeDelta};
 
 /// With nothing played for this long, a switch does not wait for the old rendition's next keyframe.
 const SILENCE: TimeDelta = TimeDelta::millis(700);

@@ -2,16 +2,7 @@
 
 use crate::tuning::LANES;
 use crate::wire::SwarmLoad;
-use crate::{Lanes, Rate};
-
-/// One encoding of the stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Rendition {
-    /// Its number, which says nothing of its rank.
-    pub id: u8,
-    /// Its mean rate.
-    pub bitrate: Rate,
-}
+use crate::{Lanes, Rate, Rendition};
 
 /// A rendition and its swarm. Upload is counted in streams of that rendition.
 #[derive(Clone, Copy, Debug)]

@@ -8,7 +8,6 @@ mod splicer;
 mod switch;
 
 pub(super) use self::balance::Move;
-pub use self::ladder::Rendition;
 pub(super) use self::policy::{Decision, Policy, Situation};
 pub(super) use self::splicer::{Position, Splicer};
 pub(super) use self::switch::Switch;

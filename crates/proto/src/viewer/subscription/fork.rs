@@ -1,10 +1,10 @@
 //! Beginning and ending a viewer's second subscription.
 
 use super::Subscription;
+use crate::viewer::ViewerConfig;
 use crate::viewer::discovery::join::JoinEvent;
 use crate::viewer::edge::EdgeClient;
-use crate::viewer::{Rendition, ViewerConfig};
-use crate::{Instant, Net, Refusal, TimeDelta};
+use crate::{Instant, Net, Refusal, Rendition, TimeDelta};
 
 impl Subscription {
     /// A subscription to another rendition, wanted `since` then. It starts from all that this one has

@@ -1,0 +1,218 @@
+//! The initiator's side of the handshake: retries, cookies and hole punching.
+
+use std::net::SocketAddr;
+
+use super::cipher::{Cipher, SealedInit, SealedResponse};
+use super::egress::Egress;
+use super::packet::{Cookie, Handshake, INITS_PER_PUNCH, Init, Parameters, Token};
+use super::secrets::Secrets;
+use super::table::Connection;
+use crate::prefix::is_tab;
+use crate::profile::CHANNEL_SETUP_TIME;
+use crate::wire::Versions;
+use crate::{ConnectionId, Instant, PeerAddress, PeerKey, Profile, TimeDelta};
+
+/// When an attempt repeats its Init. See `journal/02-links.md`.
+const REPEATS: [TimeDelta; 4] = [
+    TimeDelta::millis(250),
+    TimeDelta::millis(500),
+    TimeDelta::millis(900),
+    TimeDelta::millis(1_400),
+];
+const GIVE_UP: TimeDelta = TimeDelta::secs(2);
+/// An attempt through a data channel waits for that to open, so it goes on for longer, at a steady pace.
+const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(250);
+/// The contact's address, and those of the latest punches.
+const MAX_ROUTES: usize = 4;
+/// A punch can overtake the response that names its sender, but not by long.
+const EARLY_PUNCH_LIFE: TimeDelta = TimeDelta::secs(1);
+const MAX_EARLY_PUNCHES: usize = 16;
+
+/// One address at which an attempt looks for the parent.
+struct Route {
+    address: SocketAddr,
+    token: Token,
+    cookie: Option<Cookie>,
+    /// A punch's source may be forged, so it gets only the Inits that it has paid for.
+    inits_left: u8,
+}
+
+impl Route {
+    fn new(address: SocketAddr, inits_left: u8, secrets: &mut Secrets) -> Self {
+        Self { address, token: secrets.draw(), cookie: None, inits_left }
+    }
+
+    fn send_init(&mut self, boxed: &SealedInit, egress: &mut Egress) {
+        if self.inits_left > 0 {
+            self.inits_left -= 1;
+            let init = Init { token: self.token, cookie: self.cookie.unwrap_or_default(), boxed };
+            Handshake::Init(init).send(self.address, egress);
+        }
+    }
+}
+
+struct Attempt<C: Cipher> {
+    conn: ConnectionId,
+    key: PeerKey,
+    state: C::Attempt,
+    init: SealedInit,
+    started: Instant,
+    due: Instant,
+    by_channel: bool,
+    routes: Vec<Route>,
+}
+
+impl<C: Cipher> Attempt<C> {
+    fn send_inits(&mut self, egress: &mut Egress) {
+        self.routes.iter_mut().for_each(|route| route.send_init(&self.init, egress));
+        let next = match self.by_channel {
+            true => Some(egress.now + CHANNEL_REPEAT),
+            false => {
+                REPEATS.map(|after| self.started + after).into_iter().find(|&it| it > egress.now)
+            }
+        };
+        self.due = next.unwrap_or(Instant::NEVER).min(self.deadline());
+    }
+
+    fn deadline(&self) -> Instant {
+        self.started + if self.by_channel { CHANNEL_SETUP_TIME } else { GIVE_UP }
+    }
+
+    /// Credits a punch to the route it came by, and returns that route's index.
+    fn credit(&mut self, from: SocketAddr, secrets: &mut Secrets) -> usize {
+        let index =
+            self.routes.iter().position(|route| route.address == from).unwrap_or_else(|| {
+                if self.routes.len() == MAX_ROUTES {
+                    self.routes.remove(1);
+                }
+                self.routes.push(Route::new(from, 0, secrets));
+                self.routes.len() - 1
+            });
+        let left = &mut self.routes[index].inits_left;
+        *left = left.saturating_add(INITS_PER_PUNCH);
+        index
+    }
+}
+
+/// A handshake whose response has been authenticated.
+pub(super) struct Completed<C: Cipher> {
+    pub id: ConnectionId,
+    pub connection: Connection<C>,
+    /// The responder's.
+    pub versions: Versions,
+    /// Our address, as the responder saw it.
+    pub reflexive_address: SocketAddr,
+}
+
+pub(super) struct Initiator<C: Cipher> {
+    profile: Profile,
+    pending: Vec<Attempt<C>>,
+    /// Punches that matched no attempt, oldest first, with when they lapse.
+    early_punches: Vec<(Instant, PeerAddress)>,
+}
+
+impl<C: Cipher> Initiator<C> {
+    pub fn new(profile: Profile) -> Self {
+        Self { profile, pending: Vec::new(), early_punches: Vec::new() }
+    }
+
+    pub fn start(
+        &mut self,
+        conn: ConnectionId,
+        PeerAddress { address, key }: PeerAddress,
+        (state, init): (C::Attempt, SealedInit),
+        secrets: &mut Secrets,
+        egress: &mut Egress,
+    ) {
+        let now = egress.now;
+        let routes = vec![Route::new(address, u8::MAX, secrets)];
+        let by_channel = self.profile.is_browser() || is_tab(address);
+        let mut attempt =
+            Attempt { conn, key, state, init, started: now, due: now, by_channel, routes };
+        for (lapses, punch) in self.early_punches.extract_if(.., |(_, punch)| punch.key == key) {
+            if now < lapses {
+                attempt.credit(punch.address, secrets);
+            }
+        }
+        attempt.send_inits(egress);
+        self.pending.push(attempt);
+    }
+
+    /// Says whether `conn` was still connecting.
+    pub fn cancel(&mut self, conn: ConnectionId) -> bool {
+        let index = self.pending.iter().position(|attempt| attempt.conn == conn);
+        index.map(|index| self.remove(index)).is_some()
+    }
+
+    pub fn on_punch(&mut self, punch: PeerAddress, secrets: &mut Secrets, egress: &mut Egress) {
+        if let Some(attempt) = self.pending.iter_mut().find(|attempt| attempt.key == punch.key) {
+            let index = attempt.credit(punch.address, secrets);
+            attempt.routes[index].send_init(&attempt.init, egress);
+            return;
+        }
+        self.early_punches.retain(|&(lapses, other)| egress.now < lapses && other != punch);
+        if self.early_punches.len() == MAX_EARLY_PUNCHES {
+            self.early_punches.remove(0);
+        }
+        self.early_punches.push((egress.now + EARLY_PUNCH_LIFE, punch));
+    }
+
+    pub fn on_retry(&mut self, token: Token, cookie: Cookie, egress: &mut Egress) {
+        let Some((index, route)) = self.find(token) else { return };
+        let attempt = &mut self.pending[index];
+        let route = &mut attempt.routes[route];
+        // Only the first is answered at once, or the two ends could provoke each other without end.
+        if route.cookie.replace(cookie).is_none() {
+            route.inits_left = u8::MAX;
+            route.send_init(&attempt.init, egress);
+        }
+    }
+
+    /// The finished connection and how the parent saw us. The connection's address is the one that the token
+    /// was sent to, because the response's own source could be forged.
+    pub fn on_response(&mut self, token: Token, answer: &SealedResponse) -> Option<Completed<C>> {
+        let (index, route) = self.find(token)?;
+        let (session, text) = C::finish(&mut self.pending[index].state, answer)?;
+        let (remote, reflexive_address) = Parameters::from_response(text);
+        let attempt = self.remove(index);
+        let connection = Connection::new(session, attempt.routes[route].address, remote.conn, true);
+        Some(Completed {
+            id: attempt.conn,
+            connection,
+            versions: remote.versions,
+            reflexive_address,
+        })
+    }
+
+    /// Forgets one attempt that has run out of time.
+    pub fn pop_failed(&mut self, now: Instant) -> Option<ConnectionId> {
+        let index = self.pending.iter().position(|attempt| now >= attempt.deadline())?;
+        Some(self.remove(index).conn)
+    }
+
+    pub fn repeat_inits(&mut self, egress: &mut Egress) {
+        let now = egress.now;
+        for attempt in self.pending.iter_mut().filter(|attempt| attempt.due <= now) {
+            attempt.send_inits(egress);
+        }
+    }
+
+    pub fn next_timer(&self) -> Instant {
+        self.pending.iter().map(|attempt| attempt.due).min().unwrap_or(Instant::NEVER)
+    }
+
+    fn find(&self, token: Token) -> Option<(usize, usize)> {
+        self.pending.iter().enumerate().find_map(|(index, attempt)| {
+            Some((index, attempt.routes.iter().position(|route| route.token == token)?))
+        })
+    }
+
+    fn remove(&mut self, index: usize) -> Attempt<C> {
+        let attempt = self.pending.remove(index);
+        if self.pending.is_empty() {
+            // A viewer connects in one burst as it joins, and seldom after.
+            self.pending.shrink_to_fit();
+        }
+        attempt
+    }
+}

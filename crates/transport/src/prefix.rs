@@ -1,0 +1,105 @@
+//! IP prefixes: the unit in which trust is rationed, since keys and ports cost nothing.
+
+use std::net::{IpAddr, SocketAddr};
+
+/// How a browser's stand-in address begins. The IETF has reserved the block, so no real host is in it.
+pub(crate) const TAB_PREFIX: u16 = 0x157;
+/// However small a table, one prefix may have this many places in it.
+pub const LEAST_SHARE: usize = 3;
+
+/// A public /24 or /48. An IPv4 prefix is the last three bytes, after three zeros.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct IpPrefix(pub [u8; 6]);
+
+/// Whoever gets one vote or one share: a public prefix, or one socket on our own network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Principal {
+    /// All the hosts in a public prefix.
+    Prefix(IpPrefix),
+    /// One address and port on a private network.
+    Local(IpAddr, u16),
+}
+
+impl Principal {
+    /// The one that `address` counts towards.
+    pub fn of(address: SocketAddr) -> Self {
+        IpPrefix::of(address).map_or(Self::Local(address.ip(), address.port()), Self::Prefix)
+    }
+}
+
+/// How far an address reaches.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Scope {
+    /// It names no one host.
+    Nobody,
+    Machine,
+    Private,
+    Public,
+}
+
+fn scope(ip: IpAddr) -> Scope {
+    match ip.to_canonical() {
+        ip if ip.is_loopback() => Scope::Machine,
+        IpAddr::V4(ip) => match ip.octets() {
+            [0 | 224.., ..] => Scope::Nobody,
+            // The inside of a carrier's NAT.
+            [100, 64..128, ..] => Scope::Private,
+            _ if ip.is_private() || ip.is_link_local() => Scope::Private,
+            _ => Scope::Public,
+        },
+        IpAddr::V6(ip) => match ip.segments()[0] {
+            0x2000..0x4000 | TAB_PREFIX => Scope::Public,
+            0xfc00..0xff00 => Scope::Private,
+            _ => Scope::Nobody,
+        },
+    }
+}
+
+impl IpPrefix {
+    /// Whether `address` is in a prefix with any of `others`.
+    pub fn is_shared(address: SocketAddr, others: &[SocketAddr]) -> bool {
+        Self::of(address)
+            .is_some_and(|prefix| others.iter().any(|&it| Self::of(it) == Some(prefix)))
+    }
+
+    /// `None` for hosts on our own network, which are not limited. A browser is in the prefix of its
+    /// real address.
+    pub fn of(address: SocketAddr) -> Option<Self> {
+        if is_tab(address) {
+            return prefix_of_tab(address);
+        }
+        (scope(address.ip()) == Scope::Public).then(|| match address.ip().to_canonical() {
+            IpAddr::V4(ip) => {
+                let [a, b, c, _] = ip.octets();
+                Self([0, 0, 0, a, b, c])
+            }
+            IpAddr::V6(ip) => Self(std::array::from_fn(|index| ip.octets()[index])),
+        })
+    }
+}
+
+/// Whether `address` stands for a tab, which only a data channel or a WebSocket reaches.
+#[inline]
+pub fn is_tab(address: SocketAddr) -> bool {
+    matches!(address.ip(), IpAddr::V6(ip) if ip.segments()[0] == TAB_PREFIX)
+}
+
+/// The prefix of the real address that a tab's stands for, unless that is on a private network.
+fn prefix_of_tab(address: SocketAddr) -> Option<IpPrefix> {
+    let IpAddr::V6(ip) = address.ip() else { return None };
+    let prefix = std::array::from_fn(|index| ip.octets()[2 + index]);
+    (prefix != [0; 6]).then_some(IpPrefix(prefix))
+}
+
+/// Whether `address` is in the same private /24 as our own, `local`.
+pub fn is_on_link(address: SocketAddr, local: SocketAddr) -> bool {
+    let (SocketAddr::V4(address), SocketAddr::V4(local)) = (address, local) else { return false };
+    let [a, b, c, host] = address.ip().octets();
+    let is_unicast = host != 0 && host != u8::MAX && address.port() != 0;
+    is_unicast && local.ip().is_private() && local.ip().octets().starts_with(&[a, b, c])
+}
+
+/// Whether a stranger may have us send to `address`: never anywhere more private than the origin.
+pub fn may_contact(address: SocketAddr, origin: SocketAddr) -> bool {
+    address.port() != 0 && scope(address.ip()) >= scope(origin.ip()).max(Scope::Machine)
+}

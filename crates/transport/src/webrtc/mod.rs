@@ -1,0 +1,36 @@
+//! What browsers need beyond UDP, with no I/O. `docs/spec/browsers.md` specifies it.
+//!
+//! A data channel carries the same datagrams that UDP would, so a [`Node`](crate::connection::Node) runs
+//! in a tab unchanged. The [`Signalling`] opens a channel whenever its node connects through one.
+
+mod address;
+mod signal;
+mod signalling;
+mod spares;
+mod step;
+#[cfg(test)]
+mod tests;
+mod websocket;
+
+pub use address::{TabSecret, tab_address};
+pub use signal::{Candidate, Description, is_signal};
+pub use signalling::Signalling;
+pub use step::Step;
+pub use websocket::{
+    SOCKET_IDLE_TIMEOUT, SocketAction, TrackerSocket, UDP_PATIENCE, may_go_by_http, with_distance,
+};
+
+pub use crate::prefix::is_tab;
+pub use crate::profile::CHANNEL_SETUP_TIME;
+
+/// A tab plays this much sooner than it must, to leave time for the browser's own buffer.
+pub const PLAYER_BUFFER: crate::TimeDelta = crate::TimeDelta::secs(1);
+/// A data channel is kept this long after it was last used, for a peer that has been cut off to
+/// come back by. Browsers give up on a silent peer after 30 s.
+pub const CHANNEL_IDLE_TIME: crate::TimeDelta = crate::TimeDelta::secs(20);
+/// The most of its cap that a tracker spends on telling tabs their public addresses again.
+pub const STUN_KEEPALIVE_SHARE: f64 = 0.005;
+/// What a browser sends back for each datagram, on a lossy path.
+pub const ACK_BYTES: usize = 75;
+/// The most that DTLS and SCTP add to a datagram.
+pub const CHANNEL_OVERHEAD: usize = 37 + 28;

@@ -1,0 +1,16 @@
+//! How any message is encoded: bits and bytes, typed fields, the extension area, and the macros
+//! that derive a parser and a writer from one declaration.
+
+mod bytes;
+mod declare;
+mod extension;
+mod field;
+mod tags;
+
+pub use bytes::{CONNECTION_OVERHEAD, MAX_MESSAGE, Message, Reader, UDP_OVERHEAD};
+pub(crate) use declare::{wire_enum, wire_field, wire_struct};
+pub(crate) use extension::read_extensions;
+pub use extension::{SignedExtensions, Skipped};
+pub use field::Field;
+pub(crate) use field::{Aligned, AtMost, Bits, Encoding, Micros, Millis};
+pub(crate) use tags::{PADDING, Tags};

@@ -1,0 +1,105 @@
+//! Tickets and passes on the wire, as `docs/spec/tickets.md` specifies them.
+
+use crate::format::{Field, Message, Reader, SignedExtensions, wire_struct};
+use crate::stream::keys::signed_bytes;
+use crate::stream::ticket::Denial;
+use crate::{PeerKey, Signature, StreamKey, Ticket};
+
+wire_struct! {
+    /// A ticket, offered to the origin in exchange for a [`Credential`].
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct CredentialRequest {
+        /// An Ed25519 public key that the viewer has just made.
+        pub holder: [u8; 32],
+        /// The ticket.
+        pub ticket: Ticket,
+    }
+}
+
+wire_struct! {
+    /// The origin's word that the holder of a key has a good ticket. It is of no use to anyone else.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct Credential {
+        /// The holder is one of the broadcaster's relays.
+        pub relay: bool,
+        /// The stream needs tickets, so the holder must ask its own children for passes.
+        pub paid: bool,
+        /// Signed fields that later versions add.
+        pub extensions: SignedExtensions,
+        /// That key.
+        pub holder: [u8; 32],
+        /// The origin's wall clock when it signed, in Unix seconds.
+        pub issued_s: u64,
+        /// When the ticket runs out, by that clock.
+        pub expires_s: u64,
+        /// Over [`Credential::signed_bytes`].
+        pub signature: Signature,
+    }
+}
+
+wire_struct! {
+    /// A pass, with its holder's signature on a [`Challenge`].
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct CredentialProof {
+        /// The pass.
+        pub pass: Credential,
+        /// Over [`Challenge::signed_bytes`].
+        pub proof: Signature,
+    }
+}
+
+/// Names whom a pass is shown to, or by, so that they cannot show it on.
+#[derive(Clone, Copy, Debug)]
+pub enum Challenge {
+    /// The tracker that gave the holder's address this cookie.
+    Tracker(u64),
+    /// The parent with this key.
+    Parent(PeerKey),
+    /// Anyone, by the relay that has this key. It holds only on a connection to that key.
+    Relay(PeerKey),
+}
+
+/// A length, then the text of a JWT.
+impl Field<'_> for Ticket {
+    fn read(from: &mut Reader) -> Option<Self> {
+        str::from_utf8(from.sized()?).ok()?.parse().ok()
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.sized(|to| _ = to.bytes(self.as_str().as_bytes()));
+    }
+}
+
+impl Credential {
+    /// The bytes that the signature covers.
+    pub fn signed_bytes(&self, stream: &StreamKey) -> Message {
+        signed_bytes(b"swarmcast credential", stream, self)
+    }
+}
+
+impl Challenge {
+    /// The bytes that a holder signs.
+    pub fn signed_bytes(self) -> Message {
+        let mut to = Message::default();
+        match self {
+            Self::Tracker(cookie) => {
+                to.bytes(b"swarmcast shown to tracker").bytes(&cookie.to_be_bytes())
+            }
+            Self::Parent(key) => to.bytes(b"swarmcast shown to supplier").bytes(&key.0),
+            Self::Relay(key) => to.bytes(b"swarmcast shown by relay").bytes(&key.0),
+        };
+        to
+    }
+}
+
+/// One byte: 0 missing, 1 invalid, 2 expired, 3 shared. Any other is read as invalid.
+impl Field<'_> for Denial {
+    fn read(from: &mut Reader) -> Option<Self> {
+        let all = [Self::Missing, Self::Invalid, Self::Expired, Self::Shared];
+        Some(all.get(usize::from(from.u8()?)).copied().unwrap_or(Self::Invalid))
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.u8(*self as u8);
+    }
+}

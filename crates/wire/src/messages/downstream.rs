@@ -1,0 +1,299 @@
+//! Messages from a parent to a child.
+
+use swarmcast_codec::{Digest, MAX_BLOCKS};
+
+use super::credential::CredentialProof;
+use super::fields::{CloseReason, Have, Ranks, Timestamp, TruncatedSeq};
+use super::reach::Nat;
+use super::{FIRST_UPSTREAM_KIND, KIND_BITS};
+use crate::format::{
+    Bits, Field, Message, Reader, Skipped, read_extensions, wire_enum, wire_struct,
+};
+use crate::stream::generation::{MAX_BLOCK_LEN, blocks_for, coefficients_len, max_block_len};
+use crate::{MAX_MESSAGE, Manifest, PeerAddress};
+
+wire_struct! {
+    /// A parent's state. It heads every message, so it costs no packets of its own. Its extension
+    /// fields take tags from 128, to stay clear of those of the body.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Status {
+        /// Its NAT, for IPv4.
+        pub nat: Nat,
+        /// [`Epoch::tag`](crate::Epoch::tag) of the generations that the message speaks of.
+        pub epoch: u8,
+        /// When it was sent.
+        pub stamp: Timestamp,
+        /// Counts this connection's messages, so that the child can tell how many were lost.
+        pub counter: u8,
+        /// What can be pulled.
+        pub have: Have,
+        /// How much longer it will fear pollution and push nothing, from 0 to [`Status::MAX_ALERT`].
+        pub verify_first: u8 as Bits<4>,
+        /// How many of the lanes asked for it has leased to this child.
+        pub granted: u8 as Bits<6>,
+        /// The most lanes that it would lease to this child.
+        pub limit: u8 as Bits<6>,
+        /// The leased share of its uplink, in percent.
+        pub load: u8,
+        /// How many packets this child could pull now.
+        pub pull_credit: u8,
+        /// How old generations are when it has verified them, in units of 32 ms.
+        pub lag: u8,
+    }
+}
+
+wire_struct! {
+    /// What a coded packet says of itself.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct PacketHeader {
+        /// Its generation.
+        pub seq: TruncatedSeq,
+        /// That generation's length, which fixes the number and size of its blocks.
+        pub len: u16,
+        /// The pull that it answers, or 0 for a push.
+        pub request_id: u8 as Bits<4>,
+        /// Half the number of packets that it was coded from, rounded down, and at most 15.
+        pub half_rank: u8 as Bits<4>,
+        /// [`Manifest::small_mtu`].
+        pub small_mtu: bool,
+        /// The sender verified the generation, and so answers for this packet.
+        pub verified: bool,
+        /// How many more packets of this push or pull will follow.
+        pub left: u8 as Bits<6>,
+    }
+}
+
+impl PacketHeader {
+    /// The sender holds at least this many independent packets of the generation.
+    #[inline]
+    pub fn rank(&self) -> u8 {
+        2 * self.half_rank
+    }
+}
+
+/// A random linear combination of one generation's blocks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CodedPacket<'a> {
+    /// What it is.
+    pub header: PacketHeader,
+    /// One for each block, [packed](swarmcast_codec::subfield::pack) if the header says `small_mtu`.
+    pub coefficients: &'a [u8],
+    /// The combination.
+    pub payload: &'a [u8],
+}
+
+/// A [`PacketHeader`], a coefficient for each block, then the payload to the end. A coefficient is
+/// one byte or, with `small_mtu`, four bits, padded with zeros to a whole byte.
+impl<'a> Field<'a> for CodedPacket<'a> {
+    #[inline(always)]
+    fn read(from: &mut Reader<'a>) -> Option<Self> {
+        let header = PacketHeader::read(from)?;
+        let blocks = blocks_for(header.len, header.small_mtu);
+        let coefficients = from.bytes(coefficients_len(blocks, header.small_mtu))?;
+        Some(Self { header, coefficients, payload: from.rest() })
+    }
+
+    fn write(&self, to: &mut Message) {
+        self.header.write(to);
+        to.bytes(self.coefficients).bytes(self.payload);
+    }
+
+    fn read_extension(&mut self, tag: u8, value: &'a [u8]) -> Option<bool> {
+        self.header.read_extension(tag, value)
+    }
+}
+
+/// The 256 bytes of a linear checksum.
+impl Field<'_> for Digest {
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.array().map(Self)
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.bytes(&self.0);
+    }
+}
+
+wire_struct! {
+    /// How far apart the packets of a probe train arrived.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct ProbeResult {
+        /// Which train.
+        pub train: u8,
+        /// The gap, in microseconds.
+        pub gap_us: u32,
+        /// Its standard error.
+        pub error_us: u32,
+    }
+}
+
+wire_enum! {
+    /// What follows the [`Status`]. Kinds run from 0 to 31, and 31 is a coded packet with extension fields.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum DownstreamBody<'a> {
+        /// Nothing.
+        Keepalive = 0,
+        /// The parent is one of the broadcaster's relays, and here is its pass.
+        Relay(proof: Box<CredentialProof>) = 8,
+        /// Stream data.
+        Coded(packet: CodedPacket<'a>) = 1,
+        /// As many manifests as [`Downstream::manifests_per_message`] allows.
+        Manifests(manifests: Vec<Manifest>) = 2,
+        /// The pull with this request id will not be served.
+        Reject(request_id: u8) = 3,
+        /// The response to [`ReceiverReport::ranks`](super::ReceiverReport::ranks).
+        Ranks(ranks: Ranks) = 9,
+        /// How a probe train arrived.
+        ProbeResult(result: ProbeResult) = 4,
+        /// The response to [`Upstream::ChecksumRequest`](super::Upstream::ChecksumRequest).
+        Digest(seq: TruncatedSeq, digest: Box<Digest>) = 5,
+        /// Other parents with room, who have been told to expect the child.
+        PexResponse(peers: Vec<PeerAddress>) = 6,
+        /// The connection is about to close.
+        Close(reason: CloseReason) = 7,
+        ;
+        /// A kind from a later version. Its status still counts, or the message would seem lost.
+        Unknown(u8),
+    }
+}
+
+/// A message from a parent to a child.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Downstream<'a> {
+    /// How the parent stands.
+    pub status: Status,
+    /// What it has to say.
+    pub body: DownstreamBody<'a>,
+}
+
+const CODED: u8 = 1;
+/// A coded packet's payload runs to the end of the message. If it has extension fields, it takes
+/// this kind, and they come between the status and the packet's header, after their length.
+const CODED_EXTENDED: u8 = 31;
+
+impl<'a> Downstream<'a> {
+    /// The most manifests that fit in one message.
+    pub const MAX_MANIFESTS: usize = 9;
+
+    /// How many of `manifests` are sure to fit in one message, since extensions lengthen them.
+    pub fn manifests_per_message(manifests: &[Manifest]) -> usize {
+        /// For the status, with extension fields of its own, and the count.
+        const HEAD_ROOM: usize = 96;
+        let fit = |manifest: &Manifest| (MAX_MESSAGE - HEAD_ROOM) / manifest.encoded_len();
+        manifests.iter().map(fit).fold(Self::MAX_MANIFESTS, usize::min)
+    }
+
+    /// Parses a message.
+    #[inline]
+    pub fn parse(message: &'a [u8]) -> Option<Self> {
+        Self::parse_counting(message, &mut Skipped::default())
+    }
+
+    /// Parses a message, and notes what was unknown in it.
+    #[inline]
+    pub fn parse_counting(message: &'a [u8], skipped: &mut Skipped) -> Option<Self> {
+        let from = &mut Reader::new(message);
+        let kind = Some(from.bits(KIND_BITS)? as u8).filter(|&it| it < FIRST_UPSTREAM_KIND)?;
+        let mut status = Status::read(from)?;
+        let (mut body, extensions) = if kind == CODED_EXTENDED {
+            let extensions = from.sized()?;
+            (DownstreamBody::Coded(CodedPacket::read(from)?), extensions)
+        } else if DownstreamBody::is_known(kind) {
+            (DownstreamBody::read_fixed(kind, from)?, from.rest())
+        } else {
+            skipped.kind = true;
+            (DownstreamBody::Unknown(kind), &[][..])
+        };
+        read_extensions(extensions, skipped, |tag, value| {
+            Some(status.read_extension(tag, value)? || body.read_extension(tag, value)?)
+        })?;
+        Some(Self { status, body })
+    }
+
+    /// Writes the message.
+    pub fn write(&self) -> Message {
+        let mut to = Message::default();
+        if let DownstreamBody::Coded(packet) = &self.body {
+            let packet_len = packet.coefficients.len() + packet.payload.len();
+            let room = MAX_MESSAGE - packet_len;
+            self.status
+                .write_coded_within(room, &packet.header, &mut to)
+                .bytes(packet.coefficients)
+                .bytes(packet.payload);
+        } else {
+            self.status.write(to.bits(self.body.kind().into(), KIND_BITS));
+            self.body.write_fixed(&mut to);
+            self.body.write_extensions(&mut to);
+            self.status.write_extensions(&mut to);
+        }
+        to
+    }
+}
+
+impl Status {
+    /// The highest [`Self::verify_first`].
+    pub const MAX_ALERT: u8 = 15;
+
+    /// Writes all that comes before a coded packet's coefficients, so that it can be coded in place.
+    #[inline]
+    pub fn write_coded<'m>(&self, header: &PacketHeader, to: &'m mut Message) -> &'m mut Message {
+        let blocks = blocks_for(header.len, header.small_mtu);
+        let packet_len = coefficients_len(blocks, header.small_mtu)
+            + usize::from(header.len).div_ceil(blocks.max(1));
+        self.write_coded_within(max_coded_len(header.small_mtu) - packet_len, header, to)
+    }
+
+    /// Extension fields are left out if they would make this part longer than `room`.
+    #[inline]
+    fn write_coded_within<'m>(
+        &self,
+        room: usize,
+        header: &PacketHeader,
+        to: &'m mut Message,
+    ) -> &'m mut Message {
+        let write_extensions = |to: &mut Message| {
+            header.write_extensions(to);
+            self.write_extensions(to);
+        };
+        write_extensions(to);
+        if !to.is_empty() {
+            to.truncate(0);
+            self.write(to.bits(CODED_EXTENDED.into(), KIND_BITS));
+            header.write(to.sized(write_extensions));
+            if to.len() <= room {
+                return to;
+            }
+            to.truncate(0);
+        }
+        self.write(to.bits(CODED.into(), KIND_BITS));
+        header.write(to);
+        to
+    }
+}
+
+/// The longest message that holds a coded packet. A browser's must fit in one SCTP packet.
+#[inline]
+fn max_coded_len(small_mtu: bool) -> usize {
+    let head = MAX_MESSAGE - MAX_BLOCKS - MAX_BLOCK_LEN;
+    head + coefficients_len(MAX_BLOCKS, small_mtu) + max_block_len(small_mtu)
+}
+
+/// Whether a connection message holds coded payload.
+pub fn carries_stream(message: &[u8]) -> bool {
+    let kind = Reader::new(message).bits(KIND_BITS);
+    kind.is_some_and(|kind| matches!(kind as u8, CODED | CODED_EXTENDED))
+}
+
+/// The epoch tag and truncated sequence number of the newest generation whose data or manifest a connection message holds.
+pub fn generation_of(message: &[u8]) -> Option<(u8, u16)> {
+    let down = Downstream::parse(message)?;
+    match down.body {
+        DownstreamBody::Coded(coded) => Some((down.status.epoch, coded.header.seq.0)),
+        DownstreamBody::Manifests(manifests) => manifests
+            .iter()
+            .map(|manifest| manifest.id)
+            .max()
+            .map(|id| (id.epoch.tag(), id.seq as u16)),
+        _ => None,
+    }
+}

@@ -1,0 +1,179 @@
+//! Asking the origin for a lease on fetching over HTTP.
+
+use crate::format::{Bits, Field, Message, Micros, Millis, Reader, wire_struct};
+use crate::{GenerationId, Rate, TimeDelta};
+
+/// Why a viewer wants to fetch. Earlier ones come first when the budget is short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Purpose {
+    /// It is watching from the swarm, which has let it down.
+    Repair,
+    /// The swarm does not feed it.
+    NoPath,
+    /// It is joining the swarm, and wants a picture meanwhile.
+    Start,
+}
+
+impl Purpose {
+    /// In order.
+    pub const ALL: [Self; 3] = [Self::Repair, Self::NoPath, Self::Start];
+}
+
+/// Who serves objects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Server {
+    /// The cache that the link names.
+    Edge,
+    /// The origin's own port.
+    Origin,
+}
+
+/// One byte: 0 for a repair, 1 for no path, 2 for a quick start.
+impl Field<'_> for Purpose {
+    fn read(from: &mut Reader) -> Option<Self> {
+        Self::ALL.get(usize::from(from.u8()?)).copied()
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.u8(*self as u8);
+    }
+}
+
+/// One byte: 0 for the edge, 1 for the origin.
+impl Field<'_> for Server {
+    fn read(from: &mut Reader) -> Option<Self> {
+        [Self::Edge, Self::Origin].get(usize::from(from.u8()?)).copied()
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.u8(*self as u8);
+    }
+}
+
+wire_struct! {
+    /// A request for a lease, or for its renewal or its end.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct EdgeRequest {
+        /// Drawn at random once. With the viewer's address, it says whose lease is meant.
+        pub holder: u32,
+        /// The server that the viewer would rather use.
+        pub server: Server,
+        /// The bytes of bodies that it has fetched since it began.
+        pub drawn: u64 as Bits<48>,
+        /// It needs all of the stream, and not just a little.
+        pub whole_stream: bool,
+        /// Its present lease has not kept up with the stream.
+        pub is_behind: bool,
+        /// `None` gives the lease back.
+        pub purpose: Option<Purpose>,
+    }
+}
+
+wire_struct! {
+    /// A token bucket for the bytes of bodies. A viewer has only one, which each lease takes over.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct LeaseTerms {
+        /// How fast it refills.
+        pub rate: Rate as Bits<32>,
+        /// How much it holds.
+        pub burst: u32,
+        /// No fetch may begin later than this after the request was sent.
+        pub duration: TimeDelta as Millis,
+    }
+}
+
+wire_struct! {
+    /// The secrets in the names of objects. Each serves a period of 256 objects.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct ObjectKeys {
+        /// The first period's number.
+        pub period: u32,
+        /// Its key.
+        pub current: u64,
+        /// That of the one after.
+        pub next: u64,
+    }
+}
+
+/// This many objects share a key: two and a half minutes at 2 Mbit/s.
+pub const OBJECTS_PER_KEY: u32 = 256;
+
+impl ObjectKeys {
+    /// The key in the name of object `number`, if it is one of these.
+    pub fn of(&self, number: u32) -> Option<u64> {
+        let index = (number / OBJECTS_PER_KEY).checked_sub(self.period)?;
+        [self.current, self.next].get(index as usize).copied()
+    }
+}
+
+wire_struct! {
+    /// A lease, and where the stream stands. It is not signed, so a false one can only waste time.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct Grant {
+        /// Whom to fetch from.
+        pub server: Server,
+        /// How much.
+        pub terms: LeaseTerms,
+        /// What its objects are called.
+        pub keys: ObjectKeys,
+        /// Its latest durable generation.
+        pub newest: GenerationId,
+        /// The generation to start at.
+        pub start: u32,
+        /// An earlier keyframe if there is one, for a viewer that has missed something and would
+        /// rather play further behind than miss more.
+        pub resume: u32,
+        /// The mean time between generations.
+        pub interval: TimeDelta as Micros<24>,
+    }
+}
+
+/// The origin's decision on a request for a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EdgeDecision {
+    /// Fetch on these terms.
+    Granted(Grant),
+    /// The budget is spent. A lease that is already held still stands.
+    Full,
+    /// There is nothing new to fetch.
+    NoStream,
+    /// The lease has been given back.
+    Released,
+}
+
+/// One byte: 0 if it is granted, and then the `Grant`; 1 if the budget is spent; 2 if there is no stream;
+/// 3 if it is released.
+impl Field<'_> for EdgeDecision {
+    fn read(from: &mut Reader) -> Option<Self> {
+        match from.u8()? {
+            0 => from.field().map(Self::Granted),
+            1 => Some(Self::Full),
+            2 => Some(Self::NoStream),
+            3 => Some(Self::Released),
+            _ => None,
+        }
+    }
+
+    fn write(&self, to: &mut Message) {
+        match self {
+            Self::Granted(grant) => grant.write(to.u8(0)),
+            Self::Full => _ = to.u8(1),
+            Self::NoStream => _ = to.u8(2),
+            Self::Released => _ = to.u8(3),
+        }
+    }
+}
+
+wire_struct! {
+    /// The origin's reply to an [`EdgeRequest`].
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct EdgeResponse {
+        /// The viewer's token.
+        pub token: u64,
+        /// When to ask again, if it was refused.
+        pub retry_after: TimeDelta as Millis,
+        /// The decision.
+        pub decision: EdgeDecision,
+    }
+}

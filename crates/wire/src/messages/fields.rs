@@ -1,0 +1,153 @@
+//! Small values that several messages share.
+
+use crate::format::{Field, Message, Reader, wire_struct};
+use crate::{Instant, TimeDelta};
+
+/// The low 16 bits of a generation's sequence number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TruncatedSeq(pub u16);
+
+impl TruncatedSeq {
+    /// Shortens `seq`.
+    pub fn of(seq: u32) -> Self {
+        Self(seq as u16)
+    }
+
+    /// The sequence number with these low bits that lies closest to `near`.
+    pub fn widen(self, near: u32) -> Option<u32> {
+        near.checked_add_signed(i32::from(self.0.wrapping_sub(near as u16) as i16))
+    }
+}
+
+/// The low 16 bits of a sequence number. It stands for the nearest such to the reader's newest.
+impl Field<'_> for TruncatedSeq {
+    #[inline]
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.u16().map(Self)
+    }
+
+    #[inline]
+    fn write(&self, to: &mut Message) {
+        self.0.write(to);
+    }
+}
+
+wire_struct! {
+    /// The generations that a parent has verified and will serve.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Have {
+        /// The newest of them.
+        pub newest: TruncatedSeq,
+        /// Bit `i` stands for `newest - i`. Zero if it has none.
+        pub recent: u32,
+        /// It also has this many before the 32 recent ones, without a gap.
+        pub run: u8,
+    }
+}
+
+impl Have {
+    /// Whether `seq` is among them.
+    #[inline]
+    pub fn contains(&self, seq: u32) -> bool {
+        match self.newest.0.wrapping_sub(seq as u16) {
+            back @ 0..32 => self.recent >> back & 1 == 1,
+            back => back - 32 < u16::from(self.run),
+        }
+    }
+}
+
+wire_struct! {
+    /// The generations that a child still wants to be sent or told about unasked.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Wants {
+        /// Nothing before this one.
+        pub from: TruncatedSeq,
+        /// Nor `from + i`, if bit `i` is set.
+        pub except: u32,
+    }
+}
+
+impl Wants {
+    /// Whether `seq` is among them.
+    #[inline]
+    pub fn contains(&self, seq: u32) -> bool {
+        match (seq as u16).wrapping_sub(self.from.0) as i16 {
+            ..0 => false,
+            ahead @ 0..32 => self.except >> ahead & 1 == 0,
+            _ => true,
+        }
+    }
+}
+
+wire_struct! {
+    /// How many independent packets a node holds of each of a run of generations.
+    #[derive(Clone, Debug, Default, PartialEq, Eq)]
+    pub struct Ranks {
+        /// The first of them.
+        pub first: TruncatedSeq,
+        /// At most [`Ranks::MAX_LEN`] are read. A child gives 32 for a generation that it no longer
+        /// needs, and a parent 0 for one that it has verified.
+        pub ranks: Vec<u8>,
+    }
+}
+
+impl Ranks {
+    /// The most generations that one message speaks of.
+    pub const MAX_LEN: usize = 64;
+
+    /// The rank of generation `seq`, or 0 if it is not listed. `first` is [`Self::first`] in full.
+    pub fn get(&self, first: u32, seq: u32) -> u8 {
+        let index = seq.checked_sub(first).map(|it| it as usize).filter(|&it| it < Self::MAX_LEN);
+        index.and_then(|index| self.ranks.get(index)).copied().unwrap_or(0)
+    }
+}
+
+/// A sender's clock in ticks of 256 µs. It wraps every 16.8 s.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Timestamp(pub u16);
+
+impl Timestamp {
+    /// The timestamp for `now`.
+    pub fn at(now: Instant) -> Self {
+        Self((now.as_micros() >> 8) as u16)
+    }
+
+    /// The time since `earlier`, if it is within 8 s either way.
+    pub fn since(self, earlier: Self) -> TimeDelta {
+        TimeDelta::micros(i64::from(self.0.wrapping_sub(earlier.0) as i16) << 8)
+    }
+}
+
+/// The low 16 bits of the sender's monotonic clock, in ticks of 256 µs.
+impl Field<'_> for Timestamp {
+    #[inline]
+    fn read(from: &mut Reader) -> Option<Self> {
+        from.u16().map(Self)
+    }
+
+    #[inline]
+    fn write(&self, to: &mut Message) {
+        self.0.write(to);
+    }
+}
+
+/// Why a connection is being closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CloseReason {
+    /// It is no longer needed, or its slot is wanted for another peer.
+    NotNeeded,
+    /// The other end was proved to have sent corrupt data.
+    Banned,
+}
+
+/// One byte: 0 not needed, 1 banned. Any other is read as not needed.
+impl Field<'_> for CloseReason {
+    fn read(from: &mut Reader) -> Option<Self> {
+        // The connection closes whatever the reason, so an unknown one is the mildest.
+        Some(if from.u8()? == Self::Banned as u8 { Self::Banned } else { Self::NotNeeded })
+    }
+
+    fn write(&self, to: &mut Message) {
+        to.u8(*self as u8);
+    }
+}

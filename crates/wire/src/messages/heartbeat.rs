@@ -1,0 +1,25 @@
+//! What an origin and its standby tell each other.
+
+use crate::Epoch;
+use crate::format::wire_struct;
+
+wire_struct! {
+    /// One origin's state. Only the holder of the stream's key can make one.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct Heartbeat {
+        /// Its latest epoch. That also says which of the two it is.
+        pub epoch: Epoch,
+        /// It is broadcasting in that epoch.
+        pub is_active: bool,
+        /// Its clock in microseconds, from a random start.
+        pub stamp: u64,
+        /// The latest stamp that it has had from the other. A recent one shows that this is no replay.
+        pub echo: u64,
+        /// A keyed BLAKE3 of all the other fields.
+        pub mac: [u8; 16],
+        /// How many video frames it has signed and made durable, in all renditions, from any start.
+        pub durable_frames: u64 = 1,
+        /// It has a feed, and so could carry on the broadcast.
+        pub has_input: bool = 2,
+    }
+}

@@ -1,0 +1,55 @@
+//! Every message, as `docs/spec/` specifies it. Parsing never panics.
+//!
+//! A message is its kind, a fixed part and an extension area. Its declaration here is also its
+//! parser and its writer. To add a field, add a line such as `pub rank: u8 = 3,` to the struct,
+//! with a tag that the message does not use yet, or it will not compile. Older peers skip it, and it
+//! takes no bytes while it has its default value. To add a message, add a variant with an unused
+//! kind. Have `tests.rs` draw values for either. Then `make spec` updates the specification and its
+//! test vectors.
+
+mod credential;
+mod downstream;
+mod edge;
+mod fields;
+mod heartbeat;
+mod peer_response;
+mod qoe;
+mod reach;
+mod request_header;
+mod screen;
+mod swarm_load;
+mod tracker;
+mod upstream;
+mod version;
+
+pub use credential::{Challenge, Credential, CredentialProof, CredentialRequest};
+pub use downstream::{
+    CodedPacket, Downstream, DownstreamBody, PacketHeader, ProbeResult, Status, carries_stream,
+    generation_of,
+};
+pub use edge::{
+    EdgeDecision, EdgeRequest, EdgeResponse, Grant, LeaseTerms, OBJECTS_PER_KEY, ObjectKeys,
+    Purpose, Server,
+};
+pub use fields::{CloseReason, Have, Ranks, Timestamp, TruncatedSeq, Wants};
+pub use heartbeat::Heartbeat;
+pub use peer_response::{AdmissionDecision, PeerResponse};
+pub use qoe::QoeReport;
+pub use reach::{Nat, ProvenAddress, Reach};
+pub use request_header::RequestHeader;
+pub use screen::{DeliveryPath, ScreenReport, Viewing};
+pub use swarm_load::SwarmLoad;
+pub use tracker::{Announcement, SignedTime, TrackerMessage};
+pub use upstream::{Feedback, PexAnnounce, Probe, Pull, ReceiverReport, Upstream};
+pub use version::{VersionMismatch, Versions};
+
+pub use crate::format::{Message, SignedExtensions, Skipped};
+pub use crate::stream::ticket::Denial;
+
+/// A message on a connection starts with its kind, in this many bits.
+const KIND_BITS: u32 = 6;
+/// Lower kinds travel from parent to child, and the rest from child to parent.
+const FIRST_UPSTREAM_KIND: u8 = 32;
+
+#[cfg(test)]
+mod tests;

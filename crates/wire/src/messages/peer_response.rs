@@ -1,0 +1,83 @@
+//! A tracker's decision on a viewer, and the parents that it names.
+
+use super::swarm_load::SwarmLoad;
+use crate::format::{AtMost, Bits, Field, Message, Millis, Reader, wire_struct};
+use crate::{PeerAddress, PeerKey, TimeDelta};
+
+/// A tracker's decision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdmissionDecision {
+    /// The announcement is noted.
+    AnnounceAck,
+    /// Lease from these parents.
+    Admitted,
+    /// Wait about this many seconds, or an unknown time if 0. A parent named is only to probe.
+    Queued(u8),
+    /// There is no room and none in sight.
+    Full,
+    /// Upload has run short: stop watching, and queue again.
+    Shed,
+    /// Too few of those that it can reach have upload to spare. A parent named is only to test its NAT.
+    NoPath,
+    /// The announcement is noted, and no more are wanted.
+    LastAnnounceAck,
+}
+
+wire_struct! {
+    /// A tracker's reply.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct PeerResponse {
+        /// The viewer's token.
+        pub token: u64,
+        /// When to announce, or to ask, again.
+        pub retry_after: TimeDelta as Millis,
+        /// The decision.
+        pub decision: AdmissionDecision,
+        /// The first this many parents, below 16, are the broadcaster's relays.
+        pub relays: u8 as Bits<4>,
+        /// The tracker is short of bytes, so parents are to be asked for more parents before it is.
+        pub overloaded: bool,
+        /// The origin's key, if the viewer should connect to it.
+        pub origin: Option<PeerKey>,
+        /// At most [`PeerResponse::MAX_PARENTS`] viewers with room.
+        pub parents: Vec<PeerAddress> as AtMost<16>,
+        /// Every rendition's swarm, if there is more than one and the tracker is the origin's.
+        pub swarms: Vec<SwarmLoad> = 5,
+        /// The tracker is that of an origin which leaves the broadcast to its partner for now.
+        pub is_passive: bool = 6,
+    }
+}
+
+impl PeerResponse {
+    /// The most parents in one response.
+    pub const MAX_PARENTS: usize = 16;
+}
+
+/// One byte: 0 announcement noted, 1 admitted, 2 queued, 3 full, 4 shed, 5 no path, 6 last
+/// announcement noted. After 2 comes one more, the expected wait in seconds, or 0 if it is unknown.
+impl Field<'_> for AdmissionDecision {
+    fn read(from: &mut Reader) -> Option<Self> {
+        Some(match from.u8()? {
+            0 => Self::AnnounceAck,
+            1 => Self::Admitted,
+            2 => Self::Queued(from.u8()?),
+            3 => Self::Full,
+            4 => Self::Shed,
+            5 => Self::NoPath,
+            6 => Self::LastAnnounceAck,
+            _ => return None,
+        })
+    }
+
+    fn write(&self, to: &mut Message) {
+        match *self {
+            Self::AnnounceAck => to.u8(0),
+            Self::Admitted => to.u8(1),
+            Self::Queued(seconds) => to.u8(2).u8(seconds),
+            Self::Full => to.u8(3),
+            Self::Shed => to.u8(4),
+            Self::NoPath => to.u8(5),
+            Self::LastAnnounceAck => to.u8(6),
+        };
+    }
+}

@@ -1,0 +1,50 @@
+//! The head of every tracker message from a viewer to a tracker.
+
+use std::net::SocketAddr;
+
+use super::qoe::QoeReport;
+use super::reach::{ProvenAddress, Reach};
+use super::screen::ScreenReport;
+use super::version::Versions;
+use crate::format::wire_struct;
+
+wire_struct! {
+    /// What a viewer says of itself whenever it writes to a tracker.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct RequestHeader {
+        /// The versions that it speaks. This and the token come first in every version.
+        pub versions: Versions,
+        /// The viewer's secret, which every reply must repeat.
+        pub token: u64,
+        /// The tracker's proof that the viewer receives at its address.
+        pub cookie: u64,
+        /// Its round trip to the origin, in units of 4 ms. Viewers alike in this tend to be near.
+        pub distance: u8,
+        /// Seconds since it was admitted or, if it has not been, since it first asked.
+        pub age_s: u16,
+        /// For the dashboard. Only the origin is told anything.
+        pub sample: QoeReport,
+        /// Whom it can connect to.
+        pub reach: Reach,
+        /// No peer has yet shown it what kind of NAT it has.
+        pub nat_untested: bool,
+        /// It has been admitted.
+        pub admitted: bool,
+        /// That was before it found out how few it can reach, and it has played nothing yet.
+        pub provisional: bool,
+        /// The origin already supplies it.
+        pub fed_by_origin: bool,
+        /// It is falling behind the stream.
+        pub lagging: bool,
+        /// Its uplink in lanes, if it has been measured.
+        pub upload_lanes: Option<u16>,
+        /// A native viewer's IPv6 address, if it is calling by IPv4.
+        pub ipv6_address: Option<ProvenAddress> = 8,
+        /// A native viewer's address behind its NAT, for others behind the same.
+        pub private_address: Option<SocketAddr> = 9,
+        /// The rendition whose swarm it speaks of.
+        pub rendition: u8 = 16,
+        /// For the dashboard. Only the active origin is told.
+        pub screen: Option<ScreenReport> = 24,
+    }
+}

@@ -1,0 +1,227 @@
+//! Datagrams between viewers and trackers, and the origin's signed time.
+
+use std::net::SocketAddr;
+
+use super::credential::{Credential, CredentialProof, CredentialRequest};
+use super::edge::{EdgeDecision, EdgeRequest, EdgeResponse};
+use super::heartbeat::Heartbeat;
+use super::peer_response::PeerResponse;
+use super::request_header::RequestHeader;
+use super::version::Versions;
+use crate::format::{
+    AtMost, Field, Message, Micros, Reader, SignedExtensions, Skipped, read_extensions, wire_enum,
+    wire_struct,
+};
+use crate::stream::keys::signed_bytes;
+use crate::stream::ticket::Denial;
+use crate::{Epoch, PeerKey, Signature, StreamKey, TimeDelta};
+
+wire_struct! {
+    /// A viewer's offer of upload.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub struct Announcement {
+        /// The key that it accepts connections with.
+        pub key: PeerKey,
+        /// Lanes that it can still lease.
+        pub room: u16,
+    }
+}
+
+wire_struct! {
+    /// The origin's word that its clock read `time` after it had seen each of `nonces`, and
+    /// the terms of the broadcast. Its layout is the same in every version.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct SignedTime {
+        /// The versions that the broadcast can be watched with.
+        pub versions: Versions,
+        /// How far behind the origin a generation of this epoch may be shown.
+        pub max_delay: TimeDelta as Micros<32>,
+        /// Its current epoch.
+        pub epoch: Epoch,
+        /// The time on the clock that dates its generations.
+        pub time: TimeDelta as Micros<48>,
+        /// At most [`SignedTime::MAX_NONCES`], so that one signature serves several viewers.
+        pub nonces: Vec<u64> as AtMost<8>,
+        /// Signed fields that later versions add.
+        pub extensions: SignedExtensions,
+        /// Over [`SignedTime::signed_bytes`].
+        pub signature: Signature,
+    }
+}
+
+impl SignedTime {
+    /// The most nonces under one signature.
+    pub const MAX_NONCES: usize = 8;
+
+    /// The bytes that the signature covers.
+    pub fn signed_bytes(&self, stream: &StreamKey) -> Message {
+        signed_bytes(b"swarmcast time", stream, self)
+    }
+}
+
+wire_enum! {
+    /// A datagram outside any connection.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub enum TrackerMessage {
+        /// Viewer to origin: sign your time with this nonce.
+        TimeRequest {
+            /// Fresh randomness, for the origin to sign.
+            nonce: u64,
+            /// The origin's cookie, if the viewer has one. It counts when replies are rationed.
+            cookie: u64,
+        } = 0,
+        /// The reply.
+        TimeResponse(time: SignedTime) = 1,
+        /// Viewer to tracker: name this many parents.
+        PeerRequest(header: RequestHeader, count: u8) = 2,
+        /// Viewer to tracker: count me in.
+        Announce(header: RequestHeader, announcement: Announcement) = 3,
+        /// Tracker to viewer: say that again with this cookie.
+        Cookie {
+            /// The viewer's token.
+            token: u64,
+            /// The cookie.
+            cookie: u64,
+            /// Where the viewer's tracker message came from.
+            reflexive_address: SocketAddr,
+        } = 4,
+        /// Tracker to viewer.
+        PeerResponse(response: PeerResponse) = 5,
+        /// Tracker to a viewer behind a NAT: these viewers are about to connect to you.
+        PunchRequest {
+            /// The token of the viewer behind the NAT.
+            token: u64,
+            /// At most [`TrackerMessage::MAX_PUNCH_TARGETS`] that will connect.
+            viewers: Vec<SocketAddr> as AtMost<8>,
+        } = 6,
+        /// Tracker to viewer: I speak none of your versions. It is not authenticated, so a viewer
+        /// only checks with the origin. Its layout is the same in every version.
+        UnsupportedVersion {
+            /// The viewer's token.
+            token: u64,
+            /// The tracker's versions.
+            versions: Versions,
+        } = 7,
+        /// Viewer to origin: let me fetch over HTTP.
+        EdgeRequest(header: RequestHeader, request: EdgeRequest) = 12,
+        /// The reply.
+        EdgeResponse(response: EdgeResponse) = 13,
+        /// Origin to its standby, and back.
+        Heartbeat(heartbeat: Heartbeat) = 14,
+        /// Viewer to origin: give me a pass for this ticket.
+        CredentialRequest(header: RequestHeader, request: Box<CredentialRequest>) = 16,
+        /// The reply, after the viewer's token.
+        Credential(token: u64, credential: Box<Credential>) = 17,
+        /// Tracker to viewer, after the viewer's token: you get nothing, and this is why.
+        Denied(token: u64, denial: Denial) = 18,
+        /// Viewer to tracker: here is my pass, with a request that needs it.
+        WithCredential(proof: Box<CredentialProof>, request: Box<TrackerMessage>) = 19,
+    }
+}
+
+// The kinds of request, for the code below.
+const PEER_REQUEST: u8 = 2;
+const ANNOUNCE: u8 = 3;
+const EDGE_REQUEST: u8 = 12;
+const CREDENTIAL_REQUEST: u8 = 16;
+const WITH_CREDENTIAL: u8 = 19;
+
+/// A request for the time is padded to this length, which keeps a reply under three times as long
+/// even if it has 128 bytes of extensions.
+const TIME_REQUEST_LEN: usize = 96;
+
+impl TrackerMessage {
+    /// The most viewers in one punch request.
+    pub const MAX_PUNCH_TARGETS: usize = 8;
+
+    /// Parses a message.
+    pub fn parse(payload: &[u8]) -> Option<Self> {
+        Self::parse_counting(payload, &mut Skipped::default())
+    }
+
+    /// Parses a message, and notes what was unknown in it.
+    pub fn parse_counting(payload: &[u8], skipped: &mut Skipped) -> Option<Self> {
+        let from = &mut Reader::new(payload);
+        let kind = from.u8()?;
+        skipped.kind = !Self::is_known(kind);
+        let mut message = Self::read_fixed(kind, from)?;
+        read_extensions(from.rest(), skipped, |tag, value| message.read_extension(tag, value))?;
+        (payload.len() >= message.min_len()).then_some(message)
+    }
+
+    /// The sender's versions and token, if `payload` is a request to a tracker in any version.
+    pub fn request_prefix(payload: &[u8]) -> Option<(Versions, u64)> {
+        let from = &mut Reader::new(payload);
+        let mut kind = from.u8()?;
+        if kind == WITH_CREDENTIAL {
+            kind = CredentialProof::read(from).and(from.u8())?;
+        }
+        matches!(kind, PEER_REQUEST | ANNOUNCE | EDGE_REQUEST | CREDENTIAL_REQUEST)
+            .then(|| from.field().zip(from.field()))?
+    }
+
+    /// The parts of an [`Self::EdgeRequest`], and the pass that came with it.
+    pub fn as_edge_request(
+        &self,
+    ) -> Option<(&RequestHeader, EdgeRequest, Option<&CredentialProof>)> {
+        match self {
+            Self::EdgeRequest(header, request) => Some((header, *request, None)),
+            Self::WithCredential(shown, inner) => inner
+                .as_edge_request()
+                .map(|(header, request, _)| (header, request, Some(&**shown))),
+            _ => None,
+        }
+    }
+
+    /// How long this reply lets the viewer go without another request, if it says.
+    pub fn next_request_after(&self) -> Option<TimeDelta> {
+        match self {
+            Self::PeerResponse(response) => Some(response.retry_after),
+            Self::EdgeResponse(response) => Some(match response.decision {
+                EdgeDecision::Granted(grant) => grant.terms.duration,
+                _ => response.retry_after,
+            }),
+            _ => None,
+        }
+    }
+
+    /// Writes the message.
+    pub fn write(&self) -> Message {
+        let mut message = Message::default();
+        self.write_to(&mut message);
+        message
+    }
+
+    /// As [`Self::write`], without the copy that returning a message costs.
+    pub fn write_to(&self, to: &mut Message) {
+        self.write_fixed(to.u8(self.kind()));
+        self.write_extensions(to);
+        to.extend(self.min_len().saturating_sub(to.len()));
+    }
+
+    fn min_len(&self) -> usize {
+        if matches!(self, Self::TimeRequest { .. }) { TIME_REQUEST_LEN } else { 0 }
+    }
+}
+
+/// The request inside a [`TrackerMessage::WithCredential`]: its kind, then its fixed part.
+impl<'a> Field<'a> for TrackerMessage {
+    fn read(from: &mut Reader<'a>) -> Option<Self> {
+        // Allowing any kind would let the message nest without end.
+        let kind =
+            from.u8().filter(|&kind| matches!(kind, PEER_REQUEST | ANNOUNCE | EDGE_REQUEST))?;
+        Self::read_fixed(kind, from)
+    }
+
+    fn write(&self, to: &mut Message) {
+        self.write_fixed(to.u8(self.kind()));
+    }
+
+    fn read_extension(&mut self, tag: u8, value: &'a [u8]) -> Option<bool> {
+        Self::read_extension(self, tag, value)
+    }
+
+    fn write_extensions(&self, to: &mut Message) {
+        Self::write_extensions(self, to);
+    }
+}

@@ -1,0 +1,211 @@
+//! A generation: the unit in which the stream is signed, coded, verified and played.
+
+use std::sync::Arc;
+
+use swarmcast_codec::{MAX_BLOCKS, Shape};
+
+use crate::fidelity::carried_len;
+use crate::format::{Bits, Field, Message, Micros, Reader, SignedExtensions, wire_struct};
+use crate::stream::keys::signed_bytes;
+use crate::{GenerationId, Rate, Signature, SigningKey, StreamKey, TimeDelta};
+
+/// The longest block: what is left of a message after its status, header and coefficients.
+pub const MAX_BLOCK_LEN: usize = 1175;
+/// The longest generation: 200 whole transport packets.
+pub const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN;
+
+/// The longest block of a stream. A `small_mtu` one, with its headers, fills one
+/// of a browser's SCTP packets; any more and it would be split in two. See journals 41 and 142.
+#[inline]
+pub fn max_block_len(small_mtu: bool) -> usize {
+    if small_mtu { 1099 } else { MAX_BLOCK_LEN }
+}
+
+/// How many blocks a generation of `len` bytes has.
+#[inline]
+pub fn blocks_for(len: u16, small_mtu: bool) -> usize {
+    usize::from(len).div_ceil(max_block_len(small_mtu))
+}
+
+/// How many bytes the coefficients of so many `blocks` take. Where packets are small, they are in GF(16).
+#[inline]
+pub fn coefficients_len(blocks: usize, small_mtu: bool) -> usize {
+    if small_mtu { blocks.div_ceil(2) } else { blocks }
+}
+
+/// How a generation is divided for coding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// Its length in stream bytes.
+    pub len: u16,
+    /// Its blocks are short enough for browsers.
+    pub small_mtu: bool,
+    /// What is coded of it.
+    pub shape: Shape,
+    /// The bytes of each block that a simulator leaves out. In a product it is 0.
+    pub omitted: u16,
+}
+
+impl Layout {
+    /// `None` if there are no bytes, or too many.
+    #[inline]
+    pub fn of(len: u16, small_mtu: bool) -> Option<Self> {
+        let blocks = blocks_for(len, small_mtu);
+        let block_len = len.div_ceil(blocks.max(1) as u16);
+        let kept = carried_len(block_len.into());
+        Some(Self {
+            len,
+            small_mtu,
+            shape: Shape::new(blocks, kept)?,
+            omitted: block_len - kept as u16,
+        })
+    }
+
+    /// The payload bytes that one packet is charged for.
+    pub fn block_len(&self) -> usize {
+        self.shape.block_len() + usize::from(self.omitted)
+    }
+
+    /// How many of the coded bytes are hashed and played. The rest are zeros.
+    fn content_len(&self) -> usize {
+        if self.omitted == 0 { self.len.into() } else { self.shape.len() }
+    }
+}
+
+wire_struct! {
+    /// What the origin signs about a generation.
+    #[derive(Clone, Debug, PartialEq, Eq)]
+    pub struct Manifest {
+        /// A player can start at its first byte.
+        pub keyframe: bool,
+        /// It is empty, and marks the end of the broadcast.
+        pub last: bool,
+        /// Its blocks are short enough for browsers.
+        pub small_mtu: bool,
+        /// Signed fields that later versions add.
+        pub extensions: SignedExtensions,
+        /// Its number.
+        pub id: GenerationId,
+        /// When its first byte reached the origin, at the earliest, on the origin's clock.
+        pub time: TimeDelta as Micros<48>,
+        /// Its length in stream bytes.
+        pub len: u16,
+        /// The stream's recent rate, by which parents price a lease.
+        pub bitrate: Rate as Bits<24>,
+        /// BLAKE3 of its bytes.
+        pub hash: [u8; 32],
+        /// The origin's signature over all of the above.
+        pub signature: Signature,
+    }
+}
+
+impl Manifest {
+    /// The highest rate that its field can hold.
+    pub const MAX_BITRATE: Rate = Rate::bytes_per_sec((1 << 24) - 1);
+
+    /// Whether the owner of `stream` signed it.
+    pub fn is_signed_by(&self, stream: &StreamKey) -> bool {
+        stream.verify(&self.signed_bytes(stream), &self.signature)
+    }
+
+    /// How its generation is divided for coding. `None` if it is empty, or too long.
+    #[inline]
+    pub fn layout(&self) -> Option<Layout> {
+        Layout::of(self.len, self.small_mtu)
+    }
+
+    fn signed_bytes(&self, stream: &StreamKey) -> Message {
+        signed_bytes(b"swarmcast manifest", stream, self)
+    }
+
+    /// The bytes that it takes in a message.
+    pub fn encoded_len(&self) -> usize {
+        let mut to = Message::default();
+        self.write(&mut to);
+        to.len()
+    }
+}
+
+/// A generation that matches its signed manifest. Nothing else can be played.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Generation(Arc<Contents>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Contents {
+    layout: Option<Layout>,
+    blocks: Vec<u8>,
+    manifest: Manifest,
+}
+
+impl Contents {
+    fn bytes(&self) -> &[u8] {
+        &self.blocks[..self.layout.map_or(0, |layout| layout.content_len())]
+    }
+}
+
+impl Generation {
+    /// Makes a generation of `bytes`, filling in the manifest's length, hash and signature.
+    pub fn sign(mut manifest: Manifest, mut bytes: Vec<u8>, key: &SigningKey) -> Self {
+        assert!(bytes.len() <= MAX_GENERATION_LEN);
+        manifest.len = bytes.len() as u16;
+        let layout = manifest.layout();
+        if let Some(layout) = layout {
+            bytes.resize(layout.shape.blocks() * layout.block_len(), 0);
+            let kept =
+                bytes.chunks(layout.block_len()).map(|block| &block[..layout.shape.block_len()]);
+            bytes = kept.collect::<Vec<_>>().concat();
+        }
+        let mut contents = Contents { layout, blocks: bytes, manifest };
+        contents.manifest.hash = blake3::hash(contents.bytes()).into();
+        let signed = contents.manifest.signed_bytes(&key.stream());
+        contents.manifest.signature = key.sign(&signed);
+        Self(Arc::new(contents))
+    }
+
+    /// Checks decoded blocks against a manifest whose signature has been checked.
+    pub fn check(manifest: &Manifest, blocks: Vec<u8>) -> Option<Self> {
+        let layout = manifest.layout();
+        if blocks.len() != layout.map_or(0, |layout| layout.shape.len()) {
+            return None;
+        }
+        let contents = Contents { layout, blocks, manifest: manifest.clone() };
+        // Bad padding would pass the hash, and we would then be convicted for forwarding it.
+        let padded = contents.blocks[contents.bytes().len()..].iter().all(|&byte| byte == 0);
+        (padded && blake3::hash(contents.bytes()) == manifest.hash)
+            .then(|| Self(Arc::new(contents)))
+    }
+
+    /// What the origin signed.
+    pub fn manifest(&self) -> &Manifest {
+        &self.0.manifest
+    }
+
+    /// Its number.
+    pub fn id(&self) -> GenerationId {
+        self.manifest().id
+    }
+
+    /// The stream's bytes.
+    pub fn bytes(&self) -> &[u8] {
+        self.0.bytes()
+    }
+
+    /// Its layout and padded blocks, unless it is empty.
+    pub fn blocks(&self) -> Option<(Layout, &[u8])> {
+        Some((self.0.layout?, &self.0.blocks))
+    }
+
+    /// The manifest and the bytes, as the origin's log stores them.
+    pub fn to_record(&self) -> Vec<u8> {
+        let mut manifest = Message::default();
+        self.manifest().write(&mut manifest);
+        [&manifest[..], &self.0.blocks].concat()
+    }
+
+    /// Reads a record back, checking its signature and hash.
+    pub fn from_record(record: &[u8], stream: &StreamKey) -> Option<Self> {
+        let mut from = Reader::new(record);
+        let manifest = Manifest::read(&mut from).filter(|it| it.is_signed_by(stream))?;
+        Self::check(&manifest, from.rest().to_vec())
+    }
+}

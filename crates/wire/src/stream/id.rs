@@ -1,0 +1,85 @@
+//! How generations are numbered, so that no number is ever issued twice.
+
+use std::fmt;
+
+use rand::Rng;
+
+use crate::format::{Bits, wire_struct};
+
+/// The most renditions of one broadcast.
+pub const MAX_RENDITIONS: usize = 8;
+
+wire_struct! {
+    /// One unbroken run of an origin, in one rendition.
+    ///
+    /// The random `nonce` makes it unique whatever the origin's disk and clock say, so no number can
+    /// ever be issued twice. `count` only puts epochs in order.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub struct Epoch {
+        /// Unix seconds at the start, or one more than the highest count known, if that is higher.
+        pub count: u64 as Bits<37>,
+        /// Which rendition of the run, below [`MAX_RENDITIONS`]. Each numbers its own generations.
+        pub rendition: u8 as Bits<3>,
+        /// Drawn afresh at every start, but for its highest bit, which is set by a standby.
+        pub nonce: u64,
+    }
+}
+
+impl Epoch {
+    /// A new epoch, whose tag cannot be taken for those of the epochs `around` it.
+    pub fn draw(
+        count: u64,
+        is_standby: bool,
+        around: impl IntoIterator<Item = Self> + Copy,
+        rng: &mut impl Rng,
+    ) -> Self {
+        loop {
+            let nonce = rng.random::<u64>() & u64::MAX >> 1 | u64::from(is_standby) << 63;
+            let epoch = Self { count, nonce, rendition: 0 };
+            if around.into_iter().all(|other| other.run().tag() != epoch.tag()) {
+                return epoch;
+            }
+        }
+    }
+
+    /// Whether the run is that of the origin which links name as the standby.
+    pub fn is_standby(self) -> bool {
+        self.nonce >> 63 == 1
+    }
+
+    /// The same run in rendition 0, which stands for all of them. They share one clock.
+    pub fn run(self) -> Self {
+        Self { rendition: 0, ..self }
+    }
+
+    /// One byte that tells it from other renditions and the epochs around it, all but always. 0 stands for none yet.
+    pub fn tag(&self) -> u8 {
+        (self.nonce as u8 ^ self.rendition << 5).max(u8::from(self.count > 0))
+    }
+}
+
+wire_struct! {
+    /// A generation's number. Numbers print at a fixed width, so those of one rendition sort as text too.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+    pub struct GenerationId {
+        /// The run of the origin that made it.
+        pub epoch: Epoch,
+        /// Its sequence number in that run, from 0 and without gaps.
+        pub seq: u32,
+    }
+}
+
+impl GenerationId {
+    /// The number that follows it, unless the origin restarts.
+    pub fn next(self) -> Self {
+        Self { seq: self.seq.saturating_add(1), ..self }
+    }
+}
+
+impl fmt::Display for GenerationId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Epoch { count, nonce, rendition } = self.epoch;
+        write!(f, "{count:012}-{nonce:016x}-{:010}", self.seq)?;
+        if rendition > 0 { write!(f, "-r{rendition}") } else { Ok(()) }
+    }
+}

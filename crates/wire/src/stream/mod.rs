@@ -1,0 +1,9 @@
+//! The stream itself: generations, their numbers, their signatures, their division into lanes, and
+//! the links and tickets that lead to it.
+
+pub mod generation;
+pub(crate) mod id;
+pub(crate) mod keys;
+pub mod lanes;
+pub(crate) mod ticket;
+pub(crate) mod url;

@@ -1,0 +1,178 @@
+//! A ticket is a JSON Web Token (RFC 7519), signed with Ed25519 (RFC 8037).
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+
+use crate::{Signature, SigningKey, StreamKey};
+
+const HEADER: &str = r#"{"alg":"EdDSA","typ":"JWT"}"#;
+/// An issuer's clock may run this far ahead of the origin's.
+const LEEWAY_S: f64 = 60.0;
+
+/// Text with the outline of a ticket. Whoever has it can use it, so `Debug` hides it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Ticket(String);
+
+/// Some text does not have the outline of a [`Ticket`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "a ticket is a JSON Web Token of at most {} characters; copy the whole link again",
+    Ticket::MAX_LEN
+)]
+pub struct MalformedTicket;
+
+/// What is wrong with a viewer's ticket. Each message says what to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Denial {
+    /// It has none.
+    #[error("this broadcast needs a ticket; ask the broadcaster for a link that has one")]
+    Missing,
+    /// It is damaged, forged, not good yet or for another stream.
+    #[error("the ticket is not good for this broadcast; ask the broadcaster for another")]
+    Invalid,
+    /// It has run out.
+    #[error("the ticket has expired; ask the broadcaster for another")]
+    Expired,
+    /// It has been used from too many networks.
+    #[error("the ticket has been used in too many places; ask the broadcaster for another")]
+    Shared,
+}
+
+/// The Ed25519 public key of someone who sells tickets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IssuerKey(pub [u8; 32]);
+
+/// What a ticket says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Claims {
+    /// When it stops being good, in Unix seconds.
+    pub expires_s: u64,
+    /// Whom it was made for. This only serves to make one ticket differ from another.
+    pub subject: Option<String>,
+    /// It is for the broadcaster's relays, whose word about their upload is believed.
+    pub relay: bool,
+}
+
+#[derive(Deserialize)]
+struct Header {
+    alg: String,
+    /// Extensions that must be understood. None is.
+    crit: Option<IgnoredAny>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Payload {
+    aud: Audience,
+    exp: serde_json::Number,
+    #[serde(skip_serializing)]
+    nbf: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sub: Option<String>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    swarmcast_relay: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Audience {
+    One(String),
+    Several(Vec<String>),
+}
+
+impl Audience {
+    fn includes(&self, stream: &StreamKey) -> bool {
+        let names = match self {
+            Self::One(name) => std::slice::from_ref(name),
+            Self::Several(names) => names,
+        };
+        names.iter().any(|name| name.eq_ignore_ascii_case(&hex::encode(stream.0)))
+    }
+}
+
+fn decode<T: DeserializeOwned>(part: &str) -> Option<T> {
+    serde_json::from_slice(&BASE64.decode(part).ok()?).ok()
+}
+
+impl Ticket {
+    /// The longest, so that it fits in one tracker message.
+    pub const MAX_LEN: usize = 1_024;
+
+    /// Makes a ticket for `stream`. It fails only if the subject is too long.
+    pub fn mint(
+        claims: &Claims,
+        stream: &StreamKey,
+        key: &SigningKey,
+    ) -> Result<Self, MalformedTicket> {
+        let payload = Payload {
+            aud: Audience::One(hex::encode(stream.0)),
+            exp: claims.expires_s.into(),
+            nbf: None,
+            sub: claims.subject.clone(),
+            swarmcast_relay: claims.relay,
+        };
+        let payload = serde_json::to_vec(&payload).map_err(|_| MalformedTicket)?;
+        let signed = format!("{}.{}", BASE64.encode(HEADER), BASE64.encode(payload));
+        let signature = key.sign(signed.as_bytes());
+        format!("{signed}.{}", BASE64.encode(signature)).parse()
+    }
+
+    /// What it says, if it is good for `stream` at `unix_s`. No JSON is read until the signature
+    /// has been found to be the origin's or an issuer's, and only the origin can name a relay.
+    pub fn check(
+        &self,
+        stream: &StreamKey,
+        issuers: &[IssuerKey],
+        unix_s: u64,
+    ) -> Result<Claims, Denial> {
+        let read = || {
+            let (signed, signature) = self.0.rsplit_once('.')?;
+            let signature = Signature::try_from(BASE64.decode(signature).ok()?).ok()?;
+            let mut keys = issuers.iter().map(|key| StreamKey(key.0)).chain([*stream]);
+            let signer = keys.find(|key| key.verify(signed.as_bytes(), &signature))?;
+            let (header, payload) = signed.split_once('.')?;
+            let (header, payload): (Header, Payload) = (decode(header)?, decode(payload)?);
+            let good = matches!(header.alg.as_str(), "EdDSA" | "Ed25519")
+                && header.crit.is_none()
+                && payload.aud.includes(stream)
+                && payload.nbf.is_none_or(|nbf| nbf <= unix_s as f64 + LEEWAY_S)
+                && (signer == *stream || !payload.swarmcast_relay);
+            good.then_some(Claims {
+                expires_s: payload.exp.as_f64()? as u64,
+                subject: payload.sub,
+                relay: payload.swarmcast_relay,
+            })
+        };
+        let claims = read().ok_or(Denial::Invalid)?;
+        if claims.expires_s > unix_s { Ok(claims) } else { Err(Denial::Expired) }
+    }
+
+    /// The text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = MalformedTicket;
+
+    fn from_str(text: &str) -> Result<Self, MalformedTicket> {
+        let is_base64 = |part: &str| {
+            !part.is_empty()
+                && part.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_".contains(&c))
+        };
+        let parts = text.split('.');
+        let fits = text.len() <= Self::MAX_LEN && parts.clone().count() == 3;
+        (fits && { parts }.all(is_base64)).then(|| Self(text.to_owned())).ok_or(MalformedTicket)
+    }
+}
+
+impl fmt::Debug for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Ticket(..)")
+    }
+}
