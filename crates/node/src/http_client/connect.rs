@@ -16,7 +16,7 @@ pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
-static TLS: LazyLock<TlsConnector> = LazyLock::new(|| Arc::new(tls_config()).into());
+pub(super) static TLS: LazyLock<TlsConnector> = LazyLock::new(|| Arc::new(tls_config()).into());
 
 /// Trusts Mozilla's roots, and those in the file that `SSL_CERT_FILE` names.
 pub(super) fn tls_config() -> ClientConfig {

@@ -4,6 +4,7 @@
 
 mod connect;
 mod fetcher;
+pub mod metered;
 pub mod probe;
 mod tunnel;
 

@@ -11,6 +11,7 @@ mod limits;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod os;
+mod outgoing;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,7 @@ pub(crate) use self::filter::ListenerFilters;
 pub use self::guard::ListenerGuard;
 use self::limits::PrefixLimit;
 pub use self::limits::affordable_connections;
+pub(crate) use self::outgoing::connect;
 pub use self::stream::Connection;
 use crate::egress::{Account, Class};
 use crate::{Egress, clock};
