@@ -80,6 +80,13 @@ impl Builder {
         self
     }
 
+    /// Whether to use UDP. Without it there are no peers, and video comes only over HTTP, from an
+    /// edge or the origin. The default is to use it, and to do without by itself where it is blocked.
+    pub fn udp(mut self, allowed: bool) -> Self {
+        self.settings.uses_udp = allowed;
+        self
+    }
+
     /// Serves the stream to players on this machine, on any free port. See [`Client::hls_url`].
     pub fn serve_locally(self) -> Self {
         self.serve((Ipv4Addr::LOCALHOST, 0).into())

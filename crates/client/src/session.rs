@@ -28,6 +28,7 @@ pub(crate) struct Settings {
     pub uploads_when_metered: bool,
     pub listen: Option<SocketAddr>,
     pub maps_port: bool,
+    pub uses_udp: bool,
 }
 
 impl Default for Settings {
@@ -39,6 +40,7 @@ impl Default for Settings {
             uploads_when_metered: false,
             listen: None,
             maps_port: true,
+            uses_udp: true,
         }
     }
 }
@@ -83,6 +85,7 @@ impl Session {
         let node = NodeConfig { stream, seed, cap: None, max_connections: VIEWER_CONNECTIONS };
         let thread = HttpThread::default();
         let socket = Tunnelled::new(socket, (link, &config), thread.clone(), waker.clone())?;
+        let socket = if settings.uses_udp { socket } else { socket.without_udp() };
         let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
         let fetcher = Fetcher::new(link, thread, waker.clone());
         config.http = fetcher.sources();
@@ -91,7 +94,8 @@ impl Session {
         let dns = DnsRefresh::new(&link.origin, origin, clock::now());
         // Only IPv4 from a private network to a public one passes through a NAT that might oblige.
         let is_behind_nat = local.is_ipv4() && is_private(local.ip()) && !is_private(origin.ip());
-        let port_map = (settings.maps_port && is_behind_nat).then(|| PortMap::start(local));
+        let port_map = (settings.maps_port && settings.uses_udp && is_behind_nat)
+            .then(|| PortMap::start(local));
         let addresses = origin.is_ipv6().then(|| bootstrap::resolve(&link.origin, settings.listen));
         let awaited_ipv4 = addresses
             .into_iter()

@@ -1,6 +1,7 @@
 //! `swarmcast check`: tries each thing that watching needs, and says how to mend what fails.
 
 mod finding;
+mod https_only;
 mod servers;
 mod udp;
 mod viewing;
@@ -61,6 +62,7 @@ fn examine(link: &StreamUrl) -> Vec<Finding> {
             .collect();
         parts.push(scope.spawn(|| web::check_edge(link)));
         parts.push(scope.spawn(|| viewing::check(link)));
+        parts.push(scope.spawn(|| vec![https_only::check(link)]));
         parts.into_iter().flat_map(|it| it.join().expect("a check does not panic")).collect()
     })
 }

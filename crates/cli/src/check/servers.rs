@@ -62,7 +62,11 @@ pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {
     });
     findings.push(check_ipv6(check("ipv6"), &addresses, |it| udp::ask(it, key).is_ok()));
 
-    let reply = probe::get(&format!("{}/status", probe::origin_url(name)));
+    // A bad certificate is not a closed port, so what fails with TLS is tried without.
+    let reply = match probe::get(&format!("{}/status", probe::origin_url(name))) {
+        Err(_) if port == 443 => probe::get(&format!("http://{name}/status")),
+        reply => reply,
+    };
     findings.push(match &reply {
         Ok(_) => check("tcp").ok(format!("port {port} answers")),
         Err(error) => check("tcp").fail(

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use swarmcast_client::{Client, Nat, Reach, Refusal, State, Stats, Upload};
+use swarmcast_client::{Builder, Client, Error, Nat, Reach, Refusal, State, Stats, Upload};
 use swarmcast_proto::StreamUrl;
 
 use super::finding::{Check, Finding};
@@ -14,30 +14,46 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const STREAM: Check = Check("viewer", "stream");
 const NAT: Check = Check("viewer", "nat");
 const SEE_ABOVE: &str =
-    "Mend the failures above first. With none, the swarm is failing: see the dashboard.";
+    "Fix the failures above first. With none, the swarm is failing: see the dashboard.";
+
+/// What came of watching for a moment.
+pub struct Trial {
+    /// How long it took, if any came.
+    pub first_video: Option<Duration>,
+    pub stats: Stats,
+    /// Why the viewer gave up by itself, if it did.
+    error: Option<Error>,
+}
 
 pub fn check(link: &StreamUrl) -> Vec<Finding> {
-    // It will be gone in seconds, and whoever then called it would suspect their own NAT.
-    let builder = Client::builder(link.to_string()).port_mapping(false).upload(Upload::Off);
-    let client = match builder.start() {
-        Ok(client) => client,
+    let Trial { first_video, stats, error } = match watch(viewer(link)) {
+        Ok(trial) => trial,
         Err(error) => return vec![STREAM.fail(error.to_string(), SEE_ABOVE)],
     };
-    let (began, mut first) = (Instant::now(), None);
-    while began.elapsed() < first.map_or(PATIENCE, |at| at + WATCH_TIME) {
+    let stream = match (error, first_video) {
+        (Some(error), _) => STREAM.fail("turned away", error.to_string()),
+        (None, Some(wait)) => describe_play(wait, &stats),
+        (None, None) => explain_silence(stats.state),
+    };
+    vec![describe_nat(stats.reach), stream]
+}
+
+pub fn viewer(link: &StreamUrl) -> Builder {
+    // It will be gone in seconds, and whoever then called it would suspect their own NAT.
+    Client::builder(link.to_string()).port_mapping(false).upload(Upload::Off)
+}
+
+pub fn watch(viewer: Builder) -> Result<Trial, Error> {
+    let client = viewer.start()?;
+    let (began, mut first_video) = (Instant::now(), None);
+    while began.elapsed() < first_video.map_or(PATIENCE, |at| at + WATCH_TIME) {
         let has_stopped = client.wait_timeout(POLL_INTERVAL);
-        first = first.or((client.stats().played > 0).then(|| began.elapsed()));
+        first_video = first_video.or((client.stats().played > 0).then(|| began.elapsed()));
         if has_stopped {
             break;
         }
     }
-    let stats = client.stats();
-    let stream = match (client.stop(), first) {
-        (Err(error), _) => STREAM.fail("turned away", error.to_string()),
-        (Ok(()), Some(wait)) => describe_play(wait, &stats),
-        (Ok(()), None) => explain_silence(stats.state),
-    };
-    vec![describe_nat(stats.reach), stream]
+    Ok(Trial { first_video, stats: client.stats(), error: client.stop().err() })
 }
 
 fn describe_play(wait: Duration, stats: &Stats) -> Finding {

@@ -12,7 +12,8 @@ use super::finding::{Check, Finding};
 const RENEWAL_MARGIN: Duration = Duration::from_secs(7 * 24 * 3_600);
 
 pub fn check_certificate(check: Check, url: &str) -> Finding {
-    const RENEW: &str = "Renew it. An origin picks the new files up by itself; reload nginx.";
+    const RENEW: &str =
+        "Renew it, and reload nginx. With --domain, the origin's log says why it has not.";
     match probe::certificate_after(url, Duration::ZERO) {
         Certificate::Good => match probe::certificate_after(url, RENEWAL_MARGIN) {
             Certificate::Expired => check.warn("it expires within a week", RENEW),
@@ -20,7 +21,7 @@ pub fn check_certificate(check: Check, url: &str) -> Finding {
         },
         Certificate::None => check.warn(
             "there is none, so no page on HTTPS can use this server",
-            "Get one for its name. An origin or tracker takes it as --tls-cert and --tls-key.",
+            "Use --domain, or --tls-cert and --tls-key. With --domain, the origin's log says why.",
         ),
         Certificate::Expired => check.fail("it has expired", RENEW),
         Certificate::WrongName => {

@@ -11,6 +11,8 @@ use crate::rig::internet::{Host, Internet};
 use crate::rig::*;
 
 const TLS: &str = "--tls-cert crt --tls-key key --advertise live.test";
+const NO_VIDEO_BY_HTTPS: (&str, &str) = ("viewer https-only", "gets no video");
+const NOT_ON_443: (&str, &str) = ("viewer https-only", "cannot reach 11.1.0.2:7350");
 
 /// Has a private authority issue `crt` and `key`.
 fn issue(rig: &Rig, name: &str, days: u32) {
@@ -28,7 +30,7 @@ fn issue(rig: &Rig, name: &str, days: u32) {
 }
 
 /// Each check that did not pass, as `subject check`, with its outcome and its detail.
-fn problems(host: &Host, rig: &Rig, link: &str) -> BTreeMap<String, String> {
+pub fn problems(host: &Host, rig: &Rig, link: &str) -> BTreeMap<String, String> {
     let mut command = host.adopt(&rig.command(&format!("check --json {link}")));
     let output = command.env("SSL_CERT_FILE", rig.path("ca.crt")).output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -48,7 +50,7 @@ fn problems(host: &Host, rig: &Rig, link: &str) -> BTreeMap<String, String> {
 }
 
 #[track_caller]
-fn assert_only(found: BTreeMap<String, String>, expected: &[(&str, &str)]) {
+pub fn assert_only(found: BTreeMap<String, String>, expected: &[(&str, &str)]) {
     let is_expected =
         |(check, words): &(&str, &str)| found.get(*check).is_some_and(|it| it.contains(words));
     assert!(found.len() == expected.len() && expected.iter().all(is_expected), "{found:#?}");
@@ -61,8 +63,7 @@ fn it_passes_a_sound_broadcast_and_names_a_closed_port_or_a_bad_certificate() {
         let home = internet.home("20mbit", "masquerade");
         internet.set_names("11.1.0.2 live.test\n2001:db8:1::2 live.test");
         issue(&rig, "live.test", 60);
-        let mut origin =
-            origin_on(&server, &rig, &format!("--cap 20Mbit --listen [::]:7350 {TLS}"));
+        let mut origin = origin_on(&server, &rig, &format!("--cap 20Mbit --listen [::]:443 {TLS}"));
         let _encoder = Encoder::start(&mut origin);
         origin.wait_to_say("live:");
         let check = || problems(&home.computer, &rig, "data/link");
@@ -70,21 +71,22 @@ fn it_passes_a_sound_broadcast_and_names_a_closed_port_or_a_bad_certificate() {
 
         server.sh("nft add table inet wall; nft add chain inet wall in '{ type filter hook input priority 0; }'");
         for (rule, expected) in [
-            ("tcp dport 7350 reject", ("origin tcp", "failed")),
-            ("meta nfproto ipv6 udp dport 7350 drop", ("origin ipv6", "warning")),
+            ("tcp dport 443 reject", &[("origin tcp", "failed"), NO_VIDEO_BY_HTTPS][..]),
+            ("meta nfproto ipv6 udp dport 443 drop", &[("origin ipv6", "warning")]),
         ] {
             server.sh(&format!("nft add rule inet wall in {rule}"));
-            assert_only(check(), &[expected]);
+            assert_only(check(), expected);
             server.sh("nft flush chain inet wall in");
         }
-        for (renewals, (name, days, words)) in
-            (1..).zip([("live.test", 3, "warning: it expires"), ("other.test", 60, "another name")])
-        {
+        for (renewals, (name, days, expected)) in (1..).zip([
+            ("live.test", 3, &[("origin certificate", "warning: it expires")][..]),
+            ("other.test", 60, &[("origin certificate", "another name"), NO_VIDEO_BY_HTTPS]),
+        ]) {
             issue(&rig, name, days);
             wait_until("it is in use", || origin.said().matches("renewed TLS").count() >= renewals);
-            assert_only(check(), &[("origin certificate", words)]);
+            assert_only(check(), expected);
         }
-        server.sh("nft add rule inet wall in udp dport 7350 drop");
+        server.sh("nft add rule inet wall in udp dport 443 drop");
         assert!(check()["origin udp"].starts_with("failed"));
     });
 }
@@ -117,6 +119,7 @@ fn it_names_a_missing_encoder_standby_edge_or_name_and_a_stale_link() {
                 ("edge origin", "failed: no answer"),
                 ("edge standby", "failed: no answer"),
                 ("viewer stream", "failed: no video"),
+                NOT_ON_443,
             ],
         );
     });
@@ -136,11 +139,11 @@ fn it_warns_of_a_symmetric_nat_and_tells_a_viewer_with_no_ticket_so() {
         let no_tls = ("origin certificate", "warning");
         assert_only(
             problems(&strict.computer, &rig, &ticket()),
-            &[no_tls, ("viewer nat", "strict")],
+            &[no_tls, NOT_ON_443, ("viewer nat", "strict")],
         );
         assert_only(
             problems(&open, &rig, "data/link"),
-            &[no_tls, ("viewer stream", "turned away")],
+            &[no_tls, NOT_ON_443, ("viewer stream", "turned away")],
         );
     });
 }

@@ -33,6 +33,7 @@ pub struct Tunnelled<S> {
     socket: S,
     /// Never, once UDP has been seen to work.
     falls_back: Instant,
+    uses_udp: bool,
     /// To the origin, and to its standby.
     tunnels: Vec<Tunnel>,
 }
@@ -73,7 +74,17 @@ impl<S> Tunnelled<S> {
             state: TrackerSocket::default(),
             link: None,
         });
-        Ok(Self { socket, falls_back: clock::now() + UDP_PATIENCE, tunnels: tunnels.collect() })
+        Ok(Self {
+            socket,
+            falls_back: clock::now() + UDP_PATIENCE,
+            uses_udp: true,
+            tunnels: tunnels.collect(),
+        })
+    }
+
+    /// Sends nothing by UDP, as if a firewall dropped it all.
+    pub fn without_udp(self) -> Self {
+        Self { uses_udp: false, ..self }
     }
 
     /// The socket beneath.
@@ -169,7 +180,7 @@ impl<S: Socket> Socket for Tunnelled<S> {
     }
 
     fn send<'a>(&mut self, datagrams: impl Iterator<Item = Transmit<'a>>) {
-        if self.falls_back == Instant::NEVER {
+        if self.falls_back == Instant::NEVER && self.uses_udp {
             return self.socket.send(datagrams);
         }
         let (now, datagrams) = (clock::now(), datagrams.collect::<Vec<_>>());
@@ -181,7 +192,9 @@ impl<S: Socket> Socket for Tunnelled<S> {
                 tunnel.send(now, datagram);
             }
         }
-        self.socket.send(datagrams.into_iter());
+        if self.uses_udp {
+            self.socket.send(datagrams.into_iter());
+        }
     }
 
     fn introduce(&mut self, tab: SocketAddr, by: SocketAddr) {
