@@ -26,7 +26,7 @@ demo: web
 # The tests come last, with the machine to themselves: many of them play live video.
 test:
 	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
-		recent-ffmpeg routers web
+		pebble recent-ffmpeg routers web
 	$(MAKE) --jobs --output-sync lint web-lint licences bindings test-programs
 	$(CARGO) test --workspace --locked --no-fail-fast
 	$(MAKE) --assume-old=bindings --assume-old=browser-rig kotlin-test browser-test
@@ -106,7 +106,7 @@ browser-rig: web
 # Each file of tests runs a few browsers, which take up to five cores.
 BROWSER_JOBS ?= $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 15 ? 3 : cores / 5)))
 browser-test: browser-rig
-	@scripts/setup.sh firefox players prometheus routers
+	@scripts/setup.sh firefox pebble players prometheus routers
 	$(SEALED) node --test --test-concurrency=$(BROWSER_JOBS) web/test/*.test.js
 
 # Real OBS stops and starts while tabs watch.

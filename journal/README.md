@@ -126,6 +126,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [132. Changes on air](132-changes-on-air.md)
 - [133. Checking a broadcast from outside](133-check.md)
 - [134. Deployment that has been run](134-deployment.md)
+- [209. An origin that gets its own certificate](209-a-certificate-of-its-own.md)
+- [210. Viewers who have only TCP port 443](210-only-port-443.md)
 
 ## For viewers and embedders
 

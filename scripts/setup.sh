@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
 # c++, chromium, cross, emulators, kotlin,
-# ffmpeg, firefox, licences, linters, make, namespaces, nginx, obs, players, prometheus,
+# ffmpeg, firefox, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
 # recent-ffmpeg, routers, strace, web.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -90,6 +90,11 @@ if wants strace && ! has strace; then packages+=(strace); fi
 if wants chromium && ! has chromium; then packages+=(chromium); fi
 if wants firefox && ! has firefox-esr; then packages+=(firefox-esr); fi
 if wants nginx && ! PATH=$PATH:/usr/sbin has nginx; then packages+=(nginx); fi
+if wants pebble; then
+    for tool in pebble:pebble curl:curl certutil:libnss3-tools; do
+        has "${tool%:*}" || packages+=("${tool#*:}")
+    done
+fi
 if wants prometheus && ! has prometheus; then packages+=(prometheus); fi
 if wants obs && ! has obs; then packages+=(obs-studio obs-plugins libgl1-mesa-dri xvfb); fi
 if wants players && [[ $(uname) == Linux ]]; then

@@ -24,7 +24,9 @@ pub fn listen(address: SocketAddr) -> Result<Udp> {
 pub fn cannot_listen(address: SocketAddr, flag: &str, error: &io::Error) -> anyhow::Error {
     let remedy = match error.kind() {
         ErrorKind::AddrInUse => "stop what is using the port, or choose another",
-        ErrorKind::PermissionDenied => "choose a port above 1023",
+        ErrorKind::PermissionDenied => {
+            "run it as root or as the service, or choose a port above 1023"
+        }
         _ => "choose an address that this machine has",
     };
     anyhow!("cannot listen on {address}: {error}; {remedy} with {flag}")

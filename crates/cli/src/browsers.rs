@@ -10,7 +10,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use swarmcast_node::WebRtc;
 use swarmcast_proto::StreamUrl;
+use swarmcast_server::CertificateFiles;
+use swarmcast_server::acme::{Acme, AcmeConfig};
 use swarmcast_server::gateway::{Gateway, GatewayConfig, Objects, Page, Tls};
+use swarmcast_server::monitor::Warning;
 
 use crate::address;
 use crate::status::Status;
@@ -39,15 +42,18 @@ pub struct Args {
 
 impl Args {
     /// Opens a gateway on the socket's port number. Viewers know this host as `name`.
+    /// With `acme`, it gets its own certificate.
     pub fn open(
         &self,
         socket: &mut WebRtc,
         name: &str,
         (link, objects): (&StreamUrl, Option<Objects>),
+        acme: Option<AcmeConfig>,
         status: &Status,
     ) -> Result<Renewals> {
         let bound = socket.beneath().local_addr()?;
-        let (tls, page) = (self.load_tls()?, self.load_page(link)?);
+        let tls = (acme.is_some() || self.tls_cert.is_some()).then(Tls::without_certificate);
+        let (files, page) = (self.load_certificate(&tls)?, self.load_page(link)?);
         let listener = match TcpListener::bind(bound) {
             Ok(listener) => listener,
             Err(error)
@@ -56,13 +62,16 @@ impl Args {
                     && (link.edge.is_none() || objects.is_none()) =>
             {
                 status.note(format!("Browsers cannot join: TCP port {}: {error}.", bound.port()));
-                return Ok(Renewals(None));
+                return Ok(Renewals::default());
             }
             Err(error) => return Err(address::cannot_listen(bound, "--listen", &error)),
         };
         if page.is_some() {
             let scheme = if tls.is_some() { "https" } else { "http" };
-            status.note(format!("Watch in a browser: {scheme}://{name}/"));
+            let host = name.strip_suffix(":443").filter(|_| tls.is_some()).unwrap_or(name);
+            status.note(format!("Watch in a browser: {scheme}://{host}/"));
+        } else if acme.is_some() && !self.no_page {
+            status.note("This build has no page in it. Run make web, and add --page web/dist.");
         }
         let is_named = name.parse::<SocketAddr>().is_err();
         let mut public = address::resolve(name, Some(bound)).unwrap_or_default();
@@ -70,13 +79,15 @@ impl Args {
         public.sort_by_key(SocketAddr::is_ipv6);
         public.dedup_by_key(|address| address.is_ipv6());
         Gateway::open(socket, GatewayConfig { listener, public, tls: tls.clone(), page, objects })?;
-        Ok(Renewals(tls.map(watch_certificate)))
+        let acme = acme.zip(tls).map(|(acme, tls)| Acme::start(acme, tls, socket.egress().clone()));
+        Ok(Renewals { of_files: files.map(watch_certificate), acme: acme.transpose()? })
     }
 
-    fn load_tls(&self) -> Result<Option<Tls>> {
-        let Some(chain) = &self.tls_cert else { return Ok(None) };
-        let tls = Tls::load(chain, self.tls_key.as_ref().unwrap_or(chain));
-        tls.map(Some).map_err(|error| anyhow!("check --tls-cert and --tls-key: {error}"))
+    fn load_certificate(&self, tls: &Option<Tls>) -> Result<Option<CertificateFiles>> {
+        let (Some(chain), Some(tls)) = (&self.tls_cert, tls) else { return Ok(None) };
+        let files =
+            CertificateFiles::load(chain, self.tls_key.as_ref().unwrap_or(chain), tls.clone());
+        files.map(Some).map_err(|error| anyhow!("check --tls-cert and --tls-key: {error}"))
     }
 
     fn load_page(&self, link: &StreamUrl) -> Result<Option<Page>> {
@@ -96,22 +107,30 @@ impl Args {
     }
 }
 
-/// What has come of changes to the certificate's files.
-pub struct Renewals(Option<Receiver<String>>);
+/// What has come of renewing the certificate.
+#[derive(Default)]
+pub struct Renewals {
+    of_files: Option<Receiver<String>>,
+    acme: Option<Acme>,
+}
 
 impl Renewals {
     pub fn report(&self, status: &Status) {
-        self.0.iter().flat_map(Receiver::try_iter).for_each(|note| status.note(note));
+        self.of_files.iter().flat_map(Receiver::try_iter).for_each(|note| status.note(note));
+    }
+
+    pub fn warning(&self) -> Option<Warning> {
+        self.acme.as_ref()?.warning()
     }
 }
 
 /// Reads on a thread of its own, because a disk can stall.
-fn watch_certificate(tls: Tls) -> Receiver<String> {
+fn watch_certificate(mut files: CertificateFiles) -> Receiver<String> {
     let (notes, receiver) = mpsc::channel();
     thread::spawn(move || {
         loop {
             thread::sleep(CERTIFICATE_CHECK_INTERVAL);
-            let note = match tls.reload() {
+            let note = match files.reload() {
                 None => continue,
                 Some(Ok(())) => "Now using the renewed TLS certificate.".into(),
                 Some(Err(error)) => format!(

@@ -46,7 +46,7 @@ enum Command {
     /// Broadcast live MPEG-TS
     #[command(after_help = origin::EXAMPLE)]
     #[cfg(unix)]
-    Origin(origin::Args),
+    Origin(Box<origin::Args>),
     /// Watch a broadcast, and help to carry it
     #[command(after_help = watch::EXAMPLE)]
     Watch(watch::Args),

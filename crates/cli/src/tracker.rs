@@ -42,7 +42,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut socket = WebRtc::new(socket, 0, Some(args.cap))?;
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Tracking on {name}"));
-    let renewals = args.browsers.open(&mut socket, &name, (&args.link, None), &status)?;
+    let renewals = args.browsers.open(&mut socket, &name, (&args.link, None), None, &status)?;
 
     let stream = args.link.stream;
     let started = clock::now();

@@ -6,6 +6,8 @@
 //! input → Ingest → Driver<Origin> ⇄ Recorder → log
 //! ```
 
+pub mod acme;
+mod certificate_files;
 pub mod gateway;
 mod ingest;
 pub mod key_file;
@@ -17,6 +19,7 @@ mod recorder;
 #[allow(dead_code, reason = "the two crates' tests use different parts")]
 mod samples;
 
+pub use certificate_files::CertificateFiles;
 pub use ingest::{
     Ingest, IngestBuilder, IngestError, IngestTimestamper, Input, Protocol, Renditions, RtmpError,
     RtmpSession, Rung,

@@ -111,6 +111,7 @@ impl Broadcast {
                         edge.read(elapsed, origin, sent, &mut reading);
                         self.partner.iter().for_each(|it| it.read(origin, &mut reading));
                         self.reloader.read(&mut reading);
+                        reading.warnings.extend(self.renewals.warning());
                         self.objects.status.set(&reading, origin.hears_partner(clock::now()));
                         reading
                     },

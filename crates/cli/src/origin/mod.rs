@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod dashboard;
+mod domain;
 mod edge;
 mod input;
 mod reload;
@@ -9,7 +10,7 @@ mod screens;
 mod standby;
 
 use std::ffi::OsString;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail};
@@ -30,6 +31,7 @@ use reload::{Reloader, Settings};
 
 pub const EXAMPLE: &str = "\
 Examples:
+  swarmcast origin --data match --cap 50Mbit --input rtmp://0.0.0.0:1935 --domain live.example.org
   swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935
   swarmcast origin --data match --cap 12Mbit --input match.mp4 --ladder
   swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935 --standby b.example.org:7350
@@ -40,6 +42,7 @@ The broadcast ends when a file or pipe does; an encoder may leave and come back.
 After a signal or a crash, viewers wait for a restart.
 Edits to cap, edge-budget and ticket-issuer in the --config file take effect on air.";
 
+const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7350);
 const MOST_UNFIT_PORTS: usize = 16;
 
 #[derive(clap::Args)]
@@ -48,9 +51,11 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
     /// The address to listen on: UDP, and TCP for browsers. Port 0 picks a free one, and keeps it across restarts
-    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7350")]
-    #[arg(value_parser = address::parse)]
-    listen: SocketAddr,
+    /// [default: 0.0.0.0:7350, or with --domain port 443 of every address]
+    #[arg(long, value_name = "IP:PORT", value_parser = address::parse)]
+    listen: Option<SocketAddr>,
+    #[command(flatten)]
+    domain: domain::Args,
     /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     cap: Rate,
@@ -86,6 +91,12 @@ pub struct Args {
     log: log::Args,
 }
 
+impl Args {
+    fn advertised(&self) -> Option<String> {
+        self.domain.public_name().or(self.advertise.clone())
+    }
+}
+
 /// `arguments` are those that `args` was parsed from.
 pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let stdin = input::watch_stdin();
@@ -102,7 +113,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let (partner, partner_watch) = args.standby.find(socket.local_addr()?).unzip();
     link_file::write(&args.data, &link)?;
     let status = Status::start_as(args.log.log_format);
-    let host = args.advertise.as_ref().and(name.rsplit_once(':')).map(|(host, _port)| host);
+    let host = args.advertised().and(name.rsplit_once(':')).map(|(host, _port)| host);
     let cap = socket.prepare_for(args.cap)?;
     let mut socket = WebRtc::new(socket, ORIGIN_CONNECTIONS, Some(cap))?;
     let ingest = input::start(&args.input, &args.data, host, stdin, &mut socket, &status)?;
@@ -137,8 +148,8 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }
     let recorder = Recorder::start(log, socket.beneath().waker());
-    let renewals =
-        args.browsers.open(&mut socket, &name, (&link, Some(objects.clone())), &status)?;
+    let (served, acme) = ((&link, Some(objects.clone())), args.domain.acme(&args.data));
+    let renewals = args.browsers.open(&mut socket, &name, served, acme, &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
@@ -166,14 +177,15 @@ fn obtain_key(args: &Args, folder: &DataFolder) -> Result<SigningKey> {
 
 /// Asked for any port, it takes the one in the old link if it can, so that the link stays good.
 fn listen(args: &Args) -> Result<Udp> {
+    let address = args.listen.or_else(|| args.domain.default_listen()).unwrap_or(DEFAULT_LISTEN);
     let reclaim = || {
         let link = link_file::read(&args.data).ok()?;
         let name = link.standby.filter(|_| args.standby.is_standby()).unwrap_or(link.origin);
         let port = name.rsplit_once(':')?.1.parse().ok()?;
-        Udp::bind(SocketAddr::new(args.listen.ip(), port)).ok()
+        Udp::bind(SocketAddr::new(address.ip(), port)).ok()
     };
-    let reclaimed = if args.listen.port() == 0 { reclaim() } else { None };
-    reclaimed.map_or_else(|| listen_beside_tcp(args.listen), Ok)
+    let reclaimed = if address.port() == 0 { reclaim() } else { None };
+    reclaimed.map_or_else(|| listen_beside_tcp(address), Ok)
 }
 
 /// Browsers need the same port number for TCP, so given the choice it takes one that is free there.
@@ -192,7 +204,7 @@ fn listen_beside_tcp(address: SocketAddr) -> Result<Udp> {
 
 /// What viewers know this host as.
 fn own_name(args: &Args, bound: SocketAddr) -> String {
-    match args.advertise.as_deref().map(|host| (host, host.parse::<IpAddr>())) {
+    match args.advertised().as_deref().map(|host| (host, host.parse::<IpAddr>())) {
         None => address::reachable(bound).to_string(),
         Some((_, Ok(ip))) => SocketAddr::new(ip, bound.port()).to_string(),
         Some((host_and_port, _)) if host_and_port.contains(':') => host_and_port.to_owned(),

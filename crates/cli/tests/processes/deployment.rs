@@ -35,6 +35,7 @@ fn configure(rig: &Rig) {
         ("\n#cap =", "\ncap ="),
         ("\n#link = \"/etc/swarmcast/link", "\nlink = \"data/link"),
         ("\n#link = \"/etc/swarmcast/relay-link", "\nlink = \"relay-link"),
+        ("\n#listen = \"0.0.0.0:7350", "\nlisten = \"0.0.0.0:7350"),
         ("\nlisten = ", "\nlisten = '127.0.0.1:0' # "),
     ] {
         config = config.replace(shipped, edited);

@@ -10,6 +10,8 @@ mod check;
 mod containers;
 mod deployment;
 #[cfg(target_os = "linux")]
+mod domain;
+#[cfg(target_os = "linux")]
 mod homes;
 mod ingest;
 mod kotlin;

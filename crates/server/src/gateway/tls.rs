@@ -1,8 +1,7 @@
 //! HTTPS, without which a page that was itself loaded over HTTPS cannot reach a gateway.
 
-use std::path::{Path, PathBuf};
+use std::io;
 use std::sync::Arc;
-use std::{fs, io};
 
 use parking_lot::Mutex;
 use tokio_rustls::TlsAcceptor;
@@ -10,66 +9,71 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
+use tokio_rustls::rustls::sign::CertifiedKey;
 
 /// The first byte of a TLS handshake, which begins no HTTP request.
 pub(super) const HANDSHAKE: u8 = 22;
+/// A certificate authority asks for this protocol to see that the name is ours (RFC 8737).
+const ACME_PROTOCOL: &[u8] = b"acme-tls/1";
 
-/// A certificate and its key, which can be renewed while in use. Clones share them.
+/// A gateway's certificate, which can be replaced while in use. Clones share it.
 #[derive(Clone)]
 pub struct Tls {
-    paths: [PathBuf; 2],
-    current: Arc<Mutex<Current>>,
+    acceptor: TlsAcceptor,
+    certificates: Arc<Certificates>,
 }
 
-struct Current {
-    acceptor: TlsAcceptor,
-    /// Of the files as last read, usable or not. `None` if they could not be read.
-    hash: Option<[blake3::Hash; 2]>,
+#[derive(Debug, Default)]
+struct Certificates {
+    for_viewers: Mutex<Option<Arc<CertifiedKey>>>,
+    for_authority: Mutex<Option<Arc<CertifiedKey>>>,
+}
+
+impl ResolvesServerCert for Certificates {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let is_authority = hello.alpn().is_some_and(|offered| offered.eq([ACME_PROTOCOL]));
+        if is_authority { &self.for_authority } else { &self.for_viewers }.lock().clone()
+    }
 }
 
 impl Tls {
-    /// Reads a certificate chain and its key from PEM files, which may be the same file.
-    pub fn load(chain: &Path, key: &Path) -> io::Result<Self> {
-        let paths = [chain.to_owned(), key.to_owned()];
-        let files = read(&paths)?;
-        let current = Current { acceptor: parse(&files)?, hash: Some(hash(&files)) };
-        Ok(Self { paths, current: Arc::new(current.into()) })
+    /// Handshakes fail until a certificate is [installed](Self::install).
+    pub fn without_certificate() -> Self {
+        let certificates = Arc::new(Certificates::default());
+        #[allow(deprecated, reason = "a post-quantum key share is 1.1 kB of the cap for each join")]
+        let mut config = ServerConfig::builder_with_provider(ring::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("ring supports them")
+            .with_no_client_auth()
+            .with_cert_resolver(certificates.clone());
+        config.alpn_protocols = vec![b"http/1.1".into(), b"http/1.0".into(), ACME_PROTOCOL.into()];
+        Self { acceptor: Arc::new(config).into(), certificates }
     }
 
-    /// Reads the files again, and returns `None` unless they have changed since the last call.
-    /// If they cannot be used, as when the key is not the certificate's, the old pair stays.
-    pub fn reload(&self) -> Option<io::Result<()>> {
-        let files = read(&self.paths);
-        let hash = files.as_ref().ok().map(hash);
-        if std::mem::replace(&mut self.current.lock().hash, hash) == hash {
-            return None;
-        }
-        let acceptor = files.and_then(|files| parse(&files));
-        Some(acceptor.map(|acceptor| self.current.lock().acceptor = acceptor))
+    /// Gives new connections this chain and key, both in PEM. If they cannot be used, as when the
+    /// key is not the certificate's, the old pair stays.
+    pub fn install(&self, chain: &[u8], key: &[u8]) -> io::Result<()> {
+        let pair = parse(chain, key)?;
+        pair.keys_match().map_err(io::Error::other)?;
+        *self.certificates.for_viewers.lock() = Some(pair.into());
+        Ok(())
+    }
+
+    /// Sets the certificate that answers an authority's challenge. No viewer is ever shown it.
+    pub(crate) fn install_challenge(&self, certificate: &[u8], key: &[u8]) -> io::Result<()> {
+        *self.certificates.for_authority.lock() = Some(parse(certificate, key)?.into());
+        Ok(())
     }
 
     pub(super) fn acceptor(&self) -> TlsAcceptor {
-        self.current.lock().acceptor.clone()
+        self.acceptor.clone()
     }
 }
 
-fn read([chain, key]: &[PathBuf; 2]) -> io::Result<[Vec<u8>; 2]> {
-    Ok([fs::read(chain)?, fs::read(key)?])
-}
-
-fn hash(files: &[Vec<u8>; 2]) -> [blake3::Hash; 2] {
-    files.each_ref().map(|file| blake3::hash(file))
-}
-
-fn parse([chain, key]: &[Vec<u8>; 2]) -> io::Result<TlsAcceptor> {
+fn parse(chain: &[u8], key: &[u8]) -> io::Result<CertifiedKey> {
     let chain: Result<_, _> = CertificateDer::pem_slice_iter(chain).collect();
     let key = PrivateKeyDer::from_pem_slice(key).map_err(io::Error::other)?;
-    #[allow(deprecated, reason = "a post-quantum key share is 1.1 kB of the cap for each join")]
-    let config = ServerConfig::builder_with_provider(ring::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .map_err(io::Error::other)?
-        .with_no_client_auth()
-        .with_single_cert(chain.map_err(io::Error::other)?, key)
-        .map_err(io::Error::other)?;
-    Ok(Arc::new(config).into())
+    let key = ring::sign::any_supported_type(&key).map_err(io::Error::other)?;
+    Ok(CertifiedKey::new(chain.map_err(io::Error::other)?, key))
 }

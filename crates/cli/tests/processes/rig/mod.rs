@@ -6,6 +6,8 @@ mod encoder;
 mod footage;
 #[cfg(target_os = "linux")]
 pub mod internet;
+#[cfg(target_os = "linux")]
+pub mod pebble;
 mod process;
 mod viewer;
 

@@ -1,0 +1,57 @@
+//! The account's key and the certificate on disk. Either can be replaced, so a damaged one is.
+
+use std::fs::{self, DirBuilder};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+
+use instant_acme::Key;
+use tempfile::NamedTempFile;
+use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
+
+use super::AcmeConfig;
+
+const ACCOUNT_KEY: &str = "account.der";
+
+pub(super) struct Store {
+    /// Each authority has its own, so that a certificate from a rehearsal is not served for real.
+    folder: PathBuf,
+    certificate: String,
+}
+
+impl Store {
+    pub fn new(AcmeConfig { domain, directory, folder }: &AcmeConfig) -> Self {
+        let folder = folder.join(directory.host().unwrap_or_default());
+        Self { folder, certificate: format!("{domain}.pem") }
+    }
+
+    /// The chain and its key. They share a file, so that a crash cannot leave a mismatched pair.
+    pub fn certificate(&self) -> io::Result<Vec<u8>> {
+        fs::read(self.folder.join(&self.certificate))
+    }
+
+    pub fn save_certificate(&self, pem: &[u8]) -> io::Result<()> {
+        self.replace(&self.certificate, pem)
+    }
+
+    /// The stored key, or else a new one.
+    pub fn account_key(&self) -> io::Result<PrivatePkcs8KeyDer<'static>> {
+        let stored = fs::read(self.folder.join(ACCOUNT_KEY)).unwrap_or_default();
+        if Key::from_pkcs8_der(stored.as_slice().into()).is_ok() {
+            return Ok(stored.into());
+        }
+        let (_, key) = Key::generate_pkcs8().map_err(io::Error::other)?;
+        self.replace(ACCOUNT_KEY, key.secret_pkcs8_der())?;
+        Ok(key)
+    }
+
+    /// The file appears whole or not at all, and only its owner can read it.
+    fn replace(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+        let mut file = NamedTempFile::new_in(&self.folder)?;
+        file.write_all(contents)?;
+        file.as_file().sync_all()?;
+        file.persist(self.folder.join(name))?;
+        Ok(())
+    }
+}

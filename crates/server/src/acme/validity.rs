@@ -1,0 +1,48 @@
+//! When a certificate is valid, and so when to replace it.
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+
+const SHORTEST_RETRY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub(super) struct Validity {
+    from: SystemTime,
+    until: SystemTime,
+}
+
+impl Validity {
+    /// Of the first certificate in `pem`.
+    pub fn of(pem: &[u8]) -> io::Result<Self> {
+        let der = CertificateDer::from_pem_slice(pem).map_err(io::Error::other)?;
+        let certificate = Certificate::from_der(&der).map_err(io::Error::other)?;
+        let dates = certificate.tbs_certificate().validity();
+        let [from, until] = [dates.not_before, dates.not_after]
+            .map(|date| SystemTime::UNIX_EPOCH + date.to_unix_duration());
+        Ok(Self { from, until })
+    }
+
+    /// `None` once it is due, which is with a third of its life left, as Let's Encrypt advises.
+    pub fn until_renewal(self, now: SystemTime) -> Option<Duration> {
+        let life = self.until.duration_since(self.from).unwrap_or_default();
+        (self.until - life / 3).duration_since(now).ok()
+    }
+
+    /// The longest wait after a failure that leaves several more attempts. `None` once it is too late.
+    pub fn longest_retry(self, now: SystemTime) -> Option<Duration> {
+        self.until.duration_since(now).ok().map(|left| (left / 4).max(SHORTEST_RETRY))
+    }
+
+    pub fn has_expired(self, now: SystemTime) -> bool {
+        now > self.until
+    }
+
+    pub fn expiry(self) -> impl std::fmt::Display {
+        humantime::format_rfc3339_seconds(self.until)
+    }
+}
