@@ -8,23 +8,47 @@ count=${VIEWERS:-30}
 # Five streams of 2 Mbit/s, with their headers.
 cap=12Mbit
 
-# Adds up the latest status line of every process.
+# origin_says PREFIX: waits for the origin to log PREFIX, and prints the word after it.
+origin_says() {
+    until grep -om 1 "$1[^ ]*" "$work/origin.log" | cut -c "$((${#1} + 1))-" | grep .; do
+        check_origin
+        sleep 0.1
+    done
+}
+
+# The figures that the dashboard is drawn from. Bash can fetch them with no other program.
+metrics() {
+    local port=${dashboard##*:} connection
+    exec {connection}<>"/dev/tcp/127.0.0.1/${port%/}"
+    printf 'GET /metrics HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\n' >&$connection
+    cat <&$connection
+    exec {connection}>&-
+}
+
+# Only what viewers send comes from their own logs, since the origin is not told that.
 report() {
-    tail -qn 1 "$work/origin.log" "$work"/viewer-*.log | awk -v count="$count" '
-        { out = 0; for (i = 1; i < NF; i++) if ($i == "out") out = $(i + 1) }
-        NR == 1 { origin = out; next }
-        { swarm += out }
-        /^live/ { live++; behind += $2; if ($5 == "quality") at[$6]++ }
-        { for (i = 2; i <= NF; i++) if ($i == "skipped,") skipped += $(i - 1) }
+    { metrics; tail -qn 1 "$work"/viewer-*.log; } | awk '
+        sub(/^swarmcast_/, "") { figure[$1] = $2; next }
+        { for (i = 1; i < NF; i++) if ($i == "out") swarm += $(i + 1) }
+        function at(rendition) { return figure["rendition_viewers{rendition=\"" rendition "\"}"] }
         END {
-            printf "%d of %d playing (%d high, %d middle, %d low), ", live, count, at[1], at[2], at[3]
-            printf "%.1f s behind, %d skipped | ", live ? behind / live : 0, skipped
+            origin = figure["egress_bytes_per_second"] * 8e-6
+            printf "%d watching (%d high, %d middle, %d low), ", figure["viewers"], at(0), at(1), at(2)
+            printf "%.1f s behind, %.4g%% on time | ", figure["delay_median_seconds"], 100 * figure["on_time_ratio"]
             printf "origin sends %.1f Mbit/s | viewers send %.1f Mbit/s, %.0f%% of it all\n",
                 origin, swarm, swarm ? 100 * swarm / (origin + swarm) : 0
         }'
 }
 
+echo "Starting an origin and $count viewers."
 start_origin "$cap" "${INPUT:-}" --page web/dist --ladder
+dashboard=$(origin_says "Dashboard at ")
+page=$(origin_says "Watch in a browser: ")
+# A wait for the broadcast to begin is not a start, and would leave that panel of the dashboard empty.
+until metrics | grep -x 'swarmcast_generations_total [1-9].*' >/dev/null; do
+    check_origin
+    sleep 0.1
+done
 start_viewer
 until url=$(grep -so 'http://[^ ]*' "$work/viewer-0.log"); do
     kill -0 "${viewers[0]}" 2>/dev/null || { cat "$work/viewer-0.log" >&2; exit 1; }
@@ -35,24 +59,21 @@ qualities=(auto auto auto 1Mbit auto auto auto lowest)
 while ((${#viewers[@]} < count)); do
     start_viewer --http 127.0.0.1:0 --quality "${qualities[${#viewers[@]} % 8]}"
 done
-until page=$(grep -o 'browser: .*' "$work/origin.log"); do
-    check_origin
-    sleep 0.1
-done
 
 cat <<END
 
 Broadcasting 2, 1 and 0.5 Mbit/s to $count viewers from an origin capped at $cap/s, enough for about five.
 
-  Open:   ${page#browser: }   (the tab joins the swarm, and its menu picks a quality)
-  Watch:  ffplay $url   (or mpv, or VLC)
-  Join:   $swarmcast watch $(<"$work/data/link")
+  Watch:      $page   (your browser joins the swarm)
+  Dashboard:  $dashboard
+  A player:   ffplay $url   (or mpv, or VLC)
+  One more:   $swarmcast watch $(<"$work/data/link")
 
 Ctrl-C stops it all.
 
 END
 
-# Processes that write to a log give their status every 5 s.
+# Viewers that write to a log give their status every 5 s.
 sleep 1
 while ((SECONDS < ${DURATION:-SECONDS + 1})); do
     sleep 5 &

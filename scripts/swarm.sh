@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # Sourced: a 2 Mbit/s broadcast to a swarm on loopback, which is cleared away when the script ends.
 
-swarmcast=${CARGO_TARGET_DIR:-target}/release/swarmcast
+swarmcast=${SWARMCAST:-${CARGO_TARGET_DIR:-target}/release/swarmcast}
 work=$(mktemp -d -t swarmcast.XXXXXX)
 viewers=()
 
