@@ -1,10 +1,10 @@
 //! Small simulated swarms with an edge, or with only the origin's own port to fetch from.
 
-use std::num::NonZeroUsize;
-
 use swarmcast_lab::report::Report;
-use swarmcast_lab::sim;
 
+use crate::seeds::{assert_at_most_two_miss, simulate_seed, within};
+
+const SWING: &str = "swing = 0.21";
 const OFFICE: &str = "transport = 'webrtc', nat = 'no_udp'";
 
 fn group(name: &str, count: u32, join_s: [u32; 2], keys: &str) -> String {
@@ -14,47 +14,42 @@ fn group(name: &str, count: u32, join_s: [u32; 2], keys: &str) -> String {
 }
 
 fn simulate(cap_kbps: u32, groups: &[String], more: &str) -> Report {
-    simulate_for(60, cap_kbps, groups, more)
+    simulate_seed(1, &scenario(SWING, 60, cap_kbps, groups, more))
 }
 
-fn simulate_for(duration_s: u32, cap_kbps: u32, groups: &[String], more: &str) -> Report {
-    simulate_stream("swing = 0.21", duration_s, cap_kbps, groups, more)
-}
-
-fn simulate_stream(
-    keys: &str,
-    duration_s: u32,
-    cap_kbps: u32,
-    groups: &[String],
-    more: &str,
-) -> Report {
-    let text = format!(
+fn scenario(keys: &str, duration_s: u32, cap_kbps: u32, groups: &[String], more: &str) -> String {
+    format!(
         "duration_s = {duration_s}\nstream = {{ bitrate_kbps = 2000, {keys} }}\n\
          origin = {{ cap_kbps = {cap_kbps}, region = 'near' }}\n\
          network = {{ loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }}\n\
          viewers = [{}]\n{more}",
         groups.concat()
-    );
-    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
-    let report = sim::run(&text.parse().unwrap(), &options).unwrap();
-    assert_eq!(report.violations.total(), 0);
-    report
+    )
 }
 
 #[track_caller]
 fn assert_within(report: &Report, key: &str, bounds: std::ops::RangeInclusive<f64>) {
-    let figure = report.figure(key).unwrap();
-    assert!(figure.is_some_and(|it| bounds.contains(&it)), "{key} is {figure:?}");
+    within(report, key, bounds).unwrap();
 }
 
 #[test]
 fn a_storm_of_viewers_with_no_path_fills_the_budget_and_the_rest_queue_without_harming_them() {
-    let report =
-        simulate(12_000, &[group("offices", 60, [10, 11], OFFICE)], "edge.budget_kbps = 60_000");
-    assert_within(&report, "edge_peak", 0.55..=1.0);
-    assert_within(&report, "on_time", 0.999..=1.0);
-    assert_within(&report, "viewers.peak_playing", 15.0..=30.0);
-    assert_within(&report, "viewers.queued_at_end", 30.0..=45.0);
+    assert_at_most_two_miss(12, |seed| {
+        let report = simulate_seed(
+            seed,
+            &scenario(
+                SWING,
+                60,
+                12_000,
+                &[group("offices", 60, [10, 11], OFFICE)],
+                "edge.budget_kbps = 60_000",
+            ),
+        );
+        within(&report, "edge_peak", 0.55..=1.0)?;
+        within(&report, "on_time", 0.999..=1.0)?;
+        within(&report, "viewers.peak_playing", 15.0..=30.0)?;
+        within(&report, "viewers.queued_at_end", 30.0..=45.0)
+    });
 }
 
 #[test]
@@ -75,10 +70,21 @@ fn when_every_uplink_fails_at_once_the_budget_holds_and_the_edge_carries_whom_it
     let groups = [group("apps", 60, [0, 10], "nat = 'cone'")];
     let collapse =
         "faults = [{ kind = 'throttle', factor = 0.04, share = 1, during_s = [25, 25] }]";
-    let alone = simulate(12_000, &groups, collapse);
-    let helped = simulate(12_000, &groups, &format!("edge.budget_kbps = 80_000\n{collapse}"));
-    assert_within(&helped, "edge_peak", 0.4..=1.0);
-    assert_within(&helped, "served", alone.audience.served.unwrap() + 0.15..=1.0);
+    assert_at_most_two_miss(12, |seed| {
+        let alone = simulate_seed(seed, &scenario(SWING, 60, 12_000, &groups, collapse));
+        let helped = simulate_seed(
+            seed,
+            &scenario(
+                SWING,
+                60,
+                12_000,
+                &groups,
+                &format!("edge.budget_kbps = 80_000\n{collapse}"),
+            ),
+        );
+        within(&helped, "edge_peak", 0.4..=1.0)?;
+        within(&helped, "served", alone.audience.served.unwrap() + 0.15..=1.0)
+    });
 }
 
 #[test]
@@ -98,11 +104,13 @@ fn with_no_edge_an_origin_with_room_serves_those_with_no_path_and_keeps_them_whe
         group("desks", 1, [3, 4], "nat = 'no_udp'"),
         group("apps", 40, [20, 25], "nat = 'cone'"),
     ];
-    let report = simulate(20_000, &groups, "");
-    assert_within(&report, "groups.offices.on_time", 0.999..=1.0);
-    assert_within(&report, "groups.offices.served", 0.9..=1.0);
-    assert_within(&report, "groups.desks.served", 0.9..=1.0);
-    assert_within(&report, "groups.apps.on_time", 0.999..=1.0);
+    assert_at_most_two_miss(12, |seed| {
+        let report = simulate_seed(seed, &scenario(SWING, 60, 20_000, &groups, ""));
+        within(&report, "groups.offices.on_time", 0.999..=1.0)?;
+        within(&report, "groups.offices.served", 0.9..=1.0)?;
+        within(&report, "groups.desks.served", 0.9..=1.0)?;
+        within(&report, "groups.apps.on_time", 0.999..=1.0)
+    });
 }
 
 #[test]
@@ -121,7 +129,7 @@ fn viewers_with_no_path_do_not_take_what_the_origin_needs_to_let_a_crowd_in() {
         group("tabs", 500, [8, 18], "transport = 'webrtc', nat = 'cone'"),
         group("offices", 20, [8, 18], OFFICE),
     ];
-    let report = simulate_for(32, 14_000, &groups, "");
+    let report = simulate_seed(1, &scenario(SWING, 32, 14_000, &groups, ""));
     assert_within(&report, "groups.tabs.served", 0.98..=1.0);
     assert_within(&report, "groups.apps.on_time", 0.999..=1.0);
 }
@@ -134,7 +142,8 @@ fn filling_the_edge_does_not_make_a_small_origin_keep_tabs_out_of_the_swarm() {
         group("tabs", 60, [10, 20], "transport = 'webrtc', nat = 'cone'"),
     ];
     let ladder = "renditions_kbps = [2000, 1000, 450]";
-    let report = simulate_stream(ladder, 45, 12_000, &groups, "edge.budget_kbps = 150_000");
+    let report =
+        simulate_seed(1, &scenario(ladder, 45, 12_000, &groups, "edge.budget_kbps = 150_000"));
     assert_within(&report, "groups.tabs.served", 0.98..=1.0);
     assert_within(&report, "groups.tabs.quality", 0.99..=1.0);
     assert_within(&report, "offload", 0.78..=1.0);

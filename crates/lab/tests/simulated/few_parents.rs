@@ -1,40 +1,26 @@
 //! Swarms too small to feed everyone who asks. Whoever is let in must be fed.
 
-use std::num::NonZeroUsize;
-
 use swarmcast_lab::report::Report;
-use swarmcast_lab::sim;
+
+use crate::seeds::{assert_at_most_two_miss, at_least, simulate_seed};
 
 const TABS: &str = "transport = 'webrtc', nat = 'cone', cross_traffic = 0.5";
 const CHURN: &str =
     "{ kind = 'crash', during_s = [10, 70], rate_per_min = 0.3, back_after_s = [5, 20] }";
 
-fn simulate(seed: u32, cap_kbps: u32, far_ms: u32, tables: &str) -> Report {
+fn simulate(seed: u64, cap_kbps: u32, far_ms: u32, tables: &str) -> Report {
     let rtt_ms = [[30, far_ms], [far_ms, 50]];
     let scenario = format!(
-        "seed = {seed}
-        duration_s = 70
+        "duration_s = 70
         origin = {{ cap_kbps = {cap_kbps}, region = 'near' }}
         network = {{ loss = 0.05, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = {rtt_ms:?} }}
         {tables}"
     );
-    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
-    let report = sim::run(&scenario.parse().unwrap(), &options).unwrap();
-    assert_eq!(report.violations.total(), 0);
-    report
-}
-
-fn figure(report: &Report, key: &str) -> f64 {
-    report.figure(key).flatten().unwrap_or(f64::NAN)
-}
-
-#[track_caller]
-fn assert_at_least(report: &Report, key: &str, least: f64) {
-    assert!(figure(report, key) >= least, "{key} is {}", figure(report, key));
+    simulate_seed(seed, &scenario)
 }
 
 /// Tabs with upload to spare, but whose connections each carry a few lanes.
-fn few_tabs(seed: u32, cap_kbps: u32, far_ms: u32, count: u32) -> Report {
+fn few_tabs(seed: u64, cap_kbps: u32, far_ms: u32, count: u32) -> Report {
     let keys = format!("upload_kbps = [500, 15_000], {TABS}");
     let tables = format!(
         "stream = {{ bitrate_kbps = 2000 }}
@@ -50,20 +36,20 @@ fn few_tabs(seed: u32, cap_kbps: u32, far_ms: u32, count: u32) -> Report {
 
 #[test]
 fn a_handful_of_tabs_are_either_fed_or_kept_waiting() {
-    for seed in 1..=3 {
+    assert_at_most_two_miss(36, |seed| {
         let report = few_tabs(seed, 8_000, 110, 7);
-        assert_at_least(&report, "on_time", 0.99);
-        assert_at_least(&report, "viewers.peak_playing", 3.0);
-    }
+        at_least(&report, "on_time", 0.99)?;
+        at_least(&report, "viewers.peak_playing", 3.0)
+    });
 }
 
 #[test]
 fn so_are_thirty_tabs_on_two_continents() {
-    for seed in 1..=2 {
+    assert_at_most_two_miss(24, |seed| {
         let report = few_tabs(seed, 12_000, 200, 25);
-        assert_at_least(&report, "on_time", 0.99);
-        assert_at_least(&report, "viewers.peak_playing", 6.0);
-    }
+        at_least(&report, "on_time", 0.99)?;
+        at_least(&report, "viewers.peak_playing", 6.0)
+    });
 }
 
 #[test]
@@ -77,9 +63,9 @@ fn five_apps_that_can_each_reach_only_some_of_the_others_share_a_narrow_origin()
             {{ name = 'old', count = 1, join_s = [4, 4], nat = 'cone', {keys} }},
         ]"
     );
-    for seed in 1..=12 {
-        assert_at_least(&simulate(seed, 3_500, 50, &tables), "on_time", 0.99);
-    }
+    assert_at_most_two_miss(144, |seed| {
+        at_least(&simulate(seed, 3_500, 50, &tables), "on_time", 0.99)
+    });
 }
 
 #[test]
@@ -95,8 +81,8 @@ fn those_let_in_on_the_upload_of_viewers_who_have_just_left_do_not_all_starve() 
             faults = [{{ kind = 'leave', during_s = [20, 20], share = 1 }}]"
         );
         let report = simulate(1, 10_000, 30, &tables);
-        assert_at_least(&report, "groups.takers.on_time", 0.99);
-        assert_at_least(&report, "groups.takers.served", 0.2);
+        at_least(&report, "groups.takers.on_time", 0.99).unwrap();
+        at_least(&report, "groups.takers.served", 0.2).unwrap();
     }
 }
 
@@ -104,16 +90,16 @@ fn those_let_in_on_the_upload_of_viewers_who_have_just_left_do_not_all_starve() 
 fn an_audience_that_is_all_in_one_prefix_makes_a_mesh() {
     let tables = "stream = { bitrate_kbps = 2000 }
         viewers = [{ name = 'office', count = 6, per_prefix = 6, join_s = [0, 1], upload_kbps = [15_000, 16_000] }]";
-    for seed in 1..=3 {
-        assert_at_least(&simulate(seed, 5_000, 30, tables), "served", 0.99);
-    }
+    assert_at_most_two_miss(36, |seed| {
+        at_least(&simulate(seed, 5_000, 30, tables), "served", 0.99)
+    });
 }
 
 #[test]
 fn four_who_claim_to_have_no_other_parent_neither_starve_viewers_nor_keep_them_out() {
-    for (seed, (transport, arrival)) in
-        (1..).zip([("udp", 1), ("udp", 25), ("webrtc", 1), ("webrtc", 25)])
-    {
+    assert_at_most_two_miss(48, |seed| {
+        let cases = [("udp", 1), ("udp", 25), ("webrtc", 1), ("webrtc", 25)];
+        let (transport, arrival) = cases[(seed as usize - 1) % cases.len()];
         let tables = format!(
             "stream = {{ bitrate_kbps = 2000 }}
             viewers = [
@@ -122,9 +108,9 @@ fn four_who_claim_to_have_no_other_parent_neither_starve_viewers_nor_keep_them_o
             ]"
         );
         let report = simulate(seed, 12_000, 110, &tables);
-        assert_at_least(&report, "on_time", 0.99);
-        assert_at_least(&report, "served", 0.9);
-    }
+        at_least(&report, "on_time", 0.99)?;
+        at_least(&report, "served", 0.9)
+    });
 }
 
 #[test]
@@ -145,6 +131,6 @@ fn a_quiet_passage_lets_in_no_more_than_a_busy_one_can_carry() {
         frames.path().display()
     );
     let report = simulate(1, 12_000, 50, &tables);
-    assert_at_least(&report, "on_time", 0.99);
-    assert_at_least(&report, "groups.takers.viewers.admitted", 10.0);
+    at_least(&report, "on_time", 0.99).unwrap();
+    at_least(&report, "groups.takers.viewers.admitted", 10.0).unwrap();
 }

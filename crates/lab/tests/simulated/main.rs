@@ -7,6 +7,7 @@ mod instruments;
 mod match_day;
 mod reachability;
 mod renditions;
+mod seeds;
 mod simulated_swarms;
 mod small_swarms;
 mod standby;

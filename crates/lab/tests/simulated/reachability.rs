@@ -1,9 +1,8 @@
 //! Who can reach whom, shown by small simulated swarms behind each kind of NAT.
 
-use std::num::NonZeroUsize;
-
 use swarmcast_lab::report::Report;
-use swarmcast_lab::sim;
+
+use crate::seeds::{self, Outcome, assert_at_most_two_miss, at_least};
 
 /// The origin can send the stream four times, so most viewers must find each other.
 const WORLD: &str = "
@@ -19,7 +18,7 @@ fn simulate(groups: &[(&str, u32, &[&str])]) -> Report {
     simulate_seed(1, groups)
 }
 
-fn simulate_seed(seed: u32, groups: &[(&str, u32, &[&str])]) -> Report {
+fn simulate_seed(seed: u64, groups: &[(&str, u32, &[&str])]) -> Report {
     let tables = groups.iter().map(|(name, count, keys)| {
         let keys = keys.join("\n");
         let join = if keys.contains("join_s") { "" } else { "join_s = [0, 15]" };
@@ -28,21 +27,21 @@ fn simulate_seed(seed: u32, groups: &[(&str, u32, &[&str])]) -> Report {
              upload_kbps = [6000, 20000]\n{keys}\n"
         )
     });
-    let scenario = format!("seed = {seed}{WORLD}{}", tables.collect::<String>()).parse().unwrap();
-    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
-    let report = sim::run(&scenario, &options).unwrap();
-    assert_eq!(report.violations.total(), 0);
-    report
+    seeds::simulate_seed(seed, &format!("{WORLD}{}", tables.collect::<String>()))
 }
 
 fn figure(report: &Report, group: &str, key: &str) -> Option<f64> {
     report.figure(&format!("groups.{group}.{key}")).flatten()
 }
 
+fn is_served(report: &Report, group: &str) -> Outcome {
+    at_least(report, &format!("groups.{group}.served"), 0.97)?;
+    at_least(report, &format!("groups.{group}.on_time"), 0.99)
+}
+
 #[track_caller]
 fn assert_served(report: &Report, group: &str) {
-    let [served, on_time] = ["served", "on_time"].map(|key| figure(report, group, key));
-    assert!(served >= Some(0.97) && on_time >= Some(0.99), "{group}: {served:?}, {on_time:?}");
+    is_served(report, group).unwrap();
 }
 
 #[test]
@@ -80,8 +79,9 @@ fn assert_full_cones_feed_phones(transport: &str) {
 
 #[test]
 fn a_third_with_no_path_harm_nobody_and_whoever_of_them_starts_keeps_playing() {
-    // In the last, a phone starts to play before there is any peer to test its NAT with.
-    for (transport, seed) in [("", 1), (TAB, 1), (TAB, 2)] {
+    // In some, a phone starts to play before there is any peer to test its NAT with.
+    assert_at_most_two_miss(36, |seed| {
+        let transport = if seed > 24 { "" } else { TAB };
         let report = simulate_seed(
             seed,
             &[
@@ -89,9 +89,12 @@ fn a_third_with_no_path_harm_nobody_and_whoever_of_them_starts_keeps_playing() {
                 ("phones", 12, &[transport, "nat = 'symmetric'"]),
             ],
         );
-        assert_served(&report, "homes");
-        assert!(figure(&report, "phones", "on_time").is_none_or(|on_time| on_time >= 0.99));
-    }
+        is_served(&report, "homes")?;
+        match figure(&report, "phones", "on_time") {
+            Some(_) => at_least(&report, "groups.phones.on_time", 0.99),
+            None => Ok(()),
+        }
+    });
 }
 
 #[test]

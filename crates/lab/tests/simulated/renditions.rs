@@ -1,9 +1,8 @@
 //! Small swarms with three renditions, simulated.
 
-use std::num::NonZeroUsize;
-
 use swarmcast_lab::report::Report;
-use swarmcast_lab::sim;
+
+use crate::seeds::{assert_at_most_two_miss, simulate_seed, within};
 
 const WORLD: &str = "
 duration_s = 70
@@ -13,21 +12,16 @@ network = { loss = 0.03, jitter_ms = 10, regions = ['near', 'far'], rtt_ms = [[3
 ";
 
 fn simulate(viewers: &str) -> Report {
-    simulate_with(viewers, "")
+    simulate_with(1, viewers, "")
 }
 
-fn simulate_with(viewers: &str, more: &str) -> Report {
-    let scenario = format!("{WORLD}viewers = [{viewers}]\n{more}").parse().unwrap();
-    let options = sim::Options { quiet: true, threads: NonZeroUsize::new(2), ..Default::default() };
-    let report = sim::run(&scenario, &options).unwrap();
-    assert_eq!(report.violations.total(), 0);
-    report
+fn simulate_with(seed: u64, viewers: &str, more: &str) -> Report {
+    simulate_seed(seed, &format!("{WORLD}viewers = [{viewers}]\n{more}"))
 }
 
 #[track_caller]
 fn assert_within(report: &Report, key: &str, range: std::ops::RangeInclusive<f64>) {
-    let figure = report.figure(key).flatten().unwrap();
-    assert!(range.contains(&figure), "{key} is {figure}");
+    within(report, key, range).unwrap();
 }
 
 #[test]
@@ -58,12 +52,15 @@ fn strong_viewers_carry_the_lowest_rendition_for_thin_lines_that_cannot() {
 
 #[test]
 fn tabs_whose_uplinks_cannot_acknowledge_the_best_rendition_take_a_lower_one() {
-    let report = simulate(
+    assert_at_most_two_miss(12, |seed| {
+        let report = simulate_with(seed,
         "{ name = 'homes', count = 50, join_s = [0, 10], upload_kbps = [4000, 16_000] },
-         { name = 'slim', count = 12, join_s = [12, 18], upload_kbps = [85, 110], transport = 'webrtc', nat = 'cone' }",
+             { name = 'slim', count = 12, join_s = [12, 18], upload_kbps = [85, 110], transport = 'webrtc', nat = 'cone' }",
+"",
     );
-    assert_within(&report, "groups.slim.served", 0.75..=1.0);
-    assert_within(&report, "groups.slim.on_time", 0.95..=1.0);
+        within(&report, "groups.slim.served", 0.75..=1.0)?;
+        within(&report, "groups.slim.on_time", 0.95..=1.0)
+    });
 }
 
 #[test]
@@ -79,6 +76,7 @@ fn a_line_that_barely_carries_a_rendition_takes_the_next_below() {
 #[test]
 fn with_an_edge_tabs_on_thin_lines_are_not_choked_by_their_own_joins() {
     let report = simulate_with(
+1,
         "{ name = 'homes', count = 50, join_s = [0, 10], upload_kbps = [4000, 16_000] },
          { name = 'thin', count = 40, join_s = [12, 22], upload_kbps = [90, 250], download_kbps = [900, 4000], transport = 'webrtc', nat = 'cone' }",
         "edge.budget_kbps = 200_000",

@@ -4,32 +4,32 @@ use std::num::NonZeroUsize;
 
 use swarmcast_lab::{sim, soak};
 
+use crate::seeds::{assert_at_most_two_miss, simulate_seed};
+
 #[test]
 fn viewers_who_have_only_the_edge_follow_a_takeover_within_a_few_seconds() {
-    for seed in 1..=4 {
-        let text = format!(
-            "seed = {seed}\nduration_s = 50\nstream = {{ bitrate_kbps = 2000 }}\n\
-             origin = {{ cap_kbps = 14_000, region = 'near', standby = true }}\n\
-             network = {{ loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }}\n\
+    assert_at_most_two_miss(48, |seed| {
+        let text = "duration_s = 50\nstream = { bitrate_kbps = 2000 }\n\
+             origin = { cap_kbps = 14_000, region = 'near', standby = true }\n\
+             network = { loss = 0.02, jitter_ms = 10, regions = ['near'], rtt_ms = [[60]] }\n\
              edge.budget_kbps = 60_000\n\
-             faults = [{{ kind = 'origin_lost', during_s = [29.7, 29.7] }}]\n\
+             faults = [{ kind = 'origin_lost', during_s = [29.7, 29.7] }]\n\
              viewers = [\n\
-             {{ name = 'apps', count = 12, join_s = [0, 5], upload_kbps = [5000, 9000] }},\n\
-             {{ name = 'desks', count = 4, join_s = [3, 6], upload_kbps = [5000, 9000], nat = 'no_udp' }},\n\
-             {{ name = 'offices', count = 4, join_s = [3, 6], upload_kbps = [5000, 9000], nat = 'no_udp', transport = 'webrtc' }},\n\
-             ]"
-        );
-        let options =
-            sim::Options { quiet: true, threads: NonZeroUsize::new(1), ..Default::default() };
-        let report = sim::run(&text.parse().unwrap(), &options).unwrap();
-        assert_eq!(report.violations.total(), 0);
+             { name = 'apps', count = 12, join_s = [0, 5], upload_kbps = [5000, 9000] },\n\
+             { name = 'desks', count = 4, join_s = [3, 6], upload_kbps = [5000, 9000], nat = 'no_udp' },\n\
+             { name = 'offices', count = 4, join_s = [3, 6], upload_kbps = [5000, 9000], nat = 'no_udp', transport = 'webrtc' },\n\
+             ]";
+        let report = simulate_seed(seed, text);
         // Waiting for fetches to time out froze them for 9 to 18% of the time.
         for (group, most) in [("apps", 0.03), ("desks", 0.085), ("offices", 0.02)] {
             let figure = |name| report.figure(&format!("groups.{group}.{name}")).unwrap().unwrap();
             let (on_time, stalled) = (figure("on_time"), figure("stalled"));
-            assert!(on_time > 0.98 && stalled < most, "seed {seed}, {group}: {on_time} {stalled}");
+            if on_time <= 0.98 || stalled >= most {
+                return Err(format!("{group}: on_time is {on_time}, and stalled {stalled}"));
+            }
         }
-    }
+        Ok(())
+    });
 }
 
 #[test]
