@@ -101,6 +101,11 @@ impl Source {
         self.starts[frame.min(self.frames()) as usize] * PACKET_LEN as u64
     }
 
+    /// The bytes of the frames from `at` to the end of the run.
+    pub fn bytes_since(&self, at: Instant) -> u64 {
+        self.offset_of(self.frames()) - self.offset_of(Self::frame_from(at))
+    }
+
     /// The frame that holds the byte at `offset`; [`Self::frames`] beyond the end.
     pub fn frame_at(&self, offset: u64) -> u32 {
         self.starts.partition_point(|&start| start <= offset / PACKET_LEN as u64) as u32 - 1

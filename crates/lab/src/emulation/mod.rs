@@ -106,6 +106,7 @@ fn native_world_of(scenario: &Scenario) -> Result<World, RunError> {
         ("renditions_kbps", scenario.stream.renditions.len() > 1),
         ("uplink_trace", any_group(|group| group.uplink_trace.is_some())),
         ("ipv6", any_group(|group| group.ipv6 > 0.0)),
+        ("lan", any_group(|group| group.lan)),
         ("tcp_up", any_group(|group| group.tcp_up > 0.0)),
         ("tcp_down", any_group(|group| group.tcp_down > 0.0)),
         ("origin_pause", scenario.faults.iter().any(|fault| fault.kind == FaultKind::OriginPause)),

@@ -68,6 +68,11 @@ impl Metrics {
         if is_relay { relays } else { viewers }.add(second.saturating_sub(1)..second, bytes);
     }
 
+    /// `bytes_in` entered one of the LANs of `group`, while the source made `stream_bytes`.
+    pub fn add_site(&mut self, group: usize, bytes_in: u64, stream_bytes: u64) {
+        self.group(group).copies_in_each.push(Fraction { part: bytes_in, whole: stream_bytes });
+    }
+
     pub(super) fn group(&mut self, group: usize) -> &mut Audience {
         grown(&mut self.groups, group)
     }
@@ -118,6 +123,8 @@ pub struct Audience {
     pub stalled: Fraction,
     /// One entry for each downlink.
     pub overrun_each: Vec<f64>,
+    /// One entry for each LAN: the bytes that entered it, and those of one stream meanwhile.
+    pub copies_in_each: Vec<Fraction>,
     pub admitted: u64,
     pub refused: u64,
     pub queued_at_end: u64,
@@ -138,6 +145,7 @@ impl Audience {
         self.join.merge(&other.join);
         self.stalled.merge(other.stalled);
         self.overrun_each.extend(&other.overrun_each);
+        self.copies_in_each.extend(&other.copies_in_each);
         self.admitted += other.admitted;
         self.refused += other.refused;
         self.queued_at_end += other.queued_at_end;

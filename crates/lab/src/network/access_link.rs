@@ -1,6 +1,7 @@
 //! One host's connection to the network, and all that befalls a packet at that end.
 //!
-//! Out: NAT, uplink queue, loss, delay. In: loss, downlink queue, NAT.
+//! Out: NAT, uplink queue, loss, delay. In: loss, downlink queue, NAT. A packet for a neighbour on
+//! the host's LAN meets none of those.
 
 use std::net::SocketAddr;
 
@@ -11,7 +12,7 @@ use super::cross_traffic::CrossTraffic;
 use super::loss::Loss;
 use super::nat::{Protocol, Translator};
 use super::queue::Queue;
-use super::{HostId, HostKind, LEAST_DELAY, Rng, RngStream, World};
+use super::{HostId, HostKind, LAN_DELAY, LAN_RATE, LEAST_DELAY, Rng, RngStream, World};
 
 /// One host's link. It outlasts the programs that use it.
 #[derive(Clone, Debug)]
@@ -29,7 +30,10 @@ pub struct AccessLink {
     rng: Rng,
     up: Bottleneck,
     down: Bottleneck,
+    /// The host's port on its LAN, if it is on one.
+    lan: Option<Box<Queue>>,
     uploaded: u64,
+    downloaded: u64,
     cross_traffic: CrossTraffic,
     /// The uplink after throttling and before cross traffic.
     upload: Rate,
@@ -60,6 +64,20 @@ pub struct Flight {
     pub protocol: Protocol,
     /// When it reaches that host's downlink.
     pub arrives: Instant,
+}
+
+impl Flight {
+    /// Whether it crosses only a LAN, and so `arrives` at the socket itself.
+    #[inline]
+    pub fn is_on_lan(&self) -> bool {
+        is_private(self.from)
+    }
+}
+
+/// No packet from the internet has such a source.
+#[inline]
+fn is_private(address: SocketAddr) -> bool {
+    matches!(address, SocketAddr::V4(address) if address.ip().is_private())
 }
 
 impl AccessLink {
@@ -93,7 +111,12 @@ impl AccessLink {
             down: Bottleneck::new(queue(host.download), tcp_down, || {
                 world.rng(RngStream::TcpDown, id)
             }),
+            // A switch that loses nothing, however much is sent at once.
+            lan: world
+                .lan_address(id)
+                .map(|_| Queue::new(LAN_RATE, world.scenario.duration).into()),
             uploaded: 0,
+            downloaded: 0,
             cross_traffic: CrossTraffic::new(
                 host.cross_traffic,
                 world.rng(RngStream::CrossTraffic, id),
@@ -160,6 +183,17 @@ impl AccessLink {
         self.uploaded
     }
 
+    /// IP bytes that have come down it.
+    pub fn downloaded(&self) -> u64 {
+        self.downloaded
+    }
+
+    /// The host that sent a packet which has reached this one from `address`.
+    #[inline]
+    pub fn sender_at(&self, world: &World, address: SocketAddr) -> Option<HostId> {
+        world.host_at(address).or_else(|| world.neighbour_at(self.id, address))
+    }
+
     /// Takes a UDP datagram from this host as far as the downlink of another.
     #[inline]
     pub fn send(&mut self, world: &World, now: Instant, to: SocketAddr, ip_len: usize) -> Sent {
@@ -178,6 +212,14 @@ impl AccessLink {
     ) -> Sent {
         if self.is_cut || !self.translator.can_send(to) {
             return Sent::default();
+        }
+        if let Some(lan) = &mut self.lan
+            && let Some(neighbour) = world.neighbour_at(self.id, to)
+        {
+            let Some(departure) = lan.offer(now, ip_len) else { return Sent::default() };
+            let (from, arrives) = (self.local(), departure.leaves + LAN_DELAY);
+            let flight = Flight { to: neighbour, port: to.port(), from, protocol, arrives };
+            return Sent { waited: Some(departure.waited), towards: None, flight: Some(flight) };
         }
         let from = self.translator.outbound(now, to, protocol).map(|mut from| {
             from.set_port(self.translator.ports.step(from.port(), self.socket.into()));
@@ -202,7 +244,9 @@ impl AccessLink {
         if self.rng.chance(self.extra_loss) {
             return None;
         }
-        self.down.offer(arrives, ip_len).map(|departure| departure.leaves)
+        let departure = self.down.offer(arrives, ip_len)?;
+        self.downloaded += ip_len as u64;
+        Some(departure.leaves)
     }
 
     /// Whether a packet that has come down the link reaches the socket.
@@ -214,6 +258,9 @@ impl AccessLink {
         port: u16,
         protocol: Protocol,
     ) -> bool {
+        if self.lan.is_some() && is_private(from) {
+            return !self.is_cut && port == self.local().port();
+        }
         let ports = self.translator.ports;
         !self.is_cut
             && (0..=self.last_socket).any(|socket| {

@@ -1,7 +1,7 @@
 //! The address plan: which public addresses and ports each host has.
 //!
-//! Addresses are computed in both directions rather than kept in a table, which the simulator would
-//! miss in the cache for every packet. No real packet is ever sent to them.
+//! The address of a host that shares nothing is computed in both directions, since the simulator
+//! would miss a table in the cache for every packet. No real packet is ever sent to these addresses.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
@@ -16,6 +16,10 @@ const SHARED_BASE: u32 = Ipv4Addr::new(80, 0, 0, 0).to_bits();
 const BLOCK_BITS: u32 = 28;
 const IPV6_BASE: u128 = 0x2a00 << 112;
 const FIRST_PORT: u16 = 1024;
+const ADDRESSES_PER_PREFIX: usize = 256;
+/// Every LAN is numbered alike, from 10.0.0.2 on, so a private address means nothing elsewhere.
+const LAN_BASE: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
+const LAN_HOST_NUMBERS: Range<u32> = 2..252;
 
 /// Maps hosts to addresses and back.
 #[derive(Clone, Debug)]
@@ -23,16 +27,33 @@ pub struct AddressPlan {
     hosts: u32,
     host_order: Permutation,
     prefix_order: Permutation,
-    sharing: Vec<SharingGroup>,
+    /// The shared /24s, and the addresses in use in each.
+    prefixes: Vec<Vec<Site>>,
+    /// By host, as far as the last one in a shared prefix.
+    places: Vec<Option<Place>>,
 }
 
-/// A group of viewers that share prefixes, and perhaps addresses.
+/// The hosts behind one public IPv4 address.
 #[derive(Clone, Debug)]
-struct SharingGroup {
-    hosts: Range<u32>,
-    prefixes: Range<u32>,
+struct Site {
+    members: Vec<HostId>,
+    /// How many ways its ports are divided, if that is more than it has members.
     per_address: u32,
-    per_prefix: u32,
+    has_lan: bool,
+}
+
+/// Where a host is in [`AddressPlan::prefixes`].
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    prefix: u32,
+    site: u8,
+    member: u16,
+}
+
+impl Site {
+    fn stride(&self) -> u16 {
+        self.members.len().max(self.per_address as usize) as u16
+    }
 }
 
 /// The ports of a public IPv4 address that are one host's. Hosts that share an address take its
@@ -80,17 +101,32 @@ impl AddressPlan {
     /// The plan that goes with a scenario and its seed.
     pub fn new(scenario: &Scenario) -> Self {
         let key = Rng::new(scenario.seed, RngStream::Addresses, 0).below(1 << BLOCK_BITS) as u32;
-        let (mut next_host, mut next_prefix) = (1 + scenario.origin.trackers as u32, 0);
-        let mut sharing = Vec::new();
-        for group in &scenario.groups {
-            let hosts = next_host..next_host + group.count as u32;
-            next_host = hosts.end;
-            if group.per_prefix > 1 {
-                let (per_address, per_prefix) = (group.per_address, group.per_prefix);
-                let prefixes = next_prefix..next_prefix + (group.count as u32).div_ceil(per_prefix);
-                next_prefix = prefixes.end;
-                sharing.push(SharingGroup { hosts, prefixes, per_address, per_prefix });
+        let mut next_host = 1 + scenario.origin.trackers as u32;
+        let mut prefixes: Vec<Vec<Site>> = Vec::new();
+        // For each group, its prefixes and how many guests they have been given.
+        let mut homes: Vec<(Range<usize>, usize)> = Vec::new();
+        for (index, group) in scenario.groups.iter().enumerate() {
+            let hosts: Vec<_> = (next_host..).take(group.count).map(HostId).collect();
+            next_host += group.count as u32;
+            let first_prefix = prefixes.len();
+            let has_guests = scenario.groups.iter().any(|other| other.among == Some(index));
+            if let Some((home, guests)) = group.among.map(|among| &mut homes[among]) {
+                for guest in hosts {
+                    let (round, turn) = (*guests / home.len(), *guests % home.len());
+                    add_guest(&mut prefixes[home.start + turn], guest, round);
+                    *guests += 1;
+                }
+            } else if group.per_prefix > 1 || has_guests {
+                let site = |members: &[HostId]| Site {
+                    members: members.to_vec(),
+                    per_address: group.per_address,
+                    has_lan: group.lan && group.per_address > 1,
+                };
+                for in_prefix in hosts.chunks(group.per_prefix as usize) {
+                    prefixes.push(in_prefix.chunks(group.per_address as usize).map(site).collect());
+                }
             }
+            homes.push((first_prefix..prefixes.len(), 0));
         }
         Self {
             hosts: next_host
@@ -98,21 +134,51 @@ impl AddressPlan {
                 + u32::from(scenario.origin.standby),
             host_order: Permutation { key, bits: BLOCK_BITS },
             prefix_order: Permutation { key: key >> 8, bits: BLOCK_BITS - 8 },
-            sharing,
+            places: places_in(&prefixes),
+            prefixes,
         }
     }
 
+    #[inline]
+    fn place_of(&self, host: HostId) -> Option<(Place, &Site)> {
+        let place = (*self.places.get(host.index())?)?;
+        Some((place, &self.prefixes[place.prefix as usize][usize::from(place.site)]))
+    }
+
     /// A host's public IPv4 address, and its share of that address's ports.
-    pub fn ipv4(&self, HostId(host): HostId) -> (Ipv4Addr, PortSet) {
-        let Some(group) = self.sharing.iter().find(|group| group.hosts.contains(&host)) else {
-            return ((UNSHARED_BASE + self.host_order.apply(host)).into(), PortSet::ALL);
+    pub fn ipv4(&self, host: HostId) -> (Ipv4Addr, PortSet) {
+        let Some((place, site)) = self.place_of(host) else {
+            return ((UNSHARED_BASE + self.host_order.apply(host.0)).into(), PortSet::ALL);
         };
-        let nth = host - group.hosts.start;
-        let prefix = self.prefix_order.apply(group.prefixes.start + nth / group.per_prefix);
-        let in_prefix = nth % group.per_prefix;
-        let address = SHARED_BASE + (prefix << 8) + in_prefix / group.per_address;
-        let (offset, stride) = ((in_prefix % group.per_address) as u16, group.per_address as u16);
-        (address.into(), PortSet { offset, stride })
+        let prefix = SHARED_BASE + (self.prefix_order.apply(place.prefix) << 8);
+        let ports = PortSet { offset: place.member, stride: site.stride() };
+        ((prefix + u32::from(place.site)).into(), ports)
+    }
+
+    /// A host's address on its LAN, if it is on one.
+    pub fn lan_address(&self, host: HostId) -> Option<Ipv4Addr> {
+        let (place, _) = self.place_of(host).filter(|(_, site)| site.has_lan)?;
+        let (member, per_24) = (u32::from(place.member), LAN_HOST_NUMBERS.len() as u32);
+        Some(
+            (LAN_BASE + ((member / per_24) << 8) + LAN_HOST_NUMBERS.start + member % per_24).into(),
+        )
+    }
+
+    /// Whoever has the private address `ip` on the LAN that `host` is on.
+    #[inline]
+    pub fn neighbour_at(&self, host: HostId, ip: IpAddr) -> Option<HostId> {
+        let IpAddr::V4(ip) = ip else { return None };
+        let [10, 0, subnet, number] = ip.octets().map(u32::from) else { return None };
+        let (_, site) = self.place_of(host).filter(|(_, site)| site.has_lan)?;
+        let member = LAN_HOST_NUMBERS
+            .contains(&number)
+            .then(|| subnet * LAN_HOST_NUMBERS.len() as u32 + number - LAN_HOST_NUMBERS.start)?;
+        site.members.get(member as usize).copied()
+    }
+
+    /// The hosts on each LAN. The first of each is of the group that the LAN belongs to.
+    pub fn lans(&self) -> impl Iterator<Item = &[HostId]> {
+        self.prefixes.iter().flatten().filter(|site| site.has_lan).map(|site| &site.members[..])
     }
 
     /// The IPv6 address that a host has, if it has one. Its low 32 bits are the host's number.
@@ -139,20 +205,40 @@ impl AddressPlan {
     #[inline]
     fn unshared_host_at(&self, ip: Ipv4Addr) -> Option<u32> {
         let host = self.host_order.invert(offset_in_block(ip, UNSHARED_BASE)?);
-        let shares = self.sharing.iter().any(|group| group.hosts.contains(&host));
-        (host < self.hosts && !shares).then_some(host)
+        (host < self.hosts && self.place_of(HostId(host)).is_none()).then_some(host)
     }
 
     fn shared_host_at(&self, ip: Ipv4Addr, port: u16) -> Option<u32> {
         let offset = offset_in_block(ip, SHARED_BASE)?;
-        let prefix = self.prefix_order.invert(offset >> 8);
-        let group = self.sharing.iter().find(|group| group.prefixes.contains(&prefix))?;
-        let at_address = u32::from(port.checked_sub(FIRST_PORT)?) % group.per_address;
-        let in_prefix = (offset & 0xff) * group.per_address + at_address;
-        let host =
-            group.hosts.start + (prefix - group.prefixes.start) * group.per_prefix + in_prefix;
-        (in_prefix < group.per_prefix && host < group.hosts.end).then_some(host)
+        let sites = self.prefixes.get(self.prefix_order.invert(offset >> 8) as usize)?;
+        let site = sites.get(offset as usize % ADDRESSES_PER_PREFIX)?;
+        let member = port.checked_sub(FIRST_PORT)? % site.stride();
+        site.members.get(usize::from(member)).map(|host| host.0)
     }
+}
+
+/// Houses the prefix's `nth` guest as its own viewers are housed: behind an address with others, or
+/// at one of its own while there are any left.
+fn add_guest(sites: &mut Vec<Site>, guest: HostId, nth: usize) {
+    if sites[0].per_address == 1 && sites.len() < ADDRESSES_PER_PREFIX {
+        sites.push(Site { members: vec![guest], per_address: 1, has_lan: false });
+    } else {
+        let turn = nth % sites.len();
+        sites[turn].members.push(guest);
+    }
+}
+
+fn places_in(prefixes: &[Vec<Site>]) -> Vec<Option<Place>> {
+    let mut places = Vec::new();
+    for (sites, prefix) in prefixes.iter().zip(0..) {
+        for (Site { members, .. }, site) in sites.iter().zip(0..=u8::MAX) {
+            for (host, member) in members.iter().zip(0..) {
+                places.resize(places.len().max(host.index() + 1), None);
+                places[host.index()] = Some(Place { prefix, site, member });
+            }
+        }
+    }
+    places
 }
 
 #[inline]
@@ -208,11 +294,16 @@ mod tests {
 
     /// 1,000 viewers that share nothing, and then 1,010 with these keys.
     fn plan(keys: &str) -> AddressPlan {
+        plan_with(keys, "")
+    }
+
+    /// The same, and then `more` groups.
+    fn plan_with(keys: &str, more: &str) -> AddressPlan {
         let text = format!(
             "duration_s = 9\nstream.bitrate_kbps = 100\norigin = {{ cap_kbps = 900, region = 'a' }}\n\
              network = {{ loss = 0, regions = ['a'], rtt_ms = [[20]] }}\nviewers = [\
              {{ name = 'alone', count = 1000, join_s = [0, 0], upload_kbps = [9, 9] }},\
-             {{ name = 'rest', count = 1010, join_s = [0, 0], upload_kbps = [9, 9], {keys} }}]"
+             {{ name = 'rest', count = 1010, join_s = [0, 0], upload_kbps = [9, 9], {keys} }},{more}]"
         );
         AddressPlan::new(&text.parse().unwrap())
     }
@@ -242,5 +333,44 @@ mod tests {
         assert_eq!(distinct(1001..2011, slash_24), 6);
         assert_eq!(distinct(1001..2011, |host| plan.ipv6(host).to_bits() >> 80), 6);
         assert_eq!(distinct(1001..2011, |host| plan.ipv6(host)), 1010);
+    }
+
+    #[test]
+    fn guests_are_dealt_round_the_prefixes_of_their_hosts_and_share_addresses_if_those_do() {
+        let guests = |among: &str| {
+            format!(
+                "{{ name = 'in_{among}', count = 12, join_s = [0, 0], upload_kbps = [9, 9], among = '{among}' }},"
+            )
+        };
+        let plan =
+            plan_with("per_address = 20, per_prefix = 200", &(guests("alone") + &guests("rest")));
+        let (ip, slash_24) = (|host| plan.ipv4(host).0, |host| plan.ipv4(host).0.to_bits() >> 8);
+        assert_eq!([distinct(2011..2023, slash_24), distinct(2023..2035, slash_24)], [12, 6]);
+        assert_eq!(distinct(1..2035, slash_24), 1000 + 6);
+        assert_eq!(distinct(1..2035, |host| plan.ipv6(host).to_bits() >> 80), 1000 + 6);
+        assert_eq!(distinct(1..2035, ip), 1000 + 51 + 12);
+        let mut rng = Rng::new(1, RngStream::Ports, 0);
+        for host in (0..2035).map(HostId) {
+            let (ip, ports) = plan.ipv4(host);
+            assert_eq!(plan.host_at((ip, ports.draw(&mut rng)).into()), Some(host));
+        }
+    }
+
+    #[test]
+    fn a_private_address_leads_to_a_host_only_from_its_own_lan() {
+        let plan = plan("per_address = 600, lan = true");
+        let (first, second) = (HostId(1001), HostId(1601));
+        for host in (1001..1601).map(HostId) {
+            assert_eq!(
+                plan.neighbour_at(first, plan.lan_address(host).unwrap().into()),
+                Some(host)
+            );
+        }
+        let address = plan.lan_address(first).unwrap().into();
+        assert_eq!(plan.neighbour_at(HostId(1602), address), Some(second));
+        assert_eq!(
+            (plan.neighbour_at(HostId(1), address), plan.lan_address(HostId(1))),
+            (None, None)
+        );
     }
 }

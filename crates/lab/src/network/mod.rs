@@ -16,7 +16,7 @@ mod rng;
 mod timeline;
 mod victims;
 
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
 
 pub use access_link::{AccessLink, Flight, Sent};
@@ -37,6 +37,9 @@ use crate::scenario::{Behaviour, FaultKind, Group, Scenario, Transport};
 const SERVER_PORT: u16 = 7400;
 /// No packet is quicker than this, so that simulated time can move on in steps.
 const LEAST_DELAY: TimeDelta = TimeDelta::micros(250);
+/// The time that a packet takes across a LAN, and the rate of each host's port on it.
+const LAN_DELAY: TimeDelta = TimeDelta::millis(1);
+const LAN_RATE: Rate = Rate::kbps(100_000);
 /// The round trip between the edge and the origin.
 const EDGE_TO_ORIGIN: TimeDelta = TimeDelta::millis(20);
 /// What a hiccup held is released in order, this many times faster than it came.
@@ -224,6 +227,22 @@ impl World {
         self.addresses.host_at(address)
     }
 
+    /// A host's address on its LAN, if it is on one.
+    pub fn lan_address(&self, id: HostId) -> Option<Ipv4Addr> {
+        self.addresses.lan_address(id)
+    }
+
+    /// Whoever has this private address on the LAN that `id` is on.
+    #[inline]
+    pub fn neighbour_at(&self, id: HostId, address: SocketAddr) -> Option<HostId> {
+        self.addresses.neighbour_at(id, address.ip())
+    }
+
+    /// The hosts on each LAN. The first of each is of the group that the LAN belongs to.
+    pub fn lans(&self) -> impl Iterator<Item = &[HostId]> {
+        self.addresses.lans()
+    }
+
     /// No packet takes less than this from one host to another.
     pub fn least_delay(&self) -> TimeDelta {
         let least_rtt = self.scenario.network.rtt.iter().flatten().copied();
@@ -232,6 +251,7 @@ impl World {
         let least_access = self.scenario.groups.iter().map(|group| group.access.low).min();
         let least_access = least_access.filter(|_| !self.scenario.origin.standby);
         let least = least_rtt.unwrap_or_default() / 2 + least_access.unwrap_or_default();
+        let least = self.lans().next().map_or(least, |_| least.min(LAN_DELAY));
         self.edge().map_or(least, |_| least.min(EDGE_TO_ORIGIN / 2)).max(LEAST_DELAY)
     }
 

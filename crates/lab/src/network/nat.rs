@@ -74,8 +74,9 @@ impl Translator {
         let (host, (public, ports)) = (world.host(id), world.addresses.ipv4(id));
         let is_viewer = matches!(host.kind, HostKind::Viewer { .. });
         let port = if is_viewer { ports.draw(rng) } else { SERVER_PORT };
-        let local = match host.nat {
-            Nat::None => public,
+        let local = match (world.lan_address(id), host.nat) {
+            (Some(private), _) => private,
+            (None, Nat::None) => public,
             _ => Ipv4Addr::new(192, 168, 1, 2 + rng.below(250) as u8),
         };
         let is_filtered = host.nat != Nat::None || (is_viewer && host.has_ipv6);

@@ -77,6 +77,25 @@ fn a_packet_takes_its_queue_both_access_delays_and_half_the_round_trip() {
 }
 
 #[test]
+fn neighbours_on_a_lan_reach_each_other_in_a_millisecond_whatever_their_links_and_their_nat() {
+    let keys = "upload_kbps = [8, 8]\nextra_loss = 1\nnat = 'no_udp'\nper_address = 300";
+    let links = |world: &World| [5, 304].map(|host| AccessLink::new(world, HostId(host)));
+    let (apart, world) = (world(keys, ""), world(&format!("{keys}\nlan = true"), ""));
+    let [mut one, mut other] = links(&world);
+    let sent = one.send(&world, at_s(0), other.local(), 1250);
+    let flight = sent.flight.unwrap();
+    assert_eq!((flight.to, flight.from), (HostId(304), one.local()));
+    assert_eq!(flight.arrives - at_s(0), TimeDelta::micros(100 + 1000));
+    assert_eq!((sent.towards, one.uploaded()), (None, 0));
+    assert!(other.lets_in(flight.arrives, flight.from, flight.port, Protocol::Udp));
+    other.set_cut(true);
+    assert!(!other.lets_in(flight.arrives, flight.from, flight.port, Protocol::Udp));
+
+    let [mut one, other] = links(&apart);
+    assert_eq!(one.send(&apart, at_s(0), other.local(), 1250).flight, None);
+}
+
+#[test]
 fn a_host_behind_a_nat_hears_replies_only_while_uncut_and_on_the_same_socket() {
     let world = world("upload_kbps = [800, 800]\nnat = 'cone'", "");
     let mut link = AccessLink::new(&world, viewer_in(&world, 0));

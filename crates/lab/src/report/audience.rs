@@ -28,6 +28,8 @@ pub struct AudienceFigures {
     pub stalled: Option<f64>,
     /// The most that was sent towards a viewer in ten seconds, over what its downlink can carry.
     pub overrun: Percentiles,
+    /// The bytes that entered a LAN for each byte of one stream, at the worst of them.
+    pub copies_in: Option<f64>,
     /// What became of them.
     pub viewers: ViewerCounts,
 }
@@ -68,6 +70,8 @@ impl AudienceFigures {
             join_s: Percentiles::of(&audience.join, TimeDelta::secs(1)),
             stalled: audience.stalled.value(),
             overrun: Percentiles::of_values(&audience.overrun_each),
+            copies_in: (audience.copies_in_each.iter().filter_map(|site| site.value()))
+                .max_by(f64::total_cmp),
             viewers: ViewerCounts {
                 asked: admitted + refused + queued_at_end + left_unserved,
                 admitted,

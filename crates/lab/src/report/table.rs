@@ -91,7 +91,8 @@ impl Table<'_> {
                 shown(group.quality, 3),
                 group.viewers.shed
             );
-            (format!("group {name}"), figures)
+            let copies_in = group.copies_in.map(|copies| format!("  copies_in {copies:.1}"));
+            (format!("group {name}"), figures + &copies_in.unwrap_or_default())
         });
         let warnings = run.warnings.iter().map(|warning| ("WARNING".to_owned(), warning.clone()));
         let rows = rows.into_iter().map(|(name, text)| (name.to_owned(), text));

@@ -62,6 +62,7 @@ fn unsupported_key(scenario: &Scenario) -> Option<&'static str> {
         ("tcp_down", any_group(|it| it.tcp_down > 0.0)),
         ("extra_loss", any_group(|it| it.extra_loss > 0.0)),
         ("per_address", any_group(|it| it.per_address > 1)),
+        ("among", any_group(|it| it.among.is_some())),
         ("clock_error_s", any_group(|it| it.clock_error.low != it.clock_error.high)),
         (
             "behaviour",

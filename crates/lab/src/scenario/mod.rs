@@ -174,6 +174,10 @@ pub struct Group {
     pub per_address: u32,
     /// How many share one IPv4 /24 and one IPv6 /48. It is at least `per_address`.
     pub per_prefix: u32,
+    /// Those who share an address also share a private network.
+    pub lan: bool,
+    /// An earlier group, in whose prefixes these viewers live in place of having any of their own.
+    pub among: Option<usize>,
     /// The error of a viewer's wall clock.
     pub clock_error: Between<TimeDelta>,
     /// What these viewers do.

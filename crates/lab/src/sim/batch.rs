@@ -38,13 +38,14 @@ pub struct PacketMeta {
     pub ip_len: u16,
     /// 1 once it has been through the downlink's queue.
     pub downloaded: u8,
-    /// [`Self::IPV6`] and [`Self::TCP`].
+    /// [`Self::IPV6`], [`Self::TCP`] and [`Self::LAN`].
     pub flags: u8,
 }
 
 impl PacketMeta {
     pub const IPV6: u8 = 1;
     pub const TCP: u8 = 2;
+    pub const LAN: u8 = 4;
 
     #[inline]
     pub fn due(&self) -> Instant {

@@ -15,7 +15,7 @@ use super::shard::{Scratch, Shard};
 use super::trace::Reading;
 use super::windows::Windows;
 use crate::metrics::{Ledger, Metrics, Overrun};
-use crate::network::{HostId, Outages, TrafficCounters, World};
+use crate::network::{HostId, HostKind, Outages, TrafficCounters, World};
 
 /// How to run a world. None of it changes what happens there.
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +88,7 @@ pub fn run(
         between,
     );
     overrun.close(world, &mut engine.metrics.lock());
+    engine.count_copies_in();
     let packets = engine.snapshot.lock().packets;
     Outcome {
         ledger: engine.ledger.into_inner().into_inner(),
@@ -139,6 +140,22 @@ impl<'w> Engine<'w> {
             ledger: RwLock::new(ledger).into(),
             metrics: Mutex::default(),
             snapshot: CachePadded::default(),
+        }
+    }
+
+    /// Holds what came down each LAN's links against the stream since its first viewer asked.
+    fn count_copies_in(&self) {
+        let (world, ledger) = (self.world, self.ledger.read());
+        let downloaded = |&host: &HostId| {
+            let (shard, slot) = self.sharding.locate(host);
+            self.shards[shard].lock().sim_hosts[slot].link().downloaded()
+        };
+        for hosts in world.lans() {
+            let HostKind::Viewer { group } = world.host(hosts[0]).kind else { continue };
+            let since = hosts.iter().map(|&host| world.host(host).starts);
+            let stream_bytes =
+                ledger.source().bytes_since(since.fold(Instant::NEVER, Instant::min));
+            self.metrics.lock().add_site(group, hosts.iter().map(downloaded).sum(), stream_bytes);
         }
     }
 }

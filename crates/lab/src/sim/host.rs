@@ -195,7 +195,7 @@ impl<'w> SimHost<'w> {
         let uplink = self.link.uplink(now);
         let (limit, is_relay) = match group.behaviour {
             Behaviour::Relay(cap) => (uplink.min(cap), true),
-            Behaviour::Honest if group.nat != Nat::NoUdp => (uplink, false),
+            Behaviour::Honest if group.nat != Nat::NoUdp || group.lan => (uplink, false),
             _ => return,
         };
         let unused = limit.as_bytes_per_sec().saturating_sub(self.sent_last_second);

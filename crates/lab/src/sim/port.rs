@@ -52,7 +52,9 @@ impl Port<'_> {
         if self.class == SenderClass::Edge {
             self.metrics.traffic.edge_sent(self.now, transmit.ip_len() as u64);
         }
-        if let (SenderClass::Viewer, Some(waited)) = (self.class, sent.waited) {
+        if let (SenderClass::Viewer, Some(waited)) = (self.class, sent.waited)
+            && !sent.flight.is_some_and(|flight| flight.is_on_lan())
+        {
             self.metrics.traffic.waited(waited);
         }
         if let Some(host) = sent.towards {
@@ -99,7 +101,8 @@ impl WebRtc {
         port: Port<'_>,
     ) -> Option<SocketAddr> {
         let now = port.now;
-        let from_tab = port.world.host_at(from).is_some_and(|host| port.world.is_tab(host));
+        let from_tab =
+            port.link.sender_at(port.world, from).is_some_and(|host| port.world.is_tab(host));
         self.tunnel.receive(now, (from, from_tab), bytes, &mut MeteredPort(&mut self.meter, port))
     }
 

@@ -85,7 +85,9 @@ impl Outgoing {
             len: transmit.datagram.len() as u16,
             ip_len: transmit.ip_len() as u16,
             downloaded: 0,
-            flags: family | if flight.protocol == Protocol::Tcp { PacketMeta::TCP } else { 0 },
+            flags: family
+                | if flight.protocol == Protocol::Tcp { PacketMeta::TCP } else { 0 }
+                | if flight.is_on_lan() { PacketMeta::LAN } else { 0 },
         };
         self.batches[shard].push(&meta, transmit.datagram);
     }

@@ -88,10 +88,14 @@ impl<'w> Shard<'w> {
             }
             let (sim_host, arrivals) = (&mut self.sim_hosts[slot], &mut arrivals[slot]);
             arrivals.sort_unstable();
+            let mut latest = Instant::ZERO;
             for arrival in arrivals.drain(..) {
                 let (meta, datagram) = due.get(arrival.offset);
-                match download(sim_host, meta) {
-                    Some(meta) if meta.due() < end => sim_host.receive(&meta, datagram, context),
+                match download(sim_host, meta, latest) {
+                    Some(meta) if meta.due() < end => {
+                        latest = meta.due();
+                        sim_host.receive(&meta, datagram, context);
+                    }
                     Some(meta) if meta.due() < context.world.scenario.end() => {
                         self.calendar.file(&meta, datagram);
                     }
@@ -104,8 +108,13 @@ impl<'w> Shard<'w> {
     }
 }
 
+/// Says when a packet reaches the host, which has handled packets up to `latest` in this window.
 #[inline]
-fn download(sim_host: &mut SimHost<'_>, meta: PacketMeta) -> Option<PacketMeta> {
+fn download(sim_host: &mut SimHost<'_>, meta: PacketMeta, latest: Instant) -> Option<PacketMeta> {
+    if meta.flags & PacketMeta::LAN != 0 {
+        // It could overtake those in the downlink's queue, but a host's time must not run backwards.
+        return Some(PacketMeta { due_us: meta.due().max(latest).as_micros(), ..meta });
+    }
     if meta.downloaded != 0 {
         return Some(meta);
     }

@@ -134,6 +134,8 @@ fn a_mistake_is_reported_with_its_key_and_line() {
         ("nat = \"symmetric\"", "nat = \"strict\"", "viewers.nat"),
         ("nat = \"symmetric\"", "per_address = 0", "viewers.per_address"),
         ("nat = \"symmetric\"", "per_prefix = 4\nper_address = 5", "viewers.per_prefix"),
+        ("nat = \"symmetric\"", "among = \"flats\"", "viewers.among"),
+        ("nat = \"symmetric\"", "among = \"homes\"\nper_address = 5", "viewers.among"),
         ("kind = \"crash\"", "kind = \"fire\"", "faults.kind"),
         ("rate_per_min = 0.1", "rate_per_min = 0.1\nshare = 0.1", "faults.rate_per_min"),
         ("rate_per_min = 0.1", "factor = 0.1", "faults.factor"),

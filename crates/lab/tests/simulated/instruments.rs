@@ -1,9 +1,12 @@
-//! What the lab says about a run that went badly: what lay idle, and why viewers waited.
+//! What the lab says about a run that went badly: what lay idle, why viewers waited, and what came
+//! into a building.
 
 use std::num::NonZeroUsize;
 
 use swarmcast_lab::report::Report;
 use swarmcast_lab::sim;
+
+use crate::seeds::{at_least, within};
 
 /// The lines of `thin` are too slow for the stream, so they go without whatever else is idle.
 const SCENARIO: &str = "
@@ -78,4 +81,33 @@ fn a_viewer_that_skips_is_named_with_the_reason() {
         simulate(starved, sim::Options { why: Some(1), ..Default::default() }).run.why.unwrap();
     let (_, missed) = why.split_once("== Missed most\nhost 1 of lone").expect(&why);
     assert!(missed.contains("skips begin: "), "{why}");
+}
+
+/// Viewers with these keys on one LAN, and an origin that could feed only six.
+fn building(keys: &str) -> String {
+    format!(
+        "duration_s = 40
+        stream = {{ bitrate_kbps = 1000 }}
+        origin = {{ cap_kbps = 8000, region = 'here' }}
+        network = {{ loss = 0, regions = ['here'], rtt_ms = [[40]] }}
+        viewers = [{{ name = 'desks', join_s = [10, 10], upload_kbps = [3000, 3000], nat = 'cone', per_address = 12, lan = true, {keys} }}]"
+    )
+}
+
+#[test]
+fn one_viewer_alone_on_a_lan_draws_one_copy_and_its_overhead() {
+    let report = simulate(&building("count = 1"), sim::Options::default());
+    within(&report, "groups.desks.copies_in", 1.0..=1.3).unwrap();
+}
+
+#[test]
+fn what_crosses_a_lan_is_not_a_copy_that_came_in_and_threads_change_none_of_it() {
+    let on = |threads| {
+        let options = sim::Options { threads: NonZeroUsize::new(threads), ..Default::default() };
+        Report { run: Default::default(), ..simulate(&building("count = 12"), options) }
+    };
+    let report = on(1);
+    at_least(&report, "viewers.peak_playing", 12.0).unwrap();
+    within(&report, "groups.desks.copies_in", 1.0..=8.0).unwrap();
+    assert!(report == on(3));
 }

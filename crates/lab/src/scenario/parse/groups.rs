@@ -15,6 +15,9 @@ use crate::scenario::{Behaviour, Between, Group, Nat, Rates, Scenario, Transport
 /// A /24 has this many addresses.
 const ADDRESSES_PER_PREFIX: u64 = 256;
 
+/// They may all have to share one address, which has only so many ports.
+const MOST_GUESTS_PER_PREFIX: u64 = 10_000;
+
 type RegionShares = Spanned<BTreeMap<Name, Share>>;
 
 #[derive(Deserialize)]
@@ -44,6 +47,9 @@ pub struct ViewersTable {
     per_address: Option<Whole<1, 10_000>>,
     per_prefix: Option<Spanned<Whole<1, { u32::MAX as u64 }>>>,
     #[serde(default)]
+    lan: bool,
+    among: Option<Name>,
+    #[serde(default)]
     clock_error_s: Range<Number<-1_000_000_000, 1_000_000_000>>,
     behaviour: Option<Behaviour>,
     transport: Option<Transport>,
@@ -56,6 +62,7 @@ impl ViewersTable {
         };
         let usual_download = Rates::between(Rate::kbps(10_000), Rate::kbps(100_000));
         let (per_address, per_prefix) = self.address_sharing()?;
+        let among = self.among.as_ref().map(|name| self.host_group(name, scenario)).transpose()?;
         Ok(Group {
             name: unused_name(&self.name, &group_names(scenario))?,
             count: self.count.0 as usize,
@@ -74,10 +81,34 @@ impl ViewersTable {
             ipv6: self.ipv6.0,
             per_address,
             per_prefix,
+            lan: self.lan,
+            among,
             clock_error: self.clock_error_s.map(Number::secs),
             behaviour: self.behaviour.unwrap_or(Behaviour::Honest),
             transport: self.transport.unwrap_or(Transport::Udp),
         })
+    }
+
+    /// The group that `among` names.
+    fn host_group(&self, name: &Name, scenario: &Scenario) -> Checked<usize> {
+        if self.per_address.is_some() || self.per_prefix.is_some() || self.lan {
+            return reject(name, "cannot go with `per_address`, `per_prefix` or `lan`");
+        }
+        let index = index_of(name, &group_names(scenario))?;
+        let hosts = &scenario.groups[index];
+        if hosts.among.is_some() || hosts.count == 0 {
+            return reject(name, "must name a group that has prefixes of its own");
+        }
+        let guests = scenario.groups.iter().filter(|group| group.among == Some(index));
+        let guests = guests.map(|group| group.count as u64).sum::<u64>() + self.count.0;
+        if guests > MOST_GUESTS_PER_PREFIX * hosts.count.div_ceil(hosts.per_prefix as usize) as u64
+        {
+            return reject(
+                name,
+                format!("has room for {MOST_GUESTS_PER_PREFIX} more in each prefix"),
+            );
+        }
+        Ok(index)
     }
 
     fn address_sharing(&self) -> Checked<(u32, u32)> {
@@ -129,6 +160,8 @@ impl RelaysTable {
             ipv6: 0.0,
             per_address: 1,
             per_prefix: 1,
+            lan: false,
+            among: None,
             clock_error: exactly(TimeDelta::ZERO),
             behaviour: Behaviour::Relay(cap),
             transport: Transport::Udp,

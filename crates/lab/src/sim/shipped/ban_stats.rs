@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::network::{HostKind, World};
+use crate::network::{HostId, HostKind, World};
 use crate::scenario::Behaviour;
 use crate::sim::tunnel::stand_in;
 
@@ -18,7 +18,7 @@ impl<'w> BanStats<'w> {
         Self { world, polluters: 0.into(), innocent: 0.into() }
     }
 
-    pub fn on_banned(&self, address: SocketAddr) {
+    pub fn on_banned(&self, by: HostId, address: SocketAddr) {
         let address = stand_in::real(address);
         let pollutes = |group: usize| {
             let behaviour = self.world.scenario.groups[group].behaviour;
@@ -30,7 +30,8 @@ impl<'w> BanStats<'w> {
                     | Behaviour::LieRandom
             )
         };
-        let count = match self.world.host_at(address).map(|host| self.world.host(host).kind) {
+        let banned = self.world.host_at(address).or(self.world.neighbour_at(by, address));
+        let count = match banned.map(|host| self.world.host(host).kind) {
             Some(HostKind::Viewer { group }) if pollutes(group) => &self.polluters,
             _ => &self.innocent,
         };

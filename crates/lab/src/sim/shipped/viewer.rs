@@ -70,7 +70,7 @@ where
                 if let Some(seen) = seen {
                     self.session.observe(now, seen, outputs.ledger, outputs.metrics);
                 } else if let Event::Banned(address) = event {
-                    self.bans.on_banned(address);
+                    self.bans.on_banned(self.host, address);
                 } else if let Event::Fetch(fetch) = event {
                     self.fetches.push_back(fetch);
                 }
