@@ -154,6 +154,11 @@ soak: build
 	$(if $(FIRST),,target/release/swarmcast-lab soak --first 1000000 $(COUNT:%=--count %))
 	$(if $(FIRST),,target/release/swarmcast-lab soak --first 2000000 $(COUNT:%=--count %))
 
+# make everyday [FAMILIES="campus holes ..."] [FIRST=seed] [COUNT=seeds] [OPTIONS=--monotonic]
+.PHONY: everyday
+everyday: build
+	scripts/everyday.py $(FAMILIES) $(FIRST:%=--first %) $(COUNT:%=--count %) $(OPTIONS)
+
 # make fuzz [SECONDS=600] [TARGETS="wire stun ..."]: the targets are the folders of crates/fuzz/corpus.
 fuzz:
 	@scripts/setup.sh c++
