@@ -8,9 +8,21 @@ import { View } from "./view.js";
 
 const ATTRIBUTES = ["link", "ticket", "stun", "key-system", "license-url", "worker-url"];
 
+/** Hands the player's diagnostics to the browser as a download. */
+function save(player) {
+  const text = JSON.stringify(player.exportDiagnostics(), undefined, 1);
+  const href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
+  Object.assign(document.createElement("a"), {
+    href,
+    download: "swarmcast-diagnostics.json",
+  }).click();
+  // Some browsers read the address only once the person has chosen where to save.
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
+}
+
 // A server has no elements.
 export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
-  static observedAttributes = ATTRIBUTES;
+  static observedAttributes = [...ATTRIBUTES, "diagnostics"];
 
   #view = new View(this.attachShadow({ mode: "open" }));
   #player;
@@ -46,6 +58,8 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
       uploadOnMetered: true,
     }));
     this.#connectMenus(player, signal);
+    this.#applyDiagnostics();
+    view.part(".diagnostics").addEventListener("click", () => save(player), { signal });
     player.on("reset", () => view.keepLastFrame());
     player.on("stalechange", ({ isStale }) => view.showStale(isStale));
     player.on("statechange", (change) => {
@@ -66,8 +80,16 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
     this.#player = undefined;
   }
 
-  attributeChangedCallback(_, before, after) {
-    if (this.#player && before !== after) this.connectedCallback();
+  attributeChangedCallback(name, before, after) {
+    if (!this.#player || before === after) return;
+    if (name === "diagnostics") this.#applyDiagnostics();
+    else this.connectedCallback();
+  }
+
+  #applyDiagnostics() {
+    const value = this.getAttribute("diagnostics") ?? "off";
+    this.#player.diagnostics = value === "off" || value === "trace" ? value : "debug";
+    this.#view.part(".diagnostics").hidden = value === "off";
   }
 
   #connectMenus(player, signal) {

@@ -80,6 +80,32 @@ export interface Stats {
   buffered: number;
 }
 
+/** "debug" records every decision. "trace" adds each dropped packet, of which a peer can cause many. */
+export type DiagnosticLevel = "off" | "debug" | "trace";
+
+/** One thing that the player decided. Names and wording are for people, and may change in any release. */
+export interface Diagnostic {
+  /** In milliseconds, as from `Date.now()`. */
+  time: number;
+  /** Such as "parent_dropped". The core's are named as in a native viewer's log. */
+  event: string;
+  /** Such as "ParentDropped { peer: 192.0.2.7:7350, reason: TimedOut }". */
+  detail: string;
+}
+
+/** Ready for `JSON.stringify`. It has neighbours' IP addresses, but neither the link nor the ticket. */
+export interface DiagnosticReport {
+  time: number;
+  userAgent: string;
+  state: State;
+  stats: Stats | undefined;
+  levels: Level[];
+  /** The first 1,000 and the last 4,000 since the player was made, oldest first. */
+  entries: Diagnostic[];
+  /** How many were left out between those. */
+  omitted: number;
+}
+
 export interface Events {
   statechange: StateChange;
   /** It has stopped for good. A `statechange` comes first. */
@@ -94,6 +120,8 @@ export interface Events {
   stalechange: { isStale: boolean };
   /** The element is about to get a new source. This is the moment to copy its last frame. */
   reset: object;
+  /** Something has been recorded, because {@link Swarmcast.diagnostics} is on. */
+  diagnostic: Diagnostic;
 }
 
 export interface Config {
@@ -105,6 +133,8 @@ export interface Config {
   uploadOnMetered?: boolean;
   /** The first value of {@link Swarmcast.pinnedLevel}. */
   pinnedLevel?: number;
+  /** The first value of {@link Swarmcast.diagnostics}. */
+  diagnostics?: DiagnosticLevel;
   /** STUN addresses. By default the broadcaster's own servers answer, and nobody else is contacted. */
   stun?: string[];
   /** Your own site's copy of `dist/swarmcast-worker.js`, if its policy forbids `blob:` workers. */
@@ -120,7 +150,7 @@ export class Swarmcast {
   /** Whether this browser has Media Source Extensions and WebAssembly. False on a server. */
   static isSupported(): boolean;
 
-  /** @throws RangeError if `maxUpload` is not a rate. */
+  /** @throws RangeError if `maxUpload` is not a rate, or `diagnostics` is not a level. */
   constructor(config?: Config);
 
   /** It joins the swarm once it has both an element and a link, in either order. */
@@ -133,6 +163,8 @@ export class Swarmcast {
   destroy(): void;
   /** Plays with sound if the browser allows, or else without. `autoplay` does this by itself. */
   play(): Promise<void>;
+  /** What has been recorded, and how things stand now. Nothing is sent anywhere. */
+  exportDiagnostics(): DiagnosticReport;
 
   /** Returns a function that removes the handler. */
   on<E extends keyof Events>(event: E, handler: (details: Events[E]) => void): () => void;
@@ -149,6 +181,8 @@ export class Swarmcast {
   pinnedLevel: number | undefined;
   /** In bit/s. With 0 it forwards nothing; by default `Infinity`, whatever the line can spare. */
   maxUpload: number;
+  /** What to record from now on. By default "off". Changing it does not disturb the stream. */
+  diagnostics: DiagnosticLevel;
 }
 
 export default Swarmcast;

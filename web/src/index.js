@@ -1,6 +1,7 @@
 // The library: plays a link in a site's own video element. `index.d.ts` documents it.
 
 import { canLoadCore } from "./core.js";
+import { Diagnostics } from "./diagnostics.js";
 import { canPlay } from "./media-source.js";
 import { isMetered } from "./metered.js";
 import { awaitNextBroadcast } from "./next-broadcast.js";
@@ -24,6 +25,7 @@ export class Swarmcast {
   #config;
   #maxUpload;
   #pinnedLevel;
+  #diagnostics;
   #media;
   #link;
   #session;
@@ -34,9 +36,10 @@ export class Swarmcast {
   #state = "idle";
   #isDestroyed = false;
 
-  constructor({ maxUpload = Infinity, pinnedLevel, ...config } = {}) {
+  constructor({ maxUpload = Infinity, pinnedLevel, diagnostics, ...config } = {}) {
     [this.#config, this.#maxUpload] = [config, checkedRate(maxUpload)];
     this.#pinnedLevel = pinnedLevel;
+    this.#diagnostics = new Diagnostics(diagnostics);
   }
 
   attachMedia(media) {
@@ -113,6 +116,21 @@ export class Swarmcast {
     this.#configure();
   }
 
+  get diagnostics() {
+    return this.#diagnostics.level;
+  }
+
+  set diagnostics(level) {
+    this.#diagnostics.level = level;
+    this.#configure();
+  }
+
+  exportDiagnostics() {
+    const { state, stats, levels } = this;
+    const taken = { time: Date.now(), userAgent: navigator.userAgent, state, stats, levels };
+    return { ...taken, ...this.#diagnostics.export() };
+  }
+
   #restart() {
     if (this.#isDestroyed) throw new Error("this player has been destroyed");
     this.#viewing?.abort();
@@ -131,6 +149,7 @@ export class Swarmcast {
         this.#setState(state, detail);
       }),
       stale: later((isStale) => this.#emitChange("stalechange", { isStale })),
+      diagnostic: (...details) => this.#record(...details),
       reset: () => this.#emit("reset", {}),
     };
     const { ticket } = this.#config;
@@ -158,6 +177,7 @@ export class Swarmcast {
     this.#session?.configure({
       maxUpload: savesData ? 0 : this.#maxUpload,
       pinned: this.#pinnedLevel,
+      diagnostics: this.#diagnostics.level,
     });
   }
 
@@ -180,7 +200,15 @@ export class Swarmcast {
     const { heading, explanation } = describeState(state, detail);
     const wait = state === "queued" ? detail : undefined;
     const change = { state, heading, explanation, wait };
-    if (this.#emitChange("statechange", change) && ERROR.test(state)) this.#emit("error", change);
+    if (!this.#isNews("statechange", change)) return;
+    this.#record("player_state_changed", state);
+    this.#emit("statechange", change);
+    if (ERROR.test(state)) this.#emit("error", change);
+  }
+
+  #record(event, detail, time) {
+    const entry = this.#diagnostics.add(event, detail, time);
+    if (entry) queueMicrotask(() => this.#emit("diagnostic", entry));
   }
 
   #isNews(event, value, initial) {
@@ -190,9 +218,7 @@ export class Swarmcast {
   }
 
   #emitChange(event, details) {
-    const isNews = this.#isNews(event, details);
-    if (isNews) this.#emit(event, details);
-    return isNews;
+    if (this.#isNews(event, details)) this.#emit(event, details);
   }
 
   #emit(event, details) {

@@ -39,7 +39,7 @@ export class Session {
 
   /**
    * Runs until `signal` aborts. `listener` has `state(state, detail)` and `stale(isStale)`, which may
-   * be called with no change, and `reset()`.
+   * be called with no change. It also has `reset()` and `diagnostic(event, detail, time)`.
    */
   constructor(video, options, listener, signal) {
     [this.#video, this.#listener] = [video, listener];
@@ -82,7 +82,7 @@ export class Session {
     return this.#swarm?.renditions ?? [];
   }
 
-  /** `settings` has `maxUpload` and `pinned`. */
+  /** `settings` has `maxUpload`, `pinned` and `diagnostics`. */
   configure(settings) {
     this.#settings = settings;
     if (this.#swarm) Object.assign(this.#swarm, settings);
@@ -116,13 +116,14 @@ export class Session {
       skip: (generations) => {
         this.#generations.skipped += generations;
         this.#player.skip();
+        this.#listener.diagnostic("generations_skipped", String(generations));
       },
       setState: (state, detail) => this.#onState(state, detail),
+      diagnostic: this.#listener.diagnostic,
     };
     const { signal } = this.#membership;
     try {
-      const { maxUpload } = this.#settings;
-      const details = { ...options, asked: this.#began, maxUpload, listener, signal };
+      const details = { ...options, ...this.#settings, asked: this.#began, listener, signal };
       this.#swarm = await Swarm.join(details, loadTransmuxer());
       this.#reportPicture(Picture.Still);
       this.configure(this.#settings);

@@ -83,7 +83,7 @@ export class Swarm {
     };
   }
 
-  async #join({ link, asked, stun, maxUpload }, ready) {
+  async #join({ link, asked, stun, maxUpload, diagnostics }, ready) {
     const [certificate] = await Promise.all([
       hasWebRtc() && RTCPeerConnection.generateCertificate(CERTIFICATE),
       this.#load(),
@@ -94,6 +94,7 @@ export class Swarm {
       link,
       asked,
       maxUploadKbps: toKbps(maxUpload),
+      diagnostics,
       hasWebRtc: hasWebRtc(),
       base: location.href,
       pageMethods: Object.keys({ ...this.#listener, ...this.#methods }),
@@ -129,6 +130,11 @@ export class Swarm {
   /** A rendition's id; `undefined` to choose by the line and the swarm. */
   set pinned(rendition) {
     this.#port.call("pinRendition", rendition);
+  }
+
+  /** Which of the core's decisions the listener is told of: "off", "debug" or "trace". */
+  set diagnostics(level) {
+    this.#port.call("setDiagnostics", level);
   }
 
   /** What is on the screen, and how many seconds that is behind the origin. */

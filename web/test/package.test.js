@@ -57,7 +57,7 @@ test("a server can import it, and its types accept the README but not a mistake"
 
   project.write(
     "typed.ts",
-    `${project.readme("ts")[0]}
+    `${project.readme("ts").join("\n")}
      import "swarmcast/element";
      document.querySelector("swarmcast-player")?.player?.destroy();
      // @ts-expect-error

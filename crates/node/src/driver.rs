@@ -46,16 +46,12 @@ pub fn fresh_seed() -> io::Result<[u8; 32]> {
     Ok(seed)
 }
 
-/// What a stranger can cause with one datagram goes to the lowest level, so `debug` survives a flood.
 fn trace(event: &Diagnostic) {
     const TARGET: &str = "swarmcast_proto";
-    match event {
-        Diagnostic::PacketDropped { .. }
-        | Diagnostic::FieldsSkipped { .. }
-        | Diagnostic::ViewerRefused { .. } => {
-            tracing::trace!(target: TARGET, event = event.name(), "{event:?}");
-        }
-        _ => tracing::debug!(target: TARGET, event = event.name(), "{event:?}"),
+    if event.is_per_packet() {
+        tracing::trace!(target: TARGET, event = event.name(), "{event:?}");
+    } else {
+        tracing::debug!(target: TARGET, event = event.name(), "{event:?}");
     }
 }
 

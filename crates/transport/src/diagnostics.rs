@@ -177,6 +177,15 @@ impl Diagnostic {
         self.into()
     }
 
+    /// Whether a stranger can cause one with each datagram. Logs keep these for their most detailed
+    /// level, so that a flood does not drown the rest.
+    pub fn is_per_packet(&self) -> bool {
+        matches!(
+            self,
+            Self::PacketDropped { .. } | Self::FieldsSkipped { .. } | Self::ViewerRefused { .. }
+        )
+    }
+
     /// What was dropped and why, such as `("parent", "timed_out")`, if anything was.
     pub fn drop_reason(&self) -> Option<(&'static str, &'static str)> {
         match self {

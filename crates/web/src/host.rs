@@ -78,6 +78,10 @@ extern "C" {
     #[wasm_bindgen(method)]
     pub fn skip(this: &Host, generations: u32);
 
+    /// Records a decision of the core: its name, and all of it in words.
+    #[wasm_bindgen(method)]
+    pub fn diagnostic(this: &Host, event: &str, detail: &str);
+
     /// Shows a new state. `seconds` is the expected wait in a queue.
     #[wasm_bindgen(method, js_name = setState)]
     pub fn set_state(this: &Host, state: &str, seconds: Option<f64>);

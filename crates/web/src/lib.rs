@@ -5,6 +5,7 @@
 //! it owns the browser's objects and knows nothing of the protocol.
 
 mod channels;
+mod diagnostics;
 mod host;
 mod path_event;
 mod picture;

@@ -15,6 +15,7 @@ use swarmcast_proto::{
 use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::Channels;
+use crate::diagnostics::DiagnosticLevel;
 use crate::path_event::PathEvent;
 use crate::picture::Picture;
 use crate::screen::Screen;
@@ -50,6 +51,7 @@ pub struct Tab {
     trackers: Vec<Tracker>,
     link: StreamUrl,
     screen: Screen,
+    diagnostics: DiagnosticLevel,
     pinned: Option<u8>,
     has_channels: bool,
 }
@@ -149,6 +151,7 @@ impl Tab {
             trackers,
             link,
             screen: Screen::default(),
+            diagnostics: DiagnosticLevel::Off,
             pinned: None,
             has_channels: true,
         })
@@ -283,6 +286,12 @@ impl Tab {
         self.node.role_mut().pin_rendition(rendition);
     }
 
+    /// Says which of the core's decisions to tell the page of, from now on.
+    #[wasm_bindgen(js_name = setDiagnostics)]
+    pub fn set_diagnostics(&mut self, level: DiagnosticLevel) {
+        self.diagnostics = level;
+    }
+
     /// Joins again as a new viewer, because the page's clock has stood still and cannot be trusted.
     pub fn restart(&mut self, now: f64) {
         self.leave(now);
@@ -351,6 +360,7 @@ impl Tab {
     fn settle(&mut self, now: Instant, cause: Option<SocketAddr>) {
         let mut outbox = std::mem::take(&mut self.outbox);
         outbox.iter().for_each(|it| self.route(now, it.to, it.datagram, cause));
+        outbox.drain_diagnostics().for_each(|event| self.diagnostics.report(&event, &self.host));
         outbox.clear();
         self.outbox = outbox;
         while let Some(step) = self.signalling.poll() {

@@ -22,13 +22,14 @@ export class Member {
   #began = performance.now();
 
   /** `pageMethods` names the methods of the core's `Host` that the page has. Throws if the link is bad. */
-  constructor({ link, asked, maxUploadKbps, hasWebRtc, base, pageMethods }, port) {
+  constructor({ link, asked, maxUploadKbps, diagnostics, hasWebRtc, base, pageMethods }, port) {
     this.#port = port;
     const { signal } = this.#left;
     const host = {
       ...Object.fromEntries(pageMethods.map((name) => [name, port.call.bind(port, name)])),
       // The worker may be frozen in the middle of a call, and the core's delay is as of its start.
       play: (delay) => port.call("play", (this.#calledAt + port.clockOffset) / 1000 - delay),
+      diagnostic: (event, detail) => port.call("diagnostic", event, detail, Date.now()),
       send: (id, datagram) => {
         if (this.#channels.has(id)) this.#channels.get(id).send(datagram);
         else port.call("relay", id, datagram);
@@ -42,6 +43,7 @@ export class Member {
     };
     const entropy = crypto.getRandomValues(new Uint8Array(32));
     this.#tab = new Tab(this.#began, asked - port.clockOffset, link, entropy, maxUploadKbps, host);
+    this.setDiagnostics(diagnostics);
     if (!hasWebRtc) this.#tab.doWithoutChannels();
     this.#sendSnapshot();
     port.call("joined", this.#tab.authorities());
@@ -78,6 +80,10 @@ export class Member {
 
   pinRendition(id) {
     this.#tab.pinRendition(id);
+  }
+
+  setDiagnostics(level) {
+    this.#tab.setDiagnostics(level);
   }
 
   leave() {
