@@ -76,6 +76,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [152. More things that must be shared by prefix](152-a-share-for-each-prefix.md)
 - [153. Fuzzing past the cookie](153-fuzzing-past-the-cookie.md)
 - [158. False shortfalls](158-false-shortfalls.md)
+- [181. A lease is a promise, and a proxy is not a neighbour](181-leases-and-proxies.md)
+- [183. Limits that bind only when others want the same thing](183-sharing-an-address.md)
 
 ## Browsers
 

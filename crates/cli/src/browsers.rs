@@ -1,18 +1,19 @@
 //! Letting browsers reach an origin or a tracker.
 
 use std::io::ErrorKind;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use ipnet::IpNet;
 use swarmcast_node::WebRtc;
-use swarmcast_proto::StreamUrl;
+use swarmcast_proto::{IpPrefix, StreamUrl};
 use swarmcast_server::CertificateFiles;
 use swarmcast_server::acme::{Acme, AcmeConfig};
-use swarmcast_server::gateway::{Gateway, GatewayConfig, Objects, Page, Tls};
+use swarmcast_server::gateway::{Callers, Gateway, GatewayConfig, Objects, Page, Tls};
 use swarmcast_server::monitor::Warning;
 
 use crate::address;
@@ -38,6 +39,14 @@ pub struct Args {
     /// That certificate's key, unless it is in the same file
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// A reverse proxy whose X-Forwarded-For header says who is calling; repeat it for more. All who come through any other count as one
+    #[arg(long = "trusted-proxy", value_name = "IP[/BITS]", value_parser = parse_network)]
+    trusted_proxies: Vec<IpNet>,
+}
+
+fn parse_network(text: &str) -> Result<IpNet, &'static str> {
+    let network = text.parse().or(text.parse::<IpAddr>().map(IpNet::from));
+    network.or(Err("write an address or a network, such as 127.0.0.1 or 10.0.0.0/8"))
 }
 
 impl Args {
@@ -75,10 +84,15 @@ impl Args {
         }
         let is_named = name.parse::<SocketAddr>().is_err();
         let mut public = address::resolve(name, Some(bound)).unwrap_or_default();
+        let is_public = public.iter().any(|&address| IpPrefix::of(address).is_some());
+        let callers = Callers { trusted_proxies: self.trusted_proxies.clone(), is_public };
         public.retain(|_| is_named);
         public.sort_by_key(SocketAddr::is_ipv6);
         public.dedup_by_key(|address| address.is_ipv6());
-        Gateway::open(socket, GatewayConfig { listener, public, tls: tls.clone(), page, objects })?;
+        Gateway::open(
+            socket,
+            GatewayConfig { listener, public, tls: tls.clone(), page, objects, callers },
+        )?;
         let acme = acme.zip(tls).map(|(acme, tls)| Acme::start(acme, tls, socket.egress().clone()));
         Ok(Renewals { of_files: files.map(watch_certificate), acme: acme.transpose()? })
     }

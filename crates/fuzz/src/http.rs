@@ -31,6 +31,7 @@ fn start_gateway() -> (WebRtc, SocketAddr) {
             tls: None,
             page: None,
             objects: Some(objects),
+            callers: Default::default(),
         },
     )
     .unwrap();

@@ -21,6 +21,8 @@ use crate::status::{Meter, Status};
 
 /// A writer that floods us must not keep the loop from the socket.
 const CHUNKS_PER_TURN: usize = 32;
+/// A new lease is honoured at most this long after it is granted.
+const SHARING_INTERVAL: TimeDelta = TimeDelta::millis(20);
 
 pub struct Broadcast {
     driver: Driver<Origin, WebRtc>,
@@ -32,6 +34,7 @@ pub struct Broadcast {
     partner: Option<PartnerWatch>,
     reloader: Reloader,
     damage: Damage,
+    next_sharing: Instant,
     read_bytes: u64,
     read: Meter,
     sent: Meter,
@@ -55,6 +58,7 @@ impl Broadcast {
             partner: None,
             reloader,
             damage,
+            next_sharing: Instant::LONG_AGO,
             read_bytes: 0,
             read,
             sent,
@@ -88,11 +92,7 @@ impl Broadcast {
             let latest = if more_waiting { Instant::LONG_AGO } else { Instant::NEVER };
             self.driver.turn(latest, |_, _| {})?;
             self.exchange()?;
-            let origin = self.driver.role();
-            let (spare, for_edge) = (origin.spare_egress(), origin.edge_allowance());
-            let egress = self.driver.socket_mut().egress();
-            egress.set_stranger_budget(spare);
-            egress.set_edge_allowance(for_edge);
+            self.share_egress();
             self.objects.follow(self.driver.role().objects());
             self.renewals.report(status);
             self.reloader.update(&mut self.driver, status);
@@ -121,6 +121,19 @@ impl Broadcast {
             status.update(|elapsed| self.describe(elapsed));
         }
         Ok(())
+    }
+
+    /// Tells the gateway's threads what has been promised, and what is left for strangers.
+    fn share_egress(&mut self) {
+        let now = clock::now();
+        if now >= self.next_sharing {
+            self.next_sharing = now + SHARING_INTERVAL;
+            let egress = self.driver.socket_mut().egress().clone();
+            let origin = self.driver.role();
+            egress.set_stranger_budget(origin.spare_egress());
+            egress.set_edge_allowance(origin.edge_allowance());
+            egress.set_leases(origin.own_leases());
+        }
     }
 
     fn exchange(&mut self) -> Result<()> {

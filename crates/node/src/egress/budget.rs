@@ -2,7 +2,7 @@
 //!
 //! The more that a kind of traffic or an IP prefix has used lately, the fuller the bucket must be
 //! before it may draw again. So a heavy user gets what the others leave, and competing ones get
-//! equal shares. With no competition, one prefix may use most of the budget, as a carrier's NAT must.
+//! equal shares. With no competition, one prefix may use as much as many could, as a carrier's NAT must.
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
@@ -16,8 +16,12 @@ const BURST_S: f64 = 0.04;
 const MIN_BURST_BYTES: f64 = 4_500.0;
 /// Prefixes are hashed into this many counters. Those that collide share one.
 const COUNTERS: usize = 4_096;
+const METERS_PER_PREFIX: usize = 3;
 /// Within a class, a prefix's own use counts this much extra, so light users displace heavy ones.
 const PREFIX_WEIGHT: f64 = 1.0 / 8.0;
+/// A prefix stops short of its class's ceiling by this share of the budget, times the root of its
+/// own share. Lighter ones get the difference, and so push it further down. See journal 183.
+const CEILING_MARGIN: f64 = 0.03;
 /// A prefix with less than this share of its class is light. One browser's page can be much of a class.
 const LIGHT_SHARE: f64 = 0.6;
 
@@ -28,7 +32,9 @@ pub enum Class {
     Edge,
     /// Whatever else that cache asks for. Strangers can make it ask, so its prefix is not to blame.
     Proxied,
-    /// The player's files, and objects.
+    /// Objects, and a lease holder's WebSocket. Up to the leases of its prefix, only the stream comes before it.
+    Leased,
+    /// The player's files.
     Download,
     /// All else on a TCP connection, and the offers and answers that it has us relay.
     Signalling,
@@ -46,19 +52,23 @@ impl Class {
     const COUNT: usize = Self::Tracker as usize + 1;
 
     /// The share of the budget at which the class, or any one prefix, can draw no more for it.
-    /// A prefix that is busy downloading can still signal.
     fn ceiling(self) -> f64 {
         match self {
             Self::Unconnected => 0.3,
             Self::Tracker => 0.5,
-            Self::Download | Self::Edge | Self::Proxied => 0.8,
+            Self::Download | Self::Leased | Self::Edge | Self::Proxied => 0.8,
             Self::Signalling | Self::Stun | Self::Channel => 0.9,
         }
     }
 
-    /// Forged sources are counted apart, or they could use up a real prefix's share of TCP.
-    fn source_can_be_forged(self) -> bool {
-        !matches!(self, Self::Download | Self::Signalling)
+    /// Which of a prefix's meters it counts in. One that is busy downloading must still be able to
+    /// connect and signal, and forged sources must not use up a real prefix's share of TCP.
+    fn meter(self) -> usize {
+        match self {
+            Self::Download | Self::Leased => 0,
+            Self::Signalling => 1,
+            _ => 2,
+        }
     }
 }
 
@@ -72,8 +82,15 @@ pub(crate) struct Account {
 
 impl Account {
     pub fn new(class: Class, peer: SocketAddr) -> Self {
-        let is_cache = matches!(class, Class::Edge | Class::Proxied);
-        Self { class, prefix: IpPrefix::of(peer).filter(|_| !is_cache) }
+        Self::of_prefix(class, IpPrefix::of(peer))
+    }
+
+    pub fn of_prefix(class: Class, prefix: Option<IpPrefix>) -> Self {
+        Self { class, prefix: prefix.filter(|_| !matches!(class, Class::Edge | Class::Proxied)) }
+    }
+
+    pub fn as_signalling(self) -> Self {
+        Self { class: Class::Signalling, ..self }
     }
 
     pub fn anonymous(class: Class) -> Self {
@@ -83,17 +100,17 @@ impl Account {
 
 /// An exponentially weighted rate, in bytes a second, with a time constant of one second.
 #[derive(Clone, Copy, Default)]
-struct RateMeter {
+pub(super) struct RateMeter {
     rate: f64,
     at: Instant,
 }
 
 impl RateMeter {
-    fn read(&self, now: Instant) -> f64 {
+    pub fn read(&self, now: Instant) -> f64 {
         self.rate * (self.at - now).as_secs_f64().min(0.0).exp()
     }
 
-    fn add(&mut self, now: Instant, bytes: usize) {
+    pub fn add(&mut self, now: Instant, bytes: usize) {
         *self = Self { rate: self.read(now) + bytes as f64, at: now };
     }
 }
@@ -113,15 +130,11 @@ impl Budget {
             per_sec: 0.0,
             bucket: TokenBucket::empty(0.0, 0.0, now),
             classes: Default::default(),
-            prefixes: vec![RateMeter::default(); 2 * COUNTERS],
+            prefixes: vec![RateMeter::default(); METERS_PER_PREFIX * COUNTERS],
             hasher: RandomState::new(),
         };
         budget.set_rate(now, rate);
         budget
-    }
-
-    pub fn rate(&self) -> Rate {
-        Rate::bytes_per_sec(self.per_sec as u64)
     }
 
     pub fn set_rate(&mut self, now: Instant, rate: Rate) {
@@ -131,7 +144,7 @@ impl Budget {
 
     fn counter(&self, Account { class, prefix }: Account) -> Option<usize> {
         let hash = self.hasher.hash_one(prefix?) as usize;
-        Some(hash % COUNTERS * 2 + usize::from(class.source_can_be_forged()))
+        Some(hash % COUNTERS * METERS_PER_PREFIX + class.meter())
     }
 
     /// The share of the budget that the account's prefix has used lately.
@@ -143,10 +156,14 @@ impl Budget {
     pub fn load(&self, now: Instant, account: Account) -> f64 {
         let class = self.classes[account.class as usize].read(now) / self.per_sec;
         let prefix = self.prefix_share(now, account);
-        let load = (class.max(prefix) + prefix * PREFIX_WEIGHT) / account.class.ceiling();
-        // Below the ceiling, a prefix that has not had most of its class goes well ahead of one that has.
+        let (used, ceiling) = (class.max(prefix), account.class.ceiling());
+        if used + CEILING_MARGIN * prefix.sqrt() >= ceiling {
+            return 1.0;
+        }
+        let load = ((used + prefix * PREFIX_WEIGHT) / ceiling).min(1.0_f64.next_down());
+        // A prefix that has not had most of its class goes well ahead of one that has.
         let is_light = account.prefix.is_some() && prefix < class * LIGHT_SHARE;
-        if is_light && load < 1.0 { load / 2.0 } else { load }
+        if is_light { load / 2.0 } else { load }
     }
 
     /// Whether an account with this [load](Self::load) may draw `bytes`.

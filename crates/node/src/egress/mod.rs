@@ -1,19 +1,23 @@
 //! A node's cap, which its threads keep together, and the part of it that strangers may use.
 
+mod allowances;
 mod bucket;
 mod budget;
 #[cfg(test)]
 mod tests;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use swarmcast_proto::{Instant, Rate};
 
+use self::allowances::Allowances;
+pub(crate) use self::allowances::Payee;
 use self::bucket::TokenBucket;
 pub(crate) use self::budget::Account;
-use self::budget::Budget;
 pub use self::budget::Class;
+use self::budget::{Budget, RateMeter};
 use crate::clock;
 use crate::tcp::ListenerFilters;
 
@@ -31,8 +35,8 @@ pub const MIN_BUDGET_SHARE: f64 = 0.22;
 const RECEIVED_WEIGHT: f64 = 0.25;
 /// A prefix with less than this share of the budget is not the cause of any shortage.
 const HEAVY_PREFIX_SHARE: f64 = 0.25;
-/// The edge may save its allowance up for this many seconds, since it fetches whole objects.
-const EDGE_BURST_S: f64 = 2.0;
+/// Whatever lease holders draw, they leave this share of the strangers' budget.
+const LEFT_BY_LEASES: f64 = 0.2;
 
 /// Counts IP bytes, and refuses those that would break a cap. Clones share the count.
 #[derive(Clone)]
@@ -50,8 +54,10 @@ struct Limits {
     cap: Rate,
     total: TokenBucket,
     strangers: Budget,
-    /// What the edge may have ahead of strangers, and outside their budget.
-    edge: (Rate, TokenBucket),
+    /// What the stream can spare. Strangers' budget is this, less what lease holders have been drawing.
+    spare: Rate,
+    leased: RateMeter,
+    allowances: Allowances,
     /// Bytes a second that are kept free for what the kernel may send unasked.
     reserved: f64,
 }
@@ -60,8 +66,9 @@ impl Limits {
     fn new(cap: Rate, now: Instant) -> Self {
         // It starts empty, because a run that has just died may have spent its burst.
         let total = TokenBucket::empty(0.0, 0.0, now);
-        let edge = (Rate::ZERO, TokenBucket::empty(0.0, 0.0, now));
-        let mut limits = Self { cap, total, strangers: Budget::new(cap, now), edge, reserved: 0.0 };
+        let (strangers, (leased, allowances)) = (Budget::new(cap, now), Default::default());
+        let mut limits =
+            Self { cap, total, strangers, spare: cap, leased, allowances, reserved: 0.0 };
         limits.reserve(now, 0.0);
         limits
     }
@@ -74,7 +81,7 @@ impl Limits {
     }
 
     fn allows(&mut self, now: Instant, account: Account, bytes: usize) -> bool {
-        if self.is_within_edge_allowance(now, account, bytes) {
+        if self.allowances.covering(now, account, bytes).is_some() {
             return self.total.has(now, bytes, STREAM_FLOOR);
         }
         let load = self.strangers.load(now, account);
@@ -83,14 +90,19 @@ impl Limits {
     }
 
     fn spend(&mut self, now: Instant, account: Account, bytes: usize) {
-        match self.is_within_edge_allowance(now, account, bytes) {
-            true => self.edge.1.take(now, bytes),
-            false => self.strangers.spend(now, account, bytes),
+        let Some(allowance) = self.allowances.covering(now, account, bytes) else {
+            return self.strangers.spend(now, account, bytes);
+        };
+        allowance.take(now, bytes);
+        if account.class == Class::Leased {
+            self.leased.add(now, bytes);
         }
     }
 
-    fn is_within_edge_allowance(&mut self, now: Instant, account: Account, bytes: usize) -> bool {
-        account.class == Class::Edge && self.edge.1.has(now, bytes, 0.0)
+    fn set_spare(&mut self, now: Instant, spare: Rate) {
+        self.spare = spare.max(self.cap.scaled(MIN_BUDGET_SHARE));
+        let left = self.spare.less(Rate::bytes_per_sec(self.leased.read(now) as u64));
+        self.strangers.set_rate(now, left.max(self.spare.scaled(LEFT_BY_LEASES)));
     }
 }
 
@@ -106,11 +118,10 @@ impl Egress {
         self.filters.lock()
     }
 
-    /// Sets what the stream can `spare` for all that strangers make the node send.
+    /// Sets what the stream can `spare` for lease holders, and for all that strangers make the node
+    /// send. A node that has lease holders calls it often, so that strangers get what they leave.
     pub fn set_stranger_budget(&self, spare: Rate) {
-        self.with_limits(|it| {
-            it.strangers.set_rate(clock::now(), spare.max(it.cap.scaled(MIN_BUDGET_SHARE)));
-        });
+        self.with_limits(|it| it.set_spare(clock::now(), spare));
     }
 
     /// Replaces the cap, if there is one.
@@ -123,15 +134,21 @@ impl Egress {
 
     /// Sets what the edge may have ahead of strangers. Beyond that it shares their budget.
     pub fn set_edge_allowance(&self, rate: Rate) {
-        let per_sec = rate.as_bytes_per_sec() as f64;
-        self.with_limits(|Limits { edge, .. }| {
-            edge.0 = rate;
-            edge.1.set_rate(clock::now(), per_sec, per_sec * EDGE_BURST_S);
-        });
+        self.with_limits(|it| it.allowances.set(clock::now(), Payee::Edge, rate));
     }
 
-    pub(crate) fn edge_allowance(&self) -> Rate {
-        self.with_limits(|it| it.edge.0).unwrap_or_default()
+    /// Replaces the leases that are honoured ahead of strangers: each holder's address, and its rate.
+    pub fn set_leases(&self, leases: impl Iterator<Item = (SocketAddr, Rate)>) {
+        self.with_limits(|it| it.allowances.set_leases(clock::now(), leases));
+    }
+
+    /// Whether one of [those leases](Self::set_leases) was taken from `address`.
+    pub fn holds_lease(&self, address: SocketAddr) -> bool {
+        self.with_limits(|it| it.allowances.is_holder(address)).unwrap_or(false)
+    }
+
+    pub(crate) fn allowance(&self, payee: Payee) -> Rate {
+        self.with_limits(|it| it.allowances.rate(payee)).unwrap_or_default()
     }
 
     fn with_limits<T>(&self, action: impl FnOnce(&mut Limits) -> T) -> Option<T> {
@@ -144,7 +161,7 @@ impl Egress {
     }
 
     pub(crate) fn stranger_budget(&self) -> Option<Rate> {
-        self.with_limits(|it| it.strangers.rate())
+        self.with_limits(|it| it.spare)
     }
 
     pub(crate) fn sent(&self) -> u64 {
@@ -206,14 +223,20 @@ impl Egress {
     /// Counts bytes read from a stranger, which cost processor time and memory.
     pub(crate) fn note_received(&self, now: Instant, account: Account, bytes: usize) {
         let weighted = (bytes as f64 * RECEIVED_WEIGHT) as usize;
-        self.with_limits(|it| it.strangers.count_against_prefix(now, account, weighted));
+        self.with_limits(|it| match it.allowances.covering(now, account, weighted) {
+            Some(allowance) => allowance.take(now, weighted),
+            None => it.strangers.count_against_prefix(now, account.as_signalling(), weighted),
+        });
     }
 
-    /// Whether the account's prefix is using much of the budget, and can have no more for now.
+    /// Whether the account has no allowance, and its prefix has used so much of the budget on
+    /// connecting and signalling that it can have no more for now.
     pub(crate) fn is_over_share(&self, now: Instant, account: Account) -> bool {
-        let is_over = |Limits { strangers, .. }: &mut Limits| {
-            strangers.prefix_share(now, account) > HEAVY_PREFIX_SHARE
-                && !strangers.allows(now, strangers.load(now, account), 0)
+        let is_over = |Limits { strangers, allowances, .. }: &mut Limits| {
+            let signalling = account.as_signalling();
+            strangers.prefix_share(now, signalling) > HEAVY_PREFIX_SHARE
+                && !strangers.allows(now, strangers.load(now, signalling), 0)
+                && allowances.covering(now, account, MIN_BURST_BYTES as usize).is_none()
         };
         self.with_limits(is_over).unwrap_or(false)
     }

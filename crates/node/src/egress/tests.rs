@@ -5,6 +5,8 @@ use super::*;
 const CAP: Rate = Rate::kbps(12_000);
 const BUDGET: Rate = Rate::kbps(5_000);
 const PACKET_BYTES: usize = 500;
+/// The prefix that holds two leases, of 3,000 kbit/s together.
+const HOLDER: u8 = 9;
 
 fn from(class: Class, prefix: u8) -> Option<Account> {
     Some(Account::new(class, ([64, 0, prefix, 1], 1).into()))
@@ -13,11 +15,12 @@ fn from(class: Class, prefix: u8) -> Option<Account> {
 /// The kbit/s that each gets of the kbit/s that it asks for, once settled. `None` is the stream.
 fn granted<const N: usize>(demands: [(Option<Account>, u64); N]) -> [u64; N] {
     let (egress, mut bytes) = (Egress::new(Some(CAP)), [0; N]);
-    egress.set_stranger_budget(BUDGET);
     egress.set_edge_allowance(Rate::kbps(2_600));
+    egress.set_leases([(([64, 0, HOLDER, 2], 1).into(), Rate::kbps(1_500)); 2].into_iter());
     let began = clock::now();
     for ms in 0..20_000 {
         let now = began + TimeDelta::millis(ms as i64);
+        egress.with_limits(|it| it.set_spare(now, BUDGET));
         for (&(account, kbps), got) in demands.iter().zip(&mut bytes) {
             let packets_by = |ms| ms * kbps / 8 / PACKET_BYTES as u64;
             for _ in packets_by(ms)..packets_by(ms + 1) {
@@ -55,6 +58,33 @@ fn the_edge_is_filled_in_full_whatever_strangers_ask_for() {
 fn beyond_its_allowance_the_edge_shares_the_strangers_budget() {
     let got = granted([(from(Class::Edge, 1), 20_000), (from(Class::Download, 2), 1_000)]);
     assert!((5_000..=6_700).contains(&got[0]) && got[1] == 1_000, "{got:?}");
+}
+
+#[test]
+fn a_lease_is_honoured_whoever_loads_the_page_or_has_learnt_the_objects_names() {
+    let floods = [(Class::Download, 1), (Class::Download, HOLDER), (Class::Leased, 2)];
+    let [first, second, third] = floods.map(|(class, prefix)| (from(class, prefix), 20_000));
+    let got = granted([first, second, third, (from(Class::Leased, HOLDER), 2_900)]);
+    assert_eq!(got[3], 2_900);
+    assert!(got.iter().sum::<u64>() <= 5_010, "leases are part of what the stream spares: {got:?}");
+}
+
+#[test]
+fn strangers_get_what_lease_holders_leave_and_holders_no_more_than_was_promised() {
+    let flood = |class, prefix| (from(class, prefix), 20_000);
+    let got = granted([flood(Class::Download, 1), flood(Class::Stun, 2)]);
+    assert!(got[0] + got[1] > 4_900, "{got:?}");
+    let got = granted([flood(Class::Leased, HOLDER), (from(Class::Download, 1), 800)]);
+    assert_eq!(got[1], 800);
+}
+
+#[test]
+fn one_prefix_gets_nearly_as_much_as_a_hundred_would() {
+    for class in [Class::Download, Class::Signalling, Class::Stun] {
+        let apart = granted::<100>(std::array::from_fn(|it| (from(class, it as u8), 200)));
+        let (apart, [together]) = (apart.iter().sum::<u64>(), granted([(from(class, 1), 20_000)]));
+        assert!(together * 100 >= apart * 96, "{class:?}: {together} against {apart}");
+    }
 }
 
 #[test]

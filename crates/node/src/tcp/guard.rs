@@ -3,8 +3,8 @@
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 
-use parking_lot::Mutex;
 use swarmcast_proto::IpPrefix;
+use tokio::sync::Semaphore;
 
 use super::{HEADER_BYTES, Shared, os, set_backlog};
 use crate::egress::{Account, Class};
@@ -24,7 +24,7 @@ impl ListenerGuard {
     pub fn new(listener: &TcpListener, egress: Egress) -> io::Result<Self> {
         set_backlog(&listener.into(), &egress)?;
         let filter_index = egress.filters().add(listener.into())?;
-        let shared = Shared { egress, max_connections: usize::MAX / 2, held: Mutex::default() };
+        let shared = Shared::new(egress, Semaphore::MAX_PERMITS);
         Ok(Self { shared, filter_index })
     }
 

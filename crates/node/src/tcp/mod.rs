@@ -4,10 +4,11 @@
 //! for then; room is reserved for the bytes that it may resend, and a socket filter limits how many
 //! SYNs it gets to answer.
 
+mod connection_table;
+mod descriptors;
 mod filter;
 mod flood;
 mod guard;
-mod limits;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod os;
@@ -15,6 +16,7 @@ mod outgoing;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::collections::VecDeque;
 use std::net::IpAddr;
@@ -29,17 +31,18 @@ use socket2::SockRef;
 use swarmcast_proto::{Instant, IpPrefix, Rate, TimeDelta};
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
 
+use self::connection_table::ConnectionTable;
+pub use self::descriptors::affordable_connections;
 pub(crate) use self::filter::ListenerFilters;
 pub use self::guard::ListenerGuard;
-use self::limits::PrefixLimit;
-pub use self::limits::affordable_connections;
 pub(crate) use self::outgoing::connect;
 pub use self::stream::Connection;
-use crate::egress::{Account, Class};
+use self::window::Window;
+use crate::egress::{Account, Class, Payee};
 use crate::{Egress, clock};
 
 /// IPv6 and TCP headers, with timestamps.
@@ -54,8 +57,6 @@ const WINDOW: TimeDelta = TimeDelta::millis(250);
 /// share of a second's cap. Beyond them the kernel uses SYN cookies, which are counted.
 const BACKLOG_SHARE: f64 = 0.01;
 const BACKLOG: (usize, usize) = (128, 4_096);
-/// Bounds the memory that one prefix can hold, whatever the cap.
-const MAX_CONNECTIONS_PER_PREFIX: usize = 4_096;
 /// For the peer to acknowledge the last bytes.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// One thread can do the TLS handshakes that this much pays for.
@@ -65,39 +66,60 @@ const RECEIVE_BUFFER_BYTES: usize = 16 << 10;
 /// What a listener and its connections have in common.
 struct Shared {
     egress: Egress,
-    max_connections: usize,
+    /// One for each connection that may yet be opened.
+    permits: Arc<Semaphore>,
     held: Mutex<Held>,
 }
 
 #[derive(Default)]
 struct Held {
-    connections: PrefixLimit,
-    unacked: PrefixLimit,
+    connections: ConnectionTable<Arc<Notify>>,
+    unacked: Window,
     /// Since the last tick: who connected while over their share, and how many we reset.
     offenders: Vec<IpAddr>,
     resets: usize,
 }
 
 impl Shared {
-    fn has_window(&self, class: Class, prefix: Option<IpPrefix>) -> bool {
-        let bytes = |rate: Rate| rate.bytes_in(WINDOW) as usize;
-        let Some(window) = self.egress.stranger_budget().map(bytes) else { return true };
-        // However much strangers leave unacknowledged, the edge has room for its allowance.
-        let own = if class == Class::Edge { bytes(self.egress.edge_allowance()) } else { 0 };
-        let unacked = &self.held.lock().unacked;
-        unacked.has_room(prefix, window)
-            || (unacked.held_by(prefix) < own && unacked.total() < window + own)
+    fn new(egress: Egress, max_connections: usize) -> Self {
+        Self { egress, permits: Semaphore::new(max_connections).into(), held: Mutex::default() }
     }
 
-    fn may_connect(&self, prefix: Option<IpPrefix>) -> bool {
-        let connections = &self.held.lock().connections;
-        connections.has_room(prefix, self.max_connections)
-            && connections.held_by(prefix) < MAX_CONNECTIONS_PER_PREFIX
+    /// How many bytes strangers may leave unacknowledged, if there is a cap.
+    fn window(&self) -> Option<usize> {
+        self.egress.stranger_budget().map(|rate| rate.bytes_in(WINDOW) as usize)
+    }
+
+    fn has_window(&self, now: Instant, prefix: Option<IpPrefix>, payee: Option<Payee>) -> bool {
+        let Some(window) = self.window() else { return true };
+        // However much strangers leave unacknowledged, there is room for an allowance.
+        let own = payee.map(|it| (it, self.egress.allowance(it).bytes_in(WINDOW) as usize));
+        let unacked = &self.held.lock().unacked;
+        unacked.has_room(now, prefix, window)
+            || own.is_some_and(|(payee, own)| unacked.sent_to(payee) < own)
     }
 
     fn is_over_share(&self, now: Instant, prefix: Option<IpPrefix>) -> bool {
+        let is_full = self.permits.available_permits() == 0;
+        let has_too_many = is_full && self.held.lock().connections.holds_most(prefix);
         let account = Account { class: Class::Signalling, prefix };
-        prefix.is_some() && (!self.may_connect(prefix) || self.egress.is_over_share(now, account))
+        prefix.is_some() && (has_too_many || self.egress.is_over_share(now, account))
+    }
+
+    /// Waits until a caller could be given a connection. Until then callers wait in the kernel's
+    /// queue, where they cost no descriptor.
+    async fn wait_for_room(&self) {
+        if !self.held.lock().connections.has_displaceable() {
+            drop(self.permits.acquire().await);
+        }
+    }
+
+    /// A permit for a caller in `prefix`, which may cost a heavier prefix a connection.
+    async fn permit_for(&self, prefix: Option<IpPrefix>) -> Option<OwnedSemaphorePermit> {
+        if self.permits.available_permits() == 0 {
+            self.held.lock().connections.displace_for(prefix)?.notify_one();
+        }
+        self.permits.clone().acquire_owned().await.ok()
     }
 }
 
@@ -109,6 +131,8 @@ struct Listener {
 }
 
 /// Runs `handle` for each connection, on a thread called `name`, until the process ends.
+///
+/// Before it returns its future, `handle` may say [who is calling](Connection::set_caller).
 pub fn serve<F: Future + Send + 'static>(
     name: &str,
     listener: std::net::TcpListener,
@@ -127,7 +151,7 @@ pub fn serve<F: Future + Send + 'static>(
     let runtime = builder.worker_threads(threads.max(1)).thread_name(name).enable_all().build()?;
     let listener = Arc::new(Listener {
         socket: runtime.block_on(async { TcpListener::from_std(listener) })?,
-        shared: Arc::new(Shared { egress, max_connections, held: Mutex::default() }),
+        shared: Arc::new(Shared::new(egress, max_connections)),
         open: Mutex::default(),
     });
     if listener.shared.egress.cap().is_some() {
@@ -156,35 +180,34 @@ fn configure(listener: SockRef, egress: &Egress) -> io::Result<()> {
 
 impl Listener {
     async fn accept<F: Future + Send + 'static>(&self, handle: impl Fn(Arc<Connection>) -> F) {
-        // Those beyond the limit wait in the kernel's queue, where they cost no descriptor.
-        let permits = Arc::new(Semaphore::new(self.shared.max_connections));
         let is_capped = self.shared.egress.cap().is_some();
-        while let Ok(permit) = permits.clone().acquire_owned().await {
+        for serial in 0.. {
+            self.shared.wait_for_room().await;
             let Ok((stream, peer)) = self.socket.accept().await else {
                 // Out of descriptors, most likely; that passes.
                 sleep(TICK).await;
                 continue;
             };
             os::clear_filter((&stream).into());
-            let prefix = IpPrefix::of(peer);
-            let may_connect = self.shared.may_connect(prefix);
+            let connection = Arc::new(Connection::new(stream, peer, serial, self.shared.clone()));
+            let (weak, work) = (Arc::downgrade(&connection), Box::pin(handle(connection.clone())));
+            let prefix = connection.pay_for_handshake();
             if is_capped && self.shared.is_over_share(clock::now(), prefix) {
                 self.shared.held.lock().offenders.push(peer.ip());
             }
-            let connection = Arc::new(Connection::new(stream, peer, self.shared.clone()));
-            if !may_connect {
-                continue;
-            }
-            let (weak, work) = (Arc::downgrade(&connection), handle(connection.clone()));
-            let work = Box::pin(work);
+            let Some(permit) = self.shared.permit_for(prefix).await else { continue };
+            let displaced = connection.enter_table();
             let task = tokio::spawn(async move {
-                // What goes wrong with one stranger's connection concerns nobody else.
-                let is_done =
-                    matches!(select(work, pin!(connection.expired())).await, Either::Left(_));
-                if is_done {
-                    select(pin!(connection.close()), pin!(sleep(CLOSE_TIMEOUT))).await;
-                }
-                drop(permit);
+                let live = async {
+                    // What goes wrong with one stranger's connection concerns nobody else.
+                    let is_done =
+                        matches!(select(work, pin!(connection.expired())).await, Either::Left(_));
+                    if is_done {
+                        select(pin!(connection.close()), pin!(sleep(CLOSE_TIMEOUT))).await;
+                    }
+                };
+                select(pin!(live), pin!(displaced.notified())).await;
+                drop((connection, permit));
             });
             if is_capped {
                 self.open.lock().push_back((weak, task.abort_handle()));

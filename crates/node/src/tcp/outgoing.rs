@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
@@ -42,8 +41,9 @@ fn meter(stream: TcpStream, peer: SocketAddr, egress: Egress) -> io::Result<Mete
     stream.set_nodelay(true)?;
     // Dropping it then resets it, so that the kernel sends nothing that we could not count.
     SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-    let shared = Arc::new(Shared { egress, max_connections: 1, held: Mutex::default() });
-    let connection = Arc::new(Connection::new(stream, peer, shared.clone()));
+    let shared = Arc::new(Shared::new(egress, 1));
+    let connection = Arc::new(Connection::new(stream, peer, 0, shared.clone()));
+    connection.pay_for_handshake();
     let metered = connection.stream();
     let connection = Arc::downgrade(&connection);
     // As a listener does: pay for what the kernel sent by itself, and keep room for what it may resend.

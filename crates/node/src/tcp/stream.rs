@@ -2,7 +2,7 @@
 //! else the kernel has sent: acknowledgements, retransmissions and window probes.
 
 use std::io::{self, ErrorKind};
-use std::net::{Shutdown, SocketAddr};
+use std::net::{IpAddr, Shutdown, SocketAddr};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,11 +14,12 @@ use socket2::SockRef;
 use swarmcast_proto::{Instant, IpPrefix, TimeDelta};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::time::{Sleep, sleep};
 
 use super::{HEADER_BYTES, Shared, os};
 use crate::clock;
-use crate::egress::{Account, Class};
+use crate::egress::{Account, Class, Payee};
 
 /// One segment is written at a time, so that each can be paid for.
 const SEGMENT_BYTES: usize = 1_200;
@@ -30,6 +31,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(2);
 const MAX_RETRY: Duration = Duration::from_millis(128);
 /// Once all is acknowledged, the peer has this long to read it and close, before it is reset.
 const LINGER: Duration = Duration::from_millis(250);
+/// Borrowed room in the window that others want is taken back, by a reset, once it has been held this long.
+const LOAN_TIME: TimeDelta = TimeDelta::secs(1);
 
 const MAX_CONNECTION_TIME: Duration = Duration::from_secs(120);
 
@@ -49,7 +52,9 @@ pub struct Connection {
     stream: TcpStream,
     /// Who connected.
     pub peer: SocketAddr,
-    prefix: Option<IpPrefix>,
+    serial: u64,
+    /// Tells its task that a lighter prefix needs its place.
+    displaced: Arc<Notify>,
     shared: Arc<Shared>,
     counts: Mutex<Counts>,
     is_long_lived: AtomicBool,
@@ -58,6 +63,10 @@ pub struct Connection {
 /// In IP bytes, but for `written`.
 struct Counts {
     class: Class,
+    /// The caller's, which behind a proxy is not the peer's.
+    prefix: Option<IpPrefix>,
+    is_in_table: bool,
+    last_write: Instant,
     mss: usize,
     written: usize,
     prepaid: usize,
@@ -68,26 +77,79 @@ struct Counts {
 }
 
 impl Counts {
+    fn account(&self) -> Account {
+        Account::of_prefix(self.class, self.prefix)
+    }
+
     fn ip_bytes(&self, payload: usize) -> usize {
         payload + payload.div_ceil(self.mss) * HEADER_BYTES
     }
 }
 
 impl Connection {
-    pub(super) fn new(stream: TcpStream, peer: SocketAddr, shared: Arc<Shared>) -> Self {
-        let (class, prefix) = (Class::Signalling, IpPrefix::of(peer));
+    pub(super) fn new(
+        stream: TcpStream,
+        peer: SocketAddr,
+        serial: u64,
+        shared: Arc<Shared>,
+    ) -> Self {
         let mss = os::tcp_info((&stream).into()).map_or(SEGMENT_BYTES, |it| it.mss);
-        let mss = mss.clamp(1, SEGMENT_BYTES);
-        // The SYN-ACK has gone already.
-        shared.egress.charge(clock::now(), Account { class, prefix }, HEADER_BYTES);
-        shared.held.lock().connections.update(prefix, 0, 1);
-        let counts = Counts { class, mss, written: 0, prepaid: 0, unasked: 0, unacked: 0 };
-        Self { stream, peer, prefix, shared, counts: counts.into(), is_long_lived: false.into() }
+        let counts = Mutex::new(Counts {
+            class: Class::Signalling,
+            prefix: IpPrefix::of(peer),
+            is_in_table: false,
+            last_write: Instant::LONG_AGO,
+            mss: mss.clamp(1, SEGMENT_BYTES),
+            written: 0,
+            prepaid: 0,
+            unasked: 0,
+            unacked: 0,
+        });
+        let (displaced, is_long_lived) = Default::default();
+        Self { stream, peer, serial, displaced, shared, counts, is_long_lived }
+    }
+
+    /// Pays for the SYN-ACK, which has gone already. Returns the prefix that paid.
+    pub(super) fn pay_for_handshake(&self) -> Option<IpPrefix> {
+        let account = self.counts.lock().account();
+        self.shared.egress.charge(clock::now(), account, HEADER_BYTES);
+        account.prefix
+    }
+
+    /// Counts it among its prefix's connections. What is returned tells when it has been displaced.
+    pub(super) fn enter_table(&self) -> Arc<Notify> {
+        let mut counts = self.counts.lock();
+        counts.is_in_table = true;
+        self.shared.held.lock().connections.insert(
+            counts.prefix,
+            self.serial,
+            self.displaced.clone(),
+        );
+        self.displaced.clone()
     }
 
     /// Says what is written from now on.
     pub fn set_class(&self, class: Class) {
-        self.counts.lock().class = class;
+        let counts = &mut *self.counts.lock();
+        self.reassign(counts, class, counts.prefix);
+    }
+
+    /// Says whose share it counts against from now on, in place of the peer's.
+    pub fn set_caller(&self, caller: IpAddr) {
+        let counts = &mut *self.counts.lock();
+        self.reassign(counts, counts.class, IpPrefix::of((caller, 0).into()));
+    }
+
+    fn reassign(&self, counts: &mut Counts, class: Class, prefix: Option<IpPrefix>) {
+        if counts.is_in_table && prefix != counts.prefix {
+            let table = &mut self.shared.held.lock().connections;
+            table.remove(counts.prefix, self.serial);
+            table.insert(prefix, self.serial, self.displaced.clone());
+        }
+        let unacked = counts.unacked;
+        self.set_unacked(counts, 0);
+        (counts.class, counts.prefix) = (class, prefix);
+        self.set_unacked(counts, unacked);
     }
 
     /// Lifts the limit on its age, for a handler that has timeouts of its own.
@@ -120,15 +182,14 @@ impl Connection {
         MeteredStream { connection: self.clone(), retry: Default::default() }
     }
 
-    /// Pays for what the kernel has sent unasked. Returns whether that is within the allowance.
+    /// Pays for what the kernel has sent unasked. Returns whether the connection may stay open.
     pub(super) fn settle(&self, now: Instant) -> bool {
         let (info, mut counts) = (os::tcp_info((&self.stream).into()), self.counts.lock());
         let mut unacked = 0;
         if let Some(info) = info {
             let sent = info.bytes_sent + info.segments_sent * HEADER_BYTES;
             if let owed @ 1.. = sent.saturating_sub(counts.prepaid + counts.unasked) {
-                let account = Account::new(counts.class, self.peer);
-                self.shared.egress.charge(now, account, owed);
+                self.shared.egress.charge(now, counts.account(), owed);
                 counts.unasked += owed;
             }
             if !info.is_closed {
@@ -136,12 +197,17 @@ impl Connection {
             }
         }
         self.set_unacked(&mut counts, unacked);
+        let is_due =
+            |window| self.shared.held.lock().unacked.is_loan_due(now, counts.prefix, window);
+        let is_stalled = unacked > 0 && now - counts.last_write > LOAN_TIME;
         counts.unasked <= counts.prepaid + UNASKED_ALLOWANCE_BYTES
+            && !(is_stalled && self.shared.window().is_some_and(is_due))
     }
 
     fn set_unacked(&self, counts: &mut Counts, unacked: usize) {
         if unacked != counts.unacked {
-            self.shared.held.lock().unacked.update(self.prefix, counts.unacked, unacked);
+            let payee = Payee::of(counts.account());
+            self.shared.held.lock().unacked.update(counts.prefix, payee, counts.unacked, unacked);
             counts.unacked = unacked;
         }
     }
@@ -165,21 +231,24 @@ impl Connection {
     /// Writes a segment if the budget and the kernel both allow. `None` means that the budget did not.
     fn try_write(&self, bytes: &[u8]) -> Option<io::Result<usize>> {
         let (now, Shared { egress, .. }) = (clock::now(), &*self.shared);
+        let Counts { class, prefix, unacked, .. } = *self.counts.lock();
+        let account = Account::of_prefix(class, prefix);
+        let has_window = || self.shared.has_window(now, prefix, Payee::of(account));
         // Room that the peer has just made by acknowledging need not wait for the next tick.
-        let Counts { class, unacked, .. } = *self.counts.lock();
-        if unacked > 0 && !self.shared.has_window(class, self.prefix) {
+        if unacked > 0 && !has_window() {
             self.settle(now);
+        }
+        if !has_window() {
+            self.shared.held.lock().unacked.note_refusal(now, prefix);
+            return None;
         }
         let mut counts = self.counts.lock();
         let segment = &bytes[..bytes.len().min(SEGMENT_BYTES / counts.mss * counts.mss)];
         let cost = counts.ip_bytes(segment.len());
-        let is_paid = self.shared.has_window(class, self.prefix)
-            && egress.admit(now, Account::new(class, self.peer), cost)
-            && egress.take(now, cost);
-        if !is_paid {
+        if !(egress.admit(now, account, cost) && egress.take(now, cost)) {
             return None;
         }
-        counts.prepaid += cost;
+        (counts.prepaid, counts.last_write) = (counts.prepaid + cost, now);
         let written = self.stream.try_write(segment);
         if let Ok(len) = written {
             counts.written += len;
@@ -209,12 +278,13 @@ impl Drop for Connection {
         self.settle(now);
         self.set_unacked(&mut self.counts.lock(), 0);
         let will_reset = os::tcp_info((&self.stream).into()).is_none_or(|it| !it.is_closed);
+        let prefix = self.counts.lock().prefix;
         if will_reset {
-            let account = Account { class: Class::Signalling, prefix: self.prefix };
+            let account = Account { class: Class::Signalling, prefix };
             self.shared.egress.charge(now, account, HEADER_BYTES);
         }
         let mut held = self.shared.held.lock();
-        held.connections.update(self.prefix, 1, 0);
+        held.connections.remove(prefix, self.serial);
         held.resets += usize::from(will_reset);
     }
 }
@@ -251,7 +321,8 @@ impl AsyncRead for MeteredStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let Self { connection, retry: [retry, _] } = self.get_mut();
-        let account = Account { class: Class::Signalling, prefix: connection.prefix };
+        let Counts { class, prefix, .. } = *connection.counts.lock();
+        let account = Account { class, prefix };
         loop {
             ready!(retry.poll(context));
             ready!(connection.stream.poll_read_ready(context))?;

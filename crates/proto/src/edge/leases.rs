@@ -95,6 +95,13 @@ impl Leases {
         EdgeStats { budget, granted: self.granted(), drawn, leases, ..self.stats }
     }
 
+    /// Each holder's address, and the most that it may draw, with what HTTP adds.
+    pub fn rates(&self) -> impl Iterator<Item = (SocketAddr, Rate)> {
+        self.leases.iter().map(|(&(address, _), lease)| {
+            (address, lease.allowance.peak_rate().scaled(self.params.overhead))
+        })
+    }
+
     /// See [`EdgeStats::granted`].
     pub fn granted(&self) -> Rate {
         self.commitments.current().scaled(self.params.overhead)

@@ -128,6 +128,10 @@ impl EdgeServer {
         self.leases[Server::Origin as usize].granted()
     }
 
+    pub fn own_leases(&self) -> impl Iterator<Item = (SocketAddr, Rate)> {
+        self.leases[Server::Origin as usize].rates()
+    }
+
     /// About what the edge takes to fill its cache: one copy of each rendition that is leased there.
     pub fn fill_rate(&self, now: Instant) -> Rate {
         let leased = self.feeds.iter().filter(|it| now < it.leased_until);

@@ -227,6 +227,12 @@ impl Origin {
         self.edge.stats(server)
     }
 
+    /// The leases on the origin's own port, which its driver must honour ahead of strangers: each
+    /// holder's address, and the most that it may draw, with what HTTP adds.
+    pub fn own_leases(&self) -> impl Iterator<Item = (std::net::SocketAddr, Rate)> {
+        self.edge.own_leases()
+    }
+
     /// How the whole audience is doing, as far as the origin can tell.
     pub fn audience(&self) -> SwarmStats {
         self.renditions()

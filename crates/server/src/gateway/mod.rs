@@ -1,5 +1,6 @@
 //! Where a tab first reaches a tracker: a WebSocket, with or without TLS, on threads of their own.
 
+mod callers;
 mod hls;
 mod objects;
 mod page;
@@ -23,6 +24,7 @@ use swarmcast_proto::edge::ObjectName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
+pub use self::callers::Callers;
 pub use self::hls::Hls;
 pub use self::objects::Objects;
 pub use self::page::Page;
@@ -60,6 +62,8 @@ pub struct GatewayConfig {
     pub page: Option<Page>,
     /// With this, it serves the stream as objects too.
     pub objects: Option<Objects>,
+    /// How to tell callers apart behind a reverse proxy.
+    pub callers: Callers,
 }
 
 /// A server's TCP port.
@@ -68,19 +72,23 @@ pub struct Gateway {
     tls: Option<Tls>,
     page: Option<Page>,
     objects: Option<Objects>,
+    callers: Callers,
 }
 
 impl Gateway {
     /// Lets tabs make first contact with the node on `socket`, by HTTP and STUN. It has a thread of its own.
     pub fn open(socket: &mut WebRtc, config: GatewayConfig) -> io::Result<()> {
-        let GatewayConfig { listener, public, tls, page, objects } = config;
-        let (egress, sockets) =
-            (socket.egress().clone(), WebSockets::new(socket.beneath().waker()));
-        let gateway = Arc::new(Self { sockets: sockets.clone(), tls, page, objects });
+        let GatewayConfig { listener, public, tls, page, objects, callers } = config;
+        let egress = socket.egress().clone();
+        let sockets = WebSockets::new(socket.beneath().waker(), egress.clone());
+        let gateway = Arc::new(Self { sockets: sockets.clone(), tls, page, objects, callers });
         let cap = egress.cap().map_or(u64::MAX, |cap| cap.as_bytes_per_sec());
         let wanted = (cap / BYTES_PER_CONNECTION).clamp(MIN_CONNECTIONS, MAX_CONNECTIONS);
         let max_connections = tcp::affordable_connections(wanted as usize);
-        let handle = move |connection| gateway.clone().accept(connection);
+        let handle = move |connection: Arc<Connection>| {
+            connection.set_caller(gateway.callers.of_connection(connection.peer.ip()));
+            gateway.clone().accept(connection)
+        };
         tcp::serve("gateway", listener, egress, max_connections, handle)?;
         socket.set_candidates(public);
         socket.accept_tabs(sockets);
@@ -107,11 +115,14 @@ impl Gateway {
     ) -> io::Result<()> {
         let upgrade = &Mutex::new(None);
         let respond = |mut request: hyper::Request<Incoming>| async move {
+            let caller = self.callers.of_request(connection.peer.ip(), request.headers());
+            connection.set_caller(caller);
             let is_signalling = request.uri().path() == "/signal";
             connection.set_class(if is_signalling { Class::Signalling } else { Class::Download });
             let response = match (request.method(), request.uri().path()) {
-                (&Method::GET, _) if is_signalling => websocket::accept(&request)
-                    .inspect(|_| *upgrade.lock() = Some(hyper::upgrade::on(&mut request))),
+                (&Method::GET, _) if is_signalling => websocket::accept(&request).inspect(|_| {
+                    *upgrade.lock() = Some((hyper::upgrade::on(&mut request), caller))
+                }),
                 (&Method::GET | &Method::HEAD, path) if path.starts_with(ObjectName::PREFIX) => {
                     self.object(path, request.headers(), connection).await
                 }
@@ -147,10 +158,10 @@ impl Gateway {
             .with_upgrades();
         // Boxed, so that a WebSocket does not go on holding room for it.
         Box::pin(requests).await.map_err(io::Error::other)?;
-        let Some(upgrade) = upgrade.lock().take() else { return Ok(()) };
+        let Some((upgrade, caller)) = upgrade.lock().take() else { return Ok(()) };
         let stream = TokioIo::new(upgrade.await.map_err(io::Error::other)?);
         connection.extend_life();
-        self.sockets.serve(stream, connection).await;
+        self.sockets.serve(stream, connection, caller).await;
         Ok(())
     }
 
@@ -161,11 +172,15 @@ impl Gateway {
         connection: &Connection,
     ) -> Result<Response, StatusCode> {
         let objects = self.objects.as_ref().ok_or(StatusCode::NOT_FOUND)?;
-        if objects.is_from_edge(headers) {
+        let is_from_edge = objects.is_from_edge(headers);
+        if is_from_edge {
             connection.set_class(Class::Edge);
         }
         let response = objects.get(path, headers).await?;
-        // Only those with a lease know its name, and they will go on asking.
+        // Only those who have had a lease know its name, and they will go on asking.
+        if !is_from_edge {
+            connection.set_class(Class::Leased);
+        }
         connection.extend_life();
         Ok(response)
     }

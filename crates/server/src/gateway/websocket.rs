@@ -1,7 +1,7 @@
 //! Carries tabs' datagrams between their WebSockets and the driver's thread.
 
 use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Waker;
@@ -12,7 +12,7 @@ use futures_util::{SinkExt, StreamExt};
 use hyper::body::Incoming;
 use hyper::{StatusCode, header};
 use parking_lot::Mutex;
-use swarmcast_node::TabSockets;
+use swarmcast_node::{Class, Egress, TabSockets};
 use swarmcast_proto::webrtc::{SOCKET_IDLE_TIMEOUT, may_go_by_http, tab_address, with_distance};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
@@ -36,6 +36,7 @@ const MAX_OUTGOING: usize = 64;
 pub(super) struct WebSockets {
     state: Arc<Mutex<State>>,
     driver: Waker,
+    egress: Egress,
 }
 
 #[derive(Default)]
@@ -90,8 +91,8 @@ impl TabSockets for WebSockets {
 }
 
 impl WebSockets {
-    pub(super) fn new(driver: Waker) -> Self {
-        Self { state: Arc::default(), driver }
+    pub(super) fn new(driver: Waker, egress: Egress) -> Self {
+        Self { state: Arc::default(), driver, egress }
     }
 
     /// Serves a connection that has been upgraded, until it closes, errs or falls idle.
@@ -99,6 +100,7 @@ impl WebSockets {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: &Connection,
+        caller: IpAddr,
     ) -> Option<()> {
         let config = WebSocketConfig::default()
             .read_buffer_size(MAX_DATAGRAM_BYTES)
@@ -108,7 +110,7 @@ impl WebSockets {
             .max_message_size(Some(MAX_DATAGRAM_BYTES));
         let mut socket = WebSocketStream::from_raw_socket(stream, Role::Server, Some(config)).await;
         let secret = timeout(READ_TIMEOUT, socket.next()).await.ok()??.ok()?.into_data();
-        let tab = tab_address(secret[..].try_into().ok()?, connection.peer.ip());
+        let tab = tab_address(secret[..].try_into().ok()?, caller);
         let (sender, outgoing) = mpsc::channel(MAX_OUTGOING);
         self.state.lock().outgoing.insert(tab, sender);
         let mut registration = Registration { sockets: self, tab, outgoing };
@@ -128,6 +130,9 @@ impl WebSockets {
                 deadline = Instant::now() + IDLE_TIMEOUT;
                 self.deliver(tab, rtt.into_iter().fold(datagram, with_distance));
             }
+            // A lease that could not be renewed would not be honoured for long.
+            let is_holder = self.egress.holds_lease(tab);
+            connection.set_class(if is_holder { Class::Leased } else { Class::Signalling });
             // Those that are ready share a TLS record and a segment.
             let mut replies = futures_util::stream::iter(replies).map(|it| Ok(Message::binary(it)));
             timeout_at(deadline, socket.send_all(&mut replies)).await.ok()?.ok()?;

@@ -1,0 +1,126 @@
+//! Who holds a listener's connections, shared by max-min fairness. See journal 183.
+//!
+//! While there is room, anyone may have any number. Once it is full, a caller displaces the newest
+//! connection of the prefix that holds most, as in longest-queue drop.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use swarmcast_proto::IpPrefix;
+
+/// Enough for a browser. A prefix that holds no more than this loses none.
+const FEW: usize = 4;
+
+/// `T` is whatever closes a connection. Serial numbers rise with each that is accepted.
+pub(super) struct ConnectionTable<T> {
+    /// Those with no prefix are not rationed, and so are not listed.
+    by_prefix: HashMap<IpPrefix, BTreeMap<u64, T>>,
+    by_count: BTreeSet<(usize, IpPrefix)>,
+}
+
+impl<T> Default for ConnectionTable<T> {
+    fn default() -> Self {
+        Self { by_prefix: HashMap::new(), by_count: BTreeSet::new() }
+    }
+}
+
+impl<T> ConnectionTable<T> {
+    pub fn insert(&mut self, prefix: Option<IpPrefix>, serial: u64, closer: T) {
+        self.change(prefix, |held| held.insert(serial, closer));
+    }
+
+    pub fn remove(&mut self, prefix: Option<IpPrefix>, serial: u64) -> Option<T> {
+        self.change(prefix, |held| held.remove(&serial))
+    }
+
+    fn held_by(&self, prefix: Option<IpPrefix>) -> usize {
+        prefix.and_then(|it| self.by_prefix.get(&it)).map_or(0, BTreeMap::len)
+    }
+
+    /// The prefix that holds most, if that is more than a few.
+    fn heaviest(&self) -> Option<(usize, IpPrefix)> {
+        self.by_count.last().copied().filter(|&(count, _)| count > FEW)
+    }
+
+    /// Whether a caller who holds nothing could displace a connection.
+    pub fn has_displaceable(&self) -> bool {
+        self.heaviest().is_some()
+    }
+
+    /// Whether one more connection would make `prefix` the first to lose one.
+    pub fn holds_most(&self, prefix: Option<IpPrefix>) -> bool {
+        self.heaviest().is_some_and(|(most, _)| self.held_by(prefix) + 1 >= most)
+    }
+
+    /// Takes out the connection that is to make room for one from `prefix`, if any should.
+    pub fn displace_for(&mut self, prefix: Option<IpPrefix>) -> Option<T> {
+        let (_, heaviest) = self.heaviest().filter(|_| !self.holds_most(prefix))?;
+        self.change(Some(heaviest), |held| held.pop_last().map(|(_, closer)| closer))
+    }
+
+    fn change(
+        &mut self,
+        prefix: Option<IpPrefix>,
+        change: impl FnOnce(&mut BTreeMap<u64, T>) -> Option<T>,
+    ) -> Option<T> {
+        let prefix = prefix?;
+        let mut held = self.by_prefix.remove(&prefix).unwrap_or_default();
+        self.by_count.remove(&(held.len(), prefix));
+        let outcome = change(&mut held);
+        if !held.is_empty() {
+            self.by_count.insert((held.len(), prefix));
+            self.by_prefix.insert(prefix, held);
+        }
+        outcome
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: usize = 1_000;
+
+    fn prefix(number: u8) -> Option<IpPrefix> {
+        IpPrefix::of(([64, 0, number, 1], 1).into())
+    }
+
+    /// How many each prefix holds, once each in turn has asked for so many.
+    fn held_after<const N: usize>(wanted: [usize; N]) -> [usize; N] {
+        let (mut table, mut open, mut serials) = (ConnectionTable::default(), 0, 0..);
+        for (number, count) in (0..=u8::MAX).zip(wanted) {
+            for serial in serials.by_ref().take(count) {
+                if open < LIMIT || table.displace_for(prefix(number)).is_some() {
+                    table.insert(prefix(number), serial, ());
+                    open += 1;
+                }
+            }
+        }
+        std::array::from_fn(|number| table.held_by(prefix(number as u8)))
+    }
+
+    #[test]
+    fn one_prefix_may_hold_every_connection_that_nobody_else_wants() {
+        assert_eq!(held_after([5_000]), [LIMIT]);
+        assert_eq!(held_after([5_000, 100]), [LIMIT - 100, 100]);
+    }
+
+    #[test]
+    fn those_who_want_more_than_there_is_get_equal_shares_whoever_came_first() {
+        assert_eq!(held_after([5_000, 5_000, 10]), [495, 495, 10]);
+    }
+
+    #[test]
+    fn a_prefix_with_only_a_few_loses_none() {
+        let held = held_after([FEW; 256]);
+        assert!(held[..LIMIT / FEW].iter().all(|&count| count == FEW));
+    }
+
+    #[test]
+    fn the_newest_goes_first_and_nothing_is_remembered_of_a_prefix_that_has_left() {
+        let mut table = ConnectionTable::default();
+        (0..9).for_each(|serial| table.insert(prefix(1), serial, serial));
+        assert_eq!(table.displace_for(prefix(2)), Some(8));
+        (0..9).for_each(|serial| _ = table.remove(prefix(1), serial));
+        assert!(table.by_prefix.is_empty() && table.by_count.is_empty());
+    }
+}

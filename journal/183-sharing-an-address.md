@@ -1,0 +1,45 @@
+# Limits that bind only when others want the same thing
+
+## The problem
+
+Hundreds of phones share a carrier's address, and an office has one. Every limit for each prefix was written against an attacker, and most
+held a prefix to a fixed part of something even when nobody else wanted the rest. We went through all of them outside the swarm's own rules.
+The aim is max-min fairness: anyone may have what is free, and when it runs out the heaviest user gives way.
+
+| Limit | One prefix could have | Now |
+|---|---|---|
+| TCP connections, and so WebSockets | Three eighths, and at most 4,096 | All |
+| Unacknowledged bytes, which limit distant downloads | Three eighths | Three quarters |
+| The strangers' budget: the page, signalling, STUN | 89% of what many prefixes get | 97% |
+| New connections and reading, while the prefix downloads | Throttled, and its SYNs dropped | Not affected |
+| The core's handshakes | No limit for each prefix | The same |
+| The RTMP port | Already max-min | The same |
+
+## Connections
+
+[Journal 152](152-a-share-for-each-prefix.md) kept room for others by refusing early, and noted that dropping a connection of the heaviest prefix
+would be fairer but needs an index. It now has one. When the table is full, a caller displaces the newest connection of the prefix that holds most.
+The newest has least to lose, and lease holders' connections are old. If nobody holds more than four, callers wait in the kernel's queue as before.
+
+Under a cap of 12 Mbit/s the origin allows 5,000. Of 4,500 WebSockets from one address 1,875 used to stay open, and now all do.
+
+**The cost is that one attacker can now fill the table, as a few prefixes always could.** Under `unread_downloads` the origin used 61 MB and
+0.29 cores before, and now 125 MB and 0.42. Other browsers were served in 0.4 s before, and now in 0.9 s. Under a cap of 160 Mbit/s or more the
+table has 65,536 places, which at that rate would be 1.4 GB.
+
+## Unacknowledged bytes
+
+These cannot be taken back without resetting a connection, and an honest crowd returns them within a round trip anyway. So the old share stands, and
+a prefix may borrow beyond it while no other has been refused for a second. Once another is, the borrower gets nothing new, and any of its connections
+that has still not acknowledged after a second is reset. The last quarter stays for prefixes that hold nothing.
+
+By arithmetic, one address could fill the budget with downloads up to a round trip of 130 ms before, and now up to 240 ms. The audit's network
+has no delay on that path, so only a unit test covers this.
+
+## The budget
+
+A heavy prefix stopped an eighth short of its class's ceiling, so that lighter ones found room. The margin is now 3% of the budget times the
+square root of the prefix's share. The root keeps a margin of a packet or two for each of many small prefixes, which a smaller linear one would not.
+
+Downloads also counted towards the test by which a prefix's SYNs are dropped and its requests left unread. That test is for floods of connections,
+so a prefix now has one meter for downloads and another for the rest.
