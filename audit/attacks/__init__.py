@@ -70,6 +70,12 @@ class Attack:
     spares_joins: bool = True  # A browser from another prefix must still be served promptly.
     prefixes: int = 0  # How many more addresses the attacker has.
     edge_kbps: int = None  # The budget of an nginx edge, on which some more viewers live, since their UDP is blocked.
+    is_refused_by_edge: bool = False  # nginx is meant to refuse the attacker requests for real objects.
+    offices: int = 0  # With no edge, this many more viewers have no UDP, and live on the origin's own port.
+    neighbour: bool = False  # The last of the attacker's addresses is in the first such viewer's prefix.
+    proxy: Callable = None  # Returns the configuration of an nginx on the origin's machine.
+    outage_s: tuple = None  # The encoder is away between these times into the attack.
+    clock_error_s: int = 0  # The origin's wall clock is this fast, until the attack calls `clock.set_error`.
     standby: bool = False  # There is one, and it must not take over.
     other_kbps: tuple = ()  # Further renditions.
     cap_kbps: int = 12_000

@@ -5,6 +5,8 @@ import socket
 import struct
 from collections import namedtuple
 
+from .browser import BINARY_FRAME, UPGRADE, frames
+
 UNCONNECTED = b"\4"
 PEER_REQUEST, ANNOUNCE, COOKIE, PEER_RESPONSE, EDGE_REQUEST, EDGE_RESPONSE = 2, 3, 4, 5, 12, 13
 CREDENTIAL_REQUEST, DENIED = 16, 18
@@ -12,8 +14,9 @@ CREDENTIAL_REQUEST, DENIED = 16, 18
 CONE, SYMMETRIC, BLOCKED, IPV6, NAT_UNTESTED, ADMITTED, FED_BY_ORIGIN = 0x40, 0x80, 0xC0, 0x20, 0x10, 0x08, 0x02
 REPAIR, NO_PATH = 0, 1
 RENDITION_TAG = 16
+GRANTED = 0
 
-Grant = namedtuple("Grant", "burst key count nonce seq")
+Grant = namedtuple("Grant", "rate burst duration_s key count nonce seq")
 
 
 def object_path(grant, number):
@@ -50,11 +53,40 @@ class Caller:
     def announcement(self, **claims):
         return self.request(ANNOUNCE, bytes(32 + 2), **claims)
 
-    def lease(self, holder, purpose, whole_stream=True, drawn=0):
-        """Asks for a lease on the edge or, with no `purpose`, gives one back. Returns the grant, if it gets one."""
+    def lease_request(self, holder, purpose, whole_stream=True, drawn=0, rendition=0):
         wish = b"\0" if purpose is None else bytes([0x80 * whole_stream | 0x20, purpose])
         body = struct.pack(">IB", holder, 0) + drawn.to_bytes(6, "big") + wish
-        reply = self.ask(self.request(EDGE_REQUEST, body), EDGE_RESPONSE)
-        if reply and reply[2] == 0:
-            burst, key, count, nonce, seq = struct.unpack_from(">8xI6xQ8x5sQI", reply)
-            return Grant(burst, key, int.from_bytes(count, "big") >> 3, nonce, seq)
+        return self.request(EDGE_REQUEST, body, rendition=rendition)
+
+    def lease(self, *terms, **more):
+        """Asks for a lease on the edge or, with no `purpose`, gives one back. Returns the grant, if it gets one.
+
+        After a refusal, `retry_after_s` is how long it was told to wait. It is None if there was no answer.
+        """
+        reply = self.ask(self.lease_request(*terms, **more), EDGE_RESPONSE)
+        self.retry_after_s = reply and int.from_bytes(reply[:2], "big") / 1000
+        if reply and reply[2] == GRANTED:
+            rate, burst, duration_ms, key, count, nonce, seq = struct.unpack_from(">4xIIH4xQ8x5sQI", reply)
+            return Grant(rate, burst, duration_ms / 1000, key, int.from_bytes(count, "big") >> 3, nonce, seq)
+
+
+class WebSocketCaller(Caller):
+    """One browser's WebSocket to `server`. TCP has proved its address, so it needs no cookie."""
+
+    def __init__(self, server, address, headers=""):
+        self.token, self.cookie = os.urandom(8), bytes(8)
+        self.tcp = socket.create_connection(server, timeout=5, source_address=(address, 0))
+        self.tcp.sendall(UPGRADE[:-2] + headers.encode() + b"\r\n")
+        if not self.tcp.recv(1500).startswith(b"HTTP/1.1 101"):
+            raise ConnectionError("the WebSocket was refused")
+        self.tcp.sendall(frames([os.urandom(16)]))
+        self.tcp.settimeout(0.3)
+
+    def ask(self, request, kind):
+        try:
+            self.tcp.sendall(frames([request]))
+            # A reply about a lease is under 126 bytes, so its frame's header has two.
+            frame = self.tcp.recv(1500)
+        except OSError:
+            return None
+        return frame[12:] if frame.startswith(BINARY_FRAME) and frame[3] == kind else None

@@ -17,7 +17,7 @@ import network
 from actors import Encoder, Viewer, film, in_background
 from checks import SHARE, within_limit
 
-from . import Broken, Stale, Target, browser, load, nginx, rtmp, understood
+from . import Broken, Stale, Target, browser, clock, load, nginx, rtmp, understood
 
 JOINS_S, BEGINS_S, ATTACK_S, LENGTH_S = 4.8, 10, 25, 39
 PORT, DASHBOARD_PORT, EDGE_PORT = 7350, 7390, 8080
@@ -26,6 +26,7 @@ VIEWERS_WITHOUT_UDP = 4
 MAX_MEMORY_MB = 256
 MAX_CORES = 0.5
 MAX_RECONNECT_S = 3
+MAX_RESUME_S = 5
 INIT_BYTES = 2048
 NETWORK = "198.18"
 ORIGIN, ATTACKER, BROWSER, FIRST_VIEWER, STANDBY, EDGE = 1, 2, 3, 4, 199, 200
@@ -81,7 +82,8 @@ def run_browser(fields):
 
 def start_origin(program, host, cache, folder, attack):
     browser.write_page(folder / "page")
-    flags = ["--data", folder / "data", "--listen", f"{host.address}:{PORT}", "--cap", f"{attack.cap_kbps}kbit"]
+    flags = ["--data", folder / "data", "--cap", f"{attack.cap_kbps}kbit"]
+    flags += ["--advertise", host.address] if attack.proxy else ["--listen", f"{host.address}:{PORT}"]
     flags += ["--page", folder / "page", "--dashboard", f"{host.address}:{DASHBOARD_PORT}"]
     flags += ["--dashboard-token", os.urandom(16).hex(), *["--require-tickets"] * attack.paid, *attack.origin_flags]
     if attack.rtmp_reconnect_s:
@@ -93,7 +95,7 @@ def start_origin(program, host, cache, folder, attack):
         (folder / f"{kbps}.ts").write_bytes(film(LENGTH_S, kbps))
         flags += ["--input", folder / f"{kbps}.ts"]
     flags += ["--standby", f"{NETWORK}.{STANDBY}.2:{PORT}"] * attack.standby
-    return launch(program, host, flags, folder / "said")
+    return launch(program, host, flags, folder / "said", clock.environment(folder, attack.clock_error_s))
 
 
 def start_standby(program, studio, folder, attack):
@@ -104,9 +106,13 @@ def start_standby(program, studio, folder, attack):
 
 
 class Tee(list):
-    """Pipes that are all given the same input."""
+    """Pipes that are all given the same input, except between the times in `outage`."""
+
+    outage = (0, 0)
 
     def write(self, data):
+        if self.outage[0] < time.time() < self.outage[1]:
+            return
         for pipe in self:
             pipe.write(data)
 
@@ -115,10 +121,10 @@ class Tee(list):
             pipe.close()
 
 
-def launch(program, host, flags, said):
+def launch(program, host, flags, said, environment=None):
     origin = subprocess.Popen(
         [*host.enter, program, "origin", *flags],
-        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(said, "w"), bufsize=0,
+        stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=open(said, "w"), bufsize=0, env=environment,
     )
     while "Watch with" not in said.read_text():
         assert origin.poll() is None, "the origin did not start"
@@ -177,13 +183,17 @@ def main(name, program, folder):
     addresses = [attacker.add_address(f"198.19.{number}.2") for number in range(attack.prefixes)]
     uplinks = spread(attack.viewers, *attack.uplinks_kbps)
     homes = [network.Host(number, kbps, NETWORK) for number, kbps in enumerate(uplinks, FIRST_VIEWER)]
-    offices = [network.Host(EDGE + 1 + it, network=NETWORK) for it in range(VIEWERS_WITHOUT_UDP) if attack.edge_kbps]
+    offices = [network.Host(EDGE + 1 + it, network=NETWORK) for it in range(VIEWERS_WITHOUT_UDP if attack.edge_kbps else attack.offices)]
+    if attack.neighbour:
+        addresses.append(attacker.add_address(f"{NETWORK}.{offices[0].number}.3"))
     for office in offices:
         network.run("nft", f"insert rule ip audit forward iifname {office.port} meta l4proto udp drop")
     tap = studio.tap(folder / "origin.tap")
     origin, encoder = start_origin(program, studio, cache, folder, attack), Encoder(tape)
     if attack.edge_kbps:
         nginx.start(cache, folder / "nginx", (folder / "data/edge-nginx.conf").read_text())
+    if attack.proxy:
+        nginx.start(studio, folder / "proxy", attack.proxy())
     link = (folder / "data/link").read_text().strip()
     ticket = [program, "ticket", "--data", folder / "data", "--valid", "1h"]
     links = [network.run(*ticket).strip() if attack.paid else link for _ in offices + homes]
@@ -207,6 +217,8 @@ def main(name, program, folder):
         [(home.address, PORT) for home in homes], source.address, time.time() + ATTACK_S, addresses,
         (cache.address, EDGE_PORT),
     ))
+    if attack.outage_s:
+        encoder.pipe.outage = [target["ends"] - ATTACK_S + it for it in attack.outage_s]
     calls = (source, command("run_attack", name, target)), (visitor, command("run_browser", target))
     jobs = [subprocess.Popen([*host.enter, *call], stdout=subprocess.PIPE) for host, call in calls]
     time.sleep(ATTACK_S)
@@ -228,6 +240,8 @@ def main(name, program, folder):
     played = share_played(viewers[len(offices) :], tape, attacked_at)
     if attack.other_kbps:
         played = share_not_skipped(viewers, target["ends"] - ATTACK_S)
+    if attack.outage_s:
+        played = share_not_skipped(viewers, encoder.pipe.outage[1] + MAX_RESUME_S)
     checks = [
         within_limit(json.loads((folder / "origin.tap").read_text()), attack.cap_kbps),
         (played >= SHARE, f"viewers played {played:.2%}"),
@@ -237,9 +251,15 @@ def main(name, program, folder):
     if attack.standby:
         takeovers = (folder / "standby-said").read_text().count("now broadcasting")
         checks.append((takeovers == 0, f"the standby took over {takeovers} times"))
-    if offices:
-        played = share_played(viewers[: len(offices)], tape, attacked_at)
-        checks.append((played >= SHARE, f"those on the edge played {played:.2%}"))
+    if attack.outage_s:
+        back = encoder.pipe.outage[1]
+        wait = max(min((at - back for at, _ in viewer.reads if at > back), default=float("inf")) for viewer in viewers)
+        checks.append((wait <= MAX_RESUME_S, f"all played again within {wait:.1f} s of the encoder's return"))
+    elif offices:
+        cut_off, since = viewers[: len(offices)], target["ends"] - ATTACK_S
+        played = share_not_skipped(cut_off, since) if attack.other_kbps else share_played(cut_off, tape, attacked_at)
+        checks.append((played >= SHARE, f"those with no UDP played {played:.2%}"))
+    if attack.edge_kbps and not attack.is_refused_by_edge:
         refused = nginx.refusals(folder / "nginx")
         checks.append((refused == 0, f"nginx refused {refused} of their requests"))
     if attack.rtmp_reconnect_s:
