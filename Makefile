@@ -47,6 +47,12 @@ web-lint: web
 test-programs:
 	$(CARGO) test --workspace --locked --no-run
 
+# The documents as a searchable site, in target/site. mdBook takes a minute to install, so `make test` leaves this out.
+.PHONY: docs
+docs:
+	@scripts/setup.sh docs
+	@scripts/docs.py
+
 # Brings the specification's message tables and test vectors up to date with the code.
 .PHONY: spec
 spec:

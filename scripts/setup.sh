@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs whatever is missing of a C compiler, Rust, and the extras named:
-# c++, chromium, cross, emulators, kotlin,
+# c++, chromium, cross, docs, emulators, kotlin,
 # ffmpeg, firefox, licences, linters, make, namespaces, nginx, obs, pebble, players, prometheus,
 # recent-ffmpeg, routers, strace, web.
 set -euo pipefail
@@ -120,6 +120,7 @@ if wants emulators; then
     [[ -e /usr/lib/wine/wine64 ]] || packages+=(wine64)
     [[ -e /usr/aarch64-linux-gnu/lib/libc.so.6 ]] || packages+=(libc6-arm64-cross)
 fi
+if wants docs && ! has python3; then packages+=(python3); fi
 if wants web && ! has npm; then packages+=(nodejs npm); fi
 if wants namespaces; then
     for tool in ip:iproute2 python3:python3 openssl:openssl; do
@@ -150,6 +151,11 @@ if wants recent-ffmpeg && [[ ! -x target/tools/ffmpeg ]]; then
         --target target/tools/python imageio-ffmpeg==0.8.2
     install target/tools/python/imageio_ffmpeg/binaries/ffmpeg-* target/tools/ffmpeg
     rm -r target/tools/python
+fi
+
+if wants docs && [[ ! -x target/tools/bin/mdbook ]]; then
+    echo "Installing mdBook, in target/tools."
+    cargo install --quiet --locked --debug --root target/tools --no-default-features --features search mdbook@0.5.4
 fi
 
 # Unoptimised, it builds in half the time and still checks in a moment.

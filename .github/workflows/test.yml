@@ -28,6 +28,12 @@ jobs:
       - uses: actions/checkout@v4
       - run: make advisories minimum-rust
 
+  documents:
+    runs-on: ubuntu-latest
+    steps:
+      - uses: actions/checkout@v4
+      - run: make docs
+
   swift:
     runs-on: macos-latest
     steps:
