@@ -5,7 +5,7 @@ CARGO := . scripts/rust-path.sh && cargo
 # Runs a command in a network of its own, from which nothing can leave.
 SEALED := PATH="$$PATH:/usr/sbin:/sbin" unshare --map-root-user --net
 
-.PHONY: build web crowd compare demo test soak fuzz bench
+.PHONY: build web crowd compare demo quick-test test soak fuzz bench
 
 build:
 	@scripts/setup.sh
@@ -21,6 +21,11 @@ demo: web
 	@scripts/setup.sh ffmpeg
 	@$(CARGO) build --release --locked --package swarmcast
 	@exec scripts/demo.sh
+
+# The unit tests of the codec and the protocol. They need only Rust, and take under a minute from nothing.
+quick-test:
+	@scripts/setup.sh
+	$(CARGO) test --quiet --locked --lib $(patsubst %,--package swarmcast-%,codec wire transport proto)
 
 # Installs first, since two package managers cannot run at once. Then it builds side by side.
 # The tests come last, with the machine to themselves: many of them play live video.
