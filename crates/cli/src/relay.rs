@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 
 use anyhow::{Result, bail, ensure};
-use swarmcast_node::bootstrap::{self, DnsRefresh};
+use swarmcast_node::bootstrap::{self, OriginNames};
 use swarmcast_node::{Driver, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, RELAY_CONNECTIONS};
 use swarmcast_proto::{
@@ -65,7 +65,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut reporter = args.reporter.start(socket.egress(), &status)?;
     status.note(format!("Relaying on {}", config.local));
 
-    let mut dns = DnsRefresh::new(&args.link.origin, config.origin, clock::now());
+    let mut dns = OriginNames::new(&args.link, &config, clock::now());
     let (stream, cap, port) = (config.stream, Some(args.cap), config.local.port());
     let node = NodeConfig { stream, seed: fresh_seed()?, cap, max_connections: RELAY_CONNECTIONS };
     let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);

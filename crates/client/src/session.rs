@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::task::Waker;
 use std::time::Duration;
 
-use swarmcast_node::bootstrap::{self, DnsRefresh, is_private};
+use swarmcast_node::bootstrap::{self, OriginNames, is_private};
 use swarmcast_node::http_client::{Fetcher, HttpThread, Tunnelled};
 use swarmcast_node::{
     ArrivalClock, Driver, Forward, PortMap, Throttled, Udp, Wakeups, WebRtc, clock, fresh_seed,
@@ -69,7 +69,7 @@ pub(crate) struct Session {
     local: SocketAddr,
     /// The origin's IPv4 address, if there was no route to it. IPv6 often comes up first on a new network.
     awaited_ipv4: Option<SocketAddr>,
-    dns: DnsRefresh,
+    dns: OriginNames,
     port_map: Option<PortMap>,
     pinned: Option<u8>,
 }
@@ -77,7 +77,8 @@ pub(crate) struct Session {
 impl Session {
     pub fn open(link: &StreamUrl, settings: Settings) -> Result<Self, BootstrapError> {
         let (mut config, mut socket, ipv6) = bootstrap::prepare(link, settings.listen, None)?;
-        let (local, origin, waker) = (config.local, config.origin, socket.waker());
+        let dns = OriginNames::new(link, &config, clock::now());
+        let (local, (name, origin), waker) = (config.local, dns.first_found(), socket.waker());
         let (arrivals, last_progress) = (socket.arrival_clock(), clock::now());
         let socket = Throttled::new(socket, settings.limit());
         config.max_upload = settings.forwarding(&socket);
@@ -91,12 +92,11 @@ impl Session {
         config.http = fetcher.sources();
         let mut driver = Driver::new(Viewer::new(config, clock::now()), node, socket);
         ipv6.apply(&mut driver, local.port());
-        let dns = DnsRefresh::new(&link.origin, origin, clock::now());
         // Only IPv4 from a private network to a public one passes through a NAT that might oblige.
         let is_behind_nat = local.is_ipv4() && is_private(local.ip()) && !is_private(origin.ip());
         let port_map = (settings.maps_port && settings.uses_udp && is_behind_nat)
             .then(|| PortMap::start(local));
-        let addresses = origin.is_ipv6().then(|| bootstrap::resolve(&link.origin, settings.listen));
+        let addresses = origin.is_ipv6().then(|| bootstrap::resolve(name, settings.listen));
         let awaited_ipv4 = addresses
             .into_iter()
             .flatten()
@@ -148,7 +148,9 @@ impl Session {
                 None => tracing::info!("The router has stopped forwarding our port."),
             }
         }
-        self.dns.follow(self.driver.role_mut());
+        if let Some((old, new)) = self.dns.follow(self.driver.role_mut()) {
+            self.driver.socket_mut().beneath().rename(old, new);
+        }
         Ok(())
     }
 
@@ -198,7 +200,7 @@ impl Session {
         if self.awaited_ipv4.is_some_and(|origin| local_ip_towards(origin).is_ok()) {
             return Some(false);
         }
-        local_ip_towards(self.dns.address()).ok().map(|ip| ip == self.local.ip())
+        local_ip_towards(self.dns.first_found().1).ok().map(|ip| ip == self.local.ip())
     }
 
     /// `earlier`, with this session's figures added.

@@ -1,17 +1,64 @@
-//! Follows an origin that has moved to another machine, by looking its name up again.
+//! Follows origins that have moved to other machines, by looking their names up again.
 
 use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::thread::{self, JoinHandle};
 
-use swarmcast_proto::{Event, Instant, TimeDelta, Viewer};
+use swarmcast_proto::{Event, Instant, StreamUrl, TimeDelta, Viewer, ViewerConfig};
 
 use super::resolve::second_route;
 use crate::clock;
 
-/// The name is looked up this often while no video comes.
+/// A name is looked up after this long without a sign of life...
+const SILENCE: TimeDelta = TimeDelta::secs(2);
+/// ...and then this often.
 const INTERVAL: TimeDelta = TimeDelta::secs(5);
 
-/// Looks up the origin's name while no video comes.
+/// Looks up the name of a viewer's origin, and of its standby, while no video comes.
+pub struct OriginNames {
+    origin: DnsRefresh,
+    standby: Option<DnsRefresh>,
+}
+
+impl OriginNames {
+    /// For a viewer that has just found the origins of `link` where `config` says.
+    pub fn new(link: &StreamUrl, config: &ViewerConfig, now: Instant) -> Self {
+        let standby = link.standby.as_ref().zip(config.standby);
+        Self {
+            origin: DnsRefresh::new(&link.origin, config.origin, now),
+            standby: standby.map(|(name, address)| DnsRefresh::new(name, address, now)),
+        }
+    }
+
+    /// The name and the address of the first origin that has been found.
+    pub fn first_found(&self) -> (&str, SocketAddr) {
+        let standby = self.standby.as_ref().filter(|_| self.origin.address.ip().is_unspecified());
+        let found = standby.unwrap_or(&self.origin);
+        (&found.name, found.address)
+    }
+
+    /// While video comes, the origins are taken to be where they were.
+    pub fn observe(&mut self, event: &Event, now: Instant) {
+        if let Event::Play { .. } = event {
+            self.origin.postpone(now);
+            self.standby.iter_mut().for_each(|it| it.postpone(now));
+        }
+    }
+
+    /// Tells `viewer` if an origin has moved, and returns its old and new addresses. It never blocks.
+    pub fn follow(&mut self, viewer: &mut Viewer) -> Option<(SocketAddr, SocketAddr)> {
+        let mut follow = |dns: &mut DnsRefresh, set_address: fn(&mut Viewer, SocketAddr)| {
+            let (old, (new, ipv6)) = (dns.address, dns.poll(clock::now())?);
+            set_address(viewer, new);
+            ipv6.inspect(|&ipv6| viewer.set_ipv6_route(new, ipv6));
+            tracing::info!("The origin has moved to {new}. Its name is {}.", dns.name);
+            Some((old, new))
+        };
+        follow(&mut self.origin, Viewer::set_origin)
+            .or_else(|| follow(self.standby.as_mut()?, Viewer::set_standby))
+    }
+}
+
+/// Looks up one origin's name while it is silent.
 pub struct DnsRefresh {
     name: String,
     address: SocketAddr,
@@ -23,33 +70,12 @@ pub struct DnsRefresh {
 impl DnsRefresh {
     /// For an origin whose `name` has just been found at `address`.
     pub fn new(name: &str, address: SocketAddr, now: Instant) -> Self {
-        Self { name: name.into(), address, next_lookup: now + INTERVAL, lookup: None }
-    }
-
-    /// Where the origin is now.
-    pub fn address(&self) -> SocketAddr {
-        self.address
-    }
-
-    /// While video comes, the origin is where it was.
-    pub fn observe(&mut self, event: &Event, now: Instant) {
-        if let Event::Play { .. } = event {
-            self.postpone(now);
-        }
+        Self { name: name.into(), address, next_lookup: now + SILENCE, lookup: None }
     }
 
     /// The origin has been heard from, so there is no need to look it up for now.
     pub fn postpone(&mut self, now: Instant) {
-        self.next_lookup = now + INTERVAL;
-    }
-
-    /// Tells `viewer` if the origin has moved. It never blocks.
-    pub fn follow(&mut self, viewer: &mut Viewer) {
-        if let Some((origin, ipv6)) = self.poll(clock::now()) {
-            viewer.set_origin(origin);
-            ipv6.inspect(|&ipv6| viewer.set_ipv6_route(origin, ipv6));
-            tracing::info!("The origin has moved to {origin}.");
-        }
+        self.next_lookup = now + SILENCE;
     }
 
     /// The origin's new address, and any second one, if its name no longer stands for the old one.

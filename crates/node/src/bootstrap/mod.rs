@@ -9,9 +9,10 @@ use std::net::{Ipv6Addr, SocketAddr};
 
 use swarmcast_proto::{Params, Profile, Rate, StreamUrl, TimeDelta, ViewerConfig};
 
-pub use self::dns_refresh::DnsRefresh;
+pub use self::dns_refresh::{DnsRefresh, OriginNames};
 pub use self::dual_stack::Ipv6Routes;
-pub use self::resolve::{is_private, resolve};
+use self::resolve::resolve_origins;
+pub use self::resolve::{is_private, nowhere, resolve};
 use crate::{Udp, any_port_like, fresh_seed, local_ip_towards};
 
 /// Why the swarm cannot even be looked for.
@@ -19,7 +20,7 @@ use crate::{Udp, any_port_like, fresh_seed, local_ip_towards};
 #[non_exhaustive]
 #[expect(missing_docs, reason = "each variant's sentence covers its fields")]
 pub enum BootstrapError {
-    /// The origin's name could not be looked up.
+    /// Neither the origin's name nor its standby's could be looked up.
     #[error("cannot find {name}: {source}; check the link and the network")]
     Resolve { name: String, source: io::Error },
     /// The origin has no address in the version of IP that the socket is to listen on.
@@ -42,9 +43,18 @@ pub fn prepare(
     listen: Option<SocketAddr>,
     max_upload: Option<Rate>,
 ) -> Result<(ViewerConfig, Udp, Ipv6Routes), BootstrapError> {
-    let addresses = resolve(&link.origin, listen)?;
+    // Either origin is enough. The first that has been found settles the version of IP.
+    let [primary, standby] = resolve_origins(link, listen)?;
+    let addresses = if primary.is_empty() { &standby } else { &primary };
     let (origin, mut routes) = (addresses[0], Ipv6Routes::default());
-    routes.add(origin, &addresses);
+    // Every tracker must see us at the same address.
+    let choose = |addresses: &[SocketAddr], routes: &mut Ipv6Routes| {
+        let chosen = *addresses.iter().find(|it| it.is_ipv4() == origin.is_ipv4())?;
+        routes.add(chosen, addresses);
+        Some(chosen)
+    };
+    let [primary, standby] =
+        [&primary, &standby].map(|it| choose(it, &mut routes).unwrap_or(nowhere(origin)));
     // An IPv6 socket carries both versions.
     let any_port =
         if routes.is_empty() { any_port_like(origin) } else { (Ipv6Addr::UNSPECIFIED, 0).into() };
@@ -58,22 +68,18 @@ pub fn prepare(
                 .map_err(|source| BootstrapError::NoRoute { origin, source })?,
         );
     }
-    // Neither a tracker nor a standby is needed, so one that cannot be found is no reason to stay away.
-    let mut find = |name: &String| {
+    // No separate tracker is needed, so one that cannot be found is no reason to stay away.
+    let find = |name: &String| {
         let found = resolve(name, Some(bound)).and_then(|addresses| {
-            // Every tracker must see us at the same address.
-            let alike = addresses.iter().find(|it| it.is_ipv4() == origin.is_ipv4());
-            let tracker = *alike.ok_or_else(|| BootstrapError::IpVersion { name: name.clone() })?;
-            routes.add(tracker, &addresses);
-            Ok(tracker)
+            choose(&addresses, &mut routes).ok_or(BootstrapError::IpVersion { name: name.clone() })
         });
         found.map_err(|error| tracing::info!("Doing without a server: {error}")).ok()
     };
     let config = ViewerConfig {
-        standby: link.standby.as_ref().and_then(&mut find),
+        standby: link.standby.is_some().then_some(standby),
         profile: Profile::Native,
         stream: link.stream,
-        origin,
+        origin: primary,
         trackers: link.trackers.iter().filter_map(find).collect(),
         local,
         player_buffer: TimeDelta::ZERO,
@@ -84,4 +90,34 @@ pub fn prepare(
         params: &Params::DEFAULT,
     };
     Ok((config, socket, routes))
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmcast_proto::SigningKey;
+
+    use super::*;
+
+    #[test]
+    fn either_origins_name_is_enough() {
+        let stream = SigningKey::from_bytes(&[1; 32]).stream();
+        let find = |origin: &str, standby: &str| {
+            let link = StreamUrl {
+                stream,
+                origin: origin.into(),
+                standby: Some(standby.into()),
+                trackers: Vec::new(),
+                paid: false,
+                edge: None,
+                ticket: None,
+            };
+            prepare(&link, None, None).ok().map(|(config, ..)| (config.origin, config.standby))
+        };
+        // With no port, a name fails without asking a resolver.
+        let (there, gone) = ("127.0.0.1:7350", "gone.invalid");
+        let found = there.parse().unwrap();
+        assert_eq!(find(there, gone), Some((found, Some(nowhere(found)))));
+        assert_eq!(find(gone, there), Some((nowhere(found), Some(found))));
+        assert_eq!(find(gone, gone), None);
+    }
 }

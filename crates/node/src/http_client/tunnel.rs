@@ -87,6 +87,11 @@ impl<S> Tunnelled<S> {
         Self { uses_udp: false, ..self }
     }
 
+    /// The viewer now knows the origin that was at `old` by a `new` address.
+    pub fn rename(&mut self, old: SocketAddr, new: SocketAddr) {
+        self.tunnels.iter_mut().filter(|it| it.address == old).for_each(|it| it.address = new);
+    }
+
     /// The socket beneath.
     pub fn beneath(&mut self) -> &mut S {
         &mut self.socket

@@ -133,7 +133,12 @@ impl Viewer {
 
     /// Replaces [`ViewerConfig::origin`], for an origin that has moved.
     pub fn set_origin(&mut self, origin: SocketAddr) {
-        self.all_mut().for_each(|it| it.set_origin(origin));
+        self.all_mut().for_each(|it| it.move_origin(false, origin));
+    }
+
+    /// The same for [`ViewerConfig::standby`], if there is one.
+    pub fn set_standby(&mut self, standby: SocketAddr) {
+        self.all_mut().for_each(|it| it.move_origin(true, standby));
     }
 
     /// Says that the origin or tracker at `server` is also at `ipv6`, and that we have a route there.

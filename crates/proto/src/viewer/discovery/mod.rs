@@ -140,10 +140,6 @@ impl Mesh {
         self.trackers.origin()
     }
 
-    pub fn set_origin(&mut self, origin: SocketAddr) {
-        self.trackers.set_origin(origin);
-    }
-
     /// Takes in the head of a parent's message. Returns whether it changes what that parent has.
     #[inline]
     pub fn on_status(&mut self, now: Instant, id: ParentId, status: &Status) -> bool {

@@ -310,9 +310,13 @@ impl TrackerClient {
         self.sessions.last().is_some_and(|origin| origin.address == address)
     }
 
-    pub fn set_origin(&mut self, origin: SocketAddr) {
-        let primary = self.sessions.len() - 1 - usize::from(self.uses_standby == Some(true));
-        self.sessions[primary].address = origin;
+    /// Gives a new address to the standby, if there is one, or else to the primary.
+    pub fn move_origin(&mut self, standby: bool, address: SocketAddr) {
+        let is_active = self.uses_standby.unwrap_or(false) == standby;
+        if is_active || self.uses_standby.is_some() {
+            let index = self.sessions.len() - 1 - usize::from(!is_active);
+            self.sessions[index].address = address;
+        }
     }
 
     /// Takes in a tracker's verdict, and says what it means for our `join`.

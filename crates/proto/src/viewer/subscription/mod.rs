@@ -89,8 +89,8 @@ impl Subscription {
         self.mesh.trackers.nat_detector.set_local(local);
     }
 
-    pub fn set_origin(&mut self, origin: SocketAddr) {
-        self.mesh.set_origin(origin);
+    pub fn move_origin(&mut self, standby: bool, address: SocketAddr) {
+        self.mesh.trackers.move_origin(standby, address);
     }
 
     pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
