@@ -1,27 +1,28 @@
 // Two real origins on one feed, with tabs in the swarm and a tab that has only the edge.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Origin } from "./rig/broadcast.js";
+import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { read, until } from "./rig/browser.js";
 import { ageOf, loadClip } from "./rig/clip.js";
+import { here } from "./rig/network.js";
 import { Nginx } from "./rig/nginx.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
 const OFFICE = { blocks_udp: true };
 
-async function pair(stage) {
+async function pair(stage, more = ["--cap", "10Mbit"]) {
   const [first, second, edge] = [await stage.host(), await stage.host(), await stage.host()];
-  const flags = ["--edge", `http://${edge.ip}:8080`, "--edge-budget", "30Mbit", "--cap", "10Mbit"];
+  const flags = ["--edge", `http://${edge.ip}:8080`, "--edge-budget", "30Mbit", ...more];
   const clip = loadClip(120);
   const primary = await Origin.start(first, clip, [...flags, "--standby", `${second.ip}:7350`]);
   const ofStandby = ["--standby-for", `${first.ip}:7350`, "--key", `${primary.data}/key`];
   const standby = await Origin.start(second, clip, [...flags, ...ofStandby], primary.began);
   assert.equal(standby.link, primary.link);
   await Nginx.start(edge, readFileSync(`${standby.data}/edge-nginx.conf`, "utf8"));
-  return { primary, standby, url: `${await stage.site()}/#${primary.link}` };
+  return { primary, standby, url: `${await stage.site()}/#${primary.link}`, edge };
 }
 
 const takeovers = (origin) => origin.process.log.filter((it) => /now broadcasting/.test(it)).length;
@@ -80,4 +81,28 @@ test("when the two origins cannot hear each other, they change places at most on
   assert(Math.max(...freezes) <= 3000, `${freezes}`);
   assert.deepEqual([takeovers(primary), takeovers(standby)], [1, 1]);
   for (const page of tabs) assert.equal((await read(page)).state, "live");
+});
+
+test("stock hls.js plays on through nginx when the origin's link goes dead", async (t) => {
+  const stage = new Stage(t);
+  const { primary, edge } = await pair(stage, ["--cap", "20Mbit", "--hls"]);
+  const folder = scratchFolder(stage.network);
+  writeFileSync(
+    `${folder}/index.html`,
+    `<video muted autoplay></video><script src="hls.min.js"></script><script>
+       const hls = new Hls();
+       hls.attachMedia(document.querySelector("video"));
+       hls.loadSource("http://${edge.ip}:8080/hls/stream.m3u8");
+     </script>`,
+  );
+  const site = await stage.site(folder, here("../../node_modules/hls.js/dist"));
+  const page = await stage.visit(`${site}/`, OFFICE);
+  await expectMotion(page);
+
+  const lost = Date.now();
+  await primary.host.setCut(true);
+  const isNew = (it) => it.at - 1000 * ageOf(it, primary.began) > lost + 4000;
+  const { sightings } = await until(page, (seen) => seen.sightings.some(isNew));
+  t.diagnostic(`new video came after ${sightings.find(isNew).at - lost} ms`);
+  await expectMotion(page);
 });

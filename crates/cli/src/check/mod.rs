@@ -61,6 +61,7 @@ fn examine(link: &StreamUrl) -> Vec<Finding> {
             .map(|(role, name)| scope.spawn(move || servers::check(link, role, name)))
             .collect();
         parts.push(scope.spawn(|| web::check_edge(link)));
+        parts.push(scope.spawn(|| web::check_hls(link).into_iter().collect()));
         parts.push(scope.spawn(|| viewing::check(link)));
         parts.push(scope.spawn(|| vec![https_only::check(link)]));
         parts.into_iter().flat_map(|it| it.join().expect("a check does not panic")).collect()

@@ -24,6 +24,17 @@ struct Status {
     ready: bool,
     hears_partner: bool,
     version: String,
+    #[serde(default)]
+    hls: bool,
+}
+
+/// Whether either origin says that it serves HLS.
+pub fn serves_hls(link: &StreamUrl) -> bool {
+    let ask = |name: &String| {
+        let reply = probe::get(&format!("{}/status", probe::origin_url(name))).ok()?;
+        serde_json::from_slice::<Status>(&reply.body).ok()
+    };
+    std::iter::once(&link.origin).chain(&link.standby).filter_map(ask).any(|status| status.hls)
 }
 
 pub fn check(link: &StreamUrl, role: Role, name: &str) -> Vec<Finding> {

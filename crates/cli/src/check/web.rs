@@ -5,8 +5,10 @@ use std::time::Duration;
 use swarmcast_node::http_client::probe::{self, Certificate};
 use swarmcast_proto::edge::ObjectName;
 use swarmcast_proto::{Epoch, StreamUrl};
+use swarmcast_server::gateway::Hls;
 
 use super::finding::{Check, Finding};
+use super::servers;
 
 /// Automatic renewal has failed if a certificate is this near to its end.
 const RENEWAL_MARGIN: Duration = Duration::from_secs(7 * 24 * 3_600);
@@ -32,6 +34,20 @@ pub fn check_certificate(check: Check, url: &str) -> Finding {
             "Serve the full chain from a public authority. For a private one, set SSL_CERT_FILE.",
         ),
     }
+}
+
+/// Asks the edge for the playlist, if there is meant to be one there.
+pub fn check_hls(link: &StreamUrl) -> Option<Finding> {
+    let edge = link.edge.as_ref().filter(|_| servers::serves_hls(link))?;
+    let (check, url) = (Check("edge", "hls"), format!("{edge}{}", Hls::PLAYLIST));
+    let problem = match probe::get(&url) {
+        Ok(reply) if reply.body.starts_with(b"#EXTM3U") => return Some(check.ok(url)),
+        Ok(reply) => format!("{url} answers {}", reply.status),
+        Err(error) => format!("no answer from {url}: {error}"),
+    };
+    let remedy =
+        "Start the encoder, give every origin --hls, and install the newest edge-nginx.conf.";
+    Some(check.fail(problem, remedy))
 }
 
 /// Asks for an object that does not exist, which no cache may keep, so each origin must answer.

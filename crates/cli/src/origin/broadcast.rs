@@ -97,6 +97,9 @@ impl Broadcast {
             self.renewals.report(status);
             self.reloader.update(&mut self.driver, status);
             self.partner.iter_mut().for_each(|it| it.update(self.driver.role_mut(), status));
+            if let Some((hls, partner)) = self.objects.hls.as_ref().zip(self.partner.as_ref()) {
+                hls.refer_to(partner.broadcaster(self.driver.role()));
+            }
             if reporter.is_due() {
                 let sample = self.driver.role_mut().poll_screens(clock::now());
                 let (origin, sent) = (self.driver.role(), self.driver.sent());

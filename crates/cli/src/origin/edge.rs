@@ -61,6 +61,7 @@ pub fn prepare(
     }
     let mut objects = Objects::new(&secret);
     objects.status = PublicStatus::of(&link.stream);
+    objects.status.serves_hls = args.hls;
     if args.hls {
         objects.hls = Some(Hls::default());
         let server = args.edge.clone().unwrap_or(format!("http://{}", link.origin));
@@ -120,7 +121,17 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
     let host = authority.strip_suffix(&format!(":{port}")).unwrap_or(authority);
     let if_https =
         |text: &str, otherwise: &str| if scheme == "https" { text } else { otherwise }.into();
+    let hls_servers = match &link.standby {
+        None => format!("server {} max_fails=0 max_conns=32;", link.origin),
+        Some(standby) => ["fail_timeout=60s", "max_fails=0 backup"]
+            .map(|how| {
+                [&link.origin, standby].map(|name| format!("server {name} max_conns=16 {how};"))
+            })
+            .concat()
+            .join("\n    "),
+    };
     let values = [
+        ("hls_servers", hls_servers),
         ("tls", if_https(" ssl http2", "")),
         ("unless_tls", if_https("", "#")),
         ("host", host.into()),

@@ -2,16 +2,12 @@
 
 use std::net::SocketAddr;
 
-use swarmcast_node::any_port_like;
-use swarmcast_node::bootstrap::{DnsRefresh, resolve};
+use swarmcast_node::bootstrap::{DnsRefresh, nowhere, resolve};
 use swarmcast_node::clock;
 use swarmcast_proto::{Origin, Partner};
 use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use crate::status::Status;
-
-/// Heartbeats go here until the partner's name can be found.
-const DISCARD_PORT: u16 = 9;
 
 #[derive(clap::Args)]
 #[group(id = "standby_args", multiple = false)]
@@ -40,8 +36,7 @@ impl Args {
     /// Looks the partner up. Either may start first, so its name need not exist yet.
     pub fn find(&self, bound: SocketAddr) -> Option<(Partner, PartnerWatch)> {
         let name = self.standby.clone().or(self.standby_for.clone())?;
-        let nowhere = SocketAddr::new(any_port_like(bound).ip(), DISCARD_PORT);
-        let address = resolve(&name, Some(bound)).map_or(nowhere, |found| found[0]);
+        let address = resolve(&name, Some(bound)).map_or(nowhere(bound), |found| found[0]);
         let dns = DnsRefresh::new(&name, address, clock::now());
         let watch = PartnerWatch { name, dns, was_active: false };
         Some((Partner { address, we_are_standby: self.is_standby() }, watch))
@@ -55,6 +50,11 @@ pub struct PartnerWatch {
 }
 
 impl PartnerWatch {
+    /// The partner's name, while it is the one that broadcasts.
+    pub fn broadcaster(&self, origin: &Origin) -> Option<&str> {
+        origin.is_partner_broadcasting().then_some(&self.name)
+    }
+
     /// Follows a partner that has moved, and says when the two change places.
     pub fn update(&mut self, origin: &mut Origin, status: &Status) {
         let now = clock::now();

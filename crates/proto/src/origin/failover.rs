@@ -159,6 +159,10 @@ impl Failover {
         now - self.heard < self.params.timeout
     }
 
+    pub fn is_partner_broadcasting(&self) -> bool {
+        !self.is_active && (self.hears_partner || self.relayed.is_some())
+    }
+
     pub fn partner_has_input(&self, now: Instant) -> bool {
         self.is_partner_alive(now) && self.partner_has_input
     }

@@ -21,6 +21,11 @@ impl Origin {
         self.failover.as_ref().is_some_and(|it| it.is_partner_alive(now))
     }
 
+    /// Whether it is passive and knows that its partner has taken the broadcast.
+    pub fn is_partner_broadcasting(&self) -> bool {
+        self.failover.as_ref().is_some_and(|it| it.is_partner_broadcasting())
+    }
+
     /// Whether its partner is heard and has a feed, so that the broadcast can go on without this one.
     pub fn partner_has_input(&self, now: Instant) -> bool {
         self.failover.as_ref().is_some_and(|it| it.partner_has_input(now))

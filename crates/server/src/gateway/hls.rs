@@ -1,10 +1,10 @@
-//! Low-latency HLS from the origin, for screens that can run no peer. See journal 103.
+//! Low-latency HLS from the origin, for screens that can run no peer. See journals 103 and 176.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use hyper::body::Bytes;
 use hyper::{StatusCode, Uri, header};
-use swarmcast_proto::Generation;
+use swarmcast_proto::{Epoch, Generation};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -13,20 +13,41 @@ use swarmcast_node::hls::{PartNumber, Segmenter};
 
 /// How long a request waits for what is about to be made: three target durations.
 const HOLD: Duration = Duration::from_secs(3);
-/// Segments are numbered from the run's count, which follows the clock, times this. So numbers
-/// keep rising across a restart, as players expect.
+/// Segments are numbered from the time at which the run began, times this. So numbers keep rising
+/// across a restart or a takeover, as players expect.
 const SEGMENTS_PER_SECOND: u64 = 3;
 
 struct Run {
+    epoch: Epoch,
     /// Differs from every other run's, so that no address ever has two contents.
     folder: String,
     began: SystemTime,
     segments: Segmenter,
+    /// The other origin has taken over since. Its files are still served, but not its playlist.
+    is_superseded: bool,
+}
+
+impl Run {
+    fn new(epoch: Epoch) -> Self {
+        let began = SystemTime::now();
+        // A takeover's count is only one above the last, however long that one ran.
+        let seconds = began.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let first = seconds.max(epoch.count).saturating_mul(SEGMENTS_PER_SECOND);
+        let (folder, segments) = (format!("{:016x}", epoch.nonce), Segmenter::low_latency(first));
+        Self { epoch, folder, began, segments, is_superseded: false }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    run: Option<Run>,
+    /// The other origin's `host:port`, while that is the one that broadcasts.
+    broadcaster: Option<String>,
 }
 
 /// The best rendition as HLS. Clones share it.
 #[derive(Clone, Default)]
-pub struct Hls(watch::Sender<Option<Run>>);
+pub struct Hls(watch::Sender<State>);
 
 impl Hls {
     /// The playlist's path.
@@ -39,12 +60,13 @@ impl Hls {
         if epoch.rendition != 0 {
             return;
         }
-        self.0.send_if_modified(|run| {
-            let Run { segments, .. } = run.get_or_insert_with(|| Run {
-                folder: format!("{:016x}", epoch.nonce),
-                began: SystemTime::now(),
-                segments: Segmenter::low_latency(epoch.count.saturating_mul(SEGMENTS_PER_SECOND)),
-            });
+        self.0.send_if_modified(|State { run, broadcaster }| {
+            // This origin has given way, and what its disk confirms late is never sent.
+            if broadcaster.is_some() {
+                return false;
+            }
+            run.take_if(|it| it.epoch != epoch);
+            let Run { segments, .. } = run.get_or_insert_with(|| Run::new(epoch));
             let before = segments.next_part();
             segments.push(generation);
             if generation.manifest().last {
@@ -54,15 +76,39 @@ impl Hls {
         });
     }
 
-    pub(super) async fn get(&self, uri: &Uri) -> Result<Response, StatusCode> {
+    /// Names the other origin for as long as it is the one that broadcasts, and `None` otherwise.
+    pub fn refer_to(&self, broadcaster: Option<&str>) {
+        if self.0.borrow().broadcaster.as_deref() != broadcaster {
+            self.0.send_modify(|state| {
+                state.broadcaster = broadcaster.map(String::from);
+                state.run.iter_mut().for_each(|it| it.is_superseded = true);
+            });
+        }
+    }
+
+    /// While the other origin broadcasts, a player is sent there. An edge knows both origins, and
+    /// its players may not reach either, so it is told only that the playlist is not here.
+    pub(super) async fn get(&self, uri: &Uri, is_from_edge: bool) -> Result<Response, StatusCode> {
         let (media_type, lifetime, body) = if uri.path() == Self::PLAYLIST {
+            if let Some(broadcaster) = &self.0.borrow().broadcaster {
+                return if is_from_edge {
+                    Err(StatusCode::NOT_FOUND)
+                } else {
+                    redirect(broadcaster)
+                };
+            }
             let awaited = awaited_part(uri.query().unwrap_or_default());
-            if let Some(part) = awaited {
+            // A part that a player awaits may be of the other origin's run, or of one before a restart.
+            let is_current = self.read(|run| Some(!run.is_superseded)) == Ok(true);
+            if let Some(part) = awaited.filter(|_| is_current) {
                 self.wait_for(part).await?;
             }
             // hls.js gives up for good on a 404, so one that comes too early is kept waiting.
-            let playlist =
-                self.wait(|run| run.segments.low_latency_playlist(&run.folder, run.began)).await?;
+            let playlist = |run: &Run| {
+                let current = Some(&run.segments).filter(|_| !run.is_superseded);
+                current?.low_latency_playlist(&run.folder, run.began)
+            };
+            let playlist = self.wait(playlist).await?;
             let lifetime = if awaited.is_some() { "max-age=6" } else { "max-age=1" };
             ("application/vnd.apple.mpegurl", lifetime, playlist.into())
         } else {
@@ -86,7 +132,7 @@ impl Hls {
     }
 
     fn read<T>(&self, read: impl FnOnce(&Run) -> Option<T>) -> Result<T, StatusCode> {
-        self.0.borrow().as_ref().and_then(read).ok_or(StatusCode::NOT_FOUND)
+        self.0.borrow().run.as_ref().and_then(read).ok_or(StatusCode::NOT_FOUND)
     }
 
     /// Waits until `part`, or a later one, has been made.
@@ -100,14 +146,23 @@ impl Hls {
 
     /// Waits until there is something to `read`.
     async fn wait<T>(&self, read: impl Fn(&Run) -> Option<T>) -> Result<T, StatusCode> {
-        let (mut run, mut found) = (self.0.subscribe(), None);
-        let is_found = |run: &Option<Run>| {
-            found = run.as_ref().and_then(&read);
+        let (mut state, mut found) = (self.0.subscribe(), None);
+        let is_found = |state: &State| {
+            found = state.run.as_ref().and_then(&read);
             found.is_some()
         };
-        let _ = timeout(HOLD, run.wait_for(is_found)).await;
+        let _ = timeout(HOLD, state.wait_for(is_found)).await;
         found.ok_or(StatusCode::SERVICE_UNAVAILABLE)
     }
+}
+
+fn redirect(broadcaster: &str) -> Result<Response, StatusCode> {
+    hyper::Response::builder()
+        .status(StatusCode::TEMPORARY_REDIRECT)
+        .header(header::LOCATION, format!("//{broadcaster}{}", Hls::PLAYLIST))
+        .header(header::CACHE_CONTROL, "no-store")
+        .body(Bytes::new().into())
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }
 
 /// What a player wants the playlist to have. If it names no part, that is the whole segment.

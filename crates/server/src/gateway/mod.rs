@@ -192,10 +192,11 @@ impl Gateway {
         connection: &Connection,
     ) -> Result<Response, StatusCode> {
         let objects = self.objects.as_ref().ok_or(StatusCode::NOT_FOUND)?;
-        if objects.is_from_edge(headers) {
+        let is_from_edge = objects.is_from_edge(headers);
+        if is_from_edge {
             connection.set_class(Class::Proxied);
         }
-        objects.hls.as_ref().ok_or(StatusCode::NOT_FOUND)?.get(uri).await
+        objects.hls.as_ref().ok_or(StatusCode::NOT_FOUND)?.get(uri, is_from_edge).await
     }
 
     fn file(&self, path: &str) -> Result<Response, StatusCode> {

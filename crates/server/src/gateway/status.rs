@@ -19,6 +19,8 @@ const STREAM_BYTES: usize = 4;
 pub struct PublicStatus {
     body: Arc<Mutex<Bytes>>,
     stream: String,
+    /// The origin was started with `--hls`.
+    pub serves_hls: bool,
 }
 
 impl PublicStatus {
@@ -26,7 +28,11 @@ impl PublicStatus {
 
     /// For the origin of `stream`.
     pub fn of(stream: &StreamKey) -> Self {
-        Self { body: Arc::default(), stream: hex::encode(&stream.0[..STREAM_BYTES]) }
+        Self {
+            body: Arc::default(),
+            stream: hex::encode(&stream.0[..STREAM_BYTES]),
+            serves_hls: false,
+        }
     }
 
     /// Takes the state from `reading`, and whether the other origin is heard if there is one.
@@ -36,6 +42,7 @@ impl PublicStatus {
             "stream": self.stream,
             "ready": reading.ready,
             "hears_partner": hears_partner,
+            "hls": self.serves_hls,
             "version": env!("CARGO_PKG_VERSION"),
         });
         *self.body.lock() = status.to_string().into();
