@@ -148,16 +148,17 @@ tab-cost: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/cost.js
 
-# make audit [SEED=1] [BROADCASTS="name ..."] [ATTACKS="name ..."] [OTHER=commit]: the promises, checked from outside.
+# make audit [SEED=1] [BROADCASTS="name ..."] [ATTACKS="name ..."] [DRILLS="name ..."] [OTHER=commit]: the promises, checked from outside.
 # Its processes all end when it does.
 .PHONY: audit
-audit: $(if $(ATTACKS),,web)
+audit: $(if $(ATTACKS)$(DRILLS),,web)
 	@scripts/setup.sh chromium ffmpeg namespaces nginx routers strace
-	$(if $(ATTACKS),,scripts/other-release.sh $(OTHER))
+	$(if $(ATTACKS)$(DRILLS),,scripts/other-release.sh $(OTHER))
 	@$(CARGO) build --locked --package swarmcast --package swarmcast-lab
 	$(SEALED) --pid --kill-child --mount-proc \
 		python3 -B audit target/audit --run target/debug/swarmcast $(SEED:%=--seed %) \
-		$(if $(BROADCASTS),--broadcasts $(BROADCASTS)) $(if $(ATTACKS),--attacks $(ATTACKS))
+		$(if $(BROADCASTS),--broadcasts $(BROADCASTS)) $(if $(ATTACKS),--attacks $(ATTACKS)) \
+		$(if $(DRILLS),--drills $(DRILLS))
 
 # make soak [FIRST=seed] [COUNT=seeds]
 soak: build

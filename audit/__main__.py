@@ -12,6 +12,7 @@ from pathlib import Path
 
 import attacks.runner
 import checks
+import drills
 import match.checks
 import match.record
 from forgeries import FAR_FORGERIES, FORGERIES
@@ -72,15 +73,20 @@ def main():
     parser.add_argument("--run", type=Path, metavar="PROGRAM", help="make a new record with this swarmcast")
     parser.add_argument("--other", default="target/other-release/swarmcast", help="another release, to mix with it")
     parser.add_argument("--page", default="web/dist", help="the player for browsers")
-    parser.add_argument("--broadcasts", nargs="+", choices=CHECKS, help="run or judge only these, and no attacks")
+    parser.add_argument("--broadcasts", nargs="+", choices=CHECKS, help="run or judge only these, and no attacks or drills")
     parser.add_argument("--seed", type=int, default=1, help="picks the viewers that are struck")
     parser.add_argument("--attacks", nargs="*", metavar="NAME", help="run only the attacks: these, or all")
+    parser.add_argument("--drills", nargs="*", metavar="NAME", help="run only the drills: these, or all")
     arguments = parser.parse_args()
     folder = arguments.folder.resolve()
     if arguments.attacks is not None:
         if not arguments.run:
             parser.error("--attacks needs --run")
         sys.exit(0 if attacks.runner.run(arguments.run, folder / "attacks", arguments.attacks) else 1)
+    if arguments.drills is not None:
+        if not arguments.run:
+            parser.error("--drills needs --run")
+        sys.exit(0 if drills.run(arguments.run, folder / "drills", arguments.drills) else 1)
     names = arguments.broadcasts or CHECKS
     if arguments.run:
         broadcast(names, folder, arguments.seed, arguments.run, arguments.other, arguments.page)
@@ -89,6 +95,7 @@ def main():
     print(*reports, sep="\n", flush=True)
     if arguments.run and not arguments.broadcasts:
         kept.append(attacks.runner.run(arguments.run, folder / "attacks"))
+        kept.append(drills.run(arguments.run, folder / "drills"))
     sys.exit(0 if all(kept) else 1)
 
 

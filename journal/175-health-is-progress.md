@@ -68,6 +68,13 @@ moment again. As it is, whichever origin is active when the second feed stops si
 |---|---|---|
 | The disk hangs, or takes 9 s for each sync | Nothing for 54 s of 55 | Nothing for 2.5 s |
 | The encoder's path carries a quarter | 26% of the video in 40 s | 97% |
+| The origin's pipe breaks | The broadcast ended | Nothing for 2.0 s |
+| Liars at both origins | No start in 45 s | A start 0.5 s after the encoder's |
+
+Each is now a [drill](../audit/drills/standby.py) of `make audit`, and each drill fails on `2105f67`. With keyframes 2 s apart, the starved origin was replaced after 3.7 s.
+
+A soak of 300 seeds from 2,000,000 broke no promise. Two seeds missed their expectation for `served`, where one had before. The new one, 2,000,183, judges eight latecomers.
+Over 16 other seeds of its scenario they were served 0.95 of the time, and 0.94 before, with two runs under the bound each time. So we took it for chance.
 
 **What it costs.** A feed that stops outright is now replaced after 2.2 s, where it was 1.6 s. In return a hiccup of under 2 s no longer changes origin.
 

@@ -30,6 +30,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [71. The kernel's share of the cap](71-the-kernels-share-of-the-cap.md)
 - [130. A standby origin](130-standby.md)
 - [175. An origin is healthy if it makes progress](175-health-is-progress.md)
+- [176. The two origins are alike](176-two-origins-alike.md)
 - [156. What the audit found at a takeover](156-takeovers.md)
 
 ## Scheduling and repair

@@ -100,10 +100,15 @@ impl Tactic for Squatter {
                 net.close(id);
                 return false;
             }
+            let mut wants = Wants { from: conn.status.have.newest, except: 0 };
+            // To an origin that has no stream, it pretends to be getting one from the other origin.
+            if conn.status.epoch == 0 {
+                wants.except = now.as_micros() as u32;
+            }
             let report = ReceiverReport {
                 epoch: conn.status.epoch,
                 lanes: Lanes::ALL,
-                wants: Wants { from: conn.status.have.newest, except: 0 },
+                wants,
                 upload_lanes: u16::MAX,
                 shortfall: self.shortfall,
                 ..ReceiverReport::default()
