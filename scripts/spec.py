@@ -16,9 +16,11 @@ Fields travel in the order listed, but one with a tag is in the extension area.
 FAMILIES = ["DownstreamBody", "Upstream", "TrackerMessage"]
 DOCS = r"((?:^ *///.*\n)*)"
 DECLARATION = re.compile(
-    r"^wire_(struct|enum)! \{\n" + DOCS + r"(?: *#.*\n)* *pub \w+ (\w+).*\n((?s:.*?))^    \}\n\}", re.M
+    r"^wire_(struct|enum|code)! \{\n" + DOCS + r"(?: *#.*\n)* *pub \w+ (\w+)(.*)\n((?s:.*?))^    \}\n\}", re.M
 )
 BY_HAND = re.compile(DOCS + r"^impl(?:<'\w+>)? Field<'\w+> for (\w+)", re.M)
+NEWTYPE = re.compile(r"^wire_newtype! \{\n" + DOCS + r" *(\w+)", re.M)
+CODE = re.compile(DOCS + r"(?: *#.*\n)* *(\w+) = (\d+),$", re.M)
 FIELD = re.compile(DOCS + r"^ *(?:pub )?(\w+): (.+?)(?: = (\d+))?,$", re.M)
 VARIANT = re.compile(DOCS + r"^ {8}(\w+)(?:\(([^;=]*?(?:= \d+[^;=]*?)*|.*)\)| \{((?s:.*?))\})? = (\d+),$", re.M)
 ITEM = re.compile(r"(\w+): (.+?)(?: = (\d+))?(?:,\s*(?=\w+: )|,?\s*$)")
@@ -32,14 +34,21 @@ def declarations():
         if path.parent.name == "format" or "tests" in path.name:
             continue
         source = path.read_text()
-        for docs, name in BY_HAND.findall(source):
+        for docs, name in BY_HAND.findall(source) + NEWTYPE.findall(source):
             if not docs:
                 sys.exit(f"{path}: say in a doc comment on its `impl Field` how {name} is encoded")
             types[name] = ("by hand", docs, "")
-        types |= {name: (form, docs, body) for form, docs, name, body in DECLARATION.findall(source)}
+        for form, docs, name, head, body in DECLARATION.findall(source):
+            types[name] = (form, docs + encoding(head) if form == "code" else docs, body)
         for owner, body in re.findall(r"^impl(?:<'\w+>)? (\w+).* \{\n((?s:.*?))^\}", source, re.M):
             constants |= {f"{owner}::{name}": value for name, value in CONSTANT.findall(body)}
     return types, constants
+
+
+def encoding(head):
+    """Describes the `: u8 as Bits<4>, else Other {` that follows the name of a code."""
+    form, unknown = re.match(r": (.+?)(?:, else (\w+))? \{", head).groups()
+    return f"It travels as `{form}`. Any other number is " + (f"read as `{unknown}`." if unknown else "malformed.")
 
 
 def prose(docs):
@@ -71,13 +80,19 @@ def kinds(body):
         yield f"| {kind} | `{name}` | {'<br>'.join(cells)} | {prose(docs)} |"
 
 
+def codes(body):
+    yield "| Number | Name | Meaning |\n|---|---|---|"
+    for docs, name, code in CODE.findall(body):
+        yield f"| {code} | `{name}` | {prose(docs)} |"
+
+
 def page():
     yield HEAD
     for name in FAMILIES + sorted(TYPES.keys() - FAMILIES):
         form, docs, body = TYPES[name]
         yield f"{'##' if name in FAMILIES else '###'} {name}\n\n{prose(docs)}\n"
         if body:
-            yield "\n".join(kinds(body) if form == "enum" else fields(body)) + "\n"
+            yield "\n".join({"enum": kinds, "code": codes, "struct": fields}[form](body)) + "\n"
         if name == FAMILIES[-1]:
             yield "## Their parts\n"
 

@@ -187,6 +187,60 @@ macro_rules! wire_enum {
     };
 }
 
+/// Declares an enum that travels as a number, with `ALL`, its values in order. After its name comes
+/// the number's type, in either fixed form of [`wire_struct`]. An unknown number makes the message
+/// malformed, unless `else` names a value to read it as.
+macro_rules! wire_code {
+    (
+        $(#[$attribute:meta])*
+        pub enum $name:ident: u8 $(as $encoding:ty)? $(, else $unknown:ident)? {
+            $($(#[$variant_attribute:meta])* $variant:ident = $code:literal,)*
+        }
+    ) => {
+        $(#[$attribute])*
+        pub enum $name {$($(#[$variant_attribute])* $variant = $code,)*}
+
+        impl $name {
+            /// Every value, in the order of their numbers.
+            pub const ALL: [Self; [$($code),*].len()] = [$(Self::$variant),*];
+        }
+
+        impl $crate::format::Field<'_> for $name {
+            #[inline(always)]
+            fn read(from: &mut $crate::format::Reader) -> Option<Self> {
+                match $crate::format::wire_field!(read from, u8 $(as $encoding)?) {
+                    $($code => Some(Self::$variant),)*
+                    _ => None$(.or(Some(Self::$unknown)))?,
+                }
+            }
+
+            #[inline(always)]
+            fn write(&self, to: &mut $crate::format::Message) {
+                $crate::format::wire_field!(write &(*self as u8), to, u8 $(as $encoding)?);
+            }
+        }
+    };
+}
+
+/// Implements [`Field`](super::Field) for a tuple struct, which travels as its one field. The doc
+/// comment goes into the specification.
+macro_rules! wire_newtype {
+    ($(#[$doc:meta])+ $name:ident) => {
+        $(#[$doc])+
+        impl $crate::format::Field<'_> for $name {
+            #[inline]
+            fn read(from: &mut $crate::format::Reader) -> Option<Self> {
+                from.field().map(Self)
+            }
+
+            #[inline]
+            fn write(&self, to: &mut $crate::format::Message) {
+                to.field(&self.0);
+            }
+        }
+    };
+}
+
 /// The five operations on one field, in each of its three forms.
 macro_rules! wire_field {
     (tags $type:ty) => {
@@ -242,4 +296,4 @@ macro_rules! wire_field {
     };
 }
 
-pub(crate) use {wire_enum, wire_field, wire_struct};
+pub(crate) use {wire_code, wire_enum, wire_field, wire_newtype, wire_struct};

@@ -8,7 +8,7 @@ mod field;
 mod tags;
 
 pub use bytes::{CONNECTION_OVERHEAD, MAX_MESSAGE, Message, Reader, UDP_OVERHEAD};
-pub(crate) use declare::{wire_enum, wire_field, wire_struct};
+pub(crate) use declare::{wire_code, wire_enum, wire_field, wire_newtype, wire_struct};
 pub(crate) use extension::read_extensions;
 pub use extension::{SignedExtensions, Skipped};
 pub use field::Field;

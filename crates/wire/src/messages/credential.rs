@@ -2,7 +2,6 @@
 
 use crate::format::{Field, Message, Reader, SignedExtensions, wire_struct};
 use crate::stream::keys::signed_bytes;
-use crate::stream::ticket::Denial;
 use crate::{PeerKey, Signature, StreamKey, Ticket};
 
 wire_struct! {
@@ -89,17 +88,5 @@ impl Challenge {
             Self::Relay(key) => to.bytes(b"swarmcast shown by relay").bytes(&key.0),
         };
         to
-    }
-}
-
-/// One byte: 0 missing, 1 invalid, 2 expired, 3 shared. Any other is read as invalid.
-impl Field<'_> for Denial {
-    fn read(from: &mut Reader) -> Option<Self> {
-        let all = [Self::Missing, Self::Invalid, Self::Expired, Self::Shared];
-        Some(all.get(usize::from(from.u8()?)).copied().unwrap_or(Self::Invalid))
-    }
-
-    fn write(&self, to: &mut Message) {
-        to.u8(*self as u8);
     }
 }

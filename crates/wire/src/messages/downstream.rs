@@ -7,7 +7,7 @@ use super::fields::{CloseReason, Have, Ranks, Timestamp, TruncatedSeq};
 use super::reach::Nat;
 use super::{FIRST_UPSTREAM_KIND, KIND_BITS};
 use crate::format::{
-    Bits, Field, Message, Reader, Skipped, read_extensions, wire_enum, wire_struct,
+    Bits, Field, Message, Reader, Skipped, read_extensions, wire_enum, wire_newtype, wire_struct,
 };
 use crate::stream::generation::{MAX_BLOCK_LEN, blocks_for, coefficients_len, max_block_len};
 use crate::{MAX_MESSAGE, Manifest, PeerAddress};
@@ -103,15 +103,9 @@ impl<'a> Field<'a> for CodedPacket<'a> {
     }
 }
 
-/// The 256 bytes of a linear checksum.
-impl Field<'_> for Digest {
-    fn read(from: &mut Reader) -> Option<Self> {
-        from.array().map(Self)
-    }
-
-    fn write(&self, to: &mut Message) {
-        to.bytes(&self.0);
-    }
+wire_newtype! {
+    /// The 256 bytes of a linear checksum.
+    Digest
 }
 
 wire_struct! {

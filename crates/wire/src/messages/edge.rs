@@ -1,53 +1,30 @@
 //! Asking the origin for a lease on fetching over HTTP.
 
-use crate::format::{Bits, Field, Message, Micros, Millis, Reader, wire_struct};
+use crate::format::{Bits, Field, Message, Micros, Millis, Reader, wire_code, wire_struct};
 use crate::{GenerationId, Rate, TimeDelta};
 
-/// Why a viewer wants to fetch. Earlier ones come first when the budget is short.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum Purpose {
-    /// It is watching from the swarm, which has let it down.
-    Repair,
-    /// The swarm does not feed it.
-    NoPath,
-    /// It is joining the swarm, and wants a picture meanwhile.
-    Start,
-}
-
-impl Purpose {
-    /// In order.
-    pub const ALL: [Self; 3] = [Self::Repair, Self::NoPath, Self::Start];
-}
-
-/// Who serves objects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Server {
-    /// The cache that the link names.
-    Edge,
-    /// The origin's own port.
-    Origin,
-}
-
-/// One byte: 0 for a repair, 1 for no path, 2 for a quick start.
-impl Field<'_> for Purpose {
-    fn read(from: &mut Reader) -> Option<Self> {
-        Self::ALL.get(usize::from(from.u8()?)).copied()
-    }
-
-    fn write(&self, to: &mut Message) {
-        to.u8(*self as u8);
+wire_code! {
+    /// Why a viewer wants to fetch. Earlier ones come first when the budget is short.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+    #[strum(serialize_all = "snake_case")]
+    pub enum Purpose: u8 {
+        /// It is watching from the swarm, which has let it down.
+        Repair = 0,
+        /// The swarm does not feed it.
+        NoPath = 1,
+        /// It is joining the swarm, and wants a picture meanwhile.
+        Start = 2,
     }
 }
 
-/// One byte: 0 for the edge, 1 for the origin.
-impl Field<'_> for Server {
-    fn read(from: &mut Reader) -> Option<Self> {
-        [Self::Edge, Self::Origin].get(usize::from(from.u8()?)).copied()
-    }
-
-    fn write(&self, to: &mut Message) {
-        to.u8(*self as u8);
+wire_code! {
+    /// Who serves objects.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub enum Server: u8 {
+        /// The cache that the link names.
+        Edge = 0,
+        /// The origin's own port.
+        Origin = 1,
     }
 }
 

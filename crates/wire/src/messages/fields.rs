@@ -1,6 +1,6 @@
 //! Small values that several messages share.
 
-use crate::format::{Field, Message, Reader, wire_struct};
+use crate::format::{wire_code, wire_newtype, wire_struct};
 use crate::{Instant, TimeDelta};
 
 /// The low 16 bits of a generation's sequence number.
@@ -19,17 +19,9 @@ impl TruncatedSeq {
     }
 }
 
-/// The low 16 bits of a sequence number. It stands for the nearest such to the reader's newest.
-impl Field<'_> for TruncatedSeq {
-    #[inline]
-    fn read(from: &mut Reader) -> Option<Self> {
-        from.u16().map(Self)
-    }
-
-    #[inline]
-    fn write(&self, to: &mut Message) {
-        self.0.write(to);
-    }
+wire_newtype! {
+    /// The low 16 bits of a sequence number. It stands for the nearest such to the reader's newest.
+    TruncatedSeq
 }
 
 wire_struct! {
@@ -118,36 +110,18 @@ impl Timestamp {
     }
 }
 
-/// The low 16 bits of the sender's monotonic clock, in ticks of 256 µs.
-impl Field<'_> for Timestamp {
-    #[inline]
-    fn read(from: &mut Reader) -> Option<Self> {
-        from.u16().map(Self)
-    }
-
-    #[inline]
-    fn write(&self, to: &mut Message) {
-        self.0.write(to);
-    }
+wire_newtype! {
+    /// The low 16 bits of the sender's monotonic clock, in ticks of 256 µs.
+    Timestamp
 }
 
-/// Why a connection is being closed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CloseReason {
-    /// It is no longer needed, or its slot is wanted for another peer.
-    NotNeeded,
-    /// The other end was proved to have sent corrupt data.
-    Banned,
-}
-
-/// One byte: 0 not needed, 1 banned. Any other is read as not needed.
-impl Field<'_> for CloseReason {
-    fn read(from: &mut Reader) -> Option<Self> {
-        // The connection closes whatever the reason, so an unknown one is the mildest.
-        Some(if from.u8()? == Self::Banned as u8 { Self::Banned } else { Self::NotNeeded })
-    }
-
-    fn write(&self, to: &mut Message) {
-        to.u8(*self as u8);
+wire_code! {
+    /// Why a connection is being closed.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+    pub enum CloseReason: u8, else NotNeeded {
+        /// It is no longer needed, or its slot is wanted for another peer.
+        NotNeeded = 0,
+        /// The other end was proved to have sent corrupt data.
+        Banned = 1,
     }
 }

@@ -2,45 +2,31 @@
 
 use std::net::SocketAddr;
 
-use crate::format::{Field, Message, Reader, wire_struct};
+use crate::format::{Bits, wire_code, wire_struct};
 
-/// What stands between a viewer and the IPv4 internet. Each kind can reach fewer than the last.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Nat {
-    /// Anyone can connect: a public address, a forwarded port or a full cone.
-    #[default]
-    Open,
-    /// One public address for everyone, open only to those it has sent to.
-    Cone,
-    /// A different public address for each destination.
-    Symmetric,
-    /// It has no UDP over IPv4.
-    Blocked,
+wire_code! {
+    /// What stands between a viewer and the IPv4 internet. Each kind can reach fewer than the last.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+    pub enum Nat: u8 as Bits<2> {
+        /// Anyone can connect: a public address, a forwarded port or a full cone.
+        #[default]
+        Open = 0,
+        /// One public address for everyone, open only to those it has sent to.
+        Cone = 1,
+        /// A different public address for each destination.
+        Symmetric = 2,
+        /// It has no UDP over IPv4.
+        Blocked = 3,
+    }
 }
 
 impl Nat {
-    /// Every kind, in wire order.
-    pub const ALL: [Self; 4] = [Self::Open, Self::Cone, Self::Symmetric, Self::Blocked];
-
     /// Whether hole punching can connect the two.
     pub fn can_reach(self, other: Self) -> bool {
         matches!(
             (self.min(other), self.max(other)),
             (Self::Open, Self::Open | Self::Cone | Self::Symmetric) | (Self::Cone, Self::Cone)
         )
-    }
-}
-
-/// Two bits: 0 open, 1 cone, 2 symmetric, 3 blocked.
-impl Field<'_> for Nat {
-    #[inline(always)]
-    fn read(from: &mut Reader) -> Option<Self> {
-        Some(Self::ALL[from.bits(2)? as usize])
-    }
-
-    #[inline(always)]
-    fn write(&self, to: &mut Message) {
-        to.bits(*self as u64, 2);
     }
 }
 

@@ -8,6 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
+use crate::format::wire_code;
 use crate::{Signature, SigningKey, StreamKey};
 
 const HEADER: &str = r#"{"alg":"EdDSA","typ":"JWT"}"#;
@@ -26,21 +27,23 @@ pub struct Ticket(String);
 )]
 pub struct MalformedTicket;
 
-/// What is wrong with a viewer's ticket. Each message says what to do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Denial {
-    /// It has none.
-    #[error("this broadcast needs a ticket; ask the broadcaster for a link that has one")]
-    Missing,
-    /// It is damaged, forged, not good yet or for another stream.
-    #[error("the ticket is not good for this broadcast; ask the broadcaster for another")]
-    Invalid,
-    /// It has run out.
-    #[error("the ticket has expired; ask the broadcaster for another")]
-    Expired,
-    /// It has been used from too many networks.
-    #[error("the ticket has been used in too many places; ask the broadcaster for another")]
-    Shared,
+wire_code! {
+    /// What is wrong with a viewer's ticket.
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+    pub enum Denial: u8, else Invalid {
+        /// It has none.
+        #[error("this broadcast needs a ticket; ask the broadcaster for a link that has one")]
+        Missing = 0,
+        /// It is damaged, forged, not good yet or for another stream.
+        #[error("the ticket is not good for this broadcast; ask the broadcaster for another")]
+        Invalid = 1,
+        /// It has run out.
+        #[error("the ticket has expired; ask the broadcaster for another")]
+        Expired = 2,
+        /// It has been used from too many networks.
+        #[error("the ticket has been used in too many places; ask the broadcaster for another")]
+        Shared = 3,
+    }
 }
 
 /// The Ed25519 public key of someone who sells tickets.
