@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 /// How a browser's stand-in address begins. The IETF has reserved the block, so no real host is in it.
 pub(crate) const TAB_PREFIX: u16 = 0x157;
-/// However small a table, one prefix may have this many places in it.
+/// Limits on one prefix's share of a table always allow it at least this many entries.
 pub const LEAST_SHARE: usize = 3;
 
 /// A public /24 or /48. An IPv4 prefix is the last three bytes, after three zeros.
@@ -27,10 +27,10 @@ impl Principal {
     }
 }
 
-/// How far an address reaches.
+/// From where an address can be reached.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Scope {
-    /// It names no one host.
+    /// It is not the address of a single host: multicast, reserved or unspecified.
     Nobody,
     Machine,
     Private,
@@ -59,7 +59,7 @@ impl IpPrefix {
     /// Whether `address` is in a prefix with any of `others`.
     pub fn is_shared(address: SocketAddr, others: &[SocketAddr]) -> bool {
         Self::of(address)
-            .is_some_and(|prefix| others.iter().any(|&it| Self::of(it) == Some(prefix)))
+            .is_some_and(|prefix| others.iter().any(|&other| Self::of(other) == Some(prefix)))
     }
 
     /// `None` for hosts on our own network, which are not limited. A browser is in the prefix of its
@@ -99,7 +99,8 @@ pub fn is_on_link(address: SocketAddr, local: SocketAddr) -> bool {
     is_unicast && local.ip().is_private() && local.ip().octets().starts_with(&[a, b, c])
 }
 
-/// Whether a stranger may have us send to `address`: never anywhere more private than the origin.
+/// Whether we may send to an `address` that an untrusted node has named. It must be no more private
+/// than the origin's, so that nobody on the internet can aim us at our own network.
 pub fn may_contact(address: SocketAddr, origin: SocketAddr) -> bool {
     address.port() != 0 && scope(address.ip()) >= scope(origin.ip()).max(Scope::Machine)
 }

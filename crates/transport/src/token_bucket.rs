@@ -1,5 +1,5 @@
-//! A token bucket for pacing, whose rate changes and which may go into debt. Limits that must
-//! hold to the byte use the connections' own.
+//! A token bucket for pacing, whose rate may change and whose level may be negative. It uses
+//! floating point, so the cap, which must hold to the byte, uses `ExactTokenBucket` instead.
 
 use crate::Instant;
 

@@ -1,10 +1,11 @@
-//! A viewer's ticket, and then its pass and the key that makes the pass its own.
+//! A viewer's side of authorisation: its ticket, the pass that the origin gives for it, and the key
+//! with which it proves that the pass is its own.
 
 use super::{CredentialVerifier, PeerAuthorizer};
 use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest};
 use crate::{Instant, PeerKey, SigningKey, StreamKey, Ticket, TimeDelta};
 
-/// How often a relay tells its children what it is.
+/// How often a relay proves to its children that it is one.
 const RELAY_PROOF_INTERVAL: TimeDelta = TimeDelta::secs(1);
 
 #[derive(Clone)]
@@ -12,7 +13,8 @@ pub(crate) struct Credentials {
     ticket: Ticket,
     key: SigningKey,
     pass: Option<Credential>,
-    /// Its date is set by the pass, so the viewer's own wall clock plays no part.
+    /// Its clock is set from the pass's time of issue, so the viewer's own wall clock plays no
+    /// part.
     verifier: CredentialVerifier,
     next_relay_proof: Instant,
 }
@@ -30,7 +32,8 @@ impl Credentials {
         self.pass.is_none().then(|| CredentialRequest { holder, ticket: self.ticket.clone() })
     }
 
-    /// Keeps a pass, if it is the first and the origin made it for us.
+    /// Keeps a pass, if we have none yet and the origin signed it for our key. Returns whether it
+    /// was kept.
     pub fn take(&mut self, now: Instant, pass: Credential) -> bool {
         let ours = self.pass.is_none()
             && pass.holder == self.key.stream().0
@@ -53,20 +56,24 @@ impl Credentials {
             .map(|_| PeerAuthorizer::new(self.verifier, true))
     }
 
-    /// Whether the pass has expired. A free stream can be watched on, whatever the pass says.
+    /// Whether the pass has expired and we need one: to watch a paid stream, or to act as a relay.
     pub fn has_expired(&self, now: Instant) -> bool {
         let needed = self.pass.as_ref().filter(|pass| pass.paid || pass.relay);
         needed.is_some_and(|pass| pass.expires_s <= self.verifier.unix_s(now))
     }
 
-    /// The pass, for the tracker that gave us `cookie`, if it has a reason to look.
+    /// A proof of our pass for the tracker that gave us `cookie`, if the stream is paid for or we
+    /// are a relay.
     pub fn show_tracker(&self, cookie: u64) -> Option<Box<CredentialProof>> {
         let pass = self.pass.as_ref().filter(|pass| pass.paid || pass.relay)?;
         Some(self.show(pass, Challenge::Tracker(cookie)))
     }
 
-    /// The pass, for the parent with this key, if it has a reason to look. On a free stream the
-    /// origin speaks whether it has seen a relay's pass or not, so the relay goes on showing it.
+    /// A proof of our pass for the parent with this key, if it needs one.
+    ///
+    /// On a paid stream a parent sends nothing until it has accepted the pass, so we stop once it
+    /// `has_spoken`. On a free stream only a relay shows a pass, and only to the origin. It never
+    /// stops, because no reply shows that the pass has arrived.
     pub fn show_parent(
         &self,
         key: PeerKey,
@@ -80,7 +87,8 @@ impl Credentials {
         Some(self.show(pass, Challenge::Parent(key)))
     }
 
-    /// The pass, for all our children, if we are a relay with this connection `key` and it is time to.
+    /// A proof of our pass for all our children, if we are a relay and one is due. `key` is our own
+    /// connection key.
     pub fn show_children(&mut self, now: Instant, key: PeerKey) -> Option<Box<CredentialProof>> {
         let pass = self.pass.as_ref().filter(|pass| pass.relay && now >= self.next_relay_proof)?;
         self.next_relay_proof = now + RELAY_PROOF_INTERVAL;

@@ -7,9 +7,10 @@ use super::{CredentialVerifier, TicketPolicy};
 use crate::wire::{Credential, CredentialRequest, Denial};
 use crate::{Instant, SigningKey};
 
-/// A ticket works from this many networks: enough for a household on the move, too few to post it.
+/// A ticket works from this many networks: enough for one person's home and phone, and too few for
+/// a ticket that has been published.
 const NETWORKS_PER_TICKET: usize = 5;
-/// Bounds the table. Beyond it, sharing goes unnoticed.
+/// The most tickets whose use is tracked. Once the table is full, sharing is no longer detected.
 const MAX_TICKETS: usize = 1 << 21;
 
 struct Uses {
@@ -20,7 +21,7 @@ struct Uses {
 pub(crate) struct CredentialIssuer {
     key: SigningKey,
     pub policy: TicketPolicy,
-    /// By the ticket's hash.
+    /// Where each ticket has been used, by its hash.
     uses: HashMap<[u8; 16], Uses>,
 }
 
@@ -37,7 +38,8 @@ impl CredentialIssuer {
         Self { key, policy, uses: HashMap::new() }
     }
 
-    /// The caller has proved that it is at `from`.
+    /// Checks a ticket and signs a pass for it. The viewer must already have proved that it is at
+    /// `from`.
     pub(super) fn exchange(
         &mut self,
         now: Instant,

@@ -22,12 +22,13 @@ use crate::{Instant, IssuerKey, PeerKey, StreamKey};
 pub struct TicketPolicy {
     /// Nobody gets data or addresses without a ticket.
     pub required: bool,
-    /// Whose viewers' tickets are good, besides those signed with the origin's own key.
+    /// The sellers whose tickets are accepted, besides those signed with the origin's own key.
     pub issuers: Vec<IssuerKey>,
 }
 
-/// Whether `shown` proves that the node with this connection `key` is a relay. A viewer of a free stream
-/// does not know the date, so one whose ticket has run out can still pass for a relay.
+/// Whether `shown` proves that the node with this connection `key` is a relay. Expiry is not
+/// checked, because a viewer of a free stream has no trusted date. So a relay whose ticket has
+/// expired is still believed.
 pub(crate) fn proves_relay(shown: &CredentialProof, key: PeerKey, stream: StreamKey) -> bool {
     let verifier = CredentialVerifier { stream, wall_clock: (0, Instant::ZERO) };
     shown.pass.relay && verifier.inspect(Instant::ZERO, shown, Challenge::Relay(key)).is_ok()
@@ -37,7 +38,7 @@ pub(crate) fn proves_relay(shown: &CredentialProof, key: PeerKey, stream: Stream
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CredentialVerifier {
     pub stream: StreamKey,
-    /// These Unix seconds were the time at that instant.
+    /// A reading of the wall clock in Unix seconds, and the instant at which it was taken.
     pub wall_clock: (u64, Instant),
 }
 

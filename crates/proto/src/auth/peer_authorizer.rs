@@ -6,9 +6,11 @@ use super::CredentialVerifier;
 use crate::wire::{Challenge, CredentialProof};
 use crate::{ConnectionId, Instant, Net, TimeDelta};
 
-/// A pass comes with the first report, so this allows for several losses in a row.
+/// How long a new connection has to show a pass. Every report carries it until then, so this allows
+/// for several losses in a row.
 const PATIENCE: TimeDelta = TimeDelta::secs(2);
-/// So that callers without a pass cannot take up every connection.
+/// The most connections that may be waiting to show a pass, so that those with none cannot take
+/// them all.
 const MAX_WAITING: usize = 64;
 
 struct Authorized {
@@ -19,7 +21,7 @@ struct Authorized {
 pub(crate) struct PeerAuthorizer {
     verifier: CredentialVerifier,
     paid: bool,
-    /// Connections that have shown nothing yet, oldest first.
+    /// Connections that have shown no pass yet, oldest first, each with when it was accepted.
     waiting: VecDeque<(ConnectionId, Instant)>,
     authorized: BTreeMap<ConnectionId, Authorized>,
 }
@@ -29,7 +31,7 @@ impl PeerAuthorizer {
         Self { verifier, paid, waiting: VecDeque::new(), authorized: BTreeMap::new() }
     }
 
-    /// Whether a connection that has just been answered must wait until it has shown a pass.
+    /// Notes a new connection. Returns whether it must show a pass before it becomes a child.
     pub fn holds(&mut self, now: Instant, conn: ConnectionId) -> bool {
         self.waiting.extend(self.paid.then_some((conn, now)));
         self.paid

@@ -8,15 +8,18 @@ use crate::token_bucket::TokenBucket;
 use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
 use crate::{Instant, IpPrefix, TimeDelta};
 
-/// Tickets and passes checked in a second, at most: above the joins of the biggest storm that we
-/// rehearse, and less than one core can do.
+/// The most tickets and passes checked in a second. It is above the rate of joins in our largest
+/// scenario, and below what one core can verify.
 const CHECKS_PER_SEC: f32 = 6_000.0;
-/// The most for one prefix at once. Its count halves each second, so it may go on at half of this.
+/// The most checks for one prefix in a burst. A prefix's count halves each second, so it can
+/// sustain half this many a second.
 const CHECKS_PER_PREFIX: f32 = 400.0;
 const CHECK_BURST: f32 = CHECKS_PER_SEC / 20.0;
-/// Bounds the table. Beyond it, a pass is checked each time that it is shown.
+/// The most callers remembered. Once the table is full, a new pass is checked each time that it is
+/// shown.
 const MAX_AUTHORIZED: usize = 1 << 20;
-/// Longer than any viewer goes without calling.
+/// How long a silent caller is remembered. It is longer than any interval between a viewer's
+/// requests.
 const MEMORY: TimeDelta = TimeDelta::secs(90);
 
 struct Authorized {
@@ -42,8 +45,9 @@ impl TrackerAuthorizer {
         Self { verifier, paid, issuer: None, authorized, checks, next_sweep: now + MEMORY }
     }
 
-    /// Whether a caller, who has proved its address with `cookie`, may be answered and is a relay.
-    /// `None` if we are too busy to tell; it will ask again.
+    /// Checks a caller that has proved its address with `cookie`. `Ok` means that it may be
+    /// answered, and says whether it is a relay. `None` means that the budget for checks is spent,
+    /// and the caller will ask again.
     pub fn admit(
         &mut self,
         now: Instant,
@@ -103,8 +107,9 @@ impl TrackerAuthorizer {
     }
 }
 
-/// Signatures cost a forger nothing to offer, so the more checks a prefix has had lately,
-/// the more it must leave for others.
+/// Rations signature checks, which are costly for us and free for a forger to ask for. The more
+/// checks a prefix has had lately, the more tokens must be left in the bucket for it to get
+/// another.
 struct CheckBudget {
     bucket: TokenBucket,
     recent: HashMap<IpPrefix, f32>,
@@ -123,11 +128,11 @@ impl CheckBudget {
             self.recent.retain(|_, count| *count >= 1.0);
         }
         let prefix = IpPrefix::of(from);
-        let had = prefix.and_then(|it| self.recent.get(&it).copied()).unwrap_or(0.0);
-        let left = CHECK_BURST * had / CHECKS_PER_PREFIX;
-        (self.bucket.fill(now, CHECKS_PER_SEC, CHECK_BURST) >= left + 1.0).then(|| {
+        let had = prefix.and_then(|prefix| self.recent.get(&prefix).copied()).unwrap_or(0.0);
+        let reserved = CHECK_BURST * had / CHECKS_PER_PREFIX;
+        (self.bucket.fill(now, CHECKS_PER_SEC, CHECK_BURST) >= reserved + 1.0).then(|| {
             self.bucket.take(1.0);
-            self.recent.extend(prefix.map(|it| (it, had + 1.0)));
+            self.recent.extend(prefix.map(|prefix| (prefix, had + 1.0)));
         })
     }
 }

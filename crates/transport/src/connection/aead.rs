@@ -19,7 +19,8 @@ mod assembly {
 
     use super::{Key, Nonce, SHORT, Tag};
 
-    /// Making one is a copy, and keeping one would cost a connection a kilobyte of room meant for AES.
+    /// The key is built for every packet. That is only a copy, whereas keeping a `LessSafeKey`,
+    /// which has room for AES's tables, would add a kilobyte to each connection.
     fn cipher(key: &Key) -> LessSafeKey {
         LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, key).expect("the key has 32 bytes"))
     }

@@ -26,7 +26,8 @@ pub trait Cipher: Send + Sized {
     /// One end's keys for a connection.
     type Session: Send;
 
-    /// How many of the [`TAG_LEN`] bytes travel. The rest are charged as omitted.
+    /// How many of the [`TAG_LEN`] bytes are really sent. Only a simulator's cipher sends fewer,
+    /// and the network is still charged for all.
     const CARRIED_TAG_LEN: usize;
 
     /// An identity that shakes hands only with nodes of the same `stream`.
@@ -40,7 +41,7 @@ pub trait Cipher: Send + Sized {
         &self,
         entropy: [u8; 32],
         to: PeerKey,
-        text: InitPayload,
+        payload: InitPayload,
     ) -> Option<(Self::Attempt, SealedInit)>;
 
     /// Answers a handshake, unless it was meant for another key or stream.
@@ -48,13 +49,13 @@ pub trait Cipher: Send + Sized {
         &self,
         entropy: [u8; 32],
         init: &SealedInit,
-        text: ResponsePayload,
+        payload: ResponsePayload,
     ) -> Option<(Self::Session, InitPayload, SealedResponse)>;
 
     /// Ends a handshake. After a forged response, the attempt can still take the true one.
     fn finish(
-        connect: &mut Self::Attempt,
-        answer: &SealedResponse,
+        attempt: &mut Self::Attempt,
+        response: &SealedResponse,
     ) -> Option<(Self::Session, ResponsePayload)>;
 
     /// Encrypts `body` in place and writes the carried part of its `tag`.

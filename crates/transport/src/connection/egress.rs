@@ -1,4 +1,5 @@
-//! The one way out of a node, where every IP byte is counted and the cap is kept.
+//! Every datagram leaves a node through here, so this is where IP bytes are counted and the cap is
+//! enforced.
 
 use std::net::SocketAddr;
 
@@ -6,8 +7,8 @@ use super::outbox::{Outbox, ip_len};
 use super::token_bucket::ExactTokenBucket;
 use crate::{Instant, Rate};
 
-/// A second's refill plus the burst, as a share of the cap. The rest is slack for the time between
-/// this limiter and the wire.
+/// The most that the limiter lets through in any second, its burst included, in percent of the cap.
+/// The rest allows for uneven delay between the limiter and the network.
 const PEAK_PERCENT: u64 = 98;
 const BURST_PERCENT: u64 = 2;
 /// Two full IPv6 packets.
@@ -17,7 +18,8 @@ const LEAST_BURST_BYTES: u64 = 2_600;
 pub struct EgressLimiter(ExactTokenBucket);
 
 impl EgressLimiter {
-    /// It starts empty, because a run that has just died may have spent its burst.
+    /// The bucket starts empty, because a process that has just crashed may have sent a burst
+    /// within the same second.
     pub fn new(cap: Rate, now: Instant) -> Self {
         let share = |percent| cap.as_bytes_per_sec().saturating_mul(percent) / 100;
         let peak = share(PEAK_PERCENT);
@@ -63,7 +65,7 @@ impl EgressCounter {
     }
 }
 
-/// What it takes to send, for the length of one call into the node.
+/// What sending needs, borrowed for one call into the node.
 pub(super) struct Egress<'a> {
     pub now: Instant,
     pub counter: &'a mut EgressCounter,

@@ -1,4 +1,4 @@
-//! A node's connections, and the [`Net`] through which its role works them.
+//! A node's connections, and the implementation of [`Net`] that its role is given.
 
 use std::net::SocketAddr;
 
@@ -29,10 +29,11 @@ pub struct NodeConfig {
     pub max_connections: usize,
 }
 
-/// Two, so that one loss does not leave the viewer without our address.
+/// How many punch packets are sent to a viewer. With two, one loss does not leave it without our
+/// address.
 const PUNCHES: usize = 2;
 
-/// All of a node but its role and its way out.
+/// A node's connections and handshakes.
 pub(super) struct Connections<C: Cipher> {
     /// No handshake needs attention before this.
     pub due: Instant,
@@ -40,7 +41,8 @@ pub(super) struct Connections<C: Cipher> {
     setup: Box<Setup<C>>,
 }
 
-/// What ordinary messages never touch, kept out of their cache lines.
+/// The state that only handshakes need. It is boxed to keep it out of the cache lines that every
+/// message touches.
 struct Setup<C: Cipher> {
     versions: Versions,
     cipher: C,
@@ -77,7 +79,7 @@ impl<C: Cipher> Connections<C> {
     }
 }
 
-/// A node's connections for the length of one call.
+/// A node's connections together with the time and the outbox, borrowed for one call into the node.
 pub(super) struct Endpoint<'a, C: Cipher> {
     pub connections: &'a mut Connections<C>,
     pub egress: Egress<'a>,
@@ -103,8 +105,9 @@ impl<C: Cipher> Endpoint<'_, C> {
         self.log(Diagnostic::PacketDropped { from, reason });
     }
 
-    /// Handles a control packet, a connection's first message or one from a new address. Says whether
-    /// the role should have it.
+    /// Handles a control packet, a connection's first message, or a message from a new address,
+    /// which is validated as in RFC 9000, section 8.2. Returns whether to pass the packet on to the
+    /// role.
     #[cold]
     fn on_unusual(
         &mut self,
@@ -196,7 +199,8 @@ impl<C: Cipher> Endpoint<'_, C> {
         self.connections.table.ids().for_each(|id| self.close(id));
     }
 
-    /// The id stays taken during the call, so a connection begun in it cannot be mistaken for this connection.
+    /// Tells the role that a connection has closed. The id is released only afterwards, so a
+    /// connection that the role opens in response cannot get the same one.
     fn report_closed(&mut self, id: ConnectionId, role: &mut impl Role) {
         self.connections.table.set(id, Slot::Held(self.address(id)));
         role.on_closed(self.egress.now, id, self);

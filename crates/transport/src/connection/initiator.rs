@@ -12,7 +12,7 @@ use crate::profile::CHANNEL_SETUP_TIME;
 use crate::wire::Versions;
 use crate::{ConnectionId, Instant, PeerAddress, PeerKey, Profile, TimeDelta};
 
-/// When an attempt repeats its Init. See `journal/02-links.md`.
+/// How long after its start an attempt over UDP sends its Init again. See `journal/02-links.md`.
 const REPEATS: [TimeDelta; 4] = [
     TimeDelta::millis(250),
     TimeDelta::millis(500),
@@ -22,9 +22,11 @@ const REPEATS: [TimeDelta; 4] = [
 const GIVE_UP: TimeDelta = TimeDelta::secs(2);
 /// An attempt through a data channel waits for that to open, so it goes on for longer, at a steady pace.
 const CHANNEL_REPEAT: TimeDelta = TimeDelta::millis(250);
-/// The contact's address, and those of the latest punches.
+/// The most addresses that one attempt tries: the one that it was given, and those that the latest
+/// punches came from.
 const MAX_ROUTES: usize = 4;
-/// A punch can overtake the response that names its sender, but not by long.
+/// How long a punch that matches no attempt is kept. It may have overtaken the tracker's response
+/// that names its sender.
 const EARLY_PUNCH_LIFE: TimeDelta = TimeDelta::secs(1);
 const MAX_EARLY_PUNCHES: usize = 16;
 
@@ -33,7 +35,8 @@ struct Route {
     address: SocketAddr,
     token: Token,
     cookie: Option<Cookie>,
-    /// A punch's source may be forged, so it gets only the Inits that it has paid for.
+    /// How many more Inits may be sent here. A punch's source address may be forged, so each punch
+    /// allows only [`INITS_PER_PUNCH`], which keeps within the limit on amplification.
     inits_left: u8,
 }
 
@@ -42,10 +45,10 @@ impl Route {
         Self { address, token: secrets.draw(), cookie: None, inits_left }
     }
 
-    fn send_init(&mut self, boxed: &SealedInit, egress: &mut Egress) {
+    fn send_init(&mut self, sealed: &SealedInit, egress: &mut Egress) {
         if self.inits_left > 0 {
             self.inits_left -= 1;
-            let init = Init { token: self.token, cookie: self.cookie.unwrap_or_default(), boxed };
+            let init = Init { token: self.token, cookie: self.cookie.unwrap_or_default(), sealed };
             Handshake::Init(init).send(self.address, egress);
         }
     }
@@ -68,7 +71,7 @@ impl<C: Cipher> Attempt<C> {
         let next = match self.by_channel {
             true => Some(egress.now + CHANNEL_REPEAT),
             false => {
-                REPEATS.map(|after| self.started + after).into_iter().find(|&it| it > egress.now)
+                REPEATS.map(|after| self.started + after).into_iter().find(|&due| due > egress.now)
             }
         };
         self.due = next.unwrap_or(Instant::NEVER).min(self.deadline());
@@ -78,8 +81,9 @@ impl<C: Cipher> Attempt<C> {
         self.started + if self.by_channel { CHANNEL_SETUP_TIME } else { GIVE_UP }
     }
 
-    /// Credits a punch to the route it came by, and returns that route's index.
-    fn credit(&mut self, from: SocketAddr, secrets: &mut Secrets) -> usize {
+    /// Lets more Inits go to the address that a punch came `from`, adding a route if there is none.
+    /// Returns that route's index.
+    fn allow_inits_to(&mut self, from: SocketAddr, secrets: &mut Secrets) -> usize {
         let index =
             self.routes.iter().position(|route| route.address == from).unwrap_or_else(|| {
                 if self.routes.len() == MAX_ROUTES {
@@ -98,7 +102,7 @@ impl<C: Cipher> Attempt<C> {
 pub(super) struct Completed<C: Cipher> {
     pub id: ConnectionId,
     pub connection: Connection<C>,
-    /// The responder's.
+    /// The versions that the responder speaks.
     pub versions: Versions,
     /// Our address, as the responder saw it.
     pub reflexive_address: SocketAddr,
@@ -107,7 +111,7 @@ pub(super) struct Completed<C: Cipher> {
 pub(super) struct Initiator<C: Cipher> {
     profile: Profile,
     pending: Vec<Attempt<C>>,
-    /// Punches that matched no attempt, oldest first, with when they lapse.
+    /// Punches that matched no attempt, oldest first, each with its time of expiry.
     early_punches: Vec<(Instant, PeerAddress)>,
 }
 
@@ -131,14 +135,14 @@ impl<C: Cipher> Initiator<C> {
             Attempt { conn, key, state, init, started: now, due: now, by_channel, routes };
         for (lapses, punch) in self.early_punches.extract_if(.., |(_, punch)| punch.key == key) {
             if now < lapses {
-                attempt.credit(punch.address, secrets);
+                attempt.allow_inits_to(punch.address, secrets);
             }
         }
         attempt.send_inits(egress);
         self.pending.push(attempt);
     }
 
-    /// Says whether `conn` was still connecting.
+    /// Abandons the attempt for `conn`. Returns whether there was one.
     pub fn cancel(&mut self, conn: ConnectionId) -> bool {
         let index = self.pending.iter().position(|attempt| attempt.conn == conn);
         index.map(|index| self.remove(index)).is_some()
@@ -146,7 +150,7 @@ impl<C: Cipher> Initiator<C> {
 
     pub fn on_punch(&mut self, punch: PeerAddress, secrets: &mut Secrets, egress: &mut Egress) {
         if let Some(attempt) = self.pending.iter_mut().find(|attempt| attempt.key == punch.key) {
-            let index = attempt.credit(punch.address, secrets);
+            let index = attempt.allow_inits_to(punch.address, secrets);
             attempt.routes[index].send_init(&attempt.init, egress);
             return;
         }
@@ -161,19 +165,20 @@ impl<C: Cipher> Initiator<C> {
         let Some((index, route)) = self.find(token) else { return };
         let attempt = &mut self.pending[index];
         let route = &mut attempt.routes[route];
-        // Only the first is answered at once, or the two ends could provoke each other without end.
+        // Only the first Retry is answered at once, or Inits and Retries could alternate without
+        // end. It echoed our token, so the address is real and needs no limit.
         if route.cookie.replace(cookie).is_none() {
             route.inits_left = u8::MAX;
             route.send_init(&attempt.init, egress);
         }
     }
 
-    /// The finished connection and how the parent saw us. The connection's address is the one that the token
-    /// was sent to, because the response's own source could be forged.
+    /// Completes a handshake, if the response is authentic. The connection's address is the one
+    /// that the token was sent to, because the response's own source address could be forged.
     pub fn on_response(&mut self, token: Token, answer: &SealedResponse) -> Option<Completed<C>> {
         let (index, route) = self.find(token)?;
-        let (session, text) = C::finish(&mut self.pending[index].state, answer)?;
-        let (remote, reflexive_address) = Parameters::from_response(text);
+        let (session, payload) = C::finish(&mut self.pending[index].state, answer)?;
+        let (remote, reflexive_address) = Parameters::from_response(payload);
         let attempt = self.remove(index);
         let connection = Connection::new(session, attempt.routes[route].address, remote.conn, true);
         Some(Completed {
@@ -201,6 +206,7 @@ impl<C: Cipher> Initiator<C> {
         self.pending.iter().map(|attempt| attempt.due).min().unwrap_or(Instant::NEVER)
     }
 
+    /// The index of the attempt that has a route with this token, and the index of that route.
     fn find(&self, token: Token) -> Option<(usize, usize)> {
         self.pending.iter().enumerate().find_map(|(index, attempt)| {
             Some((index, attempt.routes.iter().position(|route| route.token == token)?))

@@ -64,7 +64,7 @@ impl<R: Role, C: Cipher> Node<R, C> {
         self.connections.due.min(self.role.next_timer())
     }
 
-    /// Says goodbye on every connection, without telling the role. Drop the node afterwards.
+    /// Sends a Close on every connection, without telling the role. Drop the node afterwards.
     pub fn shut_down(&mut self, now: Instant, out: &mut Outbox) {
         self.split(now, out).1.close_all();
     }

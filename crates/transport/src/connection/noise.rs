@@ -64,11 +64,11 @@ impl Cipher for Noise {
         &self,
         entropy: [u8; 32],
         to: PeerKey,
-        text: InitPayload,
+        payload: InitPayload,
     ) -> Option<(Self::Attempt, SealedInit)> {
         let builder = self.builder(entropy)?.remote_public_key(&to.0).ok()?;
         let mut handshake = Box::new(builder.build_initiator().ok()?);
-        let init = write(&mut handshake, &text)?;
+        let init = write(&mut handshake, &payload)?;
         Some((handshake, init))
     }
 
@@ -76,12 +76,12 @@ impl Cipher for Noise {
         &self,
         entropy: [u8; 32],
         init: &SealedInit,
-        text: ResponsePayload,
+        payload: ResponsePayload,
     ) -> Option<(Keys, InitPayload, SealedResponse)> {
         let builder = self.builder(entropy)?.local_private_key(&self.secret).ok()?;
         let mut handshake = builder.build_responder().ok()?;
         let heard = read(&mut handshake, init)?;
-        let answer = write(&mut handshake, &text)?;
+        let answer = write(&mut handshake, &payload)?;
         Some((Keys::of(&mut handshake), heard, answer))
     }
 
@@ -103,14 +103,14 @@ impl Cipher for Noise {
     }
 }
 
-fn write<const N: usize>(handshake: &mut HandshakeState, text: &[u8]) -> Option<[u8; N]> {
+fn write<const N: usize>(handshake: &mut HandshakeState, payload: &[u8]) -> Option<[u8; N]> {
     let mut message = [0; N];
-    (handshake.write_message(text, &mut message).ok()? == N).then_some(message)
+    (handshake.write_message(payload, &mut message).ok()? == N).then_some(message)
 }
 
 fn read<const N: usize>(handshake: &mut HandshakeState, message: &[u8]) -> Option<[u8; N]> {
-    let mut text = [0; N];
-    (handshake.read_message(message, &mut text).ok()? == N).then_some(text)
+    let mut payload = [0; N];
+    (handshake.read_message(message, &mut payload).ok()? == N).then_some(payload)
 }
 
 fn nonce(counter: u64) -> [u8; 12] {

@@ -18,9 +18,10 @@ const CLOSE: u8 = 10;
 const PATH_CHALLENGE: u8 = 11;
 const PATH_RESPONSE: u8 = 12;
 
-/// An initiator's random name for one address that it tries. Whoever echoes it receives there.
+/// Random bytes that an initiator sends to one address. A reply that echoes them proves that its
+/// sender receives at that address.
 pub(super) type Token = [u8; 8];
-/// A keyed hash of an address. Whoever returns it receives there.
+/// A keyed hash of an address. Returning it proves that the sender receives at that address.
 pub(super) type Cookie = [u8; 8];
 
 const INIT_LEN: usize = 1 + size_of::<(Token, Cookie, SealedInit)>();
@@ -31,11 +32,11 @@ const PUNCH_LEN: usize = 1 + size_of::<PeerKey>() + PUNCH_PADDING.len();
 
 /// The most bytes that an unproven address gets for each one that it sent.
 const AMPLIFICATION: usize = 3;
-/// A punch is padded until it pays for two.
+/// How many Inits one punch allows in reply. A punch is padded so that this is two.
 pub(super) const INITS_PER_PUNCH: u8 = (AMPLIFICATION * PUNCH_LEN / INIT_LEN) as u8;
 const _: () = assert!(INITS_PER_PUNCH == 2 && RESPONSE_LEN <= AMPLIFICATION * INIT_LEN);
 
-/// How many low bits of a packet's counter travel.
+/// How many low bits of a packet's counter are sent.
 pub(super) const COUNTER_BITS: u32 = 24;
 
 pub(super) enum Packet<'a> {
@@ -76,7 +77,7 @@ pub(super) enum Handshake<'a> {
 pub(super) struct Init<'a> {
     pub token: Token,
     pub cookie: Cookie,
-    pub boxed: &'a SealedInit,
+    pub sealed: &'a SealedInit,
 }
 
 impl<'a> Packet<'a> {
@@ -110,8 +111,8 @@ impl<'a> Handshake<'a> {
         let (&token, rest) = rest.split_first_chunk()?;
         match kind {
             INIT => {
-                let (&cookie, boxed) = rest.split_first_chunk()?;
-                Some(Self::Init(Init { token, cookie, boxed: boxed.try_into().ok()? }))
+                let (&cookie, sealed) = rest.split_first_chunk()?;
+                Some(Self::Init(Init { token, cookie, sealed: sealed.try_into().ok()? }))
             }
             RETRY => Some(Self::Retry(token, rest.try_into().ok()?)),
             RESPONSE => Some(Self::Response(token, rest.try_into().ok()?)),
@@ -122,11 +123,11 @@ impl<'a> Handshake<'a> {
     pub fn send(self, to: SocketAddr, egress: &mut Egress) {
         match self {
             Self::Punch(key) => egress.send(to, [&[PUNCH], &key.0, &PUNCH_PADDING], 0),
-            Self::Init(Init { token, cookie, boxed }) => {
-                egress.send(to, [&[INIT], &token, &cookie, boxed], 0)
+            Self::Init(Init { token, cookie, sealed }) => {
+                egress.send(to, [&[INIT], &token, &cookie, sealed], 0)
             }
             Self::Retry(token, cookie) => egress.send(to, [&[RETRY], &token, &cookie], 0),
-            Self::Response(token, boxed) => egress.send(to, [&[RESPONSE], &token, boxed], 0),
+            Self::Response(token, sealed) => egress.send(to, [&[RESPONSE], &token, sealed], 0),
         };
     }
 }

@@ -1,4 +1,6 @@
-//! The parent's side of the handshake: what strangers may cost in time, memory and bytes.
+//! The parent's side of the handshake, and the limits on the time, memory and bytes that unproven
+//! addresses can cost it. Under load it asks for a cookie before any costly cryptography, as
+//! WireGuard does.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -13,7 +15,8 @@ use super::token_bucket::ExactTokenBucket;
 use crate::wire::Versions;
 use crate::{ConnectionId, Instant, Rate, TimeDelta, UDP_OVERHEAD};
 
-/// Time for a whole handshake, and then for a few tries at the first message.
+/// How long a connection may stay half open: enough for a whole handshake, and then for a few tries
+/// at the first message.
 const HALF_OPEN_LIFE: TimeDelta = TimeDelta::secs(5);
 /// The most handshakes a second, and the most kept half open. See `journal/02-links.md`.
 const MAX_HANDSHAKES: usize = 2_048;
@@ -24,7 +27,8 @@ const LEAST_BUDGET: Rate = Rate::kbps(8);
 /// Without a cap, retries and repeated responses must still leave room on a weak uplink.
 const UNCAPPED_BUDGET: Rate = Rate::kbps(200);
 
-/// The address is part of it: a response must prove just the one address that it was sent to.
+/// Identifies an Init. The address is included so that a response, which proves the address that it
+/// was sent to, is never repeated to another.
 type AttemptId = (SocketAddr, Token);
 
 struct Recent {
@@ -36,12 +40,15 @@ struct Recent {
 
 pub(super) struct Responder {
     versions: Versions,
-    given: BTreeMap<AttemptId, SealedResponse>,
-    /// The keys of `given`, oldest first.
+    /// The responses sent lately, to repeat if an Init is repeated.
+    responses: BTreeMap<AttemptId, SealedResponse>,
+    /// The keys of `responses`, oldest first.
     recent: VecDeque<Recent>,
+    /// The most handshakes that are remembered, and that are answered in a second.
     limit: usize,
-    /// Its lower half is kept for callers with a cookie.
+    /// New handshakes. Once it is half empty, only an Init with a valid cookie may take from it.
     handshakes: ExactTokenBucket,
+    /// Bytes for Retries and repeated responses.
     cheap_bytes: ExactTokenBucket,
 }
 
@@ -51,7 +58,7 @@ impl Responder {
         let (handshakes, cheap_bytes) = Self::budgets(limit, cap);
         Self {
             versions,
-            given: BTreeMap::new(),
+            responses: BTreeMap::new(),
             recent: VecDeque::new(),
             limit,
             handshakes,
@@ -71,7 +78,8 @@ impl Responder {
         (ExactTokenBucket::full(affordable.min(limit as u64)), ExactTokenBucket::full(cheap_bytes))
     }
 
-    /// Deals with an Init without costly cryptography, or says that it deserves [`Self::answer`].
+    /// Returns whether an Init should go on to [`Self::answer`]. If not, it has been dropped, or
+    /// answered cheaply with a Retry or with the response that it had before.
     pub fn admit(
         &mut self,
         from: SocketAddr,
@@ -80,7 +88,7 @@ impl Responder {
         egress: &mut Egress,
     ) -> bool {
         let (now, purpose) = (egress.now, Purpose::Init(init.token));
-        if let Some(answer) = self.given.get(&(from, init.token)) {
+        if let Some(answer) = self.responses.get(&(from, init.token)) {
             if self.cheap_bytes.take(now, ip_len(from, RESPONSE_LEN)) {
                 Handshake::Response(init.token, answer).send(from, egress);
             }
@@ -96,7 +104,8 @@ impl Responder {
         false
     }
 
-    /// Shakes hands, and leaves a half-open connection in `table`.
+    /// Does the costly part of the handshake, sends the response, and leaves a half-open connection
+    /// in `table`.
     pub fn answer<C: Cipher>(
         &mut self,
         from: SocketAddr,
@@ -107,8 +116,8 @@ impl Responder {
         egress: &mut Egress,
     ) {
         let Some(id) = table.hold(from) else { return };
-        let text = Parameters { versions: self.versions, conn: id }.to_response(from);
-        let Some((session, remote, answer)) = cipher.answer(entropy, init.boxed, text) else {
+        let payload = Parameters { versions: self.versions, conn: id }.to_response(from);
+        let Some((session, remote, answer)) = cipher.answer(entropy, init.sealed, payload) else {
             return table.release(id);
         };
         let remote = Parameters::from_init(remote);
@@ -124,12 +133,12 @@ impl Responder {
             self.forget_oldest(table);
         }
         let (attempt, expires) = ((from, init.token), egress.now + HALF_OPEN_LIFE);
-        self.given.insert(attempt, answer);
+        self.responses.insert(attempt, answer);
         self.recent.push_back(Recent { attempt, expires, unproven });
         Handshake::Response(init.token, &answer).send(from, egress);
     }
 
-    /// The connection is no longer half open, so its id is not ours to release.
+    /// Notes that a connection is no longer half open, so that expiry will not release its id.
     pub fn settle(&mut self, id: ConnectionId) {
         if let Some(recent) = self.recent.iter_mut().rfind(|recent| recent.unproven == Some(id)) {
             recent.unproven = None;
@@ -141,7 +150,7 @@ impl Responder {
             self.forget_oldest(table);
         }
         if self.recent.is_empty() {
-            (self.given, self.recent) = Default::default();
+            (self.responses, self.recent) = Default::default();
         }
     }
 
@@ -151,7 +160,7 @@ impl Responder {
 
     fn forget_oldest<C: Cipher>(&mut self, table: &mut Table<C>) {
         let Some(oldest) = self.recent.pop_front() else { return };
-        self.given.remove(&oldest.attempt);
+        self.responses.remove(&oldest.attempt);
         if let Some(id) = oldest.unproven {
             table.release(id);
         }

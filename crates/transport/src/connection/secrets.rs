@@ -1,4 +1,4 @@
-//! Everything unguessable, derived from the node's seed.
+//! A node's random bytes and address cookies, all derived from its seed.
 
 use std::net::SocketAddr;
 
@@ -14,7 +14,8 @@ pub(super) struct Secrets {
     draws: u64,
 }
 
-/// What a cookie is for. It is worth nothing anywhere else.
+/// What a cookie is for: one handshake, or one connection's move to a new address. It is valid for
+/// nothing else.
 #[derive(Clone, Copy)]
 pub(super) enum Purpose {
     Init(Token),
@@ -48,6 +49,7 @@ impl Secrets {
         prefix(hasher.finalize())
     }
 
+    /// Whether `cookie` is one that we made lately for this address and purpose.
     pub fn proves(
         &self,
         now: Instant,

@@ -9,7 +9,7 @@ use super::packet::{self, Kind, Sealed};
 use super::replay::ReplayWindow;
 use crate::{ConnectionId, Instant, TimeDelta};
 
-/// A connection challenges new addresses at most once in each period of this length.
+/// A connection sends at most one path challenge in each period of this length.
 const CHALLENGE_PERIOD: TimeDelta = TimeDelta::millis(100);
 
 /// One end of a connection that has keys.
@@ -17,13 +17,14 @@ pub(super) struct Connection<C: Cipher> {
     session: C::Session,
     next_counter: u64,
     window: ReplayWindow,
-    // Apart, these take 19 bytes; a `SocketAddr` takes 32.
+    // As two fields the address takes 19 bytes. A `SocketAddr` would take 32.
     ip: IpAddr,
     port: u16,
-    /// The other end's name for the connection.
+    /// The other end's id for the connection, which our packets must carry.
     remote: ConnectionId,
     challenged_in_period: u8,
-    /// The other end has shown that it receives at our address for it, and the role knows the connection.
+    /// The other end has proved that it receives at this address, and the role has been told of the
+    /// connection. Until then it is half open.
     pub proven: bool,
 }
 
@@ -67,7 +68,7 @@ impl<C: Cipher> Connection<C> {
         (self.ip, self.port) = (address.ip(), address.port());
     }
 
-    /// Uses up this period's challenge, if it is still there.
+    /// Returns whether a path challenge may be sent now, and if so counts it as sent.
     pub fn take_challenge(&mut self, now: Instant) -> bool {
         let period = (now.as_micros() / CHALLENGE_PERIOD.as_micros()) as u8;
         std::mem::replace(&mut self.challenged_in_period, period) != period
@@ -109,14 +110,15 @@ impl<C: Cipher> Connection<C> {
 #[repr(align(64))]
 pub(super) enum Slot<C: Cipher> {
     Free,
-    /// The id is taken but has no keys: its handshake is under way, or the role is hearing of its end.
+    /// The id is reserved but has no keys: its handshake is under way, or the role is being told
+    /// that it has closed.
     Held(SocketAddr),
     Keyed(Connection<C>),
 }
 
 pub(super) struct Table<C: Cipher> {
     slots: Vec<Slot<C>>,
-    /// Oldest first, so that an id rests for as long as it can.
+    /// Released ids, oldest first, so that each is reused as late as possible.
     free: VecDeque<ConnectionId>,
     limit: usize,
 }
@@ -126,7 +128,7 @@ impl<C: Cipher> Table<C> {
         Self { slots: Vec::new(), free: VecDeque::new(), limit: limit.min(u16::MAX.into()) }
     }
 
-    /// Takes an id for a connection to `address`.
+    /// Reserves an id for a connection to `address`. `None` if the table is full.
     pub fn hold(&mut self, address: SocketAddr) -> Option<ConnectionId> {
         let id = self.free.pop_front().or_else(|| self.grow())?;
         self.set(id, Slot::Held(address));

@@ -16,7 +16,8 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// The origin's word that the holder of a key has a good ticket. It is of no use to anyone else.
+    /// A pass: the origin's signed statement that the holder of a key has a valid ticket. It is of
+    /// no use without that key.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct Credential {
         /// The holder is one of the broadcaster's relays.
@@ -25,7 +26,7 @@ wire_struct! {
         pub paid: bool,
         /// Signed fields that later versions add.
         pub extensions: SignedExtensions,
-        /// That key.
+        /// The holder's Ed25519 public key.
         pub holder: [u8; 32],
         /// The origin's wall clock when it signed, in Unix seconds.
         pub issued_s: u64,
@@ -47,14 +48,16 @@ wire_struct! {
     }
 }
 
-/// Names whom a pass is shown to, or by, so that they cannot show it on.
+/// What the holder of a pass signs when it shows the pass. It names the other party, so whoever
+/// sees the proof cannot replay it elsewhere.
 #[derive(Clone, Copy, Debug)]
 pub enum Challenge {
     /// The tracker that gave the holder's address this cookie.
     Tracker(u64),
     /// The parent with this key.
     Parent(PeerKey),
-    /// Anyone, by the relay that has this key. It holds only on a connection to that key.
+    /// Any child of the relay that has this connection key. The proof is valid only on a connection
+    /// to that key.
     Relay(PeerKey),
 }
 

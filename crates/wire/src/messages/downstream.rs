@@ -13,37 +13,38 @@ use crate::stream::generation::{MAX_BLOCK_LEN, blocks_for, coefficients_len, max
 use crate::{MAX_MESSAGE, Manifest, PeerAddress};
 
 wire_struct! {
-    /// A parent's state. It heads every message, so it costs no packets of its own. Its extension
-    /// fields take tags from 128, to stay clear of those of the body.
+    /// A parent's state. It begins every message to a child, so it needs no packets of its own. Its
+    /// extension fields use tags from 128, and those of the body use lower ones.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Status {
-        /// Its NAT, for IPv4.
+        /// The parent's kind of NAT, for IPv4.
         pub nat: Nat,
         /// [`Epoch::tag`](crate::Epoch::tag) of the generations that the message speaks of.
         pub epoch: u8,
-        /// When it was sent.
+        /// When the message was sent.
         pub stamp: Timestamp,
         /// Counts this connection's messages, so that the child can tell how many were lost.
         pub counter: u8,
-        /// What can be pulled.
+        /// The generations that the child can pull.
         pub have: Have,
-        /// How much longer it will fear pollution and push nothing, from 0 to [`Status::MAX_ALERT`].
+        /// How much longer the parent's pollution alert will last, from 0 to [`Status::MAX_ALERT`]
+        /// steps. While it lasts, the parent announces verified generations and pushes nothing.
         pub verify_first: u8 as Bits<4>,
-        /// How many of the lanes asked for it has leased to this child.
+        /// How many of the lanes that this child asked for are leased to it.
         pub granted: u8 as Bits<6>,
-        /// The most lanes that it would lease to this child.
+        /// The most lanes that the parent would lease to this child.
         pub limit: u8 as Bits<6>,
-        /// The leased share of its uplink, in percent.
+        /// The share of the parent's uplink that is leased, in percent.
         pub load: u8,
         /// How many packets this child could pull now.
         pub pull_credit: u8,
-        /// How old generations are when it has verified them, in units of 32 ms.
+        /// How far behind the origin the parent verifies generations, in units of 32 ms.
         pub lag: u8,
     }
 }
 
 wire_struct! {
-    /// What a coded packet says of itself.
+    /// The header of a coded packet.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct PacketHeader {
         /// Its generation.
@@ -56,7 +57,7 @@ wire_struct! {
         pub half_rank: u8 as Bits<4>,
         /// [`Manifest::small_mtu`].
         pub small_mtu: bool,
-        /// The sender verified the generation, and so answers for this packet.
+        /// The sender has verified the generation, so it can be banned if this packet is corrupt.
         pub verified: bool,
         /// How many more packets of this push or pull will follow.
         pub left: u8 as Bits<6>,
@@ -74,11 +75,11 @@ impl PacketHeader {
 /// A random linear combination of one generation's blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CodedPacket<'a> {
-    /// What it is.
+    /// Which generation it is of, and why it was sent.
     pub header: PacketHeader,
     /// One for each block, [packed](swarmcast_codec::subfield::pack) if the header says `small_mtu`.
     pub coefficients: &'a [u8],
-    /// The combination.
+    /// The sum of the blocks, each multiplied by its coefficient.
     pub payload: &'a [u8],
 }
 
@@ -114,9 +115,9 @@ wire_struct! {
     pub struct ProbeResult {
         /// Which train.
         pub train: u8,
-        /// The gap, in microseconds.
+        /// The mean time between two of its packets, in microseconds.
         pub gap_us: u32,
-        /// Its standard error.
+        /// The standard error of that mean, in microseconds.
         pub error_us: u32,
     }
 }
@@ -125,7 +126,7 @@ wire_enum! {
     /// What follows the [`Status`]. Kinds run from 0 to 31, and 31 is a coded packet with extension fields.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub enum DownstreamBody<'a> {
-        /// Nothing.
+        /// No body. The message carries only the status.
         Keepalive = 0,
         /// The parent is one of the broadcaster's relays, and here is its pass.
         Relay(proof: Box<CredentialProof>) = 8,
@@ -146,7 +147,8 @@ wire_enum! {
         /// The connection is about to close.
         Close(reason: CloseReason) = 7,
         ;
-        /// A kind from a later version. Its status still counts, or the message would seem lost.
+        /// A kind from a later version. Its status is still read, since a gap in
+        /// [`Status::counter`] would be taken for loss.
         Unknown(u8),
     }
 }
@@ -154,9 +156,9 @@ wire_enum! {
 /// A message from a parent to a child.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Downstream<'a> {
-    /// How the parent stands.
+    /// The parent's state.
     pub status: Status,
-    /// What it has to say.
+    /// The rest of the message.
     pub body: DownstreamBody<'a>,
 }
 
@@ -171,7 +173,7 @@ impl<'a> Downstream<'a> {
 
     /// How many of `manifests` are sure to fit in one message, since extensions lengthen them.
     pub fn manifests_per_message(manifests: &[Manifest]) -> usize {
-        /// For the status, with extension fields of its own, and the count.
+        /// The bytes kept for the status, its extension fields and the number of manifests.
         const HEAD_ROOM: usize = 96;
         let fit = |manifest: &Manifest| (MAX_MESSAGE - HEAD_ROOM) / manifest.encoded_len();
         manifests.iter().map(fit).fold(Self::MAX_MANIFESTS, usize::min)
@@ -187,7 +189,7 @@ impl<'a> Downstream<'a> {
     #[inline]
     pub fn parse_counting(message: &'a [u8], skipped: &mut Skipped) -> Option<Self> {
         let from = &mut Reader::new(message);
-        let kind = Some(from.bits(KIND_BITS)? as u8).filter(|&it| it < FIRST_UPSTREAM_KIND)?;
+        let kind = Some(from.bits(KIND_BITS)? as u8).filter(|&kind| kind < FIRST_UPSTREAM_KIND)?;
         let mut status = Status::read(from)?;
         let (mut body, extensions) = if kind == CODED_EXTENDED {
             let extensions = from.sized()?;
@@ -237,7 +239,8 @@ impl Status {
         self.write_coded_within(max_coded_len(header.small_mtu) - packet_len, header, to)
     }
 
-    /// Extension fields are left out if they would make this part longer than `room`.
+    /// Writes the kind, the status and the packet's header. Their extension fields are left out if
+    /// the whole would then be longer than `room` bytes.
     #[inline]
     fn write_coded_within<'m>(
         &self,

@@ -8,9 +8,9 @@ wire_code! {
     #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
     #[strum(serialize_all = "snake_case")]
     pub enum Purpose: u8 {
-        /// It is watching from the swarm, which has let it down.
+        /// It is watching from the swarm, and some generations are overdue.
         Repair = 0,
-        /// The swarm does not feed it.
+        /// It has no parents that can supply it.
         NoPath = 1,
         /// It is joining the swarm, and wants a picture meanwhile.
         Start = 2,
@@ -32,13 +32,14 @@ wire_struct! {
     /// A request for a lease, or for its renewal or its end.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct EdgeRequest {
-        /// Drawn at random once. With the viewer's address, it says whose lease is meant.
+        /// A random number, chosen once. Together with the viewer's address, it identifies the
+        /// lease.
         pub holder: u32,
         /// The server that the viewer would rather use.
         pub server: Server,
-        /// The bytes of bodies that it has fetched since it began.
+        /// The bytes of HTTP bodies that the viewer has fetched in all.
         pub drawn: u64 as Bits<48>,
-        /// It needs all of the stream, and not just a little.
+        /// The viewer needs the whole stream, and not only repairs.
         pub whole_stream: bool,
         /// Its present lease has not kept up with the stream.
         pub is_behind: bool,
@@ -48,12 +49,13 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// A token bucket for the bytes of bodies. A viewer has only one, which each lease takes over.
+    /// A token bucket that limits the bytes of HTTP bodies. A viewer has one bucket, so a new lease
+    /// changes its terms and does not add another.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct LeaseTerms {
         /// How fast it refills.
         pub rate: Rate as Bits<32>,
-        /// How much it holds.
+        /// The most bytes that it holds.
         pub burst: u32,
         /// No fetch may begin later than this after the request was sent.
         pub duration: TimeDelta as Millis,
@@ -66,9 +68,9 @@ wire_struct! {
     pub struct ObjectKeys {
         /// The first period's number.
         pub period: u32,
-        /// Its key.
+        /// That period's key.
         pub current: u64,
-        /// That of the one after.
+        /// The next period's key.
         pub next: u64,
     }
 }
@@ -85,16 +87,17 @@ impl ObjectKeys {
 }
 
 wire_struct! {
-    /// A lease, and where the stream stands. It is not signed, so a false one can only waste time.
+    /// A lease, and the stream's present position. It need not be signed: all that is fetched is
+    /// verified, so a forged one can only waste time.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct Grant {
         /// Whom to fetch from.
         pub server: Server,
-        /// How much.
+        /// How much may be fetched, and for how long.
         pub terms: LeaseTerms,
-        /// What its objects are called.
+        /// The secrets needed to name objects.
         pub keys: ObjectKeys,
-        /// Its latest durable generation.
+        /// The latest generation that the origin has made durable.
         pub newest: GenerationId,
         /// The generation to start at.
         pub start: u32,

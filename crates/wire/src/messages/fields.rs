@@ -20,7 +20,8 @@ impl TruncatedSeq {
 }
 
 wire_newtype! {
-    /// The low 16 bits of a sequence number. It stands for the nearest such to the reader's newest.
+    /// The low 16 bits of a sequence number. The reader takes the number with these bits that is
+    /// nearest to its newest generation.
     TruncatedSeq
 }
 
@@ -32,7 +33,7 @@ wire_struct! {
         pub newest: TruncatedSeq,
         /// Bit `i` stands for `newest - i`. Zero if it has none.
         pub recent: u32,
-        /// It also has this many before the 32 recent ones, without a gap.
+        /// The parent also has this many consecutive generations just before those 32.
         pub run: u8,
     }
 }
@@ -52,9 +53,9 @@ wire_struct! {
     /// The generations that a child still wants to be sent or told about unasked.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Wants {
-        /// Nothing before this one.
+        /// The first generation wanted. All later ones are wanted too, unless `except` lists them.
         pub from: TruncatedSeq,
-        /// Nor `from + i`, if bit `i` is set.
+        /// If bit `i` is set, generation `from + i` is not wanted.
         pub except: u32,
     }
 }
@@ -89,8 +90,8 @@ impl Ranks {
 
     /// The rank of generation `seq`, or 0 if it is not listed. `first` is [`Self::first`] in full.
     pub fn get(&self, first: u32, seq: u32) -> u8 {
-        let index = seq.checked_sub(first).map(|it| it as usize).filter(|&it| it < Self::MAX_LEN);
-        index.and_then(|index| self.ranks.get(index)).copied().unwrap_or(0)
+        let index = seq.checked_sub(first).filter(|&index| index < Self::MAX_LEN as u32);
+        index.and_then(|index| self.ranks.get(index as usize)).copied().unwrap_or(0)
     }
 }
 

@@ -4,8 +4,9 @@
 //! parser and its writer. To add a field, add a line such as `pub rank: u8 = 3,` to the struct,
 //! with a tag that the message does not use yet, or it will not compile. Older peers skip it, and it
 //! takes no bytes while it has its default value. To add a message, add a variant with an unused
-//! kind. Have `tests.rs` draw values for either. Then `make spec` updates the specification and its
-//! test vectors.
+//! kind. To add a reason or another numbered value, add a variant to its `wire_code!`. Have
+//! `tests.rs` draw values for what you add. Then `make spec` updates the specification and its test
+//! vectors.
 
 mod credential;
 mod downstream;

@@ -11,13 +11,15 @@ pub enum AdmissionDecision {
     AnnounceAck,
     /// Lease from these parents.
     Admitted,
-    /// Wait about this many seconds, or an unknown time if 0. A parent named is only to probe.
+    /// Wait about this many seconds, or an unknown time if 0. If a parent is named, the viewer may
+    /// use it only to measure its uplink.
     Queued(u8),
-    /// There is no room and none in sight.
+    /// There is no room, and none is expected soon.
     Full,
     /// Upload has run short: stop watching, and queue again.
     Shed,
-    /// Too few of those that it can reach have upload to spare. A parent named is only to test its NAT.
+    /// Too few of the peers that the viewer can reach have upload to spare. If a parent is named,
+    /// the viewer may use it only to test its NAT.
     NoPath,
     /// The announcement is noted, and no more are wanted.
     LastAnnounceAck,
@@ -35,7 +37,7 @@ wire_struct! {
         pub decision: AdmissionDecision,
         /// The first this many parents, below 16, are the broadcaster's relays.
         pub relays: u8 as Bits<4>,
-        /// The tracker is short of bytes, so parents are to be asked for more parents before it is.
+        /// The tracker is overloaded. For more parents, try peer exchange before asking it again.
         pub overloaded: bool,
         /// The origin's key, if the viewer should connect to it.
         pub origin: Option<PeerKey>,
@@ -43,7 +45,7 @@ wire_struct! {
         pub parents: Vec<PeerAddress> as AtMost<16>,
         /// Every rendition's swarm, if there is more than one and the tracker is the origin's.
         pub swarms: Vec<SwarmLoad> = 5,
-        /// The tracker is that of an origin which leaves the broadcast to its partner for now.
+        /// The tracker belongs to an origin that is passive, since its partner is broadcasting.
         pub is_passive: bool = 6,
     }
 }

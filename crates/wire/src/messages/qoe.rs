@@ -3,8 +3,8 @@
 use crate::format::wire_struct;
 
 wire_struct! {
-    /// What has happened to a viewer since its last sample. Being differences, samples add up to the
-    /// truth however often each viewer calls.
+    /// What has happened to a viewer since its last report. The counts are differences, so their
+    /// sum is right however often each viewer reports.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct QoeReport {
         /// Generations played.

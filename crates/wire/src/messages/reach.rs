@@ -70,7 +70,8 @@ impl Reach {
         self.nat >= wider.nat && self.ipv6 <= wider.ipv6
     }
 
-    /// Whether it cannot even reach its own kind, and so depends on the few open viewers.
+    /// Whether two viewers of this class cannot connect, so that it depends on the few open
+    /// viewers.
     pub fn is_restricted(self) -> bool {
         !self.can_reach(self)
     }

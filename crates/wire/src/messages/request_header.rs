@@ -9,7 +9,7 @@ use super::version::Versions;
 use crate::format::wire_struct;
 
 wire_struct! {
-    /// What a viewer says of itself whenever it writes to a tracker.
+    /// A viewer's description of itself, which begins each of its requests to a tracker.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct RequestHeader {
         /// The versions that it speaks. This and the token come first in every version.
@@ -18,11 +18,12 @@ wire_struct! {
         pub token: u64,
         /// The tracker's proof that the viewer receives at its address.
         pub cookie: u64,
-        /// Its round trip to the origin, in units of 4 ms. Viewers alike in this tend to be near.
+        /// Its round trip to the origin, in units of 4 ms. Viewers with similar values tend to be
+        /// near each other.
         pub distance: u8,
         /// Seconds since it was admitted or, if it has not been, since it first asked.
         pub age_s: u16,
-        /// For the dashboard. Only the origin is told anything.
+        /// For the dashboard. It is all zeros unless the tracker is the origin's.
         pub sample: QoeReport,
         /// Whom it can connect to.
         pub reach: Reach,
@@ -30,7 +31,8 @@ wire_struct! {
         pub nat_untested: bool,
         /// It has been admitted.
         pub admitted: bool,
-        /// That was before it found out how few it can reach, and it has played nothing yet.
+        /// It was admitted before it learned that it can reach few peers, and has played nothing
+        /// yet.
         pub provisional: bool,
         /// The origin already supplies it.
         pub fed_by_origin: bool,
@@ -42,7 +44,7 @@ wire_struct! {
         pub ipv6_address: Option<ProvenAddress> = 8,
         /// A native viewer's address behind its NAT, for others behind the same.
         pub private_address: Option<SocketAddr> = 9,
-        /// The rendition whose swarm it speaks of.
+        /// The rendition that the request is about.
         pub rendition: u8 = 16,
         /// For the dashboard. Only the active origin is told.
         pub screen: Option<ScreenReport> = 24,

@@ -26,7 +26,7 @@ wire_code! {
         Queued = 6,
         /// Its network lets it reach too few others.
         NoPath = 7,
-        /// Its own line cannot carry the stream.
+        /// Its own downlink cannot carry the stream.
         SlowLine = 8,
         /// Its ticket has been refused.
         Ticket = 9,
@@ -36,7 +36,7 @@ wire_code! {
 }
 
 wire_code! {
-    /// Where a viewer's video comes from. Of several that apply, it is the last.
+    /// Where a viewer's video comes from. If several apply, the viewer reports the highest number.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
     #[strum(serialize_all = "snake_case")]
     pub enum DeliveryPath: u8 as Bits<2> {
@@ -59,9 +59,9 @@ wire_struct! {
     pub struct ScreenReport {
         /// What it shows now.
         pub viewing: Viewing,
-        /// Where that comes from.
+        /// Where its video comes from.
         pub path: DeliveryPath,
-        /// What it is behind.
+        /// Its kind of NAT.
         pub nat: Nat,
         /// The rendition that it plays.
         pub rendition: u8 as Bits<3>,

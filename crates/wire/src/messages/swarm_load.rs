@@ -11,7 +11,7 @@ wire_struct! {
         pub rendition: u8 as Bits<3>,
         /// That rendition's mean rate. 0 if it has stopped.
         pub bitrate: Rate as Bits<24>,
-        /// The lanes that its members take, and that those who wait would.
+        /// The lanes that its members take, plus those that its queue would take.
         pub demand: u32 as Bits<29>,
         /// The lanes that admission would let them take.
         pub supply: u32,

@@ -28,8 +28,9 @@ wire_struct! {
 }
 
 wire_struct! {
-    /// The origin's word that its clock read `time` after it had seen each of `nonces`, and
-    /// the terms of the broadcast. Its layout is the same in every version.
+    /// The origin's signed statement that its clock read `time` after it had received each of
+    /// `nonces`. It also gives the broadcast's versions and delay bound. Its layout is the same in
+    /// every version.
     #[derive(Clone, Debug, PartialEq, Eq)]
     pub struct SignedTime {
         /// The versions that the broadcast can be watched with.
@@ -67,16 +68,17 @@ wire_enum! {
         TimeRequest {
             /// Fresh randomness, for the origin to sign.
             nonce: u64,
-            /// The origin's cookie, if the viewer has one. It counts when replies are rationed.
+            /// The origin's cookie, if the viewer has one. An origin that is short of bytes answers
+            /// requests with a cookie first.
             cookie: u64,
         } = 0,
         /// The reply.
         TimeResponse(time: SignedTime) = 1,
         /// Viewer to tracker: name this many parents.
         PeerRequest(header: RequestHeader, count: u8) = 2,
-        /// Viewer to tracker: count me in.
+        /// Viewer to tracker: I am watching, and have this much upload to offer.
         Announce(header: RequestHeader, announcement: Announcement) = 3,
-        /// Tracker to viewer: say that again with this cookie.
+        /// Tracker to viewer: repeat the request with this cookie, to prove your address.
         Cookie {
             /// The viewer's token.
             token: u64,
@@ -94,8 +96,8 @@ wire_enum! {
             /// At most [`TrackerMessage::MAX_PUNCH_TARGETS`] that will connect.
             viewers: Vec<SocketAddr> as AtMost<8>,
         } = 6,
-        /// Tracker to viewer: I speak none of your versions. It is not authenticated, so a viewer
-        /// only checks with the origin. Its layout is the same in every version.
+        /// Tracker to viewer: I speak none of your versions. Anyone could forge this, so the viewer
+        /// only asks the origin for its signed versions. Its layout is the same in every version.
         UnsupportedVersion {
             /// The viewer's token.
             token: u64,
@@ -112,7 +114,8 @@ wire_enum! {
         CredentialRequest(header: RequestHeader, request: Box<CredentialRequest>) = 16,
         /// The reply, after the viewer's token.
         Credential(token: u64, credential: Box<Credential>) = 17,
-        /// Tracker to viewer, after the viewer's token: you get nothing, and this is why.
+        /// Tracker to viewer, after the viewer's token: your ticket or pass is refused, for this
+        /// reason.
         Denied(token: u64, denial: Denial) = 18,
         /// Viewer to tracker: here is my pass, with a request that needs it.
         WithCredential(proof: Box<CredentialProof>, request: Box<TrackerMessage>) = 19,
@@ -173,7 +176,7 @@ impl TrackerMessage {
         }
     }
 
-    /// How long this reply lets the viewer go without another request, if it says.
+    /// How soon after this reply the viewer's next request is expected, if the reply sets a time.
     pub fn next_request_after(&self) -> Option<TimeDelta> {
         match self {
             Self::PeerResponse(response) => Some(response.retry_after),

@@ -16,13 +16,13 @@ wire_struct! {
     /// What a child saw of the parent's latest messages.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
     pub struct Feedback {
-        /// The stamp of the latest.
+        /// [`Status::stamp`](super::Status::stamp) of the latest message.
         pub stamp: Timestamp,
-        /// How much longer than the quickest it took, in units of 4 ms.
+        /// That message's one-way delay, less the lowest seen on this connection, in units of 4 ms.
         pub queuing_delay: u8,
-        /// How many arrived since the last report. If none did, the rest means nothing.
+        /// How many messages arrived since the last report. If 0, ignore the other fields.
         pub received: u8,
-        /// How many did not.
+        /// How many were lost in that time.
         pub lost: u8,
     }
 }
@@ -36,7 +36,7 @@ wire_struct! {
         pub seq: TruncatedSeq,
         /// Send the manifest too.
         pub manifest: bool,
-        /// The child is catching up on the past, which can wait.
+        /// The generation is from before the child joined, so other pulls go first.
         pub backlog: bool,
         /// How many packets, below 64.
         pub count: u8 as Bits<6>,
@@ -56,28 +56,31 @@ wire_struct! {
     pub struct ReceiverReport {
         /// The lanes to lease.
         pub lanes: Lanes as Bits<38>,
-        /// It fears pollution: announce generations instead of pushing them.
+        /// The child's pollution alert is on: announce generations instead of pushing them.
         pub verify_first: bool,
-        /// It is not watching yet, so it may not use the reserve.
+        /// The child is not watching yet, so it may not lease the lanes that are kept for those who
+        /// are.
         pub newcomer: bool,
-        /// It can reach only open parents.
+        /// The child's NAT lets it reach only parents that accept connections from anyone.
         pub restricted: bool,
         /// [`Epoch::tag`](crate::Epoch::tag) of the generations that it speaks of.
         pub epoch: u8,
         /// The generations to push.
         pub wants: Wants,
-        /// Its own uplink, in lanes.
+        /// The child's own uplink, in lanes.
         pub upload_lanes: u16,
         /// For the parent's rate control.
         pub feedback: Feedback,
         /// At most [`ReceiverReport::MAX_PULLS`] new pulls.
         pub pulls: Vec<Pull> = 1,
-        /// Its pass, until the parent has spoken, if the parent has a reason to look.
+        /// The child's pass. On a paid stream it is sent until the parent first replies. On a free
+        /// one, only a relay sends it, and only to the origin.
         pub pass: Option<Box<CredentialProof>> = 2,
         /// The rendition that it connected for.
         pub rendition: u8 = 7,
-        /// Its ranks, from the oldest generation that it lacks, while it lacks packets that no parent
-        /// is known to have. A parent that holds part of any of those responds with its own.
+        /// The child's ranks, from the oldest generation that it lacks. They are sent only while it
+        /// needs packets that no parent is known to have. A parent that holds part of any of those
+        /// generations responds with its own ranks.
         pub ranks: Option<Ranks> = 3,
         /// The lanes that its other parents cannot carry. Only the origin is told.
         pub shortfall: u8 = 8,
@@ -123,16 +126,16 @@ impl<'a> Field<'a> for Probe {
 }
 
 wire_struct! {
-    /// A child's word that it has room for children of its own.
+    /// A child's offer of upload, for its parent to pass on to other children by peer exchange.
     #[derive(Clone, Copy, Debug, PartialEq, Eq)]
     pub struct PexAnnounce {
         /// Whom it can connect to.
         pub reach: Reach,
         /// The key that it accepts connections with.
         pub key: PeerKey,
-        /// The lanes that this parent may find takers for.
+        /// How many of the child's spare lanes this parent may offer to others.
         pub room: u8,
-        /// The round trip between the two, in units of 4 ms.
+        /// The round trip between the child and this parent, in units of 4 ms.
         pub distance: u8,
     }
 }
@@ -149,13 +152,13 @@ wire_enum! {
         ManifestRequest(tenths: u8) = 34,
         /// Send this generation's digest under this secret seed, so that I can find my bad packets.
         ChecksumRequest(seq: TruncatedSeq, seed: [u8; 16]) = 35,
-        /// Name this many other parents that a viewer of this class can reach.
+        /// Peer exchange: name this many other parents that a viewer of this class can reach.
         PexRequest(reach: Reach, count: u8) = 36,
-        /// Name me to those who ask.
+        /// Peer exchange: offer me as a parent to your other children.
         PexAnnounce(announcement: PexAnnounce) = 40,
         /// A viewer at this address is about to connect to you.
         PunchRequest(address: SocketAddr) = 37,
-        /// You are behind: the origin has signed this, in a later epoch.
+        /// Your epoch is out of date. This manifest, from a later one, is the proof.
         StaleEpoch(manifest: Box<Manifest> as Aligned) = 38,
         /// The connection is about to close.
         Close(reason: CloseReason) = 39,
@@ -171,7 +174,7 @@ impl Upstream {
     /// Parses a message, and notes what was unknown in it.
     pub fn parse_counting(message: &[u8], skipped: &mut Skipped) -> Option<Self> {
         let from = &mut Reader::new(message);
-        let kind = Some(from.bits(KIND_BITS)? as u8).filter(|&it| it >= FIRST_UPSTREAM_KIND)?;
+        let kind = Some(from.bits(KIND_BITS)? as u8).filter(|&kind| kind >= FIRST_UPSTREAM_KIND)?;
         skipped.kind = !Self::is_known(kind);
         let mut up = Self::read_fixed(kind, from)?;
         read_extensions(from.rest(), skipped, |tag, value| up.read_extension(tag, value))?;

@@ -14,8 +14,8 @@ pub const MAX_BLOCK_LEN: usize = 1175;
 /// The longest generation: 200 whole transport packets.
 pub const MAX_GENERATION_LEN: usize = MAX_BLOCKS * MAX_BLOCK_LEN;
 
-/// The longest block of a stream. A `small_mtu` one, with its headers, fills one
-/// of a browser's SCTP packets; any more and it would be split in two. See journals 41 and 142.
+/// The longest block, in bytes. With `small_mtu`, a block and its headers just fill one of a
+/// browser's SCTP packets, since a longer message would be split in two. See journals 41 and 142.
 #[inline]
 pub fn max_block_len(small_mtu: bool) -> usize {
     if small_mtu { 1099 } else { MAX_BLOCK_LEN }
@@ -27,7 +27,8 @@ pub fn blocks_for(len: u16, small_mtu: bool) -> usize {
     usize::from(len).div_ceil(max_block_len(small_mtu))
 }
 
-/// How many bytes the coefficients of so many `blocks` take. Where packets are small, they are in GF(16).
+/// The bytes that a packet's coefficients take. With `small_mtu` they are drawn from GF(16), and
+/// two fit in a byte.
 #[inline]
 pub fn coefficients_len(blocks: usize, small_mtu: bool) -> usize {
     if small_mtu { blocks.div_ceil(2) } else { blocks }
@@ -40,7 +41,7 @@ pub struct Layout {
     pub len: u16,
     /// Its blocks are short enough for browsers.
     pub small_mtu: bool,
-    /// What is coded of it.
+    /// The number and length of the blocks that are coded.
     pub shape: Shape,
     /// The bytes of each block that a simulator leaves out. In a product it is 0.
     pub omitted: u16,
@@ -86,7 +87,7 @@ wire_struct! {
         pub extensions: SignedExtensions,
         /// Its number.
         pub id: GenerationId,
-        /// When its first byte reached the origin, at the earliest, on the origin's clock.
+        /// A time on the origin's clock that is no later than the arrival of its first byte there.
         pub time: TimeDelta as Micros<48>,
         /// Its length in stream bytes.
         pub len: u16,
@@ -169,7 +170,8 @@ impl Generation {
             return None;
         }
         let contents = Contents { layout, blocks, manifest: manifest.clone() };
-        // Bad padding would pass the hash, and we would then be convicted for forwarding it.
+        // The hash does not cover the padding. If we accepted padding that is not zero, the packets
+        // that we coded from it would be corrupt, and our children would ban us.
         let padded = contents.blocks[contents.bytes().len()..].iter().all(|&byte| byte == 0);
         (padded && blake3::hash(contents.bytes()) == manifest.hash)
             .then(|| Self(Arc::new(contents)))
@@ -205,7 +207,8 @@ impl Generation {
     /// Reads a record back, checking its signature and hash.
     pub fn from_record(record: &[u8], stream: &StreamKey) -> Option<Self> {
         let mut from = Reader::new(record);
-        let manifest = Manifest::read(&mut from).filter(|it| it.is_signed_by(stream))?;
+        let manifest =
+            Manifest::read(&mut from).filter(|manifest| manifest.is_signed_by(stream))?;
         Self::check(&manifest, from.rest().to_vec())
     }
 }

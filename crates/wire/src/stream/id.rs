@@ -20,13 +20,15 @@ wire_struct! {
         pub count: u64 as Bits<37>,
         /// Which rendition of the run, below [`MAX_RENDITIONS`]. Each numbers its own generations.
         pub rendition: u8 as Bits<3>,
-        /// Drawn afresh at every start, but for its highest bit, which is set by a standby.
+        /// Drawn at random at every start, except that the highest bit is 1 for a standby and 0
+        /// otherwise.
         pub nonce: u64,
     }
 }
 
 impl Epoch {
-    /// A new epoch, whose tag cannot be taken for those of the epochs `around` it.
+    /// A new epoch with a random nonce, whose [`Self::tag`] differs from those of the epochs
+    /// `around` it.
     pub fn draw(
         count: u64,
         is_standby: bool,
@@ -42,17 +44,19 @@ impl Epoch {
         }
     }
 
-    /// Whether the run is that of the origin which links name as the standby.
+    /// Whether the standby made this epoch, rather than the first origin in the link.
     pub fn is_standby(self) -> bool {
         self.nonce >> 63 == 1
     }
 
-    /// The same run in rendition 0, which stands for all of them. They share one clock.
+    /// This epoch with its rendition set to 0. All renditions of one run of an origin share this
+    /// value, and one clock.
     pub fn run(self) -> Self {
         Self { rendition: 0, ..self }
     }
 
-    /// One byte that tells it from other renditions and the epochs around it, all but always. 0 stands for none yet.
+    /// A one-byte short form, for packets. It almost always differs between renditions and between
+    /// consecutive epochs. Only the default epoch, which means none yet, has 0.
     pub fn tag(&self) -> u8 {
         (self.nonce as u8 ^ self.rendition << 5).max(u8::from(self.count > 0))
     }

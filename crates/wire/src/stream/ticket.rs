@@ -15,11 +15,12 @@ const HEADER: &str = r#"{"alg":"EdDSA","typ":"JWT"}"#;
 /// An issuer's clock may run this far ahead of the origin's.
 const LEEWAY_S: f64 = 60.0;
 
-/// Text with the outline of a ticket. Whoever has it can use it, so `Debug` hides it.
+/// Text in the form of a ticket, which [`Self::check`] has yet to verify. Whoever has it can use
+/// it, so `Debug` hides it.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Ticket(String);
 
-/// Some text does not have the outline of a [`Ticket`].
+/// Some text is not in the form of a [`Ticket`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "a ticket is a JSON Web Token of at most {} characters; copy the whole link again",
@@ -57,14 +58,15 @@ pub struct Claims {
     pub expires_s: u64,
     /// Whom it was made for. This only serves to make one ticket differ from another.
     pub subject: Option<String>,
-    /// It is for the broadcaster's relays, whose word about their upload is believed.
+    /// It is for one of the broadcaster's relays, whose claims about their upload are trusted.
     pub relay: bool,
 }
 
 #[derive(Deserialize)]
 struct Header {
     alg: String,
-    /// Extensions that must be understood. None is.
+    /// Extensions that a reader must understand. We understand none, so a ticket that has any is
+    /// refused.
     crit: Option<IgnoredAny>,
 }
 

@@ -90,17 +90,13 @@ impl FromStr for StreamUrl {
         let mut url =
             Self { stream, origin, standby: None, trackers, paid: false, edge: None, ticket: None };
         for option in options.split_terminator('&') {
-            match option.strip_prefix("ticket=") {
-                Some(ticket) => url.ticket = Some(ticket.parse()?),
+            match option.split_once('=') {
+                Some(("ticket", ticket)) => url.ticket = Some(ticket.parse()?),
+                Some(("standby", address)) => url.standby = Some(host_and_port(address)?),
+                Some(("edge", edge)) => url.edge = Some(Self::parse_edge(edge)?),
                 None if option == "paid" => url.paid = true,
-                None if option.starts_with("standby=") => {
-                    url.standby = Some(host_and_port(&option[8..])?)
-                }
-                None if option.starts_with("edge=") => {
-                    url.edge = Some(Self::parse_edge(&option[5..])?)
-                }
                 // An option from a later version, which this one can do without.
-                None => {}
+                _ => {}
             }
         }
         Ok(url)
@@ -108,7 +104,7 @@ impl FromStr for StreamUrl {
 }
 
 impl StreamUrl {
-    /// The origin whose run `epoch` is.
+    /// The address of the origin that made `epoch`: the first, or the standby.
     pub fn origin_of(&self, epoch: Epoch) -> &str {
         self.standby.as_ref().filter(|_| epoch.is_standby()).unwrap_or(&self.origin)
     }
