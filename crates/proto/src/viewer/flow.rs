@@ -17,11 +17,14 @@ use super::discovery::Mesh;
 use super::discovery::join::JoinEvent;
 use super::download::Download;
 use super::event::Event;
+use super::host::Host;
+use super::host::clock_sync::ClockSync;
 use super::parents::{ParentId, PathReport};
 use super::playout::controller::PlayoutController;
 use super::receive::PlayoutPosition;
 use super::receive::{Outcome, Receiver};
 use super::upload::Upload;
+use crate::Rendition;
 use crate::auth::proves_relay;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::wire::{
@@ -29,7 +32,7 @@ use crate::wire::{
     Upstream, Versions,
 };
 use crate::{
-    Generation, GenerationId, Instant, JoinStep, Lanes, Manifest, Net, Rate, Refusal, StreamKey,
+    Generation, GenerationId, Instant, JoinStep, Lanes, Manifest, Net, Refusal, StreamKey,
     TimeDelta,
 };
 
@@ -59,13 +62,18 @@ pub(super) struct Flow {
 }
 
 impl Flow {
-    pub fn new(config: &ViewerConfig, rendition: u8, mut rng: ChaCha8Rng, now: Instant) -> Self {
-        let ViewerConfig { stream, player_buffer, max_upload, .. } = *config;
+    pub fn new(
+        config: &ViewerConfig,
+        rendition: Rendition,
+        mut rng: ChaCha8Rng,
+        now: Instant,
+    ) -> Self {
+        let ViewerConfig { stream, player_buffer, .. } = *config;
         let max_delay = ASSUMED_MAX_DELAY - player_buffer;
         let mut flow = Self {
             receiver: Receiver::new(&config.params.repair, max_delay, now),
             playout: PlayoutController::new(&config.params.playout, config.profile, max_delay, now),
-            upload: Upload::new(config.params, config.profile, max_upload, rng.random(), now),
+            upload: Upload::new(&config.params.sender, rendition.bitrate, rng.random(), now),
             download: Download::new(&config.params.congestion.downlink, now),
             events: VecDeque::new(),
             rng,
@@ -74,18 +82,16 @@ impl Flow {
             player_buffer,
             max_delay,
         };
-        flow.upload.sender.set_rendition(rendition);
+        flow.upload.sender.set_rendition(rendition.id);
+        flow.receiver.cache.expect_bitrate(rendition.bitrate);
         flow
     }
 
-    /// Starts from what the same viewer's flow of another rendition knows. This one has about this
-    /// `bitrate`, and has been wanted `since` then.
-    pub fn inherit(&mut self, other: &Self, bitrate: Rate, since: Instant) {
-        self.receiver.cache.expect_bitrate(bitrate);
-        self.max_delay = other.max_delay;
-        self.receiver.cache.set_keep(self.max_delay);
-        self.playout.inherit(&other.playout, since);
-        self.upload.inherit(&other.upload, bitrate);
+    /// Takes the origin's signed delay bound, less the player's buffer.
+    pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
+        self.max_delay = max_delay;
+        self.playout.set_max_delay(max_delay);
+        self.receiver.cache.set_keep(max_delay);
     }
 
     /// When [`Self::flush`] next has something to do.
@@ -98,12 +104,19 @@ impl Flow {
     }
 
     /// Starts to follow the stream from generation `seq`.
-    fn start_following(&mut self, now: Instant, seq: u32, mesh: &mut Mesh, net: &mut impl Net) {
+    fn start_following(
+        &mut self,
+        now: Instant,
+        seq: u32,
+        mesh: &mut Mesh,
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
         mesh.join.handle(now, JoinEvent::Reached(JoinStep::Subscribed));
         mesh.parents.push_from(seq);
         self.receiver.follow_from(now, seq, &mesh.parents);
         self.playout.start_following(now, seq);
-        self.ask_time(now, mesh, net);
+        self.ask_time(now, host, net);
     }
 
     /// Lets go of all that is half received.
@@ -112,24 +125,20 @@ impl Flow {
         self.playout.stop_following();
     }
 
-    fn ask_time(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
+    fn ask_time(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         let epoch = self.receiver.cache.epoch();
-        if let Some(nonce) = self.playout.clock.poll(now, epoch, &mut self.rng) {
-            let cookie = mesh.trackers.origin_cookie();
-            net.send_unconnected(
-                mesh.origin(),
-                &TrackerMessage::TimeRequest { nonce, cookie }.write(),
-            );
+        self.playout.set_time(&host.clock, epoch);
+        if let Some(nonce) = host.clock.poll(now, epoch, &mut self.rng) {
+            let request =
+                TrackerMessage::TimeRequest { nonce, cookie: host.trackers.origin_cookie() };
+            net.send_unconnected(host.trackers.origin(), &request.write());
         }
     }
 
-    pub fn on_time(&mut self, now: Instant, time: &SignedTime, mesh: &mut Mesh) {
-        if !self.playout.clock.on_time(now, time, &self.stream) {
-            return;
-        }
-        self.max_delay = time.max_delay - self.player_buffer;
-        self.playout.set_max_delay(self.max_delay);
-        self.receiver.cache.set_keep(self.max_delay);
+    /// Takes the terms of a signed time that the `clock` has accepted.
+    pub fn on_time(&mut self, now: Instant, time: &SignedTime, mesh: &mut Mesh, clock: &ClockSync) {
+        self.playout.set_time(clock, self.receiver.cache.epoch());
+        self.set_max_delay(time.max_delay - self.player_buffer);
         match self.versions.negotiate(time.versions) {
             Ok(_) => self.playout.invalidate(),
             Err(why) => mesh.join.handle(now, JoinEvent::Refused(Refusal::Version(why))),
@@ -166,6 +175,7 @@ impl Flow {
         id: ParentId,
         Downstream { status, body }: Downstream<'a>,
         mesh: &mut Mesh,
+        host: &mut Host,
         net: &mut impl Net,
     ) -> Option<DownstreamBody<'a>> {
         let Self { receiver, rng, .. } = self;
@@ -187,7 +197,7 @@ impl Flow {
             }
             DownstreamBody::Ranks(ranks) if same_epoch => receiver.on_ranks(id, &ranks),
             DownstreamBody::Manifests(manifests) => {
-                self.on_manifests(now, id, manifests, mesh, net)
+                self.on_manifests(now, id, manifests, mesh, host, net)
             }
             DownstreamBody::Relay(proof) => self.on_relay_proof(id, &proof, mesh, net),
             other => return Some(other),
@@ -202,6 +212,7 @@ impl Flow {
         slot: ParentId,
         manifests: Vec<Manifest>,
         mesh: &mut Mesh,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
         let rendition = self.upload.sender.rendition();
@@ -214,14 +225,14 @@ impl Flow {
             } else if !cache.lacks(&manifest) {
                 continue;
             } else if manifest.is_signed_by(&self.stream) {
-                self.adopt(now, manifest, mesh, net);
+                self.adopt(now, manifest, mesh, host, net);
             } else {
                 self.ban(slot, mesh, net);
             }
         }
         let end = self.receiver.cache.seqs().end;
         if !self.receiver.is_following() && mesh.join.is_admitted() && end > 0 {
-            self.start_following(now, end, mesh, net);
+            self.start_following(now, end, mesh, host, net);
         }
         self.playout.invalidate();
     }
@@ -234,19 +245,20 @@ impl Flow {
         generation: Generation,
         (bytes, live): (usize, u32),
         mesh: &mut Mesh,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
         let manifest = generation.manifest().clone();
         if manifest.id.epoch.rendition == self.upload.sender.rendition()
             && self.receiver.cache.lacks(&manifest)
         {
-            self.adopt(now, manifest.clone(), mesh, net);
+            self.adopt(now, manifest.clone(), mesh, host, net);
         }
         if self.receiver.cache.manifest(manifest.id.seq) != Some(&manifest) {
             return;
         }
         if !self.receiver.is_following() {
-            self.start_following(now, self.receiver.cache.seqs().end.max(live), mesh, net);
+            self.start_following(now, self.receiver.cache.seqs().end.max(live), mesh, host, net);
         }
         self.playout.on_fetched(&manifest);
         if let Some(outcome) = self.receiver.on_fetched(generation, bytes) {
@@ -255,7 +267,14 @@ impl Flow {
     }
 
     /// Takes in a new and genuine manifest, and passes it on.
-    fn adopt(&mut self, now: Instant, manifest: Manifest, mesh: &mut Mesh, net: &mut impl Net) {
+    fn adopt(
+        &mut self,
+        now: Instant,
+        manifest: Manifest,
+        mesh: &mut Mesh,
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
         let cache = &self.receiver.cache;
         let GenerationId { epoch, seq } = manifest.id;
         let restarted = epoch > cache.epoch() && self.receiver.is_following();
@@ -268,7 +287,7 @@ impl Flow {
             && self.receiver.is_following()
             && cache.newest().is_some_and(is_after_outage);
         if epoch > cache.epoch() {
-            mesh.trackers.use_origin(epoch.is_standby());
+            mesh.registration.use_origin(&mut host.trackers, epoch.is_standby());
             self.playout.end_epoch(now, cache);
             self.receiver.stop_following(&mut self.events);
             self.upload.sender.begin_epoch(now, &manifest, net);
@@ -281,10 +300,10 @@ impl Flow {
         mesh.on_manifest(now);
 
         if restarted {
-            self.start_following(now, seq.saturating_sub(EPOCH_LOOK_BACK), mesh, net);
+            self.start_following(now, seq.saturating_sub(EPOCH_LOOK_BACK), mesh, host, net);
         } else if resumed {
             self.stop_following();
-            self.start_following(now, seq, mesh, net);
+            self.start_following(now, seq, mesh, host, net);
         }
         if let Some(outcome) = self.receiver.on_manifest(now, seq, &mut mesh.parents, &mut self.rng)
         {
@@ -313,10 +332,10 @@ impl Flow {
         outcome.convicted.iter().for_each(|slot| self.ban(slot, mesh, net));
     }
 
-    pub fn tick(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
+    pub fn tick(&mut self, now: Instant, mesh: &Mesh, host: &mut Host, net: &mut impl Net) {
         self.receiver.pollution.tick(now, &mesh.parents);
         self.upload.sender.scheduler.describe(
-            mesh.trackers.reach().nat,
+            host.reach().nat,
             self.playout.lag(),
             self.receiver.pollution.level(now),
         );
@@ -328,8 +347,14 @@ impl Flow {
             bitrate.as_bytes_per_sec(),
         );
         self.upload.among_tabs = mesh.parents.are_among_tabs();
-        self.upload.tick(now, self.receiver.cache.bitrate(), mesh.parents.loss(), net);
-        self.ask_time(now, mesh, net);
+        self.upload.tick(
+            now,
+            self.receiver.cache.bitrate(),
+            mesh.parents.loss(),
+            &mut host.uplink,
+            net,
+        );
+        self.ask_time(now, host, net);
         self.playout.invalidate();
     }
 
@@ -346,22 +371,22 @@ impl Flow {
 
     /// Plays, pulls, reports and forwards whatever has become due.
     #[inline]
-    pub fn flush(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
+    pub fn flush(&mut self, now: Instant, mesh: &mut Mesh, host: &Host, net: &mut impl Net) {
         mesh.parents.take_departed().iter().for_each(|id| self.receiver.forget(id));
-        self.play(now, mesh);
+        self.play(now, mesh, host);
         self.announce_state(now, mesh, net);
         self.pull(now, mesh, net);
-        self.report(now, mesh, net);
+        self.report(now, mesh, host, net);
         self.upload.sender.pump(now, &self.receiver, net);
     }
 
     /// Plays what is due, and moves the receive window to match.
     #[inline]
-    pub fn play(&mut self, now: Instant, mesh: &Mesh) {
+    pub fn play(&mut self, now: Instant, mesh: &Mesh, host: &Host) {
         if now < self.playout.poll_timeout() {
             return;
         }
-        self.playout.hold_start(|| !mesh.join.is_fed_by_edge() && !mesh.has_path(now));
+        self.playout.hold_start(|| !mesh.join.is_fed_by_edge() && !mesh.has_path(now, host));
         if let Some(start) = self.playout.choose_start(now, &self.receiver, &mesh.parents) {
             self.receiver.follow_from(now, start, &mesh.parents);
         }
@@ -397,12 +422,12 @@ impl Flow {
 
     /// All that a report says is put together here.
     #[inline]
-    fn report(&mut self, now: Instant, mesh: &mut Mesh, net: &mut impl Net) {
+    fn report(&mut self, now: Instant, mesh: &mut Mesh, host: &Host, net: &mut impl Net) {
         if mesh.parents.due().is_empty() {
             return;
         }
         let (newcomer, credentials) =
-            (self.is_newcomer(mesh), mesh.trackers.credentials.as_deref());
+            (self.is_newcomer(mesh), host.trackers.credentials.as_deref());
         while let Some((parent, PathReport { lanes, shortfall, feedback, pulls })) =
             mesh.parents.poll_report(now)
         {
@@ -414,7 +439,7 @@ impl Flow {
                 verify_first: self.receiver.pollution.verifies_first(now),
                 // The origin's guarantees go first to those who have a picture to lose.
                 newcomer: newcomer || (parent.is_origin() && !self.playout.has_played()),
-                restricted: mesh.trackers.reach().is_restricted(),
+                restricted: host.reach().is_restricted(),
                 epoch,
                 wants,
                 upload_lanes: self.upload.presumed_upload_lanes(),

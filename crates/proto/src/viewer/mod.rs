@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! Viewer                  this file; `role.rs` is where messages and timers come in
+//! ├─ host/                what all renditions share: the uplink, the NAT, the clock and the trackers
 //! ├─ renditions/          which rendition to be in, and switching between them
 //! └─ subscription/        membership of one rendition's swarm; `dispatch.rs` sorts its messages
 //!    ├─ discovery/        the `Mesh`: joining, and finding the `parents/`
@@ -19,6 +20,7 @@ mod download;
 mod edge;
 mod event;
 mod flow;
+mod host;
 mod low_bandwidth;
 mod overheads;
 mod parents;
@@ -37,8 +39,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 pub use self::config::ViewerConfig;
-pub use self::discovery::nat::PathEvent;
 pub use self::event::{Event, ReceiveCounters, SkipReason, State, ViewerStats};
+use self::host::Host;
+pub use self::host::nat::PathEvent;
 use self::renditions::{Decision, Move, Policy, Position, Situation, Splicer, Switch};
 pub use self::screen::Picture;
 use self::screen::ScreenMeter;
@@ -59,6 +62,7 @@ const LEAVING_SHARE: f64 = 0.05;
 pub struct Viewer {
     config: ViewerConfig,
     asked: Instant,
+    host: Host,
     current: Subscription,
     /// What it last reported, and when.
     state: (State, Instant),
@@ -83,8 +87,12 @@ pub struct Viewer {
 impl Viewer {
     /// Asks to watch.
     pub fn new(config: ViewerConfig, now: Instant) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(config.seed);
+        let host = Host::new(&config, now, &mut rng);
+        let first = Rendition { id: 0, bitrate: ASSUMED_BITRATE };
         Self {
-            current: Subscription::new(config.clone(), 0, now),
+            current: Subscription::new(&config, first, &host, rng, now),
+            host,
             asked: now,
             state: (State::Connecting, now),
             subscribed: now,
@@ -128,27 +136,27 @@ impl Viewer {
 
     /// Replaces [`ViewerConfig::local`]. While a router forwards a port to us, that is our address.
     pub fn set_local(&mut self, local: SocketAddr) {
-        self.all_mut().for_each(|it| it.set_local(local));
+        self.host.nat.set_local(local);
     }
 
     /// Replaces [`ViewerConfig::origin`], for an origin that has moved.
     pub fn set_origin(&mut self, origin: SocketAddr) {
-        self.all_mut().for_each(|it| it.move_origin(false, origin));
+        self.host.trackers.move_origin(false, origin);
     }
 
     /// The same for [`ViewerConfig::standby`], if there is one.
     pub fn set_standby(&mut self, standby: SocketAddr) {
-        self.all_mut().for_each(|it| it.move_origin(true, standby));
+        self.host.trackers.move_origin(true, standby);
     }
 
     /// Says that the origin or tracker at `server` is also at `ipv6`, and that we have a route there.
     pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
-        self.all_mut().for_each(|it| it.set_ipv6_route(server, ipv6));
+        self.host.trackers.set_ipv6_route(server, ipv6);
     }
 
     /// Takes in what a browser's ICE agent has found.
     pub fn on_path_event(&mut self, event: PathEvent) {
-        self.all_mut().for_each(|it| it.on_path_event(event));
+        self.host.nat.on_event(event);
     }
 
     /// Says what is on the screen, for the origin's dashboard. A driver that can see it calls this
@@ -157,7 +165,7 @@ impl Viewer {
         if self.screen.on_picture(now, picture) && picture == Picture::Undecodable {
             // It is about to leave.
             self.screen_reported = Instant::LONG_AGO;
-            self.current.mesh.trackers.call_origin_soon();
+            self.current.mesh.registration.call_origin_soon(&self.host.trackers);
         }
     }
 
@@ -167,7 +175,7 @@ impl Viewer {
         self
     }
 
-    /// Gives each subscription the report that is to go with whatever it next sends to the origin.
+    /// Brings up to date the report that goes with whatever is next sent to the origin.
     fn report_screen(&mut self, now: Instant) {
         if now - self.screen_reported < TICK / 2 || self.config.profile == Profile::Relay {
             return;
@@ -178,23 +186,23 @@ impl Viewer {
         let standing = (self.told, last_play.map(|(at, _)| at));
         let report = ScreenReport {
             path: current.path(),
-            nat: current.mesh.trackers.reach().nat,
+            nat: self.host.reach().nat,
             rendition: current.rendition(),
             is_browser: self.config.profile == Profile::Browser,
-            ..self.screen.report(now, standing, current.flow.playout.clock.rtt() / 2)
+            ..self.screen.report(now, standing, self.host.clock.rtt() / 2)
         };
-        self.all_mut().for_each(|it| it.mesh.trackers.screen = Some(report));
+        self.host.trackers.screen = Some(report);
     }
 
     /// Changes [`ViewerConfig::max_upload`]. Children that no longer fit are let go.
     pub fn set_max_upload(&mut self, limit: Option<Rate>) {
-        self.config.max_upload = limit;
-        self.all_mut().for_each(|it| it.set_max_upload(limit));
+        self.host.set_max_upload(limit);
+        self.for_each(|it, host| it.flow.upload.fit(&host.uplink));
     }
 
     /// Whom it can connect to, as far as it can tell. `None` until a server has seen it.
     pub fn reach(&self) -> Option<Reach> {
-        self.current.reach()
+        self.host.nat.has_public_address().then(|| self.host.reach())
     }
 
     /// How far behind the origin a generation may be handed to the player.
@@ -204,9 +212,9 @@ impl Viewer {
 
     /// A snapshot. Totals and children are of all renditions, and the rest of the one that it plays.
     pub fn stats(&self) -> ViewerStats {
-        let mut stats = self.current.stats();
+        let mut stats = self.current.stats(&self.host);
         add_totals(&mut stats, &self.past);
-        for other in self.all().skip(1).map(Subscription::stats) {
+        for other in self.all().skip(1).map(|it| it.stats(&self.host)) {
             add_totals(&mut stats, &other);
             stats.children += other.children;
         }
@@ -220,8 +228,19 @@ impl Viewer {
     }
 
     fn all_mut(&mut self) -> impl Iterator<Item = &mut Subscription> {
+        self.split().0
+    }
+
+    /// Every subscription, and the host that they share.
+    #[inline]
+    fn split(&mut self) -> (impl Iterator<Item = &mut Subscription>, &mut Host) {
         let next = self.switch.iter_mut().map(|it| &mut it.subscription);
-        std::iter::once(&mut self.current).chain(next).chain(&mut self.helping)
+        (std::iter::once(&mut self.current).chain(next).chain(&mut self.helping), &mut self.host)
+    }
+
+    fn for_each(&mut self, mut call: impl FnMut(&mut Subscription, &mut Host)) {
+        let (all, host) = self.split();
+        all.for_each(|subscription| call(subscription, host));
     }
 
     fn fork(
@@ -233,16 +252,22 @@ impl Viewer {
     ) -> Subscription {
         let config = ViewerConfig { seed: self.rng.random(), http, ..self.config.clone() };
         let bitrate = self.policy.ladder.get(rendition).map_or(ASSUMED_BITRATE, |it| it.bitrate);
-        self.current.fork(now, config, Rendition { id: rendition, bitrate }, since)
+        let (rendition, rng) =
+            (Rendition { id: rendition, bitrate }, ChaCha8Rng::from_seed(config.seed));
+        Subscription::new(&config, rendition, &self.host, rng, now).after(
+            &self.current,
+            since,
+            &self.host,
+        )
     }
 
     fn end(&mut self, now: Instant, mut subscription: Subscription, net: &mut impl Net) {
-        subscription.leave(now, net);
+        subscription.end(now, &self.host, net);
         let ended = std::iter::from_fn(|| subscription.poll_event());
         self.events.extend(
             ended.filter(|it| matches!(it, Event::Verified { .. } | Event::Abandoned { .. })),
         );
-        add_totals(&mut self.past, &subscription.stats());
+        add_totals(&mut self.past, &subscription.stats(&self.host));
     }
 
     /// Gives up any switch, and stops carrying other renditions.
@@ -251,7 +276,7 @@ impl Viewer {
         for other in next.into_iter().chain(std::mem::take(&mut self.helping)) {
             self.end(now, other, net);
         }
-        self.current.flow.upload.set_share(1.0);
+        self.current.set_upload_share(1.0, &self.host);
         self.current.flow.playout.set_least_delay(TimeDelta::ZERO);
     }
 
@@ -286,7 +311,7 @@ impl Viewer {
         let mut subscription = match carried {
             Some(carried) => {
                 let config = ViewerConfig { seed: self.rng.random(), ..self.config.clone() };
-                carried.promote(now, &config, since)
+                carried.promote(now, &config, since, &self.host)
             }
             None => self.fork(now, rendition, since, self.config.http),
         };
@@ -356,7 +381,7 @@ impl Viewer {
                     // switch, a crowd that moved together would have nobody to feed it.
                     if state == State::Live {
                         switch.subscription.is_on_trial = false;
-                        self.current.flow.upload.set_share(LEAVING_SHARE);
+                        self.current.set_upload_share(LEAVING_SHARE, &self.host);
                     }
                 }
                 Event::Play { delay, .. } => {
@@ -409,7 +434,7 @@ impl Viewer {
             uplink: self.current.flow.upload.offered(),
             downlink: (sustained.or(download.capacity()), download.peak()),
             is_saturated: sustained.is_some(),
-            acknowledgeable: self.current.flow.upload.acknowledgeable(),
+            acknowledgeable: self.current.flow.upload.acknowledgeable(&self.host.uplink),
             stalled: now - last_play.map_or(self.subscribed, |(at, _)| at),
             delay: last_play.map_or(TimeDelta::ZERO, |(_, delay)| delay),
             has_fallen_back: self.current.has_fallen_back(),
@@ -427,8 +452,8 @@ impl Viewer {
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {
                 let mut helper = self.fork(now, rendition, now, HttpSources::None);
-                helper.flow.upload.set_share(share);
-                self.current.flow.upload.set_share(1.0 - share);
+                helper.set_upload_share(share, &self.host);
+                self.current.set_upload_share(1.0 - share, &self.host);
                 self.helping.push(helper);
             }
             Some(Decision::Make(Move::StopHelping)) => self.end_others(now, net),
@@ -460,8 +485,9 @@ impl Viewer {
                 let helper = self.fork(now, id, now, HttpSources::None);
                 self.helping.push(helper);
             }
-            let carrier = self.all_mut().filter(|it| it.rendition() == id);
-            carrier.for_each(|it| it.flow.upload.set_share(bitrate.ratio(total)));
+            let (all, host) = self.split();
+            let carrier = all.filter(|it| it.rendition() == id);
+            carrier.for_each(|it| it.set_upload_share(bitrate.ratio(total), host));
         }
     }
 }

@@ -2,26 +2,25 @@
 
 use std::net::SocketAddr;
 
-use super::{Subscription, Viewer};
-use crate::wire::{AdmissionDecision, TrackerMessage, Versions};
-use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta};
+use super::{Host, Subscription, Viewer};
+use crate::wire::{AdmissionDecision, DownstreamBody, PeerResponse, TrackerMessage, Versions};
+use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta, inbound};
 
 impl Viewer {
     /// A new child is the current subscription's until it names another rendition.
     #[inline]
-    fn owner(&mut self, conn: ConnectionId) -> &mut Subscription {
+    fn owner(&mut self, conn: ConnectionId) -> (&mut Subscription, &mut Host) {
         let index =
             self.all().skip(1).position(|it| it.has_connection(conn)).map_or(0, |it| it + 1);
-        self.all_mut().nth(index).expect("it has just been counted")
+        let (mut all, host) = self.split();
+        (all.nth(index).expect("it has just been counted"), host)
     }
 
     /// Reads the loads in the origin's response. Returns whether that has sent a newcomer elsewhere.
-    fn on_loads(&mut self, now: Instant, payload: &[u8], net: &mut impl Net) -> bool {
-        let Some(TrackerMessage::PeerResponse(response)) = TrackerMessage::parse(payload) else {
-            return false;
+    fn on_loads(&mut self, now: Instant, response: &PeerResponse, net: &mut impl Net) -> bool {
+        let is_ours = |it: &Subscription| {
+            it.sender_of(response.token, &self.host) == Some(self.host.trackers.origin())
         };
-        let is_ours =
-            |it: &Subscription| it.mesh.trackers.sender(response.token) == Some(it.mesh.origin());
         if response.swarms.is_empty() || !self.all().any(is_ours) {
             return false;
         }
@@ -50,8 +49,8 @@ impl Role for Viewer {
         self.config.params.versions
     }
 
-    fn should_accept(&self, from: SocketAddr) -> bool {
-        self.all().any(|it| it.should_accept(from))
+    fn should_accept(&self, _: SocketAddr) -> bool {
+        self.all().any(Subscription::should_accept)
     }
 
     fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
@@ -65,24 +64,27 @@ impl Role for Viewer {
         reflexive_address: SocketAddr,
         net: &mut impl Net,
     ) {
-        self.owner(conn).on_connected(now, conn, reflexive_address, net);
+        let (owner, host) = self.owner(conn);
+        owner.on_connected(now, conn, reflexive_address, host, net);
         self.collect(now, net);
     }
 
     fn on_closed(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
-        self.owner(conn).on_closed(now, conn, net);
+        let (owner, host) = self.owner(conn);
+        owner.on_closed(now, conn, host, net);
         self.collect(now, net);
     }
 
     #[inline]
     fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
-        let owner = self.owner(conn);
-        owner.on_message(now, conn, message, net);
+        let (owner, host) = self.owner(conn);
+        owner.on_message(now, conn, message, host, net);
         if let Some(rendition) = owner.flow.upload.sender.take_misdirected() {
-            match self.all_mut().find(|it| it.rendition() == rendition) {
+            let (mut all, host) = self.split();
+            match all.find(|it| it.rendition() == rendition) {
                 Some(other) => {
                     other.on_accepted(now, conn, net);
-                    other.on_message(now, conn, message, net);
+                    other.on_message(now, conn, message, host, net);
                 }
                 None => net.close(conn),
             }
@@ -97,29 +99,50 @@ impl Role for Viewer {
         payload: &[u8],
         net: &mut impl Net,
     ) {
-        if self.on_loads(now, payload, net) {
-            return self.on_timer(now, net);
+        let Some(message) = inbound::tracker_message(payload, from, net) else { return };
+        let is_good = match &message {
+            TrackerMessage::PeerResponse(response) if self.on_loads(now, response, net) => {
+                return self.on_timer(now, net);
+            }
+            TrackerMessage::TimeResponse(time) => {
+                self.host.clock.on_time(now, time, &self.config.stream)
+            }
+            TrackerMessage::Credential(token, pass) => {
+                self.all().any(|it| it.sender_of(*token, &self.host).is_some())
+                    && self.host.take_credential(now, (**pass).clone())
+            }
+            _ => true,
+        };
+        if is_good {
+            self.for_each(|it, host| it.on_tracker_message(now, &message, host, net));
+            self.collect(now, net);
         }
-        // Each knows its own by the token or the nonce.
-        self.all_mut().for_each(|it| it.on_unconnected(now, from, payload, net));
-        self.collect(now, net);
     }
 
     fn on_punch(&mut self, peer: PeerAddress) {
-        self.all_mut().for_each(|it| it.on_punch(peer));
+        self.host.on_punch(peer);
     }
 
     fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
-        self.all_mut().for_each(|it| it.on_tracker_connected(now, tracker));
+        self.host.trackers.is_reliable = true;
+        if self.host.trackers.is_origin(tracker) {
+            self.host.clock.retry_now();
+        }
+        self.for_each(|it, host| it.on_tracker_connected(now, tracker, host));
     }
 
     fn on_busy(&mut self, time: TimeDelta) {
-        self.all_mut().for_each(|it| it.on_busy(time));
+        self.host.uplink.on_busy(time);
     }
 
     fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
         self.report_screen(now);
-        self.all_mut().for_each(|it| it.on_timer(now, net));
+        let credentials = self.host.trackers.credentials.as_mut();
+        if let Some(shown) = credentials.and_then(|it| it.show_children(now, net.key())) {
+            let proof = DownstreamBody::Relay(shown);
+            self.all_mut().for_each(|it| it.flow.upload.sender.tell_all(now, &proof, net));
+        }
+        self.for_each(|it, host| it.on_timer(now, host, net));
         self.collect(now, net);
         if self.policy.ladder.get(self.current.rendition()).is_some()
             && self.told != crate::State::Ended
@@ -130,6 +153,6 @@ impl Role for Viewer {
 
     #[inline]
     fn next_timer(&self) -> Instant {
-        self.all().map(Role::next_timer).fold(Instant::NEVER, Instant::min)
+        self.all().map(Subscription::next_timer).fold(Instant::NEVER, Instant::min)
     }
 }

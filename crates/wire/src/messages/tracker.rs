@@ -176,6 +176,20 @@ impl TrackerMessage {
         }
     }
 
+    /// The viewer's token, if this is a reply that bears one.
+    pub fn token(&self) -> Option<u64> {
+        match *self {
+            Self::Cookie { token, .. }
+            | Self::PeerResponse(PeerResponse { token, .. })
+            | Self::PunchRequest { token, .. }
+            | Self::UnsupportedVersion { token, .. }
+            | Self::EdgeResponse(EdgeResponse { token, .. })
+            | Self::Credential(token, _)
+            | Self::Denied(token, _) => Some(token),
+            _ => None,
+        }
+    }
+
     /// How soon after this reply the viewer's next request is expected, if the reply sets a time.
     pub fn next_request_after(&self) -> Option<TimeDelta> {
         match self {

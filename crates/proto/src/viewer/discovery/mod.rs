@@ -2,14 +2,11 @@
 
 mod former_parents;
 pub(super) mod join;
-pub(super) mod nat;
-mod nat_filtering;
 pub(super) mod pex_cache;
 pub(super) mod pex_client;
 pub(super) mod qoe;
+mod registration;
 mod search;
-pub(super) mod tracker_client;
-pub(super) mod tracker_session;
 mod watchdog;
 
 use std::net::SocketAddr;
@@ -18,12 +15,13 @@ use rand::Rng;
 
 use self::former_parents::FormerParents;
 use self::join::{Join, JoinEvent};
-use self::nat::PathEvent;
-use self::nat_filtering::FilterTest;
 use self::pex_cache::PexCache;
 use self::pex_client::PexClient;
-use self::tracker_client::TrackerClient;
+use self::registration::Registration;
 use self::watchdog::Watchdog;
+use super::host::Host;
+use super::host::nat::PathEvent;
+use super::host::nat_filtering::FilterTest;
 use super::low_bandwidth;
 use super::parents::parent::Parent;
 use super::parents::{ParentId, Parents};
@@ -31,11 +29,11 @@ use super::parents::{leases, selection};
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::params::Params;
-use crate::prefix::{IpPrefix, is_on_link, may_contact};
+use crate::prefix::IpPrefix;
 use crate::stream::cache::GenerationCache;
 use crate::webrtc::is_tab;
 use crate::wire::{AdmissionDecision, Nat, PeerResponse, Reach, Status, Upstream};
-use crate::{ConnectionId, Instant, JoinStep, Net, PeerAddress, Profile, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, JoinStep, Net, PeerAddress, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
 const COOLING_OFF: TimeDelta = TimeDelta::secs(4);
@@ -49,7 +47,7 @@ const STALE: TimeDelta = TimeDelta::secs(2);
 pub(super) struct Mesh {
     pub join: Join,
     pub parents: Parents,
-    pub trackers: TrackerClient,
+    pub registration: Registration,
     /// When any parent was last heard, if one has been since we last withdrew.
     heard: Option<Instant>,
     /// When a generation was last verified in good time.
@@ -68,21 +66,15 @@ pub(super) struct Mesh {
     /// Our reach, when we last acted on it.
     reach: Reach,
     former: FormerParents,
-    filter_test: FilterTest,
 }
 
 impl Mesh {
-    pub fn new(
-        trackers: TrackerClient,
-        params: &'static Params,
-        profile: Profile,
-        now: Instant,
-    ) -> Self {
+    pub fn new(params: &'static Params, host: &Host, now: Instant, rng: &mut impl Rng) -> Self {
         Self {
             join: Join::new(now),
-            parents: Parents::new(&params.parents, profile),
-            reach: trackers.reach(),
-            trackers,
+            parents: Parents::new(&params.parents, host.profile),
+            reach: host.reach(),
+            registration: Registration::new(&host.trackers, now, rng),
             heard: None,
             last_progress: Instant::NEVER,
             fed: now,
@@ -93,7 +85,6 @@ impl Mesh {
             pex: PexClient::new(now),
             watchdog: Watchdog::new(now),
             former: FormerParents::default(),
-            filter_test: FilterTest::default(),
         }
     }
 
@@ -136,10 +127,6 @@ impl Mesh {
         }
     }
 
-    pub fn origin(&self) -> SocketAddr {
-        self.trackers.origin()
-    }
-
     /// Takes in the head of a parent's message. Returns whether it changes what that parent has.
     #[inline]
     pub fn on_status(&mut self, now: Instant, id: ParentId, status: &Status) -> bool {
@@ -165,38 +152,28 @@ impl Mesh {
     pub fn on_lost(&mut self, now: Instant) {
         self.join.handle(now, JoinEvent::Lost);
         self.watchdog.on_lost(now);
-        self.trackers.ask_soon(now);
-    }
-
-    /// Whether a stranger may have us send to `address`.
-    pub fn may_contact(&self, address: SocketAddr) -> bool {
-        let ours = self.trackers.nat_detector.private_address();
-        may_contact(address, self.origin()) || ours.is_some_and(|ours| is_on_link(address, ours))
-    }
-
-    /// Punches towards `viewers`, but once into each prefix, so that a list multiplies no flood.
-    pub fn punch_towards(&mut self, viewers: &[SocketAddr], net: &mut impl Net) {
-        for (index, &viewer) in viewers.iter().enumerate() {
-            if self.may_contact(viewer) && !IpPrefix::is_shared(viewer, &viewers[..index]) {
-                self.filter_test.on_punching(viewer);
-                net.punch(viewer);
-            }
-        }
+        self.registration.ask_soon(now);
     }
 
     /// Connects to at `most` this many of `contacts`.
-    fn connect(&mut self, now: Instant, contacts: &[PeerAddress], most: usize, net: &mut impl Net) {
+    fn connect(
+        &mut self,
+        now: Instant,
+        contacts: &[PeerAddress],
+        most: usize,
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
         if self.parents.in_tab
-            || self.trackers.nat_detector.is_tested()
-                && matches!(self.filter_test, FilterTest::Ready)
+            || host.nat.is_tested() && matches!(host.filter_test, FilterTest::Ready)
         {
-            self.filter_test = FilterTest::Over;
+            host.filter_test = FilterTest::Over;
         }
-        let contacts = self.filter_test.hold_one(now, contacts);
+        let contacts = host.filter_test.hold_one(now, contacts);
         let enough = self.parents.iter().count() + most;
         for &contact in contacts {
             let count = self.parents.iter().count();
-            if count < enough && self.may_contact(contact.address) {
+            if count < enough && host.may_contact(contact.address) {
                 self.parents.connect(now, contact, false, net);
             }
         }
@@ -208,16 +185,20 @@ impl Mesh {
         now: Instant,
         from: SocketAddr,
         answer: &PeerResponse,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
-        if self.last_progress == Instant::NEVER || self.is_stale(now) {
-            self.trackers.on_origin_state(from, answer.is_passive);
+        // With no stream to show which origin is active, their own word must do.
+        if (self.last_progress == Instant::NEVER || self.is_stale(now))
+            && let Some(standby) = host.trackers.is_standby_active(from, answer.is_passive)
+        {
+            self.registration.use_origin(&mut host.trackers, standby);
         }
-        if self.trackers.is_origin(from) {
+        if host.trackers.is_origin(from) {
             self.is_only_rendition = answer.swarms.len() < 2;
             self.parents.is_unhurried &= !self.is_only_rendition;
         }
-        if let Some(key) = answer.origin.filter(|_| self.trackers.is_any_origin(from)) {
+        if let Some(key) = answer.origin.filter(|_| host.trackers.is_any_origin(from)) {
             // An origin that invites us has forgotten the connection on which it has long been silent.
             let grace = self.parents.timers.grace(false);
             self.release_all(
@@ -234,12 +215,12 @@ impl Mesh {
             self.parents.connect(now, PeerAddress { address: from, key }, true, net);
         }
         if self.join.is_admitted() || self.parents.iter().count() < 2 {
-            self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, net);
+            self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, host, net);
         }
         if answer.decision == AdmissionDecision::Admitted {
             self.watchdog.on_parents_named(now);
         }
-        let relays = if self.trackers.is_any_origin(from) { answer.relays } else { 0 };
+        let relays = if host.trackers.is_any_origin(from) { answer.relays } else { 0 };
         for relay in answer.parents.iter().take(relays.into()) {
             let named = self.parents.iter_mut().filter(|(_, it)| it.contact() == *relay);
             named.for_each(|(_, it)| it.mark_as_relay());
@@ -251,6 +232,7 @@ impl Mesh {
         now: Instant,
         slot: ParentId,
         reflexive_address: SocketAddr,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
         // A punch can redirect a handshake to any address, which would get round the limit for each prefix.
@@ -264,7 +246,7 @@ impl Mesh {
         if let Some(parent) = self.parents.get(slot) {
             net.log(Diagnostic::ParentConnected { peer: parent.contact().address });
         }
-        let detector = &mut self.trackers.nat_detector;
+        let detector = &mut host.nat;
         let has_ipv6 = detector.reach().ipv6;
         detector.on_connected(self.parents.get(slot).is_some_and(Parent::is_origin));
         // A tab repeats the address that it was given, whichever version of IP its channel uses.
@@ -275,20 +257,14 @@ impl Mesh {
         self.assign_lanes(now);
     }
 
-    pub fn on_punch(&mut self, peer: PeerAddress) {
-        if self.filter_test.on_punch(peer) {
-            self.trackers.nat_detector.on_event(PathEvent::Unsolicited);
-        }
-    }
-
     /// A handshake with `peer` has gone unanswered.
-    pub fn on_unreachable(&mut self, peer: SocketAddr) {
+    pub fn on_unreachable(&self, peer: SocketAddr, host: &mut Host) {
         // One by IPv6 says nothing of our NAT.
         if peer.is_ipv6() && !is_tab(peer) {
             return;
         }
         // A tab's offer may just have been lost, so its driver says when ICE has failed.
-        let detector = &mut self.trackers.nat_detector;
+        let detector = &mut host.nat;
         if !self.parents.in_tab || !detector.has_public_address() {
             detector.on_event(PathEvent::Failed);
         }
@@ -296,8 +272,8 @@ impl Mesh {
 
     /// Whether we can count on being fed. One who may depend on the origin, or on a few
     /// connections, must first have been granted a whole stream, and have seen how its handshakes end.
-    pub fn has_path(&self, now: Instant) -> bool {
-        let reach = self.trackers.reach();
+    pub fn has_path(&self, now: Instant, host: &Host) -> bool {
+        let reach = host.reach();
         let has_peer = || self.parents.iter().any(|(_, it)| it.is_connected() && !it.is_origin());
         let is_in_mesh = !reach.is_restricted() && !self.parents.is_link_limited(now);
         let is_testing = || {
@@ -313,7 +289,9 @@ impl Mesh {
                 && self.parents.iter().any(|(_, it)| it.is_origin())
         };
         let is_fed = || self.holds_whole_stream() && !is_testing() && !is_on_probation();
-        self.join.is_admitted() && !self.trackers.is_provisional() && (is_in_mesh || is_fed())
+        self.join.is_admitted()
+            && !self.registration.is_provisional(reach.nat)
+            && (is_in_mesh || is_fed())
     }
 
     fn holds_whole_stream(&self) -> bool {
@@ -322,8 +300,8 @@ impl Mesh {
     }
 
     /// Whether the origin has heard our shortfall, and our other connections can carry no more.
-    fn is_out_of_parents(&self, now: Instant) -> bool {
-        let is_active = |it: &Parent| self.trackers.is_origin(it.contact().address);
+    fn is_out_of_parents(&self, now: Instant, host: &Host) -> bool {
+        let is_active = |it: &Parent| host.trackers.is_origin(it.contact().address);
         self.join.is_admitted()
             && self.parents.iter().any(|(_, it)| it.is_origin() && it.is_live(now) && is_active(it))
             && self.parents.is_link_limited(now)
@@ -339,13 +317,13 @@ impl Mesh {
 
     /// Gives up our place, and asks for another later.
     pub fn step_back(&mut self, now: Instant) {
-        self.trackers.leave(now + self.parents.params.underfed_pause);
+        self.registration.leave(now + self.parents.params.underfed_pause);
         self.fed = now;
     }
 
     /// Acts on a change in our reach: handshakes that can no longer succeed make way for others.
-    fn follow_reach(&mut self, now: Instant, net: &mut impl Net) {
-        let reach = self.trackers.reach();
+    fn follow_reach(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
+        let reach = host.reach();
         let before = std::mem::replace(&mut self.reach, reach);
         if reach != before {
             net.log(Diagnostic::ReachChanged { reach });
@@ -425,13 +403,13 @@ impl Mesh {
         Some(self.parents.get(slot)?.conn())
     }
 
-    pub fn tick(&mut self, now: Instant, bitrate: Rate, net: &mut impl Net) {
+    pub fn tick(&mut self, now: Instant, bitrate: Rate, host: &mut Host, net: &mut impl Net) {
         let (usual, is_low_bandwidth) = (MeshTimers::of(bitrate), self.parents.is_low_bandwidth);
         let timers = if is_low_bandwidth { low_bandwidth::timers(usual) } else { usual };
         self.parents.timers = timers;
         self.parents.update_sctp_models(now, bitrate);
-        if let Some(held) = self.filter_test.take_due(now).filter(|_| self.join.is_admitted()) {
-            self.connect(now, &[held], 1, net);
+        if let Some(held) = host.filter_test.take_due(now).filter(|_| self.join.is_admitted()) {
+            self.connect(now, &[held], 1, host, net);
         }
         self.release_all(
             now,
@@ -448,7 +426,7 @@ impl Mesh {
         if !self.holds_whole_stream() {
             self.short = now;
         }
-        if self.holds_whole_stream() || !self.is_out_of_parents(now) {
+        if self.holds_whole_stream() || !self.is_out_of_parents(now, host) {
             self.fed = now;
         }
         self.parents.schedule_reports(now);

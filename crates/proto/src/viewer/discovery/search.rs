@@ -3,6 +3,7 @@
 use rand::Rng;
 
 use super::Mesh;
+use crate::viewer::host::Host;
 use crate::viewer::parents::{ParentId, selection};
 use crate::wire::RequestHeader;
 use crate::{Instant, Net, PeerAddress};
@@ -21,11 +22,12 @@ impl Mesh {
         now: Instant,
         header: RequestHeader,
         room: u32,
+        host: &mut Host,
         rng: &mut impl Rng,
         net: &mut impl Net,
     ) {
-        self.follow_reach(now, net);
-        self.trackers.probe_ipv6(now, header, net);
+        self.follow_reach(now, host, net);
+        self.registration.probe_ipv6(now, &mut host.trackers, header, net);
         let mut need = selection::need(&self.parents, now);
         if self.join.awaits_first_parent() {
             self.former.reachable(now).for_each(|it| self.parents.connect(now, it, false, net));
@@ -40,33 +42,33 @@ impl Mesh {
         // An origin that has fallen silent may be back already, with a new key.
         let (mut is_child, mut is_heard) = ([false; 2], [false; 2]);
         for (_, origin) in self.parents.iter().filter(|(_, it)| it.is_origin()) {
-            let is_passive = usize::from(!self.trackers.is_origin(origin.contact().address));
+            let is_passive = usize::from(!host.trackers.is_origin(origin.contact().address));
             is_child[is_passive] = true;
             is_heard[is_passive] |= now < origin.quiet_at();
         }
         if is_child[0] && !is_heard[0] {
-            self.trackers.call_origin_soon();
+            self.registration.call_origin_soon(&host.trackers);
         }
-        self.trackers.is_child_of_passive = is_heard[1];
+        self.registration.is_child_of_passive = is_heard[1];
         let header = RequestHeader {
             fed_by_origin: is_heard[0],
             lagging: header.lagging || self.lacks_lanes(now),
-            reach: self.trackers.reach(),
-            nat_untested: !self.trackers.nat_detector.is_tested(),
-            private_address: self.trackers.nat_detector.private_address(),
+            reach: host.reach(),
+            nat_untested: !host.nat.is_tested(),
+            private_address: host.nat.private_address(),
             provisional: header.provisional
                 && self.join.is_admitted()
-                && self.trackers.is_provisional(),
+                && self.registration.is_provisional(host.reach().nat),
             admitted: self.join.is_admitted(),
             age_s: (self.join.age(now).as_millis() / 1_000).min(u16::MAX.into()) as u16,
             ..header
         };
-        self.request_peers(now, rng, net);
+        self.request_peers(now, host, rng, net);
         if !header.admitted || header.provisional || self.may_ask_tracker(now) {
-            self.trackers.ask(now, need, header, net);
+            self.registration.ask(now, &host.trackers, need, header, net);
         }
-        if !header.admitted && self.trackers.qoe.has_misses() {
-            self.trackers.announce(now, header, 0, net);
+        if !header.admitted && self.registration.qoe.has_misses() {
+            self.registration.announce(now, &host.trackers, header, 0, net);
         }
         if !self.join.is_admitted() || header.provisional {
             return;
@@ -75,9 +77,9 @@ impl Mesh {
             // A tab's parents come slowly, so the first one must do.
             let enough = if self.parents.in_tab { ENOUGH_TO_GIVE / 2 } else { ENOUGH_TO_GIVE };
             let room = if self.parents.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
-            self.trackers.announce(now, header, room as u16, net);
+            self.registration.announce(now, &host.trackers, header, room as u16, net);
             if self.leans_on_neighbours(now) {
-                let offer = (self.trackers.reach(), room);
+                let offer = (host.reach(), room);
                 self.pex.announce(now, &self.parents, offer, rng, net);
             }
         }
@@ -85,20 +87,28 @@ impl Mesh {
 
     /// Whether to ask neighbours first, to spare the trackers.
     fn leans_on_neighbours(&self, now: Instant) -> bool {
-        self.parents.are_among_tabs() || self.trackers.is_tracker_overloaded(now)
+        self.parents.are_among_tabs() || self.registration.is_tracker_overloaded(now)
     }
 
     /// Asks parents for the others that we need, if trackers are to be spared or are no help.
-    pub fn request_peers(&mut self, now: Instant, rng: &mut impl Rng, net: &mut impl Net) {
-        if self.join.is_admitted() && (self.leans_on_neighbours(now) || self.trackers.is_stuck()) {
+    pub fn request_peers(
+        &mut self,
+        now: Instant,
+        host: &Host,
+        rng: &mut impl Rng,
+        net: &mut impl Net,
+    ) {
+        if self.join.is_admitted()
+            && (self.leans_on_neighbours(now) || self.registration.is_stuck())
+        {
             let need = selection::need(&self.parents, now);
-            self.pex.ask(now, &self.parents, (self.trackers.reach(), need), rng, net);
+            self.pex.ask(now, &self.parents, (host.reach(), need), rng, net);
         }
     }
 
     /// A tab that no longer announces has closed its socket, and another would cost a TLS handshake.
     fn spares_tracker(&self, now: Instant) -> bool {
-        self.trackers.is_tracker_overloaded(now) || self.trackers.has_stopped_announcing()
+        self.registration.is_tracker_overloaded(now) || self.registration.has_stopped_announcing()
     }
 
     fn may_ask_tracker(&self, now: Instant) -> bool {
@@ -115,9 +125,10 @@ impl Mesh {
         now: Instant,
         slot: ParentId,
         contacts: &[PeerAddress],
+        host: &mut Host,
         net: &mut impl Net,
     ) {
         let wanted = self.parents.get(slot).map_or(0, |it| self.pex.on_answer(it.conn()));
-        self.connect(now, contacts, wanted, net);
+        self.connect(now, contacts, wanted, host, net);
     }
 }

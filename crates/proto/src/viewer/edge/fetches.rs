@@ -9,6 +9,7 @@ use crate::edge::object::{GENERATIONS, record_cost};
 use crate::edge::{Fetch, ObjectName, Response};
 use crate::viewer::discovery::Mesh;
 use crate::viewer::flow::Flow;
+use crate::viewer::host::Host;
 use crate::viewer::{Event, ViewerConfig};
 use crate::wire::Grant;
 use crate::{Generation, GenerationId, Instant, Net, Rate, StreamKey, TimeDelta};
@@ -127,6 +128,7 @@ impl Fetches {
         (lease, schedule): (&mut Lease, &mut Schedule),
         flow: &mut Flow,
         mesh: &mut Mesh,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
         for (id, response) in std::mem::take(&mut self.responses) {
@@ -150,11 +152,18 @@ impl Fetches {
                     for generation in generations {
                         let len =
                             if part.is_blocks { bytes } else { generation.manifest().len.into() };
-                        flow.on_fetched(now, generation, (len, schedule.live(first)), mesh, net);
+                        flow.on_fetched(
+                            now,
+                            generation,
+                            (len, schedule.live(first)),
+                            mesh,
+                            host,
+                            net,
+                        );
                         self.brought = now;
                     }
                     // What to fetch next depends on where that leaves playout.
-                    flow.play(now, mesh);
+                    flow.play(now, mesh, host);
                     let (took, bitrate) = (now - began, flow.receiver.cache.bitrate());
                     let rate = Rate::of((bytes * concurrency) as u64, took);
                     (rate, self.health.on_success(took, rate, bitrate))
@@ -172,7 +181,7 @@ impl Fetches {
                             schedule.on_not_yet(now, flow);
                             // Its rendition may have stopped, which only the origin's tracker tells.
                             if !mesh.join.is_admitted() {
-                                mesh.trackers.ask_origin_now(now);
+                                mesh.registration.ask_origin_now(now, &host.trackers);
                             }
                         }
                         FetchFailure::Gone => lease.invalidate(now),

@@ -21,6 +21,7 @@ use super::ViewerConfig;
 use super::discovery::Mesh;
 use super::discovery::join::{EdgeUse, Join};
 use super::flow::Flow;
+use super::host::Host;
 use super::low_bandwidth;
 use crate::edge::{FETCH_TIMEOUT, HttpSources, Purpose, Response, Server};
 use crate::params::EdgeParams;
@@ -152,30 +153,45 @@ impl EdgeClient {
     }
 
     /// With no parents no manifest tells of a takeover, so silence is the cue to ask about one.
-    fn look_for_takeover(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
+    fn look_for_takeover(&mut self, now: Instant, mesh: &Mesh, host: &Host, net: &mut impl Net) {
         let (patience, brought) = (self.params.origin_patience, self.fetches.brought);
         if self.schedule.is_fed() || brought == Instant::LONG_AGO || now - brought < patience {
             return;
         }
         // It slows down, since it may be the encoder or the edge that has stopped.
-        if now - self.asked_passive >= (now - brought) / 4 && mesh.trackers.may_call_origin() {
+        if now - self.asked_passive >= (now - brought) / 4 && host.trackers.may_call_origin() {
             self.asked_passive = now;
             let server = if self.has_edge { Server::Edge } else { Server::Origin };
             let request = self.lease.describe((Purpose::NoPath, true), server, false);
-            mesh.trackers.send_edge_request_to_passive(request, self.header, net);
+            if let Some(passive) = host.trackers.passive() {
+                mesh.registration.request_lease(&host.trackers, passive, request, self.header, net);
+            }
         }
     }
 
     /// Gives the lease back.
-    pub fn release(&mut self, now: Instant, mesh: &Mesh, net: &mut impl Net) {
+    pub fn release(&mut self, now: Instant, mesh: &Mesh, host: &Host, net: &mut impl Net) {
         if let Some(request) = self.lease.release(now) {
-            mesh.trackers.send_edge_request(request, self.header, net);
+            mesh.registration.request_lease(
+                &host.trackers,
+                host.trackers.active(),
+                request,
+                self.header,
+                net,
+            );
         }
     }
 
     /// Takes in what has been fetched, fetches what is overdue, and keeps the lease that this needs.
-    pub fn update(&mut self, now: Instant, flow: &mut Flow, mesh: &mut Mesh, net: &mut impl Net) {
-        self.fetches.finish(now, (&mut self.lease, &mut self.schedule), flow, mesh, net);
+    pub fn update(
+        &mut self,
+        now: Instant,
+        flow: &mut Flow,
+        mesh: &mut Mesh,
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
+        self.fetches.finish(now, (&mut self.lease, &mut self.schedule), flow, mesh, host, net);
         self.schedule.follow_parents(now, flow, &mesh.parents);
         self.wants_quick_start &= !flow.playout.has_played();
         let (need, is_short) = match self.is_of_use(now, flow, mesh) {
@@ -184,7 +200,7 @@ impl EdgeClient {
         };
 
         if self.fallback.has_failed(now, self.fetches.brought) && !flow.download.is_stopped(now) {
-            mesh.trackers.leave(now);
+            mesh.registration.leave(now);
         }
 
         let is_needed = need != Need::Nothing || self.fetches.count() > 0;
@@ -194,12 +210,12 @@ impl EdgeClient {
         }
         if is_needed {
             self.needed.1 = now;
-            self.look_for_takeover(now, mesh, net);
-            if self.should_ask(now, need, is_short, flow, mesh) && mesh.trackers.may_call_origin() {
-                self.ask(now, is_short, flow, mesh, net);
+            self.look_for_takeover(now, mesh, host, net);
+            if self.should_ask(now, need, is_short, flow, mesh) && host.trackers.may_call_origin() {
+                self.ask(now, is_short, flow, mesh, host, net);
             }
         } else if now - self.needed.1 > self.params.idle_time {
-            self.release(now, mesh, net);
+            self.release(now, mesh, host, net);
         }
         mesh.join.set_edge_use(if flow.download.is_stopped(now) {
             EdgeUse::None
@@ -274,7 +290,7 @@ impl EdgeClient {
                 is_short && is_far_behind && self.lease.age(now) > flow.max_delay / 2
             }
             _ if has_lease || has_no_other => true,
-            Need::Generation(_) if mesh.trackers.has_stopped_announcing() => {
+            Need::Generation(_) if mesh.registration.has_stopped_announcing() => {
                 waited >= self.params.reconnect_patience
             }
             Need::Generation(_) => waited >= self.params.repair_patience,
@@ -286,7 +302,15 @@ impl EdgeClient {
         self.fetches.health.wants_failover() && !self.schedule.is_fed()
     }
 
-    fn ask(&mut self, now: Instant, is_short: bool, flow: &Flow, mesh: &Mesh, net: &mut impl Net) {
+    fn ask(
+        &mut self,
+        now: Instant,
+        is_short: bool,
+        flow: &Flow,
+        mesh: &Mesh,
+        host: &Host,
+        net: &mut impl Net,
+    ) {
         let (grant, is_fed) = (self.lease.current(now), self.schedule.is_fed());
         let is_watching = flow.playout.has_played() && now - self.schedule.fed < flow.max_delay;
         let purpose = match is_watching {
@@ -300,7 +324,13 @@ impl EdgeClient {
         let server = if self.has_edge && !leaves_edge { Server::Edge } else { Server::Origin };
         let whole_stream = !is_watching || !is_fed || is_heavy;
         if let Some(request) = self.lease.request(now, (purpose, whole_stream), server, is_short) {
-            mesh.trackers.send_edge_request(request, self.header, net);
+            mesh.registration.request_lease(
+                &host.trackers,
+                host.trackers.active(),
+                request,
+                self.header,
+                net,
+            );
             if fails_over {
                 self.fetches.health.on_failover_asked();
             }

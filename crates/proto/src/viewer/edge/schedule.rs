@@ -129,7 +129,7 @@ impl Schedule {
     /// How long ago a generation began: by its manifest, or else reckoned from the latest known.
     pub fn age(&self, now: Instant, id: GenerationId, flow: &Flow) -> Option<TimeDelta> {
         let cache = &flow.receiver.cache;
-        let began = flow.playout.clock.began(id.epoch, now).filter(|_| cache.epoch() == id.epoch);
+        let began = flow.playout.began(id.epoch, now).filter(|_| cache.epoch() == id.epoch);
         let known = cache.manifest(id.seq).or(cache.newest()).zip(began);
         let known = known.map(|(manifest, began)| (manifest.id, began + manifest.time));
         let anchor = self.anchor.filter(|(anchor, _)| anchor.epoch == id.epoch);

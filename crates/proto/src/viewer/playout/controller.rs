@@ -2,15 +2,15 @@
 
 use std::collections::VecDeque;
 
-use super::clock_sync::ClockSync;
 use super::{Playout, Timeline};
 use crate::params::PlayoutParams;
 use crate::stream::cache::GenerationCache;
 use crate::viewer::event::Event;
+use crate::viewer::host::clock_sync::{ClockSync, Reading};
 use crate::viewer::parents::Parents;
 use crate::viewer::receive::Receiver;
 use crate::wire::Upstream;
-use crate::{ConnectionId, Instant, Manifest, Net, Profile, TimeDelta};
+use crate::{ConnectionId, Epoch, Instant, Manifest, Net, Profile, TimeDelta};
 
 /// How many parents are asked for recent manifests before making do with what has come.
 const MAX_MANIFEST_REQUESTS: u8 = 5;
@@ -22,7 +22,8 @@ const RECONNECT_TIME: TimeDelta = TimeDelta::millis(1_450);
 const FED_LANES: u8 = 26;
 
 pub(crate) struct PlayoutController {
-    pub clock: ClockSync,
+    /// The host's latest reading of the clock that dates our epoch.
+    time: Option<Reading>,
     playout: Playout,
     max_delay: TimeDelta,
     /// The generations from here on were followed from their first packet, so their ages show our true lag.
@@ -40,14 +41,7 @@ impl PlayoutController {
         now: Instant,
     ) -> Self {
         let playout = Playout::new(params, profile, max_delay, now);
-        Self {
-            clock: ClockSync::default(),
-            playout,
-            max_delay,
-            live_from: 0,
-            manifest_requests: 0,
-            is_dirty: false,
-        }
+        Self { time: None, playout, max_delay, live_from: 0, manifest_requests: 0, is_dirty: false }
     }
 
     pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
@@ -59,10 +53,19 @@ impl PlayoutController {
         self.playout.delay.floor = delay;
     }
 
-    pub fn inherit(&mut self, other: &Self, since: Instant) {
-        self.clock = other.clock.clone();
-        self.set_max_delay(other.max_delay);
+    /// Looks for a keyframe to start at, as if the stream had been wanted `since` then.
+    pub fn seek(&mut self, since: Instant) {
         self.playout.seek(since);
+    }
+
+    /// Goes by what `clock` knows of `epoch`. Another rendition may have moved it on to a later one.
+    pub fn set_time(&mut self, clock: &ClockSync, epoch: Epoch) {
+        self.time = clock.reading(epoch).or(self.time);
+    }
+
+    /// When `epoch` began, at the earliest, if that is known.
+    pub fn began(&self, epoch: Epoch, now: Instant) -> Option<Instant> {
+        self.time?.began(epoch, now)
     }
 
     /// Forgets what it has played, and starts again as if it had been wanted `since` then.
@@ -146,14 +149,14 @@ impl PlayoutController {
     }
 
     fn timeline<'a>(&self, now: Instant, cache: &'a GenerationCache) -> Option<Timeline<'a>> {
-        let began = self.clock.began(cache.epoch(), now)?;
-        Some(Timeline { cache, began, uncertainty: self.clock.rtt() })
+        let began = self.began(cache.epoch(), now)?;
+        Some(Timeline { cache, began, uncertainty: self.time?.rtt })
     }
 
     /// When a generation whose manifest's time is zero would be played, once a start has been chosen.
     pub fn time_base(&self, now: Instant, cache: &GenerationCache) -> Option<Instant> {
         self.head()?;
-        Some(self.clock.began(cache.epoch(), now)? + self.playout.delay.current())
+        Some(self.began(cache.epoch(), now)? + self.playout.delay.current())
     }
 
     /// The cache is about to move on to a later epoch.
@@ -191,7 +194,7 @@ impl PlayoutController {
     pub fn on_verified(&mut self, now: Instant, manifest: &Manifest) {
         self.is_dirty = true;
         if let Some(began) =
-            self.clock.began(manifest.id.epoch, now).filter(|_| manifest.id.seq >= self.live_from)
+            self.began(manifest.id.epoch, now).filter(|_| manifest.id.seq >= self.live_from)
         {
             self.playout.delay.on_verified(now, now - (began + manifest.time));
         }

@@ -1,6 +1,5 @@
 //! Playing verified generations in order, from a keyframe, at a steady delay and never too late.
 
-pub(super) mod clock_sync;
 pub(super) mod controller;
 pub(super) mod jitter_buffer;
 mod start;

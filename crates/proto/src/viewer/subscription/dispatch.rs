@@ -5,192 +5,195 @@ use std::net::SocketAddr;
 use super::Subscription;
 use crate::diagnostics::{ChildDrop, Diagnostic, ParentDrop};
 use crate::viewer::discovery::Mesh;
+use crate::viewer::host::Host;
 use crate::viewer::parents::ParentId;
-use crate::wire::{Downstream, DownstreamBody, EdgeDecision, TrackerMessage, Upstream, Versions};
-use crate::{ConnectionId, Instant, Net, PeerAddress, Profile, Role, TimeDelta, inbound};
+use crate::wire::{
+    Downstream, DownstreamBody, EdgeDecision, EdgeResponse, ProvenAddress, TrackerMessage, Upstream,
+};
+use crate::{ConnectionId, Instant, Net, inbound};
 
-impl Role for Subscription {
-    fn profile(&self) -> Profile {
-        self.profile
-    }
-
-    fn versions(&self) -> Versions {
-        self.flow.versions
-    }
-
-    fn should_accept(&self, _: SocketAddr) -> bool {
+impl Subscription {
+    pub fn should_accept(&self) -> bool {
         self.mesh.join.is_admitted() && !self.is_on_trial && self.flow.upload.has_room_for_a_child()
     }
 
-    fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+    pub fn on_accepted(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         self.flow.upload.sender.add(now, conn, net);
     }
 
-    fn on_connected(
+    pub fn on_connected(
         &mut self,
         now: Instant,
         conn: ConnectionId,
         reflexive_address: SocketAddr,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
-        self.wake(now, net);
-        let Some(slot) = self.mesh.parents.slot_of(conn) else { return self.flush(now, net) };
-        self.mesh.on_connected(now, slot, reflexive_address, net);
+        self.wake(now, host, net);
+        let Some(slot) = self.mesh.parents.slot_of(conn) else { return self.flush(now, host, net) };
+        self.mesh.on_connected(now, slot, reflexive_address, host, net);
         // The lease goes out first, ahead of any probe train.
-        self.flush(now, net);
-        self.mesh.request_peers(now, &mut self.flow.rng, net);
+        self.flush(now, host, net);
+        self.mesh.request_peers(now, host, &mut self.flow.rng, net);
         if self.mesh.parents.get(slot).is_some() {
-            self.flow.upload.confirm(now, conn, net);
+            host.uplink.confirm(now, conn, net);
             if self.mesh.parents.select(|it| it.is_connected()).len() <= 2 {
-                self.on_parent_ready(now, conn, net);
+                self.on_parent_ready(now, conn, host, net);
             }
         }
     }
 
-    fn on_closed(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
-        self.wake(now, net);
+    pub fn on_closed(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
+        self.wake(now, host, net);
         match self.mesh.parents.slot_of(conn) {
             Some(slot) => {
+                let peer = net.address(conn);
                 let connected =
                     self.mesh.parents.remove(slot, now).is_some_and(|it| it.is_connected());
                 if !connected {
-                    self.mesh.on_unreachable(net.address(conn));
+                    self.mesh.on_unreachable(peer, host);
                 }
                 let reason = if connected { ParentDrop::Closed } else { ParentDrop::Unreachable };
-                net.log(Diagnostic::ParentDropped { peer: net.address(conn), reason });
+                net.log(Diagnostic::ParentDropped { peer, reason });
             }
             None => self.flow.upload.sender.remove(conn, ChildDrop::Closed, net),
         }
-        self.flush(now, net);
+        self.flush(now, host, net);
     }
 
-    fn on_message(&mut self, now: Instant, conn: ConnectionId, message: &[u8], net: &mut impl Net) {
-        self.wake(now, net);
+    pub fn on_message(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        message: &[u8],
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
+        self.wake(now, host, net);
         if let Some(slot) = self.mesh.parents.slot_of(conn) {
             if let Some(down) = inbound::downstream(message, conn, net) {
                 if !matches!(down.body, DownstreamBody::Coded(_)) {
                     self.flow.download.on_control(message.len());
                 }
-                self.on_parent_message(now, slot, down, net);
+                self.on_parent_message(now, slot, down, host, net);
             }
         } else if let Some(up) = inbound::upstream(message, conn, net) {
             self.flow.download.on_control(message.len());
-            self.on_child_message(now, conn, &up, net);
+            self.on_child_message(now, conn, &up, host, net);
         }
-        self.flush(now, net);
+        self.flush(now, host, net);
     }
 
-    fn on_unconnected(
+    /// Takes in a server's message, if it bears one of our tokens. A time or a pass is for every
+    /// subscription, and the [`Host`] has checked it already.
+    pub fn on_tracker_message(
         &mut self,
         now: Instant,
-        source: SocketAddr,
-        payload: &[u8],
+        message: &TrackerMessage,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
-        self.wake(now, net);
-        let trackers = &mut self.mesh.trackers;
-        match inbound::tracker_message(payload, source, net) {
-            Some(TrackerMessage::TimeResponse(time)) => {
-                self.flow.on_time(now, &time, &mut self.mesh)
+        self.wake(now, host, net);
+        let sender = message.token().and_then(|token| self.sender_of(token, host));
+        match (message, sender) {
+            (TrackerMessage::TimeResponse(time), _) => {
+                self.flow.on_time(now, time, &mut self.mesh, &host.clock)
             }
-            Some(TrackerMessage::Cookie { token, cookie, reflexive_address }) => {
-                if let Some(from) = trackers.sender(token) {
-                    if trackers.is_origin(from) && cookie != trackers.origin_cookie() {
-                        self.edge.iter_mut().for_each(|edge| edge.on_origin_connected(now));
-                    }
-                    trackers.on_cookie(now, from, cookie, reflexive_address);
-                    self.discover(now, net);
+            (TrackerMessage::Credential(..), _) => {
+                self.use_credential(host);
+                self.mesh.registration.on_credential(now);
+                self.discover(now, host, net);
+            }
+            (&TrackerMessage::Cookie { cookie, reflexive_address, .. }, Some(from)) => {
+                if host.trackers.is_origin(from) && cookie != host.trackers.origin_cookie() {
+                    self.edge.iter_mut().for_each(|edge| edge.on_origin_connected(now));
                 }
+                let proof = ProvenAddress { address: reflexive_address, cookie };
+                self.mesh.registration.on_cookie(now, host, from, proof);
+                self.discover(now, host, net);
             }
-            Some(TrackerMessage::PeerResponse(answer)) => {
-                if let Some(from) = trackers.sender(answer.token) {
-                    self.on_answer(now, from, &answer, net);
-                }
+            (TrackerMessage::PeerResponse(answer), Some(from)) => {
+                self.on_answer(now, from, answer, host, net)
             }
-            Some(TrackerMessage::EdgeResponse(response))
-                if trackers.sender(response.token).is_some_and(|from| trackers.is_origin(from)) =>
-            {
-                let is_granted = matches!(response.decision, EdgeDecision::Granted(_));
-                net.log(Diagnostic::LeaseDecided { is_granted });
-                if let Some(edge) = &mut self.edge {
-                    edge.on_response(now, &response, &mut self.flow);
-                }
-                self.update_edge(now, net);
-            }
-            Some(TrackerMessage::EdgeResponse(response))
-                if trackers.sender(response.token).is_some_and(|it| trackers.is_any_origin(it)) =>
-            {
-                if let Some((edge, EdgeDecision::Granted(grant))) =
-                    self.edge.as_mut().zip(Some(response.decision))
-                    && grant.newest.epoch > self.flow.receiver.cache.epoch()
-                {
-                    trackers.use_origin(grant.newest.epoch.is_standby());
-                    edge.on_takeover(now);
-                    self.update_edge(now, net);
-                }
-            }
-            Some(TrackerMessage::Credential(token, pass)) if trackers.sender(token).is_some() => {
-                self.on_credential(now, *pass, net);
+            (TrackerMessage::EdgeResponse(response), Some(from)) => {
+                self.on_lease_response(now, from, response, host, net)
             }
             // Anyone on the path could have sent it, so only the origin's signed time can refuse us.
-            Some(TrackerMessage::UnsupportedVersion { token, .. })
-                if trackers.sender(token).is_some_and(|from| trackers.is_origin(from)) =>
+            (TrackerMessage::UnsupportedVersion { .. }, Some(from))
+                if host.trackers.is_origin(from) =>
             {
-                self.flow.playout.clock.refresh(now)
+                host.clock.refresh(now)
             }
-            Some(TrackerMessage::Denied(token, why)) => {
-                if let Some(from) = trackers.sender(token) {
-                    self.on_denied(now, from, why, net);
-                }
+            // A separate tracker's clock may be wrong, so only an origin's denial stands.
+            (&TrackerMessage::Denied(_, why), Some(from)) if host.trackers.is_any_origin(from) => {
+                self.on_denied(now, why, net)
             }
-            Some(TrackerMessage::PunchRequest { token, viewers })
-                if trackers.sender(token).is_some() =>
-            {
-                self.mesh.punch_towards(&viewers, net)
+            (TrackerMessage::PunchRequest { viewers, .. }, Some(_)) => {
+                host.punch_towards(viewers, net)
             }
             _ => {}
         }
-        self.flush(now, net);
+        self.flush(now, host, net);
     }
 
-    fn on_busy(&mut self, time: TimeDelta) {
-        self.flow.upload.on_busy(time);
+    fn on_lease_response(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        response: &EdgeResponse,
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
+        let Some(edge) = &mut self.edge else { return };
+        if host.trackers.is_origin(from) {
+            let is_granted = matches!(response.decision, EdgeDecision::Granted(_));
+            net.log(Diagnostic::LeaseDecided { is_granted });
+            edge.on_response(now, response, &mut self.flow);
+        } else if let EdgeDecision::Granted(grant) = response.decision
+            && host.trackers.is_any_origin(from)
+            && grant.newest.epoch > self.flow.receiver.cache.epoch()
+        {
+            self.mesh.registration.use_origin(&mut host.trackers, grant.newest.epoch.is_standby());
+            edge.on_takeover(now);
+        } else {
+            return;
+        }
+        self.update_edge(now, host, net);
     }
 
-    fn on_punch(&mut self, peer: PeerAddress) {
-        self.mesh.on_punch(peer);
-    }
-
-    fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr) {
-        self.mesh.trackers.on_connected(now, tracker);
-        if tracker == self.mesh.origin() {
-            self.flow.playout.clock.retry_now();
+    pub fn on_tracker_connected(&mut self, now: Instant, tracker: SocketAddr, host: &Host) {
+        self.mesh.registration.on_connected(now, &host.trackers, tracker);
+        if host.trackers.is_origin(tracker) {
             self.edge.iter_mut().for_each(|edge| edge.on_origin_connected(now));
         }
         self.next_tick = now;
     }
 
-    fn on_timer(&mut self, now: Instant, net: &mut impl Net) {
-        self.wake(now, net);
+    pub fn on_timer(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
+        self.wake(now, host, net);
         if now >= self.next_tick {
-            self.tick(now, net);
+            self.tick(now, host, net);
         }
         if self.has_fetched() {
-            self.update_edge(now, net);
+            self.update_edge(now, host, net);
         }
-        self.flush(now, net);
+        self.flush(now, host, net);
     }
 
-    fn next_timer(&self) -> Instant {
+    pub fn next_timer(&self) -> Instant {
         if self.has_fetched() {
             Instant::LONG_AGO
         } else {
             self.flow.poll_timeout().min(self.next_tick)
         }
     }
-}
 
-impl Subscription {
     #[inline]
     fn has_fetched(&self) -> bool {
         self.edge.as_ref().is_some_and(|edge| edge.has_responses())
@@ -198,8 +201,8 @@ impl Subscription {
 
     /// Comes first in every call. After a long freeze, whatever is waiting in the socket is stale.
     #[inline]
-    fn wake(&mut self, now: Instant, net: &mut impl Net) {
-        self.flow.upload.note(now, net);
+    fn wake(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
+        host.uplink.note(now, net);
         if self.mesh.is_lost(now) {
             self.disconnect_all(now, net);
             self.mesh.on_lost(now);
@@ -208,8 +211,8 @@ impl Subscription {
 
     /// Comes last in every call.
     #[inline]
-    fn flush(&mut self, now: Instant, net: &mut impl Net) {
-        self.flow.flush(now, &mut self.mesh, net);
+    fn flush(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
+        self.flow.flush(now, &mut self.mesh, host, net);
     }
 
     #[inline]
@@ -218,12 +221,15 @@ impl Subscription {
         now: Instant,
         slot: ParentId,
         down: Downstream,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
-        match self.flow.on_message(now, slot, down, &mut self.mesh, net) {
-            Some(DownstreamBody::ProbeResult(timing)) => self.on_measured(now, slot, timing, net),
+        match self.flow.on_message(now, slot, down, &mut self.mesh, host, net) {
+            Some(DownstreamBody::ProbeResult(timing)) => {
+                self.on_measured(now, slot, timing, host, net)
+            }
             Some(DownstreamBody::PexResponse(peers)) => {
-                self.mesh.on_pex_response(now, slot, &peers, net)
+                self.mesh.on_pex_response(now, slot, &peers, host, net)
             }
             Some(DownstreamBody::Close(_)) => self.mesh.release(now, slot, ParentDrop::Closed, net),
             _ => {}
@@ -235,6 +241,7 @@ impl Subscription {
         now: Instant,
         conn: ConnectionId,
         up: &Upstream,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
         let sender = &mut self.flow.upload.sender;
@@ -243,7 +250,9 @@ impl Subscription {
         }
         match *up {
             Upstream::Report(ref report) => {
-                self.flow.upload.on_feedback(now, conn, report.feedback)
+                if let Some(vote) = sender.check_feedback(conn, report.feedback) {
+                    host.uplink.on_feedback(now, conn, vote);
+                }
             }
             Upstream::PexAnnounce(announcement) => {
                 self.mesh.pex_cache.insert(now, conn, announcement, net)
@@ -255,7 +264,7 @@ impl Subscription {
                 sender.say(now, conn, DownstreamBody::PexResponse(contacts), net);
             }
             Upstream::PunchRequest(viewer) if sender.charge_request(conn) => {
-                self.mesh.punch_towards(&[viewer], net)
+                host.punch_towards(&[viewer], net)
             }
             _ => {}
         }

@@ -4,67 +4,99 @@
 //! to the player and to children. This file leads a join, and `dispatch.rs` hands each what is meant for it.
 
 mod dispatch;
-mod fork;
 
 use std::net::SocketAddr;
 
-use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::discovery::Mesh;
 use super::discovery::join::JoinEvent;
-use super::discovery::tracker_client::TrackerClient;
 use super::edge::EdgeClient;
 use super::flow::Flow;
+use super::host::Host;
 use super::parents::ParentId;
 use super::parents::parent::Parent;
-use super::{Event, PathEvent, ViewerConfig, ViewerStats, overheads};
-use crate::auth::Credentials;
+use super::{Event, ViewerConfig, ViewerStats, overheads};
 use crate::congestion::circuit_breaker::BreakerState;
 use crate::edge::Response;
 use crate::tuning::TICK;
 use crate::wire::{
-    AdmissionDecision, Credential, DeliveryPath, Denial, DownstreamBody, PeerResponse, ProbeResult,
-    Reach, RequestHeader,
+    AdmissionDecision, DeliveryPath, Denial, PeerResponse, ProbeResult, RequestHeader,
 };
-use crate::{ConnectionId, Instant, Net, Profile, Rate, Refusal, TimeDelta};
+use crate::{ConnectionId, Instant, Net, Refusal, Rendition, TimeDelta};
 
 pub(super) struct Subscription {
-    profile: Profile,
     pub mesh: Mesh,
     pub flow: Flow,
     edge: Option<Box<EdgeClient>>,
-    /// What its owner said that it may upload, which is all that a relay has to go by.
-    max_upload: Option<Rate>,
     /// The viewer's uplink still serves another rendition, so it takes no children.
     pub is_on_trial: bool,
     next_tick: Instant,
 }
 
 impl Subscription {
-    pub fn new(config: ViewerConfig, rendition: u8, now: Instant) -> Self {
-        let mut rng = ChaCha8Rng::from_seed(config.seed);
-        let mut trackers = TrackerClient::new(
-            config.origin,
-            config.standby,
-            &config.trackers,
-            config.local,
-            now,
-            &mut rng,
-        );
-        trackers.credentials = config
-            .ticket
-            .clone()
-            .map(|ticket| Box::new(Credentials::new(ticket, config.stream, &rng.random())));
-        Self {
-            profile: config.profile,
-            mesh: Mesh::new(trackers, config.params, config.profile, now),
-            flow: Flow::new(&config, rendition, rng, now),
-            edge: EdgeClient::new(&config, rendition, now).map(Box::new),
-            max_upload: config.max_upload,
+    pub fn new(
+        config: &ViewerConfig,
+        rendition: Rendition,
+        host: &Host,
+        mut rng: ChaCha8Rng,
+        now: Instant,
+    ) -> Self {
+        let mut subscription = Self {
+            mesh: Mesh::new(config.params, host, now, &mut rng),
+            flow: Flow::new(config, rendition, rng, now),
+            edge: EdgeClient::new(config, rendition.id, now).map(Box::new),
             is_on_trial: false,
             next_tick: now,
-        }
+        };
+        subscription.use_credential(host);
+        subscription
+    }
+
+    /// Makes it a viewer's second. It has been wanted `since` then, and the origin's delay bound is known.
+    pub fn after(mut self, first: &Self, since: Instant, host: &Host) -> Self {
+        // A picture may be waiting for it.
+        self.mesh.probation = TimeDelta::ZERO;
+        self.flow.set_max_delay(first.flow.max_delay);
+        self.flow.playout.seek(since);
+        self.flow.upload.fit(&host.uplink);
+        self
+    }
+
+    /// One that was carried only for others is now to be watched, from a keyframe `since` then.
+    pub fn promote(
+        mut self,
+        now: Instant,
+        config: &ViewerConfig,
+        since: Instant,
+        host: &Host,
+    ) -> Self {
+        self.flow.playout.rewind(since);
+        self.edge = EdgeClient::new(config, self.rendition(), now).map(Box::new);
+        self.set_upload_share(1.0, host);
+        self.mesh.join.retell();
+        self
+    }
+
+    /// Gives it this share of the viewer's uplink.
+    pub fn set_upload_share(&mut self, share: f64, host: &Host) {
+        self.flow.upload.set_share(share, &host.uplink);
+    }
+
+    pub fn forgo_quick_start(&mut self) {
+        self.edge.iter_mut().for_each(|edge| edge.wants_quick_start = false);
+    }
+
+    /// Says goodbye to every neighbour, and gives back any lease. Only its events are of use afterwards.
+    pub fn end(&mut self, now: Instant, host: &Host, net: &mut impl Net) {
+        self.disconnect_all(now, net);
+        self.flow.stop_following();
+        self.edge.iter_mut().for_each(|edge| edge.release(now, &self.mesh, host, net));
+    }
+
+    /// The server that shares `token` with this subscription.
+    pub fn sender_of(&self, token: u64, host: &Host) -> Option<SocketAddr> {
+        self.mesh.registration.sender(&host.trackers, token)
     }
 
     pub fn rendition(&self) -> u8 {
@@ -76,34 +108,13 @@ impl Subscription {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.flow.events.pop_front().inspect(|event| self.mesh.trackers.qoe.note(event))
+        self.flow.events.pop_front().inspect(|event| self.mesh.registration.qoe.note(event))
     }
 
     pub fn on_fetched(&mut self, id: u32, response: Response) {
         if let Some(edge) = &mut self.edge {
             edge.on_fetched(id, response);
         }
-    }
-
-    pub fn set_local(&mut self, local: SocketAddr) {
-        self.mesh.trackers.nat_detector.set_local(local);
-    }
-
-    pub fn move_origin(&mut self, standby: bool, address: SocketAddr) {
-        self.mesh.trackers.move_origin(standby, address);
-    }
-
-    pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
-        self.mesh.trackers.set_ipv6_route(server, ipv6);
-    }
-
-    pub fn on_path_event(&mut self, event: PathEvent) {
-        self.mesh.trackers.nat_detector.on_event(event);
-    }
-
-    pub fn reach(&self) -> Option<Reach> {
-        let detector = &self.mesh.trackers.nat_detector;
-        detector.has_public_address().then(|| detector.reach())
     }
 
     /// Where the video comes from.
@@ -134,7 +145,7 @@ impl Subscription {
         self.flow.max_delay
     }
 
-    pub fn stats(&self) -> ViewerStats {
+    pub fn stats(&self, host: &Host) -> ViewerStats {
         let sender = &self.flow.upload.sender;
         ViewerStats {
             rendition: self.rendition(),
@@ -145,7 +156,7 @@ impl Subscription {
             parents: self.mesh.parents.select(|it| it.is_connected()).len(),
             relays: self.mesh.parents.select(|it| it.is_relay()).len(),
             children: sender.children(),
-            uplink: self.flow.upload.estimate(),
+            uplink: host.uplink.estimate(),
             downlink: self.flow.download.capacity(),
             lanes_in: self.mesh.parents.granted(),
             lanes_out: sender.leased(),
@@ -153,11 +164,6 @@ impl Subscription {
             join_times: self.mesh.join.times(),
             verify_first: self.flow.receiver.pollution.verifies_first(self.next_tick),
         }
-    }
-
-    pub fn set_max_upload(&mut self, limit: Option<Rate>) {
-        self.max_upload = limit;
-        self.flow.upload.set_limit(limit);
     }
 
     /// Lets go of every neighbour, and of all that is half received.
@@ -169,9 +175,9 @@ impl Subscription {
         }
     }
 
-    fn update_edge(&mut self, now: Instant, net: &mut impl Net) {
+    fn update_edge(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         if let Some(edge) = &mut self.edge {
-            edge.update(now, &mut self.flow, &mut self.mesh, net);
+            edge.update(now, &mut self.flow, &mut self.mesh, host, net);
         }
     }
 
@@ -180,6 +186,7 @@ impl Subscription {
         now: Instant,
         from: SocketAddr,
         answer: &PeerResponse,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
         // A tracker goes by strangers' claims, so a shortage must be visible from here too.
@@ -195,7 +202,9 @@ impl Subscription {
         if has_no_path && is_fed {
             return;
         }
-        if let Some(event) = self.mesh.trackers.on_answer(now, from, answer, &self.mesh.join) {
+        if let Some(event) =
+            self.mesh.registration.on_answer(now, &host.trackers, from, answer, &self.mesh.join)
+        {
             self.mesh.join.handle(now, event);
         }
         let only_waiting =
@@ -206,36 +215,24 @@ impl Subscription {
             } else if self.flow.upload.upload_lanes().is_some() {
                 self.mesh.release_connected(now, net);
             }
-            self.mesh.follow(now, from, answer, net);
+            self.mesh.follow(now, from, answer, host, net);
         } else if answer.decision == AdmissionDecision::Shed || only_waiting {
             self.disconnect_all(now, net);
         } else {
-            self.mesh.follow(now, from, answer, net);
+            self.mesh.follow(now, from, answer, host, net);
         }
     }
 
-    fn on_credential(&mut self, now: Instant, pass: Credential, net: &mut impl Net) {
-        if self.mesh.trackers.credentials.as_mut().is_some_and(|it| it.take(now, pass)) {
-            self.use_credential(now);
-            self.mesh.trackers.on_credential(now);
-            self.discover(now, net);
+    fn use_credential(&mut self, host: &Host) {
+        if let Some(credentials) = &host.trackers.credentials {
+            self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
         }
     }
 
-    fn use_credential(&mut self, now: Instant) {
-        let Some(credentials) = &self.mesh.trackers.credentials else { return };
-        self.flow.upload.sender.authorizer = credentials.authorizer().map(Box::new);
-        let is_relay = credentials.is_relay() && self.profile == Profile::Relay;
-        if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
-            self.flow.upload.assume(now, uplink);
-        }
-    }
-
-    fn on_denied(&mut self, now: Instant, from: SocketAddr, why: Denial, net: &mut impl Net) {
-        if self.mesh.trackers.on_denied(now, from) {
-            self.disconnect_all(now, net);
-            self.mesh.join.handle(now, JoinEvent::Refused(Refusal::Ticket(why)));
-        }
+    fn on_denied(&mut self, now: Instant, why: Denial, net: &mut impl Net) {
+        self.mesh.registration.on_denied(now);
+        self.disconnect_all(now, net);
+        self.mesh.join.handle(now, JoinEvent::Refused(Refusal::Ticket(why)));
     }
 
     fn on_measured(
@@ -243,23 +240,27 @@ impl Subscription {
         now: Instant,
         slot: ParentId,
         timing: ProbeResult,
+        host: &mut Host,
         net: &mut impl Net,
     ) {
         let Some(conn) = self.mesh.parents.get(slot).map(|it| it.conn()) else { return };
-        if self.flow.upload.on_measured(now, conn, timing, self.flow.receiver.cache.bitrate(), net)
-        {
+        if !host.uplink.on_measured(now, conn, timing, net) {
+            return;
+        }
+        self.flow.upload.set_bitrate(self.flow.receiver.cache.bitrate(), &host.uplink);
+        if host.uplink.probed().is_some() {
             // That may move us up the queue.
             if !self.mesh.join.is_admitted() {
-                self.mesh.trackers.ask_soon(now);
+                self.mesh.registration.ask_soon(now);
             }
-            self.discover(now, net);
+            self.discover(now, host, net);
         }
     }
 
-    fn discover(&mut self, now: Instant, net: &mut impl Net) {
+    fn discover(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         // A slow start pays only if a slim uplink has a lighter stream to go on to. See journal 116.
         self.mesh.parents.is_unhurried = !self.mesh.is_only_rendition
-            && self.flow.upload.may_choke()
+            && self.flow.upload.may_choke(&host.uplink)
             && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
         let parents = &self.mesh.parents;
         let worth = |upload_lanes| match self.flow.upload.among_tabs {
@@ -272,33 +273,40 @@ impl Subscription {
         let header = RequestHeader {
             versions: self.flow.versions,
             rendition: self.rendition(),
-            distance: self.flow.playout.clock.rtt().as_4ms(),
+            distance: host.clock.rtt().as_4ms(),
             upload_lanes: self.flow.upload.upload_lanes().map(worth),
             lagging: keeps_up && self.flow.playout.is_falling_behind(),
             provisional: !self.flow.playout.has_played(),
             ..RequestHeader::default()
         };
-        self.mesh.discover(now, header, room, &mut self.flow.rng, net);
+        self.mesh.discover(now, header, room, host, &mut self.flow.rng, net);
     }
 
     /// Puts a parent to the uses that a new viewer has for one, beyond its lanes.
-    fn on_parent_ready(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
+    fn on_parent_ready(
+        &mut self,
+        now: Instant,
+        conn: ConnectionId,
+        host: &mut Host,
+        net: &mut impl Net,
+    ) {
         if self.mesh.join.is_admitted() && self.flow.playout.wants_manifests(&self.flow.receiver) {
             self.flow.playout.request_manifests(now, conn, net);
         }
-        if self.flow.upload.wants_to_probe(now) {
-            self.flow.upload.probe(now, conn, net);
+        if host.uplink.wants_to_probe(now) {
+            host.uplink.probe(now, conn, net);
+            self.flow.upload.fit(&host.uplink);
         }
     }
 
     /// Follows the downlink's capacity, and leaves the swarm while that is below the stream's rate.
-    fn check_downlink(&mut self, now: Instant, net: &mut impl Net) {
+    fn check_downlink(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         let bitrate = self.flow.receiver.cache.bitrate();
         let is_out = self.flow.download.is_too_slow() && !self.mesh.join.is_established();
         if is_out && self.flow.playout.has_played() {
-            self.mesh.trackers.qoe.note_outage(TICK, bitrate);
+            self.mesh.registration.qoe.note_outage(TICK, bitrate);
         }
-        if self.falls_back(now, false, net) {
+        if self.falls_back(now, false, host, net) {
             return;
         }
         let (download, parents) = (&mut self.flow.download, &mut self.mesh.parents);
@@ -308,9 +316,9 @@ impl Subscription {
         let change = download.sample(now, bitrate, &mut parents.delivery_ratios(), net);
         parents.set_downlink(download.budget(bitrate), bitrate);
         match change {
-            Some(BreakerState::Open { .. }) if self.falls_back(now, true, net) => {}
+            Some(BreakerState::Open { .. }) if self.falls_back(now, true, host, net) => {}
             Some(BreakerState::Open { until }) => {
-                self.mesh.trackers.leave(until);
+                self.mesh.registration.leave(until);
                 self.disconnect_all(now, net);
                 self.mesh.join.handle(now, JoinEvent::Refused(Refusal::DownlinkTooSlow));
             }
@@ -320,18 +328,24 @@ impl Subscription {
     }
 
     /// Leaves the swarm for a while, if the edge alone may get through where both cannot.
-    fn falls_back(&mut self, now: Instant, is_too_slow: bool, net: &mut impl Net) -> bool {
+    fn falls_back(
+        &mut self,
+        now: Instant,
+        is_too_slow: bool,
+        host: &Host,
+        net: &mut impl Net,
+    ) -> bool {
         // A slow edge must not be able to draw parents out of the swarm.
         let is_free = is_too_slow || self.flow.upload.sender.children() == 0;
-        let may_choke = self.flow.upload.may_choke();
-        let edge = self.edge.as_mut().filter(|_| is_free && self.profile.is_browser());
+        let may_choke = self.flow.upload.may_choke(&host.uplink);
+        let edge = self.edge.as_mut().filter(|_| is_free && host.profile.is_browser());
         let Some(until) =
             edge.and_then(|it| it.falls_back(now, is_too_slow, may_choke, &self.mesh.join))
         else {
             return false;
         };
         self.flow.download.restart(now);
-        self.mesh.trackers.leave(until);
+        self.mesh.registration.leave(until);
         self.disconnect_all(now, net);
         self.mesh.join.handle(now, JoinEvent::Refused(Refusal::NoPath));
         self.mesh.join.on_downlink_recovered();
@@ -352,38 +366,26 @@ impl Subscription {
         }
     }
 
-    fn tick(&mut self, now: Instant, net: &mut impl Net) {
+    fn tick(&mut self, now: Instant, host: &mut Host, net: &mut impl Net) {
         self.next_tick = now + TICK;
-        if self
-            .mesh
-            .trackers
-            .credentials
-            .as_ref()
-            .is_some_and(|credentials| credentials.has_expired(now))
-        {
-            self.on_denied(now, self.mesh.origin(), Denial::Expired, net);
+        if host.trackers.credentials.as_ref().is_some_and(|it| it.has_expired(now)) {
+            self.on_denied(now, Denial::Expired, net);
         }
-        let credentials = self.mesh.trackers.credentials.as_mut();
-        if let Some(shown) =
-            credentials.and_then(|credentials| credentials.show_children(now, net.key()))
-        {
-            self.flow.upload.sender.tell_all(now, &DownstreamBody::Relay(shown), net);
-        }
-        self.check_downlink(now, net);
-        self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth();
+        self.check_downlink(now, host, net);
+        self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth(&host.uplink);
         let bitrate = self.flow.receiver.cache.bitrate();
-        self.mesh.parents.set_uplink(now, self.flow.upload.measured(), bitrate);
-        self.mesh.tick(now, bitrate, net);
+        self.mesh.parents.set_uplink(now, host.uplink.measured(), bitrate);
+        self.mesh.tick(now, bitrate, host, net);
         self.leave_if_underfed(now, net);
         self.mesh.request_manifests_if_stale(now, &self.flow.receiver.cache, net);
         if (self.flow.playout.wants_manifests(&self.flow.receiver)
-            || self.flow.upload.wants_to_probe(now))
+            || host.uplink.wants_to_probe(now))
             && let Some(conn) = self.mesh.any_parent(now, &mut self.flow.rng)
         {
-            self.on_parent_ready(now, conn, net);
+            self.on_parent_ready(now, conn, host, net);
         }
-        self.flow.tick(now, &self.mesh, net);
-        self.discover(now, net);
-        self.update_edge(now, net);
+        self.flow.tick(now, &self.mesh, host, net);
+        self.discover(now, host, net);
+        self.update_edge(now, host, net);
     }
 }

@@ -1,5 +1,5 @@
 use crate::fixtures::*;
-use crate::viewer::playout::clock_sync::ClockSync;
+use crate::viewer::host::clock_sync::ClockSync;
 use crate::wire::SignedTime;
 use crate::{Epoch, Instant, SigningKey};
 

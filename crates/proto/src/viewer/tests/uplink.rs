@@ -11,6 +11,7 @@ use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::MAX_GENERATION_LEN;
 use crate::tuning::{KEEPALIVE, TICK};
+use crate::viewer::host::uplink::Uplink;
 use crate::viewer::parents::{ParentId, Parents, PathReport};
 use crate::viewer::upload::Upload;
 use crate::wire::{Downstream, DownstreamBody, Feedback, ReceiverReport, Upstream};
@@ -54,6 +55,8 @@ impl Bottleneck {
 struct Home {
     now: Instant,
     upload: Upload,
+    /// What the viewer makes of `uplink`.
+    known: Uplink,
     cache: GenerationCache,
     net: Notepad,
     uplink: Bottleneck,
@@ -78,11 +81,11 @@ impl Home {
     fn probed(kbps: u64, loss: f64) -> Self {
         let mut home = Self {
             now: at(0),
-            upload: Upload::new(
-                &crate::Params::DEFAULT,
+            upload: Upload::new(&crate::Params::DEFAULT.sender, BITRATE, [1; 32], at(0)),
+            known: Uplink::new(
+                &crate::Params::DEFAULT.congestion,
                 crate::Profile::Native,
                 None,
-                [1; 32],
                 at(0),
             ),
             cache: GenerationCache::new(MAX_DELAY),
@@ -124,7 +127,7 @@ impl Home {
         for _ in 0..secs * 1_000 {
             self.now += TimeDelta::millis(1);
             self.uplink.free = self.uplink.free.max(self.now + self.standing_queue);
-            self.upload.note(self.now, &self.net);
+            self.known.note(self.now, &self.net);
             while let Some(entry) = self.flying.first_entry().filter(|it| it.key().0 <= self.now) {
                 match entry.remove_entry() {
                     (_, (conn, true, message)) => self.hear(conn, &message),
@@ -137,16 +140,19 @@ impl Home {
     }
 
     fn hear(&mut self, conn: ConnectionId, message: &[u8]) {
-        let Self { now, upload, net, .. } = self;
+        let Self { now, upload, known, net, .. } = self;
         if let Some(up @ Upstream::Report(ReceiverReport { feedback, .. })) =
             Upstream::parse(message)
         {
             upload.sender.on_message(*now, conn, &up, &self.cache, net);
             let lie = Feedback { received: 63, lost: 255, queuing_delay: 255, ..feedback };
-            upload.on_feedback(*now, conn, if conn.0 < self.liars { lie } else { feedback });
+            let vote = upload
+                .sender
+                .check_feedback(conn, if conn.0 < self.liars { lie } else { feedback });
+            vote.into_iter().for_each(|vote| known.on_feedback(*now, conn, vote));
         } else if let DownstreamBody::ProbeResult(timing) = Downstream::parse(message).unwrap().body
         {
-            upload.on_measured(*now, conn, timing, BITRATE, net);
+            known.on_measured(*now, conn, timing, net);
         }
     }
 
@@ -160,7 +166,7 @@ impl Home {
     }
 
     fn send(&mut self) {
-        let Self { now, upload, net, cache, .. } = self;
+        let Self { now, upload, known, net, cache, .. } = self;
         let (now, seq) = (*now, cache.seqs().end);
         // A keyframe brings three generations at once, as it does in real video.
         let turn = if seq % 13 < 3 { seq - seq % 13 } else { seq };
@@ -174,10 +180,10 @@ impl Home {
             upload.sender.on_verified(now, seq, cache, net);
         }
         if now.as_micros() % TICK.as_micros() == 0 {
-            if upload.wants_to_probe(now) {
-                upload.probe(now, PARENT, net);
+            if known.wants_to_probe(now) {
+                known.probe(now, PARENT, net);
             }
-            upload.tick(now, BITRATE, self.loss as f32, net);
+            upload.tick(now, BITRATE, self.loss as f32, known, net);
         }
         upload.sender.pump(now, cache, net);
         for (conn, message) in std::mem::take(&mut net.messages) {
@@ -224,7 +230,7 @@ impl Home {
     #[track_caller]
     fn assert_knows_its_uplink(&mut self, secs: i64) {
         for _ in 0..secs {
-            let ratio = self.upload.estimate().ratio(self.uplink.rate);
+            let ratio = self.known.estimate().ratio(self.uplink.rate);
             assert!(
                 (0.7..1.2).contains(&ratio),
                 "{ratio} of {} kbit/s",
@@ -265,7 +271,7 @@ fn a_transfer_that_keeps_the_queue_full_is_left_most_of_the_uplink_but_not_all()
     let mut home = Home::busy(10_000, 0.05);
     home.standing_queue = BUFFER / 2;
     home.run(5);
-    let kept = home.upload.estimate().ratio(home.uplink.rate);
+    let kept = home.known.estimate().ratio(home.uplink.rate);
     assert!((0.25..0.45).contains(&kept), "{kept} of the uplink");
     home.standing_queue = TimeDelta::ZERO;
     home.run(15);
@@ -277,10 +283,10 @@ fn a_hiccup_on_the_path_after_a_long_calm_leaves_the_estimate_near_what_it_was()
     for kbps in [2_000, 5_000, 10_000] {
         let mut home = Home::busy(kbps, 0.05);
         home.run(10);
-        let before = home.upload.estimate();
+        let before = home.known.estimate();
         home.hiccup_ends = home.now + TimeDelta::millis(500);
         home.run(2);
-        let kept = home.upload.estimate().ratio(before);
+        let kept = home.known.estimate().ratio(before);
         assert!((0.9..1.1).contains(&kept), "{kept} of what it was, at {kbps} kbit/s");
     }
 }
@@ -292,7 +298,7 @@ fn a_real_drop_after_a_long_calm_is_not_taken_for_a_hiccup() {
         home.run(10);
         home.uplink.rate = Rate::kbps(kbps);
         home.run(1);
-        assert!(home.upload.estimate() < home.uplink.rate.scaled(1.2), "at {kbps} kbit/s");
+        assert!(home.known.estimate() < home.uplink.rate.scaled(1.2), "at {kbps} kbit/s");
         home.run(2);
         home.assert_knows_its_uplink(5);
     }
@@ -318,7 +324,7 @@ fn room_that_appears_is_found() {
 #[test]
 fn a_tab_finds_room_again_after_its_uplink_has_been_slower_than_the_stream() {
     let mut home = Home::busy(1_500, 0.05);
-    home.upload.profile = crate::Profile::Browser;
+    home.known.profile = crate::Profile::Browser;
     home.uplink.rate = Rate::kbps(3_000);
     home.run(40);
     home.assert_knows_its_uplink(5);
@@ -329,7 +335,7 @@ fn an_uplink_too_slim_to_be_timed_is_not_probed_for_ever() {
     let mut home = Home::probed(60, 0.0);
     home.run(3);
     assert!(
-        home.upload.upload_lanes().is_some() && !home.upload.wants_to_probe(home.now + BUFFER * 9)
+        home.upload.upload_lanes().is_some() && !home.known.wants_to_probe(home.now + BUFFER * 9)
     );
 }
 
@@ -359,11 +365,11 @@ fn a_third_of_the_children_cannot_lower_the_estimate_by_lying() {
 #[test]
 fn a_relay_keeps_to_a_limit_that_its_owner_has_changed() {
     let mut home = Home::probed(100_000, 0.0);
-    home.upload.set_limit(Some(Rate::kbps(50_000)));
-    home.upload.assume(home.now, Rate::kbps(50_000));
+    home.known.set_limit(Some(Rate::kbps(50_000)));
+    home.known.assume(home.now, Rate::kbps(50_000));
     for kbps in [10_000, 80_000] {
-        home.upload.set_limit(Some(Rate::kbps(kbps)));
+        home.known.set_limit(Some(Rate::kbps(kbps)));
         home.run(2);
-        assert_eq!(home.upload.estimate().as_kbps(), kbps * 95 / 100);
+        assert_eq!(home.known.estimate().as_kbps(), kbps * 95 / 100);
     }
 }

@@ -22,34 +22,47 @@ const REST: TimeDelta = TimeDelta::millis(300);
 /// How many unanswered requests are remembered.
 const MAX_NONCES: usize = 8;
 
+/// What one signed time says of one run of the origin.
 #[derive(Clone, Copy)]
-struct Reading {
+pub(crate) struct Reading {
     epoch: Epoch,
     /// When the epoch began, at the earliest.
     began: Instant,
     taken: Instant,
     /// It is good enough until then.
     stale: Instant,
+    /// The round trip that it took, which is the most by which it can err.
+    pub rtt: TimeDelta,
 }
 
-#[derive(Clone, Default)]
+impl Reading {
+    /// When `epoch` began, at the earliest, if this is a reading of its run.
+    pub fn began(self, epoch: Epoch, now: Instant) -> Option<Instant> {
+        (self.epoch == epoch.run()).then(|| self.began - (now - self.taken) / DRIFT)
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct ClockSync {
     reading: Option<Reading>,
     nonces: VecDeque<(u64, Instant)>,
     next_request: Option<Instant>,
-    rtt: TimeDelta,
 }
 
 impl ClockSync {
     /// When `epoch` began, at the earliest, if that is known.
     pub fn began(&self, epoch: Epoch, now: Instant) -> Option<Instant> {
-        let reading = self.reading.filter(|reading| reading.epoch == epoch.run())?;
-        Some(reading.began - (now - reading.taken) / DRIFT)
+        self.reading?.began(epoch, now)
+    }
+
+    /// The latest reading, if it is of the run that `epoch` belongs to.
+    pub fn reading(&self, epoch: Epoch) -> Option<Reading> {
+        self.reading.filter(|reading| reading.epoch == epoch.run())
     }
 
     /// The round trip to the origin, or zero until it is known.
     pub fn rtt(&self) -> TimeDelta {
-        self.rtt
+        self.reading.map_or(TimeDelta::ZERO, |reading| reading.rtt)
     }
 
     /// A nonce to send to the origin, if the time of `epoch` is unknown or stale.
@@ -94,8 +107,8 @@ impl ClockSync {
             let began = (sent - signed.time)
                 .max(self.began(signed.epoch, sent).unwrap_or(Instant::LONG_AGO));
             let stale = now + if now - sent > SLOW { SLOW } else { REFRESH };
-            self.reading = Some(Reading { epoch: signed.epoch, began, taken: sent, stale });
-            self.rtt = (now - sent).min(SLOW);
+            let rtt = (now - sent).min(SLOW);
+            self.reading = Some(Reading { epoch: signed.epoch, began, taken: sent, stale, rtt });
             self.nonces.clear();
             self.next_request = Some(now + REST);
         }

@@ -1,0 +1,91 @@
+//! What a viewer knows of its machine and of the broadcaster's servers.
+//!
+//! None of it depends on a rendition, so there is one [`Host`] however many a viewer carries. Each
+//! subscription borrows it for the length of a call.
+
+pub(super) mod clock_sync;
+pub(super) mod nat;
+pub(super) mod nat_filtering;
+pub(super) mod tracker_client;
+pub(super) mod uplink;
+
+use std::net::SocketAddr;
+
+use rand::Rng;
+
+use self::clock_sync::ClockSync;
+use self::nat::{NatDetector, PathEvent};
+use self::nat_filtering::FilterTest;
+use self::tracker_client::TrackerClient;
+use self::uplink::Uplink;
+use super::config::ViewerConfig;
+use crate::prefix::{is_on_link, may_contact};
+use crate::wire::{Credential, Reach};
+use crate::{Instant, IpPrefix, Net, PeerAddress, Profile, Rate};
+
+pub(super) struct Host {
+    pub profile: Profile,
+    pub uplink: Uplink,
+    pub nat: NatDetector,
+    pub filter_test: FilterTest,
+    pub clock: ClockSync,
+    pub trackers: TrackerClient,
+    /// What its owner said that it may upload, which is all that a relay has to go by.
+    max_upload: Option<Rate>,
+}
+
+impl Host {
+    pub fn new(config: &ViewerConfig, now: Instant, rng: &mut impl Rng) -> Self {
+        Self {
+            profile: config.profile,
+            uplink: Uplink::new(&config.params.congestion, config.profile, config.max_upload, now),
+            nat: NatDetector::new(config.local),
+            filter_test: FilterTest::default(),
+            clock: ClockSync::default(),
+            trackers: TrackerClient::new(config, rng),
+            max_upload: config.max_upload,
+        }
+    }
+
+    pub fn reach(&self) -> Reach {
+        self.nat.reach()
+    }
+
+    pub fn set_max_upload(&mut self, limit: Option<Rate>) {
+        self.max_upload = limit;
+        self.uplink.set_limit(limit);
+    }
+
+    /// Takes the pass that the origin gave for our ticket. Returns whether it is good, and new.
+    pub fn take_credential(&mut self, now: Instant, pass: Credential) -> bool {
+        let Some(credentials) = &mut self.trackers.credentials else { return false };
+        let is_taken = credentials.take(now, pass);
+        let is_relay = is_taken && credentials.is_relay() && self.profile == Profile::Relay;
+        if let Some(uplink) = self.max_upload.filter(|_| is_relay) {
+            self.uplink.assume(now, uplink);
+        }
+        is_taken
+    }
+
+    /// Punches towards `viewers`, but once into each prefix, so that a list multiplies no flood.
+    pub fn punch_towards(&mut self, viewers: &[SocketAddr], net: &mut impl Net) {
+        for (index, &viewer) in viewers.iter().enumerate() {
+            if self.may_contact(viewer) && !IpPrefix::is_shared(viewer, &viewers[..index]) {
+                self.filter_test.on_punching(viewer);
+                net.punch(viewer);
+            }
+        }
+    }
+
+    pub fn on_punch(&mut self, peer: PeerAddress) {
+        if self.filter_test.on_punch(peer) {
+            self.nat.on_event(PathEvent::Unsolicited);
+        }
+    }
+
+    /// Whether a stranger may have us send to `address`.
+    pub fn may_contact(&self, address: SocketAddr) -> bool {
+        may_contact(address, self.trackers.origin())
+            || self.nat.private_address().is_some_and(|ours| is_on_link(address, ours))
+    }
+}
