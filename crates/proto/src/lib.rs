@@ -122,9 +122,10 @@ pub use params::Params;
 pub use stream::rendition::Rendition;
 pub use swarmcast_transport::prefix::IpPrefix;
 pub use swarmcast_transport::{
-    ConnectionId, JoinState, JoinStep, Net, Profile, Refusal, Role, connection, diagnostics, webrtc,
+    Carrier, ConnectionId, JoinState, JoinStep, LinkProfile, Net, Profile, Refusal, Role,
+    connection, diagnostics, webrtc,
 };
-use swarmcast_transport::{inbound, prefix, token_bucket};
+use swarmcast_transport::{Links, inbound, prefix, token_bucket};
 use swarmcast_wire::fidelity;
 pub use swarmcast_wire::{
     CONNECTION_OVERHEAD, Claims, Epoch, Generation, GenerationId, Instant, IssuerKey, Lanes,

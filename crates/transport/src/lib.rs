@@ -10,6 +10,7 @@ pub mod connection;
 pub mod diagnostics;
 pub mod inbound;
 mod join_state;
+mod link;
 pub mod prefix;
 mod profile;
 mod role;
@@ -17,6 +18,7 @@ pub mod token_bucket;
 pub mod webrtc;
 
 pub use join_state::{JoinState, JoinStep, Refusal};
+pub use link::{Carrier, LinkProfile, Links};
 pub use profile::Profile;
 pub use role::{ConnectionId, Net, Role};
 #[cfg(test)]

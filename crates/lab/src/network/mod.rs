@@ -27,7 +27,7 @@ pub use host::{Host, HostId, HostKind};
 pub use nat::Protocol;
 pub use outages::Outages;
 pub use rng::{Rng, RngStream};
-use swarmcast_proto::{Epoch, Instant, Rate, SigningKey, TimeDelta};
+use swarmcast_proto::{Carrier, Epoch, Instant, Rate, SigningKey, TimeDelta};
 pub use timeline::Timeline;
 pub use victims::TrafficCounters;
 
@@ -180,13 +180,22 @@ impl World {
 
     /// Whether any viewer is in a browser.
     pub fn has_tabs(&self) -> bool {
-        self.scenario.groups.iter().any(|group| group.transport == Transport::WebRtc)
+        self.scenario.groups.iter().any(|group| group.transport != Transport::Udp)
     }
 
     /// Whether a host's viewer is.
     pub fn is_tab(&self, id: HostId) -> bool {
-        matches!(self.host(id).kind, HostKind::Viewer { group }
-            if self.scenario.groups[group].transport == Transport::WebRtc)
+        self.carrier(id) != Carrier::Udp
+    }
+
+    /// What a host prefers for its links to its own kind.
+    pub fn carrier(&self, id: HostId) -> Carrier {
+        let HostKind::Viewer { group } = self.host(id).kind else { return Carrier::Udp };
+        match self.scenario.groups[group].transport {
+            Transport::Udp => Carrier::Udp,
+            Transport::WebRtc => Carrier::Rtp,
+            Transport::WebRtcChannel => Carrier::DataChannel,
+        }
     }
 
     /// What the relay on a host may send, if there is one.

@@ -192,9 +192,12 @@ pub struct Group {
 pub enum Transport {
     /// It is the native program.
     Udp,
-    /// It is a browser tab.
+    /// It is a browser tab, which reaches its own kind by RTP.
     #[serde(rename = "webrtc")]
     WebRtc,
+    /// It is a browser tab that has only the fallback, a data channel.
+    #[serde(rename = "webrtc_channel")]
+    WebRtcChannel,
 }
 
 /// A kind of address translation.

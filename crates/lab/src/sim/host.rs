@@ -367,6 +367,7 @@ impl<'w> SimHost<'w> {
             program.on_sent_bytes(now, sent_bytes);
             program.stranger_budget().into_iter().for_each(|it| webrtc.set_stranger_budget(it));
             webrtc.path_events().for_each(|event| program.on_path_event(event));
+            webrtc.opened_links().for_each(|(peer, carrier)| program.on_link(peer, carrier));
         }
     }
 }

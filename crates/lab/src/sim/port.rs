@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::connection::{EgressLimiter, Outbox, Transmit};
-use swarmcast_proto::{Instant, PathEvent, Rate, TimeDelta};
+use swarmcast_proto::{Carrier, Instant, PathEvent, Rate, TimeDelta};
 
 use super::program::SentBytes;
 use super::routing::Outgoing;
@@ -124,6 +124,11 @@ impl WebRtc {
     /// What ICE has found since the last call.
     pub fn path_events(&mut self) -> impl Iterator<Item = PathEvent> {
         self.tunnel.observer.drain()
+    }
+
+    /// The links that have opened since the last call, each with its carrier.
+    pub fn opened_links(&mut self) -> impl Iterator<Item = (SocketAddr, Carrier)> {
+        self.tunnel.opened.drain(..)
     }
 
     /// Empties the outbox. Says what has really been sent since the last call, and when to call next.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Outbox;
 use swarmcast_proto::edge::{Fetch, ObjectStore, Response};
-use swarmcast_proto::{Instant, PathEvent, Rate, Sample, SwarmStats, ViewerStats};
+use swarmcast_proto::{Carrier, Instant, PathEvent, Rate, Sample, SwarmStats, ViewerStats};
 
 use crate::metrics::{Ledger, Metrics};
 use crate::network::{Change, HostId, Rng};
@@ -54,6 +54,9 @@ pub trait Program: Send {
 
     /// Its browser has found out something about its NAT.
     fn on_path_event(&mut self, _event: PathEvent) {}
+
+    /// A tab's link to `peer` has opened.
+    fn on_link(&mut self, _peer: SocketAddr, _carrier: Carrier) {}
 
     /// The next HTTP request that a viewer wants made.
     fn poll_fetch(&mut self) -> Option<Fetch> {

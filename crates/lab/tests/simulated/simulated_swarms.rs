@@ -50,7 +50,7 @@ fn viewers_that_were_cut_off_together_do_not_stay_content_with_each_other() {
 
 #[test]
 fn browsers_carry_a_stream_over_links_that_each_take_a_fifth_of_it() {
-    let tabs = SMALL_SWARM.replace("count = 20", "count = 40, transport = 'webrtc'");
+    let tabs = SMALL_SWARM.replace("count = 20", "count = 40, transport = 'webrtc_channel'");
     let [native, tabs] = [SMALL_SWARM, &tabs].map(|it| simulate(it, Default::default()));
     let figure = |report: &Report, key| report.figure(key).flatten().unwrap();
     assert_eq!(tabs.violations.total(), 0);

@@ -6,7 +6,7 @@
 use super::sctp_model::FIRST_WINDOW;
 use crate::fidelity::carried_len;
 use crate::wire::{Probe, ProbeResult, Upstream};
-use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Net, Rate, TimeDelta};
 
 const FILLER: usize = 1_100;
 /// A probe's size on the wire.
@@ -48,14 +48,14 @@ pub(crate) struct Prober {
     /// How often the whole measurement has been repeated.
     repeats: u8,
     /// A browser sends only its first window back to back, so a tab's trains are of that length.
-    profile: Profile,
+    has_short_trains: bool,
     /// The gap that a tab goes by, and how many more trains it may send.
     tab_gap: Option<TimeDelta>,
     retries: u8,
 }
 
 impl Prober {
-    pub fn new(uploads: bool, profile: Profile) -> Self {
+    pub fn new(uploads: bool, has_short_trains: bool) -> Self {
         Self {
             length: uploads.then_some(SHORT_TRAIN),
             train: 0,
@@ -64,7 +64,7 @@ impl Prober {
             was_vague: false,
             sent: Instant::LONG_AGO,
             repeats: 0,
-            profile,
+            has_short_trains,
             tab_gap: None,
             retries: TAB_RETRIES,
         }
@@ -82,7 +82,7 @@ impl Prober {
     /// An estimate that starts far too low draws too few children to be corrected by their feedback.
     pub fn repeat_if_vague(&mut self, now: Instant) {
         let is_due = now >= self.sent + REPEAT_AFTER * (1 << self.repeats.min(4));
-        if self.was_vague && self.is_done() && is_due && !self.profile.is_browser() {
+        if self.was_vague && self.is_done() && is_due && !self.has_short_trains {
             self.repeats = self.repeats.saturating_add(1);
             self.restart(true);
         }
@@ -110,7 +110,7 @@ impl Prober {
             (self.untimed, self.retries, self.was_vague) = (0, 0, true);
             Rate::of(
                 PACKET,
-                *self.tab_gap.get_or_insert(if self.profile.is_browser() {
+                *self.tab_gap.get_or_insert(if self.has_short_trains {
                     MOST_TAB_GAP
                 } else {
                     MOST_GAP
@@ -124,8 +124,7 @@ impl Prober {
         self.untimed = self.untimed.saturating_add(1);
         (self.pending, self.sent) = (Some((conn, now + TIMEOUT)), now);
         let filler = carried_len(FILLER);
-        let length =
-            if self.profile.is_browser() { FIRST_WINDOW } else { self.length.unwrap_or(0) };
+        let length = if self.has_short_trains { FIRST_WINDOW } else { self.length.unwrap_or(0) };
         for left in (0..length).rev() {
             net.send_truncated(
                 conn,
@@ -141,7 +140,7 @@ impl Prober {
         self.untimed = 0;
         let (gap, error) =
             (TimeDelta::micros(timing.gap_us.into()), TimeDelta::micros(timing.error_us.into()));
-        if self.profile.is_browser() {
+        if self.has_short_trains {
             return self.on_tab_measured(gap.clamp(LEAST_TAB_GAP, MOST_TAB_GAP), error);
         }
         let vague = error * 5 > gap;
@@ -196,7 +195,7 @@ mod tests {
 
     /// What a tab makes of its uplink, in kbit/s, if its trains have these gaps and errors in µs.
     fn findings(trains: &[(u32, u32)]) -> Vec<u64> {
-        let (mut prober, mut net) = (Prober::new(true, Profile::Browser), Notepad::default());
+        let (mut prober, mut net) = (Prober::new(true, true), Notepad::default());
         prober.send(at(0), ConnectionId(0), &mut net);
         let measure = |&(gap_us, error_us)| {
             let rate = prober.on_measured(

@@ -30,7 +30,7 @@ pub(crate) struct UplinkEstimator {
     /// When it was last clear, and the estimate then.
     clear: (Instant, Rate),
     /// Its paths are a browser's data channels, each of which has a queue of its own.
-    pub by_channels: bool,
+    pub paths_have_windows: bool,
 }
 
 /// What the paths have in common.
@@ -54,7 +54,7 @@ impl UplinkEstimator {
             congested_for: TimeDelta::ZERO,
             calm_since: now,
             clear: (now, initial),
-            by_channels: false,
+            paths_have_windows: false,
         }
     }
 
@@ -189,7 +189,7 @@ impl UplinkEstimator {
         let queue =
             TimeDelta::from_secs_f64(quantile(params.dissent, &|it| it.queue.as_secs_f64()));
         // A few channels can all be stalled at once while the uplink is idle.
-        let is_channels_own = self.by_channels
+        let is_channels_own = self.paths_have_windows
             && samples.len() < params.channel_quorum
             && rate < self.ceiling.scaled(params.idle_share);
         Consensus { queue: if is_channels_own { TimeDelta::ZERO } else { queue }, delivered, rate }

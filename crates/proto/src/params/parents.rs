@@ -33,8 +33,6 @@ params! {
         trial: TimeDelta = TimeDelta::millis(1_200),
         /// The same over a data channel, which is slow to open and dear to replace.
         channel_trial: TimeDelta = TimeDelta::secs(3),
-        /// A data channel has usually opened by then, if it is going to.
-        channel_timeout: TimeDelta = TimeDelta::millis(2_200),
         /// A parent that delivers less than this share of what it should is replaced.
         poor_delivery: f32 = 0.5,
         /// It must also be this far below the mean, or the fault is probably ours.

@@ -44,7 +44,7 @@ pub(super) struct LaneAllocator {
     pub is_passive: bool,
     /// The lanes that the origin leases us. What they bring is at first all that our part of the swarm has.
     pub seeded: u8,
-    pub among_tabs: bool,
+    pub is_signalled: bool,
 }
 
 impl LaneAllocator {
@@ -61,7 +61,7 @@ impl LaneAllocator {
             of_origin: false,
             is_passive: false,
             seeded: 0,
-            among_tabs: false,
+            is_signalled: false,
         }
     }
 
@@ -87,7 +87,7 @@ impl LaneAllocator {
                 params.newcomer_load - weight * (params.newcomer_load - params.flexible_load)
             }
             PriorityClass::Extra => params.extra_load,
-            PriorityClass::Newcomer if self.among_tabs => params.tab_newcomer_load,
+            PriorityClass::Newcomer if self.is_signalled => params.tab_newcomer_load,
             PriorityClass::Newcomer => params.newcomer_load,
             PriorityClass::Viewer => params.viewer_load,
         }

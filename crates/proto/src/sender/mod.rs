@@ -143,8 +143,8 @@ impl Sender {
     }
 
     /// Among tabs, more of the uplink is kept from newcomers.
-    pub fn set_among_tabs(&mut self, among_tabs: bool) {
-        self.children.allocator.among_tabs = among_tabs;
+    pub fn set_signalled(&mut self, is_signalled: bool) {
+        self.children.allocator.is_signalled = is_signalled;
     }
 
     /// Says whether a child gets a whole stream, ahead of the others' shares.
@@ -316,9 +316,9 @@ impl Sender {
         if let Upstream::Report(ReceiverReport { pass: Some(shown), .. }) = up {
             self.on_credential(now, conn, shown, net);
         }
-        let LaneAllocator { timers, among_tabs, of_origin, .. } = self.children.allocator;
+        let LaneAllocator { timers, is_signalled, of_origin, .. } = self.children.allocator;
         // Every connection of a tab is a channel, and a tab is always among tabs.
-        let by_channel = !of_origin && (among_tabs || is_tab(net.address(conn)));
+        let by_channel = !of_origin && (is_signalled || is_tab(net.address(conn)));
         let quiet_at = now + if by_channel { timers.of_channel_reports() } else { timers }.quiet();
         let Some(child) = self.children.get_mut(conn) else { return false };
         if child.standing == Standing::Excess {

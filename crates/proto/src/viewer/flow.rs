@@ -346,7 +346,7 @@ impl Flow {
             counters.dependent,
             bitrate.as_bytes_per_sec(),
         );
-        self.upload.among_tabs = mesh.parents.are_among_tabs();
+        self.upload.set_links(mesh.parents.overheads(), mesh.parents.are_signalled());
         self.upload.tick(
             now,
             self.receiver.cache.bitrate(),
@@ -361,7 +361,7 @@ impl Flow {
     /// Whether we give way to those who are watching. A tab can take seconds to get from its first
     /// generation to its first picture, but a strong one gives far more meanwhile than it takes.
     fn is_newcomer(&self, mesh: &Mesh) -> bool {
-        match mesh.parents.in_tab {
+        match mesh.parents.are_narrow() {
             true => {
                 !self.playout.has_played() && self.upload.upload_lanes() < Some(AMPLE_UPLOAD_LANES)
             }
@@ -386,7 +386,10 @@ impl Flow {
         if now < self.playout.poll_timeout() {
             return;
         }
-        self.playout.hold_start(|| !mesh.join.is_fed_by_edge() && !mesh.has_path(now, host));
+        // A viewer whose uplink cannot acknowledge this rendition is about to take a lower one.
+        let is_too_slim = || !mesh.is_only_rendition && !self.upload.can_acknowledge(&host.uplink);
+        let is_fed = || mesh.join.is_fed_by_edge() || (mesh.has_path(now, host) && !is_too_slim());
+        self.playout.hold_start(|| !is_fed());
         if let Some(start) = self.playout.choose_start(now, &self.receiver, &mesh.parents) {
             self.receiver.follow_from(now, start, &mesh.parents);
         }

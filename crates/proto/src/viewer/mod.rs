@@ -50,7 +50,7 @@ use crate::diagnostics::Diagnostic;
 use crate::edge::{HttpSources, Response};
 use crate::tuning::{ASSUMED_BITRATE, TICK};
 use crate::wire::{Reach, ScreenReport};
-use crate::{Instant, Net, Profile, Rate, Refusal, Rendition, TimeDelta};
+use crate::{Carrier, Instant, Net, Profile, Rate, Refusal, Rendition, TimeDelta};
 
 /// With nothing played for this long, a switch does not wait for the old rendition's next keyframe.
 const SILENCE: TimeDelta = TimeDelta::millis(700);
@@ -152,6 +152,17 @@ impl Viewer {
     /// Says that the origin or tracker at `server` is also at `ipv6`, and that we have a route there.
     pub fn set_ipv6_route(&mut self, server: SocketAddr, ipv6: SocketAddr) {
         self.host.trackers.set_ipv6_route(server, ipv6);
+    }
+
+    /// Says which carrier a page tries first with another browser. Until then, it is a data channel.
+    pub fn prefer_carrier(&mut self, carrier: Carrier) {
+        self.host.prefer_carrier(carrier);
+    }
+
+    /// The link to `peer` has opened with this carrier, or has changed to it.
+    pub fn on_link(&mut self, peer: SocketAddr, carrier: Carrier) {
+        self.host.links.report(peer, carrier);
+        self.for_each(|it, host| it.mesh.parents.set_link(peer, host.links.to(peer)));
     }
 
     /// Takes in what a browser's ICE agent has found.

@@ -1,38 +1,62 @@
-//! What data channels take of an uplink, beyond what lanes are priced at.
+//! What a viewer's links take of its uplink, beyond what lanes are priced at.
 
-use crate::{Lanes, Rate};
+use crate::{Lanes, LinkProfile, Rate};
 
-/// A lane on a channel costs this many times its price, for the headers...
-const HEADERS: f64 = 1.055;
-/// ...and this much more, for its part of the connection's control messages.
-const CONTROL_PER_LANE: Rate = Rate::bytes_per_sec(150);
-/// A browser spends this share of the stream's rate on acknowledging it...
-const ACKS: f64 = 0.07;
-/// ...and this much more than a native viewer on keeping up its connections.
-const CONTROL_RATE: Rate = Rate::kbps(44);
-/// However fast its uplink, a tab runs out of connections at about this many lanes. To offer more
-/// would only draw connections that it cannot take.
-const MOST_TAB_LANES: f64 = 200.0;
-/// Beyond this much loss, windows stall so often that each further point costs this many of an uplink...
-const HEAVY_LOSS: (f32, f32) = (0.07, 6.0);
-/// ...up to this share of it.
+/// The stream's bytes in a datagram.
+const PAYLOAD: f64 = 1_100.0;
+/// A viewer exchanges about this many control messages in a second, whatever it forwards.
+const CONTROL_PER_SEC: f64 = 39.0;
+/// Beyond this much loss, windows stall so often that each further point costs more of an uplink.
+const HEAVY_LOSS: f32 = 0.07;
+/// The share of an uplink that is lost for each unit of loss beyond that.
+const DISCOUNT_PER_LOSS: f32 = 6.0;
 const MOST_DISCOUNT: f32 = 0.6;
 
-/// What an uplink of `upload_lanes` lanes is worth to a swarm of tabs that sees this `loss`.
+/// The bytes that links add for each datagram.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Overheads {
+    framing: f64,
+    ack_bytes: f64,
+}
+
+impl From<LinkProfile> for Overheads {
+    fn from(link: LinkProfile) -> Self {
+        Self { framing: link.framing as f64, ack_bytes: link.ack_bytes as f64 }
+    }
+}
+
+impl Overheads {
+    /// `None` if there are no `links`.
+    pub fn mean(links: impl Iterator<Item = LinkProfile> + Clone) -> Option<Self> {
+        let count = links.clone().count() as f64;
+        let mean = |bytes: fn(LinkProfile) -> usize| {
+            links.clone().map(bytes).sum::<usize>() as f64 / count
+        };
+        (count > 0.0)
+            .then(|| Self { framing: mean(|it| it.framing), ack_bytes: mean(|it| it.ack_bytes) })
+    }
+
+    /// What so many control messages a second cost, beyond their cost on plain UDP.
+    fn control(self, per_sec: f64) -> Rate {
+        Rate::bytes_per_sec((per_sec * (self.framing + self.ack_bytes)) as u64)
+    }
+
+    /// The fastest stream that can be acknowledged over `uplink`.
+    pub fn acknowledgeable(self, uplink: Rate) -> Rate {
+        uplink.less(self.control(CONTROL_PER_SEC)).scaled(PAYLOAD / self.ack_bytes.max(1.0))
+    }
+
+    /// What is left of an `uplink` to be leased at the usual price, while a stream of this `bitrate` comes in.
+    pub fn leasable(self, uplink: Rate, bitrate: Rate) -> Rate {
+        let own = bitrate.scaled(self.ack_bytes / PAYLOAD) + self.control(CONTROL_PER_SEC);
+        // Each lane brings about one control message a second.
+        let cost = 1.0 + self.framing / PAYLOAD + self.control(1.0).ratio(Lanes::price(bitrate));
+        uplink.less(own).scaled(cost.recip())
+    }
+}
+
+/// What an uplink of `upload_lanes` lanes is worth over links with windows, at this rate of `loss`.
 pub(super) fn worth(upload_lanes: u16, loss: f32) -> u16 {
-    let discount = ((loss - HEAVY_LOSS.0) * HEAVY_LOSS.1).clamp(0.0, MOST_DISCOUNT);
+    let discount = ((loss - HEAVY_LOSS) * DISCOUNT_PER_LOSS).clamp(0.0, MOST_DISCOUNT);
     (f32::from(upload_lanes) * (1.0 - discount)) as u16
-}
-
-/// The fastest stream that a tab can acknowledge over `uplink`.
-pub(super) fn acknowledgeable(uplink: Rate) -> Rate {
-    uplink.less(CONTROL_RATE).scaled(ACKS.recip())
-}
-
-/// What is left of an `uplink` to be leased at the usual price, when its connections are channels.
-pub(super) fn leasable(uplink: Rate, bitrate: Rate, in_tab: bool) -> Rate {
-    let uplink = if in_tab { uplink.less(bitrate.scaled(ACKS)).less(CONTROL_RATE) } else { uplink };
-    let price = Lanes::price(bitrate);
-    let leasable = uplink.scaled((HEADERS + CONTROL_PER_LANE.ratio(price)).recip());
-    if in_tab { leasable.min(price.scaled(MOST_TAB_LANES)) } else { leasable }
 }

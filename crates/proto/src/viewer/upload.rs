@@ -2,7 +2,7 @@
 
 use super::host::uplink::Uplink;
 use super::low_bandwidth;
-use super::overheads;
+use super::overheads::Overheads;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
 use crate::sender::Sender;
@@ -12,6 +12,9 @@ use crate::{Instant, Lanes, Net, Rate};
 /// A tab whose uplink is slower than the stream leaves this share of the stream's rate unused. Once
 /// its own requests and acknowledgements queue behind what it forwards, its supply stalls too.
 const WEAK_TAB_RESERVE: f64 = 0.14;
+/// However fast its uplink, a page runs out of peer connections at about this many lanes. To offer
+/// more would only draw calls that it cannot take.
+const MOST_SIGNALLED_LANES: f64 = 200.0;
 /// One IP prefix may have a child for every this many lanes: under half of all that we take.
 const LANES_PER_PREFIX_CHILD: usize = 4;
 /// Beyond one child for every two lanes, this many may stand by.
@@ -24,14 +27,27 @@ pub(super) struct Upload {
     bitrate: Rate,
     /// The uplink has been measured.
     is_known: bool,
-    pub among_tabs: bool,
+    /// Our children's links are taken to be like those to our parents.
+    overheads: Overheads,
+    is_signalled: bool,
 }
 
 impl Upload {
     /// For a stream of about this `bitrate`. It leases nothing before the first [`Self::fit`].
     pub fn new(params: &'static SenderParams, bitrate: Rate, seed: [u8; 32], now: Instant) -> Self {
         let sender = Sender::new(params, LANES_PER_PREFIX_CHILD, seed, now);
-        Self { sender, share: 1.0, bitrate, is_known: false, among_tabs: false }
+        Self {
+            sender,
+            share: 1.0,
+            bitrate,
+            is_known: false,
+            overheads: Overheads::default(),
+            is_signalled: false,
+        }
+    }
+
+    pub fn set_links(&mut self, overheads: Overheads, is_signalled: bool) {
+        (self.overheads, self.is_signalled) = (overheads, is_signalled);
     }
 
     pub fn set_share(&mut self, share: f64, uplink: &Uplink) {
@@ -52,19 +68,27 @@ impl Upload {
 
     /// Whether the uplink is too slim for anything but watching, or may yet prove to be.
     pub fn needs_low_bandwidth(&self, uplink: &Uplink) -> bool {
-        self.among_tabs
+        self.is_signalled
             && low_bandwidth::is_light(self.bitrate)
             && uplink.probed().is_none_or(low_bandwidth::is_slim)
     }
 
     /// The fastest stream that the uplink has room to acknowledge, if that could be a limit.
     pub fn acknowledgeable(&self, uplink: &Uplink) -> Option<Rate> {
-        uplink.probed().filter(|_| uplink.profile.is_browser()).map(overheads::acknowledgeable)
+        uplink
+            .probed()
+            .filter(|_| uplink.link.is_signalled)
+            .map(|rate| self.overheads.acknowledgeable(rate))
+    }
+
+    /// Whether the uplink is known to have room to acknowledge this stream.
+    pub fn can_acknowledge(&self, uplink: &Uplink) -> bool {
+        !uplink.link.is_signalled || self.acknowledgeable(uplink) >= Some(self.bitrate)
     }
 
     /// Whether a tab's acknowledgements could leave no room for handshakes, as far as it knows yet.
     pub fn may_choke(&self, uplink: &Uplink) -> bool {
-        uplink.profile.is_browser() && self.acknowledgeable(uplink) < Some(self.bitrate.scaled(2.0))
+        uplink.link.is_signalled && self.acknowledgeable(uplink) < Some(self.bitrate.scaled(2.0))
     }
 
     /// Its share of the uplink in lanes, once that has been measured.
@@ -103,16 +127,16 @@ impl Upload {
 
     /// Brings what may be leased, and the pace, into line with the `uplink`.
     pub fn fit(&mut self, uplink: &Uplink) {
-        let in_tab = uplink.profile.is_browser();
-        let is_weak_tab = in_tab && uplink.line_rate() < self.bitrate;
+        let is_weak_tab = uplink.link.has_window && uplink.line_rate() < self.bitrate;
         let kept = if is_weak_tab { self.bitrate.scaled(WEAK_TAB_RESERVE) } else { Rate::ZERO };
         let is_slim = self.needs_low_bandwidth(uplink) && uplink.probed().is_some();
-        let mut capacity = if is_slim { Rate::ZERO } else { uplink.capacity(kept) };
-        if self.among_tabs {
-            capacity = overheads::leasable(capacity, self.bitrate, in_tab);
+        let capacity = if is_slim { Rate::ZERO } else { uplink.capacity(kept) };
+        let mut capacity = self.overheads.leasable(capacity, self.bitrate);
+        if uplink.link.is_signalled {
+            capacity = capacity.min(Lanes::price(self.bitrate).scaled(MOST_SIGNALLED_LANES));
         }
         self.is_known = uplink.is_known();
-        self.sender.set_among_tabs(self.among_tabs);
+        self.sender.set_signalled(self.is_signalled);
         let control = MeshTimers::of(self.bitrate).control_rate();
         self.sender.set_uplink(
             capacity.scaled(self.share).less(control),

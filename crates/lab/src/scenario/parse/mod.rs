@@ -177,8 +177,7 @@ impl EdgeTable {
 struct NetworkTable {
     loss: Share,
     loss_burst: Option<Number<1, 1_000_000>>,
-    #[serde(default)]
-    sctp_acks: bool,
+    sctp_acks: Option<bool>,
     #[serde(default)]
     jitter_ms: Millis,
     regions: Spanned<Vec<Name>>,
@@ -201,7 +200,7 @@ impl NetworkTable {
         Ok(Network {
             loss: self.loss.0,
             loss_burst: self.loss_burst.map_or(1.0, |burst| burst.0),
-            sctp_acks: self.sctp_acks,
+            sctp_acks: self.sctp_acks.unwrap_or(true),
             jitter: self.jitter_ms.millis(),
             regions,
             rtt,

@@ -130,6 +130,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
                 now,
             )
         });
+        viewer.node.role_mut().viewer_mut().prefer_carrier(world.carrier(host));
         if world.ipv6_of(host).is_some() && !world.is_tab(host) {
             for server in world.trackers().chain(world.origins()) {
                 let (ipv4, ipv6) =

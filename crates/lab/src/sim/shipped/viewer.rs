@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Cipher;
 use swarmcast_proto::edge::{Fetch, Response};
-use swarmcast_proto::{Event, Instant, PathEvent, Rate, Role, ViewerStats};
+use swarmcast_proto::{Carrier, Event, Instant, PathEvent, Rate, Role, ViewerStats};
 
 use super::ban_stats::BanStats;
 use super::clocked::Clocked;
@@ -124,6 +124,10 @@ where
 
     fn on_path_event(&mut self, event: PathEvent) {
         self.viewer.node.role_mut().viewer_mut().on_path_event(event);
+    }
+
+    fn on_link(&mut self, peer: SocketAddr, carrier: Carrier) {
+        self.viewer.node.role_mut().viewer_mut().on_link(peer, carrier);
     }
 
     fn sample(&mut self, now: Instant, uplink: Rate, outputs: &mut Outputs<'_>) {

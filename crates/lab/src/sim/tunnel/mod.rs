@@ -16,10 +16,9 @@ use std::net::SocketAddr;
 
 use swarmcast_proto::connection::Transmit;
 use swarmcast_proto::webrtc::{
-    CHANNEL_OVERHEAD, Candidate, Description, Signalling, Step, UDP_PATIENCE, is_signal, is_tab,
-    may_go_by_http,
+    Candidate, Description, Signalling, Step, UDP_PATIENCE, is_signal, is_tab, may_go_by_http,
 };
-use swarmcast_proto::{Instant, Rate, TimeDelta};
+use swarmcast_proto::{Carrier, Instant, Rate, TimeDelta};
 
 use self::channel::{ACK, ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
 use self::ice::{Ice, PathObserver};
@@ -33,9 +32,10 @@ use crate::scenario::Nat;
 
 const UPKEEP: TimeDelta = TimeDelta::millis(100);
 const MAX_CALLS: (usize, usize) = (96, 30_000);
-/// What acknowledging a datagram costs a browser, and a native node, which lets it ride with data.
-const ACK_BYTES: (usize, usize) = (swarmcast_proto::webrtc::ACK_BYTES, 20);
-/// The same in a packet of its own, with its share of framing and of ICE's checks. It is fitted to
+/// A simulated description says which carrier its maker prefers by its ICE user name.
+const USER_NAMES: [(Carrier, &str); 3] =
+    [(Carrier::Udp, "host"), (Carrier::Rtp, "srtp"), (Carrier::DataChannel, "sctp")];
+/// A browser's acknowledgement in a packet of its own, with its share of framing and of ICE's checks. It is fitted to
 /// the 210 to 280 kbit/s that a real tab sends while it keeps up with 2 Mbit/s.
 const SCTP_ACK_BYTES: usize = 95;
 const STUN_BYTES: usize = 30;
@@ -61,6 +61,9 @@ pub trait Wire {
 pub struct Tunnel {
     id: HostId,
     in_tab: bool,
+    carrier: Carrier,
+    /// The links that have opened and that the node has yet to be told of.
+    pub opened: Vec<(SocketAddr, Carrier)>,
     /// See [`Network::sctp_acks`](crate::scenario::Network::sctp_acks).
     sctp_acks: bool,
     /// From when a native viewer whose UDP is blocked reaches the origin as a tab does.
@@ -119,6 +122,8 @@ impl Tunnel {
         Self {
             id,
             in_tab,
+            carrier: world.carrier(id),
+            opened: Vec::new(),
             sctp_acks: world.scenario.network.sctp_acks,
             gives_up_on_udp: if world.host(id).nat == Nat::NoUdp {
                 now + UDP_PATIENCE
@@ -174,8 +179,9 @@ impl Tunnel {
             (None, _) => real,
         };
         let is_open = self.signalling.is_open(from);
-        let ack = usize::from(is_open) * if self.in_tab { ACK_BYTES.0 } else { ACK_BYTES.1 };
-        let channel = self.sctp_acks.then(|| self.channels.get_mut(&from)).flatten();
+        let channel = self.channels.get_mut(&from);
+        let ack = channel.as_ref().filter(|_| is_open).map_or(0, |it| it.link.ack_bytes);
+        let channel = channel.filter(|_| self.sctp_acks);
         match (channel.and_then(|it| Some((it.ice.path(), it.window.as_mut()?))), datagram) {
             (Some((_, window)), &[ACK, high, low]) => {
                 window.ack_queue = TimeDelta::millis(u16::from_be_bytes([high, low]).into());
@@ -250,8 +256,8 @@ impl Tunnel {
             self.channels.get_mut(&to).filter(|it| it.stage == Stage::Open)
             && self.signalling.takes_channel(now, to, datagram, cause)
         {
-            let extra = omitted + CHANNEL_OVERHEAD;
-            self.declared += CHANNEL_OVERHEAD;
+            let extra = omitted + channel.link.framing;
+            self.declared += channel.link.framing;
             match &mut channel.window {
                 Some(window) => {
                     window.push(now, datagram.len() + omitted, (datagram.to_vec(), extra))
@@ -318,8 +324,11 @@ impl Tunnel {
     fn take_step(&mut self, now: Instant, step: Step, wire: &mut impl Wire) {
         let (peer, stage) = match step {
             Step::Connect(peer, offer) => {
-                let mut channel = Channel::new(peer, offer.is_none(), self.in_tab && is_tab(peer));
-                offer.inspect(|offer| channel.ice.on_remote_description(offer));
+                let mut channel = Channel::new(peer, offer.is_none());
+                if let Some(offer) = offer {
+                    channel.ice.on_remote_description(&offer);
+                    channel.negotiate(self.carrier, carrier_of(&offer));
+                }
                 self.channels.insert(peer, channel);
                 if !self.in_tab || self.origins.contains(&peer) || self.spares.take() {
                     self.describe(now, peer);
@@ -334,7 +343,10 @@ impl Tunnel {
                 return;
             }
             Step::Answered(peer, answer) => {
-                self.channels.entry(peer).and_modify(|it| it.ice.on_answer(now, &answer));
+                if let Some(channel) = self.channels.get_mut(&peer) {
+                    channel.ice.on_answer(now, &answer);
+                    channel.negotiate(self.carrier, carrier_of(&answer));
+                }
                 (peer, Stage::Calling(0))
             }
             Step::HangUp(peer) => {
@@ -381,7 +393,7 @@ impl Tunnel {
         self.calls_made += 1;
         let hosts = if self.in_tab { &[42, 13][..] } else { &[] };
         let ours = Description {
-            ufrag: "user".into(),
+            ufrag: USER_NAMES.iter().find(|it| it.0 == self.carrier).expect("all are").1.into(),
             password: format!("{:08x}{:016x}", self.id.0, self.calls_made),
             fingerprint: [0; 32],
             candidates: hosts
@@ -419,11 +431,17 @@ impl Tunnel {
         self.due = self.due.min(channel.next_timer());
         if channel.stage == Stage::Open && !self.signalling.is_open(peer) {
             self.signalling.on_open(now, peer);
+            self.opened.extend(self.in_tab.then_some((peer, channel.carrier)));
             if !self.origins.contains(&peer) {
                 self.observer.on_open(source);
             }
         }
     }
+}
+
+fn carrier_of(description: &Description) -> Carrier {
+    let named = USER_NAMES.iter().find(|(_, name)| *name == description.ufrag);
+    named.map_or(Carrier::DataChannel, |&(carrier, _)| carrier)
 }
 
 /// Enters a stage of the handshake, or repeats it.

@@ -72,7 +72,7 @@ impl Mesh {
     pub fn new(params: &'static Params, host: &Host, now: Instant, rng: &mut impl Rng) -> Self {
         Self {
             join: Join::new(now),
-            parents: Parents::new(&params.parents, host.profile),
+            parents: Parents::new(&params.parents, host.links.own()),
             reach: host.reach(),
             registration: Registration::new(&host.trackers, now, rng),
             heard: None,
@@ -164,7 +164,7 @@ impl Mesh {
         host: &mut Host,
         net: &mut impl Net,
     ) {
-        if self.parents.in_tab
+        if self.parents.own_link.is_signalled
             || host.nat.is_tested() && matches!(host.filter_test, FilterTest::Ready)
         {
             host.filter_test = FilterTest::Over;
@@ -174,7 +174,7 @@ impl Mesh {
         for &contact in contacts {
             let count = self.parents.iter().count();
             if count < enough && host.may_contact(contact.address) {
-                self.parents.connect(now, contact, false, net);
+                self.parents.connect(now, contact, false, host.links.to(contact.address), net);
             }
         }
     }
@@ -212,7 +212,13 @@ impl Mesh {
                 ParentDrop::TimedOut,
                 net,
             );
-            self.parents.connect(now, PeerAddress { address: from, key }, true, net);
+            self.parents.connect(
+                now,
+                PeerAddress { address: from, key },
+                true,
+                host.links.to(from),
+                net,
+            );
         }
         if self.join.is_admitted() || self.parents.iter().count() < 2 {
             self.connect(now, &answer.parents, PeerResponse::MAX_PARENTS, host, net);
@@ -250,8 +256,8 @@ impl Mesh {
         let has_ipv6 = detector.reach().ipv6;
         detector.on_connected(self.parents.get(slot).is_some_and(Parent::is_origin));
         // A tab repeats the address that it was given, whichever version of IP its channel uses.
-        let is_witness = |it: &Parent| !(it.is_origin() || (it.by_channel() && has_ipv6));
-        if !self.parents.in_tab && self.parents.get(slot).is_some_and(is_witness) {
+        let is_witness = |it: &Parent| !(it.is_origin() || (it.link().is_signalled && has_ipv6));
+        if !self.parents.own_link.is_signalled && self.parents.get(slot).is_some_and(is_witness) {
             detector.on_seen_by_peer(reflexive_address);
         }
         self.assign_lanes(now);
@@ -265,7 +271,7 @@ impl Mesh {
         }
         // A tab's offer may just have been lost, so its driver says when ICE has failed.
         let detector = &mut host.nat;
-        if !self.parents.in_tab || !detector.has_public_address() {
+        if !self.parents.own_link.is_signalled || !detector.has_public_address() {
             detector.on_event(PathEvent::Failed);
         }
     }
@@ -406,7 +412,7 @@ impl Mesh {
     pub fn tick(&mut self, now: Instant, bitrate: Rate, host: &mut Host, net: &mut impl Net) {
         let (usual, is_low_bandwidth) = (MeshTimers::of(bitrate), self.parents.is_low_bandwidth);
         let timers = if is_low_bandwidth { low_bandwidth::timers(usual) } else { usual };
-        self.parents.timers = timers;
+        (self.parents.timers, self.parents.own_link) = (timers, host.links.own());
         self.parents.update_sctp_models(now, bitrate);
         if let Some(held) = host.filter_test.take_due(now).filter(|_| self.join.is_admitted()) {
             self.connect(now, &[held], 1, host, net);

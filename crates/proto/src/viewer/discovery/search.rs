@@ -30,7 +30,9 @@ impl Mesh {
         self.registration.probe_ipv6(now, &mut host.trackers, header, net);
         let mut need = selection::need(&self.parents, now);
         if self.join.awaits_first_parent() {
-            self.former.reachable(now).for_each(|it| self.parents.connect(now, it, false, net));
+            self.former.reachable(now).for_each(|it| {
+                self.parents.connect(now, it, false, host.links.to(it.address), net)
+            });
         }
         if self.join.is_lost() {
             // It may be they who have gone.
@@ -75,7 +77,11 @@ impl Mesh {
         }
         if self.heard.is_some() && header.upload_lanes.is_some() {
             // A tab's parents come slowly, so the first one must do.
-            let enough = if self.parents.in_tab { ENOUGH_TO_GIVE / 2 } else { ENOUGH_TO_GIVE };
+            let enough = if self.parents.own_link.is_signalled {
+                ENOUGH_TO_GIVE / 2
+            } else {
+                ENOUGH_TO_GIVE
+            };
             let room = if self.parents.granted() >= enough { room.min(u16::MAX.into()) } else { 0 };
             self.registration.announce(now, &host.trackers, header, room as u16, net);
             if self.leans_on_neighbours(now) {
@@ -87,7 +93,7 @@ impl Mesh {
 
     /// Whether to ask neighbours first, to spare the trackers.
     fn leans_on_neighbours(&self, now: Instant) -> bool {
-        self.parents.are_among_tabs() || self.registration.is_tracker_overloaded(now)
+        self.parents.are_signalled() || self.registration.is_tracker_overloaded(now)
     }
 
     /// Asks parents for the others that we need, if trackers are to be spared or are no help.

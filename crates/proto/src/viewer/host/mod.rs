@@ -21,10 +21,11 @@ use self::uplink::Uplink;
 use super::config::ViewerConfig;
 use crate::prefix::{is_on_link, may_contact};
 use crate::wire::{Credential, Reach};
-use crate::{Instant, IpPrefix, Net, PeerAddress, Profile, Rate};
+use crate::{Carrier, Instant, IpPrefix, Links, Net, PeerAddress, Profile, Rate};
 
 pub(super) struct Host {
     pub profile: Profile,
+    pub links: Links,
     pub uplink: Uplink,
     pub nat: NatDetector,
     pub filter_test: FilterTest,
@@ -36,9 +37,11 @@ pub(super) struct Host {
 
 impl Host {
     pub fn new(config: &ViewerConfig, now: Instant, rng: &mut impl Rng) -> Self {
+        let links = Links::new(config.profile);
         Self {
             profile: config.profile,
-            uplink: Uplink::new(&config.params.congestion, config.profile, config.max_upload, now),
+            uplink: Uplink::new(&config.params.congestion, links.own(), config.max_upload, now),
+            links,
             nat: NatDetector::new(config.local),
             filter_test: FilterTest::default(),
             clock: ClockSync::default(),
@@ -49,6 +52,11 @@ impl Host {
 
     pub fn reach(&self) -> Reach {
         self.nat.reach()
+    }
+
+    pub fn prefer_carrier(&mut self, carrier: Carrier) {
+        self.links.prefer(carrier);
+        self.uplink.link = self.links.own();
     }
 
     pub fn set_max_upload(&mut self, limit: Option<Rate>) {

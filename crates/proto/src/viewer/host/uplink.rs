@@ -9,7 +9,7 @@ use crate::diagnostics::Diagnostic;
 use crate::params::CongestionParams;
 use crate::tuning::TICK;
 use crate::wire::{Feedback, ProbeResult};
-use crate::{ConnectionId, Instant, Net, Profile, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, LinkProfile, Net, Rate, TimeDelta};
 
 /// What an uplink is taken for until it has been measured.
 const UNMEASURED: Rate = Rate::kbps(300);
@@ -25,7 +25,8 @@ pub(in crate::viewer) struct Uplink {
     probed: Rate,
     is_relay: bool,
     limit: Rate,
-    pub profile: Profile,
+    /// The profile of a link to a viewer of our own kind.
+    pub link: LinkProfile,
     next_tick: Instant,
 }
 
@@ -36,7 +37,7 @@ fn planned(limit: Option<Rate>) -> Rate {
 impl Uplink {
     pub fn new(
         params: &'static CongestionParams,
-        profile: Profile,
+        link: LinkProfile,
         limit: Option<Rate>,
         now: Instant,
     ) -> Self {
@@ -44,11 +45,11 @@ impl Uplink {
             params,
             estimator: UplinkEstimator::new(&params.uplink, UNMEASURED, now),
             processor: ProcessorLimit::new(&params.processor, now),
-            prober: Prober::new(limit != Some(Rate::ZERO), profile),
+            prober: Prober::new(limit != Some(Rate::ZERO), link.is_signalled),
             probed: UNMEASURED,
             is_relay: false,
             limit: planned(limit),
-            profile,
+            link,
             next_tick: now,
         }
     }
@@ -176,7 +177,7 @@ impl Uplink {
             return;
         }
         self.next_tick = now + TICK;
-        self.estimator.by_channels = self.profile.is_browser();
+        self.estimator.paths_have_windows = self.link.has_window;
         self.estimator.update(now, loss.into());
         if let Some(limit) = self.processor.tick(now, net.sent(), self.line_rate()) {
             net.log(Diagnostic::ProcessorOverloaded { limit });

@@ -15,15 +15,17 @@ pub(super) use self::parent::PathReport;
 pub(super) use self::set::{MAX_PARENTS, ParentId, ParentSet, PerParent};
 use self::upstream_budget::UpstreamBudget;
 use super::low_bandwidth;
+use super::overheads::Overheads;
 use crate::congestion::receive_stats::Jitter;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::params::ParentParams;
 use crate::prefix::{IpPrefix, LEAST_SHARE};
 use crate::tuning::{MAX_LANES, REPAIR, TICK, URGENT_QUEUE};
-use crate::webrtc::is_tab;
 use crate::wire::{CloseReason, Feedback, Pull, Status, Upstream};
-use crate::{ConnectionId, Instant, Lanes, Net, PeerAddress, PeerKey, Profile, Rate, TimeDelta};
+use crate::{
+    ConnectionId, Instant, Lanes, LinkProfile, Net, PeerAddress, PeerKey, Rate, TimeDelta,
+};
 
 /// How many former parents are remembered, so as not to connect to them again.
 const MAX_DENYLIST: usize = 64;
@@ -50,7 +52,8 @@ pub(super) struct Parents {
     departed: ParentSet,
     pub jitter: Jitter,
     pub timers: MeshTimers,
-    pub in_tab: bool,
+    /// The profile of a link to a viewer of our own kind.
+    pub own_link: LinkProfile,
     /// Our uplink may be so slim that handshakes and reports alone could fill it.
     pub is_low_bandwidth: bool,
     /// Only in a tab whose uplink is weak.
@@ -69,14 +72,14 @@ pub(super) struct Parents {
 }
 
 impl Parents {
-    pub fn new(params: &'static ParentParams, profile: Profile) -> Self {
+    pub fn new(params: &'static ParentParams, own_link: LinkProfile) -> Self {
         Self {
             params,
             conns: [None; MAX_PARENTS],
             slots: Vec::new(),
             due: ParentSet::EMPTY,
             timers: MeshTimers::default(),
-            in_tab: profile.is_browser(),
+            own_link,
             is_low_bandwidth: false,
             upstream: None,
             is_unhurried: false,
@@ -120,21 +123,34 @@ impl Parents {
             .filter_map(|(slot, it)| Some((ParentId::new(slot), it.as_mut()?)))
     }
 
-    /// Those whose packets can be counted on: they have not missed a keepalive. A data
-    /// channel stalls at every loss, so it has until it is quiet.
+    /// Those whose packets can be counted on: they have not missed a keepalive. A link
+    /// with a window stalls at every loss, so it has until it is quiet.
     pub fn responsive(&self, now: Instant) -> ParentSet {
         let sooner = self.timers.quiet() - self.timers.late();
-        self.select(|it| it.is_live(if it.by_channel() { now } else { now + sooner }))
+        self.select(|it| it.is_live(if it.link().has_window { now } else { now + sooner }))
     }
 
-    /// Whether we are a tab, or many of our parents are.
-    pub fn are_among_tabs(&self) -> bool {
-        self.in_tab || 3 * self.select(|it| it.by_channel()).len() > self.iter().count()
+    /// Whether our links, or many of them, take an offer and an answer to open.
+    pub fn are_signalled(&self) -> bool {
+        self.own_link.is_signalled
+            || 3 * self.select(|it| it.link().is_signalled).len() > self.iter().count()
     }
 
-    /// Whether most of our parents are tabs.
-    pub fn are_mostly_tabs(&self) -> bool {
-        2 * self.iter().filter(|(_, it)| is_tab(it.contact().address)).count() > self.iter().count()
+    /// The mean cost of our links for each datagram.
+    pub fn overheads(&self) -> Overheads {
+        Overheads::mean(self.iter().map(|(_, it)| it.link())).unwrap_or(self.own_link.into())
+    }
+
+    pub fn set_link(&mut self, peer: SocketAddr, link: LinkProfile) {
+        let to_peer = self.iter_mut().filter(|(_, it)| it.contact().address == peer);
+        to_peer.for_each(|(_, it)| it.set_link(link));
+    }
+
+    /// Whether most of our links to other viewers have windows, and so carry only a few lanes each.
+    pub fn are_narrow(&self) -> bool {
+        let peers = self.select(|it| !it.is_origin());
+        let narrow = self.select(|it| it.link().has_window);
+        if peers.is_empty() { self.own_link.has_window } else { 2 * narrow.len() > peers.len() }
     }
 
     /// How many lanes they have agreed to, in all.
@@ -158,7 +174,7 @@ impl Parents {
     /// most of those connections are full.
     pub fn is_link_limited(&self, now: Instant) -> bool {
         let peers = self.select(|it| it.is_connected() && !it.is_origin());
-        (self.in_tab && peers.len() <= self.params.fewest)
+        (self.are_narrow() && peers.len() <= self.params.fewest)
             || 2 * self.select(|it| it.offered(now) >= it.max_lanes()).len() >= peers.len()
     }
 
@@ -174,7 +190,7 @@ impl Parents {
     /// parents, and most of them hold it with upload to spare. Early in a storm they do not.
     /// A tab must choose before most of its channels are open, and goes by their number.
     pub fn have_plenty(&self, seq: u32) -> bool {
-        if self.in_tab {
+        if self.own_link.is_signalled {
             return self.iter().count() * 2 >= self.timers.parents;
         }
         let enough = self.iter().count() * 6 >= self.timers.parents * 5;
@@ -233,7 +249,7 @@ impl Parents {
         self.due |= self.select(|it| {
             // A lease that has not been confirmed in a round trip was probably lost on the way.
             let confirmed = it.status().is_some_and(|status| status.granted == it.lanes().count());
-            let interval = if confirmed && it.by_channel() && !it.is_origin() {
+            let interval = if confirmed && it.link().is_signalled && !it.is_origin() {
                 timers.of_channel_reports().keepalive
             } else if confirmed || (self.is_low_bandwidth && it.status().is_some()) {
                 timers.keepalive
@@ -246,7 +262,9 @@ impl Parents {
 
     /// Keeps what a tab sends its parents within its `uplink`, if that is known to be weak.
     pub fn set_uplink(&mut self, now: Instant, uplink: Option<Rate>, bitrate: Rate) {
-        match uplink.filter(|&it| self.in_tab && it < bitrate.scaled(self.params.weak_uplink)) {
+        match uplink.filter(|&it| {
+            self.own_link.is_signalled && it < bitrate.scaled(self.params.weak_uplink)
+        }) {
             Some(uplink) => {
                 let budget = self.upstream.get_or_insert_with(|| UpstreamBudget::new(now));
                 budget.set_uplink(now, uplink, self.params)
@@ -272,7 +290,7 @@ impl Parents {
         self.due = self.due.iter().filter(|&id| self.get(id).is_some_and(is_ready)).collect();
         let id = self.due.iter().next()?;
         let parent = self.slots[id.index()].as_mut()?;
-        let mut report = parent.take_report(now, self.jitter);
+        let (link, mut report) = (parent.link(), parent.take_report(now, self.jitter));
         let Feedback { received, lost, .. } = report.feedback;
         let loss_events = parent.take_loss_events(lost.min(received));
         if !parent.has_queued_pulls() {
@@ -280,10 +298,11 @@ impl Parents {
         }
         // A native viewer's links have no limit, so it claims only once it has found no other parent.
         let has_searched = now - parent.since() > self.params.trial * 2;
-        if parent.is_origin() && (self.in_tab || (has_searched && self.is_link_limited(now))) {
+        if parent.is_origin() && (self.are_narrow() || (has_searched && self.is_link_limited(now)))
+        {
             report.shortfall = self.shortfall(now);
         }
-        self.upstream.iter_mut().for_each(|budget| budget.on_report(now));
+        self.upstream.iter_mut().for_each(|budget| budget.on_report(now, link));
         self.note_loss(received.into(), lost.min(received).into(), loss_events.into());
         Some((self.get_mut(id)?, report))
     }
@@ -300,8 +319,8 @@ impl Parents {
 
     /// Works out afresh what each connection between browsers can carry.
     pub fn update_sctp_models(&mut self, now: Instant, bitrate: Rate) {
-        let (loss, in_tab) = (self.loss_event_rate(), self.in_tab);
-        for (_, it) in self.iter_mut().take_while(|_| in_tab) {
+        let loss = self.loss_event_rate();
+        for (_, it) in self.iter_mut() {
             it.update_sctp_model(now, loss, bitrate);
         }
     }
@@ -384,6 +403,7 @@ impl Parents {
         now: Instant,
         contact: PeerAddress,
         is_origin: bool,
+        link: LinkProfile,
         net: &mut impl Net,
     ) {
         if contact.key == net.key()
@@ -406,7 +426,7 @@ impl Parents {
         }
         self.conns[slot.index()] = Some(conn);
         self.slots[slot.index()] =
-            Some(Parent::new(conn, contact, is_origin, self.in_tab, now, self.timers.quiet()));
+            Some(Parent::new(conn, contact, is_origin, link, now, self.timers.quiet()));
     }
 
     pub fn on_connected(&mut self, now: Instant, slot: ParentId) {
@@ -426,7 +446,7 @@ impl Parents {
         status: &Status,
     ) -> Option<Option<Status>> {
         let parent = self.slots.get_mut(slot.index())?.as_mut()?;
-        self.upstream.iter_mut().for_each(|budget| budget.on_received(now));
+        self.upstream.iter_mut().for_each(|budget| budget.on_received(now, parent.link()));
         let previous = parent.on_status(now, status, self.timers.quiet(), &mut self.jitter)?;
         // A queue at the parent should not wait for the next routine report.
         if parent.queuing_delay(self.jitter) > URGENT_QUEUE

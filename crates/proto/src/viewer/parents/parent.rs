@@ -4,9 +4,8 @@ use super::rtt::RttEstimator;
 use crate::congestion::receive_stats::{Jitter, ReceiveStats};
 use crate::congestion::sctp_model::SctpModel;
 use crate::tuning::REPAIR;
-use crate::webrtc::is_tab;
 use crate::wire::{Feedback, Pull, ReceiverReport, Status, TruncatedSeq};
-use crate::{ConnectionId, Instant, Lanes, PeerAddress, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, Lanes, LinkProfile, PeerAddress, Rate, TimeDelta};
 
 /// What a [`ReceiverReport`] says of one connection.
 pub(crate) struct PathReport {
@@ -57,9 +56,8 @@ pub(crate) struct Parent {
     pulls: Vec<Pull>,
     request_id: u8,
     stats: ReceiveStats,
-    /// One end is in a browser, so the handshake waits for a data channel.
-    by_channel: bool,
-    /// Both ends are, so the connection has limits of its own.
+    link: LinkProfile,
+    /// What the link's window lets through, if it has one.
     sctp: Option<Box<SctpModel>>,
 }
 
@@ -69,7 +67,7 @@ impl Parent {
         conn: ConnectionId,
         contact: PeerAddress,
         is_origin: bool,
-        in_tab: bool,
+        link: LinkProfile,
         now: Instant,
         quiet: TimeDelta,
     ) -> Self {
@@ -97,8 +95,8 @@ impl Parent {
             pulls: Vec::new(),
             request_id: 0,
             stats: ReceiveStats::default(),
-            by_channel: in_tab || is_tab(contact.address),
-            sctp: (in_tab && is_tab(contact.address)).then(|| SctpModel::new(now).into()),
+            link,
+            sctp: link.has_window.then(|| SctpModel::new(now).into()),
         }
     }
 
@@ -167,8 +165,14 @@ impl Parent {
         self.has_verified_data
     }
 
-    pub fn by_channel(&self) -> bool {
-        self.by_channel
+    pub fn link(&self) -> LinkProfile {
+        self.link
+    }
+
+    pub(super) fn set_link(&mut self, link: LinkProfile) {
+        if std::mem::replace(&mut self.link, link).has_window != link.has_window {
+            self.sctp = link.has_window.then(|| SctpModel::new(self.reported).into());
+        }
     }
 
     /// Whether it can be counted on.
@@ -257,7 +261,7 @@ impl Parent {
         if !self.stats.note(now, status, jitter) {
             return None;
         }
-        if self.status.is_none() && self.by_channel {
+        if self.status.is_none() && self.link.is_signalled {
             // Connecting took many round trips, but this answers our first report.
             self.rtt = RttEstimator::new(self.rtt().min(now - self.since));
         }
@@ -304,7 +308,7 @@ impl Parent {
         }
     }
 
-    /// The most lanes that its connection can carry. Only one between browsers has a limit.
+    /// The most lanes that its connection can carry. Only a link with a window has a limit.
     pub(super) fn max_lanes(&self) -> u8 {
         self.sctp.as_ref().map_or(u8::MAX, |sctp| sctp.lanes)
     }

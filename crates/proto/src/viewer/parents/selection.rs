@@ -19,9 +19,8 @@ pub(crate) struct Need {
 
 /// Whether a parent has yet to speak, but probably will.
 pub(crate) fn is_expected(parents: &Parents, parent: &Parent, now: Instant) -> bool {
-    let opens_channel = parent.by_channel() && !parent.is_connected();
     let patience =
-        if opens_channel { parents.params.channel_timeout } else { parents.params.trial / 2 };
+        if parent.is_connected() { parents.params.trial / 2 } else { parent.link().setup_time };
     parent.status().is_none() && now - parent.since() < patience
 }
 
@@ -43,12 +42,12 @@ fn surplus(parents: &Parents, now: Instant) -> f32 {
         }
     }
     // In a small swarm it makes up what a tab's connections lack, which must not end the search.
-    let direct = if parents.in_tab { direct.min(2 * parents.timers.thin) } else { direct };
+    let direct = if parents.are_narrow() { direct.min(2 * parents.timers.thin) } else { direct };
     others - parents.params.reserve * f32::from(parents.demand().count().saturating_sub(direct))
 }
 
 fn most_for_reserve(parents: &Parents) -> usize {
-    if parents.in_tab { parents.params.most } else { parents.params.most_for_reserve }
+    if parents.are_narrow() { parents.params.most } else { parents.params.most_for_reserve }
 }
 
 pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
@@ -93,7 +92,7 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
         it.lanes() == Lanes::NONE && (!is_needed || it.status().is_some_and(|it| it.limit == 0))
     };
     let has_had_trial = |it: &Parent| {
-        let trial = if it.by_channel() { params.channel_trial } else { params.trial };
+        let trial = if it.link().is_signalled { params.channel_trial } else { params.trial };
         it.is_connected() && !it.is_origin() && now - it.since() > trial
     };
     let candidates =

@@ -6,12 +6,12 @@
 
 use crate::params::ParentParams;
 use crate::token_bucket::TokenBucket;
-use crate::{Instant, Rate};
+use crate::{Instant, LinkProfile, Rate};
 
-/// What Chromium was measured to send for each datagram that it receives, with framing and ICE's checks.
-const ACK_BYTES: f32 = 95.0;
-/// The same for a report.
-const REPORT_BYTES: f32 = 175.0;
+/// The IP bytes of a report on plain UDP.
+const REPORT_BYTES: usize = 90;
+/// An acknowledgement that goes in a packet of its own costs this many times the average.
+const LONE_ACK: f32 = 1.27;
 
 pub(super) struct UpstreamBudget {
     bytes: TokenBucket,
@@ -30,12 +30,12 @@ impl UpstreamBudget {
         self.charge(now, 0.0);
     }
 
-    pub fn on_received(&mut self, now: Instant) {
-        self.charge(now, ACK_BYTES);
+    pub fn on_received(&mut self, now: Instant, link: LinkProfile) {
+        self.charge(now, link.ack_bytes as f32 * LONE_ACK);
     }
 
-    pub fn on_report(&mut self, now: Instant) {
-        self.charge(now, REPORT_BYTES);
+    pub fn on_report(&mut self, now: Instant, link: LinkProfile) {
+        self.charge(now, (REPORT_BYTES + link.framing) as f32);
     }
 
     pub fn is_spent(&self) -> bool {

@@ -210,6 +210,7 @@ impl PlayoutController {
         self.playout.seeking_since().filter(|_| receiver.is_following())?;
         let timeline = self.timeline(now, &receiver.cache)?;
         self.playout.delay.expect(now, parents.usual_lag());
+        self.playout.is_narrow = parents.are_narrow();
         let impatient = self.manifest_requests >= MAX_MANIFEST_REQUESTS;
         self.playout.choose_start(now, timeline, impatient, |seq| parents.have_plenty(seq))
     }
@@ -223,14 +224,15 @@ impl PlayoutController {
         events: &mut VecDeque<Event>,
     ) -> u32 {
         self.is_dirty = false;
-        if self.playout.profile.is_browser() && !self.playout.is_playing() {
+        if !self.playout.is_playing() {
+            self.playout.is_narrow = parents.are_narrow();
             self.playout.underfed = parents.granted() < FED_LANES;
         }
         let timeline = self.timeline(now, &receiver.cache);
         self.playout.advance(now, timeline, |seq| receiver.is_corrupt(seq), events);
         // Until play begins, even generations before the start are finished, for the children's sake.
         // A tab cannot spare the pulls.
-        let lets_go = self.playout.is_playing() || self.playout.profile.is_browser();
+        let lets_go = self.playout.is_playing() || self.playout.is_narrow;
         self.playout.head().filter(|_| lets_go).unwrap_or(0).max(receiver.cache.seqs().start)
     }
 }

@@ -71,8 +71,10 @@ pub(super) struct Playout {
     /// The last epoch's verified generations that are still to be played, with their times.
     previous_epoch: VecDeque<(Generation, Instant)>,
     pub delay: JitterBuffer,
-    /// A browser's connections are too narrow to catch up over, and its player keeps time itself.
-    pub profile: Profile,
+    /// The player has a buffer and keeps time itself, so each generation is handed over when it is ready.
+    pub is_buffered: bool,
+    /// Our links are too narrow to catch up over.
+    pub is_narrow: bool,
     /// Too few of its lanes have parents for it to keep up.
     pub underfed: bool,
     /// It is not to start yet, since nobody may be able to go on feeding it.
@@ -116,7 +118,8 @@ impl Playout {
             frontier: Instant::LONG_AGO,
             previous_epoch: VecDeque::new(),
             delay: JitterBuffer::new(params, limit - SKIP_LEAD * 2, now),
-            profile,
+            is_buffered: profile.is_browser(),
+            is_narrow: false,
             underfed: false,
             is_held: false,
             skips_past: false,
@@ -257,7 +260,7 @@ impl Playout {
     /// still, and ages, until the next keyframe.
     fn is_useless(&self, head: u32, cache: &GenerationCache) -> bool {
         let is_restart = |seq| cache.generation(seq).is_some_and(|it| it.manifest().keyframe);
-        self.profile.is_browser() && self.broken && (head..cache.seqs().end).any(is_restart)
+        self.is_buffered && self.broken && (head..cache.seqs().end).any(is_restart)
     }
 
     /// Plays a generation if it is due, or skips it if it is too late. `false` if it must wait.
@@ -273,7 +276,7 @@ impl Playout {
             self.delay.shorten_to(now - ingested);
         }
         let due = ingested + self.delay.current();
-        if now < due && !self.profile.is_browser() {
+        if now < due && !self.is_buffered {
             self.wake = due;
             return false;
         }

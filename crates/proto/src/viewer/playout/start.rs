@@ -100,7 +100,7 @@ impl Playout {
         let delay = self.delay.target();
         let start = wanted
             .or(earlier.filter(|it| match plenty(it.id.seq) {
-                true if self.profile.is_browser() => age(it) <= TAB_PAST,
+                true if self.is_narrow => age(it) <= TAB_PAST,
                 true => age(it) <= delay + self.params.head_start,
                 false => age(it) <= delay + self.params.head_start - self.params.scarcity,
             }))
@@ -118,9 +118,9 @@ impl Playout {
         let hurry =
             age > (self.delay.current() + TimeDelta::secs(1)).min(self.limit - TimeDelta::secs(1));
         let is_fetched = self.fetched_keyframe == Some(timeline.id(head));
-        let preroll = if self.profile.is_browser() { TAB_PREROLL } else { self.params.preroll };
+        let preroll = if self.is_narrow { TAB_PREROLL } else { self.params.preroll };
         let needed = head..head
-            + match self.profile.is_browser() {
+            + match self.is_narrow {
                 _ if self.skips_past => 1,
                 true if self.underfed && !is_fetched => LONG_PREROLL,
                 false if hurry => 1,
@@ -148,7 +148,7 @@ impl Playout {
             // A tab's connections are wide enough to catch up on what it has missed of a light stream.
             let persists =
                 asked_for && self.has_played() && low_bandwidth::is_light(cache.bitrate());
-            if self.profile.is_browser() && !persists && now - timeline.ingested(later) > patience {
+            if self.is_narrow && !persists && now - timeline.ingested(later) > patience {
                 self.phase = Phase::Starting { asked, head: later.id.seq };
             } else if !asked_for
                 && ready(later.id.seq..later.id.seq + preroll)

@@ -388,7 +388,7 @@ impl Receiver {
         let next_up = head..last.map_or(0, |seq| seq + 1);
         // A browser's connections are so narrow that each generation must have all it lacks before the
         // next. Others put the live stream, which their children wait for, ahead of their own backlog.
-        let strict = parents.in_tab;
+        let strict = parents.are_narrow();
         let is_backlog = |seq| !strict && seq < position.live_from && !next_up.contains(&seq);
         let mut repair =
             Repair { now, params, position, next_up: &next_up, alert, budget, parents, rng, net };

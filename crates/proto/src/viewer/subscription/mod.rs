@@ -263,7 +263,7 @@ impl Subscription {
             && self.flow.upload.may_choke(&host.uplink)
             && self.edge.as_ref().is_some_and(|it| it.covers_join(now));
         let parents = &self.mesh.parents;
-        let worth = |upload_lanes| match self.flow.upload.among_tabs {
+        let worth = |upload_lanes| match parents.are_narrow() {
             true => overheads::worth(upload_lanes, parents.loss_event_rate()),
             false => upload_lanes,
         };

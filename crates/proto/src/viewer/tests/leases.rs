@@ -24,13 +24,13 @@ fn leased(limits: &[u8]) -> Parents {
 /// The same, before they have been asked for lanes or sent any data.
 fn connected(limits: &[u8]) -> Parents {
     let (mut parents, mut net) = (
-        Parents::new(&crate::params::ParentParams::DEFAULT, crate::Profile::Native),
+        Parents::new(&crate::params::ParentParams::DEFAULT, crate::LinkProfile::UDP),
         Notepad::default(),
     );
     for (index, &limit) in limits.iter().enumerate() {
         let contact =
             PeerAddress { address: address(index as u16), key: PeerKey([index as u8; 32]) };
-        parents.connect(at(0), contact, false, &mut net);
+        parents.connect(at(0), contact, false, crate::LinkProfile::UDP, &mut net);
         parents.on_connected(at(50), ParentId::new(index));
         parents.on_status(NOW, ParentId::new(index), &Status { limit, ..Status::default() });
     }

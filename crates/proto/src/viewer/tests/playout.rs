@@ -338,7 +338,7 @@ fn a_past_that_comes_more_slowly_than_it_plays_is_not_started_on() {
 #[test]
 fn a_tab_is_given_all_that_is_ready_as_soon_as_a_gap_is_filled() {
     let mut cinema = Cinema::asked_at(20_000);
-    cinema.playout.profile = crate::Profile::Browser;
+    cinema.playout.is_buffered = true;
     cinema.run(TimeDelta::secs(8), |seq| Some(if seq == 230 { TimeDelta::secs(3) } else { LAG }));
     let played_at = |seq| cinema.plays().find(|(_, id)| id.seq == seq).unwrap().0;
     assert_eq!(played_at(250), played_at(230));
@@ -348,7 +348,7 @@ fn a_tab_is_given_all_that_is_ready_as_soon_as_a_gap_is_filled() {
 #[test]
 fn after_a_skip_a_tab_waits_for_nothing_before_a_keyframe_that_it_has() {
     let mut cinema = Cinema::asked_at(20_000);
-    cinema.playout.profile = crate::Profile::Browser;
+    cinema.playout.is_buffered = true;
     let lag = |seq| match seq {
         222 | 238 => None,
         250 => Some(TimeDelta::secs(6)),

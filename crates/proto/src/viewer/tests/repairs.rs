@@ -36,12 +36,12 @@ impl Bench {
     fn lacking(missing: u8, owed: u8) -> Self {
         let (now, mut net) = (at(0) + ROUND_TRIP, Notepad::default());
         let mut parents =
-            Parents::new(&crate::params::ParentParams::DEFAULT, crate::Profile::Native);
+            Parents::new(&crate::params::ParentParams::DEFAULT, crate::LinkProfile::UDP);
         for index in 0..=HOLDERS.len() {
             let slot = ParentId::new(index);
             let contact =
                 PeerAddress { address: address(index as u16), key: PeerKey([index as u8; 32]) };
-            parents.connect(at(0), contact, false, &mut net);
+            parents.connect(at(0), contact, false, crate::LinkProfile::UDP, &mut net);
             parents.on_connected(now, slot);
             parents.on_status(now, slot, &status(0));
             parents.get_mut(slot).unwrap().on_data(now, 0);

@@ -84,7 +84,7 @@ impl Home {
             upload: Upload::new(&crate::Params::DEFAULT.sender, BITRATE, [1; 32], at(0)),
             known: Uplink::new(
                 &crate::Params::DEFAULT.congestion,
-                crate::Profile::Native,
+                crate::LinkProfile::UDP,
                 None,
                 at(0),
             ),
@@ -111,9 +111,15 @@ impl Home {
         let mut home = Self::probed(kbps, loss);
         for conn in (0..CHILDREN).map(ConnectionId) {
             let mut child =
-                Parents::new(&crate::params::ParentParams::DEFAULT, crate::Profile::Native);
+                Parents::new(&crate::params::ParentParams::DEFAULT, crate::LinkProfile::UDP);
             let contact = PeerAddress { address: address(0), key: PeerKey([0; 32]) };
-            child.connect(home.now, contact, false, &mut Notepad::default());
+            child.connect(
+                home.now,
+                contact,
+                false,
+                crate::LinkProfile::UDP,
+                &mut Notepad::default(),
+            );
             child.on_connected(home.now, HOME);
             child.get_mut(HOME).unwrap().set_lanes(Lanes::ALL);
             home.children.push(child);
@@ -324,7 +330,7 @@ fn room_that_appears_is_found() {
 #[test]
 fn a_tab_finds_room_again_after_its_uplink_has_been_slower_than_the_stream() {
     let mut home = Home::busy(1_500, 0.05);
-    home.known.profile = crate::Profile::Browser;
+    home.known.link = crate::LinkProfile::DATA_CHANNEL;
     home.uplink.rate = Rate::kbps(3_000);
     home.run(40);
     home.assert_knows_its_uplink(5);

@@ -55,7 +55,7 @@ impl PollutionAlert {
 
     /// Follows what parents say, and who they are.
     pub fn tick(&mut self, now: Instant, parents: &Parents) {
-        self.set_exempt(now, parents.are_mostly_tabs());
+        self.set_exempt(now, parents.are_narrow());
         self.follow(now, parents.iter().filter_map(|(_, it)| Some(it.status()?.verify_first)));
     }
 

@@ -1,0 +1,124 @@
+//! What each kind of link costs, and how it behaves. See `journal/213-link-profiles.md`.
+//!
+//! This is the only place that knows the kinds. The rest of the core reads a [`LinkProfile`], so a
+//! new carrier needs a profile here and a driver that speaks it.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use crate::webrtc::is_tab;
+use crate::{Profile, TimeDelta};
+
+/// A page keeps no more peer connections than this, so no more carriers need be remembered.
+const MAX_REPORTED: usize = 192;
+
+/// What takes datagrams from one node to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carrier {
+    /// Plain UDP, between two native nodes.
+    Udp,
+    /// An RTP audio packet for each datagram. The browser adds no congestion control.
+    Rtp,
+    /// An unordered, unreliable WebRTC data channel. Every browser has it.
+    DataChannel,
+}
+
+/// The properties of a link that the protocol must plan for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkProfile {
+    /// The bytes that the carrier adds to each datagram, beyond IP and UDP.
+    pub framing: usize,
+    /// The bytes that our end sends back for each datagram that it receives, on average.
+    pub ack_bytes: usize,
+    /// A handshake that is going to succeed has usually done so in this time.
+    pub setup_time: TimeDelta,
+    /// ICE opens it, after an offer and an answer. ICE chooses the addresses and opens the NATs.
+    pub is_signalled: bool,
+    /// The carrier has a congestion window of its own, which halves at every loss.
+    pub has_window: bool,
+}
+
+impl LinkProfile {
+    /// Between two native nodes.
+    pub const UDP: Self = Self {
+        framing: 0,
+        ack_bytes: 0,
+        setup_time: TimeDelta::millis(600),
+        is_signalled: false,
+        has_window: false,
+    };
+
+    /// An RTP header, a byte of our own and an SRTP tag. What goes back is ICE's consent checks and RTCP.
+    pub const RTP: Self = Self {
+        framing: 12 + 1 + 10,
+        ack_bytes: 8,
+        setup_time: TimeDelta::millis(2_200),
+        is_signalled: true,
+        has_window: false,
+    };
+
+    /// Between two browsers: a DTLS record and an SCTP chunk, acknowledged on a lossy path.
+    pub const DATA_CHANNEL: Self =
+        Self { framing: 37 + 28, ack_bytes: 75, has_window: true, ..Self::RTP };
+
+    /// The profile of a link by `carrier`. Our end may be `in_browser`, and the other too.
+    pub fn of(carrier: Carrier, in_browser: bool, to_browser: bool) -> Self {
+        match carrier {
+            Carrier::Udp => Self::UDP,
+            Carrier::Rtp => Self::RTP,
+            // A native node's SCTP lets neither direction's window close, and acknowledges along with data.
+            Carrier::DataChannel => Self {
+                ack_bytes: if in_browser { Self::DATA_CHANNEL.ack_bytes } else { 20 },
+                has_window: in_browser && to_browser,
+                ..Self::DATA_CHANNEL
+            },
+        }
+    }
+}
+
+/// Chooses the profile of each of one node's links.
+pub struct Links {
+    in_browser: bool,
+    /// What our driver tries first with another browser.
+    preferred: Carrier,
+    /// The carriers that the driver has reported for open links, oldest first.
+    reported: VecDeque<(SocketAddr, Carrier)>,
+}
+
+impl Links {
+    /// For a node of this kind.
+    pub fn new(profile: Profile) -> Self {
+        let in_browser = profile == Profile::Browser;
+        Self { in_browser, preferred: Carrier::DataChannel, reported: VecDeque::new() }
+    }
+
+    /// Our driver tries `carrier` first with another browser.
+    pub fn prefer(&mut self, carrier: Carrier) {
+        self.preferred = carrier;
+    }
+
+    /// The link to `peer` has opened with this carrier, or has changed to it.
+    pub fn report(&mut self, peer: SocketAddr, carrier: Carrier) {
+        self.reported.retain(|&(known, _)| known != peer);
+        if self.reported.len() == MAX_REPORTED {
+            self.reported.pop_front();
+        }
+        self.reported.push_back((peer, carrier));
+    }
+
+    /// The link to `peer`, or if there is none yet, the one that is expected.
+    pub fn to(&self, peer: SocketAddr) -> LinkProfile {
+        let expected = match (self.in_browser, is_tab(peer)) {
+            (false, false) => Carrier::Udp,
+            (true, true) => self.preferred,
+            _ => Carrier::DataChannel,
+        };
+        let reported = self.reported.iter().find(|&&(known, _)| known == peer);
+        LinkProfile::of(reported.map_or(expected, |&(_, it)| it), self.in_browser, is_tab(peer))
+    }
+
+    /// The link to another node of our own kind.
+    pub fn own(&self) -> LinkProfile {
+        if self.in_browser { LinkProfile::of(self.preferred, true, true) } else { LinkProfile::UDP }
+    }
+}
