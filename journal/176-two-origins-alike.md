@@ -16,6 +16,9 @@ Our first fix tried the second name when the first had failed. The drill still f
 with the *standby's* name gone, a newcomer played nothing for 5 s, even in the old code. A resolver that gets no answer takes seconds to say so. Both names are now looked up at once,
 and when one has been found the other gets half a second more.
 
+A rebuilt origin also took the broadcast from its healthy partner, whose heartbeats were still going to the old address. An origin now answers a genuine heartbeat
+where it came from as well, once for each, so the newcomer hears it before any name has been looked up.
+
 ## HLS
 
 There were three faults, of which the attack showed only the first.

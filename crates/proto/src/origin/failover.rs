@@ -38,6 +38,8 @@ pub(super) struct Failover {
     /// Our stamps count from this, so that an echo of another run is never taken for a recent one.
     stamp_offset: u64,
     partner_stamp: u64,
+    /// Where its last heartbeat came from, if that is not where we know it to be. It may have moved.
+    reply_to: Option<SocketAddr>,
     next_heartbeat: Instant,
     pub is_active: bool,
     /// What was last logged of that.
@@ -79,6 +81,7 @@ impl Failover {
             key: blake3::derive_key("swarmcast heartbeats", &key.sign(b"heartbeats")),
             stamp_offset: random,
             partner_stamp: 0,
+            reply_to: None,
             next_heartbeat: now,
             is_active: false,
             was_active: false,
@@ -133,6 +136,11 @@ impl Failover {
         Some(Heartbeat { mac: *self.mac(&heartbeat).as_bytes().first_chunk()?, ..heartbeat })
     }
 
+    /// Where to send a heartbeat. A new address gets one for each that it sent, so a replay gains nothing.
+    pub fn take_destinations(&mut self) -> impl Iterator<Item = SocketAddr> + use<> {
+        std::iter::once(self.partner.address).chain(self.reply_to.take())
+    }
+
     /// Whether we are active, if that has changed since the last call.
     pub fn poll_change(&mut self) -> Option<bool> {
         let was_active = std::mem::replace(&mut self.was_active, self.is_active);
@@ -172,7 +180,12 @@ impl Failover {
     }
 
     /// Returns the partner's epoch, if this shows that it is broadcasting now.
-    pub fn on_heartbeat(&mut self, now: Instant, heartbeat: &Heartbeat) -> Option<Epoch> {
+    pub fn on_heartbeat(
+        &mut self,
+        now: Instant,
+        from: SocketAddr,
+        heartbeat: &Heartbeat,
+    ) -> Option<Epoch> {
         let mut claimed = [0; 32];
         claimed[..16].copy_from_slice(&heartbeat.mac);
         if self.mac(heartbeat) != claimed
@@ -185,6 +198,7 @@ impl Failover {
         // A replay must not displace the stamp of a partner that is being heard.
         if is_fresh || now - self.heard > self.params.heartbeat_interval * 3 {
             self.partner_stamp = heartbeat.stamp;
+            self.reply_to = Some(from).filter(|&it| it != self.partner.address);
         }
         self.highest = self.highest.max(heartbeat.epoch);
         let sent_after = is_fresh.then(|| now - TimeDelta::micros(age as i64))?;

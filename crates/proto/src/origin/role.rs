@@ -123,7 +123,8 @@ impl Role for Origin {
                 self.tell_time(now, net);
             }
             Some(TrackerMessage::Heartbeat(heartbeat)) => {
-                let active = self.failover.as_mut().and_then(|it| it.on_heartbeat(now, &heartbeat));
+                let active =
+                    self.failover.as_mut().and_then(|it| it.on_heartbeat(now, from, &heartbeat));
                 if let Some(later) = active.filter(|&it| it > self.signer.epoch) {
                     self.on_superseded(now, later);
                 }

@@ -53,10 +53,9 @@ impl Origin {
         else {
             return;
         };
-        net.send_unconnected(
-            failover.partner.address,
-            &TrackerMessage::Heartbeat(heartbeat).write(),
-        );
+        for to in failover.take_destinations() {
+            net.send_unconnected(to, &TrackerMessage::Heartbeat(heartbeat).write());
+        }
 
         if let Some(epoch) = failover.poll_viewers(now) {
             self.seeders.iter_mut().for_each(|it| it.ask_for_newest(now, epoch, net));

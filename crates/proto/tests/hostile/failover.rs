@@ -170,6 +170,18 @@ fn an_origin_that_returns_with_an_empty_disk_and_any_clock_stays_passive() {
 }
 
 #[test]
+fn an_origin_that_returns_where_its_partner_does_not_expect_it_stays_passive() {
+    let mut swarm = pair();
+    swarm.hosts.remove(&ORIGIN);
+    swarm.run(TimeDelta::secs(4));
+    swarm.origin_at(STANDBY).0.role.set_partner(address(77, 1, 7000));
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK + 60);
+    swarm.run(TimeDelta::secs(10));
+    assert_all_follow(&swarm, STANDBY);
+    assert!(swarm.audience.iter().all(|&viewer| epochs(&swarm, viewer).len() == 2));
+}
+
+#[test]
 fn origins_that_cannot_hear_each_other_change_places_once_and_not_again() {
     let mut swarm = pair();
     let in_force = cut(&mut swarm, |from, to| (from, to) == (ORIGIN, STANDBY));
