@@ -78,6 +78,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [153. Fuzzing past the cookie](153-fuzzing-past-the-cookie.md)
 - [158. False shortfalls](158-false-shortfalls.md)
 - [181. A lease is a promise, and a proxy is not a neighbour](181-leases-and-proxies.md)
+- [182. Tickets follow corrections of the clock](182-the-date-for-tickets.md)
 - [183. Limits that bind only when others want the same thing](183-sharing-an-address.md)
 
 ## Browsers

@@ -56,9 +56,12 @@ pub fn run(args: &Args) -> Result<()> {
     };
     let node = NodeConfig { stream, seed: fresh_seed()?, cap: Some(args.cap), max_connections: 0 };
     let mut driver = Driver::new(Tracker::new(config, started), node, socket);
-    let mut sent = Meter::default();
+    let (mut sent, mut calendar) = (Meter::default(), clock::Calendar::default());
     while !stop.is_asked() {
         driver.turn(Instant::NEVER, |_, _| {})?;
+        if let Some((now, unix_s)) = calendar.poll() {
+            driver.role_mut().set_wall_clock(now, unix_s);
+        }
         renewals.report(&status);
         reporter.update(&mut status, (driver.sent(), args.cap), driver.drops(), |_| {
             reading(driver.role().stats())

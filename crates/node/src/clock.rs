@@ -53,3 +53,26 @@ pub fn wall_at(moment: Instant) -> Duration {
 pub fn calendar_s() -> u64 {
     wall().as_secs() + 1
 }
+
+/// Notices when the wall clock is stepped, as NTP does after a boot, or has drifted from [`now`].
+#[derive(Default)]
+pub struct Calendar {
+    /// How far the wall clock was ahead of the monotonic one at the last reading, in milliseconds.
+    offset_ms: Option<i64>,
+}
+
+impl Calendar {
+    /// Tickets expire by the second, so less than this is not worth following.
+    const LEAST_STEP_MS: i64 = 250;
+
+    /// The time now and [`calendar_s`], on the first call and whenever the wall clock has moved.
+    pub fn poll(&mut self) -> Option<(Instant, u64)> {
+        let now = now();
+        let offset_ms = wall().as_millis() as i64 - (now - Instant::ZERO).as_millis();
+        if self.offset_ms.is_some_and(|last| (offset_ms - last).abs() < Self::LEAST_STEP_MS) {
+            return None;
+        }
+        self.offset_ms = Some(offset_ms);
+        Some((now, calendar_s()))
+    }
+}

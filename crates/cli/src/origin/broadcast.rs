@@ -85,6 +85,7 @@ impl Broadcast {
 
     fn serve(&mut self, stop: &Stop, status: &mut Status, reporter: &mut Reporter) -> Result<()> {
         let (mut input, mut edge) = (Meter::default(), EdgeMeter::default());
+        let mut calendar = clock::Calendar::default();
         let screen_totals = ScreenTotals::default();
         while !stop.is_asked() && !self.driver.role().is_done(clock::now()) {
             let more_waiting = self.take_input()?;
@@ -93,6 +94,9 @@ impl Broadcast {
             self.driver.turn(latest, |_, _| {})?;
             self.exchange()?;
             self.share_egress();
+            if let Some((now, unix_s)) = calendar.poll() {
+                self.driver.role_mut().set_wall_clock(now, unix_s);
+            }
             self.objects.follow(self.driver.role().objects());
             self.renewals.report(status);
             self.reloader.update(&mut self.driver, status);

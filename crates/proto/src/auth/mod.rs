@@ -3,6 +3,7 @@
 //! A viewer's [`credentials`] takes its [`Ticket`] to the origin's [`issuer`], and gets a pass that only
 //! it can use. It shows the pass at each [`TrackerAuthorizer`] and each parent's [`PeerAuthorizer`].
 
+mod check_budget;
 mod credentials;
 mod issuer;
 mod peer_authorizer;
@@ -34,7 +35,7 @@ pub(crate) fn proves_relay(shown: &CredentialProof, key: PeerKey, stream: Stream
     shown.pass.relay && verifier.inspect(Instant::ZERO, shown, Challenge::Relay(key)).is_ok()
 }
 
-/// Checks passes, by a wall clock that was set once and runs on with the monotonic clock.
+/// Checks passes, by a wall clock that is set now and then, and otherwise runs on with the monotonic clock.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CredentialVerifier {
     pub stream: StreamKey,
@@ -43,7 +44,7 @@ pub(crate) struct CredentialVerifier {
 }
 
 impl CredentialVerifier {
-    fn unix_s(&self, now: Instant) -> u64 {
+    pub fn unix_s(&self, now: Instant) -> u64 {
         let (unix_s, then) = self.wall_clock;
         unix_s.saturating_add_signed((now - then).as_millis() / 1_000)
     }

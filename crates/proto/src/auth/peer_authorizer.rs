@@ -19,7 +19,7 @@ struct Authorized {
 }
 
 pub(crate) struct PeerAuthorizer {
-    verifier: CredentialVerifier,
+    pub verifier: CredentialVerifier,
     paid: bool,
     /// Connections that have shown no pass yet, oldest first, each with when it was accepted.
     waiting: VecDeque<(ConnectionId, Instant)>,

@@ -3,18 +3,11 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
+use super::check_budget::CheckBudget;
 use super::{CredentialIssuer, CredentialVerifier};
-use crate::token_bucket::TokenBucket;
 use crate::wire::{Challenge, Credential, CredentialProof, CredentialRequest, Denial};
-use crate::{Instant, IpPrefix, TimeDelta};
+use crate::{Instant, TimeDelta};
 
-/// The most tickets and passes checked in a second. It is above the rate of joins in our largest
-/// scenario, and below what one core can verify.
-const CHECKS_PER_SEC: f32 = 6_000.0;
-/// The most checks for one prefix in a burst. A prefix's count halves each second, so it can
-/// sustain half this many a second.
-const CHECKS_PER_PREFIX: f32 = 400.0;
-const CHECK_BURST: f32 = CHECKS_PER_SEC / 20.0;
 /// The most callers remembered. Once the table is full, a new pass is checked each time that it is
 /// shown.
 const MAX_AUTHORIZED: usize = 1 << 20;
@@ -30,7 +23,7 @@ struct Authorized {
 }
 
 pub(crate) struct TrackerAuthorizer {
-    verifier: CredentialVerifier,
+    pub verifier: CredentialVerifier,
     paid: bool,
     /// Only the origin's tracker has one.
     pub issuer: Option<CredentialIssuer>,
@@ -68,6 +61,7 @@ impl TrackerAuthorizer {
         if let Err(why) = self.verifier.inspect(now, shown, Challenge::Tracker(cookie)) {
             return Some(unproven(why));
         }
+        self.checks.note_good(from, &shown.pass.holder);
         self.remember(now, from, &shown.pass);
         Some(Ok(shown.pass.relay))
     }
@@ -86,7 +80,10 @@ impl TrackerAuthorizer {
         let issuer = self.issuer.as_mut()?;
         self.checks.take(now, from)?;
         let outcome = issuer.exchange(now, from.ip(), credential_request, &self.verifier);
-        Some(outcome.inspect(|pass| self.remember(now, from, pass)))
+        Some(outcome.inspect(|pass| {
+            self.checks.note_good(from, credential_request.ticket.as_str().as_bytes());
+            self.remember(now, from, pass);
+        }))
     }
 
     fn remember(&mut self, now: Instant, from: SocketAddr, pass: &Credential) {
@@ -104,63 +101,5 @@ impl TrackerAuthorizer {
                 issuer.forget_expired(self.verifier.unix_s(now));
             }
         }
-    }
-}
-
-/// Rations signature checks, which are costly for us and free for a forger to ask for. The more
-/// checks a prefix has had lately, the more tokens must be left in the bucket for it to get
-/// another.
-struct CheckBudget {
-    bucket: TokenBucket,
-    recent: HashMap<IpPrefix, f32>,
-    since: Instant,
-}
-
-impl CheckBudget {
-    fn new(now: Instant) -> Self {
-        Self { bucket: TokenBucket::new(CHECK_BURST, now), recent: HashMap::new(), since: now }
-    }
-
-    fn take(&mut self, now: Instant, from: SocketAddr) -> Option<()> {
-        if now - self.since >= TimeDelta::secs(1) {
-            self.since = now;
-            self.recent.values_mut().for_each(|count| *count /= 2.0);
-            self.recent.retain(|_, count| *count >= 1.0);
-        }
-        let prefix = IpPrefix::of(from);
-        let had = prefix.and_then(|prefix| self.recent.get(&prefix).copied()).unwrap_or(0.0);
-        let reserved = CHECK_BURST * had / CHECKS_PER_PREFIX;
-        (self.bucket.fill(now, CHECKS_PER_SEC, CHECK_BURST) >= reserved + 1.0).then(|| {
-            self.bucket.take(1.0);
-            self.recent.extend(prefix.map(|prefix| (prefix, had + 1.0)));
-        })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Forgers in so many `prefixes` ask 100,000 times a second, and a newcomer every 10 ms.
-    /// Returns the checks that each side got in two seconds.
-    fn checks_beside(prefixes: i64) -> (usize, usize) {
-        let (mut budget, mut got) = (CheckBudget::new(Instant::ZERO), (0, 0));
-        for step in 0..200_000 {
-            let now = Instant::ZERO + TimeDelta::micros(10 * step);
-            let forger = ([64, 0, (step % prefixes) as u8, 1], 1).into();
-            got.0 += budget.take(now, forger).iter().count();
-            if step % 1_000 == 999 {
-                let newcomer = ([65, 0, (step / 1_000) as u8, 1], 1).into();
-                got.1 += budget.take(now, newcomer).iter().count();
-            }
-        }
-        got
-    }
-
-    #[test]
-    fn forgers_get_only_the_checks_that_newcomers_leave() {
-        assert!(matches!(checks_beside(1), (..=600, 200)));
-        let (forgers, newcomers) = checks_beside(250);
-        assert!(forgers > 11_000 && newcomers >= 198, "{forgers}, {newcomers}");
     }
 }

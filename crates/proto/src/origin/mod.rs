@@ -212,6 +212,16 @@ impl Origin {
         self.tracker.set_ticket_issuers(issuers);
     }
 
+    /// Corrects the wall clock by which tickets expire: `now` it is `unix_s`. Viewers learn of it
+    /// with the signed time. Epochs and the dates of generations do not depend on it.
+    pub fn set_wall_clock(&mut self, now: Instant, unix_s: u64) {
+        self.verifier.wall_clock = (unix_s, now);
+        self.tracker.set_wall_clock(now, unix_s);
+        for authorizer in self.seeders.iter_mut().flat_map(|it| &mut it.sender.authorizer) {
+            authorizer.verifier = self.verifier;
+        }
+    }
+
     /// Names an edge's budget, or says that there is no edge. Leases that are running stand.
     pub fn set_edge_budget(&mut self, budget: Option<Rate>) {
         self.edge.budget = budget;

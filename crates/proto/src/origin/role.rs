@@ -46,6 +46,7 @@ impl Origin {
             let (time, askers) = self.time_server.answer(
                 self.signer.epoch,
                 now - self.signer.clock_began,
+                self.verifier.unix_s(now),
                 &self.config,
             );
             for to in askers {

@@ -34,6 +34,7 @@ impl TimeServer {
         &mut self,
         epoch: Epoch,
         time: TimeDelta,
+        unix_s: u64,
         config: &OriginConfig,
     ) -> (TrackerMessage, Vec<SocketAddr>) {
         let OriginConfig { ref key, max_delay, params, .. } = *config;
@@ -48,6 +49,9 @@ impl TimeServer {
             extensions: Default::default(),
             signature: [0; 64],
         };
+        if config.tickets.required {
+            signed.set_wall_clock(unix_s);
+        }
         signed.signature = key.sign(&signed.signed_bytes(&key.stream()));
         (TrackerMessage::TimeResponse(signed), askers)
     }

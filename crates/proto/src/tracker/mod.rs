@@ -149,6 +149,11 @@ impl Tracker {
         self
     }
 
+    /// Corrects [`TrackerConfig::wall_clock`]: `now` it is `unix_s`.
+    pub fn set_wall_clock(&mut self, now: Instant, unix_s: u64) {
+        self.authorizer.verifier.wall_clock = (unix_s, now);
+    }
+
     pub(crate) fn set_ticket_issuers(&mut self, issuers: Vec<IssuerKey>) {
         if let Some(issuer) = &mut self.authorizer.issuer {
             issuer.policy.issuers = issuers;

@@ -43,7 +43,7 @@ wire_struct! {
         pub time: TimeDelta as Micros<48>,
         /// At most [`SignedTime::MAX_NONCES`], so that one signature serves several viewers.
         pub nonces: Vec<u64> as AtMost<8>,
-        /// Signed fields that later versions add.
+        /// Signed fields. On a paid stream, tag 1 is the origin's wall clock in Unix seconds, as a `u64`.
         pub extensions: SignedExtensions,
         /// Over [`SignedTime::signed_bytes`].
         pub signature: Signature,
@@ -53,6 +53,21 @@ wire_struct! {
 impl SignedTime {
     /// The most nonces under one signature.
     pub const MAX_NONCES: usize = 8;
+
+    /// The extension that holds the origin's wall clock, as a `u64`.
+    const WALL_CLOCK_TAG: u8 = 1;
+
+    /// The Unix seconds by which the origin judges tickets, if it says.
+    pub fn wall_clock(&self) -> Option<u64> {
+        self.extensions.get(Self::WALL_CLOCK_TAG)?.first_chunk().copied().map(u64::from_be_bytes)
+    }
+
+    /// Adds [`Self::wall_clock`], if the extensions have room. It must be signed afterwards.
+    pub fn set_wall_clock(&mut self, unix_s: u64) {
+        if let Some(extended) = self.extensions.with(Self::WALL_CLOCK_TAG, &unix_s.to_be_bytes()) {
+            self.extensions = extended;
+        }
+    }
 
     /// The bytes that the signature covers.
     pub fn signed_bytes(&self, stream: &StreamKey) -> Message {

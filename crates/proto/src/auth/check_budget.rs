@@ -1,0 +1,114 @@
+//! How many tickets and passes a tracker checks, and whose. See journal 183.
+//!
+//! A signature costs a forger nothing to offer, and a tracker some time to check. So the more checks
+//! a prefix has had lately, the more it must leave for others. Only checks that were wasted, on
+//! something bad or something just seen, have a fixed limit: a crowd in one prefix wastes none.
+
+use std::collections::{HashMap, HashSet};
+use std::net::SocketAddr;
+
+use crate::token_bucket::TokenBucket;
+use crate::{Instant, IpPrefix, TimeDelta};
+
+/// Checks in a second, at most: above the joins of the biggest storm that we rehearse, and less
+/// than one core can do.
+const CHECKS_PER_SEC: f32 = 6_000.0;
+const BURST: f32 = CHECKS_PER_SEC / 20.0;
+/// The most that one prefix may waste at once. Counts halve each second, so it may go on at half of this.
+const WASTED_PER_PREFIX: f32 = 400.0;
+/// The heaviest prefixes leave this share of the burst to lighter ones.
+const MOST_LEFT: f32 = 0.5;
+
+/// A prefix's recent checks.
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    all: f32,
+    wasted: f32,
+}
+
+pub(super) struct CheckBudget {
+    bucket: TokenBucket,
+    recent: HashMap<IpPrefix, Counts>,
+    /// Hashes of what has been found good since the counts last halved.
+    seen: HashSet<blake3::Hash>,
+    halved_at: Instant,
+}
+
+impl CheckBudget {
+    pub fn new(now: Instant) -> Self {
+        let (recent, seen) = Default::default();
+        Self { bucket: TokenBucket::new(BURST, now), recent, seen, halved_at: now }
+    }
+
+    /// Pays for a check, if `from` may have one. It counts as wasted until [`Self::note_good`].
+    pub fn take(&mut self, now: Instant, from: SocketAddr) -> Option<()> {
+        if now - self.halved_at >= TimeDelta::secs(1) {
+            self.halved_at = now;
+            self.seen.clear();
+            self.recent.retain(|_, counts| {
+                *counts = Counts { all: counts.all / 2.0, wasted: counts.wasted / 2.0 };
+                counts.all >= 1.0
+            });
+        }
+        let prefix = IpPrefix::of(from);
+        let had = prefix.and_then(|it| self.recent.get(&it).copied()).unwrap_or_default();
+        let left = BURST * (had.all / WASTED_PER_PREFIX).min(MOST_LEFT);
+        let has_room = self.bucket.fill(now, CHECKS_PER_SEC, BURST) >= left + 1.0;
+        (has_room && had.wasted + 1.0 < WASTED_PER_PREFIX).then(|| {
+            self.bucket.take(1.0);
+            let counts = Counts { all: had.all + 1.0, wasted: had.wasted + 1.0 };
+            self.recent.extend(prefix.map(|it| (it, counts)));
+        })
+    }
+
+    /// The last check found a good ticket, or the holder's key of a good pass.
+    pub fn note_good(&mut self, from: SocketAddr, checked: &[u8]) {
+        if self.seen.insert(blake3::hash(checked))
+            && let Some(counts) = IpPrefix::of(from).and_then(|it| self.recent.get_mut(&it))
+        {
+            counts.wasted -= 1.0;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Callers in so many `prefixes` ask 100,000 times a second, and a newcomer every 10 ms.
+    /// `ticket` gives what the callers show at each step, if it is good.
+    /// Returns the checks that each side got in two seconds.
+    fn checks_beside(prefixes: i64, ticket: impl Fn(i64) -> Option<i64>) -> (usize, usize) {
+        let (mut budget, mut got) = (CheckBudget::new(Instant::ZERO), (0, 0));
+        for step in 0..200_000 {
+            let now = Instant::ZERO + TimeDelta::micros(10 * step);
+            let caller = ([64, 0, (step % prefixes) as u8, 1], 1).into();
+            if budget.take(now, caller).is_some() {
+                got.0 += 1;
+                ticket(step).inspect(|it| budget.note_good(caller, &it.to_be_bytes()));
+            }
+            if step % 1_000 == 999 {
+                let newcomer = ([65, 0, (step / 1_000) as u8, 1], 1).into();
+                got.1 += budget.take(now, newcomer).iter().count();
+            }
+        }
+        got
+    }
+
+    #[test]
+    fn forgers_get_only_the_checks_that_newcomers_leave() {
+        assert!(matches!(checks_beside(1, |_| None), (..=600, 200)));
+        let (forgers, newcomers) = checks_beside(250, |_| None);
+        assert!(forgers > 11_000 && newcomers >= 198, "{forgers}, {newcomers}");
+    }
+
+    #[test]
+    fn a_crowd_in_one_prefix_gets_all_the_checks_that_others_leave() {
+        assert!(matches!(checks_beside(1, Some), (11_800.., 200)));
+    }
+
+    #[test]
+    fn showing_one_good_ticket_over_and_over_is_as_wasteful_as_forging() {
+        assert!(matches!(checks_beside(1, |_| Some(0)), (..=602, 200)));
+    }
+}
