@@ -12,6 +12,8 @@ The aim is max-min fairness: anyone may have what is free, and when it runs out 
 | Unacknowledged bytes, which limit distant downloads | Three eighths | Three quarters |
 | The strangers' budget: the page, signalling, STUN | 89% of what many prefixes get | 97% |
 | New connections and reading, while the prefix downloads | Throttled, and its SYNs dropped | Not affected |
+| Checks of tickets and passes | 200 a second, of 6,000 | All, if they are good and distinct |
+| Requests to nginx at the edge | A third | All |
 | The core's handshakes | No limit for each prefix | The same |
 | The RTMP port | Already max-min | The same |
 
@@ -43,3 +45,41 @@ square root of the prefix's share. The root keeps a margin of a packet or two fo
 
 Downloads also counted towards the test by which a prefix's SYNs are dropped and its requests left unread. That test is for floods of connections,
 so a prefix now has one meter for downloads and another for the rest.
+
+250 browsers that each load the page, ask STUN and open a WebSocket, under a cap of 200 Mbit/s, one run each:
+
+| All had joined after | From a prefix each | From one address |
+|---|---|---|
+| Before | 6.1 s | 7.2 s |
+| After | 6.1 s | 6.8 s |
+| After, with a pause between the two crowds | 6.0 s | 6.4 s |
+
+The first two rows flatter the first crowd, which finds the budget's meters empty. The audit's `crowd_of_browsers` has the pause.
+
+## Tickets
+
+The limit of 200 a second was there to save the processor from forgeries. It now counts only checks that were wasted: those that fail, and those
+that repeat one of the same second. An honest crowd wastes none. Under `forged_tickets` the origin used 0.22 cores, where it had used 0.25.
+
+Two holes are left. A forger inside a carrier's prefix still uses up that prefix's checks, as it did before. And someone who has paid can collect
+thousands of passes and show them by turns, which costs the origin up to the three quarters of a core that many prefixes always could.
+
+## nginx
+
+`limit_req` can say "this limit and that one", but not "or". We first meant to catch the refusal with `error_page` and try a second limit, but nginx
+limits each request only once. So an address that is over its third goes to a location that asks a small server on loopback, by `auth_request`. That server
+draws on the same budget with half of the burst, so it lends only while the budget's bucket is nearly drained, and those within their thirds go first.
+
+Viewers all ask for an object at the same moment, so the burst has to hold one round of requests for the borrower and another for everyone else. It grew
+from 8% of ten seconds' requests to 12%, and the steady rate fell from 92% of the budget to 88%.
+
+| Under a budget of 1 Gbit/s, one run each | Before | After |
+|---|---|---|
+| 250 viewers behind one address: requests refused, of 10,250 | 4,651 | 0 |
+| One address asks for twice the budget: others' requests refused, of 8,200 | 0 | 0 |
+| What that address got | 5,599 | 7,828 |
+
+## What is left
+
+Max-min fairness is among prefixes. When something does run out, a carrier's three hundred viewers still get one share between them.
+The core's handshakes have no shares at all: one prefix that has proved its address competes on equal terms for each handshake.

@@ -18,8 +18,9 @@ const KEY_FILE: &str = "edge-key";
 const NGINX_FILE: &str = "edge-nginx.conf";
 const NGINX_TEMPLATE: &str = include_str!("../../../../deploy/nginx/edge.conf");
 /// Of the requests that ten seconds of the budget allow, nginx takes this share at once. Viewers all
-/// ask for an object as soon as it is made.
-const BURST_SHARE: f64 = 0.08;
+/// ask for an object as soon as it is made, and this is two objects' time: one may be lent to a
+/// single address, and the other is still there for everyone else.
+const BURST_SHARE: f64 = 0.12;
 /// Viewers say what they have drawn when they renew a lease, so rates are taken over longer than one.
 const RATE_WINDOW: TimeDelta = TimeDelta::secs(30);
 
@@ -138,6 +139,7 @@ fn nginx_config(file: &NginxFile, budget: Rate) -> String {
         ("requests_per_minute", whole(per_minute, 1.0)),
         ("requests_per_minute_each", whole(per_minute / 3.0, 200.0)),
         ("burst", whole(burst - 1.0, 1.0)),
+        ("burst_lent", whole(burst / 2.0 - 1.0, 1.0)),
         ("burst_each", whole(burst / 3.0, 10.0)),
         ("origin", link.origin.clone()),
         ("standby", link.standby.as_ref().unwrap_or(&link.origin).clone()),
