@@ -64,3 +64,5 @@ renditions. It now goes by dates. On 200,000 made-up honest traces the old check
 One gap is known: a skip that ends in another rendition is taken to cover all of every higher-numbered one.
 
 Reading the code for this, we found that a gap went unreported if a second switch ended it exactly at a keyframe. That was the viewer's fault, and is mended.
+
+*Later:* that gap [has been closed](197-two-things-the-lab-missed.md).

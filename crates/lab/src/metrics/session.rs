@@ -192,10 +192,14 @@ impl ViewerSession {
         let passed = ledger.published(passed).flatten().map(|index| ledger.entry(index));
         // While both origins broadcast, what the other makes in a later epoch is still to come.
         let passed = passed.filter(|it| it.id.epoch.run() <= id.epoch.run());
-        let twin = |time| ledger.rendition_of(index).at(time).filter(|_| is_switch).map(|it| it.id);
-        let passed = passed.map(|it| (it.id, twin(it.time)));
-        let is_later = |other| ledger.find(other).is_some_and(|(_, it)| it.time > entry.time);
-        violations.unreported_skip += self.skips.unreported(passed, id, is_later);
+        let passed = passed.map(|passed| {
+            let of_its_run = (ledger.renditions.iter().filter_map(|other| other.at(passed.time)))
+                .filter(|twin| twin.id.epoch.run() == passed.id.epoch.run());
+            let now_playing = ledger.rendition_of(index).at(passed.time).filter(|_| is_switch);
+            (passed.id, of_its_run.chain(now_playing).map(|twin| twin.id))
+        });
+        let time_of = |other| ledger.find(other).map(|(_, entry)| entry.time);
+        violations.unreported_skip += self.skips.unreported(passed, id, time_of);
         self.played = Some((first, index));
         let delay = at - entry.time;
         metrics.delay.record(entry.time, delay);
