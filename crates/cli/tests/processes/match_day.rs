@@ -75,7 +75,7 @@ fn the_dashboard_shows_the_audience_in_chromium_to_whoever_has_the_token() {
         panel(&page, "audience").contains("<strong>3</strong>") && page.contains(">live</p>")
     });
     assert!(panel(&page, "egress").contains("Cap 12 Mbit/s"));
-    for id in ["audience", "on-time", "delay", "supply", "egress", "input"] {
+    for id in ["audience", "on-time", "delay", "supply", "egress", "offload", "input"] {
         let panel = panel(&page, id);
         assert!(panel.contains("class=\"area ") && !panel.contains("NaN"), "{panel}");
     }
