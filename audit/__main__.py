@@ -13,6 +13,7 @@ from pathlib import Path
 import attacks.runner
 import checks
 import drills
+import logs
 import match.checks
 import match.record
 from forgeries import FAR_FORGERIES, FORGERIES
@@ -51,7 +52,8 @@ def report(name, path):
     if record.lines:
         packets, lag = sum(it["packets"] for it in record.lines), max(it["worst_lag"] for it in record.lines)
         lines.append(f"The delay lines carried {packets} packets, and held none over {lag * 1000:.0f} ms too long.")
-    return set(verdicts) == {"kept"}, "\n".join(lines)
+    is_kept = set(verdicts) == {"kept"}
+    return is_kept, "\n".join(lines) + ("" if is_kept else logs.describe(path.parent))
 
 
 def broadcast(names, folder, seed, *programs):
@@ -62,7 +64,7 @@ def broadcast(names, folder, seed, *programs):
     with ThreadPoolExecutor(max(2, os.cpu_count() // CORES_PER_BROADCAST)) as pool:
         failures = list(pool.map(lambda name: subprocess.call([*take, name, folder / name, str(seed), *programs]), names))
     if any(failures):
-        sys.exit("A broadcast could not be recorded.")
+        sys.exit("A broadcast could not be recorded:" + "".join(logs.describe(folder / it) for it, failed in zip(names, failures) if failed))
     used = resource.getrusage(resource.RUSAGE_CHILDREN)
     print(f"It took {used.ru_utime + used.ru_stime:.0f} CPU seconds; the load is {os.getloadavg()[0]:.0f}.")
 

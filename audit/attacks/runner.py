@@ -8,6 +8,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import logs
 from actors import film
 
 from . import load, trial
@@ -34,7 +35,7 @@ def run(program, folder, names=()):
     names, verdicts = list(names or attacks), []
     with ThreadPoolExecutor(max(1, min(4, os.cpu_count() // CORES_PER_TRIAL))) as pool:
         for name, (verdict, evidence) in zip(names, pool.map(try_one, names)):
-            print(f"{verdict:7}{name}: {evidence}", flush=True)
+            print(f"{verdict:7}{name}: {evidence}{'' if verdict == 'kept' else logs.describe(folder / name)}", flush=True)
             verdicts.append(verdict)
     Path(program).unlink()
     Path(lab).unlink()

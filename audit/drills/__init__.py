@@ -20,6 +20,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import logs
 from attacks.runner import NAMESPACES
 
 AT_ONCE = 3
@@ -53,6 +54,6 @@ def run(program, folder, names=()):
     names, verdicts = list(names or DRILLS), []
     with ThreadPoolExecutor(AT_ONCE) as pool:
         for name, (verdict, evidence) in zip(names, pool.map(try_one, names)):
-            print(f"{verdict:7}{name}: {evidence}", flush=True)
+            print(f"{verdict:7}{name}: {evidence}{'' if verdict == 'kept' else logs.describe(folder / name)}", flush=True)
             verdicts.append(verdict)
     return set(verdicts) == {"kept"}

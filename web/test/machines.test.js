@@ -109,7 +109,7 @@ const SCENARIO = `
 
 test("two machines play a scenario, and a line that is too slow shows in the report", async (t) => {
   const processes = new Processes();
-  t.after(() => processes.close());
+  processes.closeAfter(t);
   const [cwd, main] = [scratchFolder(processes), here("../machines/main.js")];
   const rig = (command) => execFileSync(process.execPath, [main, ...command.split(" ")], { cwd });
   writeFileSync(`${cwd}/scenario.toml`, SCENARIO);

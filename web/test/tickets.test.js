@@ -21,7 +21,7 @@ function mint(key, link, sub, validS) {
 
 test("tabs with tickets watch and supply each other, and the rest are told why not", async (t) => {
   const network = new Network();
-  t.after(() => network.close());
+  network.closeAfter(t);
   const [shop, forger] = [0, 1].map(() => generateKeyPairSync("ed25519"));
   const pem = `${scratchFolder(network)}/shop.pem`;
   writeFileSync(pem, shop.publicKey.export({ type: "spki", format: "pem" }));

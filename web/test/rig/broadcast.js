@@ -13,7 +13,10 @@ export const DIST = here("../../dist");
 
 export function scratchFolder(network) {
   const folder = mkdtempSync(`${tmpdir()}/swarmcast-web-`);
-  network.onClose(() => rmSync(folder, { recursive: true, force: true, maxRetries: 5 }));
+  network.onClose(() => {
+    if (network.hasFailed) console.error(`Its files are kept in ${folder}`);
+    else rmSync(folder, { recursive: true, force: true, maxRetries: 5 });
+  });
   return folder;
 }
 

@@ -37,7 +37,7 @@ export async function launch(host, args = []) {
     args: ["--disable-gpu", "--disable-quic", ...args],
   });
   host.network.onClose(() => browser.close());
-  return browser;
+  return Object.assign(browser, { log: (line) => host.network.log(`${host.ip} browser`, line) });
 }
 
 /** A profile of its own, with its own cache, whose pages keep `sightings`. */
@@ -45,6 +45,9 @@ export async function newProfile(browser, options = {}) {
   const viewport = { width: 480, height: 400 };
   const profile = await browser.newContext({ viewport, ignoreHTTPSErrors: true, ...options });
   profile.setDefaultTimeout(90_000);
+  profile.on("console", (message) => browser.log?.(message.text()));
+  profile.on("weberror", (failure) => browser.log?.(failure.error().stack));
+  profile.on("requestfailed", (it) => browser.log?.(`${it.url()}: ${it.failure().errorText}`));
   await profile.addInitScript(watchScreen, BARCODE_BITS);
   return profile;
 }

@@ -3,10 +3,16 @@
 
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { mkdirSync, mkdtempSync, writeFileSync } from "node:fs";
+import { basename } from "node:path";
 import { createInterface } from "node:readline";
 import { fileURLToPath } from "node:url";
 
 export const here = (path) => fileURLToPath(new URL(path, import.meta.url));
+
+const LOGS = here("../../../target/tmp/logs");
+/** So many lines of a log are kept, and so many of them are printed when a test fails. */
+const [LOG_LINES, TAIL_LINES] = [50_000, 60];
 
 export class Host {
   constructor(network, ip, pid) {
@@ -18,7 +24,7 @@ export class Host {
     return this.network.spawn(
       "nsenter",
       ["--net", "--mount", `--wd=${process.cwd()}`, "--target", this.pid, command, ...args],
-      options,
+      { name: `${this.ip} ${basename(command)}`, ...options },
     );
   }
 
@@ -41,12 +47,42 @@ export class Host {
 export class Processes {
   #children = new Set();
   #cleanUps = [];
+  #log = [];
+  /** Whether scratch files are to stay, to explain a failure. */
+  hasFailed = false;
 
-  spawn(command, args, options = {}) {
-    const child = spawn("setpriv", ["--pdeathsig", "KILL", command, ...args], options);
+  /** What the program writes to its standard error goes in the log, under `name`. */
+  spawn(command, args, { name = basename(command), stdio = "pipe", ...options } = {}) {
+    const streams = Array.isArray(stdio) ? [...stdio] : Array(3).fill(stdio);
+    if (streams[2] === "ignore") streams[2] = "pipe";
+    const guarded = ["--pdeathsig", "KILL", command, ...args];
+    const child = spawn("setpriv", guarded, { ...options, stdio: streams });
+    if (child.stderr) createInterface(child.stderr).on("line", (line) => this.log(name, line));
+    child.on("exit", (code, signal) => this.log(name, `ended with ${signal ?? code}`));
     child.stdin?.on("error", () => {});
     this.#children.add(child.on("exit", () => this.#children.delete(child)));
     return child;
+  }
+
+  log(name, line) {
+    if (this.#log.length === LOG_LINES) this.#log.splice(0, LOG_LINES / 2);
+    this.#log.push(`${new Date().toISOString().slice(11, 23)} ${name}: ${line}`);
+  }
+
+  /** Closes when `test` ends. If that has failed, the log is saved and its end is printed. */
+  closeAfter(test) {
+    test.after(() => {
+      this.hasFailed = test.passed === false;
+      // Node 18 does not say whether it passed, so there the log is always saved.
+      if (!test.passed) {
+        mkdirSync(LOGS, { recursive: true });
+        const folder = mkdtempSync(`${LOGS}/${test.name.replaceAll(/\W+/g, "-").slice(0, 80)}-`);
+        writeFileSync(`${folder}/log`, `${this.#log.join("\n")}\n`);
+        const tail = this.hasFailed ? this.#log.slice(-TAIL_LINES) : [];
+        console.error([...tail, `The log of "${test.name}" is in ${folder}/log`].join("\n"));
+      }
+      return this.close();
+    });
   }
 
   onClose(cleanUp) {

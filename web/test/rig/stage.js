@@ -14,7 +14,7 @@ export class Stage {
   network = new Network();
 
   constructor(test) {
-    test.after(() => this.network.close());
+    this.network.closeAfter(test);
   }
 
   host(link = {}) {

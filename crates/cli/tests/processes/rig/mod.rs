@@ -6,6 +6,7 @@ mod encoder;
 mod footage;
 #[cfg(target_os = "linux")]
 pub mod internet;
+mod logs;
 #[cfg(target_os = "linux")]
 pub mod pebble;
 mod process;
@@ -110,6 +111,15 @@ impl Rig {
         let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
         paths.sort();
         paths
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            self.0.disable_cleanup(true);
+            eprintln!("--- The test's files are kept in {}", self.0.path().display());
+        }
     }
 }
 

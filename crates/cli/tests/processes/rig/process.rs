@@ -1,26 +1,36 @@
 //! A child process that cannot outlive its test, and whose last words explain a failure.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Child, Command, ExitStatus};
 
 use rustix::process::{Pid, Signal, kill_process};
-use tempfile::NamedTempFile;
 
+use super::logs::Log;
 use super::wait_until;
 
 pub fn swarmcast() -> Command {
     Command::new(env!("CARGO_BIN_EXE_swarmcast"))
 }
 
+/// The first words of a command, as a name for a file: `swarmcast-origin`, say.
+fn describe(command: &Command) -> String {
+    let words = std::iter::once(command.get_program()).chain(command.get_args());
+    let words = words.filter_map(|word| Path::new(word).file_name()?.to_str());
+    let is_name =
+        |word: &&str| word.starts_with(|first: char| first.is_ascii_lowercase()) && word.len() < 20;
+    words.filter(is_name).take(3).collect::<Vec<_>>().join("-")
+}
+
 pub struct Process {
     pub child: Child,
-    stderr: NamedTempFile,
+    stderr: Log,
 }
 
 impl Process {
     pub fn spawn(command: &mut Command) -> Self {
-        let stderr = NamedTempFile::new().unwrap();
-        let child = command.stderr(stderr.reopen().unwrap()).spawn();
+        let (stderr, file) = Log::create(&describe(command));
+        let child = command.stderr(file).spawn();
         let missing = |error| panic!("cannot run {command:?}: {error}; `make test` installs it");
         Self { child: child.unwrap_or_else(missing), stderr }
     }
@@ -64,8 +74,5 @@ impl Drop for Process {
     fn drop(&mut self) {
         let _ = self.child.kill();
         let _ = self.child.wait();
-        if std::thread::panicking() {
-            eprintln!("--- process {}\n{}", self.child.id(), self.said());
-        }
     }
 }

@@ -9,11 +9,12 @@ use serde::Deserialize;
 use tempfile::NamedTempFile;
 
 use super::encoder::Tape;
+use super::logs::Log;
 use super::{Process, swarmcast};
 
 pub struct Viewer {
     pub process: Process,
-    events: NamedTempFile,
+    events: Log,
     output: NamedTempFile,
 }
 
@@ -52,7 +53,7 @@ impl Viewer {
         flags: &str,
         stdout: impl FnOnce(&NamedTempFile) -> Stdio,
     ) -> Self {
-        let (events, output) = (NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
+        let (events, output) = (Log::create("events").0, NamedTempFile::new().unwrap());
         command.args(["watch", link, "--output", "-", "--events"]).arg(events.path());
         command.args(flags.split_whitespace()).stdout(stdout(&output));
         Self { process: Process::spawn(&mut command), events, output }
