@@ -1,7 +1,6 @@
 // What each panel shows of a reading. The names are those of /metrics, without the prefix.
 
-const digits = (value, most) =>
-  value.toLocaleString("en", { maximumSignificantDigits: most });
+const digits = (value, most) => value.toLocaleString("en", { maximumSignificantDigits: most });
 const count = (value) => Math.round(value).toLocaleString("en");
 const percent = (share) => `${+(share * 100).toFixed(2)}%`;
 const seconds = (value) => `${value.toFixed(1)} s`;
@@ -10,21 +9,18 @@ const bits = (bytesPerSecond) => bytesPerSecond * 8;
 function rate(bitsPerSecond) {
   const size = Math.abs(bitsPerSecond);
   if (size >= 1e9) return `${digits(bitsPerSecond / 1e9, 3)} Gbit/s`;
-  if (size >= 1e6 || size === 0)
-    return `${digits(bitsPerSecond / 1e6, 3)} Mbit/s`;
+  if (size >= 1e6 || size === 0) return `${digits(bitsPerSecond / 1e6, 3)} Mbit/s`;
   return `${digits(bitsPerSecond / 1e3, 3)} kbit/s`;
 }
 
-const spare = (it) =>
-  bits(it.supply_bytes_per_second - it.demand_bytes_per_second);
+const spare = (it) => bits(it.supply_bytes_per_second - it.demand_bytes_per_second);
 const spareWord = (it) =>
   spare(it) < 0
     ? "short"
     : it.demand_bytes_per_second > it.queue_at_bytes_per_second
       ? "in reserve"
       : "spare";
-const several = (number, noun) =>
-  `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+const several = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 export const renditionColumns = {
   Number: (_, id) => id,
@@ -36,17 +32,11 @@ export const renditionColumns = {
 };
 
 const known = (format, value) => (value === null ? "–" : format(value));
-const pair = (median, tail) =>
-  `${known(seconds, median)} / ${known(seconds, tail)}`;
+const pair = (median, tail) => `${known(seconds, median)} / ${known(seconds, tail)}`;
 
 const GROUPS = {
   client: { browser: "In a browser", native: "Native" },
-  nat: {
-    open: "No NAT",
-    cone: "Cone NAT",
-    symmetric: "Symmetric NAT",
-    blocked: "No UDP",
-  },
+  nat: { open: "No NAT", cone: "Cone NAT", symmetric: "Symmetric NAT", blocked: "No UDP" },
   path: {
     peers: "From peers",
     relay: "From a relay",
@@ -63,8 +53,7 @@ export const groupColumns = {
   "Failed starts": (it) => known(percent, it.failed_start_ratio),
   "First picture, median / 95%": (it) =>
     pair(it.first_picture_median_seconds, it.first_picture_p95_seconds),
-  "Age, median / 95%": (it) =>
-    pair(it.picture_age_median_seconds, it.picture_age_p95_seconds),
+  "Age, median / 95%": (it) => pair(it.picture_age_median_seconds, it.picture_age_p95_seconds),
 };
 
 const REASONS = {
@@ -108,19 +97,10 @@ export const panels = [
     title: "First picture",
     format: seconds,
     least: 4,
-    aside: (it) =>
-      `to start; ${known(percent, it.failed_start_ratio)} of starts fail`,
+    aside: (it) => `to start; ${known(percent, it.failed_start_ratio)} of starts fail`,
     lines: [
-      {
-        name: "Median",
-        colour: "blue",
-        read: (it) => it.first_picture_median_seconds,
-      },
-      {
-        name: "Slowest 5%",
-        colour: "violet",
-        read: (it) => it.first_picture_p95_seconds,
-      },
+      { name: "Median", colour: "blue", read: (it) => it.first_picture_median_seconds },
+      { name: "Slowest 5%", colour: "violet", read: (it) => it.first_picture_p95_seconds },
     ],
   },
   {
@@ -130,22 +110,9 @@ export const panels = [
     least: 8,
     aside: () => "behind the origin",
     lines: [
-      {
-        name: "Median",
-        colour: "blue",
-        read: (it) => it.picture_age_median_seconds,
-      },
-      {
-        name: "Oldest 5%",
-        colour: "violet",
-        read: (it) => it.picture_age_p95_seconds,
-      },
-      {
-        name: "Limit",
-        colour: "grey",
-        limit: true,
-        read: (it) => it.max_delay_seconds,
-      },
+      { name: "Median", colour: "blue", read: (it) => it.picture_age_median_seconds },
+      { name: "Oldest 5%", colour: "violet", read: (it) => it.picture_age_p95_seconds },
+      { name: "Limit", colour: "grey", limit: true, read: (it) => it.max_delay_seconds },
     ],
   },
   {
@@ -156,11 +123,7 @@ export const panels = [
     aside: (it) => `watching, ${count(it.queued_viewers)} waiting`,
     lines: [
       { name: "Watching", colour: "blue", read: (it) => it.viewers },
-      {
-        name: "In the queue",
-        colour: "amber",
-        read: (it) => it.queued_viewers,
-      },
+      { name: "In the queue", colour: "amber", read: (it) => it.queued_viewers },
     ],
   },
   {
@@ -183,17 +146,8 @@ export const panels = [
     aside: () => "behind the origin",
     lines: [
       { name: "Median", colour: "blue", read: (it) => it.delay_median_seconds },
-      {
-        name: "Slowest 1%",
-        colour: "violet",
-        read: (it) => it.delay_p99_seconds,
-      },
-      {
-        name: "Limit",
-        colour: "grey",
-        limit: true,
-        read: (it) => it.max_delay_seconds,
-      },
+      { name: "Slowest 1%", colour: "violet", read: (it) => it.delay_p99_seconds },
+      { name: "Limit", colour: "grey", limit: true, read: (it) => it.max_delay_seconds },
     ],
   },
   {
@@ -202,20 +156,10 @@ export const panels = [
     format: rate,
     least: 4e6,
     headline: (it) => rate(Math.abs(spare(it))),
-    aside: (it) =>
-      spareWord(it) +
-      (it.relays ? `, with ${several(it.relays, "relay")}` : ""),
+    aside: (it) => spareWord(it) + (it.relays ? `, with ${several(it.relays, "relay")}` : ""),
     lines: [
-      {
-        name: "Needed",
-        colour: "blue",
-        read: (it) => bits(it.demand_bytes_per_second),
-      },
-      {
-        name: "Available",
-        colour: "green",
-        read: (it) => bits(it.supply_bytes_per_second),
-      },
+      { name: "Needed", colour: "blue", read: (it) => bits(it.demand_bytes_per_second) },
+      { name: "Available", colour: "green", read: (it) => bits(it.supply_bytes_per_second) },
       {
         name: "Queue starts",
         colour: "amber",
@@ -231,17 +175,8 @@ export const panels = [
     least: 4e5,
     aside: (it) => `to ${several(it.children, "neighbour")}`,
     lines: [
-      {
-        name: "Sent",
-        colour: "blue",
-        read: (it) => bits(it.egress_bytes_per_second),
-      },
-      {
-        name: "Cap",
-        colour: "grey",
-        limit: true,
-        read: (it) => bits(it.cap_bytes_per_second),
-      },
+      { name: "Sent", colour: "blue", read: (it) => bits(it.egress_bytes_per_second) },
+      { name: "Cap", colour: "grey", limit: true, read: (it) => bits(it.cap_bytes_per_second) },
     ],
   },
   {
@@ -249,17 +184,8 @@ export const panels = [
     title: "Offload",
     format: percent,
     least: 1,
-    aside: (it) =>
-      it.offload_ratio === null
-        ? "nobody is watching"
-        : "of what is played cost you nothing",
-    lines: [
-      {
-        name: "Not sent by you",
-        colour: "green",
-        read: (it) => it.offload_ratio,
-      },
-    ],
+    aside: (it) => (it.offload_ratio === null ? "nobody is watching" : "of what is played"),
+    lines: [{ name: "Forwarded by the swarm", colour: "green", read: (it) => it.offload_ratio }],
   },
   {
     id: "edge",
@@ -269,26 +195,10 @@ export const panels = [
     isShown: (it) => "edge_budget_bytes_per_second" in it,
     aside: (it) => `to ${several(it.edge_viewers, "viewer")}`,
     lines: [
-      {
-        name: "Drawn",
-        colour: "blue",
-        read: (it) => bits(it.edge_bytes_per_second),
-      },
-      {
-        name: "No path",
-        colour: "violet",
-        read: (it) => bits(it.edge_no_path_bytes_per_second),
-      },
-      {
-        name: "Starts",
-        colour: "green",
-        read: (it) => bits(it.edge_start_bytes_per_second),
-      },
-      {
-        name: "Repairs",
-        colour: "amber",
-        read: (it) => bits(it.edge_repair_bytes_per_second),
-      },
+      { name: "Drawn", colour: "blue", read: (it) => bits(it.edge_bytes_per_second) },
+      { name: "No path", colour: "violet", read: (it) => bits(it.edge_no_path_bytes_per_second) },
+      { name: "Starts", colour: "green", read: (it) => bits(it.edge_start_bytes_per_second) },
+      { name: "Repairs", colour: "amber", read: (it) => bits(it.edge_repair_bytes_per_second) },
       {
         name: "Budget",
         colour: "grey",
@@ -303,15 +213,9 @@ export const panels = [
     format: rate,
     least: 4e5,
     aside: (it) =>
-      it.input_faults_total
-        ? `damaged in ${several(it.input_faults_total, "place")}`
-        : "no damage",
+      it.input_faults_total ? `damaged in ${several(it.input_faults_total, "place")}` : "no damage",
     lines: [
-      {
-        name: "From the encoder",
-        colour: "violet",
-        read: (it) => bits(it.input_bytes_per_second),
-      },
+      { name: "From the encoder", colour: "violet", read: (it) => bits(it.input_bytes_per_second) },
     ],
   },
 ];
