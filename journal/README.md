@@ -98,6 +98,8 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [140. The npm package](140-the-npm-package.md)
 - [141. Where a tab's processor time goes](141-a-tabs-processor.md)
 - [142. Where a tab's bytes go](142-a-tabs-bytes.md)
+- [185. Datagrams in RTP audio](185-rtp.md)
+- [186. A link that tests itself](186-falling-back.md)
 
 ## The edge
 

@@ -96,7 +96,17 @@ async function measure({ buildPage, startOrigin }, network) {
     "a watcher's packets/s": round(sent(watchers, kind, 0) / watchers.length),
     "its kbit/s": round(sent(watchers, kind, 1) / watchers.length / 125),
   });
-  const kinds = ["video", "small", "sctp", "stun", "handshake", "tcp"];
+  const kinds = [
+    "video rtp",
+    "small rtp",
+    "rtcp",
+    "video",
+    "small",
+    "sctp",
+    "stun",
+    "handshake",
+    "tcp",
+  ];
   console.table(Object.fromEntries(kinds.map((kind) => [kind, row(kind)])));
   const total = (field) => sum([...hosts.keys()], (nth) => rate((it) => it.stats[nth][field]));
   return {

@@ -1,50 +1,73 @@
 // One peer connection. Only the page can make one, but its datagrams go straight to the worker.
 
 import { CHANNEL_OPTIONS, DataChannel } from "./data-channel.js";
+import { RtpTracks } from "./rtp.js";
 
 export class Connection {
   #id;
   #port;
   #peer;
   #ice;
+  #tracks;
   /** The data channel, in a browser that cannot hand it to the worker. */
   #relayed;
 
-  /** `id` is the core's number for it, and `port` leads to the worker. */
-  constructor(id, port, create, { offer, gathers }, observer) {
+  /**
+   * `id` is the core's number for it, and `port` leads to the worker. `call` has the details of the
+   * core's `Host.connect`: `offer`, `gathers` and `streams`.
+   */
+  constructor(id, port, create, call, observer) {
     [this.#id, this.#port] = [id, port];
-    this.#open(create, offer, gathers, observer).catch(() => this.#tell("onClosed"));
+    this.#open(create, call, observer).catch(() => this.#tell("onClosed"));
   }
 
-  async #open(create, offer, gathers, observer) {
+  async #open(create, { offer, gathers, streams }, observer) {
     const peer = (this.#peer = create());
     this.#addChannel();
     this.#ice = observer.watch(peer);
-    if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
+    if (streams) await this.#addTracks(offer, streams);
+    else if (offer) await peer.setRemoteDescription({ type: "offer", sdp: offer });
     await peer.setLocalDescription();
     if (gathers) await this.#ice.gathered;
-    this.#tell("onDescribed", peer.localDescription.sdp);
+    this.#port.call("onDescribed", this.#id, peer.localDescription.sdp);
   }
 
   #addChannel() {
     const channel = this.#peer.createDataChannel("", CHANNEL_OPTIONS);
-    if (this.#port.transfer(channel, "takeChannel", this.#id)) return;
+    if (this.#port.transfer(channel, "tellLink", this.#id, "takeChannel")) return;
     this.#relayed = new DataChannel(channel, {
-      open: () => this.#tell("onOpen"),
-      datagram: (bytes) => this.#tell("onDatagram", bytes),
+      open: () => this.#tell("onChannelOpen"),
+      datagram: (bytes) => this.#tell("onChannelDatagram", bytes),
       closed: () => this.#tell("onClosed"),
     });
   }
 
-  #tell(event, ...details) {
-    this.#port.call(event, this.#id, ...details);
+  #addTracks(offer, streams) {
+    const peer = this.#peer;
+    this.#tracks = new RtpTracks(this.#id, peer, this.#port);
+    // RTP can flow as soon as DTLS is done, a round trip before the channel opens.
+    peer.onconnectionstatechange = () => {
+      if (peer.connectionState === "connected" && this.#tracks.isAgreed) this.#tell("onRtpOpen");
+    };
+    return offer ? this.#tracks.takeOffer(offer, streams) : this.#tracks.prepareOffer();
   }
 
-  accept(answer) {
+  #tell(event, ...details) {
+    this.#port.call("tellLink", this.#id, event, ...details);
+  }
+
+  accept(answer, streams) {
+    const apply = () =>
+      this.#tracks?.takeAnswer(answer, streams) ??
+      this.#peer.setRemoteDescription({ type: "answer", sdp: answer });
     this.#ice
       ?.beforeAnswer()
-      .then(() => this.#peer.setRemoteDescription({ type: "answer", sdp: answer }))
+      .then(apply)
       .catch(() => this.#tell("onClosed"));
+  }
+
+  setRunning(track, isRunning) {
+    this.#tracks.setRunning(track, isRunning);
   }
 
   opened() {
@@ -57,6 +80,7 @@ export class Connection {
 
   close() {
     this.#ice?.closing();
+    this.#tracks?.close();
     this.#peer?.close();
   }
 }

@@ -1,7 +1,8 @@
 // Calls between the page and its worker. They return nothing, and keep their order.
 
 export class Port {
-  #other;
+  /** The worker, or inside it `self`. */
+  worker;
   #calls = [];
   #transfers = [];
   /**
@@ -10,10 +11,10 @@ export class Port {
    */
   clockOffset = -Infinity;
 
-  /** `other` is the worker, or inside it `self`. `take(method, ...details)` is given each call. */
-  constructor(other, take) {
-    this.#other = other;
-    other.onmessage = ({ data: [sentAt, calls] }) => {
+  /** `take(method, ...details)` is given each call. */
+  constructor(worker, take) {
+    this.worker = worker;
+    worker.onmessage = ({ data: [sentAt, calls] }) => {
       this.clockOffset = Math.max(this.clockOffset, sentAt - performance.now());
       for (const call of calls) take(...call);
     };
@@ -34,7 +35,7 @@ export class Port {
   transfer(object, method, ...details) {
     this.#flush();
     try {
-      this.#other.postMessage([performance.now(), [[method, ...details, object]]], [object]);
+      this.worker.postMessage([performance.now(), [[method, ...details, object]]], [object]);
       return true;
     } catch {
       return false;
@@ -43,6 +44,6 @@ export class Port {
 
   #flush() {
     if (this.#calls.length === 0) return;
-    this.#other.postMessage([performance.now(), this.#calls.splice(0)], this.#transfers.splice(0));
+    this.worker.postMessage([performance.now(), this.#calls.splice(0)], this.#transfers.splice(0));
   }
 }

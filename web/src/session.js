@@ -10,7 +10,14 @@ import { loadTransmuxer } from "./ts-source.js";
 
 /** The upload rate is taken over this many refreshes. */
 const RATE_SAMPLES = 5;
-const NO_STATS = { received: 0, fetched: 0, forwarded: 0, parents: 0, children: 0 };
+const NO_STATS = {
+  received: 0,
+  fetched: 0,
+  receivedByRtp: 0,
+  forwarded: 0,
+  parents: 0,
+  children: 0,
+};
 const LOOK_MS = 100;
 /** A player that cannot decode stays in the swarm for this long, so that the broadcaster hears of it. */
 const LAST_REPORT_MS = 3000;

@@ -5,6 +5,7 @@ import { compileCore, startWorker } from "./core.js";
 import { preconnectEdge } from "./edge.js";
 import { IceObserver } from "./ice.js";
 import { Port } from "./port.js";
+import { rtpSupport } from "./rtp.js";
 import { Spares } from "./spares.js";
 import { TrackerSocket } from "./tracker-socket.js";
 
@@ -59,7 +60,8 @@ export class Swarm {
     this.#port = new Port(this.#worker, (method, ...details) => this.#take(method, details));
     this.#methods = {
       connect: (...details) => this.#connect(...details),
-      accept: (id, answer) => this.#connections.get(id).accept(answer),
+      accept: (id, ...answer) => this.#connections.get(id).accept(...answer),
+      setRunning: (id, ...details) => this.#connections.get(id)?.setRunning(...details),
       relay: (id, datagram) => this.#connections.get(id)?.relay(datagram),
       opened: (id) => {
         this.reached.peer = true;
@@ -96,6 +98,7 @@ export class Swarm {
       maxUploadKbps: toKbps(maxUpload),
       diagnostics,
       hasWebRtc: hasWebRtc(),
+      rtpSupport: rtpSupport(),
       base: location.href,
       pageMethods: Object.keys({ ...this.#listener, ...this.#methods }),
     });
@@ -105,7 +108,11 @@ export class Swarm {
         // A second server, the standby or a tracker, keeps connections coming if the origin is lost.
         const second = trackers[Math.floor(Math.random() * trackers.length)];
         const urls = stun ?? [origin, second].filter(Boolean).map((it) => `stun:${it}`);
-        this.#configuration = { certificates: [certificate], iceServers: [{ urls }] };
+        this.#configuration = {
+          certificates: [certificate],
+          iceServers: [{ urls }],
+          bundlePolicy: "max-bundle",
+        };
         this.#spares = new Spares(this.#configuration);
         resolve();
       };
@@ -164,12 +171,12 @@ export class Swarm {
     }
   }
 
-  #connect(id, offer, gathers) {
+  #connect(id, offer, gathers, streams) {
     const configuration = { ...this.#configuration, ...(gathers ? {} : { iceServers: [] }) };
     // A browser ignores checks from a connection's own STUN server, so the origin gets no spare.
     const create = () => (gathers && this.#spares.take()) || new RTCPeerConnection(configuration);
-    const connection = new Connection(id, this.#port, create, { offer, gathers }, this.#ice);
-    this.#connections.set(id, connection);
+    const call = { offer, gathers, streams };
+    this.#connections.set(id, new Connection(id, this.#port, create, call, this.#ice));
   }
 
   #openSocket(tracker, authority) {

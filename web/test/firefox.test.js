@@ -34,8 +34,10 @@ async function broadcast(t) {
       -output_ts_offset ${timestamp} -f flv ${INPUT}/live/${KEY}`;
     return origin.host.spawn("ffmpeg", command.split(/\s+/), { stdio: "ignore" });
   };
-  const watch = async (browser) => {
-    const sightings = await VIEWERS[browser](await internet.home("cone"), site);
+  const watch = async (browser, query = "") => {
+    const sightings = await VIEWERS[browser](await internet.home("cone"), {
+      url: site.url + query,
+    });
     await timeUntil(sightings, () => true);
     return sightings;
   };
@@ -54,6 +56,7 @@ describe("one browser feeds another, and both outlast their encoder", { concurre
       const [began, before] = [Date.now(), giver.at(-1).forwarded];
       await timeUntil(giver, ({ forwarded }) => forwarded > before + FORWARDED_BYTES);
       assert(longestFreeze(taker, began) <= 3000, "the picture moves while it is fed");
+      assert(taker.at(-1).receivedByRtp > FORWARDED_BYTES / 2, "it is fed by RTP");
 
       for (const next of RETURNS) {
         encoder.kill("SIGKILL");
@@ -69,4 +72,13 @@ describe("one browser feeds another, and both outlast their encoder", { concurre
       }
     });
   }
+
+  test("a hidden Firefox feeds another by RTP", async (t) => {
+    const { encode, watch } = await broadcast(t);
+    encode({ from: 0, timestamp: 0 });
+    const giver = await watch("Firefox", "/?hide");
+    await timeUntil(giver, ({ height }) => height === 0);
+    const taker = await watch("Firefox");
+    await timeUntil(taker, ({ receivedByRtp }) => receivedByRtp > FORWARDED_BYTES);
+  });
 });

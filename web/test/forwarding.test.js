@@ -35,7 +35,7 @@ test("a tab feeds another until its viewer turns upload off", async (t) => {
   assert.equal(later.forwarded, forwarded);
 });
 
-test("a tab that may not play sound plays without, and goes on forwarding when hidden", async (t) => {
+test("a tab that may not play sound plays without, and goes on forwarding by RTP when hidden", async (t) => {
   const stage = new Stage(t);
   const { url } = await narrowBroadcast(stage);
   const giver = await BareTab.open(await stage.host({ filters: true }), url);
@@ -44,6 +44,7 @@ test("a tab that may not play sound plays without, and goes on forwarding when h
   const taker = await stage.visit(url);
   await expectForwarding(giver);
   await expectMotion(taker);
+  await until(taker, ({ receivedByRtp }) => receivedByRtp > MEGABYTE);
 });
 
 test("on a metered connection a tab uploads nothing until its viewer says so", async (t) => {

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { cpSync } from "node:fs";
 import { test } from "node:test";
-import { open } from "./rig/browser.js";
+import { open, until } from "./rig/browser.js";
 import { Project } from "./rig/project.js";
 import { Stage, expectMotion } from "./rig/stage.js";
 
@@ -26,6 +26,16 @@ test("the README's pages play: under Vite, built by Vite, and with no bundler", 
   project.write("bare/index.html", bare);
   cpSync(`${project.installed}/dist`, `${project.folder}/bare/swarmcast`, { recursive: true });
   await expectToPlay(profile, await stage.site(`${project.folder}/bare`));
+});
+
+test("two pages that Vite built from the package feed each other by RTP", async (t) => {
+  const stage = new Stage(t);
+  const [project, { link }] = [new Project(stage.network), await stage.origin("--cap", "4Mbit")];
+  project.write("index.html", project.readme("html", link)[0]);
+  project.write("main.js", `${project.readme("js", link)[0]} window.player = player;`);
+  const url = await stage.site(project.build());
+  await expectMotion(await stage.visit(url));
+  await until(await stage.visit(url), ({ receivedByRtp }) => receivedByRtp > 500_000);
 });
 
 test("the examples play, and Plyr's button pauses", async (t) => {

@@ -4,17 +4,35 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use swarmcast_proto::webrtc::{Description, is_tab};
+use swarmcast_proto::{Carrier, Instant, LinkProfile};
 
 use crate::Host;
+use crate::fallback::{Fallback, Route};
 use crate::sdp::{self, Kind};
 use crate::tab::UNRESOLVED_PORT;
+
+struct Link {
+    number: u32,
+    /// Only if both ends have described RTP streams, or we have and await the answer.
+    rtp: Option<Fallback>,
+    /// What the node was last told carries it.
+    reported: Option<Carrier>,
+}
 
 /// Numbers are never reused, so that late news of a closed connection is harmless.
 #[derive(Default)]
 pub struct Channels {
-    numbers: BTreeMap<SocketAddr, u32>,
+    links: BTreeMap<SocketAddr, Link>,
     peers: BTreeMap<u32, SocketAddr>,
     last: u32,
+    /// Whether this browser can use RTP, and the broadcaster lets it.
+    pub may_use_rtp: bool,
+    /// Room for a datagram behind its header.
+    framed: Vec<u8>,
+}
+
+pub fn carrier(is_by_rtp: bool) -> Carrier {
+    if is_by_rtp { Carrier::Rtp } else { Carrier::DataChannel }
 }
 
 fn sdp_of(peer: SocketAddr, mut description: Description, is_offer: bool) -> String {
@@ -30,6 +48,19 @@ impl Channels {
         self.peers.get(&channel).copied()
     }
 
+    /// What carries the link to `peer`, if that is news. It is RTP only if that holds both ways.
+    pub fn poll_carrier(&mut self, peer: SocketAddr) -> Option<Carrier> {
+        let link = self.links.get_mut(&peer)?;
+        let carrier =
+            carrier(self.may_use_rtp && link.rtp.as_ref().is_some_and(Fallback::is_by_rtp));
+        (link.reported.replace(carrier) != Some(carrier)).then_some(carrier)
+    }
+
+    /// A new node knows of no link's carrier.
+    pub fn forget_reports(&mut self) {
+        self.links.values_mut().for_each(|link| link.reported = None);
+    }
+
     pub fn connect(
         &mut self,
         peer: SocketAddr,
@@ -37,28 +68,70 @@ impl Channels {
         gathers: bool,
         host: &Host,
     ) {
+        let streams = offer.as_ref().map(Description::rtp_streams);
+        let has_rtp =
+            self.may_use_rtp && is_tab(peer) && !streams.as_ref().is_some_and(Vec::is_empty);
         self.last += 1;
-        self.numbers.insert(peer, self.last);
+        self.links.insert(
+            peer,
+            Link { number: self.last, rtp: has_rtp.then(Fallback::default), reported: None },
+        );
         self.peers.insert(self.last, peer);
-        host.connect(self.last, offer.map(|offer| sdp_of(peer, offer, true)), gathers);
+        let offer = offer.map(|offer| sdp_of(peer, offer, true));
+        host.connect(self.last, offer, gathers, has_rtp.then(|| streams.unwrap_or_default()));
     }
 
-    pub fn accept(&self, peer: SocketAddr, answer: Description, host: &Host) {
-        if let Some(&channel) = self.numbers.get(&peer) {
-            host.accept(channel, &sdp_of(peer, answer, false));
+    pub fn accept(&mut self, peer: SocketAddr, answer: Description, host: &Host) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            let streams = link.rtp.as_ref().map_or_else(Vec::new, |_| answer.rtp_streams());
+            link.rtp.take_if(|_| streams.is_empty());
+            host.accept(link.number, &sdp_of(peer, answer, false), streams);
         }
     }
 
     pub fn hang_up(&mut self, peer: SocketAddr, host: &Host) {
-        if let Some(channel) = self.numbers.remove(&peer) {
-            self.peers.remove(&channel);
-            host.hang_up(channel);
+        if let Some(link) = self.links.remove(&peer) {
+            self.peers.remove(&link.number);
+            host.hang_up(link.number);
         }
     }
 
-    pub fn send(&self, peer: SocketAddr, datagram: &[u8], host: &Host) {
-        if let Some(&channel) = self.numbers.get(&peer) {
-            host.send(channel, datagram);
+    /// Returns how many bytes it costs beyond the datagram's own.
+    pub fn send(&mut self, now: Instant, peer: SocketAddr, datagram: &[u8], host: &Host) -> usize {
+        let Some(link) = self.links.get_mut(&peer) else { return 0 };
+        let (by_rtp, by_channel) = (LinkProfile::RTP.framing, LinkProfile::DATA_CHANNEL.framing);
+        let Some(fallback) = &mut link.rtp else {
+            host.send(link.number, datagram);
+            return by_channel;
+        };
+        let (header, route) = fallback.on_send(now, datagram.len(), self.may_use_rtp);
+        self.framed.clear();
+        self.framed.push(header);
+        self.framed.extend(datagram);
+        if route != Route::Channel {
+            host.send_by_rtp(link.number, &self.framed);
+        }
+        if route != Route::Rtp {
+            host.send(link.number, &self.framed);
+        }
+        match route {
+            Route::Rtp => by_rtp,
+            Route::Channel => by_channel,
+            Route::Both => by_rtp + by_channel + datagram.len(),
+        }
+    }
+
+    /// The datagram in what has arrived from `peer`.
+    pub fn receive<'a>(
+        &mut self,
+        now: Instant,
+        peer: SocketAddr,
+        arrived: &'a mut [u8],
+        is_by_rtp: bool,
+    ) -> Option<&'a mut [u8]> {
+        match &mut self.links.get_mut(&peer)?.rtp {
+            Some(fallback) => fallback.on_receive(now, arrived, is_by_rtp),
+            None => Some(arrived),
         }
     }
 }

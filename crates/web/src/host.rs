@@ -9,13 +9,20 @@ extern "C" {
     pub type Host;
 
     /// Makes a peer connection: an answer if there is an `offer`. A tab that `gathers` waits to
-    /// learn its public address before it describes itself.
+    /// learn its public address before it describes itself. With `streams` it has RTP as well as a
+    /// channel, and they are the offer's SSRCs.
     #[wasm_bindgen(method)]
-    pub fn connect(this: &Host, channel: u32, offer: Option<String>, gathers: bool);
+    pub fn connect(
+        this: &Host,
+        channel: u32,
+        offer: Option<String>,
+        gathers: bool,
+        streams: Option<Vec<u32>>,
+    );
 
-    /// Completes a connection that we offered.
+    /// Completes a connection that we offered. `streams` are the answer's SSRCs.
     #[wasm_bindgen(method)]
-    pub fn accept(this: &Host, channel: u32, answer: &str);
+    pub fn accept(this: &Host, channel: u32, answer: &str, streams: Vec<u32>);
 
     /// Closes a connection, without reporting it.
     #[wasm_bindgen(method, js_name = hangUp)]
@@ -24,6 +31,10 @@ extern "C" {
     /// Sends on an open channel.
     #[wasm_bindgen(method)]
     pub fn send(this: &Host, channel: u32, datagram: &[u8]);
+
+    /// Sends in one RTP packet.
+    #[wasm_bindgen(method, js_name = sendByRtp)]
+    pub fn send_by_rtp(this: &Host, channel: u32, datagram: &[u8]);
 
     /// Makes a peer connection for a later [`Self::connect`] to take.
     #[wasm_bindgen(method, js_name = addSpare)]

@@ -6,9 +6,11 @@
 
 mod channels;
 mod diagnostics;
+mod fallback;
 mod host;
 mod path_event;
 mod picture;
+mod rtp_support;
 mod screen;
 mod sdp;
 mod tab;

@@ -23,12 +23,16 @@ pub fn read(sdp: &str) -> Option<Description> {
     candidates.reverse();
     candidates.dedup();
     candidates.truncate(Description::MAX_CANDIDATES);
-    Some(Description {
+    let mut streams: Vec<u32> =
+        values("a=ssrc:").filter_map(|it| it.split(' ').next()?.parse().ok()).collect();
+    streams.dedup();
+    let description = Description {
         ufrag: values("a=ice-ufrag:").next()?.into(),
         password: values("a=ice-pwd:").next()?.into(),
         fingerprint: fingerprint?.try_into().ok()?,
         candidates,
-    })
+    };
+    Some(description.with_rtp_streams(&streams))
 }
 
 fn read_candidate(line: &str) -> Option<Candidate> {
@@ -93,6 +97,16 @@ mod tests {
             read(&sdp),
             Some(description(&["203.0.113.9", "e.local", "d.local", "c.local"]))
         );
+    }
+
+    #[test]
+    fn rtp_streams_take_the_place_of_the_last_private_address_and_are_no_address_themselves() {
+        let sdp = write(&description(&["a.local", "b.local", "c.local", "203.0.113.9"]), OFFER)
+            + "a=ssrc:7 cname:x\r\na=ssrc:7 msid:- y\r\na=ssrc:4294967295 cname:x\r\n";
+        let ours = read(&sdp).unwrap();
+        assert!(ours.is_valid() && ours.rtp_streams() == [7, u32::MAX]);
+        let theirs = read(&write(&ours, OFFER));
+        assert_eq!(theirs, Some(description(&["b.local", "c.local", "203.0.113.9"])));
     }
 
     #[test]

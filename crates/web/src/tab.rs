@@ -2,22 +2,24 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use swarmcast_proto::connection::{Node, NodeConfig, Outbox};
+use swarmcast_proto::connection::{Node, NodeConfig, Outbox, unconnected_payload};
 use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response, Server};
 use swarmcast_proto::webrtc::{
-    ACK_BYTES, CHANNEL_OVERHEAD, PLAYER_BUFFER, Signalling, SocketAction, Step, TabSecret,
-    TrackerSocket, is_signal, may_go_by_http,
+    PLAYER_BUFFER, RtpPolicy, Signalling, SocketAction, Step, TabSecret, TrackerSocket, is_signal,
+    is_tab, may_go_by_http,
 };
+use swarmcast_proto::wire::{SignedExtensions, TrackerMessage};
 use swarmcast_proto::{
-    Event, Instant, Params, Profile, Rate, Rendition, Role, StreamUrl, TimeDelta, Viewer,
-    ViewerConfig,
+    Event, Instant, LinkProfile, Params, Profile, Rate, Rendition, Role, StreamUrl, TimeDelta,
+    Viewer, ViewerConfig,
 };
 use wasm_bindgen::prelude::wasm_bindgen;
 
-use crate::channels::Channels;
+use crate::channels::{Channels, carrier};
 use crate::diagnostics::DiagnosticLevel;
 use crate::path_event::PathEvent;
 use crate::picture::Picture;
+use crate::rtp_support::RtpSupport;
 use crate::screen::Screen;
 use crate::{Host, sdp};
 
@@ -28,6 +30,9 @@ const PAYLOAD_SHARE: f64 = 0.95;
 
 /// Even an idle page may run a timer this late.
 const TIMER_GRANULARITY: TimeDelta = TimeDelta::millis(4);
+/// The policy on RTP comes with the origin's time, which takes a few milliseconds longer than its list
+/// of parents. A newcomer waits this long for it before it calls them.
+const POLICY_PATIENCE: TimeDelta = TimeDelta::millis(50);
 /// The port in the address that stands for a named tracker.
 pub(crate) const UNRESOLVED_PORT: u16 = 1;
 
@@ -54,6 +59,10 @@ pub struct Tab {
     diagnostics: DiagnosticLevel,
     pinned: Option<u8>,
     has_channels: bool,
+    rtp_support: RtpSupport,
+    /// No peer is called before then. It is set when a tracker first answers.
+    awaits_policy_until: Option<Instant>,
+    received_by_rtp: u64,
 }
 
 /// A snapshot of a tab.
@@ -64,6 +73,9 @@ pub struct Stats {
     pub received: f64,
     /// Those of them that came over HTTP.
     pub fetched: f64,
+    /// Bytes of datagrams that came by RTP.
+    #[wasm_bindgen(js_name = receivedByRtp)]
+    pub received_by_rtp: f64,
     /// Payload bytes forwarded.
     pub forwarded: f64,
     /// Neighbours that it receives from.
@@ -154,6 +166,9 @@ impl Tab {
             diagnostics: DiagnosticLevel::Off,
             pinned: None,
             has_channels: true,
+            rtp_support: RtpSupport::Missing,
+            awaits_policy_until: None,
+            received_by_rtp: 0,
         })
     }
 
@@ -185,14 +200,19 @@ impl Tab {
         self.settle(now, None);
     }
 
-    /// A datagram has come on a channel.
+    /// Something has come from a peer, by RTP or on the channel.
     #[wasm_bindgen(js_name = onDatagram)]
-    pub fn on_datagram(&mut self, now: f64, channel: u32, mut datagram: Vec<u8>) {
-        if let Some(peer) = self.channels.peer(channel) {
-            self.signalling.on_datagram(instant(now), peer, &datagram);
-            self.node.charge(ACK_BYTES as u64);
-            self.receive(instant(now), peer, &mut datagram);
-        }
+    pub fn on_datagram(&mut self, now: f64, channel: u32, mut arrived: Vec<u8>, is_by_rtp: bool) {
+        let now = instant(now);
+        let Some(peer) = self.channels.peer(channel) else { return };
+        let Some(datagram) = self.channels.receive(now, peer, &mut arrived, is_by_rtp) else {
+            return;
+        };
+        self.received_by_rtp += if is_by_rtp { datagram.len() as u64 } else { 0 };
+        self.node.charge(LinkProfile::of(carrier(is_by_rtp), true, is_tab(peer)).ack_bytes as u64);
+        self.report_carrier(peer);
+        self.signalling.on_datagram(now, peer, datagram);
+        self.receive(now, peer, datagram);
     }
 
     /// A tracker's WebSocket has opened.
@@ -209,6 +229,14 @@ impl Tab {
     #[wasm_bindgen(js_name = onSocketMessage)]
     pub fn on_socket_message(&mut self, now: f64, index: usize, mut datagram: Vec<u8>) {
         self.trackers[index].socket.on_message(instant(now), &datagram);
+        self.awaits_policy_until.get_or_insert(instant(now) + POLICY_PATIENCE);
+        if let Some(TrackerMessage::TimeResponse(time)) =
+            unconnected_payload(&datagram).and_then(TrackerMessage::parse)
+            && self.is_origin(self.trackers[index].address)
+        {
+            self.follow_rtp_policy(&time.extensions);
+            self.awaits_policy_until = Some(Instant::LONG_AGO);
+        }
         self.receive(instant(now), self.trackers[index].address, &mut datagram);
     }
 
@@ -238,6 +266,7 @@ impl Tab {
     /// A channel has opened.
     #[wasm_bindgen(js_name = onOpen)]
     pub fn on_open(&mut self, now: f64, channel: u32) {
+        self.channels.peer(channel).inspect(|&peer| self.report_carrier(peer));
         self.tell_signalling(now, channel, Signalling::on_open);
     }
 
@@ -264,6 +293,13 @@ impl Tab {
     pub fn do_without_channels(&mut self) {
         self.has_channels = false;
         self.node.role_mut().on_path_event(PathEvent::Failed.into());
+    }
+
+    /// Says how far this browser's RTP can be trusted. Call it before the first timer.
+    #[wasm_bindgen(js_name = setRtpSupport)]
+    pub fn set_rtp_support(&mut self, support: RtpSupport) {
+        self.rtp_support = support;
+        self.follow_rtp_policy(&SignedExtensions::default());
     }
 
     /// Limits upload, WebRTC's headers included. With 0 it forwards nothing.
@@ -297,6 +333,8 @@ impl Tab {
         self.leave(now);
         self.node = new_node(&mut self.config, instant(now), instant(now));
         self.pin_rendition(self.pinned);
+        self.node.role_mut().prefer_carrier(carrier(self.channels.may_use_rtp));
+        self.channels.forget_reports();
         if !self.has_channels {
             self.do_without_channels();
         }
@@ -321,6 +359,7 @@ impl Tab {
         Stats {
             received: stats.counters.received as f64,
             fetched: stats.fetched as f64,
+            received_by_rtp: self.received_by_rtp as f64,
             forwarded: stats.forwarded as f64,
             rendition: self.screen.rendition(),
             parents: stats.parents as u32,
@@ -333,6 +372,23 @@ impl Tab {
 }
 
 impl Tab {
+    fn is_origin(&self, peer: SocketAddr) -> bool {
+        peer == self.config.origin || Some(peer) == self.config.standby
+    }
+
+    fn follow_rtp_policy(&mut self, fields: &SignedExtensions) {
+        let may_use_rtp = self.rtp_support.is_enough_for(RtpPolicy::read(fields));
+        if std::mem::replace(&mut self.channels.may_use_rtp, may_use_rtp) != may_use_rtp {
+            self.node.role_mut().prefer_carrier(carrier(may_use_rtp));
+        }
+    }
+
+    fn report_carrier(&mut self, peer: SocketAddr) {
+        if let Some(carrier) = self.channels.poll_carrier(peer) {
+            self.node.role_mut().on_link(peer, carrier);
+        }
+    }
+
     fn tell_signalling(
         &mut self,
         now: f64,
@@ -363,10 +419,14 @@ impl Tab {
         outbox.drain_diagnostics().for_each(|event| self.diagnostics.report(&event, &self.host));
         outbox.clear();
         self.outbox = outbox;
-        while let Some(step) = self.signalling.poll() {
+        let may_call = self.awaits_policy_until.is_none_or(|until| now >= until);
+        while may_call && let Some(step) = self.signalling.poll() {
             self.take_step(now, step);
         }
         while let Some(event) = self.node.role_mut().poll_event() {
+            if let Event::Play { generation, .. } = &event {
+                self.follow_rtp_policy(&generation.manifest().extensions);
+            }
             match event {
                 Event::Fetch(fetch) => self.fetch(&fetch),
                 event => self.screen.show(now, event, &self.host),
@@ -386,8 +446,7 @@ impl Tab {
     fn take_step(&mut self, now: Instant, step: Step) {
         match step {
             Step::Connect(peer, offer) => {
-                let is_origin = peer == self.config.origin || Some(peer) == self.config.standby;
-                self.channels.connect(peer, offer, !is_origin, &self.host);
+                self.channels.connect(peer, offer, !self.is_origin(peer), &self.host);
             }
             Step::AddSpare => self.host.add_spare(),
             Step::DropSpare => self.host.drop_spare(),
@@ -402,8 +461,8 @@ impl Tab {
 
     fn route(&mut self, now: Instant, to: SocketAddr, datagram: &[u8], cause: Option<SocketAddr>) {
         if self.signalling.takes_channel(now, to, datagram, cause) {
-            self.channels.send(to, datagram, &self.host);
-            self.node.charge(CHANNEL_OVERHEAD as u64);
+            let overhead = self.channels.send(now, to, datagram, &self.host);
+            self.node.charge(overhead as u64);
         } else if !may_go_by_http(datagram) {
             if self.has_channels {
                 self.signalling.connect(now, to, datagram, cause);

@@ -28,3 +28,6 @@ const lifecycle = {
     }
   },
 };
+
+self.onrtctransform = ({ transformer }) =>
+  member.tellLink(transformer.options.id, "takeTransformer", transformer);

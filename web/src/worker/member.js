@@ -1,28 +1,32 @@
 // The protocol core, joined to the worker's clock and links, and through a port to the page.
 
-import { Tab } from "../../core/core.js";
-import { DataChannel } from "../data-channel.js";
+import { Stats, Tab } from "../../core/core.js";
 import { fetchObject } from "../edge.js";
+import { Link } from "./link.js";
 import { Timer } from "./timer.js";
 
 /** If the wall clock gains this much on the worker's, the machine has slept. */
 const SLEEP_MS = 500;
 /** The page is sent statistics this often. */
 const SNAPSHOT_MS = 200;
+/** The fields of the core's `Stats`. */
+const STATS = Object.entries(Object.getOwnPropertyDescriptors(Stats.prototype))
+  .filter(([, { get }]) => get)
+  .map(([name]) => name);
 
 /** A member of one broadcast's swarm, until it is told to `leave`. */
 export class Member {
   #port;
   #tab;
   #timer = new Timer(() => this.#call("onTimer"));
-  #channels = new Map();
+  #links = new Map();
   #left = new AbortController();
   #clockGap = Infinity;
   #calledAt;
   #began = performance.now();
 
   /** `pageMethods` names the methods of the core's `Host` that the page has. Throws if the link is bad. */
-  constructor({ link, asked, maxUploadKbps, diagnostics, hasWebRtc, base, pageMethods }, port) {
+  constructor({ link, asked, maxUploadKbps, diagnostics, base, pageMethods, ...browser }, port) {
     this.#port = port;
     const { signal } = this.#left;
     const host = {
@@ -30,12 +34,15 @@ export class Member {
       // The worker may be frozen in the middle of a call, and the core's delay is as of its start.
       play: (delay) => port.call("play", (this.#calledAt + port.clockOffset) / 1000 - delay),
       diagnostic: (event, detail) => port.call("diagnostic", event, detail, Date.now()),
-      send: (id, datagram) => {
-        if (this.#channels.has(id)) this.#channels.get(id).send(datagram);
-        else port.call("relay", id, datagram);
+      connect: (id, ...details) => {
+        this.#addLink(id);
+        port.call("connect", id, ...details);
       },
+      send: (id, datagram) => this.#links.get(id).send(datagram),
+      sendByRtp: (id, datagram) => this.#links.get(id).sendByRtp(datagram),
       hangUp: (id) => {
-        this.#channels.delete(id);
+        this.#links.get(id).close();
+        this.#links.delete(id);
         port.call("hangUp", id);
       },
       fetch: async (id, url, ...limits) =>
@@ -44,7 +51,8 @@ export class Member {
     const entropy = crypto.getRandomValues(new Uint8Array(32));
     this.#tab = new Tab(this.#began, asked - port.clockOffset, link, entropy, maxUploadKbps, host);
     this.setDiagnostics(diagnostics);
-    if (!hasWebRtc) this.#tab.doWithoutChannels();
+    this.#tab.setRtpSupport(browser.rtpSupport);
+    if (!browser.hasWebRtc) this.#tab.doWithoutChannels();
     this.#sendSnapshot();
     port.call("joined", this.#tab.authorities());
     setInterval(() => signal.aborted || this.#sendSnapshot(), SNAPSHOT_MS);
@@ -57,21 +65,9 @@ export class Member {
     else this.#call(method, ...details);
   }
 
-  takeChannel(id, channel) {
-    const listener = {
-      open: () => this.onOpen(id),
-      datagram: (bytes) => this.#call("onDatagram", id, bytes),
-      closed: () => {
-        this.#channels.delete(id);
-        this.#call("onClosed", id);
-      },
-    };
-    this.#channels.set(id, new DataChannel(channel, listener));
-  }
-
-  onOpen(id) {
-    this.#port.call("opened", id);
-    this.#call("onOpen", id);
+  /** Calls a method of a link, unless that has been closed meanwhile. */
+  tellLink(id, method, ...details) {
+    this.#links.get(id)?.[method](...details);
   }
 
   setMaxUpload(kbps) {
@@ -91,6 +87,18 @@ export class Member {
     this.#left.abort();
   }
 
+  #addLink(id) {
+    const listener = {
+      open: () => {
+        this.#port.call("opened", id);
+        this.#call("onOpen", id);
+      },
+      datagram: (bytes, isByRtp) => this.#call("onDatagram", id, bytes, isByRtp),
+      closed: () => this.#call("onClosed", id),
+    };
+    this.#links.set(id, new Link(id, this.#port, listener));
+  }
+
   #call(method, ...details) {
     if (this.#left.signal.aborted) return;
     // The monotonic clock may stop during sleep, and old video would then pass for new.
@@ -103,15 +111,10 @@ export class Member {
 
   #sendSnapshot() {
     const stats = this.#tab.stats();
-    const { received, fetched, forwarded, parents, children, uplink, lanes, lag, rendition } =
-      stats;
+    const numbers = Object.fromEntries(STATS.map((name) => [name, stats[name]]));
     stats.free();
     const began = this.#began + this.#port.clockOffset;
     const join = Array.from(this.#tab.joinTimes(), (ms) => began + ms);
-    this.#port.call(
-      "snapshot",
-      { received, fetched, forwarded, parents, children, uplink, lanes, lag, rendition, join },
-      this.#tab.renditions(),
-    );
+    this.#port.call("snapshot", { ...numbers, join }, this.#tab.renditions());
   }
 }

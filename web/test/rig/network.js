@@ -37,6 +37,11 @@ export class Host {
     return this.network.ask({ verb: "cut", ip: this.ip, cut });
   }
 
+  /** Loses the packets of these kinds that it sends. They are the `kinds` of `traffic`. */
+  block(...kinds) {
+    return this.network.ask({ verb: "block", ip: this.ip, kinds });
+  }
+
   /** Loses all that passes between this host and one `other`. With none, that ends. */
   partFrom(other) {
     return this.network.ask({ verb: "part", ip: this.ip, other: other?.ip ?? null });

@@ -23,9 +23,16 @@ function reportFrames(bits) {
     const { data } = context.getImageData(0, 0, bits, 1);
     let frame = 0;
     for (let bit = 0; bit < bits; bit++) frame |= (data[4 * bit] > 128) << bit;
-    console.log(`frame ${frame} height ${video.videoHeight} sent ${player.stats.forwarded}`);
+    const { forwarded, receivedByRtp } = player.stats;
+    console.log(
+      `frame ${frame} height ${video.videoHeight} sent ${forwarded} rtp ${receivedByRtp}`,
+    );
   };
   video.requestVideoFrameCallback(look);
+  if (location.search !== "?hide") return;
+  // Once it plays, another tab goes in front. While it is hidden it reports a height of 0.
+  video.requestVideoFrameCallback(() => open("about:blank", "_blank", "noopener"));
+  setInterval(() => document.hidden && console.log("frame 0 height 0"), 200);
 }
 
 export const reportingPage = (link) => `<!doctype html><script src="swarmcast.js"></script>
@@ -33,12 +40,15 @@ export const reportingPage = (link) => `<!doctype html><script src="swarmcast.js
   <script>(${reportFrames})(${BARCODE_BITS})</script>`;
 
 function note(sightings, line) {
-  const [, frame, height, sent] = /frame (\d+) height (\d+)(?: sent (\d+))?/.exec(line) ?? [];
-  if (frame) sightings.push({ at: Date.now(), frame: +frame, height: +height, forwarded: +sent });
+  const [, frame, height, forwarded, receivedByRtp] =
+    /frame (\d+) height (\d+)(?: sent (\d+) rtp (\d+))?/.exec(line)?.map(Number) ?? [];
+  if (height !== undefined)
+    sightings.push({ at: Date.now(), frame, height, forwarded, receivedByRtp });
 }
 
 const FIREFOX_PREFERENCES = {
   "devtools.console.stdout.content": true,
+  "dom.disable_open_during_load": false,
   "dom.security.https_first": false,
   "network.proxy.type": 0,
   "network.captive-portal-service.enabled": false,

@@ -32,6 +32,10 @@ def kind_of(packet):
         return "stun"
     if packet[28] in (20, 22):
         return "handshake"
+    if packet[28] >= 128 and 200 <= packet[29] <= 206:
+        return "rtcp"
+    if packet[28] >= 128:
+        return "small rtp" if len(packet) < 700 else "video rtp"
     return "sctp" if len(packet) < SMALLEST_MESSAGE else "small" if len(packet) < 700 else "video"
 
 
@@ -44,6 +48,7 @@ class Host:
         self.free_at = 0
         self.parted_from = None
         self.blocks_udp = blocks_udp
+        self.blocked_kinds = []
         self.sent = self.peak = self.in_last_second = 0
         self.kinds = collections.defaultdict(lambda: [0, 0])
         self.last_second = collections.deque()
@@ -87,6 +92,8 @@ class Router:
         host = self.by_ip[socket.inet_aton(ip)]
         if verb == "cut":
             host.cut = details["cut"]
+        if verb == "block":
+            host.blocked_kinds = details["kinds"]
         if verb == "part":
             host.parted_from = details["other"] and self.by_ip[socket.inet_aton(details["other"])]
         return {"sent": host.sent, "peak": host.peak, "kinds": host.kinds}
@@ -101,6 +108,7 @@ class Router:
         if sender.sent_to is not None:
             sender.sent_to.add(packet[16:24])
         is_cut = sender.cut or sender.parted_from is receiver or receiver.parted_from is sender
+        is_cut = is_cut or kind_of(packet) in sender.blocked_kinds
         if leaves is None or is_cut or self.dice.random() < min(sender.loss, receiver.loss):
             return
         arrives = leaves + sender.delay_s + receiver.delay_s

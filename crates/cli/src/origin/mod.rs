@@ -6,6 +6,7 @@ mod domain;
 mod edge;
 mod input;
 mod reload;
+mod rtp;
 mod screens;
 mod standby;
 
@@ -40,7 +41,7 @@ Examples:
 
 The broadcast ends when a file or pipe does; an encoder may leave and come back.
 After a signal or a crash, viewers wait for a restart.
-Edits to cap, edge-budget and ticket-issuer in the --config file take effect on air.";
+Edits to cap, edge-budget, ticket-issuer and rtp in the --config file take effect on air.";
 
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7350);
 const MOST_UNFIT_PORTS: usize = 16;
@@ -77,6 +78,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u8).range(4..=8))]
     max_delay: u8,
+    /// Which browsers send each other RTP, which is faster than a data channel. "tested" is Chromium and Firefox on computers
+    #[arg(long, value_name = "BROWSERS", default_value = "tested")]
+    rtp: rtp::Rtp,
     #[command(flatten)]
     browsers: browsers::Args,
     #[command(flatten)]
@@ -151,6 +155,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let (served, acme) = ((&link, Some(objects.clone())), args.domain.acme(&args.data));
     let renewals = args.browsers.open(&mut socket, &name, served, acme, &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
+    origin.set_rtp_policy(args.rtp.into());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
     Broadcast::new(driver, ingest, recorder, (renewals, objects), Reloader::start(settings, nginx))

@@ -1,4 +1,4 @@
-//! Settings that change on air: the cap, the edge's budget and the keys of ticket sellers.
+//! Settings that change on air: the cap, the edge's budget, the keys of ticket sellers and RTP.
 //!
 //! The config file and the key files are read as they were at the start, so they are checked alike.
 
@@ -15,13 +15,14 @@ use swarmcast_server::monitor::{Reading, Warning};
 
 use super::Args;
 use super::edge::NginxFile;
+use super::rtp::Rtp;
 use crate::quantity::megabits;
 use crate::status::Status;
 use crate::{Command, config, program, usage_error};
 
 /// A change counts once two readings this far apart agree, since a file may be caught half written.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const LIVE_OPTIONS: [&str; 3] = ["--cap=", "--edge-budget=", "--ticket-issuer="];
+const LIVE_OPTIONS: [&str; 4] = ["--cap=", "--edge-budget=", "--ticket-issuer=", "--rtp="];
 /// Under this many times the stream's rate, an origin cannot get even one copy out.
 const LEAST_CAP_STREAMS: f64 = 1.5;
 
@@ -30,6 +31,7 @@ pub struct Settings {
     cap: Rate,
     edge_budget: Option<Rate>,
     issuers: Vec<IssuerKey>,
+    rtp: Rtp,
     /// The arguments that count only at a start.
     others: Vec<OsString>,
 }
@@ -37,7 +39,7 @@ pub struct Settings {
 impl Settings {
     pub fn new(args: &Args, issuers: Vec<IssuerKey>, mut others: Vec<OsString>) -> Self {
         others.retain(|it| !LIVE_OPTIONS.iter().any(|live| it.to_string_lossy().starts_with(live)));
-        Self { cap: args.cap, edge_budget: args.edge.edge_budget, issuers, others }
+        Self { cap: args.cap, edge_budget: args.edge.edge_budget, issuers, rtp: args.rtp, others }
     }
 
     fn read() -> Result<Self> {
@@ -132,6 +134,10 @@ impl Reloader {
         if new.issuers != self.current.issuers {
             driver.role_mut().set_ticket_issuers(new.issuers.clone());
             status.note(format!("Sellers whose tickets are now good: {}.", new.issuers.len()));
+        }
+        if new.rtp != self.current.rtp {
+            driver.role_mut().set_rtp_policy(new.rtp.into());
+            status.note(format!("RTP is now used by {}.", new.rtp.users()));
         }
         self.current = new;
         Ok(())

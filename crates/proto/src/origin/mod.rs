@@ -27,7 +27,7 @@ use crate::diagnostics::ChildDrop;
 use crate::edge::{EdgeServer, EdgeStats, ObjectStore, OriginRoom, Server};
 use crate::tracker::OriginOffer;
 use crate::tuning::TICK;
-use crate::webrtc::is_tab;
+use crate::webrtc::{RtpPolicy, is_tab};
 use crate::wire::SignedExtensions;
 use crate::{
     Generation, GenerationId, Instant, IssuerKey, Lanes, MAX_RENDITIONS, Net, Rate, Rendition,
@@ -351,6 +351,11 @@ impl Origin {
     /// Signs these fields into every manifest from now on.
     pub fn set_manifest_extensions(&mut self, extensions: SignedExtensions) {
         self.signer.extensions = extensions;
+    }
+
+    /// Says which browsers may use RTP: in the signed time for newcomers, and in manifests for those who watch.
+    pub fn set_rtp_policy(&mut self, policy: RtpPolicy) {
+        self.signer.rtp_policy = policy;
     }
 }
 

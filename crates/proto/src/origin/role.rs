@@ -47,6 +47,7 @@ impl Origin {
                 self.signer.epoch,
                 now - self.signer.clock_began,
                 self.verifier.unix_s(now),
+                self.signer.rtp_policy,
                 &self.config,
             );
             for to in askers {

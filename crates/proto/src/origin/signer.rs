@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use super::OriginConfig;
 use super::failover::FrameCounts;
 use super::segmenter::{Segment, Segmenter};
+use crate::webrtc::RtpPolicy;
 use crate::wire::SignedExtensions;
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
@@ -26,6 +27,7 @@ struct Input {
 
 pub(super) struct Signer {
     pub extensions: SignedExtensions,
+    pub rtp_policy: RtpPolicy,
     key: SigningKey,
     catch_ups: u8,
     /// That of rendition 0.
@@ -53,6 +55,7 @@ impl Signer {
         let count = config.wall_clock.max(config.last_epoch.map_or(1, |last| last.count + 1));
         Self {
             extensions: SignedExtensions::default(),
+            rtp_policy: RtpPolicy::default(),
             key: config.key.clone(),
             catch_ups: 0,
             epoch: Epoch::draw(
@@ -176,7 +179,7 @@ impl Signer {
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
-            extensions: self.extensions.clone(),
+            extensions: self.rtp_policy.add_to(self.extensions.clone()),
             signature: [0; 64],
         };
         input.next_seq += 1;

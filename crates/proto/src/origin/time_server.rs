@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use crate::webrtc::RtpPolicy;
 use crate::wire::{SignedTime, TrackerMessage};
 use crate::{Epoch, Instant, OriginConfig, TimeDelta};
 
@@ -35,6 +36,7 @@ impl TimeServer {
         epoch: Epoch,
         time: TimeDelta,
         unix_s: u64,
+        rtp_policy: RtpPolicy,
         config: &OriginConfig,
     ) -> (TrackerMessage, Vec<SocketAddr>) {
         let OriginConfig { ref key, max_delay, params, .. } = *config;
@@ -46,7 +48,7 @@ impl TimeServer {
             epoch,
             time,
             nonces,
-            extensions: Default::default(),
+            extensions: rtp_policy.add_to(Default::default()),
             signature: [0; 64],
         };
         if config.tickets.required {

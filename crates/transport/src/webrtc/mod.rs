@@ -4,6 +4,7 @@
 //! in a tab unchanged. The [`Signalling`] opens a channel whenever its node connects through one.
 
 mod address;
+mod rtp_policy;
 mod signal;
 mod signalling;
 mod spares;
@@ -13,6 +14,7 @@ mod tests;
 mod websocket;
 
 pub use address::{TabSecret, tab_address};
+pub use rtp_policy::RtpPolicy;
 pub use signal::{Candidate, Description, is_signal};
 pub use signalling::Signalling;
 pub use step::Step;
@@ -30,7 +32,3 @@ pub const PLAYER_BUFFER: crate::TimeDelta = crate::TimeDelta::secs(1);
 pub const CHANNEL_IDLE_TIME: crate::TimeDelta = crate::TimeDelta::secs(20);
 /// The most of its cap that a tracker spends on telling tabs their public addresses again.
 pub const STUN_KEEPALIVE_SHARE: f64 = 0.005;
-/// What a browser sends back for each datagram, on a lossy path.
-pub const ACK_BYTES: usize = 75;
-/// The most that DTLS and SCTP add to a datagram.
-pub const CHANNEL_OVERHEAD: usize = 37 + 28;

@@ -6,6 +6,9 @@ use swarmcast_wire::format::{Message, Reader};
 
 /// The last first byte that RFC 7983 leaves free.
 const SIGNAL: u8 = 15;
+/// RTP streams travel as a candidate with this prefix and port 0. Nodes from before RTP pass it on
+/// unchanged, and their browsers ignore it.
+const RTP_PREFIX: &str = "rtp:";
 
 /// Somewhere that a tab may be reached.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,6 +68,27 @@ impl Description {
     pub const MAX_CANDIDATES: usize = 4;
     /// The longest password, user name or host.
     pub const MAX_TEXT: usize = 64;
+    /// The most RTP streams that one end sends.
+    pub const MAX_RTP_STREAMS: usize = 5;
+
+    /// The same, from a browser that sends RTP with these SSRCs. They displace the last candidate.
+    pub fn with_rtp_streams(mut self, ssrcs: &[u32]) -> Self {
+        if !ssrcs.is_empty() {
+            let digits = ssrcs.iter().take(Self::MAX_RTP_STREAMS).map(|it| format!("{it:08x}"));
+            let host = digits.fold(RTP_PREFIX.to_owned(), |host, it| host + &it);
+            self.candidates.truncate(Self::MAX_CANDIDATES - 1);
+            self.candidates.push(Candidate { host, port: 0 });
+        }
+        self
+    }
+
+    /// The SSRCs of the RTP streams that it sends. With none, it has only a data channel.
+    pub fn rtp_streams(&self) -> Vec<u32> {
+        let digits = self.candidates.iter().find_map(|it| it.host.strip_prefix(RTP_PREFIX));
+        let nth =
+            |index: usize| u32::from_str_radix(digits?.get(8 * index..8 * index + 8)?, 16).ok();
+        (0..Self::MAX_RTP_STREAMS).map_while(nth).collect()
+    }
 
     /// Whether it fits the wire, and holds nothing that could end a line of SDP.
     pub fn is_valid(&self) -> bool {
