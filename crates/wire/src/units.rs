@@ -36,6 +36,7 @@ impl TimeDelta {
     pub const ZERO: Self = Self(0);
 
     /// This many microseconds.
+    #[inline]
     pub const fn micros(micros: i64) -> Self {
         Self(micros)
     }
@@ -81,6 +82,7 @@ impl TimeDelta {
     }
 
     /// This span times `factor`.
+    #[inline]
     pub fn scaled(self, factor: f64) -> Self {
         Self((self.0 as f64 * factor) as i64)
     }
@@ -161,6 +163,7 @@ impl Rate {
     }
 
     /// The rate at which `bytes` take `span`.
+    #[inline]
     pub fn of(bytes: u64, span: TimeDelta) -> Self {
         Self((bytes as f64 / span.max(TimeDelta::micros(1)).as_secs_f64()) as u64)
     }
@@ -176,6 +179,7 @@ impl Rate {
     }
 
     /// This rate times `factor`.
+    #[inline]
     pub fn scaled(self, factor: f64) -> Self {
         Self((self.0 as f64 * factor) as u64)
     }

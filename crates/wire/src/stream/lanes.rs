@@ -37,11 +37,13 @@ impl Lanes {
     }
 
     /// How many there are.
+    #[inline]
     pub fn count(self) -> u8 {
         self.0.count_ones() as u8
     }
 
     /// The lowest `count` of them.
+    #[inline]
     pub fn lowest(self, count: u8) -> Self {
         let rest = (0..count).fold(self.0, |bits, _| bits & bits.wrapping_sub(1));
         Self(self.0 ^ rest)
