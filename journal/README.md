@@ -169,3 +169,5 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [162. The size of the core, before and after](162-the-size-of-the-core.md)
 - [180. Tests that were loosened](180-loosened-tests.md)
 - [198. The simulator's stand-ins, behind one interface](198-stand-ins.md)
+- [199. Three crates, and a check for the rest](199-crates-and-layers.md)
+- [200. Diagnostics in a page](200-diagnostics-in-a-page.md)
