@@ -196,6 +196,20 @@ def add_freeloaders(cast):
     cast.others.append(Group("takers", cast.rng.choice([0.3, 0.5]), BROWSER | dict(behaviour="freeload"), at_home=True))
 
 
+def fall_back_on_channels(cast):
+    cast.others.append(Group("channels", cast.rng.choice([0.2, 0.5, 1]), dict(transport="webrtc_channel"), at_home=True))
+
+
+def gather_in_buildings(cast):
+    cast.home |= dict(per_address=cast.rng.choice([10, 50, 400]), lan=True, ipv6=0)
+
+
+def add_liars_among_the_honest(cast):
+    behaviour = cast.rng.choice(["blackhole", "lie_capacity", "lie_feedback", "lie_random", "squat"])
+    keys = dict(among="tabs", behaviour=behaviour, upload_kbps=[2 * cast.rate, 15 * cast.rate], ipv6=0.4)
+    cast.attackers.append(Group("liars", 0.05, keys))
+
+
 def compete_with_tcp(cast):
     cast.home |= dict(tcp_up=0.15, tcp_down=0.15)
 
@@ -242,6 +256,10 @@ def a_small_cap(cast):
 
 def upload_in_place_of_relays(cast):
     cast.home["upload_kbps"], cast.relays = [2 * cast.rate, 15 * cast.rate], []
+
+
+def no_buildings(cast):
+    cast.home |= dict(per_address=1, lan=False)
 
 
 def no_tcp(cast):
@@ -296,6 +314,9 @@ FURTHER = {
     "downlinks": Family("Some downlinks carry only a lower rendition", twists=[add_thin_downlinks], witness=[only_the_lowest], **LADDER),
     "uplinks": Family("Some uplinks carry little but requests", twists=[add_thin_uplinks], witness=[homes_only], viewers=(10, 400)),
     "takers": Family("Up to half upload nothing", twists=[add_freeloaders], witness=[homes_only], viewers=(10, 400)),
+    "fallback": Family("Some or all browsers have only data channels", twists=[fall_back_on_channels], witness=[homes_only]),
+    "buildings": Family("Up to 400 share an address and a LAN", twists=[gather_in_buildings], witness=[no_buildings]),
+    "insiders": Family("Liars share a campus with the honest", None, [share_prefixes, add_liars_among_the_honest], [no_attackers], viewers=(20, 400)),
     "households": Family("TCP transfers share each link", twists=[compete_with_tcp], witness=[no_tcp]),
 }
 
