@@ -1,6 +1,6 @@
 //! All that nodes are told of a scenario. The simulator and the runner tell them the same.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use swarmcast_proto::connection::{
     NodeConfig, ORIGIN_CONNECTIONS, RELAY_CONNECTIONS, VIEWER_CONNECTIONS,
@@ -117,7 +117,8 @@ impl<'w> Configs<'w> {
             stream: self.stream(),
             origin: world.server_address(HostId::ORIGIN),
             trackers: world.trackers().map(|id| world.server_address(id)).collect(),
-            local,
+            // A page is never told its own address.
+            local: if world.is_tab(host) { (Ipv4Addr::UNSPECIFIED, 0).into() } else { local },
             player_buffer: PLAYER_BUFFER * world.is_tab(host).into(),
             max_upload: world.relay_cap(host),
             ticket: self.ticket(host),

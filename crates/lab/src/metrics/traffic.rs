@@ -15,6 +15,8 @@ pub struct Traffic {
     /// What the edge sent, by [`Self::EDGE_BIN`].
     pub(crate) edge_bytes: Vec<u64>,
     pub(crate) edge_requests: u64,
+    /// Datagrams that a browser's data channel sent in two packets.
+    pub(crate) split_datagrams: u64,
 }
 
 impl Traffic {
@@ -55,5 +57,6 @@ impl Traffic {
         self.edge_bytes.resize(self.edge_bytes.len().max(other.edge_bytes.len()), 0);
         self.edge_bytes.iter_mut().zip(&other.edge_bytes).for_each(|(sum, bytes)| *sum += bytes);
         self.edge_requests += other.edge_requests;
+        self.split_datagrams += other.split_datagrams;
     }
 }

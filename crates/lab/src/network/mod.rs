@@ -236,6 +236,11 @@ impl World {
         self.addresses.host_at(address)
     }
 
+    /// The IPv4 address by which the internet knows a host.
+    pub fn public_address(&self, id: HostId) -> Ipv4Addr {
+        self.addresses.ipv4(id).0
+    }
+
     /// A host's address on its LAN, if it is on one.
     pub fn lan_address(&self, id: HostId) -> Option<Ipv4Addr> {
         self.addresses.lan_address(id)

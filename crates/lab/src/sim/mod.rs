@@ -149,6 +149,7 @@ fn simulate(
     run.details.insert("leases".into(), factory.leases());
     run.details.insert("threads".into(), settings.threads.into());
     run.details.insert("packets".into(), outcome.packets.into());
+    run.details.insert("split_datagrams".into(), outcome.metrics.traffic.split_datagrams.into());
     Ok(outcome)
 }
 

@@ -11,6 +11,17 @@ use super::tunnel::{Arrival, Tunnel, Wire};
 use crate::metrics::Metrics;
 use crate::network::{AccessLink, HostId, Protocol, Sent, World};
 
+/// The specification's limit on a node's datagram.
+const LONGEST_DATAGRAM: usize = 1_252;
+
+/// A real receiver ignores a longer datagram. A simulated one cannot, since it is shown only the
+/// part that stands in for the payload.
+#[inline]
+fn assert_fits(transmit: &Transmit<'_>) {
+    let len = transmit.datagram.len() + transmit.omitted;
+    assert!(len <= LONGEST_DATAGRAM, "a node sent a datagram of {len} bytes");
+}
+
 /// Which of the report's sums a host's packets go into.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SenderClass {
@@ -37,6 +48,7 @@ pub struct Port<'a> {
 impl Port<'_> {
     #[inline]
     pub fn send(&mut self, transmit: &Transmit<'_>) -> Sent {
+        assert_fits(transmit);
         self.send_by(Protocol::Udp, transmit)
     }
 
@@ -88,7 +100,7 @@ impl WebRtc {
         let cap = world.origins().any(|it| it == id).then_some(world.scenario.origin.cap);
         let gate = cap.or(world.relay_cap(id)).map(|cap| EgressLimiter::new(cap, now));
         Self {
-            tunnel: Tunnel::new(world, id, link.local_ipv6(), now),
+            tunnel: Tunnel::new(world, id, link, now),
             meter: Meter { gate, ip_bytes: 0, waited: TimeDelta::ZERO },
         }
     }
@@ -140,7 +152,10 @@ impl WebRtc {
     ) -> (SentBytes, Instant) {
         let (now, wire) = (port.now, &mut MeteredPort(&mut self.meter, port));
         let counted: usize = outbox.iter().map(|transmit| transmit.ip_len()).sum();
-        outbox.iter().for_each(|transmit| self.tunnel.send(now, transmit, cause, wire));
+        for transmit in outbox.iter() {
+            assert_fits(&transmit);
+            self.tunnel.send(now, transmit, cause, wire);
+        }
         outbox.clear();
         let due = self.tunnel.settle(now, wire);
         let ip_bytes = std::mem::take(&mut self.meter.ip_bytes);
@@ -168,6 +183,10 @@ impl Wire for MeteredPort<'_> {
         let sent = self.send_by(Protocol::Udp, &Transmit { to, datagram, omitted: extra })?;
         let arrives = sent.flight?.arrives;
         Some(arrives + (arrives - self.1.now - sent.waited?))
+    }
+
+    fn count_split(&mut self) {
+        self.1.metrics.traffic.split_datagrams += 1;
     }
 
     fn queuing_delay(&self) -> TimeDelta {

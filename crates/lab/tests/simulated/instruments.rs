@@ -111,3 +111,28 @@ fn what_crosses_a_lan_is_not_a_copy_that_came_in_and_threads_change_none_of_it()
     within(&report, "groups.desks.copies_in", 1.0..=8.0).unwrap();
     assert!(report == on(3));
 }
+
+#[test]
+fn browsers_and_apps_on_one_lan_feed_each_other_in_every_pairing() {
+    for (givers, takers) in [("webrtc", "webrtc"), ("udp", "webrtc"), ("webrtc", "udp")] {
+        let guests = format!(
+            "count = 2, transport = '{givers}' }},
+            {{ name = 'guests', among = 'desks', count = 4, join_s = [15, 15], upload_kbps = [3000, 3000], \
+               nat = 'cone', behaviour = 'freeload', transport = '{takers}'"
+        );
+        let report = simulate(&building(&guests), sim::Options::default());
+        let [playing, copies_in] = ["viewers.peak_playing", "groups.desks.copies_in"]
+            .map(|key| report.figure(key).flatten().unwrap());
+        // Without the LAN each would draw 1.2 copies, for five sixths of the time or more.
+        assert!(copies_in < 0.8 * playing, "{givers} to {takers}: {copies_in} for {playing}");
+    }
+}
+
+#[test]
+fn a_coded_packet_fits_in_one_packet_of_a_data_channel() {
+    let browsers = SCENARIO.replace("count = 4", "count = 12, transport = 'webrtc_channel'");
+    let details = simulate(&browsers.replace("1000 }", "2000 }"), Default::default()).run.details;
+    let [split, packets] = ["split_datagrams", "packets"].map(|key| details[key].as_u64().unwrap());
+    // Probes and batches of manifests may be longer.
+    assert!(split * 100 < packets, "{split} of {packets}");
+}

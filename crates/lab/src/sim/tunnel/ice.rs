@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use swarmcast_proto::webrtc::Description;
 use swarmcast_proto::{Instant, PathEvent, TimeDelta};
 
+use super::lan::Lan;
 use super::stand_in;
 use crate::scenario::Nat;
 
@@ -40,8 +41,12 @@ impl Ice {
         u32::from_str_radix(digits, 16).unwrap_or_default()
     }
 
-    pub fn on_remote_description(&mut self, description: &Description) {
+    /// `mdns` is the LAN on which we can resolve names, if there is one.
+    pub fn on_remote_description(&mut self, description: &Description, mdns: Option<Lan>) {
         self.remote_id = Self::id_of(description);
+        if let Some(neighbour) = mdns.and_then(|lan| lan.resolve(description)) {
+            self.add_candidate(neighbour);
+        }
         for candidate in &description.candidates {
             if let Ok(ip) = candidate.host.parse() {
                 self.add_candidate(SocketAddr::new(ip, candidate.port));
@@ -49,9 +54,9 @@ impl Ice {
         }
     }
 
-    pub fn on_answer(&mut self, now: Instant, answer: &Description) {
+    pub fn on_answer(&mut self, now: Instant, answer: &Description, mdns: Option<Lan>) {
         self.answered = now;
-        self.on_remote_description(answer);
+        self.on_remote_description(answer, mdns);
     }
 
     /// Returns whether it is new, and could still be used.
@@ -104,13 +109,13 @@ impl PathObserver {
 
     /// A peer's check has come before its answer.
     pub fn on_early_check(&mut self, source: SocketAddr) {
-        if source.is_ipv4() && matches!(self.nat, Some(Nat::None | Nat::FullCone)) {
+        if crosses_nat(source) && matches!(self.nat, Some(Nat::None | Nat::FullCone)) {
             self.events.push(PathEvent::Unsolicited);
         }
     }
 
     pub fn on_open(&mut self, path: SocketAddr) {
-        self.events.extend(self.nat.filter(|_| path.is_ipv4()).map(|nat| match nat {
+        self.events.extend(self.nat.filter(|_| crosses_nat(path)).map(|nat| match nat {
             Nat::Symmetric => PathEvent::DifferentMapping,
             _ => PathEvent::SameMapping,
         }));
@@ -121,4 +126,9 @@ impl PathObserver {
             self.events.push(PathEvent::Failed);
         }
     }
+}
+
+/// A path by IPv6 or across the LAN says nothing about the NAT.
+fn crosses_nat(path: SocketAddr) -> bool {
+    matches!(path, SocketAddr::V4(path) if !path.ip().is_private())
 }

@@ -4,7 +4,9 @@
 //! that were measured on Chromium; `docs/contributor/browsers.md` says what it leaves out.
 
 mod channel;
+mod fragments;
 mod ice;
+mod lan;
 mod spares;
 pub mod stand_in;
 mod stranger_budget;
@@ -20,17 +22,23 @@ use swarmcast_proto::webrtc::{
 };
 use swarmcast_proto::{Carrier, Instant, Rate, TimeDelta};
 
-use self::channel::{ACK, ASK_ADDRESS, CHECK, Channel, FLIGHT, REPEAT, Stage, TELL_ADDRESS};
+use self::channel::{
+    ACK, ASK_ADDRESS, CHECK, Channel, FLIGHT, FRAGMENT, REPEAT, Stage, TELL_ADDRESS,
+};
+use self::fragments::Message;
 use self::ice::{Ice, PathObserver};
+use self::lan::Lan;
 use self::spares::Spares;
 use self::stranger_budget::StrangerBudget;
 pub use self::tracker_links::Arrival;
 use self::tracker_links::TrackerLinks;
 use super::https::Https;
-use crate::network::{HostId, HostKind, World};
+use crate::network::{AccessLink, HostId, HostKind, World};
 use crate::scenario::Nat;
 
 const UPKEEP: TimeDelta = TimeDelta::millis(100);
+/// As in the page: with no answer from a STUN server by now, a browser offers only its private address.
+const GATHERING_TIME: TimeDelta = TimeDelta::secs(1);
 const MAX_CALLS: (usize, usize) = (96, 30_000);
 /// A simulated description says which carrier its maker prefers by its ICE user name.
 const USER_NAMES: [(Carrier, &str); 3] =
@@ -56,6 +64,9 @@ pub trait Wire {
 
     /// Sends a TCP segment likewise, unless the host's cap has no room for it now.
     fn send_segment(&mut self, to: SocketAddr, segment: &[u8], extra: usize) -> bool;
+
+    /// A datagram was too long for one packet.
+    fn count_split(&mut self);
 }
 
 pub struct Tunnel {
@@ -74,6 +85,7 @@ pub struct Tunnel {
     /// The origin, and any standby.
     origins: Vec<SocketAddr>,
     ipv6: Option<SocketAddr>,
+    lan: Option<Lan>,
     agent: Agent,
     pub observer: PathObserver,
     signalling: Signalling,
@@ -112,8 +124,8 @@ impl Agent {
 }
 
 impl Tunnel {
-    pub fn new(world: &World, id: HostId, ipv6: Option<SocketAddr>, now: Instant) -> Self {
-        let in_tab = world.is_tab(id);
+    pub fn new(world: &World, id: HostId, link: &AccessLink, now: Instant) -> Self {
+        let (in_tab, ipv6) = (world.is_tab(id), link.local_ipv6());
         let cap = match world.host(id).kind {
             HostKind::Origin => Some(world.scenario.origin.cap.scaled(STRANGER_SHARE.0)),
             HostKind::Tracker => Some(world.host(id).upload.scaled(STRANGER_SHARE.1)),
@@ -134,6 +146,8 @@ impl Tunnel {
             tracker_links: TrackerLinks::new(cap.is_some()),
             origins: world.origins().map(|it| world.server_address(it)).collect(),
             ipv6,
+            lan: (world.lan_address(id))
+                .map(|_| Lan { public: world.public_address(id), local: link.local() }),
             agent: Agent {
                 stun_servers: [
                     Some(world.server_address(HostId::ORIGIN)),
@@ -193,6 +207,7 @@ impl Tunnel {
         self.declared += ack;
         match *datagram {
             [ASK_ADDRESS] => self.tell_address(now, real, wire),
+            [FRAGMENT] => {}
             [TELL_ADDRESS] => {
                 self.observer.on_public_address(real);
                 if real.is_ipv4() {
@@ -258,17 +273,14 @@ impl Tunnel {
         {
             let extra = omitted + channel.link.framing;
             self.declared += channel.link.framing;
-            match &mut channel.window {
-                Some(window) => {
-                    window.push(now, datagram.len() + omitted, (datagram.to_vec(), extra))
-                }
-                None => {
-                    _ = wire.send(
-                        channel.ice.path(),
-                        datagram,
-                        extra + std::mem::take(&mut self.owed_bytes),
-                    )
-                }
+            let len = datagram.len() + omitted;
+            let is_split =
+                self.in_tab && channel.carrier == Carrier::DataChannel && fragments::is_split(len);
+            if let Some(window) = &mut channel.window {
+                window.push(now, len, Message { datagram: datagram.to_vec(), extra, is_split });
+            } else {
+                let extra = extra + std::mem::take(&mut self.owed_bytes);
+                fragments::send(wire, channel.ice.path(), datagram, extra, is_split);
             }
             pump(now, channel, &mut self.owed_bytes, wire);
             self.due = self.due.min(channel.next_timer());
@@ -290,6 +302,7 @@ impl Tunnel {
         if now >= self.next_tick {
             self.next_tick = now + UPKEEP;
             self.signalling.tick(now);
+            self.give_up_gathering(now);
             self.tracker_links.tick(now);
             self.owed_bytes += self.reminders.min(1) * REMINDERS.1;
             self.reminders = self.reminders.saturating_sub(1);
@@ -322,11 +335,12 @@ impl Tunnel {
     }
 
     fn take_step(&mut self, now: Instant, step: Step, wire: &mut impl Wire) {
+        let mdns = self.lan.filter(|_| self.in_tab);
         let (peer, stage) = match step {
             Step::Connect(peer, offer) => {
-                let mut channel = Channel::new(peer, offer.is_none());
+                let mut channel = Channel::new(now, peer, offer.is_none());
                 if let Some(offer) = offer {
-                    channel.ice.on_remote_description(&offer);
+                    channel.ice.on_remote_description(&offer, mdns);
                     channel.negotiate(self.carrier, carrier_of(&offer));
                 }
                 self.channels.insert(peer, channel);
@@ -344,7 +358,7 @@ impl Tunnel {
             }
             Step::Answered(peer, answer) => {
                 if let Some(channel) = self.channels.get_mut(&peer) {
-                    channel.ice.on_answer(now, &answer);
+                    channel.ice.on_answer(now, &answer, mdns);
                     channel.negotiate(self.carrier, carrier_of(&answer));
                 }
                 (peer, Stage::Calling(0))
@@ -377,30 +391,52 @@ impl Tunnel {
     /// Each connection has a socket of its own, and so needs an answer of its own.
     fn on_address(&mut self, now: Instant) {
         let waiting = self.channels.iter_mut().filter(|(_, it)| it.stage == Stage::Gathering);
-        if let Some((&peer, channel)) = waiting.min_by_key(|(_, it)| it.repeat_at) {
-            channel.enter(now, Stage::Described);
-            self.reminders += REMINDERS.0;
-            // So that the next `settle` opens our NAT to the peer.
-            (channel.repeat_at, self.due) = (now, now);
-            self.describe(now, peer);
+        if let Some((&peer, _)) = waiting.min_by_key(|(_, it)| it.repeat_at) {
+            self.end_gathering(now, peer);
         } else if self.spares.on_address() {
             self.reminders += REMINDERS.0;
         }
     }
 
+    /// Only a browser on a LAN has anything to offer without its public address.
+    fn give_up_gathering(&mut self, now: Instant) {
+        let is_overdue = |channel: &Channel| {
+            channel.stage == Stage::Gathering && now - channel.began >= GATHERING_TIME
+        };
+        while self.lan.is_some()
+            && let Some((&peer, _)) = self.channels.iter().find(|(_, channel)| is_overdue(channel))
+        {
+            self.end_gathering(now, peer);
+        }
+    }
+
+    fn end_gathering(&mut self, now: Instant, peer: SocketAddr) {
+        let Some(channel) = self.channels.get_mut(&peer) else { return };
+        channel.enter(now, Stage::Described);
+        self.reminders += REMINDERS.0;
+        // So that the next `settle` opens our NAT to the peer.
+        (channel.repeat_at, self.due) = (now, now);
+        self.describe(now, peer);
+    }
+
     /// Describes our end, at the length that a real description has.
     fn describe(&mut self, now: Instant, peer: SocketAddr) {
         self.calls_made += 1;
-        let hosts = if self.in_tab { &[42, 13][..] } else { &[] };
+        let unresolvable = |len| Candidate { host: "0".repeat(len), port: 1 };
+        let mut candidates = match self.in_tab {
+            true => vec![
+                self.lan.map_or_else(|| unresolvable(42), Lan::named_candidate),
+                unresolvable(13),
+            ],
+            false => self.lan.and_then(|lan| lan.candidate_for(peer)).into_iter().collect(),
+        };
+        candidates
+            .extend(self.ipv6.filter(|_| self.stranger_budget.is_none()).map(Candidate::from));
         let ours = Description {
             ufrag: USER_NAMES.iter().find(|it| it.0 == self.carrier).expect("all are").1.into(),
             password: format!("{:08x}{:016x}", self.id.0, self.calls_made),
             fingerprint: [0; 32],
-            candidates: hosts
-                .iter()
-                .map(|&len| Candidate { host: "0".repeat(len), port: 1 })
-                .chain(self.ipv6.filter(|_| self.stranger_budget.is_none()).map(Candidate::from))
-                .collect(),
+            candidates,
         };
         self.channels.entry(peer).and_modify(|it| it.ice.local_id = Ice::id_of(&ours));
         self.signalling.on_described(now, peer, ours);
@@ -474,7 +510,8 @@ fn send_ack(to: SocketAddr, wire: &mut impl Wire) {
 fn pump(now: Instant, channel: &mut Channel, owed: &mut usize, wire: &mut impl Wire) {
     let to = channel.ice.path();
     if let Some(window) = &mut channel.window {
-        window
-            .pump(now, |(datagram, extra)| wire.send(to, &datagram, extra + std::mem::take(owed)));
+        window.pump(now, |Message { datagram, extra, is_split }| {
+            fragments::send(wire, to, &datagram, extra + std::mem::take(owed), is_split)
+        });
     }
 }
