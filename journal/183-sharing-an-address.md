@@ -8,7 +8,7 @@ The aim is max-min fairness: anyone may have what is free, and when it runs out 
 
 | Limit | One prefix could have | Now |
 |---|---|---|
-| TCP connections, and so WebSockets | Three eighths, and at most 4,096 | All |
+| TCP connections, and so WebSockets | Three eighths, and at most 4,096 | All, up to 8,192 |
 | Unacknowledged bytes, which limit distant downloads | Three eighths | Three quarters |
 | The strangers' budget: the page, signalling, STUN | 89% of what many prefixes get | 97% |
 | New connections and reading, while the prefix downloads | Throttled, and its SYNs dropped | Not affected |
@@ -26,8 +26,11 @@ The newest has least to lose, and lease holders' connections are old. If nobody 
 Under a cap of 12 Mbit/s the origin allows 5,000. Of 4,500 WebSockets from one address 1,875 used to stay open, and now all do.
 
 **The cost is that one attacker can now fill the table, as a few prefixes always could.** Under `unread_downloads` the origin used 61 MB and
-0.29 cores before, and now 125 MB and 0.42. Other browsers were served in 0.4 s before, and now in 0.9 s. Under a cap of 160 Mbit/s or more the
-table has 65,536 places, which at that rate would be 1.4 GB.
+0.29 cores before, and now 125 MB and 0.42. Other browsers were served in 0.4 s before, and now in 0.9 s.
+
+**One fixed limit stays.** We first removed the 4,096 for each prefix altogether. But under a cap of 160 Mbit/s the table has 65,536 places, and stalled downloads
+in all of them would take about 1.3 GB. Memory is not something that can be given back once the process has been killed for want of it. One address that
+opened WebSockets for 25 s had 4,121 and cost 48 MB under the old limit, 19,902 and 139 MB under none, and 8,236 and 75 MB under the 8,192 that we chose.
 
 ## Unacknowledged bytes
 

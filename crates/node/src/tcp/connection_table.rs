@@ -1,6 +1,6 @@
 //! Who holds a listener's connections, shared by max-min fairness. See journal 183.
 //!
-//! While there is room, anyone may have any number. Once it is full, a caller displaces the newest
+//! While there is room, anyone may have more. Once it is full, a caller displaces the newest
 //! connection of the prefix that holds most, as in longest-queue drop.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -9,6 +9,9 @@ use swarmcast_proto::IpPrefix;
 
 /// Enough for a browser. A prefix that holds no more than this loses none.
 const FEW: usize = 4;
+/// A large cap allows more connections than a small machine has memory for, at up to 20 kB each.
+/// So that one attacker cannot bring that about, a prefix has no more than this, room or not.
+const MOST_PER_PREFIX: usize = 8_192;
 
 /// `T` is whatever closes a connection. Serial numbers rise with each that is accepted.
 pub(super) struct ConnectionTable<T> {
@@ -34,6 +37,10 @@ impl<T> ConnectionTable<T> {
 
     fn held_by(&self, prefix: Option<IpPrefix>) -> usize {
         prefix.and_then(|it| self.by_prefix.get(&it)).map_or(0, BTreeMap::len)
+    }
+
+    pub fn is_at_bound(&self, prefix: Option<IpPrefix>) -> bool {
+        self.held_by(prefix) >= MOST_PER_PREFIX
     }
 
     /// The prefix that holds most, if that is more than a few.

@@ -101,7 +101,10 @@ impl Shared {
 
     fn is_over_share(&self, now: Instant, prefix: Option<IpPrefix>) -> bool {
         let is_full = self.permits.available_permits() == 0;
-        let has_too_many = is_full && self.held.lock().connections.holds_most(prefix);
+        let has_too_many = {
+            let connections = &self.held.lock().connections;
+            connections.is_at_bound(prefix) || (is_full && connections.holds_most(prefix))
+        };
         let account = Account { class: Class::Signalling, prefix };
         prefix.is_some() && (has_too_many || self.egress.is_over_share(now, account))
     }
@@ -116,6 +119,9 @@ impl Shared {
 
     /// A permit for a caller in `prefix`, which may cost a heavier prefix a connection.
     async fn permit_for(&self, prefix: Option<IpPrefix>) -> Option<OwnedSemaphorePermit> {
+        if self.held.lock().connections.is_at_bound(prefix) {
+            return None;
+        }
         if self.permits.available_permits() == 0 {
             self.held.lock().connections.displace_for(prefix)?.notify_one();
         }

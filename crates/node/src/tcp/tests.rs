@@ -61,3 +61,36 @@ fn the_filter_keeps_out_a_blocked_prefix_and_no_other() {
         assert!(gets_through((0, 0), far, 30_000) && gets_through((!0, !0), far, 30_000));
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn one_prefix_may_fill_a_listener_and_then_loses_its_newest_connection_to_another() {
+    const LIMIT: usize = 16;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let greet = |connection: Arc<Connection>| {
+        // Loopback has no prefixes, so 127.0.0.N stands for the public 64.0.N.0/24.
+        let IpAddr::V4(peer) = connection.peer.ip() else { unreachable!() };
+        connection.set_caller([64, 0, peer.octets()[3], 1].into());
+        async move {
+            connection.stream().write_all(&[7]).await.unwrap();
+            std::future::pending::<()>().await
+        }
+    };
+    serve("test", listener, Egress::new(None), LIMIT, greet).unwrap();
+    let call = |host: u8| {
+        let source = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        source.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
+        source.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        source.connect(&address.into())?;
+        let mut stream = TcpStream::from(source);
+        stream.read_exact(&mut [0]).map(|()| stream)
+    };
+    let mut crowd: Vec<_> = (0..LIMIT).map(|_| call(2).unwrap()).collect();
+    assert_eq!(call(2).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+
+    let _newcomer = call(3).unwrap();
+    let displaced = crowd.pop().unwrap().read(&mut [0]);
+    assert_eq!(displaced.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    assert!(crowd.iter().all(|stream| stream.peer_addr().is_ok()));
+}
