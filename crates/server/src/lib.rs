@@ -22,7 +22,7 @@ mod samples;
 pub use certificate_files::CertificateFiles;
 pub use ingest::{
     Ingest, IngestBuilder, IngestError, IngestTimestamper, Input, Protocol, Renditions, RtmpError,
-    RtmpSession, Rung,
+    RtmpSession, Rung, SrtEvent, SrtListener,
 };
 pub use recorder::{Progress, Recorder};
 use swarmcast_node::{Egress, clock, fresh_seed, tcp};

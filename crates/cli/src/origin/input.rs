@@ -142,7 +142,7 @@ fn renditions(args: &Args) -> Result<Renditions> {
 
 fn protocol(scheme: Scheme, args: &Args, data: &Path, egress: &Egress) -> Result<Protocol> {
     Ok(match scheme {
-        Scheme::Srt => Protocol::Srt(obtain_key(args, data)?),
+        Scheme::Srt => Protocol::Srt(obtain_key(args, data)?, egress.clone()),
         Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, egress.clone()),
         Scheme::Udp => {
             ensure!(args.input_key.is_none(), "UDP cannot check --input-key; use srt:// instead");

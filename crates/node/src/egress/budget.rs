@@ -44,6 +44,8 @@ pub enum Class {
     Stun,
     /// A data channel's own packets: ICE checks, the DTLS handshake and SCTP's control chunks.
     Channel,
+    /// Replies on an encoder's UDP port, to callers that have not proved the key.
+    Caller,
     /// The tracker's replies over UDP.
     Tracker,
 }
@@ -54,7 +56,7 @@ impl Class {
     /// The share of the budget at which the class, or any one prefix, can draw no more for it.
     fn ceiling(self) -> f64 {
         match self {
-            Self::Unconnected => 0.3,
+            Self::Unconnected | Self::Caller => 0.3,
             Self::Tracker => 0.5,
             Self::Download | Self::Leased | Self::Edge | Self::Proxied => 0.8,
             Self::Signalling | Self::Stun | Self::Channel => 0.9,

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
+use swarmcast_proto::connection::ip_len;
 use swarmcast_proto::{Instant, Rate};
 
 use self::allowances::Allowances;
@@ -192,6 +193,25 @@ impl Egress {
             allowed
         };
         self.with_limits(admit).unwrap_or(true)
+    }
+
+    /// Whether a datagram of `len` may go to a stranger who called an encoder's port. If so, it is counted.
+    pub fn allow_caller(&self, now: Instant, to: SocketAddr, len: usize) -> bool {
+        let bytes = ip_len(to, len);
+        self.admit(now, Account::new(Class::Caller, to), bytes) && self.take(now, bytes)
+    }
+
+    /// Counts a datagram of `len` to an encoder that has proved the key.
+    pub fn charge_datagram(&self, now: Instant, to: SocketAddr, len: usize) {
+        self.charge_encoder(now, ip_len(to, len));
+    }
+
+    /// Counts IP bytes to such an encoder. There is no stream without them, so they are never refused,
+    /// and the stream makes up any debt.
+    pub(crate) fn charge_encoder(&self, now: Instant, bytes: usize) {
+        let mut state = self.state.lock();
+        state.sent += bytes as u64;
+        state.limits.iter_mut().for_each(|it| it.total.take(now, bytes));
     }
 
     /// Whether to do any work for a stranger, before knowing what it will lead to.

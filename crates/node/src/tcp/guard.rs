@@ -13,6 +13,39 @@ use crate::{Egress, clock};
 /// The kernel sends a SYN-ACK, an acknowledgement, and a FIN or a reset.
 const SEGMENTS_PER_CONNECTION: usize = 3;
 
+/// Pays for what the kernel sends on one connection, which is mostly acknowledgements.
+pub struct SentMeter {
+    egress: Egress,
+    peer: SocketAddr,
+    paid: usize,
+}
+
+impl SentMeter {
+    /// Pays ahead for IP bytes that are about to be written to a stranger.
+    pub fn prepay(&mut self, bytes: usize) {
+        self.paid += bytes;
+        self.egress.charge(clock::now(), Account::new(Class::Signalling, self.peer), bytes);
+    }
+
+    /// Pays for all that a stranger has been sent. Returns the total so far.
+    pub fn settle_for_stranger(&mut self, stream: &TcpStream) -> usize {
+        self.prepay(self.unpaid(stream));
+        self.paid
+    }
+
+    /// Pays for all that an encoder has been sent, outside the strangers' budget.
+    pub fn settle_for_encoder(&mut self, stream: &TcpStream) {
+        let unpaid = self.unpaid(stream);
+        self.paid += unpaid;
+        self.egress.charge_encoder(clock::now(), unpaid);
+    }
+
+    fn unpaid(&self, stream: &TcpStream) -> usize {
+        let Some(sent) = os::tcp_info(stream.into()) else { return 0 };
+        (sent.bytes_sent + sent.segments_sent * HEADER_BYTES).saturating_sub(self.paid)
+    }
+}
+
 /// Guards one listener.
 pub struct ListenerGuard {
     shared: Shared,
@@ -29,17 +62,16 @@ impl ListenerGuard {
     }
 
     /// Pays for a new connection. A prefix that is over its share is filtered out at the next tick.
-    pub fn on_accept(&self, stream: &TcpStream, peer: SocketAddr) {
+    pub fn on_accept(&self, stream: &TcpStream, peer: SocketAddr) -> SentMeter {
         os::clear_filter(stream.into());
-        self.charge(peer, SEGMENTS_PER_CONNECTION * HEADER_BYTES);
+        let mut meter = SentMeter { egress: self.shared.egress.clone(), peer, paid: 0 };
+        meter.prepay(SEGMENTS_PER_CONNECTION * HEADER_BYTES);
+        // The kernel does not count the SYN-ACK for the connection, and the last segment comes after we look.
+        meter.paid = HEADER_BYTES;
         if self.shared.is_over_share(clock::now(), IpPrefix::of(peer)) {
             self.shared.held.lock().offenders.push(peer.ip());
         }
-    }
-
-    /// Pays for IP bytes that go to `peer`.
-    pub fn charge(&self, peer: SocketAddr, bytes: usize) {
-        self.shared.egress.charge(clock::now(), Account::new(Class::Signalling, peer), bytes);
+        meter
     }
 
     /// Call it after accepting, and several times a second.

@@ -38,7 +38,7 @@ use tokio::time::sleep;
 use self::connection_table::ConnectionTable;
 pub use self::descriptors::affordable_connections;
 pub(crate) use self::filter::ListenerFilters;
-pub use self::guard::ListenerGuard;
+pub use self::guard::{ListenerGuard, SentMeter};
 pub(crate) use self::outgoing::connect;
 pub use self::stream::Connection;
 use self::window::Window;

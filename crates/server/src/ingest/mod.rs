@@ -25,6 +25,7 @@ pub use self::ladder::Rung;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::sender::{IngestSender, Pacing, Report};
 use self::source::{PipeReader, Source};
+pub use self::srt::{Event as SrtEvent, Listener as SrtListener};
 pub use self::timestamper::IngestTimestamper;
 use crate::{Egress, clock};
 
@@ -65,9 +66,9 @@ pub enum IngestError {
 
 /// How an encoder delivers its stream.
 pub enum Protocol {
-    /// SRT, encrypted with this passphrase.
-    Srt(String),
-    /// RTMP, published under this stream key. What strangers are sent counts against the cap.
+    /// SRT, encrypted with this passphrase. All that is sent on its port counts against the cap.
+    Srt(String, Egress),
+    /// RTMP, published under this stream key. All that is sent on its port counts against the cap.
     Rtmp(String, Egress),
     /// MPEG-TS in plain datagrams, from anyone.
     Udp,
@@ -133,7 +134,7 @@ impl IngestBuilder {
         let (sender, admitted) = mpsc::sync_channel(0);
         let sessions = SessionQueue { sender, notices: self.notices.clone() };
         let bound = match protocol {
-            Protocol::Srt(passphrase) => srt::listen(address, passphrase, sessions),
+            Protocol::Srt(passphrase, egress) => srt::listen(address, passphrase, egress, sessions),
             Protocol::Rtmp(key, egress) => rtmp::listen(address, key, egress, sessions),
             Protocol::Udp => udp::listen(address, sessions),
         }?;

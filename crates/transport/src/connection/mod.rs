@@ -27,7 +27,7 @@ pub use egress::EgressLimiter;
 pub use endpoint::NodeConfig;
 pub use node::Node;
 pub use noise::Noise;
-pub use outbox::{Outbox, Transmit};
+pub use outbox::{Outbox, Transmit, ip_len};
 pub use packet::{is_handshake_init, unconnected_datagram, unconnected_payload};
 
 /// [`NodeConfig::max_connections`] for a viewer.

@@ -50,8 +50,9 @@ impl<'a> Transmit<'a> {
     }
 }
 
+/// The length of a UDP datagram to `to`, with its UDP and IP headers.
 #[inline]
-pub(super) fn ip_len(to: SocketAddr, payload_len: usize) -> usize {
+pub fn ip_len(to: SocketAddr, payload_len: usize) -> usize {
     let extra = if to.ip().to_canonical().is_ipv6() { IPV6_EXTRA } else { 0 };
     UDP_OVERHEAD + extra + payload_len
 }

@@ -17,7 +17,7 @@ use swarmcast_proto::IpPrefix;
 use super::session::{HELLO_BYTES, MAX_UNAUTHENTICATED_BYTES};
 use super::{Error, Session};
 use crate::Egress;
-use crate::tcp::ListenerGuard;
+use crate::tcp::{ListenerGuard, SentMeter};
 
 /// They take descriptors, which the log must never lack.
 const MAX_PENDING: usize = 64;
@@ -25,6 +25,8 @@ const MAX_PENDING: usize = 64;
 const ACCEPT_BATCH: usize = 16;
 /// A handshake reply and the few that may follow it, with their headers.
 const REPLY_BYTES: usize = 4_000;
+/// Each segment of a stranger's draws an acknowledgement. One that has cost this much is closed.
+const MAX_SENT_BYTES: usize = 2 * REPLY_BYTES;
 /// The least time between handshake replies. Each is 3 kB, so strangers get 250 kbit/s in all.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a client has to show the key.
@@ -43,6 +45,7 @@ pub struct Connection {
     pub stream: TcpStream,
     pub peer: SocketAddr,
     pub session: Session,
+    pub meter: SentMeter,
     accepted: Instant,
     progress: Progress,
 }
@@ -91,7 +94,9 @@ impl Listener {
             // Last first, since removing one moves those after it.
             for index in self.wait_for_readable().into_iter().rev() {
                 let connection = &mut self.pending[index];
-                match connection.read() {
+                let outcome = connection.read();
+                connection.meter.settle_for_stranger(&connection.stream);
+                match outcome {
                     Ok(()) if !connection.session.is_publishing() => {}
                     Ok(()) => {
                         self.last_publisher = Some(Source::of(connection.peer));
@@ -101,7 +106,10 @@ impl Listener {
                     Err(_) => _ = self.pending.remove(index),
                 }
             }
-            self.pending.retain(|it| it.accepted.elapsed() < AUTHENTICATION_TIMEOUT);
+            self.pending.retain_mut(|it| {
+                it.meter.settle_for_stranger(&it.stream) <= MAX_SENT_BYTES
+                    && it.accepted.elapsed() < AUTHENTICATION_TIMEOUT
+            });
             self.answer_one_handshake();
             self.accept_batch();
             self.evict();
@@ -133,11 +141,11 @@ impl Listener {
                 // Out of descriptors, most likely; that passes.
                 Err(_) => return thread::sleep(HANDSHAKE_INTERVAL),
             };
-            self.guard.on_accept(&stream, peer);
+            let meter = self.guard.on_accept(&stream, peer);
             if stream.set_nonblocking(true).and_then(|()| stream.set_nodelay(true)).is_ok() {
                 let (session, progress) = (Session::new(&self.key), Progress::Opening(0));
                 let accepted = Instant::now();
-                self.pending.push(Connection { stream, peer, session, accepted, progress });
+                self.pending.push(Connection { stream, peer, session, meter, accepted, progress });
             }
         }
     }
@@ -177,7 +185,7 @@ impl Listener {
         if let Some(connection) = next {
             (connection.progress, self.next_handshake) =
                 (Progress::Answered, now + HANDSHAKE_INTERVAL);
-            self.guard.charge(connection.peer, REPLY_BYTES);
+            connection.meter.prepay(REPLY_BYTES);
             // If this fails, so does the next read.
             let _ = connection.flush();
         }

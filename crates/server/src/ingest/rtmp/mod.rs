@@ -79,6 +79,7 @@ impl Iterator for Publisher {
     fn next(&mut self) -> Option<Self::Item> {
         let began = Instant::now();
         loop {
+            self.connection.meter.settle_for_encoder(&self.connection.stream);
             let flv = self.connection.session.take_flv();
             if !flv.is_empty() {
                 return Some(Ok((self.timestamper.earliest(), flv)));

@@ -1,0 +1,299 @@
+//! Who may publish, with no I/O.
+//!
+//! A caller proves its address with a cookie, and then the passphrase with its wrapped keys. Nothing
+//! is remembered of it before that. The last to prove both is the publisher, since the one before
+//! may be a connection that has died.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use swarmcast_proto::{Instant, Rate, TimeDelta};
+
+use super::keys::Keys;
+use super::packet::{self, Control, Handshake, Kind, Packet, extension, take_words, words};
+use super::receiver::{Receiver, WINDOW};
+use crate::Egress;
+use crate::ingest::source::TimestampedBytes;
+
+/// The only handshake that carries keys. In version 4 they follow, after the caller is let in.
+const HANDSHAKE_VERSION: u32 = 5;
+const INDUCTION_MAGIC: u16 = 0x4a17;
+/// Our reply has the extensions for options and for keys.
+const HAS_OPTIONS_AND_KEYS: u16 = 0b11;
+/// The release of SRT whose behaviour we follow, 1.4.4.
+const SRT_VERSION: u32 = 0x01_04_04;
+/// Timed delivery both ways, encryption, dropping late packets, repeated loss reports, and the retransmission flag.
+const LIVE_FLAGS: u32 = 0x3f;
+const STREAM_MODE_FLAG: u32 = 0x40;
+pub const MAX_MTU: u32 = 1_500;
+/// Latency delays only what follows a loss, so we wait longer than the usual 120 ms.
+const MIN_LATENCY_MS: u32 = 500;
+const MAX_LATENCY_MS: u32 = 4_000;
+/// The protocol's own timeout, but keepalives do not count.
+const SILENCE: TimeDelta = TimeDelta::secs(5);
+/// A cookie is good for one to two of these.
+const COOKIE_PERIOD: TimeDelta = TimeDelta::secs(60);
+/// Checking a passphrase is costly. It is rationed as bytes are, fairly among prefixes, to about 50 a second.
+const CHECK_BUDGET: Rate = Rate::bytes_per_sec(200_000);
+const CHECK_COST: usize = 1_000;
+/// A recorded handshake is refused until this many genuine ones have followed it.
+const MAX_FINGERPRINTS: usize = 4_096;
+
+/// What the listener's driver must do.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Send this datagram. It has been counted against the cap.
+    Send(SocketAddr, Vec<u8>),
+    /// An encoder has proved the passphrase.
+    Connected(SocketAddr),
+    /// More of its stream.
+    Payload(TimestampedBytes),
+    /// It has gone, or has been replaced.
+    Disconnected,
+    /// A caller was turned away.
+    Refused(SocketAddr, Refusal),
+}
+
+/// Why a caller may not publish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// Its handshake cannot carry keys.
+    #[error("its SRT is older than 1.3, so it cannot show a passphrase")]
+    OldVersion,
+    /// It sent no keys.
+    #[error("it gave no passphrase")]
+    NoPassphrase,
+    /// Its keys do not unwrap.
+    #[error("its passphrase is wrong, or its cipher is not AES-CTR")]
+    WrongPassphrase,
+    /// Its keys are those of an earlier connection.
+    #[error("it repeated the handshake of an earlier connection")]
+    Replay,
+    /// It wants more than a plain live connection.
+    #[error("it asked for file mode, a packet filter or bonding; turn that off")]
+    NotLive,
+}
+
+impl Refusal {
+    /// The handshake type that tells the caller.
+    fn code(self) -> u32 {
+        match self {
+            Self::OldVersion => 1_008,
+            Self::WrongPassphrase | Self::Replay => 1_010,
+            Self::NoPassphrase => 1_011,
+            Self::NotLive => 1_012,
+        }
+    }
+}
+
+/// The receiving end of an SRT port.
+pub struct Listener {
+    passphrase: String,
+    secret: [u8; 32],
+    egress: Egress,
+    checks: Egress,
+    fingerprints: VecDeque<[u8; 8]>,
+    publisher: Option<Publisher>,
+    events: VecDeque<Event>,
+}
+
+struct Publisher {
+    address: SocketAddr,
+    own_id: u32,
+    peer_id: u32,
+    /// Our conclusion, which is sent again if the encoder repeats its own.
+    acceptance: Vec<u8>,
+    keys: Keys,
+    receiver: Receiver,
+    connected: Instant,
+    last_data: Instant,
+}
+
+impl Listener {
+    /// `secret` must be random. All that it sends counts against `egress`.
+    pub fn new(passphrase: String, secret: [u8; 32], egress: Egress) -> Self {
+        let (checks, (fingerprints, events)) =
+            (Egress::new(Some(CHECK_BUDGET)), Default::default());
+        Self { passphrase, secret, egress, checks, fingerprints, publisher: None, events }
+    }
+
+    /// Takes a datagram that `came` no earlier than that.
+    pub fn handle_datagram(&mut self, now: Instant, came: Instant, from: SocketAddr, bytes: &[u8]) {
+        let Some(packet) = Packet::parse(bytes) else { return };
+        if let Kind::Control { control_type: packet::HANDSHAKE, .. } = packet.kind {
+            Handshake::parse(packet.body)
+                .into_iter()
+                .for_each(|it| self.on_handshake(now, from, it));
+        } else if let Some(publisher) = &self.publisher
+            && (publisher.address, publisher.own_id) == (from, packet.destination)
+        {
+            self.on_publisher_packet(now, came, &packet);
+        }
+        self.flush(now);
+    }
+
+    /// Call it every 10 ms or so, while no datagram is waiting.
+    pub fn handle_idle(&mut self, now: Instant) {
+        self.flush(now);
+        if self.publisher.as_ref().is_some_and(|it| now - it.last_data > SILENCE) {
+            self.disconnect(now);
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Ends the publisher's connection, if there is one.
+    pub fn disconnect(&mut self, now: Instant) {
+        self.send_to_publisher(now, &Control::new(packet::SHUTDOWN, words(&[0])));
+        self.events.extend(self.publisher.take().map(|_| Event::Disconnected));
+    }
+
+    fn on_handshake(&mut self, now: Instant, from: SocketAddr, request: Handshake) {
+        let period = now.as_micros().div_euclid(COOKIE_PERIOD.as_micros());
+        let reply = Handshake { version: HANDSHAKE_VERSION, extensions: &[], ..request };
+        if request.handshake_type == packet::INDUCTION {
+            let (extension_field, cookie) = (INDUCTION_MAGIC, self.token("cookie", from, period));
+            return self.reply(now, from, Handshake { extension_field, cookie, ..reply });
+        }
+        let is_ours = |period| request.cookie == self.token("cookie", from, period);
+        if request.handshake_type != packet::CONCLUSION || !(is_ours(period) || is_ours(period - 1))
+        {
+            return;
+        }
+        let is_caller = |it: &&Publisher| (it.address, it.peer_id) == (from, request.socket_id);
+        if let Some(publisher) = self.publisher.as_ref().filter(is_caller) {
+            return self.send_to_stranger(now, from, publisher.acceptance.clone());
+        }
+        if self.checks.allow_caller(now, from, CHECK_COST)
+            && let Err(refusal) = self.admit(now, from, request)
+        {
+            let handshake_type = refusal.code();
+            self.reply(now, from, Handshake { handshake_type, extension_field: 0, ..reply });
+            self.events.push_back(Event::Refused(from, refusal));
+        }
+    }
+
+    fn admit(&mut self, now: Instant, from: SocketAddr, request: Handshake) -> Result<(), Refusal> {
+        let options = request.extension(packet::HSREQ).and_then(|mut it| take_words(&mut it));
+        let [_, flags, latencies] =
+            options.filter(|_| request.version == HANDSHAKE_VERSION).ok_or(Refusal::OldVersion)?;
+        let key_message = request.extension(packet::KMREQ).ok_or(Refusal::NoPassphrase)?;
+        let keys = Keys::unwrap(key_message, &self.passphrase).ok_or(Refusal::WrongPassphrase)?;
+        if !self.note_fingerprint(&keys) {
+            return Err(Refusal::Replay);
+        }
+        let extras = [packet::CONGESTION, packet::FILTER, packet::GROUP];
+        if flags & STREAM_MODE_FLAG != 0 || extras.iter().any(|&it| request.extension(it).is_some())
+        {
+            return Err(Refusal::NotLive);
+        }
+
+        let latency_ms =
+            (latencies >> 16).max(latencies & 0xffff).clamp(MIN_LATENCY_MS, MAX_LATENCY_MS);
+        let options = words(&[SRT_VERSION, LIVE_FLAGS, latency_ms << 16 | latency_ms]);
+        let extensions =
+            [extension(packet::HSRSP, &options), extension(packet::KMRSP, key_message)];
+        // Secret, so that one who forges the encoder's address cannot end its connection. Ids have 30 bits.
+        let own_id = (self.token("socket id", from, now.as_micros()) >> 2).max(1);
+        let reply = Handshake {
+            extension_field: HAS_OPTIONS_AND_KEYS,
+            mtu: request.mtu.min(MAX_MTU),
+            window: WINDOW,
+            socket_id: own_id,
+            extensions: &extensions.concat(),
+            ..request
+        };
+        let acceptance = reply.control().encode(0, request.socket_id);
+        self.disconnect(now);
+        self.egress.charge_datagram(now, from, acceptance.len());
+        self.events.extend([Event::Send(from, acceptance.clone()), Event::Connected(from)]);
+        self.publisher = Some(Publisher {
+            address: from,
+            own_id,
+            peer_id: request.socket_id,
+            acceptance,
+            keys,
+            receiver: Receiver::new(request.first_seq, TimeDelta::millis(latency_ms.into())),
+            connected: now,
+            last_data: now,
+        });
+        Ok(())
+    }
+
+    /// Returns whether it is new. SRT has no challenge, so a recorded handshake is valid for ever.
+    fn note_fingerprint(&mut self, keys: &Keys) -> bool {
+        let is_new = !self.fingerprints.contains(&keys.fingerprint());
+        if is_new {
+            self.fingerprints.truncate(MAX_FINGERPRINTS - 1);
+            self.fingerprints.push_front(keys.fingerprint());
+        }
+        is_new
+    }
+
+    fn on_publisher_packet(&mut self, now: Instant, came: Instant, packet: &Packet) {
+        let Some(publisher) = &mut self.publisher else { return };
+        match packet.kind {
+            Kind::Data { seq, key } => {
+                if let Some(payload) = publisher.keys.decrypt(seq, key, packet.body) {
+                    publisher.last_data = now;
+                    publisher.receiver.on_data(now, seq, (came, payload));
+                }
+            }
+            Kind::Control { control_type: packet::ACKACK, argument } => {
+                publisher.receiver.on_ack_answered(now, argument);
+            }
+            Kind::Control { control_type: packet::KEY_REQUEST, .. } => {
+                self.on_new_keys(now, packet.body);
+            }
+            Kind::Control { control_type: packet::SHUTDOWN, .. } => {
+                self.publisher = None;
+                self.events.push_back(Event::Disconnected);
+            }
+            Kind::Control { .. } => {}
+        }
+    }
+
+    /// An encoder changes its key every 16 million packets or so.
+    fn on_new_keys(&mut self, now: Instant, message: &[u8]) {
+        let Some(keys) = Keys::unwrap(message, &self.passphrase) else { return };
+        self.note_fingerprint(&keys);
+        if let Some(publisher) = &mut self.publisher {
+            publisher.keys.update(keys);
+        }
+        self.send_to_publisher(now, &Control::new(packet::KEY_RESPONSE, message.to_vec()));
+    }
+
+    fn flush(&mut self, now: Instant) {
+        let Some(Publisher { receiver, .. }) = &mut self.publisher else { return };
+        self.events.extend(std::iter::from_fn(|| receiver.poll_payload(now)).map(Event::Payload));
+        let due: Vec<_> = std::iter::from_fn(|| receiver.poll_control(now)).collect();
+        due.iter().for_each(|control| self.send_to_publisher(now, control));
+    }
+
+    fn send_to_publisher(&mut self, now: Instant, control: &Control) {
+        let Some(Publisher { address, peer_id, connected, .. }) = self.publisher else { return };
+        let datagram = control.encode((now - connected).as_micros() as u32, peer_id);
+        self.egress.charge_datagram(now, address, datagram.len());
+        self.events.push_back(Event::Send(address, datagram));
+    }
+
+    fn reply(&mut self, now: Instant, to: SocketAddr, handshake: Handshake) {
+        self.send_to_stranger(now, to, handshake.control().encode(0, handshake.socket_id));
+    }
+
+    fn send_to_stranger(&mut self, now: Instant, to: SocketAddr, datagram: Vec<u8>) {
+        if self.egress.allow_caller(now, to, datagram.len()) {
+            self.events.push_back(Event::Send(to, datagram));
+        }
+    }
+
+    /// A number that nobody else can work out.
+    fn token(&self, purpose: &str, peer: SocketAddr, number: i64) -> u32 {
+        let hash =
+            blake3::keyed_hash(&self.secret, format!("{purpose} {peer} {number}").as_bytes());
+        u32::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}

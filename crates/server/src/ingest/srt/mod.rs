@@ -1,0 +1,110 @@
+//! The receiving half of SRT's live mode (draft-sharabayko-srt-01). See journal 170.
+
+mod keys;
+mod listener;
+mod packet;
+mod receiver;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::mpsc::{self, SyncSender, TrySendError};
+use std::thread;
+
+use swarmcast_proto::{Instant, TimeDelta};
+
+pub use self::listener::{Event, Listener};
+use super::source::TimestampedBytes;
+use super::{IngestError, IngestTimestamper, SessionQueue, udp};
+use crate::{Egress, clock, fresh_seed};
+
+/// Packets that may await the input's thread. Beyond them they are dropped, because an encoder that
+/// is not answered disconnects.
+const QUEUE: usize = 8_192;
+/// Strangers must not be able to fill the log.
+const REFUSAL_NOTICE_INTERVAL: TimeDelta = TimeDelta::secs(1);
+
+pub fn listen(
+    address: SocketAddr,
+    passphrase: String,
+    egress: Egress,
+    sessions: SessionQueue,
+) -> Result<SocketAddr, IngestError> {
+    let timestamper = IngestTimestamper::since(clock::now());
+    let (bound, socket) =
+        udp::bind(address).map_err(|error| IngestError::Listen(address, error))?;
+    socket.set_nonblocking(true)?;
+    let listener = Listener::new(passphrase, fresh_seed()?, egress);
+    let mut port = Port {
+        socket,
+        timestamper,
+        listener,
+        sessions,
+        stream: None,
+        last_refusal: Instant::LONG_AGO,
+    };
+    thread::spawn(move || {
+        let Err(error) = port.serve();
+        port.sessions.notify(format!("The SRT input has failed: {error}"));
+    });
+    Ok(bound)
+}
+
+/// Drives a [`Listener`] from a socket.
+struct Port {
+    socket: UdpSocket,
+    timestamper: IngestTimestamper,
+    listener: Listener,
+    sessions: SessionQueue,
+    /// Where the publisher's stream goes.
+    stream: Option<SyncSender<TimestampedBytes>>,
+    last_refusal: Instant,
+}
+
+impl Port {
+    fn serve(&mut self) -> io::Result<std::convert::Infallible> {
+        let mut buffer = [0; listener::MAX_MTU as usize];
+        loop {
+            // Read first, or a pause of ours just after the look would pass for the encoder's silence.
+            let before = clock::now();
+            if !self.timestamper.look(&self.socket)? {
+                self.listener.handle_idle(before);
+            } else if let Ok((len, from)) = self.socket.recv_from(&mut buffer) {
+                let came = self.timestamper.earliest();
+                self.listener.handle_datagram(clock::now(), came, from, &buffer[..len]);
+            }
+            while let Some(event) = self.listener.poll_event() {
+                self.on_event(event);
+            }
+        }
+    }
+
+    fn on_event(&mut self, event: Event) {
+        match event {
+            // What is lost is asked for again.
+            Event::Send(to, datagram) => _ = self.socket.send_to(&datagram, to),
+            Event::Connected(from) => {
+                let ((sender, stream), sessions) =
+                    (mpsc::sync_channel(QUEUE), self.sessions.clone());
+                self.stream = Some(sender);
+                let route = format!("over SRT from {from}");
+                thread::spawn(move || sessions.admit(stream.into_iter().map(Ok), route));
+            }
+            Event::Payload(payload) => {
+                let outcome = self.stream.as_ref().map(|stream| stream.try_send(payload));
+                if let Some(Err(TrySendError::Disconnected(_))) = outcome {
+                    self.listener.disconnect(clock::now());
+                }
+            }
+            Event::Disconnected => self.stream = None,
+            Event::Refused(from, why) => {
+                if clock::now() - self.last_refusal >= REFUSAL_NOTICE_INTERVAL {
+                    self.last_refusal = clock::now();
+                    self.sessions
+                        .notify(format!("Refused an encoder over SRT from {from}: {why}."));
+                }
+            }
+        }
+    }
+}

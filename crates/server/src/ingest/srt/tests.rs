@@ -1,0 +1,244 @@
+//! A scripted caller against the listener, on virtual time. Real libsrt meets it in the tests of the command.
+
+use std::iter;
+
+use aes_kw::{KeyInit, KwAes128};
+use ring::pbkdf2;
+use swarmcast_proto::Rate;
+
+use super::keys::Keys;
+use super::listener::Refusal;
+use super::packet::{self, Control, Handshake, Kind, Packet, SEQ_MASK, extension, words};
+use super::*;
+
+const PASSPHRASE: &str = "the-passphrase";
+const CAP: Rate = Rate::kbps(12_000);
+/// Sequence numbers wrap in every test.
+const FIRST_SEQ: u32 = SEQ_MASK - 1;
+
+fn host(number: u8) -> SocketAddr {
+    ([64, 0, number, 1], 5_000).into()
+}
+
+/// A key material message. Each `draw` has a salt and a key of its own.
+fn key_message(passphrase: &str, draw: u8, parity: u8) -> Vec<u8> {
+    let (salt, mut wrapping_key, mut wrapped) = ([draw; 16], [0; 16], [0; 24]);
+    let (algorithm, iterations) = (pbkdf2::PBKDF2_HMAC_SHA1, 2_048.try_into().unwrap());
+    pbkdf2::derive(algorithm, iterations, &salt[8..], passphrase.as_bytes(), &mut wrapping_key);
+    KwAes128::new(&wrapping_key.into()).wrap_key(&[!draw; 16], &mut wrapped).unwrap();
+    [&[0x12, 0x20, 0x29, parity, 0, 0, 0, 0, 2, 0, 2, 0, 0, 0, 4, 4][..], &salt, &wrapped].concat()
+}
+
+fn extensions(key_message: &[u8]) -> Vec<u8> {
+    [live_options(), extension(packet::KMREQ, key_message)].concat()
+}
+
+fn live_options() -> Vec<u8> {
+    extension(packet::HSREQ, &words(&[0x01_05_01, 0xbf, 120 << 16]))
+}
+
+fn handshake(version: u32, handshake_type: u32, cookie: u32, extensions: &[u8]) -> Vec<u8> {
+    let request = Handshake {
+        version,
+        extension_field: 3,
+        first_seq: FIRST_SEQ,
+        mtu: 1_500,
+        window: 8_192,
+        handshake_type,
+        socket_id: 77,
+        cookie,
+        peer_address: [0; 4],
+        extensions,
+    };
+    request.control().encode(0, 0)
+}
+
+fn handshake_in(event: &Event) -> Option<Handshake<'_>> {
+    let Event::Send(_, datagram) = event else { return None };
+    Handshake::parse(Packet::parse(datagram)?.body)
+}
+
+struct Rig {
+    listener: Listener,
+    now: Instant,
+}
+
+struct Encoder {
+    address: SocketAddr,
+    listener_id: u32,
+    keys: Keys,
+}
+
+impl Encoder {
+    /// Its packet number `nth`, which holds that number. In counter mode, decrypting is encrypting.
+    fn data(&self, nth: u8, key: u8) -> Vec<u8> {
+        let seq = (FIRST_SEQ + u32::from(nth)) & SEQ_MASK;
+        let header = words(&[seq, 0xc000_0001 | u32::from(key) << 27, 0, self.listener_id]);
+        [header, self.keys.decrypt(seq, key, &[nth; 4]).unwrap_or(vec![nth; 4])].concat()
+    }
+}
+
+impl Rig {
+    fn new() -> Self {
+        let listener = Listener::new(PASSPHRASE.into(), [1; 32], Egress::new(Some(CAP)));
+        Self { listener, now: clock::now() + TimeDelta::secs(1) }
+    }
+
+    fn send(&mut self, from: SocketAddr, datagram: &[u8]) -> Vec<Event> {
+        self.listener.handle_datagram(self.now, self.now, from, datagram);
+        iter::from_fn(|| self.listener.poll_event()).collect()
+    }
+
+    fn wait(&mut self, ms: i64) -> Vec<Event> {
+        for _ in 0..ms / 10 {
+            self.now += TimeDelta::millis(10);
+            self.listener.handle_idle(self.now);
+        }
+        iter::from_fn(|| self.listener.poll_event()).collect()
+    }
+
+    fn cookie(&mut self, from: SocketAddr) -> u32 {
+        let replies = self.send(from, &handshake(4, packet::INDUCTION, 0, &[]));
+        replies.iter().find_map(handshake_in).expect("an induction is answered").cookie
+    }
+
+    fn call(&mut self, from: SocketAddr, version: u32, extensions: &[u8]) -> Vec<Event> {
+        let cookie = self.cookie(from);
+        self.send(from, &handshake(version, packet::CONCLUSION, cookie, extensions))
+    }
+
+    fn connect(&mut self, address: SocketAddr, draw: u8) -> Encoder {
+        let message = key_message(PASSPHRASE, draw, 1);
+        let events = self.call(address, 5, &extensions(&message));
+        assert!(events.contains(&Event::Connected(address)), "{events:?}");
+        let listener_id = events.iter().find_map(handshake_in).unwrap().socket_id;
+        Encoder { address, listener_id, keys: Keys::unwrap(&message, PASSPHRASE).unwrap() }
+    }
+
+    /// Sends these packets, and returns the numbers of those that come out.
+    fn publish(&mut self, encoder: &Encoder, numbers: &[u8]) -> Vec<u8> {
+        let send = |&nth| self.send(encoder.address, &encoder.data(nth, 1));
+        payloads(&numbers.iter().flat_map(send).collect::<Vec<_>>())
+    }
+}
+
+fn payloads(events: &[Event]) -> Vec<u8> {
+    let number = |event: &Event| match event {
+        Event::Payload((_, bytes)) => Some(bytes[0]),
+        _ => None,
+    };
+    events.iter().filter_map(number).collect()
+}
+
+fn bodies_sent(events: &[Event], wanted: u32) -> Vec<&[u8]> {
+    let packets = events.iter().filter_map(|event| match event {
+        Event::Send(_, datagram) => Packet::parse(datagram),
+        _ => None,
+    });
+    let is_wanted =
+        |kind| matches!(kind, Kind::Control { control_type, .. } if control_type == wanted);
+    packets.filter(|it| is_wanted(it.kind)).map(|it| it.body).collect()
+}
+
+#[test]
+fn no_handshake_without_fresh_proof_of_the_passphrase_displaces_the_encoder() {
+    let mut rig = Rig::new();
+    let encoder = rig.connect(host(1), 1);
+    let recorded = key_message(PASSPHRASE, 1, 1);
+    let mut resalted = recorded.clone();
+    resalted[16] ^= 1;
+    let attempts = [
+        (4, Vec::new(), Refusal::OldVersion),
+        (4, extensions(&key_message(PASSPHRASE, 2, 1)), Refusal::OldVersion),
+        (5, live_options(), Refusal::NoPassphrase),
+        (5, extensions(&[]), Refusal::WrongPassphrase),
+        (5, extensions(&key_message("another-passphrase", 2, 1)), Refusal::WrongPassphrase),
+        (5, extensions(&recorded), Refusal::Replay),
+        (5, extensions(&resalted), Refusal::Replay),
+    ];
+    for (nth, (version, extensions, why)) in (0..).zip(attempts) {
+        rig.wait(100);
+        assert!(rig.call(host(2), version, &extensions).contains(&Event::Refused(host(2), why)));
+        assert_eq!(rig.publish(&encoder, &[nth]), [nth], "{why}");
+    }
+}
+
+#[test]
+fn a_cookie_is_good_only_for_the_address_that_was_sent_it() {
+    let mut rig = Rig::new();
+    let (cookie, proof) = (rig.cookie(host(1)), extensions(&key_message(PASSPHRASE, 1, 1)));
+    let conclusion = handshake(5, packet::CONCLUSION, cookie, &proof);
+    assert_eq!(rig.send(host(2), &conclusion), []);
+    let accepted = rig.send(host(1), &conclusion);
+    assert!(accepted.contains(&Event::Connected(host(1))));
+    assert_eq!(rig.send(host(1), &conclusion)[..], accepted[..1], "a lost reply is sent again");
+}
+
+#[test]
+fn only_encrypted_packets_from_the_last_encoder_are_published() {
+    let mut rig = Rig::new();
+    let (old, new) = (rig.connect(host(1), 1), rig.connect(host(2), 2));
+    let mut misaddressed = new.data(0, 1);
+    misaddressed[15] ^= 1;
+    let forged = [
+        (old.address, old.data(0, 1)),
+        (old.address, new.data(0, 1)),
+        (new.address, new.data(0, 0)),
+        (new.address, new.data(0, 2)),
+        (new.address, misaddressed),
+    ];
+    for (from, datagram) in forged {
+        assert_eq!(payloads(&rig.send(from, &datagram)), [0_u8; 0]);
+    }
+    assert_eq!(rig.publish(&new, &[0]), [0]);
+}
+
+#[test]
+fn new_keys_are_taken_only_under_the_passphrase() {
+    let mut rig = Rig::new();
+    let mut encoder = rig.connect(host(1), 1);
+    for (passphrase, is_taken) in [("another-passphrase", false), (PASSPHRASE, true)] {
+        let message = key_message(passphrase, 2, 2);
+        encoder.keys = Keys::unwrap(&message, passphrase).unwrap();
+        let request = Control::new(packet::KEY_REQUEST, message).encode(0, encoder.listener_id);
+        let replies = rig.send(encoder.address, &request);
+        assert_eq!(bodies_sent(&replies, packet::KEY_RESPONSE).len(), usize::from(is_taken));
+        assert_eq!(payloads(&rig.send(encoder.address, &encoder.data(0, 2))) == [0], is_taken);
+    }
+}
+
+#[test]
+fn lost_packets_are_asked_for_and_skipped_only_after_the_latency() {
+    let mut rig = Rig::new();
+    let encoder = rig.connect(host(1), 1);
+    assert_eq!(rig.publish(&encoder, &[0, 3, 5]), [0]);
+    let events = rig.wait(400);
+    let reports = bodies_sent(&events, packet::NAK);
+    assert!(reports.len() > 1 && reports.iter().all(|it| *it == words(&[u32::MAX, 0, 2])));
+    assert_eq!(rig.publish(&encoder, &[2, 1, 0, 1]), [1, 2, 3]);
+    assert_eq!(payloads(&rig.wait(90)), [0_u8; 0]);
+    let events = rig.wait(100);
+    assert_eq!(payloads(&events), [5]);
+    assert!(bodies_sent(&events, packet::ACK).last().unwrap().starts_with(&words(&[4])));
+    assert!(rig.wait(5_000).contains(&Event::Disconnected));
+}
+
+#[test]
+fn a_flood_of_handshakes_is_answered_within_the_budget_and_an_encoder_still_connects() {
+    let (mut rig, mut sent, mut checked) = (Rig::new(), 0, 0);
+    let guess = extensions(&key_message("another-passphrase", 9, 1));
+    let conclusion = handshake(5, packet::CONCLUSION, rig.cookie(host(2)), &guess);
+    let flood = [handshake(4, packet::INDUCTION, 0, &[]), conclusion];
+    for datagram in flood.iter().cycle().take(3 * 50_000) {
+        rig.now += TimeDelta::micros(20);
+        for event in rig.send(host(2), datagram) {
+            match event {
+                Event::Send(_, reply) => sent += reply.len() as u64 + 28,
+                _ => checked += 1,
+            }
+        }
+    }
+    assert!((1..CAP.bytes_in(TimeDelta::secs(3)) / 2).contains(&sent), "{sent}");
+    assert!((1..300).contains(&checked), "{checked}");
+    rig.connect(host(1), 1);
+}
