@@ -7,12 +7,14 @@ use crate::frame::{Elementary, Frame, millis};
 use crate::{aac, h264};
 
 pub const SIGNATURE: &[u8] = b"FLV\x01";
-/// The file's header, and the length of the tag before the first.
-const HEADER_BYTES: usize = 13;
+/// The file's header, which announces picture and sound, and the length of the tag before the first.
+pub const HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
 const AUDIO_TAG: u64 = 8;
 const VIDEO_TAG: u64 = 9;
+const SCRIPT_TAG: u64 = 18;
 
 const LEGACY_AVC: u8 = 7;
+const LEGACY_HEVC: u8 = 12;
 const LEGACY_AAC: u8 = 10;
 const ENHANCED_AUDIO: u8 = 9;
 const ENHANCED_VIDEO: u8 = 0x80;
@@ -30,44 +32,66 @@ const MODIFIER: u8 = 7;
 const ONE_TRACK: u8 = 0;
 const MANY_TRACKS_MANY_CODECS: u8 = 2;
 
-pub struct Demuxer {
+/// Finds whole tags in a stream of bytes.
+pub struct Framer {
     /// At most one tag, whose length has 24 bits.
     pending: Vec<u8>,
     pending_since: Instant,
     header_left: usize,
 }
 
-/// What the tracks in one tag share.
 #[derive(Clone, Copy)]
-struct Tag {
-    came: Instant,
-    dts: i64,
+pub struct Tag<'a> {
+    /// The earliest that its first byte can have come.
+    pub came: Instant,
+    pub dts: i64,
+    /// With its header and its trailing length.
+    pub whole: &'a [u8],
+    kind: u64,
+    body: &'a [u8],
 }
 
-impl Demuxer {
-    pub fn new() -> Self {
-        Self { pending: Vec::new(), pending_since: Instant::ZERO, header_left: HEADER_BYTES }
-    }
+/// What a tag is to a decoder, whatever its codec.
+pub enum Role {
+    /// A sequence header, which the frames of its track need.
+    Config,
+    Frame {
+        keyframe: bool,
+        pts: i64,
+    },
+    /// It belongs to a track other than the first picture or the first sound.
+    FurtherTrack,
+    Other,
+}
 
-    /// A tag that is malformed is left out.
-    pub fn push(&mut self, came: Instant, bytes: &[u8], out: &mut Vec<Elementary>) {
+impl Default for Framer {
+    fn default() -> Self {
+        Self { pending: Vec::new(), pending_since: Instant::ZERO, header_left: HEADER.len() }
+    }
+}
+
+impl Framer {
+    pub fn push(&mut self, came: Instant, bytes: &[u8], mut on_tag: impl FnMut(Tag)) {
         let (header, bytes) = bytes.split_at(bytes.len().min(self.header_left));
         self.header_left -= header.len();
         if self.pending.is_empty() {
             self.pending_since = came;
         }
         self.pending.extend_from_slice(bytes);
-        let mut rest = &self.pending[..];
+        let (mut rest, mut start) = (&self.pending[..], 0);
         while let Some((kind, time_ms, body)) = take_tag(&mut rest) {
             let came = std::mem::replace(&mut self.pending_since, came);
-            let tag = Tag { came, dts: millis(time_ms) };
-            match kind {
-                AUDIO_TAG => out.extend(tag.audio(body)),
-                VIDEO_TAG => _ = tag.video(body, out),
-                _ => {}
-            }
+            let end = self.pending.len() - rest.len();
+            on_tag(Tag {
+                came,
+                dts: millis(time_ms),
+                whole: &self.pending[start..end],
+                kind,
+                body,
+            });
+            start = end;
         }
-        self.pending.drain(..self.pending.len() - rest.len());
+        self.pending.drain(..start);
     }
 }
 
@@ -82,7 +106,75 @@ fn take_tag<'a>(input: &mut &'a [u8]) -> Option<(u64, i64, &'a [u8])> {
     Some((kind?, (time_high? << 24 | time_low?) as i64, body))
 }
 
-impl Tag {
+impl Tag<'_> {
+    pub fn is_video(self) -> bool {
+        self.kind == VIDEO_TAG
+    }
+
+    /// A tag that is malformed is left out.
+    pub fn demux(self, out: &mut Vec<Elementary>) {
+        match self.kind {
+            AUDIO_TAG => out.extend(self.audio(self.body)),
+            VIDEO_TAG => _ = self.video(self.body, out),
+            SCRIPT_TAG if self.is_timed_data() => {
+                out.push(Elementary::Dropped("RTMP's text and cue messages"))
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a script tag holds captions or a cue, and not merely a description of the stream.
+    fn is_timed_data(self) -> bool {
+        let name = self.body.get(1..).and_then(|mut rest| take_prefixed(&mut rest, 2));
+        matches!(
+            name,
+            Some(b"onCaption" | b"onCaptionInfo" | b"onTextData" | b"onCuePoint" | b"onAdCue")
+        )
+    }
+
+    pub fn role(self) -> Role {
+        let role = match self.kind {
+            AUDIO_TAG => self.audio_role(),
+            VIDEO_TAG => self.video_role(),
+            _ => None,
+        };
+        role.unwrap_or(Role::Other)
+    }
+
+    fn audio_role(self) -> Option<Role> {
+        let &[first, second] = self.body.first_chunk()?;
+        Some(match (first >> 4, first & 15, second) {
+            (LEGACY_AAC, _, SEQUENCE_START) | (ENHANCED_AUDIO, SEQUENCE_START, _) => Role::Config,
+            (ENHANCED_AUDIO, AUDIO_MULTITRACK, _) => Role::FurtherTrack,
+            _ => Role::Frame { keyframe: true, pts: self.dts },
+        })
+    }
+
+    fn video_role(self) -> Option<Role> {
+        let mut body = self.body;
+        let first = *body.split_off_first()?;
+        let frame_type = Some(first >> 4 & 7).filter(|&it| it != COMMAND_FRAME)?;
+        let (packet_type, has_offset) = match (first & ENHANCED_VIDEO != 0, first & 15) {
+            (true, packet_type) => {
+                let packet_type = skip_modifiers(packet_type, &mut body)?;
+                (packet_type, matches!(body.split_off(..4)?, b"avc1" | b"hvc1"))
+            }
+            (false, LEGACY_AVC | LEGACY_HEVC) => (*body.split_off_first()?, true),
+            (false, _) => (CODED_FRAMES, false),
+        };
+        let offset_ms = match packet_type {
+            SEQUENCE_START => return Some(Role::Config),
+            VIDEO_MULTITRACK => return Some(Role::FurtherTrack),
+            CODED_FRAMES if has_offset => take_offset_ms(&mut body)?,
+            CODED_FRAMES | CODED_FRAMES_WITHOUT_OFFSET => 0,
+            _ => return None,
+        };
+        Some(Role::Frame {
+            keyframe: frame_type == KEYFRAME,
+            pts: self.dts + millis(offset_ms.into()),
+        })
+    }
+
     fn frame(self, composition_offset: i32, keyframe: bool, data: &[u8]) -> Frame {
         Frame { came: self.came, dts: self.dts, composition_offset, keyframe, data: data.into() }
     }
@@ -91,8 +183,10 @@ impl Tag {
         let first = *body.split_off_first()?;
         let packet_type = match (first >> 4, first & 15) {
             (LEGACY_AAC, _) => *body.split_off_first()?,
-            // Further tracks are other mixes of the sound.
-            (ENHANCED_AUDIO, AUDIO_MULTITRACK | MODIFIER) => return None,
+            (ENHANCED_AUDIO, AUDIO_MULTITRACK) => {
+                return Some(Elementary::Dropped("further sound tracks"));
+            }
+            (ENHANCED_AUDIO, MODIFIER) => return None,
             (ENHANCED_AUDIO, packet_type) if body.split_off(..4)? == b"mp4a" => packet_type,
             _ => return Some(Elementary::Unsupported),
         };
@@ -111,7 +205,8 @@ impl Tag {
         let frame_type = Some(first >> 4 & 7).filter(|&it| it != COMMAND_FRAME)?;
         let mut emit = |track, is_avc, packet_type, body| match is_avc {
             true => out.extend(self.avc(track, packet_type, frame_type == KEYFRAME, body)),
-            false => out.extend((track == 0).then_some(Elementary::Unsupported)),
+            false if track == 0 => out.push(Elementary::Unsupported),
+            false => out.push(Elementary::Dropped("further video tracks that are not H.264")),
         };
         if first & ENHANCED_VIDEO == 0 {
             let packet_type = *body.split_off_first()?;
@@ -151,14 +246,18 @@ impl Tag {
             SEQUENCE_START => {
                 return Some(Elementary::VideoConfig(track, h264::Config::parse(body)?));
             }
-            // It is signed, in 24 bits.
-            CODED_FRAMES => (take_uint(&mut body, 3)? as i32) << 8 >> 8,
+            CODED_FRAMES => take_offset_ms(&mut body)?,
             CODED_FRAMES_WITHOUT_OFFSET => 0,
             _ => return None,
         };
         let frame = self.frame(millis(offset_ms.into()) as i32, keyframe, body);
         (!body.is_empty()).then_some(Elementary::Video(track, frame))
     }
+}
+
+/// A composition offset is signed, in 24 bits.
+fn take_offset_ms(body: &mut &[u8]) -> Option<i32> {
+    Some((take_uint(body, 3)? as i32) << 8 >> 8)
 }
 
 /// Modifiers refine a timestamp to nanoseconds. Returns the type of the packet after them.

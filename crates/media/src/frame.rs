@@ -32,4 +32,6 @@ pub enum Elementary {
     Audio(Frame),
     /// The leading video or the sound is in a codec that we do not package.
     Unsupported,
+    /// Part of a track that is left out, named for the broadcaster.
+    Dropped(&'static str),
 }

@@ -47,6 +47,7 @@ struct Rendition {
 
 #[derive(Default)]
 struct Tracks {
+    lacks_picture: bool,
     lacks_sound: bool,
     /// A codec that some browsers cannot play.
     unplayable: Option<String>,
@@ -85,6 +86,11 @@ impl InputHealth {
         if let Some(codec) = live().find_map(|(_, it)| it.tracks.unplayable.as_ref()) {
             let remedy = "Encode H.264 in 8-bit 4:2:0 (yuv420p or NV12), with AAC.";
             warn("unplayable_codec", format!("Many browsers cannot play {codec}. {remedy}"));
+        }
+        if live().any(|(_, it)| it.tracks.lacks_picture) {
+            let text = "The input has no picture that players can find, so screens are black. \
+                AV1 and VP9 are lost in MPEG-TS. Encode H.264.";
+            warn("no_picture", text.into());
         }
         if live().any(|(_, it)| it.tracks.lacks_sound) {
             warn("no_sound", "The input has no sound. Add an AAC track in the encoder.".into());
@@ -200,7 +206,9 @@ impl Tracks {
             Codec::Aac(_) | Codec::Other([b'O', b'p', b'u', b's']) => None,
             other => Some(format!("the codec {}", other.name().split('.').next()?)),
         });
-        Some(Self { lacks_sound: init.track(Kind::Audio).is_none(), unplayable })
+        let [lacks_picture, lacks_sound] =
+            [Kind::Video, Kind::Audio].map(|it| init.track(it).is_none());
+        Some(Self { lacks_picture, lacks_sound, unplayable })
     }
 
     fn of_ts(bytes: &[u8]) -> Option<Self> {
@@ -217,12 +225,14 @@ impl Tracks {
             0x01 | 0x02 => Some("MPEG-2 video".into()),
             0x10 => Some("MPEG-4 Part 2".into()),
             0x24 => Some("H.265".into()),
+            0x33 => Some("H.266".into()),
             0x81 | 0x87 => Some("AC-3".into()),
             _ => None,
         });
         // Private data, type 6, may be Opus or AC-3.
         let is_sound = |it: &(u8, _)| matches!(it.0, 3 | 4 | 6 | AAC_STREAM | 0x11 | 0x81 | 0x87);
-        Some(Self { lacks_sound: !streams.iter().any(is_sound), unplayable })
+        let lacks_picture = !packets().any(Packet::lists_video);
+        Some(Self { lacks_picture, lacks_sound: !streams.iter().any(is_sound), unplayable })
     }
 }
 

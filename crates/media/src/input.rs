@@ -11,7 +11,7 @@ use crate::ts::{self, PcrTracker};
 use crate::{Container, flv};
 
 /// Enough to tell the containers apart.
-const SIGNATURE_BYTES: usize = 8;
+pub(crate) const SIGNATURE_BYTES: usize = 8;
 
 /// Whole packets of MPEG-TS, or one CMAF chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,7 +98,7 @@ enum State {
     /// The first few bytes, and when they came.
     Unknown(Vec<u8>, Option<Instant>),
     Ts(Box<TsInput>),
-    Flv(flv::Demuxer),
+    Flv(flv::Framer),
     Mp4(Box<Mp4Input>),
 }
 
@@ -120,7 +120,7 @@ impl InputReader {
             State::Ts(ts) => ts.reader.push(came, bytes).map(|it| ts.accept(it, &mut frames))?,
             State::Mp4(mp4) => mp4.push(came, bytes)?,
             State::Flv(flv) => {
-                flv.push(came, bytes, &mut frames);
+                flv.push(came, bytes, |tag| tag.demux(&mut frames));
                 Vec::new()
             }
         };
@@ -167,12 +167,26 @@ impl InputReader {
         }
     }
 
+    /// The kinds of track that viewers are not getting, named for the broadcaster.
+    pub fn dropped_tracks(&self) -> Vec<&'static str> {
+        let mut dropped = Vec::from_iter(self.packager.dropped.iter().copied());
+        if let State::Mp4(mp4) = &self.state {
+            let has_further_tracks =
+                mp4.framer.init.as_ref().is_some_and(|it| it.has_further_tracks);
+            dropped.extend(
+                has_further_tracks.then_some("MP4 tracks after the first picture and sound"),
+            );
+            dropped.extend(mp4.framer.has_dropped_event.then_some("emsg events"));
+        }
+        dropped
+    }
+
     fn identify(&mut self) -> Result<Vec<Part>, InputError> {
         let State::Unknown(start, since) = &mut self.state else { return Ok(Vec::new()) };
         let (start, came) = (mem::take(start), since.ok_or(InputError::Empty)?);
         self.state = match Container::of(&start) {
             Container::Mp4 => State::Mp4(Box::default()),
-            _ if start.starts_with(flv::SIGNATURE) => State::Flv(flv::Demuxer::new()),
+            _ if start.starts_with(flv::SIGNATURE) => State::Flv(flv::Framer::default()),
             Container::Ts => {
                 let is_undecided = self.handling == TsHandling::Package;
                 State::Ts(Box::new(TsInput { is_undecided, ..TsInput::default() }))
@@ -267,9 +281,7 @@ impl Mp4Input {
             });
         }
         self.since = self.since.or(Some(now_came)).filter(|_| !self.framer.is_empty());
-        let is_hopeless = self.framer.has_bad_init
-            || (self.framer.init.is_none() && self.framer.damage.bytes > 0);
-        if is_hopeless && !self.has_started {
+        if self.framer.is_hopeless() && !self.has_started {
             return Err(InputError::NotFragmented);
         }
         Ok(parts)

@@ -21,6 +21,7 @@ mod input;
 mod mp4;
 mod packager;
 mod remuxer;
+mod splitter;
 #[cfg(test)]
 mod tests;
 pub mod ts;
@@ -30,6 +31,7 @@ pub use health::{InputHealth, InputWarning};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use mp4::is_fragmented_mp4;
 pub use remuxer::{Format, Output, Remuxer};
+pub use splitter::{MediaTime, Piece, Splitter};
 
 /// What a stream is carried in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,6 @@
 //! Packages frames as CMAF chunks: one rendition for each video track, each with the same sound.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
@@ -36,6 +36,8 @@ pub struct Packager {
     probed: Vec<Elementary>,
     has_probed: bool,
     pub ready: Vec<Part>,
+    /// The kinds of track that have been left out.
+    pub dropped: BTreeSet<&'static str>,
 }
 
 #[derive(Default)]
@@ -107,6 +109,8 @@ impl Packager {
             Elementary::VideoConfig(track, config) => {
                 if let Some(rendition) = self.renditions.get_mut(usize::from(track)) {
                     rendition.config = Some(config);
+                } else {
+                    self.dropped.insert("video tracks beyond the eighth");
                 }
             }
             Elementary::Video(track, frame) => {
@@ -117,7 +121,10 @@ impl Packager {
             }
             Elementary::AudioConfig(config) => self.audio_config = Some(config),
             Elementary::Audio(frame) => self.accept_audio(frame),
-            Elementary::Unsupported => {}
+            Elementary::Unsupported => {
+                _ = self.dropped.insert("a track that changed its codec or began late")
+            }
+            Elementary::Dropped(what) => _ = self.dropped.insert(what),
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IsTerminal, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -38,6 +38,9 @@ pub struct Args {
     /// The SRT passphrase or RTMP stream key [default: a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
+    /// Take udp://, which has no key, only from this address; repeat it for more [default: from anyone]
+    #[arg(long, value_name = "IP")]
+    input_from: Vec<IpAddr>,
     /// End the broadcast once the encoder has been away this long [default: wait for it]
     #[arg(long, value_name = "SECONDS")]
     end_after: Option<u32>,
@@ -125,6 +128,8 @@ fn renditions(args: &Args) -> Result<Renditions> {
         has_encoder || (args.input_key.is_none() && args.end_after.is_none()),
         "--input-key and --end-after are for an encoder; check --input"
     );
+    let has_udp = args.input.iter().any(|source| matches!(source, Source::Encoder(Scheme::Udp, _)));
+    ensure!(has_udp || args.input_from.is_empty(), "--input-from is for udp://; check --input");
     ensure!(
         args.input.len().max(args.ladder.len()) <= MAX_RENDITIONS,
         "there can be {MAX_RENDITIONS} renditions at most; check --input and --ladder"
@@ -146,7 +151,7 @@ fn protocol(scheme: Scheme, args: &Args, data: &Path, egress: &Egress) -> Result
         Scheme::Rtmp => Protocol::Rtmp(obtain_key(args, data)?, egress.clone()),
         Scheme::Udp => {
             ensure!(args.input_key.is_none(), "UDP cannot check --input-key; use srt:// instead");
-            Protocol::Udp
+            Protocol::Udp(args.input_from.iter().map(IpAddr::to_canonical).collect())
         }
     })
 }
@@ -169,6 +174,9 @@ fn directions(
     match scheme {
         Scheme::Srt => format!("Publish to srt://{to}?passphrase=KEY where {key}"),
         Scheme::Rtmp => format!("Publish to rtmp://{to}/live/KEY where {key}"),
+        Scheme::Udp if !args.input_from.is_empty() => {
+            format!("Publish to udp://{to}?pkt_size=1316 from an --input-from address")
+        }
         Scheme::Udp => format!("Publish to udp://{to}?pkt_size=1316 as anyone who reaches it can"),
     }
 }

@@ -30,7 +30,9 @@ pub struct Framer {
     is_lost: bool,
     pub init: Option<Init>,
     /// A `moov` has come that could not be used.
-    pub has_bad_init: bool,
+    has_bad_init: bool,
+    /// An `emsg` box has been left out.
+    pub has_dropped_event: bool,
     pub damage: Damage,
 }
 
@@ -43,6 +45,11 @@ impl Framer {
     /// Whether nothing of the next unit has come.
     pub fn is_empty(&self) -> bool {
         self.opening.is_none() && self.consumed == self.pending.len()
+    }
+
+    /// Whether what has come so far cannot be the start of a stream.
+    pub fn is_hopeless(&self) -> bool {
+        self.has_bad_init || (self.init.is_none() && self.damage.bytes > 0)
     }
 
     /// Drops what is incomplete. What follows may begin anywhere.
@@ -66,6 +73,7 @@ impl Framer {
             }
             let whole = all.get(..all.len() - rest.len() + len as usize)?.to_vec();
             self.consumed += whole.len();
+            self.has_dropped_event |= &kind == b"emsg";
             if is_known && let Some(unit) = self.accept(kind, whole) {
                 return Some(unit);
             }

@@ -19,6 +19,8 @@ pub struct Init {
     pub bytes: Vec<u8>,
     /// The first video track and the first audio track, in that order. There is at least one.
     pub tracks: Vec<Track>,
+    /// There are others, which no player of ours offers.
+    pub has_further_tracks: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +64,8 @@ impl Init {
         let mut tracks: Vec<_> = traks.filter_map(|trak| Track::parse(trak, mvex)).collect();
         tracks.sort_by_key(|track| track.kind);
         tracks.dedup_by_key(|track| track.kind);
-        (!tracks.is_empty()).then_some(Self { bytes, tracks })
+        let has_further_tracks = boxes::all(moov, b"trak").count() > tracks.len();
+        (!tracks.is_empty()).then_some(Self { bytes, tracks, has_further_tracks })
     }
 
     /// The track whose keyframes decide where a player can start.

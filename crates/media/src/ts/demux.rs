@@ -11,6 +11,8 @@ const MAX_PES_BYTES: usize = 16 << 20;
 /// An ADTS frame that straddles PES packets is no longer than this.
 const MAX_ADTS_BYTES: usize = 1 << 13;
 
+const UNLISTED: &str = "a second program, or a track that was added after the encoder connected";
+
 pub struct Demuxer {
     streams: Vec<Stream>,
     /// The last timestamp, counted on past each wrap.
@@ -53,6 +55,7 @@ impl Demuxer {
     pub fn push(&mut self, came: Instant, packets: &[u8], out: &mut Vec<Elementary>) {
         for packet in packets.as_chunks().0.iter().map(Packet) {
             let Some(index) = self.streams.iter().position(|it| it.pid == packet.pid()) else {
+                out.extend(packet.starts_content().then_some(Elementary::Dropped(UNLISTED)));
                 continue;
             };
             if packet.starts_unit() {

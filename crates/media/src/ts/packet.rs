@@ -9,6 +9,7 @@ pub const PAT_PID: u16 = 0;
 /// The types of stream in a program map.
 pub const H264_STREAM: u8 = 0x1b;
 pub const AAC_STREAM: u8 = 0x0f;
+const SCTE35_TABLE: u8 = 0xfc;
 pub(super) const SYNC: u8 = 0x47;
 
 pub(super) const HAS_ADAPTATION: u8 = 0x20;
@@ -71,6 +72,18 @@ impl<'a> Packet<'a> {
         (0..count).map(move |nth| first + 5 * nth).filter(|at| at + 5 <= PACKET_BYTES)
     }
 
+    /// For the first packet of a frame: when that is decoded and shown, in ticks.
+    pub(crate) fn dts_and_pts(self) -> Option<(i64, i64)> {
+        let mut times = self.timestamp_offsets().map(|at| read_timestamp(&self.0[at..]) as i64);
+        let pts = times.next()?;
+        Some((times.next().unwrap_or(pts), pts))
+    }
+
+    /// Whether a frame or a cue begins in it, as opposed to a table about the stream.
+    pub(super) fn starts_content(self) -> bool {
+        self.starts_unit() && matches!(self.payload(), [0, 0, 1, ..] | [0, SCTE35_TABLE, ..])
+    }
+
     /// Whether it looks like a packet. The second test turns away text full of `G`s.
     pub(super) fn is_plausible(self) -> bool {
         self.0[0] == SYNC && self.0[3] & (HAS_ADAPTATION | HAS_PAYLOAD) != 0
@@ -108,6 +121,16 @@ impl<'a> Packet<'a> {
         let tracks =
             self.streams()?.map(|(it, pid)| Track { pid, codec: Codec::of_stream_type(it) });
         tracks.min_by_key(|track| (track.codec == Codec::Unknown, track.codec == Codec::Audio))
+    }
+
+    /// The PID of that track.
+    pub(crate) fn leading_pid(self) -> Option<u16> {
+        self.leading_track().map(|track| track.pid)
+    }
+
+    /// For a program map table: whether it lists video of a kind that we know.
+    pub(crate) fn lists_video(self) -> bool {
+        self.leading_track().is_some_and(|it| !matches!(it.codec, Codec::Audio | Codec::Unknown))
     }
 
     /// Whether the muxer says that decoding can begin here.

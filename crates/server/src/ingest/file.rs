@@ -3,10 +3,13 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
+use std::process::Stdio;
 
 use swarmcast_media::{InputError, is_fragmented_mp4, ts};
+use swarmcast_proto::TimeDelta;
 
-use super::ffmpeg::{self, Ffmpeg};
+use super::ffmpeg::Ffmpeg;
+use super::operator::Operator;
 use super::source::{PipeReader, Source};
 use super::{IngestError, IngestTimestamper, Rung};
 use crate::clock;
@@ -24,12 +27,32 @@ pub fn open_as_it_is(path: &Path) -> io::Result<Option<impl Source + use<>>> {
     Ok(is_usable.then_some(PipeReader { input, timestamper }))
 }
 
-/// MPEG-TS that ffmpeg makes of it.
-pub fn convert(path: &Path, ladder: &[Rung]) -> Result<impl Source + use<>, IngestError> {
-    ffmpeg::require("file")?;
-    let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;
-    let (url, output) = (format!("file:{name}"), ffmpeg::output_options(ladder));
-    let (watchdog, ffmpeg) = Ffmpeg::source(["-i", &url].into_iter().chain(output.split(' ')), "")?;
-    // The closure keeps the watchdog for as long as the stream is read.
-    Ok(ffmpeg.started()?.inspect(move |_| _ = &watchdog))
+/// A file that ffmpeg reads for itself.
+pub enum Recording {
+    Named(String),
+    /// It was given to us as standard input.
+    Open(File),
+}
+
+impl Recording {
+    pub fn at(path: &Path) -> io::Result<Self> {
+        let name = path.to_str().ok_or_else(|| io::Error::other("its name is not UTF-8"))?;
+        Ok(Self::Named(name.into()))
+    }
+
+    /// MPEG-TS that ffmpeg makes of it, `from` that far in.
+    pub fn convert(
+        &self,
+        from: TimeDelta,
+        ladder: &[Rung],
+        operator: &Operator,
+    ) -> Result<Ffmpeg, IngestError> {
+        let (name, stdin) = match self {
+            Self::Named(name) => (name.as_str(), Stdio::null()),
+            Self::Open(file) => ("/dev/stdin", file.try_clone()?.into()),
+        };
+        let (url, position) = (format!("file:{name}"), format!("{}ms", from.as_millis()));
+        let seek = ["-ss", &position].into_iter().filter(|_| from > TimeDelta::ZERO);
+        Ok(Ffmpeg::spawn(seek.chain(["-i", &url]), stdin, ladder, operator)?.1)
+    }
 }

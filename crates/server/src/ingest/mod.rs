@@ -3,25 +3,30 @@
 mod ffmpeg;
 mod file;
 mod ladder;
+mod operator;
 mod rtmp;
 mod sender;
 mod source;
 mod srt;
 mod timestamper;
+mod transcoder;
 mod udp;
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::task::Waker;
 use std::time::Duration;
 
-use swarmcast_media::{Damage, InputError, InputHealth, InputWarning, Part, TsHandling};
+use swarmcast_media::{Damage, InputError, InputHealth, InputWarning, Part};
 use swarmcast_proto::Instant;
 
+use self::file::Recording;
 pub use self::ladder::Rung;
+use self::operator::Operator;
 pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::sender::{IngestSender, Pacing, Report};
 use self::source::{PipeReader, Source};
@@ -33,10 +38,6 @@ use crate::{Egress, clock};
 const READ_BYTES: usize = 8 << 10;
 /// Reads that may await the network thread. Beyond them, the writer is made to wait.
 const QUEUE: usize = 256;
-/// Notices that may await the operator. A stranger who causes more is not reported in full.
-const NOTICES: usize = 16;
-/// An encoder that sends nothing for this long has gone.
-const SILENCE: Duration = Duration::from_secs(3);
 
 /// What the inputs have yielded.
 #[derive(Debug, PartialEq, Eq)]
@@ -59,6 +60,17 @@ pub enum IngestError {
     /// It needs ffmpeg, which is missing or cannot do the work.
     #[error("this input needs ffmpeg, {0}; install a full build of it, or pipe MPEG-TS in")]
     NoFfmpeg(String),
+    /// ffmpeg has crashed, or exited with an error.
+    #[error("ffmpeg {0}")]
+    Ffmpeg(String),
+    /// ffmpeg was stopped for being too slow.
+    #[error("ffmpeg cannot keep up; give the origin more processor, or make --ladder smaller")]
+    Backlog,
+    /// This track cannot be broadcast without being encoded again.
+    #[error(
+        "the input's {0} cannot be carried; encode H.264 and AAC, or add --ladder to have that done"
+    )]
+    Uncarriable(String),
     /// Its address cannot be listened on.
     #[error("cannot listen for an encoder on {0}: {1}; choose another address with --input")]
     Listen(SocketAddr, io::Error),
@@ -70,8 +82,8 @@ pub enum Protocol {
     Srt(String, Egress),
     /// RTMP, published under this stream key. All that is sent on its port counts against the cap.
     Rtmp(String, Egress),
-    /// MPEG-TS in plain datagrams, from anyone.
-    Udp,
+    /// MPEG-TS in plain datagrams, which have no key: from these addresses, or with none from anyone.
+    Udp(Vec<IpAddr>),
 }
 
 /// Where renditions come from.
@@ -90,7 +102,6 @@ pub struct IngestBuilder {
     ingest: Ingest,
     renditions: Renditions,
     reports: SyncSender<Report>,
-    notices: SyncSender<String>,
     waker: Waker,
 }
 
@@ -102,12 +113,14 @@ impl IngestBuilder {
         if !is_file {
             self.ingest.earliest = self.ingest.earliest.min(timestamper.earliest());
         }
-        let (input, ts) = (PipeReader { input, timestamper }, sender.pipe_handling());
+        let ts = sender.pipe_handling();
         sender.run(move |sender| match (is_file, &sender.ladder[..]) {
-            (false, _) => sender.read_live(Box::new(input), ts),
-            (true, []) => sender.read(input, ts, Pacing::File),
-            (true, ladder) => {
-                sender.read(ffmpeg::convert(input, ladder)?, TsHandling::Package, Pacing::File)
+            (false, _) => sender.read_live(Box::new(PipeReader { input, timestamper }), ts),
+            (true, []) => sender.read(PipeReader { input, timestamper }, ts, Pacing::File),
+            (true, _) => {
+                let recording = Recording::Open(input);
+                let output = sender.start_recording(&recording)?;
+                sender.read_recording(&recording, output)
             }
         });
     }
@@ -115,11 +128,13 @@ impl IngestBuilder {
     /// Plays the file at `path` in real time. What is not MPEG-TS or fragmented MP4 needs ffmpeg.
     pub fn play(&mut self, path: &Path) -> Result<(), IngestError> {
         let sender = self.sender();
-        let (input, ts): (Box<dyn Source>, _) = match file::open_as_it_is(path)? {
-            Some(input) if sender.ladder.is_empty() => (Box::new(input), sender.pipe_handling()),
-            _ => (Box::new(file::convert(path, &sender.ladder)?), TsHandling::Package),
-        };
-        sender.run(move |sender| sender.read(input, ts, Pacing::File));
+        if let Some(input) = file::open_as_it_is(path)?.filter(|_| sender.ladder.is_empty()) {
+            sender.run(move |sender| sender.read(input, sender.pipe_handling(), Pacing::File));
+        } else {
+            let recording = Recording::at(path)?;
+            let output = sender.start_recording(&recording)?;
+            sender.run(move |sender| sender.read_recording(&recording, output));
+        }
         Ok(())
     }
 
@@ -132,11 +147,11 @@ impl IngestBuilder {
         end_after: Option<Duration>,
     ) -> Result<SocketAddr, IngestError> {
         let (sender, admitted) = mpsc::sync_channel(0);
-        let sessions = SessionQueue { sender, notices: self.notices.clone() };
+        let sessions = SessionQueue { sender, operator: self.ingest.operator.clone() };
         let bound = match protocol {
             Protocol::Srt(passphrase, egress) => srt::listen(address, passphrase, egress, sessions),
             Protocol::Rtmp(key, egress) => rtmp::listen(address, key, egress, sessions),
-            Protocol::Udp => udp::listen(address, sessions),
+            Protocol::Udp(senders) => udp::listen(address, senders, sessions),
         }?;
         self.sender().run(move |sender| {
             sender.read_sessions(&admitted, end_after);
@@ -158,10 +173,11 @@ impl IngestBuilder {
             is_one_of_several: self.renditions == Renditions::Inputs,
             ladder: if let Renditions::Ladder(it) = &self.renditions { it.clone() } else { vec![] },
             reports: self.reports.clone(),
-            notices: self.notices.clone(),
+            operator: self.ingest.operator.clone(),
             waker: self.waker.clone(),
             damage: Damage::default(),
             restamper: Default::default(),
+            failed_starts: 0,
         }
     }
 }
@@ -169,7 +185,7 @@ impl IngestBuilder {
 /// The receiving end of the inputs' threads.
 pub struct Ingest {
     reports: Receiver<Report>,
-    notices: Receiver<String>,
+    operator: Operator,
     earliest: Instant,
     /// How many inputs have not ended.
     open: usize,
@@ -183,16 +199,16 @@ impl Ingest {
         if matches!(renditions, Renditions::Ladder(_)) {
             ffmpeg::require("libx264")?;
         }
-        let (reports, notices) = (mpsc::sync_channel(QUEUE), mpsc::sync_channel(NOTICES));
+        let (reports, receiver) = mpsc::sync_channel(QUEUE);
         let ingest = Self {
-            reports: reports.1,
-            notices: notices.1,
+            reports: receiver,
+            operator: Operator::default(),
             earliest: clock::now(),
             open: 0,
             damage: Vec::new(),
             health: InputHealth::default(),
         };
-        Ok(IngestBuilder { ingest, renditions, reports: reports.0, notices: notices.0, waker })
+        Ok(IngestBuilder { ingest, renditions, reports, waker })
     }
 
     /// No input will be dated before this.
@@ -234,12 +250,12 @@ impl Ingest {
 
     /// What the broadcaster should change in the encoder.
     pub fn warnings(&self) -> Vec<InputWarning> {
-        self.health.warnings(clock::now())
+        [self.health.warnings(clock::now()), self.operator.warnings(clock::now())].concat()
     }
 
     /// News of encoders coming, going and being refused, in sentences for the operator.
     pub fn notices(&self) -> impl Iterator<Item = String> {
-        self.notices.try_iter().take(NOTICES)
+        self.operator.take_notices().into_iter()
     }
 }
 
@@ -254,7 +270,7 @@ struct Session {
 #[derive(Clone)]
 struct SessionQueue {
     sender: SyncSender<Session>,
-    notices: SyncSender<String>,
+    operator: Operator,
 }
 
 impl SessionQueue {
@@ -263,8 +279,10 @@ impl SessionQueue {
         self.sender.send(Session { stream: Box::new(stream), route }).is_ok()
     }
 
-    fn notify(&self, notice: String) {
-        let _ = self.notices.try_send(notice);
+    fn refuse(&self, protocol: &str, from: SocketAddr, why: impl Display) {
+        self.operator.notify_of_refusal(|| {
+            format!("Refused an encoder over {protocol} from {from}: {why}.")
+        });
     }
 }
 

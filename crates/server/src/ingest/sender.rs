@@ -3,18 +3,24 @@
 use std::sync::mpsc::{Receiver, SyncSender};
 use std::task::Waker;
 use std::time::Duration;
-use std::{io, iter, thread};
+use std::{iter, thread};
 
 use swarmcast_media::ts::Restamper;
 use swarmcast_media::{Container, Damage, InputError, InputReader, Part, TsHandling};
 use swarmcast_proto::TimeDelta;
 
+use super::file::Recording;
+use super::operator::Operator;
 use super::source::{Source, TimestampedBytes};
-use super::{IngestError, Rung, Session, ffmpeg};
+use super::{IngestError, Rung, Session, transcoder};
 use crate::clock;
 
 /// What has been read is kept until something comes of it, in case ffmpeg must be given it instead.
 const MAX_REPLAY_BYTES: usize = 32 << 20;
+/// ffmpeg is given up on once it has failed this often in a row with nothing to show.
+const MAX_FAILED_STARTS: u8 = 3;
+/// A file that is encoded this far behind its schedule skips ahead.
+const MAX_FILE_LAG: TimeDelta = TimeDelta::millis(4_500);
 
 /// From an input's thread: a part, or `None` at the end, and the damage that it has met so far.
 pub type Report = (usize, Result<(Option<Part>, Damage), IngestError>);
@@ -33,10 +39,12 @@ pub struct IngestSender {
     pub is_one_of_several: bool,
     pub ladder: Vec<Rung>,
     pub reports: SyncSender<Report>,
-    pub notices: SyncSender<String>,
+    pub operator: Operator,
     pub waker: Waker,
     pub damage: Damage,
     pub restamper: Restamper,
+    /// How often ffmpeg has failed since the last part was sent.
+    pub failed_starts: u8,
 }
 
 impl IngestSender {
@@ -56,13 +64,14 @@ impl IngestSender {
     pub fn read_sessions(&mut self, admitted: &Receiver<Session>, end_after: Option<Duration>) {
         let mut patience = Duration::MAX;
         while let Ok(Session { stream, route }) = admitted.recv_timeout(patience) {
-            let _ = self.notices.try_send(format!("An encoder connected {route}."));
+            self.operator.notify(format!("An encoder connected {route}."));
             self.restamper.splice();
+            self.failed_starts = 0;
             let notice = match self.read_live(stream, TsHandling::Package) {
                 Ok(()) => "The encoder has gone; viewers wait for it to come back.".into(),
                 Err(error) => format!("Dropped the encoder: {error}"),
             };
-            let _ = self.notices.try_send(notice);
+            self.operator.notify(notice);
             patience = end_after.unwrap_or(patience);
         }
     }
@@ -88,34 +97,105 @@ impl IngestSender {
                 outcome => return outcome,
             }
         }
-        let converted = ffmpeg::convert(replay.into_iter().map(Ok).chain(input), &self.ladder)?;
+        let input = replay.into_iter().map(Ok).chain(input);
         // With no ladder, packaging has failed once already.
         let ts = if self.ladder.is_empty() { TsHandling::Carry } else { TsHandling::Package };
-        self.read(converted, ts, Pacing::Writer)
+        let (mut last_failure, mut has_output) = (None, false);
+        for output in transcoder::start(input, self.ladder.clone(), self.operator.clone()) {
+            let output = output?.inspect(|read| has_output |= read.is_ok());
+            if let Err(error) = self.read(output, ts, Pacing::Writer) {
+                last_failure = Some(self.survive(error)?);
+            }
+            self.restamper.splice();
+        }
+        last_failure.filter(|_| !has_output).map_or(Ok(()), Err)
+    }
+
+    /// Waits for ffmpeg's first output, so that a file that is of no use is an error at once.
+    pub fn start_recording(
+        &self,
+        recording: &Recording,
+    ) -> Result<impl Iterator<Item = Result<TimestampedBytes, IngestError>> + use<>, IngestError>
+    {
+        let mut ffmpeg = recording.convert(TimeDelta::ZERO, &self.ladder, &self.operator)?;
+        Ok(iter::once(Ok(ffmpeg.next().ok_or(InputError::Empty)??)).chain(ffmpeg))
+    }
+
+    /// Plays what ffmpeg makes of a file, beginning with `first`. Another ffmpeg takes over from one
+    /// that fails, at the place that the schedule has reached.
+    pub fn read_recording(
+        &mut self,
+        recording: &Recording,
+        first: impl Iterator<Item = Result<TimestampedBytes, IngestError>>,
+    ) -> Result<(), IngestError> {
+        let began = clock::now();
+        let mut outcome = self.read(first, TsHandling::Package, Pacing::File);
+        while let Err(error) = outcome {
+            self.survive(error)?;
+            self.restamper.splice();
+            let ffmpeg = recording.convert(clock::now() - began, &self.ladder, &self.operator)?;
+            outcome = match self.read(ffmpeg, TsHandling::Package, Pacing::File) {
+                // The schedule has passed the end.
+                Err(IngestError::Format(InputError::Empty | InputError::NoStart)) => Ok(()),
+                outcome => outcome,
+            };
+        }
+        Ok(())
+    }
+
+    /// Reports why an ffmpeg has stopped, and hands the reason back. Fails if another would do no better.
+    fn survive(&mut self, error: IngestError) -> Result<IngestError, IngestError> {
+        let (code, text) = match &error {
+            IngestError::Backlog => (
+                "backlog_dropped",
+                "ffmpeg fell behind, so some seconds of video were dropped. \
+                 Give the origin more processor, or make --ladder smaller."
+                    .into(),
+            ),
+            IngestError::Ffmpeg(_) | IngestError::Format(_) => {
+                self.failed_starts += 1;
+                if self.failed_starts == MAX_FAILED_STARTS {
+                    return Err(error);
+                }
+                ("ffmpeg_restarted", format!("Starting another ffmpeg, because {error}."))
+            }
+            _ => return Err(error),
+        };
+        self.operator.notify(text.clone());
+        self.operator.warn(code, text);
+        Ok(error)
     }
 
     /// Reads to the end, or until nobody is listening.
     pub fn read(
         &mut self,
-        input: impl Iterator<Item = io::Result<TimestampedBytes>>,
+        input: impl Iterator<Item = Result<TimestampedBytes, impl Into<IngestError>>>,
         ts: TsHandling,
         pacing: Pacing,
     ) -> Result<(), IngestError> {
         let (mut reader, began, earlier) = (InputReader::new(ts), clock::now(), self.damage);
         let after = |elapsed: Duration| began + TimeDelta::micros(elapsed.as_micros() as i64);
         for read in input.map(Some).chain(iter::once(None)) {
-            let parts = match read.transpose()? {
+            let parts = match read.transpose().map_err(Into::into)? {
                 Some((came, bytes)) => reader.push(came, &bytes)?,
                 None => reader.finish()?,
             };
             self.damage = earlier + reader.damage();
             for mut part in parts {
+                self.failed_starts = 0;
+                if part.keyframe {
+                    reader.dropped_tracks().iter().for_each(|it| self.operator.warn_of_dropped(it));
+                }
                 if self.is_one_of_several && part.rendition > 0 {
+                    self.operator.warn_of_dropped("further video tracks in one of several inputs");
                     continue;
                 }
                 part.rendition += self.index as u8;
                 if pacing == Pacing::File {
                     part.came = after(part.start);
+                    if !self.ladder.is_empty() && clock::now() - part.came > MAX_FILE_LAG {
+                        return Err(IngestError::Backlog);
+                    }
                     thread::sleep(clock::until(after(part.start + part.duration)));
                 }
                 if reader.container() == Container::Ts {

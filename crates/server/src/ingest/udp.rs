@@ -1,27 +1,37 @@
-//! MPEG-TS in plain datagrams. The first sender holds the input until it falls silent.
+//! MPEG-TS in plain datagrams. They have no key, so only the address can tell an encoder from a
+//! stranger. The first sender that is allowed holds the input until it falls silent.
 
 use std::io::{self, ErrorKind};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 
-use super::{IngestError, IngestTimestamper, QUEUE, SILENCE, SessionQueue};
+use super::{IngestError, IngestTimestamper, QUEUE, SessionQueue};
 use crate::clock;
 
 /// An encoder sends each keyframe in one burst. The kernel may grant less.
 const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// An encoder that sends nothing for this long has gone.
+const SILENCE: Duration = Duration::from_secs(3);
 /// Another sender may take over after this much silence, as an encoder does that has been restarted.
 const TAKEOVER_SILENCE: Duration = Duration::from_millis(500);
 
-pub fn listen(address: SocketAddr, sessions: SessionQueue) -> Result<SocketAddr, IngestError> {
+const OPEN_WARNING: &str = "UDP has no key, so anyone who reaches the input's port can broadcast. \
+    Use srt://, or name the encoder with --input-from.";
+
+pub fn listen(
+    address: SocketAddr,
+    senders: Vec<IpAddr>,
+    sessions: SessionQueue,
+) -> Result<SocketAddr, IngestError> {
     let timestamper = IngestTimestamper::since(clock::now());
     let (bound, socket) = bind(address).map_err(|error| IngestError::Listen(address, error))?;
     thread::spawn(move || {
-        if let Err(error) = receive(&socket, timestamper, &sessions) {
-            sessions.notify(format!("The UDP input has failed: {error}"));
+        if let Err(error) = receive(&socket, &senders, timestamper, &sessions) {
+            sessions.operator.notify(format!("The UDP input has failed: {error}"));
         }
     });
     Ok(bound)
@@ -39,11 +49,13 @@ pub fn bind(address: SocketAddr) -> io::Result<(SocketAddr, UdpSocket)> {
 
 fn receive(
     socket: &UdpSocket,
+    senders: &[IpAddr],
     mut timestamper: IngestTimestamper,
     sessions: &SessionQueue,
 ) -> io::Result<()> {
     use ErrorKind::{Interrupted, TimedOut, WouldBlock};
     let (mut datagram, mut holder, mut heard) = (vec![0; 1 << 16], None, Instant::now());
+    let is_open = senders.is_empty() && !socket.local_addr()?.ip().is_loopback();
     loop {
         let found = timestamper.look(socket)?;
         holder.take_if(|_| heard.elapsed() > SILENCE);
@@ -54,6 +66,10 @@ fn receive(
             Err(error) if matches!(error.kind(), WouldBlock | TimedOut | Interrupted) => continue,
             arrival => arrival?,
         };
+        if !senders.is_empty() && !senders.contains(&from.ip().to_canonical()) {
+            sessions.refuse("UDP", from, "it is not in --input-from");
+            continue;
+        }
         holder.take_if(|(sender, _)| *sender != from && heard.elapsed() > TAKEOVER_SILENCE);
         if holder.is_none() {
             let (pipe, stream) = mpsc::sync_channel(QUEUE);
@@ -64,6 +80,9 @@ fn receive(
         }
         if let Some((_, pipe)) = holder.as_mut().filter(|(sender, _)| *sender == from) {
             heard = Instant::now();
+            if is_open {
+                sessions.operator.warn("open_input", OPEN_WARNING.into());
+            }
             if pipe.send((timestamper.earliest(), datagram[..len].to_vec())).is_err() {
                 holder = None;
             }

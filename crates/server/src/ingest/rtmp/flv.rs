@@ -7,6 +7,7 @@ pub const HEADER: &[u8] = b"FLV\x01\x05\0\0\0\x09\0\0\0\0";
 /// The types of tag, which are also the types of RTMP message.
 pub const AUDIO: u8 = 8;
 pub const VIDEO: u8 = 9;
+pub const SCRIPT: u8 = 18;
 const TAG_HEADER_BYTES: u32 = 11;
 
 /// Appends one message as a tag. RTMP's lengths have 24 bits, as a tag's do.

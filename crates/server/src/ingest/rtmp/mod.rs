@@ -48,11 +48,10 @@ pub fn listen(
 ) -> Result<SocketAddr, IngestError> {
     let (bound, mut listener) = Listener::bind(address, key, egress)
         .map_err(|error| IngestError::Listen(address, error))?;
-    let refuse = |peer| format!("Refused an encoder over RTMP from {peer}: {}.", Error::WrongKey);
     thread::spawn(move || {
         let mut last: Option<TcpStream> = None;
         loop {
-            let connection = listener.accept(|peer| sessions.notify(refuse(peer)));
+            let connection = listener.accept(|peer| sessions.refuse("RTMP", peer, Error::WrongKey));
             // Whoever showed the key last publishes: the one before may be a connection that died.
             let _ = last.map(|stream| stream.shutdown(Shutdown::Both));
             last = connection.stream.try_clone().ok();

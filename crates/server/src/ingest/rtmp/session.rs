@@ -134,7 +134,7 @@ impl Session {
     fn on_message(&mut self, message: &Message) -> Result<(), Error> {
         let mut body = &message.body[..];
         match message.type_id {
-            flv::AUDIO | flv::VIDEO if self.is_publishing() => {
+            flv::AUDIO | flv::VIDEO | flv::SCRIPT if self.is_publishing() => {
                 flv::write_tag(&mut self.flv, message)
             }
             WINDOW_SIZE => self.window = take_uint(&mut body, 4).ok_or(Error::Malformed)?.into(),

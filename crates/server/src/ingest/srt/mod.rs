@@ -12,8 +12,6 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::mpsc::{self, SyncSender, TrySendError};
 use std::thread;
 
-use swarmcast_proto::{Instant, TimeDelta};
-
 pub use self::listener::{Event, Listener};
 use super::source::TimestampedBytes;
 use super::{IngestError, IngestTimestamper, SessionQueue, udp};
@@ -22,8 +20,6 @@ use crate::{Egress, clock, fresh_seed};
 /// Packets that may await the input's thread. Beyond them they are dropped, because an encoder that
 /// is not answered disconnects.
 const QUEUE: usize = 8_192;
-/// Strangers must not be able to fill the log.
-const REFUSAL_NOTICE_INTERVAL: TimeDelta = TimeDelta::secs(1);
 
 pub fn listen(
     address: SocketAddr,
@@ -36,17 +32,10 @@ pub fn listen(
         udp::bind(address).map_err(|error| IngestError::Listen(address, error))?;
     socket.set_nonblocking(true)?;
     let listener = Listener::new(passphrase, fresh_seed()?, egress);
-    let mut port = Port {
-        socket,
-        timestamper,
-        listener,
-        sessions,
-        stream: None,
-        last_refusal: Instant::LONG_AGO,
-    };
+    let mut port = Port { socket, timestamper, listener, sessions, stream: None };
     thread::spawn(move || {
         let Err(error) = port.serve();
-        port.sessions.notify(format!("The SRT input has failed: {error}"));
+        port.sessions.operator.notify(format!("The SRT input has failed: {error}"));
     });
     Ok(bound)
 }
@@ -59,7 +48,6 @@ struct Port {
     sessions: SessionQueue,
     /// Where the publisher's stream goes.
     stream: Option<SyncSender<TimestampedBytes>>,
-    last_refusal: Instant,
 }
 
 impl Port {
@@ -98,13 +86,7 @@ impl Port {
                 }
             }
             Event::Disconnected => self.stream = None,
-            Event::Refused(from, why) => {
-                if clock::now() - self.last_refusal >= REFUSAL_NOTICE_INTERVAL {
-                    self.last_refusal = clock::now();
-                    self.sessions
-                        .notify(format!("Refused an encoder over SRT from {from}: {why}."));
-                }
-            }
+            Event::Refused(from, why) => self.sessions.refuse("SRT", from, why),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::iter;
 
 use aes_kw::{KeyInit, KwAes128};
 use ring::pbkdf2;
-use swarmcast_proto::Rate;
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use super::keys::Keys;
 use super::listener::Refusal;

@@ -1,0 +1,165 @@
+//! ffmpeg as a helper process, which turns other containers into MPEG-TS, and encodes a ladder.
+
+mod log;
+
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use swarmcast_proto::TimeDelta;
+
+use self::log::{Kind, Log, Track};
+use super::operator::Operator;
+use super::source::{PipeReader, TimestampedBytes};
+use super::{IngestError, IngestTimestamper, Rung, ladder};
+use crate::clock;
+
+const LOGGING: &str = "-nostdin -hide_banner -nostats -loglevel level+info";
+const COPY: &str = "-map 0:V:0? -map 0:a:0? -c copy";
+/// Each packet as soon as it is made, and each frame with its length, so that its end is known.
+const WRITE_TS: &str = "-flush_packets 1 -omit_video_pes_length 0 -f mpegts pipe:1";
+/// The codecs that MPEG-TS has a type for. ffmpeg writes any other as data that no player can find.
+const CARRIED: &str = "h264 hevc mpeg1video mpeg2video mpeg4 aac aac_latm ac3 eac3 mp2 mp3 opus";
+/// How long one that has no more to do may take to exit.
+const EXIT_TIMEOUT: TimeDelta = TimeDelta::secs(8);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Checks that ffmpeg is installed and has `feature`, which is a protocol or an encoder.
+pub fn require(feature: &str) -> Result<(), IngestError> {
+    for list in ["-protocols", "-encoders"] {
+        let listing = Command::new("ffmpeg").args(["-v", "quiet", list]).output();
+        let listing =
+            listing.map_err(|error| IngestError::NoFfmpeg(format!("which fails ({error})")))?;
+        if String::from_utf8_lossy(&listing.stdout).split_whitespace().any(|name| name == feature) {
+            return Ok(());
+        }
+    }
+    Err(IngestError::NoFfmpeg(format!("and this one was built without {feature}")))
+}
+
+/// What one ffmpeg writes. It ends with an error unless ffmpeg exits with success, and ffmpeg is
+/// killed when this is dropped. If we die, its pipes break, and it exits by itself.
+pub struct Ffmpeg {
+    pub process: Process,
+    output: PipeReader<ChildStdout>,
+    log: Log,
+    is_copy: bool,
+    /// The input's tracks that it leaves out, once it has said what they are.
+    dropped: Option<Vec<String>>,
+    operator: Operator,
+}
+
+impl Ffmpeg {
+    /// Encodes `rungs` from what `input` names, or with none copies the first picture and sound.
+    pub fn spawn<'a>(
+        input: impl IntoIterator<Item = &'a str>,
+        stdin: Stdio,
+        rungs: &[Rung],
+        operator: &Operator,
+    ) -> Result<(Option<ChildStdin>, Self), IngestError> {
+        let tracks = if rungs.is_empty() { COPY.into() } else { ladder::options(rungs) };
+        let mut command = Command::new("ffmpeg");
+        command
+            .args(LOGGING.split(' '))
+            .args(input)
+            .args(tracks.split(' '))
+            .args(WRITE_TS.split(' '));
+        command.stdin(stdin).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let timestamper = IngestTimestamper::since(clock::now());
+        // Ctrl-C is for the origin alone.
+        let mut child = (command.process_group(0).spawn())
+            .map_err(|error| IngestError::NoFfmpeg(format!("which fails ({error})")))?;
+        let output = PipeReader { input: child.stdout.take().expect("it was piped"), timestamper };
+        let log = Log::follow(child.stderr.take().expect("it was piped"));
+        let (stdin, process) = (child.stdin.take(), Process::new(child));
+        let (is_copy, operator) = (rungs.is_empty(), operator.clone());
+        Ok((stdin, Self { process, output, log, is_copy, dropped: None, operator }))
+    }
+
+    fn read(&mut self) -> Result<Option<TimestampedBytes>, IngestError> {
+        let Some(bytes) = self.output.next().transpose()? else {
+            return match self.process.wait() {
+                Some(status) if status.success() => Ok(None),
+                Some(status) if status.code().is_some() => {
+                    self.check_tracks()?;
+                    Err(IngestError::Ffmpeg(format!("says: {}", self.log.last_error())))
+                }
+                Some(signal) => Err(IngestError::Ffmpeg(format!("died ({signal})"))),
+                None => Err(IngestError::Backlog),
+            };
+        };
+        if self.dropped.is_none() {
+            self.dropped = Some(self.check_tracks()?);
+        }
+        self.dropped.iter().flatten().for_each(|track| self.operator.warn_of_dropped(track));
+        Ok(Some(bytes))
+    }
+
+    /// Returns the tracks that are left out. Fails if one that is taken would be lost on the way.
+    fn check_tracks(&self) -> Result<Vec<String>, IngestError> {
+        let tracks = self.log.tracks();
+        let first = |kind| tracks.iter().find(|it| it.kind == kind);
+        let taken: Vec<_> = [Kind::Video, Kind::Audio].into_iter().filter_map(first).collect();
+        let is_lost =
+            |track: &&&Track| self.is_copy && CARRIED.split(' ').all(|it| it != track.codec);
+        if let Some(track) = taken.iter().find(is_lost) {
+            return Err(IngestError::Uncarriable(track.to_string()));
+        }
+        Ok(tracks.iter().filter(|it| !taken.contains(it)).map(Track::to_string).collect())
+    }
+}
+
+impl Iterator for Ffmpeg {
+    type Item = Result<TimestampedBytes, IngestError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read().transpose()
+    }
+}
+
+impl Drop for Ffmpeg {
+    fn drop(&mut self) {
+        self.process.kill();
+    }
+}
+
+/// A handle to the process, for whichever thread needs it.
+#[derive(Clone)]
+pub struct Process(Arc<Mutex<State>>);
+
+struct State {
+    child: Child,
+    was_killed_by_us: bool,
+}
+
+impl Process {
+    fn new(child: Child) -> Self {
+        Self(Arc::new(Mutex::new(State { child, was_killed_by_us: false })))
+    }
+
+    pub fn has_exited(&self) -> bool {
+        !matches!(self.0.lock().child.try_wait(), Ok(None))
+    }
+
+    pub fn kill(&self) {
+        let mut state = self.0.lock();
+        if let Ok(None) = state.child.try_wait() {
+            state.was_killed_by_us = true;
+            let _ = state.child.kill().and_then(|()| state.child.wait());
+        }
+    }
+
+    /// Waits for it to exit, but not for ever. `None` if we had to kill it, now or earlier.
+    pub fn wait(&self) -> Option<ExitStatus> {
+        let deadline = clock::now() + EXIT_TIMEOUT;
+        while !self.has_exited() && clock::now() < deadline {
+            thread::sleep(EXIT_POLL_INTERVAL);
+        }
+        self.kill();
+        let mut state = self.0.lock();
+        state.child.wait().ok().filter(|_| !state.was_killed_by_us)
+    }
+}

@@ -1,0 +1,75 @@
+//! What the inputs' threads have to tell the operator.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use swarmcast_media::InputWarning;
+use swarmcast_proto::{Instant, TimeDelta};
+
+use crate::clock;
+
+/// Notices that may await the operator.
+const MAX_NOTICES: usize = 16;
+/// Strangers must not be able to fill the log.
+const REFUSAL_INTERVAL: TimeDelta = TimeDelta::secs(1);
+/// A warning stands for this long after its cause was last seen.
+const WARNING_LIFETIME: TimeDelta = TimeDelta::secs(30);
+
+/// Clones share what has been said.
+#[derive(Clone, Default)]
+pub struct Operator(Arc<Mutex<Messages>>);
+
+#[derive(Default)]
+struct Messages {
+    notices: Vec<String>,
+    last_refusal: Option<Instant>,
+    /// By code: its text, and when its cause was last seen.
+    warnings: BTreeMap<&'static str, (String, Instant)>,
+    dropped_tracks: BTreeMap<String, Instant>,
+}
+
+impl Operator {
+    /// A sentence for the log.
+    pub fn notify(&self, notice: String) {
+        let notices = &mut self.0.lock().notices;
+        notices.extend((notices.len() < MAX_NOTICES).then_some(notice));
+    }
+
+    /// The same for what a stranger can cause, which is not reported in full.
+    pub fn notify_of_refusal(&self, notice: impl FnOnce() -> String) {
+        let (now, mut messages) = (clock::now(), self.0.lock());
+        if messages.last_refusal.is_none_or(|last| now - last >= REFUSAL_INTERVAL) {
+            messages.last_refusal = Some(now);
+            drop(messages);
+            self.notify(notice());
+        }
+    }
+
+    /// A warning for the dashboard and the log.
+    pub fn warn(&self, code: &'static str, text: String) {
+        self.0.lock().warnings.insert(code, (text, clock::now()));
+    }
+
+    pub fn warn_of_dropped(&self, track: &str) {
+        self.0.lock().dropped_tracks.insert(track.into(), clock::now());
+    }
+
+    pub fn take_notices(&self) -> Vec<String> {
+        std::mem::take(&mut self.0.lock().notices)
+    }
+
+    pub fn warnings(&self, now: Instant) -> Vec<InputWarning> {
+        let Messages { warnings, dropped_tracks, .. } = &mut *self.0.lock();
+        warnings.retain(|_, (_, seen)| now - *seen < WARNING_LIFETIME);
+        dropped_tracks.retain(|_, seen| now - *seen < WARNING_LIFETIME);
+        let tracks = Vec::from_iter(dropped_tracks.keys().map(String::as_str)).join("; ");
+        let dropped = (!tracks.is_empty()).then(|| InputWarning {
+            code: "dropped_track",
+            text: format!("Part of the input does not reach viewers: {tracks}."),
+        });
+        let others =
+            warnings.iter().map(|(code, (text, _))| InputWarning { code, text: text.clone() });
+        others.chain(dropped).collect()
+    }
+}

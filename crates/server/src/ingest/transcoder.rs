@@ -1,0 +1,225 @@
+//! A live input, through one ffmpeg after another. See journal 171.
+//!
+//! ffmpeg keeps the input's timestamps, so each frame that comes out is dated by when it went in.
+//! An ffmpeg that has died or fallen behind is replaced at the next keyframe, and what it held is lost.
+
+use std::collections::VecDeque;
+use std::io::Write;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
+use std::thread;
+
+use parking_lot::Mutex;
+use swarmcast_media::{InputError, MediaTime, Piece, Splitter};
+use swarmcast_proto::{Instant, TimeDelta};
+
+use super::ffmpeg::{Ffmpeg, Process};
+use super::operator::Operator;
+use super::source::{Source, TimestampedBytes};
+use super::{IngestError, Rung};
+use crate::clock;
+
+/// A stream with no sound is waited for a second, and not for up to 90. Timestamps pass unchanged,
+/// even near their wrap, but for an offset that keeps the first of the sound from being negative.
+const READ_PIPE: &str = "-analyzeduration 1000000 -copyts -correct_ts_overflow 0 -i pipe:0 \
+    -mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset 10";
+const OUTPUT_OFFSET_TICKS: i64 = 10 * 90_000;
+/// ffmpeg may hold this much video, 1.5 s, while it waits for more: to probe, or to decode in parallel.
+const PIPELINE_TICKS: i64 = 135_000;
+/// Once it has had more than that for this long, it is behind.
+const MAX_WAIT: TimeDelta = TimeDelta::secs(3);
+/// It is behind, too, if this many pieces await its pipe.
+const QUEUE: usize = 8_192;
+
+/// Starts to read `input`, and yields the output of each ffmpeg in turn.
+pub fn start(
+    input: impl Source,
+    ladder: Vec<Rung>,
+    operator: Operator,
+) -> Receiver<Result<Output, IngestError>> {
+    let (outputs, receiver) = mpsc::channel();
+    thread::spawn(move || {
+        let mut feeder = Feeder { ladder, operator, outputs, run: None };
+        let outcome = feeder.feed(input);
+        feeder.finish_run();
+        outcome.or_else(|error| feeder.outputs.send(Err(error))).ok()
+    });
+    receiver
+}
+
+/// When the frames came that one ffmpeg has been given.
+struct Arrivals {
+    /// Each frame that is to be shown later than all before it, from the last that has come out.
+    frames: VecDeque<(MediaTime, Instant)>,
+    /// Nothing that is still to come out came before this.
+    earliest: Instant,
+}
+
+impl Arrivals {
+    fn on_input(&mut self, came: Instant, frame: MediaTime) {
+        if self.frames.back().is_none_or(|&(last, _)| frame.ticks_after(last) > 0) {
+            self.frames.push_back((frame, came));
+        }
+    }
+
+    /// Frames go in out of order, but none came before the first that is to be shown as late as it.
+    fn on_output(&mut self, frame: MediaTime) {
+        let is_past = |&(it, _): &(MediaTime, _)| frame.ticks_after(it) > OUTPUT_OFFSET_TICKS;
+        while self.frames.len() > 1 && self.frames.front().is_some_and(is_past) {
+            self.frames.pop_front();
+        }
+        self.earliest = self.frames.front().map_or(self.earliest, |&(_, came)| came);
+    }
+
+    fn is_behind(&self, now: Instant) -> bool {
+        let Some(&(first, _)) = self.frames.front() else { return false };
+        let mut beyond =
+            self.frames.iter().filter(|(it, _)| it.ticks_after(first) > PIPELINE_TICKS);
+        beyond.next().is_some_and(|&(_, came)| now - came > MAX_WAIT)
+    }
+}
+
+/// What one ffmpeg writes, dated by when it reached the origin.
+pub struct Output {
+    ffmpeg: Ffmpeg,
+    splitter: Splitter,
+    arrivals: Arc<Mutex<Arrivals>>,
+}
+
+impl Iterator for Output {
+    type Item = Result<TimestampedBytes, IngestError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.ffmpeg.next()?.and_then(|(left, bytes)| {
+            let mut arrivals = self.arrivals.lock();
+            // The bytes may begin within a frame, so those that begin in them date only what follows.
+            let came = arrivals.earliest;
+            let pieces = self.splitter.push(left, &bytes)?;
+            pieces.iter().flat_map(|it| &it.frames).for_each(|&frame| arrivals.on_output(frame));
+            Ok((came, bytes))
+        }))
+    }
+}
+
+struct Feeder {
+    ladder: Vec<Rung>,
+    operator: Operator,
+    outputs: Sender<Result<Output, IngestError>>,
+    run: Option<Run>,
+}
+
+/// The feeder's side of one ffmpeg.
+struct Run {
+    process: Process,
+    /// To the thread that writes its pipe, so that the input is read and dated whatever ffmpeg does.
+    pipe: SyncSender<Vec<u8>>,
+    arrivals: Arc<Mutex<Arrivals>>,
+}
+
+impl Feeder {
+    fn feed(&mut self, input: impl Source) -> Result<(), IngestError> {
+        let (mut splitter, mut outcome) = (Splitter::default(), Err(InputError::Empty));
+        for read in input {
+            let (came, bytes) = read?;
+            outcome = outcome.or(Err(InputError::NoStart));
+            for piece in splitter.push(came, &bytes)? {
+                if piece.start.is_some() {
+                    outcome = Ok(());
+                }
+                self.pass(piece)?;
+            }
+            if splitter.drops_tracks() {
+                self.operator.warn_of_dropped("RTMP's further tracks");
+            }
+        }
+        Ok(outcome?)
+    }
+
+    fn pass(&mut self, piece: Piece) -> Result<(), IngestError> {
+        let now = clock::now();
+        let is_over =
+            |run: &mut Run| run.process.has_exited() || run.arrivals.lock().is_behind(now);
+        self.run.take_if(is_over).into_iter().for_each(|run| run.process.kill());
+        if piece.is_discontinuity {
+            self.finish_run();
+        }
+        let bytes = match (&self.run, piece.start) {
+            (Some(_), _) => piece.bytes,
+            (None, Some(headers)) if now - piece.came < MAX_WAIT => {
+                self.run = Some(self.spawn(piece.came)?);
+                [headers, piece.bytes].concat()
+            }
+            (None, _) => return Ok(()),
+        };
+        let run = self.run.as_ref().expect("there was one, or it has just been made");
+        piece.frames.iter().for_each(|&frame| run.arrivals.lock().on_input(piece.came, frame));
+        if let Err(TrySendError::Full(_)) = run.pipe.try_send(bytes) {
+            run.process.kill();
+        }
+        Ok(())
+    }
+
+    fn spawn(&self, earliest: Instant) -> Result<Run, IngestError> {
+        let (stdin, ffmpeg) =
+            Ffmpeg::spawn(READ_PIPE.split(' '), Stdio::piped(), &self.ladder, &self.operator)?;
+        let (mut stdin, process) = (stdin.expect("it was piped"), ffmpeg.process.clone());
+        let (pipe, queued) = mpsc::sync_channel::<Vec<u8>>(QUEUE);
+        thread::spawn(move || queued.iter().try_for_each(|bytes| stdin.write_all(&bytes)));
+        let arrivals = Arc::new(Mutex::new(Arrivals { frames: VecDeque::new(), earliest }));
+        let output = Output { ffmpeg, splitter: Splitter::default(), arrivals: arrivals.clone() };
+        self.outputs.send(Ok(output)).map_err(|_| std::io::Error::other("its reader has gone"))?;
+        Ok(Run { process, pipe, arrivals })
+    }
+
+    /// Lets ffmpeg put out what it holds.
+    fn finish_run(&mut self) {
+        if let Some(Run { process, pipe, .. }) = self.run.take() {
+            drop(pipe);
+            process.wait();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The clock wraps at the tenth frame.
+    fn frame(number: i64) -> MediaTime {
+        MediaTime::from_ticks(((1 << 33) + (number - 10) * 3_600) % (1 << 33))
+    }
+
+    fn output_of(number: i64) -> MediaTime {
+        frame(number + OUTPUT_OFFSET_TICKS / 3_600)
+    }
+
+    fn at(ms: i64) -> Instant {
+        Instant::ZERO + TimeDelta::millis(ms)
+    }
+
+    fn arrivals(frames: impl IntoIterator<Item = i64>) -> Arrivals {
+        let mut arrivals = Arrivals { frames: VecDeque::new(), earliest: at(0) };
+        (0..).zip(frames).for_each(|(nth, number)| arrivals.on_input(at(40 * nth), frame(number)));
+        arrivals
+    }
+
+    #[test]
+    fn a_frame_is_dated_no_later_than_it_came_though_frames_come_out_of_order() {
+        let mut arrivals = arrivals([8, 11, 9, 10, 14, 12, 13]);
+        let dates = [8, 9, 10, 11, 12, 13, 14].map(|number| {
+            arrivals.on_output(output_of(number));
+            arrivals.earliest
+        });
+        assert_eq!(dates, [0, 40, 40, 40, 160, 160, 160].map(at));
+    }
+
+    #[test]
+    fn ffmpeg_is_behind_only_if_it_is_not_waiting_for_input() {
+        assert!(!arrivals(0..25).is_behind(at(60_000)));
+        let mut arrivals = arrivals(0..125);
+        assert!(arrivals.is_behind(at(5_000)));
+        arrivals.on_output(output_of(25));
+        assert!(!arrivals.is_behind(at(5_000)));
+    }
+}
