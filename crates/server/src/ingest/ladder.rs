@@ -6,9 +6,10 @@ use swarmcast_proto::Rate;
 const AUDIO_KBPS: u64 = 64;
 /// What the chunks' headers and the initialisation segments take.
 const CONTAINER_KBPS: u64 = 24;
-/// A viewer can start or switch once a second. No rendition may add a keyframe at a scene cut.
+/// A viewer can start or switch once a second, and a gap in the input is not made up for with more
+/// keyframes. No rendition may add a keyframe at a scene cut.
 const ENCODING: &str = "-map 0:a:0? -c:a aac -ac 2 -ar 48000 -c:v libx264 -preset veryfast \
-    -tune zerolatency -pix_fmt yuv420p -force_key_frames:v expr:gte(t,n_forced) -g 1000 -sc_threshold 0 \
+    -tune zerolatency -pix_fmt yuv420p -force_key_frames:v expr:not(lte(floor(t),floor(prev_forced_t))) -g 1000 -sc_threshold 0 \
     -pes_payload_size 0";
 
 /// One rendition.

@@ -51,6 +51,12 @@ impl Operator {
         self.0.lock().warnings.insert(code, (text, clock::now()));
     }
 
+    pub fn warn_of_backlog(&self) {
+        let text = "ffmpeg fell behind, so some seconds of video were dropped. \
+            Give the origin more processor, or make --ladder smaller.";
+        self.warn("backlog_dropped", text.into());
+    }
+
     pub fn warn_of_dropped(&self, track: &str) {
         self.0.lock().dropped_tracks.insert(track.into(), clock::now());
     }

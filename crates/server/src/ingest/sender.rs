@@ -145,24 +145,19 @@ impl IngestSender {
 
     /// Reports why an ffmpeg has stopped, and hands the reason back. Fails if another would do no better.
     fn survive(&mut self, error: IngestError) -> Result<IngestError, IngestError> {
-        let (code, text) = match &error {
-            IngestError::Backlog => (
-                "backlog_dropped",
-                "ffmpeg fell behind, so some seconds of video were dropped. \
-                 Give the origin more processor, or make --ladder smaller."
-                    .into(),
-            ),
+        match &error {
+            IngestError::Backlog => self.operator.warn_of_backlog(),
             IngestError::Ffmpeg(_) | IngestError::Format(_) => {
                 self.failed_starts += 1;
                 if self.failed_starts == MAX_FAILED_STARTS {
                     return Err(error);
                 }
-                ("ffmpeg_restarted", format!("Starting another ffmpeg, because {error}."))
+                let text = format!("The conversion was restarted, because {error}.");
+                self.operator.notify(text.clone());
+                self.operator.warn("ffmpeg_restarted", text);
             }
             _ => return Err(error),
-        };
-        self.operator.notify(text.clone());
-        self.operator.warn(code, text);
+        }
         Ok(error)
     }
 

@@ -1,11 +1,12 @@
 //! A live input, through one ffmpeg after another. See journal 171.
 //!
 //! ffmpeg keeps the input's timestamps, so each frame that comes out is dated by when it went in.
-//! An ffmpeg that has died or fallen behind is replaced at the next keyframe, and what it held is lost.
+//! When ffmpeg falls behind, its input is dropped up to a fresh keyframe. When it dies or hangs,
+//! another takes over at the next keyframe.
 
 use std::collections::VecDeque;
-use std::io::Write;
-use std::process::Stdio;
+use std::io::{self, Write};
+use std::process::{ChildStdin, Stdio};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
 use std::thread;
@@ -22,15 +23,21 @@ use crate::clock;
 
 /// A stream with no sound is waited for a second, and not for up to 90. Timestamps pass unchanged,
 /// even near their wrap, but for an offset that keeps the first of the sound from being negative.
-const READ_PIPE: &str = "-analyzeduration 1000000 -copyts -correct_ts_overflow 0 -i pipe:0 \
+/// Each thread of the decoder holds a frame back, so they are few.
+const READ_PIPE: &str = "-threads 4 -analyzeduration 1000000 -copyts -correct_ts_overflow 0 -i pipe:0 \
     -mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset 10";
 const OUTPUT_OFFSET_TICKS: i64 = 10 * 90_000;
 /// ffmpeg may hold this much video, 1.5 s, while it waits for more: to probe, or to decode in parallel.
 const PIPELINE_TICKS: i64 = 135_000;
-/// Once it has had more than that for this long, it is behind.
+/// It is behind once input has waited this long in our queue, or beyond its pipeline.
 const MAX_WAIT: TimeDelta = TimeDelta::secs(3);
-/// It is behind, too, if this many pieces await its pipe.
-const QUEUE: usize = 8_192;
+/// It is then given nothing until a keyframe that is this fresh.
+const RESUME_AGE: TimeDelta = TimeDelta::secs(1);
+/// It has hung if this many frames have come since its last output, and this long has passed since.
+const HANG_FRAMES: usize = 50;
+const HANG_TIME: TimeDelta = TimeDelta::secs(6);
+/// Or if this many pieces await its pipe.
+const QUEUE: usize = 16_384;
 
 /// Starts to read `input`, and yields the output of each ffmpeg in turn.
 pub fn start(
@@ -54,9 +61,15 @@ struct Arrivals {
     frames: VecDeque<(MediaTime, Instant)>,
     /// Nothing that is still to come out came before this.
     earliest: Instant,
+    /// How many frames have come since the last output, and when that reached [`HANG_FRAMES`].
+    unanswered: (usize, Option<Instant>),
 }
 
 impl Arrivals {
+    fn since(earliest: Instant) -> Self {
+        Self { frames: VecDeque::new(), earliest, unanswered: (0, None) }
+    }
+
     fn on_input(&mut self, came: Instant, frame: MediaTime) {
         if self.frames.back().is_none_or(|&(last, _)| frame.ticks_after(last) > 0) {
             self.frames.push_back((frame, came));
@@ -70,6 +83,14 @@ impl Arrivals {
             self.frames.pop_front();
         }
         self.earliest = self.frames.front().map_or(self.earliest, |&(_, came)| came);
+        self.unanswered = (0, None);
+    }
+
+    /// Notes that `frames` more have come for it.
+    fn has_hung(&mut self, now: Instant, frames: usize) -> bool {
+        let (count, since) = &mut self.unanswered;
+        *count += frames;
+        *count >= HANG_FRAMES && now - *since.get_or_insert(now) > HANG_TIME
     }
 
     fn is_behind(&self, now: Instant) -> bool {
@@ -113,7 +134,7 @@ struct Feeder {
 struct Run {
     process: Process,
     /// To the thread that writes its pipe, so that the input is read and dated whatever ffmpeg does.
-    pipe: SyncSender<Vec<u8>>,
+    pipe: SyncSender<Piece>,
     arrivals: Arc<Mutex<Arrivals>>,
 }
 
@@ -136,25 +157,23 @@ impl Feeder {
         Ok(outcome?)
     }
 
-    fn pass(&mut self, piece: Piece) -> Result<(), IngestError> {
-        let now = clock::now();
+    fn pass(&mut self, mut piece: Piece) -> Result<(), IngestError> {
+        let (now, frames) = (clock::now(), piece.frames.len());
         let is_over =
-            |run: &mut Run| run.process.has_exited() || run.arrivals.lock().is_behind(now);
+            |run: &mut Run| run.process.has_exited() || run.arrivals.lock().has_hung(now, frames);
         self.run.take_if(is_over).into_iter().for_each(|run| run.process.kill());
         if piece.is_discontinuity {
             self.finish_run();
         }
-        let bytes = match (&self.run, piece.start) {
-            (Some(_), _) => piece.bytes,
-            (None, Some(headers)) if now - piece.came < MAX_WAIT => {
-                self.run = Some(self.spawn(piece.came)?);
-                [headers, piece.bytes].concat()
-            }
-            (None, _) => return Ok(()),
-        };
-        let run = self.run.as_ref().expect("there was one, or it has just been made");
-        piece.frames.iter().for_each(|&frame| run.arrivals.lock().on_input(piece.came, frame));
-        if let Err(TrySendError::Full(_)) = run.pipe.try_send(bytes) {
+        if self.run.is_none()
+            && let Some(headers) = piece.start.as_ref().filter(|_| now - piece.came < MAX_WAIT)
+        {
+            self.run = Some(self.spawn(piece.came)?);
+            piece.bytes = [&headers[..], &piece.bytes].concat();
+        }
+        if let Some(run) = &self.run
+            && let Err(TrySendError::Full(_)) = run.pipe.try_send(piece)
+        {
             run.process.kill();
         }
         Ok(())
@@ -163,12 +182,13 @@ impl Feeder {
     fn spawn(&self, earliest: Instant) -> Result<Run, IngestError> {
         let (stdin, ffmpeg) =
             Ffmpeg::spawn(READ_PIPE.split(' '), Stdio::piped(), &self.ladder, &self.operator)?;
-        let (mut stdin, process) = (stdin.expect("it was piped"), ffmpeg.process.clone());
-        let (pipe, queued) = mpsc::sync_channel::<Vec<u8>>(QUEUE);
-        thread::spawn(move || queued.iter().try_for_each(|bytes| stdin.write_all(&bytes)));
-        let arrivals = Arc::new(Mutex::new(Arrivals { frames: VecDeque::new(), earliest }));
+        let (stdin, process) = (stdin.expect("it was piped"), ffmpeg.process.clone());
+        let (pipe, queued) = mpsc::sync_channel(QUEUE);
+        let arrivals = Arc::new(Mutex::new(Arrivals::since(earliest)));
+        let (shared, operator) = (arrivals.clone(), self.operator.clone());
+        thread::spawn(move || write_fresh(queued, stdin, &shared, &operator));
         let output = Output { ffmpeg, splitter: Splitter::default(), arrivals: arrivals.clone() };
-        self.outputs.send(Ok(output)).map_err(|_| std::io::Error::other("its reader has gone"))?;
+        self.outputs.send(Ok(output)).map_err(|_| io::Error::other("its reader has gone"))?;
         Ok(Run { process, pipe, arrivals })
     }
 
@@ -179,6 +199,31 @@ impl Feeder {
             process.wait();
         }
     }
+}
+
+/// Writes ffmpeg's input, less any backlog.
+fn write_fresh(
+    queued: Receiver<Piece>,
+    mut stdin: ChildStdin,
+    arrivals: &Mutex<Arrivals>,
+    operator: &Operator,
+) -> io::Result<()> {
+    let mut is_dropping = false;
+    for (nth, Piece { came, bytes, start, frames, .. }) in queued.into_iter().enumerate() {
+        let now = clock::now();
+        // The first piece has the headers.
+        if nth > 0 && (now - came > MAX_WAIT || arrivals.lock().is_behind(now)) {
+            is_dropping = true;
+            operator.warn_of_backlog();
+        } else if start.is_some() && now - came < RESUME_AGE {
+            is_dropping = false;
+        }
+        if !is_dropping {
+            frames.into_iter().for_each(|frame| arrivals.lock().on_input(came, frame));
+            stdin.write_all(&bytes)?;
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -199,7 +244,7 @@ mod tests {
     }
 
     fn arrivals(frames: impl IntoIterator<Item = i64>) -> Arrivals {
-        let mut arrivals = Arrivals { frames: VecDeque::new(), earliest: at(0) };
+        let mut arrivals = Arrivals::since(at(0));
         (0..).zip(frames).for_each(|(nth, number)| arrivals.on_input(at(40 * nth), frame(number)));
         arrivals
     }
