@@ -2,7 +2,9 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::time::Duration;
 
+use socket2::SockRef;
 use swarmcast_proto::IpPrefix;
 use tokio::sync::Semaphore;
 
@@ -10,7 +12,7 @@ use super::{HEADER_BYTES, Shared, os, set_backlog};
 use crate::egress::{Account, Class};
 use crate::{Egress, clock};
 
-/// The kernel sends a SYN-ACK, an acknowledgement, and a FIN or a reset.
+/// The kernel sends a SYN-ACK, an acknowledgement, and a reset.
 const SEGMENTS_PER_CONNECTION: usize = 3;
 
 /// Pays for what the kernel sends on one connection, which is mostly acknowledgements.
@@ -56,6 +58,8 @@ impl ListenerGuard {
     /// Starts to guard `listener`, on the account of `egress`.
     pub fn new(listener: &TcpListener, egress: Egress) -> io::Result<Self> {
         set_backlog(&listener.into(), &egress)?;
+        // A connection that is closed in the usual way lives on in the kernel, and goes on acknowledging.
+        SockRef::from(listener).set_linger(Some(Duration::ZERO))?;
         let filter_index = egress.filters().add(listener.into())?;
         let shared = Shared::new(egress, Semaphore::MAX_PERMITS);
         Ok(Self { shared, filter_index })

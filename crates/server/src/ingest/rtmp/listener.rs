@@ -31,6 +31,10 @@ const MAX_SENT_BYTES: usize = 2 * REPLY_BYTES;
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a client has to show the key.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long one that has shown another key has to read our refusal, before it is reset.
+const REFUSAL_TIMEOUT: Duration = Duration::from_millis(250);
+/// How often we look at what the kernel has sent to strangers, while any are connected.
+const METER_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct Listener {
     socket: TcpListener,
@@ -47,11 +51,13 @@ pub struct Connection {
     pub session: Session,
     pub meter: SentMeter,
     accepted: Instant,
+    deadline: Instant,
     progress: Progress,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Progress {
+    Refused,
     /// The bytes that it has sent so far, which are too few to answer.
     Opening(usize),
     /// It is not read again until its turn for a handshake reply.
@@ -102,13 +108,17 @@ impl Listener {
                         self.last_publisher = Some(Source::of(connection.peer));
                         return self.pending.remove(index);
                     }
-                    Err(Error::WrongKey) => on_wrong_key(self.pending.remove(index).peer),
+                    Err(Error::WrongKey) => {
+                        connection.progress = Progress::Refused;
+                        connection.deadline = Instant::now() + REFUSAL_TIMEOUT;
+                        on_wrong_key(connection.peer);
+                    }
                     Err(_) => _ = self.pending.remove(index),
                 }
             }
             self.pending.retain_mut(|it| {
                 it.meter.settle_for_stranger(&it.stream) <= MAX_SENT_BYTES
-                    && it.accepted.elapsed() < AUTHENTICATION_TIMEOUT
+                    && Instant::now() < it.deadline
             });
             self.answer_one_handshake();
             self.accept_batch();
@@ -121,12 +131,15 @@ impl Listener {
     fn wait_for_readable(&self) -> Vec<usize> {
         let mut fds: Vec<_> = (self.pending.iter())
             .map(|it| match it.progress {
-                Progress::Waiting => PollFd::new(&it.stream, PollFlags::empty()),
+                Progress::Waiting | Progress::Refused => {
+                    PollFd::new(&it.stream, PollFlags::empty())
+                }
                 _ => PollFd::new(&it.stream, PollFlags::IN),
             })
             .chain([PollFd::new(&self.socket, PollFlags::IN)])
             .collect();
-        let timeout = Timespec::try_from(HANDSHAKE_INTERVAL).ok();
+        let interval = if self.pending.is_empty() { HANDSHAKE_INTERVAL } else { METER_INTERVAL };
+        let timeout = Timespec::try_from(interval).ok();
         // After a signal, nothing is marked as ready.
         let _ = poll(&mut fds, timeout.as_ref());
         (0..self.pending.len()).filter(|&index| !fds[index].revents().is_empty()).collect()
@@ -144,8 +157,17 @@ impl Listener {
             let meter = self.guard.on_accept(&stream, peer);
             if stream.set_nonblocking(true).and_then(|()| stream.set_nodelay(true)).is_ok() {
                 let (session, progress) = (Session::new(&self.key), Progress::Opening(0));
-                let accepted = Instant::now();
-                self.pending.push(Connection { stream, peer, session, meter, accepted, progress });
+                let (accepted, deadline) =
+                    (Instant::now(), Instant::now() + AUTHENTICATION_TIMEOUT);
+                self.pending.push(Connection {
+                    stream,
+                    peer,
+                    session,
+                    meter,
+                    accepted,
+                    deadline,
+                    progress,
+                });
             }
         }
     }
@@ -198,7 +220,7 @@ impl Connection {
         let mut buffer = [0; MAX_UNAUTHENTICATED_BYTES];
         let wanted = match self.progress {
             Progress::Opening(received) => HELLO_BYTES - received,
-            Progress::Waiting => return Err(Error::Disconnected),
+            Progress::Waiting | Progress::Refused => return Err(Error::Disconnected),
             Progress::Answered => buffer.len(),
         };
         let len = match self.stream.read(&mut buffer[..wanted]) {
