@@ -66,7 +66,8 @@ class Attack:
     origin_flags: tuple = ()
     viewer_flags: tuple = ()
     on_viewer: bool = False  # It runs on the first viewer's host, as a web page there would.
-    rtmp_reconnect_s: float = None  # The input is RTMP, and its encoder reconnects this far into the attack.
+    reconnect_s: float = None  # The input is an encoder, which reconnects this far into the attack.
+    encoder: str = "rtmp"  # Or "srt".
     spares_joins: bool = True  # A browser from another prefix must still be served promptly.
     prefixes: int = 0  # How many more addresses the attacker has.
     edge_kbps: int = None  # The budget of an nginx edge, on which some more viewers live, since their UDP is blocked.

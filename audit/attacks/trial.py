@@ -17,7 +17,7 @@ import network
 from actors import Encoder, Viewer, film, in_background
 from checks import SHARE, within_limit
 
-from . import Broken, Stale, Target, browser, clock, load, nginx, rtmp, understood
+from . import Broken, Stale, Target, browser, clock, load, nginx, rtmp, srt, understood
 
 JOINS_S, BEGINS_S, ATTACK_S, LENGTH_S = 4.8, 10, 25, 39
 PORT, DASHBOARD_PORT, EDGE_PORT = 7350, 7390, 8080
@@ -86,8 +86,8 @@ def start_origin(program, host, cache, folder, attack):
     flags += ["--advertise", host.address] if attack.proxy else ["--listen", f"{host.address}:{PORT}"]
     flags += ["--page", folder / "page", "--dashboard", f"{host.address}:{DASHBOARD_PORT}"]
     flags += ["--dashboard-token", os.urandom(16).hex(), *["--require-tickets"] * attack.paid, *attack.origin_flags]
-    if attack.rtmp_reconnect_s:
-        flags += ["--input", f"rtmp://{host.address}:{rtmp.RTMP_PORT}", "--end-after", str(MAX_RECONNECT_S)]
+    if attack.reconnect_s:
+        flags += ["--input", input_url(host, attack), "--end-after", str(MAX_RECONNECT_S)]
     if attack.edge_kbps:
         flags += ["--edge", f"http://{cache.address}:{EDGE_PORT}", "--edge-budget", f"{attack.edge_kbps}kbit"]
     flags += ["--input", "-"] * bool(attack.other_kbps)
@@ -132,11 +132,16 @@ def launch(program, host, flags, said, environment=None):
     return origin
 
 
-def publish(host, studio, folder, reconnect_s):
-    """Sends the tape by RTMP, with one encoder up to `reconnect_s` and another from there."""
-    url = f"rtmp://{studio.address}:{rtmp.RTMP_PORT}/live/{(folder / 'data/input-key').read_text().strip()}"
+def input_url(studio, attack):
+    return f"{attack.encoder}://{studio.address}:{rtmp.RTMP_PORT if attack.encoder == 'rtmp' else srt.SRT_PORT}"
+
+
+def publish(host, studio, folder, attack):
+    """Sends the tape with one encoder up to the time of the reconnection, and another from there."""
+    url, key, reconnect_s = input_url(studio, attack), (folder / "data/input-key").read_text().strip(), BEGINS_S + attack.reconnect_s
+    output = f"-f flv {url}/live/{key}" if attack.encoder == "rtmp" else f"-f mpegts {url}?passphrase={key}"
     for part in f"-t {reconnect_s}", f"-ss {reconnect_s}":
-        ffmpeg = f"ffmpeg -nostdin -v error -re {part} -i {folder.parent / 'tape'} -c copy -f flv {url}"
+        ffmpeg = f"ffmpeg -nostdin -v error -re {part} -i {folder.parent / 'tape'} -c copy {output}"
         subprocess.run([*host.enter, *ffmpeg.split()], stderr=open(folder / "encoder", "a"))
 
 
@@ -200,8 +205,8 @@ def main(name, program, folder):
 
     origins = [origin, start_standby(program, studio, folder, attack)] if attack.standby else [origin]
     encoder.pipe, began = Tee(it.stdin for it in origins), time.time()
-    if attack.rtmp_reconnect_s:
-        camera = in_background(lambda: publish(visitor, studio, folder, BEGINS_S + attack.rtmp_reconnect_s))
+    if attack.reconnect_s:
+        camera = in_background(lambda: publish(visitor, studio, folder, attack))
     else:
         camera = in_background(lambda: encoder.roll(began))
     viewers, flags = [], ["--no-port-mapping", "--format", "mp4", "--listen", f"0.0.0.0:{PORT}", *attack.viewer_flags]
@@ -233,7 +238,7 @@ def main(name, program, folder):
         viewer.player.join(max(0, deadline - time.time()))
     tap.terminate()
     tap.wait()
-    if attack.rtmp_reconnect_s:
+    if attack.reconnect_s:
         # It has been remuxed, so what was due is what the origin recorded.
         tape = subprocess.run([program, "export", "--format", "mp4", folder / "data"], capture_output=True, check=True).stdout
         attacked_at = len(tape) * BEGINS_S // LENGTH_S
@@ -262,7 +267,7 @@ def main(name, program, folder):
     if attack.edge_kbps and not attack.is_refused_by_edge:
         refused = nginx.refusals(folder / "nginx")
         checks.append((refused == 0, f"nginx refused {refused} of their requests"))
-    if attack.rtmp_reconnect_s:
+    if attack.reconnect_s:
         pause = longest_pause(viewers, target["ends"] - ATTACK_S, target["ends"])
         checks.append((pause <= MAX_RECONNECT_S, f"the encoder's reconnection paused the stream for {pause:.1f} s"))
     if not all(held for held, _ in checks):
