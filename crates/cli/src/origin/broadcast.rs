@@ -76,7 +76,12 @@ impl Broadcast {
         let published = self.driver.role().stats().published;
         status.note(format!(
             "{}: {published} generations published, {} sent{}.",
-            if self.ingest.is_none() { "The broadcast has ended" } else { "Stopped" },
+            match (&self.ingest, self.driver.role().is_active()) {
+                (Some(_), _) => "Stopped",
+                (None, true) => "The broadcast has ended",
+                (None, false) =>
+                    "The input has ended, and the broadcast is left to the other origin",
+            },
             megabytes(self.driver.sent()),
             self.describe_damage(),
         ));
