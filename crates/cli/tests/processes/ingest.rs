@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{ErrorKind, Read, Write};
-use std::net::{TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 use std::thread;
@@ -104,6 +104,64 @@ fn udp_is_taken_and_players_outlast_the_encoder() {
     let (_turn, rig) = (take_turn(), Rig::new());
     let (origin, url) = listening(&rig, "--input udp://127.0.0.1:0");
     assert_players_outlast_the_encoder(&rig, &origin, &url);
+}
+
+#[test]
+fn udp_is_taken_only_from_the_addresses_that_are_named() {
+    let rig = Rig::new();
+    let (origin, url) = listening(&rig, "--input udp://127.0.0.1:0 --input-from 192.0.2.1");
+    let footage = Footage::shoot(&rig, 1);
+    let _stranger = Process::spawn(&mut footage.publisher(&url));
+    origin.wait_to_say("it is not in --input-from");
+    assert!(!origin.said().contains("connected"));
+
+    let rig = Rig::new();
+    let (origin, url) = listening(&rig, "--input udp://127.0.0.1:0 --input-from 127.0.0.1");
+    go_live(&origin, || footage.publisher(&url));
+}
+
+/// Forwards datagrams between one caller and `server`, and loses every 20th of the caller's.
+fn lossy_relay(server: SocketAddr) -> SocketAddr {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    let address = socket.local_addr().unwrap();
+    thread::spawn(move || {
+        let (mut buffer, mut caller, mut count) = ([0; 1_500], server, 0);
+        while let Ok((len, from)) = socket.recv_from(&mut buffer) {
+            if from == server {
+                let _ = socket.send_to(&buffer[..len], caller);
+                continue;
+            }
+            (caller, count) = (from, count + 1);
+            if count % 20 != 0 {
+                let _ = socket.send_to(&buffer[..len], server);
+            }
+        }
+    });
+    address
+}
+
+#[test]
+fn srt_needs_no_ffmpeg_and_loses_no_picture_to_lost_packets_or_a_change_of_key() {
+    let rig = Rig::new();
+    let footage = Footage::shoot(&rig, 1);
+    let flags = "--input srt://127.0.0.1:0 --input-key the-passphrase --end-after 0";
+    let mut origin = Process::spawn(rig.command(&format!("{ORIGIN} {flags}")).env("PATH", ""));
+    let url = crate::containers::publishing_urls(&origin).remove(0);
+    let relay = lossy_relay(url.split(['/', '?']).nth(2).unwrap().parse().unwrap());
+    // The key changes halfway through the footage. That is sent twice, since a loss shows only by what follows.
+    let options =
+        "passphrase=the-passphrase&latency=3000000&pbkeylen=32&kmrefreshrate=200&kmpreannounce=90";
+    let tape = footage.path.display();
+    let publisher =
+        format!("-re -stream_loop 1 -i {tape} -c copy -f mpegts srt://{relay}?{options}");
+    Process::spawn(&mut ffmpeg(&publisher)).succeeds();
+    origin.succeeds();
+
+    rig.output_of("export data --output aired.ts");
+    let mut screen = Screen::playing(rig.path("aired.ts").to_str().unwrap());
+    screen.process.exit();
+    assert!(screen.pictures().starts_with(&footage.pictures));
 }
 
 #[test]

@@ -31,4 +31,6 @@ mod recording;
 mod rig;
 #[cfg(target_os = "linux")]
 mod screens;
+#[cfg(target_os = "linux")]
+mod transcoding;
 mod viewer_faults;

@@ -1,0 +1,132 @@
+//! The origin's own ffmpeg: what happens when it fails, and to tracks that cannot pass through it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::rig::*;
+
+const ORIGIN: &str = "origin --data data --listen 127.0.0.1:0 --cap 12Mbit";
+const CAMERA: &str = "-f lavfi -i testsrc2=size=160x90 -f lavfi -i sine";
+const H264: &str = "-c:v libx264 -preset ultrafast -pix_fmt yuv420p -threads 1 -g 25";
+const VP9: &str = "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 25";
+
+fn record(rig: &Rig, options: &str, name: &str) {
+    Process::spawn(ffmpeg(&format!("{CAMERA} {options}")).arg(rig.path(name))).succeeds();
+}
+
+/// An origin with these flags, and a live encoder that is piped into it.
+fn piped(rig: &Rig, flags: &str, encoding: &str) -> (Process, Process) {
+    let mut origin = rig.origin(&format!("--listen 127.0.0.1:0 --cap 12Mbit {flags}"));
+    let mut encoder = ffmpeg(&format!("-re {CAMERA} -t 300 {encoding} -"));
+    let encoder = Process::spawn(encoder.stdout(origin.child.stdin.take().unwrap()));
+    (origin, encoder)
+}
+
+fn transcoders(origin: &Process) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{}/task", origin.child.id())).unwrap().flatten();
+    let lists = threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok());
+    let pids = lists.collect::<String>();
+    pids.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect()
+}
+
+/// Signals the origin's ffmpeg, and requires that a viewer goes on with what another one makes.
+fn assert_survives(rig: &Rig, origin: &Process, signal: Signal, warning: &str) {
+    let viewers = rig.viewers(1);
+    watch_on(&viewers, 5);
+    let mut old = Vec::new();
+    wait_until("ffmpeg is running", || {
+        old = transcoders(origin);
+        !old.is_empty()
+    });
+    kill_process(old[0], signal).unwrap();
+    wait_until("another is", || transcoders(origin).iter().any(|it| !old.contains(it)));
+    origin.wait_to_say(warning);
+    watch_on(&viewers, 20);
+}
+
+#[test]
+fn a_crashed_transcoder_is_replaced_in_each_container_and_the_broadcast_ends_with_its_pipe() {
+    let fragments = "mp4 -movflags frag_keyframe+empty_moov -frag_duration 100000";
+    std::thread::scope(|scope| {
+        for container in ["mpegts", "flv", fragments] {
+            scope.spawn(move || {
+                let (rig, encoding) = (Rig::new(), format!("{H264} -c:a aac -f {container}"));
+                let (mut origin, encoder) = piped(&rig, "--ladder 300kbit", &encoding);
+                assert_survives(&rig, &origin, Signal::KILL, "(ffmpeg_restarted)");
+                drop(encoder);
+                origin.succeeds();
+                assert!(origin.said().contains("The broadcast has ended"));
+            });
+        }
+    });
+}
+
+#[test]
+fn a_hung_transcoder_is_replaced_and_its_backlog_is_reported() {
+    let rig = Rig::new();
+    let (origin, _encoder) = piped(&rig, "--ladder 300kbit", &format!("{H264} -f mpegts"));
+    assert_survives(&rig, &origin, Signal::STOP, "(backlog_dropped)");
+}
+
+#[test]
+fn a_file_goes_on_after_its_transcoder_crashes() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 120 {H264}"), "match.mkv");
+    let origin = rig.spawn(&format!("{ORIGIN} --input match.mkv --ladder 300kbit"));
+    origin.wait_to_say("Watch with");
+    assert_survives(&rig, &origin, Signal::KILL, "(ffmpeg_restarted)");
+}
+
+#[test]
+fn a_transcoder_that_never_starts_is_an_error_and_not_an_end() {
+    let rig = Rig::new();
+    let script = "#!/bin/sh\necho libx264\necho '[fatal] Out of memory' >&2\nexit 1\n";
+    fs::write(rig.path("ffmpeg"), script).unwrap();
+    fs::set_permissions(rig.path("ffmpeg"), PermissionsExt::from_mode(0o755)).unwrap();
+    let mut camera = ffmpeg(&format!("-re {CAMERA} -t 300 {H264} -f mpegts -"));
+    let mut encoder = Process::spawn(camera.stdout(Stdio::piped()));
+    let mut command = rig.command(&format!("{ORIGIN} --ladder 300kbit"));
+    command.env("PATH", rig.path("")).stdin(encoder.child.stdout.take().unwrap());
+    Process::spawn(&mut command).fails_with("ffmpeg says: Out of memory");
+    assert!(rig.logged().is_empty());
+}
+
+#[test]
+fn a_ladder_outlasts_the_wrap_of_the_timestamps() {
+    let rig = Rig::new();
+    // They wrap at 95,443.7 s, and the muxer adds 1.4.
+    let encoding = format!("{H264} -c:a aac -output_ts_offset 95439 -f mpegts");
+    let (origin, _encoder) = piped(&rig, "--ladder 300kbit", &encoding);
+    let viewers = rig.viewers(1);
+    wait_until("ten seconds have been played", || {
+        let played = viewers[0].output();
+        let frames = played.chunks(188).filter(|packet| packet.get(1..3) == Some(&[0x41, 0]));
+        frames.count() > 250
+    });
+    assert!(!origin.said().contains("ffmpeg_restarted"));
+}
+
+#[test]
+fn a_picture_that_cannot_be_carried_is_an_error_in_a_file_and_a_warning_in_mpeg_ts() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 2 {VP9} -c:a libopus"), "match.webm");
+    rig.spawn(&format!("{ORIGIN} --input match.webm"))
+        .fails_with("(video in vp9) cannot be carried");
+    assert!(rig.logged().is_empty());
+    rig.spawn(&format!("{ORIGIN} --input match.webm --ladder 300kbit")).succeeds();
+
+    let rig = Rig::new();
+    let (origin, _encoder) = piped(&rig, "", &format!("{VP9} -c:a aac -f mpegts"));
+    origin.wait_to_say("(no_picture)");
+}
+
+#[test]
+fn a_track_that_is_left_out_is_named_in_a_warning() {
+    let rig = Rig::new();
+    record(&rig, &format!("-t 60 -map 0 -map 0 -map 1 {H264} -c:a aac"), "match.mkv");
+    let origin = rig.spawn(&format!("{ORIGIN} --input match.mkv"));
+    origin.wait_to_say("does not reach viewers: track 1 (video in h264).");
+}
