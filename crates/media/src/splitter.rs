@@ -53,6 +53,7 @@ pub struct Piece {
 pub struct Splitter {
     state: State,
     last_dts: Option<MediaTime>,
+    has_started: bool,
 }
 
 enum State {
@@ -94,11 +95,22 @@ impl Splitter {
                 };
                 return self.push(came, &start);
             }
-            State::Ts(ts) => ts.push(came, bytes)?,
+            State::Ts(ts) => ts.reader.push(came, bytes).map(|chunks| ts.accept(chunks))?,
             State::Flv(flv) => flv.push(came, bytes),
             State::Mp4(mp4) => mp4.push(came, bytes)?,
         };
         Ok(pieces.into_iter().map(|piece| self.check(piece)).collect())
+    }
+
+    /// The input has ended: returns what was still held. Fails if there never was a place to start.
+    pub fn finish(&mut self) -> Result<Vec<Piece>, InputError> {
+        let pieces = match &mut self.state {
+            State::Unknown(start) if start.is_empty() => return Err(InputError::Empty),
+            State::Ts(ts) => ts.reader.finish().map(|chunks| ts.accept(chunks))?,
+            State::Unknown(_) | State::Flv(_) | State::Mp4(_) => Vec::new(),
+        };
+        let pieces = pieces.into_iter().map(|piece| self.check(piece)).collect();
+        self.has_started.then_some(pieces).ok_or(InputError::NoStart)
     }
 
     /// Whether it is leaving out the further tracks of multitrack FLV, which few decoders know.
@@ -110,6 +122,7 @@ impl Splitter {
         &mut self,
         Unchecked { came, bytes, start, times, has_new_tracks }: Unchecked,
     ) -> Piece {
+        self.has_started |= start.is_some();
         let mut is_discontinuity = has_new_tracks;
         for dts in times.iter().map(|&(dts, _)| MediaTime(dts)) {
             let step = dts.ticks_after(self.last_dts.replace(dts).unwrap_or(dts));
@@ -127,9 +140,9 @@ struct TsSplitter {
 }
 
 impl TsSplitter {
-    fn push(&mut self, came: Instant, bytes: &[u8]) -> Result<Vec<Unchecked>, InputError> {
+    fn accept(&mut self, chunks: Vec<(Instant, ts::Chunk)>) -> Vec<Unchecked> {
         let mut pieces = Vec::new();
-        for (came, ts::Chunk { packets: bytes, keyframe }) in self.reader.push(came, bytes)? {
+        for (came, ts::Chunk { packets: bytes, keyframe }) in chunks {
             let (packets, before) = (bytes.as_chunks().0.iter().map(Packet), self.leading_pid);
             if keyframe {
                 self.leading_pid = packets.clone().find_map(Packet::leading_pid);
@@ -139,7 +152,7 @@ impl TsSplitter {
             let (start, has_new_tracks) = (keyframe.then(Vec::new), before != self.leading_pid);
             pieces.push(Unchecked { came, bytes, start, times, has_new_tracks });
         }
-        Ok(pieces)
+        pieces
     }
 }
 

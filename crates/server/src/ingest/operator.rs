@@ -52,8 +52,8 @@ impl Operator {
     }
 
     pub fn warn_of_backlog(&self) {
-        let text = "ffmpeg fell behind, so some seconds of video were dropped. \
-            Give the origin more processor, or make --ladder smaller.";
+        let text = "Video waited too long for ffmpeg, so some seconds of it were dropped. \
+            If this goes on, give the origin more processor, or make --ladder smaller.";
         self.warn("backlog_dropped", text.into());
     }
 

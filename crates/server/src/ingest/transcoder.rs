@@ -12,7 +12,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
 use std::thread;
 
 use parking_lot::Mutex;
-use swarmcast_media::{InputError, MediaTime, Piece, Splitter};
+use swarmcast_media::{MediaTime, Piece, Splitter};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::ffmpeg::{Ffmpeg, Process};
@@ -27,6 +27,8 @@ use crate::clock;
 const READ_PIPE: &str = "-threads 4 -analyzeduration 1000000 -copyts -correct_ts_overflow 0 -i pipe:0 \
     -mpegts_copyts 1 -avoid_negative_ts disabled -output_ts_offset 10";
 const OUTPUT_OFFSET_TICKS: i64 = 10 * 90_000;
+/// Half a frame at 24 a second.
+const ROUNDING_TICKS: i64 = 1_875;
 /// ffmpeg may hold this much video, 1.5 s, while it waits for more: to probe, or to decode in parallel.
 const PIPELINE_TICKS: i64 = 135_000;
 /// It is behind once input has waited this long in our queue, or beyond its pipeline.
@@ -77,8 +79,11 @@ impl Arrivals {
     }
 
     /// Frames go in out of order, but none came before the first that is to be shown as late as it.
+    /// An encoder may round a timestamp up, which must not make a frame pass for the next one.
     fn on_output(&mut self, frame: MediaTime) {
-        let is_past = |&(it, _): &(MediaTime, _)| frame.ticks_after(it) > OUTPUT_OFFSET_TICKS;
+        let is_past = |&(it, _): &(MediaTime, _)| {
+            frame.ticks_after(it) > OUTPUT_OFFSET_TICKS + ROUNDING_TICKS
+        };
         while self.frames.len() > 1 && self.frames.front().is_some_and(is_past) {
             self.frames.pop_front();
         }
@@ -105,21 +110,39 @@ impl Arrivals {
 pub struct Output {
     ffmpeg: Ffmpeg,
     splitter: Splitter,
+    pieces: VecDeque<Piece>,
+    has_ended: bool,
     arrivals: Arc<Mutex<Arrivals>>,
+}
+
+impl Output {
+    fn read(&mut self) -> Result<Option<TimestampedBytes>, IngestError> {
+        while self.pieces.is_empty() && !self.has_ended {
+            self.pieces.extend(match self.ffmpeg.next().transpose()? {
+                Some((left, bytes)) => self.splitter.push(left, &bytes)?,
+                None => {
+                    self.has_ended = true;
+                    self.splitter.finish()?
+                }
+            });
+        }
+        let Some(Piece { bytes, start, frames, .. }) = self.pieces.pop_front() else {
+            return Ok(None);
+        };
+        let mut arrivals = self.arrivals.lock();
+        // Only at a keyframe is it certain that no bytes of an earlier frame come first.
+        start.and(frames.first()).into_iter().for_each(|&frame| arrivals.on_output(frame));
+        let came = arrivals.earliest;
+        frames.into_iter().for_each(|frame| arrivals.on_output(frame));
+        Ok(Some((came, bytes)))
+    }
 }
 
 impl Iterator for Output {
     type Item = Result<TimestampedBytes, IngestError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        Some(self.ffmpeg.next()?.and_then(|(left, bytes)| {
-            let mut arrivals = self.arrivals.lock();
-            // The bytes may begin within a frame, so those that begin in them date only what follows.
-            let came = arrivals.earliest;
-            let pieces = self.splitter.push(left, &bytes)?;
-            pieces.iter().flat_map(|it| &it.frames).for_each(|&frame| arrivals.on_output(frame));
-            Ok((came, bytes))
-        }))
+        self.read().transpose()
     }
 }
 
@@ -140,21 +163,15 @@ struct Run {
 
 impl Feeder {
     fn feed(&mut self, input: impl Source) -> Result<(), IngestError> {
-        let (mut splitter, mut outcome) = (Splitter::default(), Err(InputError::Empty));
+        let mut splitter = Splitter::default();
         for read in input {
             let (came, bytes) = read?;
-            outcome = outcome.or(Err(InputError::NoStart));
-            for piece in splitter.push(came, &bytes)? {
-                if piece.start.is_some() {
-                    outcome = Ok(());
-                }
-                self.pass(piece)?;
-            }
+            splitter.push(came, &bytes)?.into_iter().try_for_each(|piece| self.pass(piece))?;
             if splitter.drops_tracks() {
                 self.operator.warn_of_dropped("RTMP's further tracks");
             }
         }
-        Ok(outcome?)
+        splitter.finish()?.into_iter().try_for_each(|piece| self.pass(piece))
     }
 
     fn pass(&mut self, mut piece: Piece) -> Result<(), IngestError> {
@@ -165,9 +182,11 @@ impl Feeder {
         if piece.is_discontinuity {
             self.finish_run();
         }
-        if self.run.is_none()
-            && let Some(headers) = piece.start.as_ref().filter(|_| now - piece.came < MAX_WAIT)
-        {
+        if let (None, Some(headers)) = (&self.run, &piece.start) {
+            if now - piece.came > MAX_WAIT {
+                self.operator.warn_of_backlog();
+                return Ok(());
+            }
             self.run = Some(self.spawn(piece.came)?);
             piece.bytes = [&headers[..], &piece.bytes].concat();
         }
@@ -187,7 +206,13 @@ impl Feeder {
         let arrivals = Arc::new(Mutex::new(Arrivals::since(earliest)));
         let (shared, operator) = (arrivals.clone(), self.operator.clone());
         thread::spawn(move || write_fresh(queued, stdin, &shared, &operator));
-        let output = Output { ffmpeg, splitter: Splitter::default(), arrivals: arrivals.clone() };
+        let output = Output {
+            ffmpeg,
+            splitter: Splitter::default(),
+            pieces: VecDeque::new(),
+            has_ended: false,
+            arrivals: arrivals.clone(),
+        };
         self.outputs.send(Ok(output)).map_err(|_| io::Error::other("its reader has gone"))?;
         Ok(Run { process, pipe, arrivals })
     }
