@@ -1,7 +1,7 @@
 //! The containers that an encoder sends, and that a viewer takes apart.
 
 use swarmcast_media::{
-    Assembler, Container, Format, InputHealth, InputReader, Remuxer, TsHandling,
+    Assembler, Container, Format, InputHealth, InputReader, Remuxer, Splitter, TsHandling,
 };
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -9,6 +9,8 @@ use swarmcast_proto::{Instant, TimeDelta};
 /// The first byte chooses how much is read at a time.
 pub fn input(input: &[u8]) {
     let Some((&step, stream)) = input.split_first() else { return };
+    let mut splitter = Splitter::default();
+    let _ = splitter.push(Instant::ZERO, stream).and_then(|_| splitter.finish());
     let (mut reader, mut health) = (InputReader::new(TsHandling::Package), InputHealth::default());
     let (mut now, mut remuxer) = (Instant::ZERO, Remuxer::default());
     for bytes in stream.chunks(1 + usize::from(step).pow(2) / 16).map(Some).chain([None]) {

@@ -19,7 +19,7 @@ pub use containers::{input, remux};
 pub use formats::{ts, watch_link, wire};
 pub use http::{dashboard, http};
 pub use log::log;
-pub use media::{player_http, rtmp};
+pub use media::{player_http, rtmp, srt};
 pub use neighbour::{edge, neighbour};
 pub use port::{dtls, sctp, signal, stun};
 use swarmcast_proto::{

@@ -1,7 +1,9 @@
 //! The ports by which video enters an origin and leaves a viewer.
 
 use swarmcast_node::player::{Access, Request};
-use swarmcast_server::RtmpSession;
+use swarmcast_node::{Egress, clock};
+use swarmcast_proto::TimeDelta;
+use swarmcast_server::{RtmpSession, SrtEvent, SrtListener};
 
 const STREAM_KEY: &str = "the-stream-key";
 /// The handshake, and a reply to each command that is allowed before the key.
@@ -18,6 +20,27 @@ pub fn rtmp(input: &[u8]) {
     let _ = reads.try_for_each(|bytes| session.handle_input(bytes));
     if !session.is_publishing() {
         assert!(session.take_flv().is_empty() && session.take_replies().len() <= MAX_REPLY_BYTES);
+    }
+}
+
+/// A datagram to the SRT port, from a caller that has a cookie and no passphrase. It publishes
+/// nothing, and is sent no more than it sent.
+pub fn srt(input: &[u8]) {
+    const COOKIE: std::ops::Range<usize> = 44..48;
+    let mut listener = SrtListener::new(STREAM_KEY.into(), [1; 32], Egress::new(None));
+    let (now, caller) = (clock::now() + TimeDelta::secs(1), ([192, 0, 2, 1], 5_000).into());
+    let mut induction = [0; 64];
+    (induction[0], induction[39]) = (0x80, 1);
+    listener.handle_datagram(now, now, caller, &induction);
+    let Some(SrtEvent::Send(_, reply)) = listener.poll_event() else { panic!("no cookie") };
+    let mut datagram = input.to_vec();
+    datagram.get_mut(COOKIE).into_iter().for_each(|it| it.copy_from_slice(&reply[COOKIE]));
+    listener.handle_datagram(now, now, caller, &datagram);
+    while let Some(event) = listener.poll_event() {
+        match event {
+            SrtEvent::Send(_, reply) => assert!(reply.len() <= input.len()),
+            event => assert!(matches!(event, SrtEvent::Refused(..)), "{event:?}"),
+        }
     }
 }
 

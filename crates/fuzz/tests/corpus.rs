@@ -81,6 +81,11 @@ fn no_rtmp_client_publishes_without_the_key_or_stalls_an_origin() {
 }
 
 #[test]
+fn no_srt_caller_publishes_without_the_passphrase_or_is_sent_more_than_it_sent() {
+    replay("srt", |input| time_limited(swarmcast_fuzz::srt, input));
+}
+
+#[test]
 fn no_request_to_a_viewers_port_stalls_it_or_names_another_site() {
     replay("player_http", |input| time_limited(swarmcast_fuzz::player_http, input));
 }
