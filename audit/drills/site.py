@@ -81,9 +81,9 @@ class Site:
     def start(self, host, *command):
         return Program(host, self.path(Path(command[0]).name), *command)
 
-    def origin(self, host, *flags, stdin=None):
-        """One with the drill's key. It takes RTMP, unless it is given a pipe."""
-        data, source = self.path("origin"), "-" if stdin else "rtmp://0.0.0.0:1935"
+    def origin(self, host, *flags, stdin=None, source="rtmp://0.0.0.0:1935"):
+        """One with the drill's key. It takes RTMP, unless it is given a pipe or another source."""
+        data, source = self.path("origin"), "-" if stdin else source
         command = "origin", "--data", data, "--key", self.folder / "key", "--listen", f"{host.address}:7350", "--input", source
         origin = Origin(host, data, self.program, *command, "--cap", "25Mbit", *flags, stdin=stdin or subprocess.DEVNULL)
         understood(within(15, lambda: "Watch with" in origin.said()) is not None, f"an origin did not start: {origin.said()}")
