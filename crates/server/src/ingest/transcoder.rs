@@ -52,7 +52,9 @@ pub fn start(
         let mut feeder = Feeder { ladder, operator, outputs, run: None };
         let outcome = feeder.feed(input);
         feeder.finish_run();
-        outcome.or_else(|error| feeder.outputs.send(Err(error))).ok()
+        if let Err(error) = outcome {
+            let _ = feeder.outputs.send(Err(error));
+        }
     });
     receiver
 }
