@@ -8,6 +8,7 @@ mod http;
 mod log;
 mod media;
 mod neighbour;
+mod playlist;
 mod port;
 mod quick;
 mod script;
@@ -21,6 +22,7 @@ pub use http::{dashboard, http};
 pub use log::log;
 pub use media::{player_http, rtmp, srt};
 pub use neighbour::{edge, neighbour};
+pub use playlist::playlist;
 pub use port::{dtls, sctp, signal, stun};
 use swarmcast_proto::{
     Instant, Origin, OriginConfig, Params, Rate, SigningKey, TicketPolicy, TimeDelta,

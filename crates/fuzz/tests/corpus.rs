@@ -114,3 +114,8 @@ fn no_edge_makes_a_viewer_break_a_promise() {
 fn no_request_crashes_or_stalls_the_dashboard() {
     replay("dashboard", |input| time_limited(swarmcast_fuzz::dashboard, input));
 }
+
+#[test]
+fn no_playlist_crashes_or_stalls_an_origin() {
+    replay("playlist", |input| time_limited(swarmcast_fuzz::playlist, input));
+}

@@ -19,6 +19,7 @@ mod h264;
 mod health;
 mod input;
 mod mp4;
+pub mod objects;
 mod packager;
 mod remuxer;
 mod splitter;

@@ -20,6 +20,7 @@ mod recorder;
 mod samples;
 
 pub use certificate_files::CertificateFiles;
+pub use ingest::hls::{Cursor as HlsCursor, Plan as HlsPlan, Playlist as HlsPlaylist};
 pub use ingest::{
     Ingest, IngestBuilder, IngestError, IngestTimestamper, Input, Protocol, Renditions, RtmpError,
     RtmpSession, Rung, SrtEvent, SrtListener,

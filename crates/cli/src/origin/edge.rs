@@ -35,7 +35,7 @@ pub struct Args {
     pub edge_budget: Option<Rate>,
     /// Also serve low-latency HLS, to anyone. Its players verify nothing, and are outside --edge-budget
     #[arg(long, conflicts_with = "require_tickets")]
-    hls: bool,
+    pub hls: bool,
 }
 
 /// Writes what a cache needs to know, if an edge is named.

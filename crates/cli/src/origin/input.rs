@@ -13,6 +13,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
 use swarmcast_proto::MAX_RENDITIONS;
 use swarmcast_server::{Ingest, IngestTimestamper, Protocol, Renditions, Rung};
+use url::Url;
 
 use crate::quantity::parse_rate;
 use crate::status::Status;
@@ -28,7 +29,8 @@ const HEIGHTS: std::ops::RangeInclusive<u16> = 90..=2160;
 pub struct Args {
     /// The video: srt://IP:PORT, rtmp://IP:PORT or udp://IP:PORT to listen for an encoder; a file
     /// to play in real time; or MPEG-TS or fragmented MP4 from a named pipe, or - for standard input.
-    /// Repeat it for more renditions
+    /// Repeat it for more renditions. Or the https:// address of a live HLS playlist, to share its
+    /// segments among the hls.js players on your site
     #[arg(long, value_name = "SOURCE", default_value = "-", value_parser = parse_source)]
     input: Vec<Source>,
     /// Have ffmpeg encode these renditions of the input, such as 720p:2Mbit,1Mbit,500kbit
@@ -41,15 +43,23 @@ pub struct Args {
     /// Take udp://, which has no key, only from this address; repeat it for more [default: from anyone]
     #[arg(long, value_name = "IP")]
     input_from: Vec<IpAddr>,
-    /// End the broadcast once the encoder has been away this long [default: wait for it]
+    /// End the broadcast once the encoder or HLS stream has been away this long [default: wait for it]
     #[arg(long, value_name = "SECONDS")]
     end_after: Option<u32>,
+}
+
+impl Args {
+    /// Whether the broadcast is for the hls.js loader, and not for our own players.
+    pub fn follows_hls(&self) -> bool {
+        self.input.iter().any(|source| matches!(source, Source::Hls(_)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Source {
     Path(PathBuf),
     Encoder(Scheme, SocketAddr),
+    Hls(Url),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +75,7 @@ fn parse_source(text: &str) -> Result<Source, &'static str> {
         "srt" => Scheme::Srt,
         "rtmp" => Scheme::Rtmp,
         "udp" => Scheme::Udp,
+        "http" | "https" => return text.parse().map(Source::Hls).map_err(|_| "it is not a URL"),
         _ => return Err("listen with srt://, rtmp:// or udp://, or pipe MPEG-TS in from ffmpeg"),
     };
     // Encoders are told to publish to /live, so that may be written here too.
@@ -101,6 +112,7 @@ pub fn start(
 ) -> Result<Ingest> {
     let mut ingest = Ingest::builder(renditions(args)?, socket.beneath().waker())?;
     let mut stdin = Some(stdin);
+    let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
     // Opening a named pipe waits for its writer, which may open several in any order.
     let pipes: Vec<_> =
         args.input.clone().into_iter().map(|it| thread::spawn(|| open_pipe(it))).collect();
@@ -111,9 +123,9 @@ pub fn start(
                     .read(input, stdin.take_if(|_| path.as_os_str() == "-").unwrap_or(timestamper));
             }
             (Source::Path(path), None) => ingest.play(path)?,
+            (Source::Hls(url), _) => ingest.follow(url.clone(), end_after),
             (&Source::Encoder(scheme, address), _) => {
                 let protocol = protocol(scheme, args, data, socket.egress())?;
-                let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
                 let bound = ingest.listen(protocol, address, end_after)?;
                 status.note(directions(scheme, bound, advertised, args, data));
             }
@@ -123,6 +135,16 @@ pub fn start(
 }
 
 fn renditions(args: &Args) -> Result<Renditions> {
+    if args.follows_hls() {
+        ensure!(
+            args.input.len() == 1
+                && args.ladder.is_empty()
+                && args.input_key.is_none()
+                && args.input_from.is_empty(),
+            "an HLS playlist brings its own renditions; give --input once, and no other option for the input"
+        );
+        return Ok(Renditions::Tracks);
+    }
     let has_encoder = args.input.iter().any(|source| matches!(source, Source::Encoder(..)));
     ensure!(
         has_encoder || (args.input_key.is_none() && args.end_after.is_none()),

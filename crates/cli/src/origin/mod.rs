@@ -37,6 +37,7 @@ Examples:
   swarmcast origin --data match --cap 12Mbit --input match.mp4 --ladder
   swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935 --standby b.example.org:7350
   swarmcast origin --data match --cap 12Mbit --input rtmp://0.0.0.0:1935 --standby-for a.example.org:7350
+  swarmcast origin --data match --cap 12Mbit --input https://cdn.example.org/live/master.m3u8
   ffmpeg -re -i match.mp4 -c copy -f mpegts - | swarmcast origin --data match --cap 12Mbit
 
 The broadcast ends when a file or pipe does; an encoder may leave and come back.
@@ -104,6 +105,9 @@ impl Args {
 /// `arguments` are those that `args` was parsed from.
 pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let stdin = input::watch_stdin();
+    if args.edge.hls && args.input.follows_hls() {
+        bail!("the input is HLS already, so give players its address and leave out --hls");
+    }
     let tickets = args.tickets.load()?;
     let settings = Settings::new(args, tickets.issuers.clone(), arguments);
     let folder = DataFolder::lock(&args.data)?;
@@ -147,7 +151,10 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     if let bytes @ 1.. = log.discarded_bytes() {
         status.note(format!("Cut {bytes} torn or damaged bytes from the end of the log."));
     }
-    status.note(format!("Watch with: swarmcast watch {}", link_file::quoted(&link)));
+    status.note(match args.input.follows_hls() {
+        true => format!("Add to your page: attachSwarm(hls, {{ link: \"{link}\" }})"),
+        false => format!("Watch with: swarmcast watch {}", link_file::quoted(&link)),
+    });
     if link.paid {
         status.note("Each viewer needs a ticket as well: see swarmcast ticket --help");
     }

@@ -29,7 +29,11 @@ fn a_mistake_in_the_command_gets_one_line_with_the_remedy() {
         (&format!("{origin} data --key nowhere/key"), "check the path"),
         (&format!("{origin} data --input nothing"), "check --input"),
         (&format!("{origin} data --tracker no-port"), "HOST:PORT"),
-        (&format!("{origin} data --input http://example.org"), "srt://, rtmp:// or udp://"),
+        (&format!("{origin} data --input ftp://example.org"), "srt://, rtmp:// or udp://"),
+        (
+            &format!("{origin} data --input http://example.org/a.m3u8 --ladder"),
+            "its own renditions",
+        ),
         (&format!("{origin} data --input srt://0.0.0.0:1?passphrase=x"), "--input-key"),
         (&format!("{origin} data --input srt://127.0.0.1:0 --input-key short"), "10 to 64"),
         (&format!("{origin} data --input udp://127.0.0.1:0 --input-key 0123456789"), "use srt://"),

@@ -1,6 +1,6 @@
 //! Fragmented MP4 (ISO/IEC 14496-12): an initialisation segment, and then chunks of `moof` and `mdat`.
 
-mod boxes;
+pub mod boxes;
 mod chunk;
 mod framer;
 mod init;

@@ -2,6 +2,7 @@
 
 mod ffmpeg;
 mod file;
+pub mod hls;
 mod ladder;
 mod operator;
 mod rtmp;
@@ -158,6 +159,15 @@ impl IngestBuilder {
             Ok(())
         });
         Ok(bound)
+    }
+
+    /// Follows the live HLS stream at `url`, which must be the only input. It ends only if the
+    /// stream has been followed, and has then been in trouble and brought nothing for `end_after`.
+    pub fn follow(&mut self, url: url::Url, end_after: Option<Duration>) {
+        self.sender().run(move |sender| {
+            hls::follow(&url, end_after, sender);
+            Ok(())
+        });
     }
 
     /// There are no more inputs.

@@ -204,7 +204,8 @@ impl IngestSender {
         Ok(())
     }
 
-    fn send(&self, item: Result<Option<Part>, IngestError>) -> bool {
+    /// Returns `false` once nobody is listening.
+    pub fn send(&self, item: Result<Option<Part>, IngestError>) -> bool {
         let report = (self.index, item.map(|part| (part, self.damage)));
         self.reports.send(report).map(|()| self.waker.wake_by_ref()).is_ok()
     }

@@ -1,0 +1,91 @@
+//! Which entries of a media playlist are new, and what they are called in the swarm.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use swarmcast_proto::{Instant, TimeDelta};
+use url::Url;
+
+use super::playlist::{Entry, Playlist};
+
+/// How many entries are remembered, to know a stale copy of the playlist by.
+const REMEMBERED: usize = 256;
+/// A playlist that stays behind for this many target durations is no stale copy: its packager has
+/// started again, and is using the same names.
+const STALE_TARGETS: f64 = 2.0;
+/// After falling behind, entries are still fetched if no more than this follows them.
+const MAX_BEHIND_S: f64 = 2.0;
+
+/// How far one media playlist has been followed.
+pub struct Cursor {
+    /// The folder of the playlist that the operator named.
+    root: String,
+    /// The sequence numbers and names of entries that have been listed, oldest first.
+    seen: VecDeque<(u64, String)>,
+    /// When the playlist last had the newest of those.
+    confirmed: Instant,
+}
+
+/// What a playlist has added.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct News {
+    /// Each entry that is worth fetching, with its name.
+    pub entries: Vec<(String, Entry)>,
+    /// The playlist did not follow on from the last.
+    pub has_jumped: bool,
+}
+
+impl Cursor {
+    /// `input` is where the playlist that the operator named came from, after any redirection.
+    pub fn new(input: &Url) -> Self {
+        let root = input.path().rfind('/').map_or("", |slash| &input.path()[..=slash]).into();
+        Self { root, seen: VecDeque::new(), confirmed: Instant::LONG_AGO }
+    }
+
+    /// Moves on to the end of `playlist`. At first, and after a jump, only its last entry is new.
+    pub fn advance(&mut self, now: Instant, playlist: &Playlist) -> News {
+        let names = self.names(&playlist.entries);
+        let keys: Vec<_> = playlist.entries.iter().map(|it| it.sequence).zip(names).collect();
+        let Some(newest) = keys.last() else { return News::default() };
+        let patience = TimeDelta::micros(playlist.target.as_micros() as i64).scaled(STALE_TARGETS);
+        let (first_new, has_jumped) = match keys.iter().rposition(|it| Some(it) == self.seen.back())
+        {
+            Some(last) => (last + 1, false),
+            None if self.seen.contains(newest) && now - self.confirmed < patience => {
+                return News::default();
+            }
+            None => (keys.len() - 1, !std::mem::take(&mut self.seen).is_empty()),
+        };
+        self.confirmed = now;
+        let new = &keys[first_new..];
+        self.seen.extend(if self.seen.is_empty() { &keys } else { new }.iter().cloned());
+        self.seen.drain(..self.seen.len().saturating_sub(REMEMBERED));
+
+        let (mut entries, mut behind_s) = (Vec::new(), 0.0);
+        for ((_, name), entry) in new.iter().zip(&playlist.entries[first_new..]).rev() {
+            if behind_s <= MAX_BEHIND_S {
+                entries.insert(0, (name.clone(), entry.clone()));
+            }
+            behind_s += entry.duration.as_secs_f64();
+        }
+        News { entries, has_jumped }
+    }
+
+    /// A name leaves out the host, the root and the query, which is where viewers' tokens go.
+    /// The query stays only where the entries cannot be told apart without it.
+    /// `web/src/hls/names.js` must agree with this.
+    fn names(&self, entries: &[Entry]) -> Vec<String> {
+        let name = |entry: &Entry, keeps_query: bool| {
+            let path = entry.url.path();
+            let query = entry.url.query().filter(|_| keeps_query).map(|it| format!("?{it}"));
+            let range = entry.range.as_ref().map(|it| format!("#{}-{}", it.start, it.end));
+            let path = path.strip_prefix(&self.root).unwrap_or(path);
+            [path, &query.unwrap_or_default(), &range.unwrap_or_default()].concat()
+        };
+        let bare: BTreeSet<_> = entries.iter().map(|entry| name(entry, false)).collect();
+        // One entry alone cannot show that its path is enough.
+        if entries.len() == 1 && entries[0].url.query().is_some() {
+            return Vec::new();
+        }
+        entries.iter().map(|entry| name(entry, bare.len() < entries.len())).collect()
+    }
+}

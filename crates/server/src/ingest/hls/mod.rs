@@ -1,0 +1,162 @@
+//! Follows a live HLS stream, and broadcasts its segments or parts as named objects.
+//!
+//! ```text
+//! multivariant playlist → Plan → a Track for each media playlist → Pacer → one stream for each rendition
+//! ```
+//!
+//! Nothing that the upstream does is fatal: players fall back on it directly, and so are no worse
+//! off while we wait for it. See journal 203.
+
+mod cursor;
+mod plan;
+mod playlist;
+#[cfg(test)]
+mod tests;
+mod track;
+mod upstream;
+
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
+
+use swarmcast_media::objects::Pacer;
+use swarmcast_proto::Instant;
+use url::Url;
+
+pub use self::cursor::Cursor;
+pub use self::plan::Plan;
+pub use self::playlist::Playlist;
+use self::playlist::Variables;
+use self::track::{Event, Problem, Track};
+use self::upstream::{FetchError, Upstream};
+use super::sender::IngestSender;
+use crate::clock;
+
+/// How often the pacer gives out what is due: three times for each generation.
+const TICK: Duration = Duration::from_millis(50);
+const PLAYLIST_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often the multivariant playlist is asked for, while it or any track is in trouble.
+const REPLAN_INTERVAL_S: f64 = 1.0;
+/// Events that may await the pacer.
+const QUEUE: usize = 16;
+
+/// Broadcasts the stream at `url`. Returns once it has brought nothing for `end_after`.
+pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSender) {
+    let mut planner = Planner { url: url.clone(), pending: None, asked: Instant::LONG_AGO };
+    let (mut following, mut plan_error) = (None::<Following>, None);
+    let mut last_sent = None;
+    loop {
+        let is_troubled = following.as_ref().is_none_or(Following::is_troubled);
+        match planner.poll(is_troubled) {
+            Some(Ok(plan)) if following.as_ref().is_none_or(|it| !it.plan.is_like(&plan)) => {
+                sender.operator.notify(format!("Following {}: {}.", shown(url), describe(&plan)));
+                following = Some(Following::start(plan));
+            }
+            Some(Err(error)) if following.is_none() && plan_error.as_ref() != Some(&error) => {
+                sender.operator.notify(format!("Waiting for {}: {error}.", shown(url)));
+                plan_error = Some(error);
+            }
+            _ => {}
+        }
+        if let Some(following) = &mut following {
+            following.take_events().into_iter().for_each(|notice| sender.operator.notify(notice));
+            for part in following.pacer.poll(clock::now()) {
+                last_sent = Some(clock::now());
+                if !sender.send(Ok(Some(part))) {
+                    return;
+                }
+            }
+            let has_stopped = following.is_troubled() && following.pacer.is_empty();
+            let idle_s = last_sent.filter(|_| has_stopped).map(seconds_since);
+            if idle_s.zip(end_after).is_some_and(|(idle_s, limit)| idle_s > limit.as_secs_f64()) {
+                return;
+            }
+        }
+        thread::sleep(TICK);
+    }
+}
+
+/// Fetches the multivariant playlist without holding up the pacer. A packager that has started
+/// again may have renamed its media playlists, and tokens in their addresses may have expired.
+struct Planner {
+    url: Url,
+    pending: Option<thread::JoinHandle<Result<Plan, FetchError>>>,
+    asked: Instant,
+}
+
+impl Planner {
+    fn poll(&mut self, is_wanted: bool) -> Option<Result<Plan, FetchError>> {
+        if is_wanted && self.pending.is_none() && seconds_since(self.asked) >= REPLAN_INTERVAL_S {
+            let url = self.url.clone();
+            self.asked = clock::now();
+            self.pending = Some(thread::spawn(move || {
+                let fetched = Upstream::new().playlist(&url, &Variables::new(), PLAYLIST_TIMEOUT);
+                fetched.map(|(playlist, source)| Plan::new(playlist, source))
+            }));
+        }
+        self.pending.take_if(|thread| thread.is_finished())?.join().ok()
+    }
+}
+
+/// One plan being carried out. Its tracks' threads end when it is dropped.
+struct Following {
+    plan: Plan,
+    pacer: Pacer,
+    events: Receiver<(usize, Event)>,
+    problems: Vec<Option<Problem>>,
+}
+
+impl Following {
+    fn start(plan: Plan) -> Self {
+        let (sender, events) = mpsc::sync_channel(QUEUE);
+        (0..plan.tracks.len()).for_each(|number| Track::start(&plan, number, sender.clone()));
+        let pacer = Pacer::new(plan.variants.clone(), clock::now());
+        Self { problems: vec![None; plan.tracks.len()], plan, pacer, events }
+    }
+
+    fn is_troubled(&self) -> bool {
+        self.problems.iter().any(Option::is_some)
+    }
+
+    /// Returns what the operator should be told.
+    fn take_events(&mut self) -> Vec<String> {
+        let mut notices = Vec::new();
+        for (number, event) in self.events.try_iter().take(QUEUE) {
+            let track = shown(&self.plan.tracks[number]);
+            match event {
+                Event::Object(object) => self.pacer.push(number, object),
+                Event::Jumped => notices.push(format!(
+                    "{track} has jumped, as when a packager starts again; following it from its end."
+                )),
+                Event::Health(problem) if problem == self.problems[number] => {}
+                Event::Health(problem) => {
+                    notices.push(match &problem {
+                        Some(problem) => format!("Trouble with {track}: {problem}."),
+                        None => format!("{track} is well again."),
+                    });
+                    self.problems[number] = problem;
+                }
+            }
+        }
+        notices
+    }
+}
+
+fn seconds_since(then: Instant) -> f64 {
+    (clock::now() - then).as_secs_f64()
+}
+
+/// An address with no password or query, which may be secrets.
+fn shown(url: &Url) -> String {
+    format!("{}{}", url.origin().ascii_serialization(), url.path())
+}
+
+fn describe(plan: &Plan) -> String {
+    let rates = plan.variants.iter().filter(|it| it.bandwidth > 0);
+    let rates: Vec<_> = rates.map(|it| (it.bandwidth / 1000).to_string()).collect();
+    match rates.len() {
+        0 => "one rendition".into(),
+        1 => format!("one rendition of {} kbit/s", rates[0]),
+        _ => format!("renditions of {} kbit/s", rates.join(", ")),
+    }
+}

@@ -1,0 +1,63 @@
+//! Which media playlists to follow, and which of them each rendition carries.
+
+use std::cmp::Reverse;
+
+use swarmcast_media::objects::Variant;
+use swarmcast_proto::MAX_RENDITIONS;
+use url::Url;
+
+use super::playlist::{Playlist, Variables};
+
+/// All that is taken from the playlist that the operator named.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Plan {
+    /// Where that playlist came from.
+    pub source: Url,
+    /// Highest first.
+    pub variants: Vec<Variant>,
+    /// Each track's media playlist.
+    pub tracks: Vec<Url>,
+    /// What those may import.
+    pub variables: Variables,
+}
+
+impl Plan {
+    /// Each variant stream becomes a rendition, with its default audio. Other languages and
+    /// subtitles are left to the CDN, since every viewer of a rendition receives all of it.
+    pub fn new(playlist: Playlist, source: Url) -> Self {
+        let Playlist { variants: mut streams, audio, variables, .. } = playlist;
+        let mut plan = Self { source, variants: Vec::new(), tracks: Vec::new(), variables };
+        if streams.is_empty() {
+            let tracks = vec![plan.track(plan.source.clone())];
+            plan.variants.push(Variant { bandwidth: 0, tracks });
+        }
+        streams.sort_by_key(|stream| Reverse(stream.bandwidth));
+        // The same rate again is a backup of the same stream.
+        streams.dedup_by_key(|stream| stream.bandwidth);
+        for stream in streams {
+            let is_carried = |variant: &Variant| plan.tracks[variant.tracks[0]] == stream.url;
+            if plan.variants.len() == MAX_RENDITIONS || plan.variants.iter().any(is_carried) {
+                continue;
+            }
+            let sound = stream.audio.and_then(|group| audio.get(&group).cloned()?);
+            let urls = [Some(stream.url), sound].into_iter().flatten();
+            let mut tracks: Vec<_> = urls.map(|url| plan.track(url)).collect();
+            tracks.dedup();
+            let bandwidth = stream.bandwidth.try_into().unwrap_or(u32::MAX);
+            plan.variants.push(Variant { bandwidth, tracks });
+        }
+        plan
+    }
+
+    /// Whether it follows the same playlists. Some packagers revise `BANDWIDTH` as they go.
+    pub fn is_like(&self, other: &Self) -> bool {
+        (&self.tracks, &self.variables) == (&other.tracks, &other.variables)
+    }
+
+    fn track(&mut self, url: Url) -> usize {
+        self.tracks.iter().position(|known| *known == url).unwrap_or_else(|| {
+            self.tracks.push(url);
+            self.tracks.len() - 1
+        })
+    }
+}

@@ -1,0 +1,224 @@
+//! What the origin needs to know of a playlist: where its media is, and nothing of how to play it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use quick_m3u8::config::ParsingOptions;
+use quick_m3u8::tag::KnownTag;
+use quick_m3u8::tag::hls::{Define, Media, MediaType, Tag};
+use quick_m3u8::{HlsLine, Reader};
+use url::Url;
+
+/// No duration in a playlist is believed beyond this, in seconds.
+const MAX_DURATION_S: f64 = 60.0;
+/// No address is longer, with its variables filled in.
+const MAX_URI_BYTES: usize = 8 << 10;
+/// Only this many of a media playlist's last entries are kept. A long rewind window has thousands.
+const KEPT_ENTRIES: usize = 256;
+
+/// The values of `EXT-X-DEFINE`.
+pub type Variables = BTreeMap<String, String>;
+
+/// The text does not begin with `#EXTM3U`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it is not an HLS playlist")]
+pub struct NotAPlaylist;
+
+/// Either kind of playlist. A multivariant one has `variants`, and a media one has `entries`.
+#[derive(Debug, Default)]
+pub struct Playlist {
+    /// The variant streams, in the order written.
+    pub variants: Vec<VariantStream>,
+    /// The playlist that a player begins with in each group of audio. `None` if that is in the video's.
+    pub audio: BTreeMap<String, Option<Url>>,
+    /// The newest segments, or their parts where those are listed, oldest first.
+    pub entries: Vec<Entry>,
+    /// The longest that a segment lasts.
+    pub target: Duration,
+    /// The same for a part, if it is low-latency.
+    pub part_target: Option<Duration>,
+    /// Its server will hold a request until there is something new.
+    pub can_block: bool,
+    /// The media sequence number and part index that will come next.
+    pub next: (u64, u32),
+    /// It has `EXT-X-ENDLIST`.
+    pub has_ended: bool,
+    /// What it defines.
+    pub variables: Variables,
+}
+
+/// One `EXT-X-STREAM-INF`.
+#[derive(Debug)]
+pub struct VariantStream {
+    /// Its media playlist.
+    pub url: Url,
+    /// In bit/s.
+    pub bandwidth: u64,
+    /// The group of audio that goes with it.
+    pub audio: Option<String>,
+}
+
+/// A segment or a part.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// Its segment's media sequence number.
+    pub sequence: u64,
+    /// Where it is.
+    pub url: Url,
+    /// Which bytes there, if not all.
+    pub range: Option<Range<u64>>,
+    /// How long it plays for.
+    pub duration: Duration,
+}
+
+impl Playlist {
+    /// Reads what was fetched from `url`. Lines that make no sense are ignored, as players ignore them.
+    /// A media playlist may import `inherited` variables.
+    pub fn parse(text: &str, url: &Url, inherited: &Variables) -> Result<Self, NotAPlaylist> {
+        let text = text.trim_start_matches('\u{feff}');
+        if !text.starts_with("#EXTM3U") {
+            return Err(NotAPlaylist);
+        }
+        let mut parser = Parser::new(url, inherited);
+        let mut reader = Reader::from_str(text, ParsingOptions::default());
+        while let Some(line) = reader.read_line().transpose() {
+            match line {
+                Ok(HlsLine::KnownTag(KnownTag::Hls(tag))) => parser.on_tag(&tag),
+                Ok(HlsLine::Uri(uri)) => parser.on_uri(uri.trim()),
+                _ => {}
+            }
+        }
+        parser.forget_old_entries();
+        Ok(parser.playlist)
+    }
+}
+
+/// What the tags since the last URI have said of the next.
+#[derive(Default)]
+struct Upcoming {
+    variant: Option<(u64, Option<String>)>,
+    duration: Option<Duration>,
+    range: Option<Range<u64>>,
+    is_gap: bool,
+}
+
+struct Parser<'a> {
+    url: &'a Url,
+    inherited: &'a Variables,
+    playlist: Playlist,
+    upcoming: Upcoming,
+    /// Where the last byte ranges of a segment and of a part ended. A range with no offset follows on.
+    segment_end: u64,
+    part_end: u64,
+}
+
+impl<'a> Parser<'a> {
+    fn new(url: &'a Url, inherited: &'a Variables) -> Self {
+        let (playlist, upcoming) = Default::default();
+        Self { url, inherited, playlist, upcoming, segment_end: 0, part_end: 0 }
+    }
+
+    fn on_tag(&mut self, tag: &Tag) {
+        let (playlist, upcoming) = (&mut self.playlist, &mut self.upcoming);
+        match tag {
+            Tag::Targetduration(tag) => playlist.target = seconds(tag.target_duration() as f64),
+            Tag::PartInf(tag) => playlist.part_target = Some(seconds(tag.part_target())),
+            Tag::ServerControl(tag) => playlist.can_block = tag.can_block_reload(),
+            Tag::MediaSequence(tag) => playlist.next = (tag.media_sequence(), 0),
+            Tag::Endlist(_) => playlist.has_ended = true,
+            Tag::Inf(tag) => upcoming.duration = Some(seconds(tag.duration())),
+            Tag::Gap(_) => upcoming.is_gap = true,
+            Tag::Byterange(tag) => {
+                upcoming.range = Some(range(&mut self.segment_end, tag.length(), tag.offset()));
+            }
+            Tag::StreamInf(tag) => {
+                upcoming.variant = Some((tag.bandwidth(), tag.audio().map(String::from)));
+            }
+            Tag::Part(tag) => {
+                playlist.next.1 = playlist.next.1.saturating_add(1);
+                let bytes =
+                    tag.byterange().map(|it| range(&mut self.part_end, it.length, it.offset));
+                if !tag.gap() {
+                    self.add_entry(tag.uri(), bytes, seconds(tag.duration()));
+                }
+            }
+            Tag::Media(tag) if tag.media_type().known() == Some(&MediaType::Audio) => {
+                self.on_audio(tag);
+            }
+            Tag::Define(tag) => self.define(tag),
+            _ => {}
+        }
+    }
+
+    fn on_audio(&mut self, tag: &Media) {
+        if tag.default() || !self.playlist.audio.contains_key(tag.group_id()) {
+            let url = tag.uri().and_then(|uri| self.resolve(uri));
+            self.playlist.audio.insert(tag.group_id().into(), url);
+        }
+    }
+
+    fn on_uri(&mut self, uri: &str) {
+        let Upcoming { variant, duration, range, is_gap } = std::mem::take(&mut self.upcoming);
+        if let Some((bandwidth, audio)) = variant {
+            let variant = self.resolve(uri).map(|url| VariantStream { url, bandwidth, audio });
+            self.playlist.variants.extend(variant);
+        } else if let Some(duration) = duration {
+            let (sequence, parts) = self.playlist.next;
+            if parts == 0 && !is_gap {
+                self.add_entry(uri, range, duration);
+            }
+            self.playlist.next = (sequence.saturating_add(1), 0);
+        }
+    }
+
+    fn add_entry(&mut self, uri: &str, range: Option<Range<u64>>, duration: Duration) {
+        let is_empty = range.as_ref().is_some_and(Range::is_empty);
+        let Some(url) = self.resolve(uri).filter(|_| !is_empty) else { return };
+        self.playlist.entries.push(Entry { sequence: self.playlist.next.0, url, range, duration });
+        if self.playlist.entries.len() >= 2 * KEPT_ENTRIES {
+            self.forget_old_entries();
+        }
+    }
+
+    fn forget_old_entries(&mut self) {
+        let entries = &mut self.playlist.entries;
+        entries.drain(..entries.len().saturating_sub(KEPT_ENTRIES));
+    }
+
+    fn define(&mut self, tag: &Define) {
+        let (name, value) = match tag {
+            Define::Name(tag) => (tag.name(), Some(tag.value().into())),
+            Define::Import(tag) => (tag.import(), self.inherited.get(tag.import()).cloned()),
+            Define::Queryparam(tag) => {
+                let pair = self.url.query_pairs().find(|(name, _)| name == tag.queryparam());
+                (tag.queryparam(), pair.map(|(_, value)| value.into_owned()))
+            }
+        };
+        self.playlist.variables.extend(value.map(|value| (name.into(), value)));
+    }
+
+    /// The HTTP address that `uri` stands for, with its variables filled in.
+    fn resolve(&self, uri: &str) -> Option<Url> {
+        let mut references = uri.split("{$");
+        let mut filled = references.next()?.to_owned();
+        for reference in references {
+            let (name, after) = reference.split_once('}')?;
+            filled.extend([self.playlist.variables.get(name)?, after]);
+            if filled.len() > MAX_URI_BYTES {
+                return None;
+            }
+        }
+        self.url.join(&filled).ok().filter(|url| matches!(url.scheme(), "http" | "https"))
+    }
+}
+
+fn seconds(value: f64) -> Duration {
+    Duration::try_from_secs_f64(value.clamp(0.0, MAX_DURATION_S)).unwrap_or_default()
+}
+
+fn range(last_end: &mut u64, len: u64, offset: Option<u64>) -> Range<u64> {
+    let start = offset.unwrap_or(*last_end);
+    *last_end = start.saturating_add(len);
+    start..*last_end
+}

@@ -1,0 +1,246 @@
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::task::Waker;
+
+use parking_lot::Mutex;
+use swarmcast_media::objects::samples::whole_objects;
+use swarmcast_proto::TimeDelta;
+
+use super::*;
+use crate::{Ingest, Input, Renditions};
+
+const ROOT: &str = "https://cdn.example/token/live/master.m3u8?key=secret";
+
+fn parse(text: &str) -> Playlist {
+    Playlist::parse(&format!("#EXTM3U\n{text}"), &ROOT.parse().unwrap(), &Variables::new()).unwrap()
+}
+
+/// Segments of 4 s, whose addresses are `pattern` with their numbers for `N`.
+fn segments(pattern: &str, numbers: std::ops::Range<u64>) -> String {
+    let head = format!("#EXT-X-TARGETDURATION:4\n#EXT-X-MEDIA-SEQUENCE:{}\n", numbers.start);
+    let entry = |n: u64| format!("#EXTINF:4.0,\n{}\n", pattern.replace('N', &n.to_string()));
+    head + &numbers.map(entry).collect::<String>()
+}
+
+struct Follower(Cursor);
+
+impl Follower {
+    fn new() -> Self {
+        Self(Cursor::new(&ROOT.parse().unwrap()))
+    }
+
+    /// The names that are new, after "jump" if there was one.
+    fn see(&mut self, second: i64, text: &str) -> Vec<String> {
+        let news = self.0.advance(Instant::from_micros(0) + TimeDelta::secs(second), &parse(text));
+        let names = news.entries.into_iter().map(|(name, _)| name);
+        news.has_jumped.then(|| "jump".into()).into_iter().chain(names).collect()
+    }
+}
+
+#[test]
+fn each_segment_is_new_once_whatever_stale_copies_come_between() {
+    let mut follower = Follower::new();
+    assert_eq!(follower.see(0, &segments("v/N.ts", 0..5)), ["v/4.ts"]);
+    assert_eq!(follower.see(4, &segments("v/N.ts", 1..6)), ["v/5.ts"]);
+    assert!(follower.see(5, &segments("v/N.ts", 0..4)).is_empty());
+    assert!(follower.see(6, &segments("v/N.ts", 1..6)).is_empty());
+    let with_ad = segments("v/N.ts", 2..6) + "#EXT-X-DISCONTINUITY\n#EXTINF:4,\n/ads/0.ts\n";
+    assert_eq!(follower.see(8, &with_ad), ["/ads/0.ts"]);
+}
+
+#[test]
+fn after_an_outage_only_the_newest_segment_is_fetched() {
+    let mut follower = Follower::new();
+    follower.see(0, &segments("N.ts", 0..5));
+    assert_eq!(follower.see(12, &segments("N.ts", 3..8)), ["7.ts"]);
+    assert_eq!(follower.see(99, &segments("N.ts", 25..30)), ["jump", "29.ts"]);
+}
+
+#[test]
+fn a_packager_that_starts_again_is_followed_even_with_the_same_names() {
+    let mut follower = Follower::new();
+    follower.see(0, &segments("N.ts", 0..5));
+    assert!(follower.see(5, &segments("N.ts", 0..1)).is_empty(), "it may be a stale copy");
+    assert_eq!(follower.see(9, &segments("N.ts", 0..2)), ["jump", "1.ts"]);
+    assert_eq!(follower.see(10, &segments("again-N.ts", 0..1)), ["jump", "again-0.ts"]);
+}
+
+#[test]
+fn a_name_has_a_query_only_if_the_path_is_not_enough() {
+    assert_eq!(Follower::new().see(0, &segments("N.ts?token=a", 0..2)), ["1.ts"]);
+    assert_eq!(Follower::new().see(0, &segments("media?n=N", 0..2)), ["media?n=1"]);
+    assert!(Follower::new().see(0, &segments("media?n=N", 0..1)).is_empty());
+    let elsewhere = segments("https://other.example/a b/N.ts", 0..2);
+    assert_eq!(Follower::new().see(0, &elsewhere), ["/a%20b/1.ts"]);
+}
+
+#[test]
+fn parts_are_carried_in_place_of_their_segment() {
+    let part = |range| format!("#EXT-X-PART:DURATION=0.5,URI=\"2.mp4\",BYTERANGE=\"{range}\"\n");
+    let mut text = segments("N.mp4", 0..2) + "#EXT-X-PART-INF:PART-TARGET=0.5\n" + &part("10@0");
+    let mut follower = Follower::new();
+    assert_eq!(follower.see(0, &text), ["2.mp4#0-10"]);
+    text += &(part("20") + &part("5") + "#EXTINF:1.5,\n2.mp4\n");
+    text += "#EXT-X-PART:DURATION=0.5,URI=\"3.0.mp4\",GAP=YES\n";
+    assert_eq!(follower.see(1, &text), ["2.mp4#10-30", "2.mp4#30-35"]);
+    assert_eq!(parse(&text).next, (3, 1));
+}
+
+#[test]
+fn variables_are_filled_in() {
+    let text = "#EXT-X-DEFINE:QUERYPARAM=\"key\"\n#EXT-X-DEFINE:NAME=\"dir\",VALUE=\"hd\"\n\
+                #EXTINF:4,\n{$dir}/1.ts?k={$key}\n#EXTINF:4,\nfile:///etc/passwd\n";
+    let urls: Vec<String> = parse(text).entries.into_iter().map(|it| it.url.into()).collect();
+    assert_eq!(urls, ["https://cdn.example/token/live/hd/1.ts?k=secret"]);
+}
+
+#[test]
+fn renditions_are_the_variants_from_the_highest_with_their_default_audio() {
+    let text = r#"#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="fr",URI="fr.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",DEFAULT=YES,URI="en.m3u8"
+#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="a",NAME="en",DEFAULT=YES,URI="text.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=500000,AUDIO="a"
+low.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=2000000,AUDIO="a"
+high.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=2000000,AUDIO="a"
+https://backup.example/high.m3u8"#;
+    let plan = Plan::new(parse(text), ROOT.parse().unwrap());
+    let file = |&track: &usize| plan.tracks[track].path().rsplit('/').next().unwrap();
+    let files: Vec<Vec<_>> =
+        plan.variants.iter().map(|it| it.tracks.iter().map(file).collect()).collect();
+    assert_eq!(files, [["high.m3u8", "en.m3u8"], ["low.m3u8", "en.m3u8"]]);
+}
+
+/// What a server has at each path: a status line with any headers, and a body.
+type Files = Arc<Mutex<BTreeMap<String, (String, Vec<u8>)>>>;
+
+/// An origin's input, following a server that a test can change.
+struct Rig {
+    files: Files,
+    ingest: Ingest,
+    stream: Vec<u8>,
+    notices: Vec<String>,
+    has_ended: bool,
+}
+
+fn answer(mut stream: &TcpStream, files: &Files) -> Option<()> {
+    let lines = BufReader::new(stream).lines().map_while(Result::ok);
+    let head: Vec<_> = lines.take_while(|line| !line.is_empty()).collect();
+    let target = head.first()?.split(' ').nth(1)?;
+    let file = files.lock().get(target).cloned();
+    let (status, body) = file.unwrap_or(("404 Not Found".into(), Vec::new()));
+    if status == "hang" {
+        thread::sleep(Duration::from_secs(60));
+    }
+    let head = format!("HTTP/1.1 {status}\r\nConnection: close\r\nContent-Length: {}", body.len());
+    stream.write_all(&[head.as_bytes(), b"\r\n\r\n", &body].concat()).ok()
+}
+
+impl Rig {
+    fn start(end_after: Option<Duration>) -> Self {
+        let (files, server) = (Files::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let url = format!("http://{}/in.m3u8?token=secret", server.local_addr().unwrap());
+        let served = files.clone();
+        thread::spawn(move || {
+            for stream in server.incoming().flatten() {
+                let files = served.clone();
+                thread::spawn(move || answer(&stream, &files));
+            }
+        });
+        let mut builder = Ingest::builder(Renditions::Tracks, Waker::noop().clone()).unwrap();
+        builder.follow(url.parse().unwrap(), end_after);
+        Self { files, ingest: builder.build(), stream: vec![], notices: vec![], has_ended: false }
+    }
+
+    fn put(&self, path: &str, status: &str, body: impl Into<Vec<u8>>) {
+        self.files.lock().insert(path.into(), (status.into(), body.into()));
+    }
+
+    /// Points the input, by way of a redirection, at one variant whose playlist is `/live/NAME.m3u8`.
+    fn put_master(&self, name: &str) {
+        let text = format!("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=800000\n{name}.m3u8\n");
+        self.put("/live/master.m3u8", "200 OK", text);
+        self.put("/in.m3u8?token=secret", "302 Found\r\nLocation: /live/master.m3u8", "");
+    }
+
+    /// Lists segments up to `NAME-last.ts`, and waits for that one to be broadcast.
+    fn carry(&mut self, name: &str, last: u64) {
+        let (segment, bytes) = (format!("{name}-{last}.ts"), vec![last as u8; 50_000]);
+        self.put(&format!("/live/{segment}"), "200 OK", bytes.clone());
+        self.list(name, last);
+        let object = (segment, bytes);
+        self.until(|rig| whole_objects(&rig.stream).contains(&object));
+    }
+
+    fn list(&self, name: &str, last: u64) {
+        let text = segments(&format!("{name}-N.ts"), 0..last + 1).replace(":4", ":1");
+        self.put(&format!("/live/{name}.m3u8"), "200 OK", format!("#EXTM3U\n{text}"));
+    }
+
+    fn expect_notice(&mut self, words: &str) {
+        self.until(|rig| rig.notices.iter().any(|notice| notice.contains(words)));
+        assert!(!self.notices.concat().contains("secret"), "{:?}", self.notices);
+        self.notices.clear();
+    }
+
+    fn until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let began = clock::now();
+        while !is_done(self) {
+            assert!(seconds_since(began) < 60.0, "it never happened: {:?}", self.notices);
+            self.notices.extend(self.ingest.notices());
+            match self.ingest.poll().unwrap() {
+                Some(Input::Media(part)) => self.stream.extend(part.bytes),
+                Some(Input::End) => self.has_ended = true,
+                None => thread::sleep(TICK),
+            }
+        }
+    }
+}
+
+#[test]
+fn an_upstream_that_is_missing_down_or_renamed_is_reported_and_then_followed() {
+    let mut rig = Rig::start(None);
+    rig.expect_notice("in.m3u8: its server answers 404");
+    rig.put("/in.m3u8?token=secret", "200 OK", "<html>");
+    rig.expect_notice("not an HLS playlist");
+    rig.put_master("a");
+    rig.carry("a", 1);
+    rig.put("/live/a.m3u8", "503 Service Unavailable", "");
+    rig.expect_notice("a.m3u8: its playlist cannot be had: its server answers 503");
+    rig.carry("a", 2);
+    rig.expect_notice("a.m3u8 is well again");
+    rig.put("/live/a.m3u8", "404 Not Found", "");
+    rig.put_master("b");
+    rig.carry("b", 0);
+}
+
+#[test]
+fn an_upstream_that_is_stale_or_slow_is_reported_and_then_followed() {
+    let mut rig = Rig::start(None);
+    rig.put_master("a");
+    rig.carry("a", 1);
+    rig.expect_notice("has stopped growing");
+    rig.put("/live/a-2.ts", "hang", "");
+    rig.list("a", 2);
+    rig.expect_notice("its media cannot be had: its server is too slow");
+    rig.carry("a", 3);
+}
+
+#[test]
+fn a_server_that_can_hold_requests_is_asked_for_the_next_part() {
+    let mut rig = Rig::start(Some(Duration::ZERO));
+    let head = "#EXTM3U\n#EXT-X-TARGETDURATION:60\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n\
+                #EXT-X-PART-INF:PART-TARGET=0.5\n#EXT-X-MEDIA-SEQUENCE:7\n";
+    let part = |n| format!("#EXT-X-PART:DURATION=0.5,URI=\"7.{n}.m4s\"\n");
+    let ended = [head, &part(0), &part(1), "#EXT-X-ENDLIST\n"].concat();
+    rig.put("/live/a.m3u8", "200 OK", [head, &part(0)].concat());
+    rig.put("/live/a.m3u8?_HLS_msn=7&_HLS_part=1", "200 OK", ended);
+    rig.put("/live/7.0.m4s", "200 OK", "first");
+    rig.put("/live/7.1.m4s", "200 OK", "second");
+    rig.put_master("a");
+    rig.until(|rig| rig.has_ended);
+    assert_eq!(whole_objects(&rig.stream).len(), 2);
+}

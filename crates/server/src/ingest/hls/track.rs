@@ -1,0 +1,166 @@
+//! The thread that follows one media playlist.
+
+use std::sync::mpsc::SyncSender;
+use std::thread;
+use std::time::Duration;
+
+use swarmcast_media::objects::Object;
+use swarmcast_proto::Instant;
+use url::Url;
+
+use super::cursor::Cursor;
+use super::plan::Plan;
+use super::playlist::{Entry, Playlist, Variables};
+use super::upstream::{FetchError, Upstream};
+use super::{PLAYLIST_TIMEOUT, seconds_since};
+use crate::clock;
+
+/// How often a playlist is asked for, unless its server holds requests. Every viewer of the swarm
+/// is later by the wait, and a CDN does not notice one client.
+const POLLS_PER_ENTRY: u32 = 5;
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// RFC 8216 asks for a new segment every one and a half target durations.
+const STALE_TARGETS: f64 = 2.5;
+/// An entry is given up after twice its duration, or this long if that is longer.
+const MIN_MEDIA_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What is wrong with a track.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Problem {
+    #[error("its playlist cannot be had: {0}")]
+    Playlist(FetchError),
+    #[error("its media cannot be had: {0}")]
+    Media(FetchError),
+    #[error(
+        "its media takes longer to download than to play; move the origin nearer to its server"
+    )]
+    Slow,
+    #[error("its playlist has stopped growing; check the packager, and how long caches keep it")]
+    Stale,
+    #[error("its playlist has ended, so it is not live")]
+    Ended,
+    #[error("its media's addresses are too long to carry")]
+    LongName,
+}
+
+/// What a track's thread reports.
+pub enum Event {
+    Object(Object),
+    /// The playlist did not follow on from the last.
+    Jumped,
+    /// After each look at the playlist: what is wrong, if anything.
+    Health(Option<Problem>),
+}
+
+pub struct Track {
+    number: usize,
+    url: Url,
+    variables: Variables,
+    upstream: Upstream,
+    cursor: Cursor,
+    events: SyncSender<(usize, Event)>,
+    /// The playlist as it last was, unless that look failed.
+    last: Option<Playlist>,
+    grew: Instant,
+    /// Whether the last entry was slow or failed. It stands until the next has been tried.
+    media_problem: Option<Problem>,
+}
+
+impl Track {
+    /// Follows one of the plan's tracks until nobody takes its `events`.
+    pub fn start(plan: &Plan, number: usize, events: SyncSender<(usize, Event)>) {
+        let mut track = Self {
+            number,
+            url: plan.tracks[number].clone(),
+            variables: plan.variables.clone(),
+            upstream: Upstream::new(),
+            cursor: Cursor::new(&plan.source),
+            events,
+            last: None,
+            grew: clock::now(),
+            media_problem: None,
+        };
+        thread::spawn(move || {
+            loop {
+                let (problem, rest) = track.look();
+                if !track.send(Event::Health(problem)) {
+                    return;
+                }
+                thread::sleep(rest);
+            }
+        });
+    }
+
+    /// Fetches the playlist and what is new in it. Returns how long to wait before the next look.
+    fn look(&mut self) -> (Option<Problem>, Duration) {
+        let (url, timeout) = self.next_request();
+        self.last = None;
+        let playlist = match self.upstream.playlist(&url, &self.variables, timeout) {
+            Ok((playlist, _)) => playlist,
+            Err(error) => return (Some(Problem::Playlist(error)), MAX_POLL_INTERVAL),
+        };
+        let news = self.cursor.advance(clock::now(), &playlist);
+        if news.has_jumped {
+            self.send(Event::Jumped);
+        }
+        let has_grown = !news.entries.is_empty();
+        for (name, entry) in news.entries {
+            self.media_problem = self.fetch(name, &entry).err();
+            self.grew = clock::now();
+        }
+        let is_stale = seconds_since(self.grew) > STALE_TARGETS * playlist.target.as_secs_f64();
+        let problem = match playlist.has_ended {
+            true => Some(Problem::Ended),
+            false if is_stale => Some(Problem::Stale),
+            false => self.media_problem.clone(),
+        };
+        let interval = playlist.part_target.unwrap_or(playlist.target) / POLLS_PER_ENTRY;
+        let rest = match playlist.can_block && has_grown {
+            true => Duration::ZERO,
+            false => interval.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL),
+        };
+        self.last = Some(playlist).filter(|_| !is_stale);
+        (problem, rest)
+    }
+
+    /// Asks a server that can to hold the request until the next entry is there.
+    fn next_request(&self) -> (Url, Duration) {
+        let mut url = self.url.clone();
+        let Some(last) = self.last.as_ref().filter(|last| last.can_block && !last.has_ended) else {
+            return (url, PLAYLIST_TIMEOUT);
+        };
+        let (sequence, part) = last.next;
+        url.query_pairs_mut().append_pair("_HLS_msn", &sequence.to_string());
+        if last.part_target.is_some() {
+            url.query_pairs_mut().append_pair("_HLS_part", &part.to_string());
+        }
+        (url, PLAYLIST_TIMEOUT + last.part_target.unwrap_or(last.target))
+    }
+
+    fn fetch(&self, name: String, entry: &Entry) -> Result<(), Problem> {
+        if name.len() > Object::MAX_NAME_BYTES {
+            return Err(Problem::LongName);
+        }
+        let (began, duration) = (clock::now(), entry.duration);
+        let timeout = (2 * duration).max(MIN_MEDIA_TIMEOUT);
+        let get = || self.upstream.media(&entry.url, entry.range.as_ref(), timeout);
+        // A cache may have the playlist a moment before the media, or have closed our connection.
+        let bytes = get().or_else(|error| match error {
+            FetchError::Status(_) | FetchError::Connection(_) => {
+                thread::sleep(MAX_POLL_INTERVAL.min(duration / POLLS_PER_ENTRY));
+                get()
+            }
+            other => Err(other),
+        });
+        let bytes = bytes.map_err(Problem::Media)?;
+        let digest = *blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes");
+        let is_slow = seconds_since(began) > duration.as_secs_f64();
+        self.send(Event::Object(Object { name, digest, duration, bytes }));
+        if is_slow { Err(Problem::Slow) } else { Ok(()) }
+    }
+
+    fn send(&self, event: Event) -> bool {
+        self.events.send((self.number, event)).is_ok()
+    }
+}
