@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use serde::Deserialize;
 use serde::de::value::{self, StrDeserializer};
-use swarmcast_node::{Driver, Udp, clock, fresh_seed};
+use swarmcast_node::{Driver, Udp, WebRtc, clock, fresh_seed};
 use swarmcast_proto::connection::{NodeConfig, VIEWER_CONNECTIONS};
 use swarmcast_proto::edge::HttpSources;
 use swarmcast_proto::{Params, Profile, StreamUrl, TimeDelta, ViewerConfig};
@@ -60,6 +60,8 @@ pub fn run(options: Options) -> Result<(), Box<dyn Error>> {
         cap: None,
         max_connections: VIEWER_CONNECTIONS,
     };
+    // Browsers can then be its victims too.
+    let socket = WebRtc::new(socket, VIEWER_CONNECTIONS, None)?;
     let mut driver = Driver::new(Actor::new(behaviour, viewer, clock::now()), node, socket);
     let ends = clock::now() + TimeDelta::secs(seconds.into());
     while clock::now() < ends {
