@@ -34,8 +34,8 @@ await build({
 copyFileSync("dist/swarmcast-worker.js", "core/worker.txt");
 await build({
   ...common,
-  entryPoints: ["src/script.js"],
-  outfile: "dist/swarmcast.js",
+  entryPoints: { swarmcast: "src/script.js", "swarmcast-hls": "src/hls/script.js" },
+  outdir: "dist",
   minify: true,
   conditions: ["script-tag"],
 });
@@ -43,12 +43,13 @@ writeFileSync("core/core_bg.wasm.gz", gzipSync(readFileSync("core/core_bg.wasm")
 rmSync("lib", { recursive: true, force: true });
 await build({
   ...common,
-  entryPoints: ["src/index.js", "src/element.js"],
+  entryPoints: { index: "src/index.js", element: "src/element.js", hls: "src/hls/index.js" },
   outdir: "lib",
   format: "esm",
   splitting: true,
 });
 for (const name of ["index.d.ts", "element.d.ts"]) copyFileSync(`src/${name}`, `lib/${name}`);
+copyFileSync("src/hls/index.d.ts", "lib/hls.d.ts");
 for (const name of ["LICENSE-MIT", "LICENSE-APACHE"]) copyFileSync(`../${name}`, `lib/${name}`);
 copyFileSync("core/core_bg.wasm", "dist/swarmcast.wasm");
 copyFileSync("core/portable/core_bg.wasm", "dist/swarmcast-portable.wasm");

@@ -2,6 +2,7 @@
 
 import { isStale } from "./catch-up.js";
 import { Keys } from "./eme.js";
+import { isHlsStream } from "./hls/pieces.js";
 import { canPlay } from "./media-source.js";
 import { MsePlayer } from "./mse-player.js";
 import { Picture, PictureWatch } from "./picture.js";
@@ -110,7 +111,10 @@ export class Session {
   async #join(options) {
     if (!canPlay()) return this.#finish("no-video");
     const listener = {
-      appendTs: (...media) => this.#player.appendTs(...media),
+      appendTs: (bytes, isKeyframe) => {
+        if (isKeyframe && isHlsStream(bytes)) this.#finish("bad-link", "it is for swarmcast/hls");
+        else this.#player.appendTs(bytes, isKeyframe);
+      },
       appendInit: (bytes, type, keyIds) => {
         this.#keys.expect(type, keyIds);
         this.#player.appendInit(bytes, type);

@@ -1,0 +1,59 @@
+/** What is needed of an `Hls` from hls.js 1.6 or later. */
+export interface HlsPlayer {
+  loadSource(url: string): void;
+}
+
+export interface SwarmOptions {
+  /** The link that `swarmcast origin` prints, and writes to `DIR/link`. */
+  link: string;
+  /** This viewer's ticket, if the origin requires them. Without one, video comes from the CDN. */
+  ticket?: string;
+  /** The most to upload, in bit/s. The default is whatever the line can spare. */
+  maxUpload?: number;
+  /** Join even where the browser says that data costs money. The default is to use the CDN there. */
+  joinOnMetered?: boolean;
+  /** STUN servers, such as `stun:example.org:3478`. The default is the origin and its trackers. */
+  stun?: string[];
+  /** Where the site serves `dist/swarmcast-worker.js`, if its Content Security Policy forbids `blob:` workers. */
+  workerUrl?: string;
+  /**
+   * The folder, as this viewer's URLs have it and ending in a slash, that the origin's playlist is in.
+   * It is needed only if the player's own playlist is somewhere else, such as on an ad stitcher.
+   */
+  mediaRoot?: string;
+}
+
+export interface SwarmStats {
+  /** Bytes of media that the player was given from the swarm. */
+  fromSwarm: number;
+  /** Bytes of media that came from the CDN. */
+  fromCdn: number;
+  /** The swarm's share of those two, from 0 to 1. */
+  saved: number;
+  /** Bytes that the swarm sent this viewer, used or not. */
+  received: number;
+  /** Bytes that this viewer sent to others. */
+  uploaded: number;
+  /** How many it receives from. */
+  parents: number;
+  /** How many it sends to. */
+  children: number;
+}
+
+export interface HlsSwarm {
+  /**
+   * `"live"` while the swarm is delivering. In any other state the picture comes from the CDN:
+   * `"idle"`, `"connecting"`, `"queued"`, `"full"`, `"unsupported"`, `"no-core"`, `"bad-link"`,
+   * `"ticket-missing"`, `"destroyed"` and others.
+   */
+  readonly state: string;
+  /** Totals since `attachSwarm`. */
+  readonly stats: SwarmStats;
+  /** In bit/s. It can be changed at any time. */
+  maxUpload: number;
+  /** Leaves the swarm, and the player goes on. Destroying the player or loading another stream does this too. */
+  destroy(): void;
+}
+
+/** Has `hls` take live media from the swarm where it can. Call it at any time, even during play. */
+export function attachSwarm(hls: HlsPlayer, options: SwarmOptions): HlsSwarm;

@@ -1,0 +1,172 @@
+// The fragment loader that hls.js is given. It answers from the swarm where it can, and leaves the
+// rest, down to the missing end of a segment, to the loader that the site had before.
+
+/** How often a waiting request is reconsidered. */
+const REVIEW_MS = 40;
+/** A range from the CDN includes this much of what the swarm brought, to show that the two agree. */
+const OVERLAP_BYTES = 256;
+/** With less of an object than this, asking for only the rest is not worth a second kind of request. */
+const LEAST_USEFUL_BYTES = 8192;
+
+/** Dates a load that has just ended as though the CDN had taken this long. */
+function backdate(loading, latencyMs, transferMs) {
+  loading.end = performance.now();
+  loading.first = loading.end - transferMs;
+  loading.start = loading.first - latencyMs;
+}
+
+/**
+ * Returns a class for `config.fLoader`. `SiteLoader` is the one that it replaces, and `shared` is
+ * what all its instances have in common: see `HlsSwarm`.
+ */
+export function loaderClass(SiteLoader, shared) {
+  const { scheduler, store, totals } = shared;
+  const { meter } = scheduler;
+
+  return class SwarmcastLoader {
+    context = null;
+    #config;
+    /** For the whole object. Its `stats` are ours too. */
+    #whole;
+    #hasAskedForWhole = false;
+    /** For a range of it. */
+    #ranged;
+    #timer;
+    #policy;
+    #callbacks;
+    #request;
+
+    constructor(config) {
+      [this.#config, this.#whole] = [config, new SiteLoader(config)];
+      this.stats = this.#whole.stats;
+    }
+
+    load(context, policy, callbacks) {
+      [this.context, this.#policy, this.#callbacks] = [context, policy, callbacks];
+      this.#request = shared.describe(this.#config, context);
+      if (!this.#request) return this.#loadWhole();
+      this.stats.loading.start = performance.now();
+      // hls.js does not expect an answer before `load` has returned.
+      const isInStore = scheduler.find(this.#request)?.hasEnded;
+      if (isInStore) this.#timer = setTimeout(() => this.#review());
+      else this.#review();
+    }
+
+    abort() {
+      this.#stopWaiting();
+      if (this.#hasAskedForWhole) return this.#whole.abort();
+      this.stats.aborted = true;
+      this.#callbacks?.onAbort?.(this.stats, this.context, null);
+    }
+
+    destroy() {
+      this.#stopWaiting();
+      this.#callbacks = undefined;
+      this.#whole.destroy();
+    }
+
+    getCacheAge() {
+      return this.#whole.getCacheAge?.() ?? null;
+    }
+
+    getResponseHeader(name) {
+      return this.#whole.getResponseHeader?.(name) ?? null;
+    }
+
+    #stopWaiting() {
+      clearTimeout(this.#timer);
+      this.#ranged?.destroy();
+      this.#ranged = undefined;
+      shared.downloads.delete(this);
+    }
+
+    #review() {
+      // Time spent waiting is not the line's, and hls.js would step down for it.
+      const now = (this.stats.loading.start = performance.now());
+      if (scheduler.shouldWait(this.#request, now)) {
+        this.#timer = setTimeout(() => this.#review(), REVIEW_MS);
+        return;
+      }
+      const object = scheduler.find(this.#request);
+      const missing = object?.missing;
+      const held = object ? object.total - (missing.end - missing.start) : 0;
+      if (object && held === object.total) this.#deliver(object.take(), held);
+      else if (held >= LEAST_USEFUL_BYTES && shared.hasRanges) this.#loadRest(object, held);
+      else this.#loadWhole();
+    }
+
+    #loadWhole() {
+      const measure = this.#beginDownload();
+      const onSuccess = (response, stats, ...details) => {
+        const rate = measure(stats, stats.loaded);
+        const { start, first } = stats.loading;
+        if (rate) backdate(stats.loading, first - start, meter.transferMs(stats.loaded, rate));
+        if (this.#request) scheduler.onLoaded(this.#request);
+        this.#callbacks.onSuccess(response, stats, ...details);
+      };
+      [this.#hasAskedForWhole, this.stats.loading.start] = [true, 0];
+      this.#whole.load(this.context, this.#policy, { ...this.#callbacks, onSuccess });
+    }
+
+    #loadRest(object, held) {
+      const start = Math.max(object.missing.start - OVERLAP_BYTES, 0);
+      const end = Math.min(object.missing.end + OVERLAP_BYTES, object.total);
+      const [bytes, measure] = [object.take(), this.#beginDownload()];
+      const overlap = start > 0 ? start : end - OVERLAP_BYTES;
+      const loadWhole = () => {
+        this.#stopWaiting();
+        this.#loadWhole();
+      };
+      // The CDN, or the site's rules for other origins, may not allow ranges. Or this viewer's
+      // copy is not everyone's, because it has a watermark or a key of its own.
+      const giveUpRanges = () => {
+        shared.hasRanges = false;
+        loadWhole();
+      };
+      const onSuccess = ({ data }, stats) => {
+        const rest = new Uint8Array(data);
+        measure(stats, object.total);
+        const ours = bytes.subarray(overlap, overlap + OVERLAP_BYTES);
+        const agrees = ours.every((byte, nth) => byte === rest[overlap - start + nth]);
+        if (rest.length !== end - start || !agrees) return giveUpRanges();
+        bytes.set(rest, start);
+        this.#deliver(bytes, held - OVERLAP_BYTES);
+      };
+      const base = this.context.rangeStart ?? 0;
+      const range = { rangeStart: base + start, rangeEnd: base + end };
+      this.#ranged = new SiteLoader(this.#config);
+      this.#ranged.load({ ...this.context, ...range }, this.#policy, {
+        onSuccess,
+        onError: giveUpRanges,
+        onTimeout: loadWhole,
+      });
+    }
+
+    /** Returns what to call when it ends, which returns the CDN's rate if it shows that. */
+    #beginDownload() {
+      const [request, swarmBytes] = [this.#request, store.receivedBytes];
+      if (request?.isMain) shared.downloads.set(this, { request, began: performance.now() });
+      return ({ loading, loaded }, objectBytes) => {
+        shared.downloads.delete(this);
+        totals.cdn += loaded;
+        // A short range is over before TCP has found its speed.
+        if (!request?.isMain || loaded < objectBytes / 2) return undefined;
+        const seconds = (request.media.duration * loaded) / objectBytes;
+        return meter.sample(loading, loaded, seconds, store.receivedBytes - swarmBytes);
+      };
+    }
+
+    #deliver(bytes, fromSwarm) {
+      const { stats, context } = this;
+      totals.swarm += fromSwarm;
+      scheduler.onLoaded(this.#request);
+      backdate(stats.loading, meter.latencyMs, meter.transferMs(bytes.length));
+      Object.assign(stats, { loaded: bytes.length, total: bytes.length, bwEstimate: meter.rate });
+      // A progressive player has transferred the buffer by the time that it hears of success.
+      const { onProgress, onSuccess } = this.#callbacks;
+      onProgress?.(stats, context, bytes.buffer, null);
+      const data = onProgress ? new ArrayBuffer(0) : bytes.buffer;
+      onSuccess({ url: context.url, data, code: 200 }, stats, context, null);
+    }
+  };
+}

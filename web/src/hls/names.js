@@ -1,0 +1,15 @@
+// What the origin calls a segment or a part. `docs/spec/hls.md` has the rule.
+
+/** The path of a playlist's folder. */
+export function rootOf(playlistUrl) {
+  const { pathname } = new URL(playlistUrl, globalThis.location?.href);
+  return pathname.slice(0, pathname.lastIndexOf("/") + 1);
+}
+
+/** The names that a request of hls.js may have in the swarm, the more exact first. */
+export function namesOf({ url, rangeStart, rangeEnd }, root) {
+  const { pathname, search } = new URL(url);
+  const path = pathname.startsWith(root) ? pathname.slice(root.length) : pathname;
+  const range = rangeEnd ? `#${rangeStart}-${rangeEnd}` : "";
+  return search ? [path + search + range, path + range] : [path + range];
+}

@@ -1,0 +1,105 @@
+// Decides, for each request of the player's, whether the swarm is worth waiting for any longer.
+// See journal 204.
+
+import { CdnMeter } from "./cdn-meter.js";
+import { namesOf } from "./names.js";
+
+/** The buffer that is left when the CDN's answer is due: half of what is asked for, within these. */
+const RESERVE_S = { least: 0.7, most: 2 };
+/** The CDN is allowed this many times as long as it usually takes. */
+const CDN_SAFETY = 2;
+/** A swarm that has brought nothing for this long is not waited for. */
+const SILENCE_MS = 2000;
+/** If an object has not begun to come this long after the player asked, the swarm does not carry it. */
+const START_PATIENCE_MS = 4000;
+/** The swarm carries a track if it has brought any of this much of what the player last loaded. */
+const RECENT_S = 6;
+const REMEMBERED_LOADS = 256;
+/** A player below its best quality gets one load from the CDN this often, to learn of a faster line. */
+const PROBE_INTERVAL_MS = 60_000;
+/** Audio's size is guessed from this rate, in bit/s, until it begins to come. */
+const AUDIO_RATE = 256_000;
+
+export class Scheduler {
+  meter = new CdnMeter();
+  /** The path that names are relative to. */
+  root = "/";
+  #hls;
+  #store;
+  /** The requests that have been answered, newest first. */
+  #loaded = [];
+
+  constructor(hls, store) {
+    [this.#hls, this.#store] = [hls, store];
+  }
+
+  /** What we need to know of an hls.js loader's `context`, or nothing if the swarm never has such. */
+  describe(context, now) {
+    const { frag, part } = context;
+    if (frag.sn === "initSegment" || !["main", "audio"].includes(frag.type)) return undefined;
+    this.meter.assume(this.#hls);
+    const [isMain, media] = [frag.type === "main", part ?? frag];
+    const names = namesOf(context, this.root);
+    // A second request is a retry or a rewind, or its name has been used again for other video.
+    const isRepeat = this.#loaded.some((earlier) => earlier.names[0] === names[0]);
+    const rate = isMain ? this.#hls.levels[frag.level]?.bitrate : AUDIO_RATE;
+    return {
+      names,
+      media,
+      isMain,
+      track: `${frag.type} ${frag.level}`,
+      askedAt: now,
+      likelyBytes: ((rate || 0) * media.duration) / 8,
+      mustUseCdn: isRepeat || (isMain && this.#isProbeDue(frag.level, now)),
+    };
+  }
+
+  /** What the swarm has brought of it. */
+  find(request) {
+    const object = request.mustUseCdn ? undefined : this.#store.find(request.names);
+    return object?.bytes && object;
+  }
+
+  shouldWait(request, now) {
+    const object = this.find(request);
+    const isComing = object
+      ? !object.hasEnded && now - object.grewAt < SILENCE_MS
+      : this.#isExpected(request, now);
+    const missing = object ? object.missing.end - object.missing.start : request.likelyBytes;
+    return isComing && this.#secondsToSpare(request, missing) > 0;
+  }
+
+  onLoaded(request) {
+    this.#loaded = [request, ...this.#loaded].slice(0, REMEMBERED_LOADS);
+  }
+
+  /** False for ads, other languages and the past, since the swarm did not bring what came before. */
+  #isExpected({ track, askedAt, mustUseCdn }, now) {
+    const isAlive = now - this.#store.heardAt < SILENCE_MS;
+    if (mustUseCdn || !isAlive || now - askedAt > START_PATIENCE_MS) return false;
+    let seconds = 0;
+    for (const earlier of this.#loaded.filter((it) => it.track === track)) {
+      if (this.#store.find(earlier.names)) return true;
+      if ((seconds += earlier.media.duration) >= RECENT_S) break;
+    }
+    return false;
+  }
+
+  /** How much longer we can wait, and still get `missingBytes` from the CDN in good time. */
+  #secondsToSpare({ media: { start, duration }, isMain }, missingBytes) {
+    const video = this.#hls.media;
+    if (!video || video.seeking) return 0;
+    // hls.js sometimes dates the newest parts a segment too early, and the buffer then knows better.
+    const buffered = (isMain && this.#hls.mainForwardBufferInfo?.len) || 0;
+    const ahead = Math.max(start - video.currentTime, buffered);
+    const untilNeeded = ahead / Math.max(video.playbackRate, 1);
+    const fetchMs = this.meter.latencyMs + this.meter.transferMs(missingBytes);
+    const reserve = Math.min(Math.max(duration / 2, RESERVE_S.least), RESERVE_S.most);
+    return untilNeeded - reserve - (CDN_SAFETY * fetchMs) / 1000;
+  }
+
+  #isProbeDue(level, now) {
+    const couldRise = this.#hls.autoLevelEnabled && level < this.#hls.maxAutoLevel;
+    return couldRise && now - this.meter.measuredAt > PROBE_INTERVAL_MS;
+  }
+}
