@@ -64,11 +64,11 @@ export function gather(network, links, browserArgs) {
 }
 
 /** Has them watch `url` for `seconds`. Returns one visit for each tab that was opened. */
-export async function watch(seats, url, seconds) {
+export async function watch(seats, url, seconds, churnMs = CHURN_MS) {
   const [began, visits] = [Date.now(), []];
   const at = (ms) => sleep(Math.max(0, began + ms - Date.now()));
   const closings = seats.map(() => []);
-  for (let nth = 0, ms = ARRIVALS_MS + 2 * CHURN_MS; ms < seconds * 1000 - 12_000; ms += CHURN_MS) {
+  for (let nth = 0, ms = ARRIVALS_MS + 2 * CHURN_MS; ms < seconds * 1000 - 12_000; ms += churnMs) {
     closings[(nth * 5) % seats.length].push({ ms, silently: nth++ % 2 === 1 });
   }
   const attend = async ({ link, host, profile }, index) => {

@@ -9,7 +9,7 @@ import { here } from "./network.js";
 
 const WEB = here("../..");
 /** What they would have installed beside it. Tests have no internet, so ours are lent. */
-const LENT = ["vite", "typescript", "react", "react-dom", "plyr"];
+const LENT = ["vite", "typescript", "react", "react-dom", "plyr", "hls.js"];
 const VITE = "node_modules/vite/bin/vite.js";
 
 export class Project {

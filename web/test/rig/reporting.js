@@ -56,22 +56,36 @@ const FIREFOX_PREFERENCES = {
   "network.manage-offline-status": false,
 };
 
-/** Each starts to watch on `host`, and returns a list that grows with what is seen. */
-export const VIEWERS = {
-  async Chromium(host, { url }) {
-    const [page, sightings] = [await (await launch(host)).newPage(), []];
-    page.on("console", (message) => note(sightings, message.text()));
+/** Each opens `url` on `host`, and passes on every line of the page's console. */
+export const OPENERS = {
+  async Chromium(host, url, onLine) {
+    const page = await (await launch(host)).newPage();
+    page.on("console", (message) => onLine(message.text()));
     await page.goto(url);
-    return Object.assign(sightings, { page });
+    return page;
   },
 
-  Firefox(host, { url }) {
-    const [profile, sightings] = [scratchFolder(host.network), []];
+  Firefox(host, url, onLine) {
+    const profile = scratchFolder(host.network);
     const line = ([name, value]) => `user_pref("${name}", ${value});\n`;
     writeFileSync(`${profile}/user.js`, Object.entries(FIREFOX_PREFERENCES).map(line).join(""));
     const options = { env: { ...process.env, HOME: profile }, stdio: ["ignore", "pipe", "ignore"] };
     const firefox = host.spawn("firefox-esr", ["--headless", "--profile", profile, url], options);
-    createInterface(firefox.stdout).on("line", (line) => note(sightings, line));
+    createInterface(firefox.stdout).on("line", onLine);
+  },
+};
+
+/** Each starts to watch on `host`, and returns a list that grows with what is seen. */
+export const VIEWERS = {
+  async Chromium(host, { url }) {
+    const sightings = [];
+    const page = await OPENERS.Chromium(host, url, (line) => note(sightings, line));
+    return Object.assign(sightings, { page });
+  },
+
+  Firefox(host, { url }) {
+    const sightings = [];
+    OPENERS.Firefox(host, url, (line) => note(sightings, line));
     return sightings;
   },
 

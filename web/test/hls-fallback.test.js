@@ -1,0 +1,87 @@
+// The loader for hls.js, in Chromium and Firefox: whatever fails on our side, the picture goes on.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { describe, test } from "node:test";
+import { SWARMCAST } from "./rig/broadcast.js";
+import { loadClip } from "./rig/clip.js";
+import { ffmpeg } from "./rig/hls/packagers.js";
+import { HlsService } from "./rig/hls/service.js";
+import { addSwarm, inBothBrowsers } from "./rig/hls/viewer.js";
+import { Stage } from "./rig/stage.js";
+
+const frames = loadClip(120);
+/** More than a player has in its buffer, so that it must have loaded more. */
+const PROOF_S = 10;
+
+async function broadcast(t, ...flags) {
+  const stage = new Stage(t);
+  const service = await HlsService.start(await stage.host(), frames, ffmpeg, { seconds: 2 });
+  const swarm = await addSwarm(stage, service, flags);
+  await service.at(7);
+  return { stage, service, ...swarm };
+}
+
+async function expectUnharmed(viewer) {
+  await viewer.expectPlay(PROOF_S);
+  viewer.expectNoHarm();
+}
+
+describe("a swarm that fails", { concurrency: true }, () => {
+  test("the origin is down at first, comes up, and dies in mid-segment", async (t) => {
+    const { origin, watch } = await broadcast(t);
+    await origin.crash();
+    const viewers = await inBothBrowsers(watch, {}, async (viewer) => {
+      await viewer.expectPlay(2);
+      return viewer;
+    });
+    await origin.resume();
+    await Promise.all(viewers.map((viewer) => viewer.expectSaving(0.9)));
+    await origin.crash();
+    await Promise.all(viewers.map(expectUnharmed));
+  });
+
+  test("every peer lies", async (t) => {
+    const { stage, origin, watch } = await broadcast(t, "--cap", "4Mbit");
+    const liars = await Promise.all([1, 2, 3].map(() => stage.host()));
+    for (const [seed, host] of liars.entries()) {
+      const flags = ["--listen", `${host.ip}:7000`, "--seconds", 120, "--seed", seed];
+      host.spawn(`${SWARMCAST}-lab`, ["attack", "pollute", origin.link, ...flags]);
+    }
+    // Neither browser uploads, so the liars are all the peers that there are.
+    await inBothBrowsers(watch, { options: { maxUpload: 0 } }, async (viewer) => {
+      await viewer.until(({ received }) => received > 100_000);
+      await expectUnharmed(viewer);
+    });
+    const traffic = await Promise.all(liars.map((host) => host.traffic()));
+    assert(
+      traffic.some(({ kinds }) => kinds.handshake),
+      "a browser connected to a liar",
+    );
+  });
+});
+
+describe("a swarm that cannot be joined", { concurrency: true }, () => {
+  test("the origin is full", async (t) => {
+    const { stage, origin, watch } = await broadcast(t, "--cap", "4Mbit");
+    // One viewer that uploads nothing takes all that there is.
+    const flags = ["--no-upload", "--no-port-mapping", "--output", "-"];
+    const taker = (await stage.host()).spawn(SWARMCAST, ["watch", origin.link, ...flags]);
+    await once(taker.stdout.resume(), "data");
+    await inBothBrowsers(watch, {}, async (viewer) => {
+      await viewer.until(({ state }) => state === "full" || state === "queued");
+      await expectUnharmed(viewer);
+    });
+  });
+
+  test("UDP is blocked, or WebAssembly is missing", async (t) => {
+    const { watch } = await broadcast(t);
+    const blocked = inBothBrowsers(watch, {}, expectUnharmed, { blocks_udp: true });
+    const prelude = "delete window.WebAssembly";
+    const bare = inBothBrowsers(watch, { prelude }, async (viewer) => {
+      await expectUnharmed(viewer);
+      assert.equal(viewer.now.state, "unsupported");
+    });
+    await Promise.all([blocked, bare]);
+  });
+});

@@ -1,0 +1,89 @@
+// The loader's reading of the stream, with no browser.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { CdnMeter } from "../src/hls/cdn-meter.js";
+import { namesOf, rootOf } from "../src/hls/names.js";
+import { PieceReader } from "../src/hls/pieces.js";
+import { Store } from "../src/hls/store.js";
+
+const SPEC = readFileSync(new URL("../../docs/spec/hls.md", import.meta.url), "utf8");
+const KEYFRAME = Buffer.from(/```hex(.*?)```/s.exec(SPEC)[1].replace(/\s/g, ""), "hex");
+
+function open() {
+  const [store, ladders] = [new Store(), []];
+  const listener = { ladder: (it) => ladders.push(it), piece: (it) => store.add(it, 0) };
+  return { store, ladders, reader: new PieceReader(listener) };
+}
+
+test("the specification's example is read, wherever a generation ends", () => {
+  for (let cut = 1; cut <= KEYFRAME.length; cut++) {
+    const { store, ladders, reader } = open();
+    reader.push(KEYFRAME.subarray(0, cut), true);
+    reader.push(KEYFRAME.subarray(cut), false);
+    assert.deepEqual(ladders, [[2_000_000]]);
+    assert.equal(Buffer.from(store.find(["v/1.ts"]).bytes).toString(), "video");
+  }
+});
+
+test("after a gap, nothing is read before a keyframe", () => {
+  const { store, reader } = open();
+  reader.push(KEYFRAME.subarray(0, -2), true);
+  reader.skip();
+  reader.push(KEYFRAME, false);
+  assert.equal(store.find(["v/1.ts"]), undefined);
+});
+
+test("a fuzzed stream never makes the reader throw, or yield a piece outside its object", () => {
+  let [seed, pieces] = [1, 0];
+  const random = (below) => (seed = (seed * 48271) % 2147483647) % below;
+  const piece = ({ total, offset, bytes }) => {
+    assert(offset + bytes.length <= total && total <= 32 << 20);
+    pieces++;
+  };
+  const reader = new PieceReader({ ladder() {}, piece });
+  for (let round = 0; round < 100_000; round++) {
+    const bytes = Buffer.concat([KEYFRAME, KEYFRAME]);
+    for (let changes = random(4); changes > 0; changes--) {
+      bytes[random(bytes.length)] = [0, 8, 255, random(256)][random(4)];
+    }
+    reader.push(bytes.subarray(0, random(2 * bytes.length)), random(2) === 0);
+  }
+  assert(pieces > 10_000);
+});
+
+test("the store knows what is missing, and never joins two objects of one name", () => {
+  const store = new Store();
+  const add = (digest, offset, length) => {
+    store.add({ name: "a", digest, total: 100, offset, bytes: new Uint8Array(length) }, 0);
+    return Object.values(store.find(["a"]).missing);
+  };
+  assert.deepEqual(add("old", 0, 40), [40, 100]);
+  assert.deepEqual(add("new", 40, 60), [0, 40]);
+  assert.deepEqual(add("gap", 0, 10), [10, 100]);
+  assert.deepEqual(add("gap", 20, 10), [0, 100]);
+  assert.deepEqual(add("gap", 30, 70), [0, 20]);
+  assert.deepEqual(add("all", 0, 100), [100, 100]);
+});
+
+test("names leave out the host and the viewer's tokens, as the origin's do", () => {
+  const root = rootOf("https://cdn.example/token/live/master.m3u8?key=a/b");
+  const names = (url, range) => namesOf({ url, ...range }, root);
+  assert.deepEqual(names("https://b.example/token/live/v/1.ts?key=a"), ["v/1.ts?key=a", "v/1.ts"]);
+  assert.deepEqual(names("https://cdn.example/a b/1.ts"), ["/a%20b/1.ts"]);
+  const range = { rangeStart: 10, rangeEnd: 30 };
+  assert.deepEqual(names("https://cdn.example/token/live/2.mp4", range), ["2.mp4#10-30"]);
+});
+
+test("a download beside the swarm moves the CDN's rate only as far as it must", () => {
+  const rateAfter = (bytes, swarmBytes) => {
+    const meter = new CdnMeter();
+    meter.assume({ bandwidthEstimate: 4e6 });
+    return meter.sample({ start: 0, first: 0, end: 1000 }, bytes, 4, swarmBytes);
+  };
+  assert.equal(rateAfter(250_000, 0), 2e6);
+  assert.equal(rateAfter(250_000, 250_000), 4e6);
+  assert.equal(rateAfter(125_000, 250_000), 3e6);
+  assert.equal(rateAfter(1_000_000, 250_000), 8e6);
+});
