@@ -27,11 +27,18 @@ quick-test:
 	@scripts/setup.sh
 	$(CARGO) test --quiet --locked --lib $(patsubst %,--package swarmcast-%,codec wire transport proto)
 
+# make demo-hls [PORT=8080] [DURATION=seconds]: a swarm beside an ordinary HLS service.
+.PHONY: demo-hls
+demo-hls: web
+	@scripts/setup.sh ffmpeg nginx
+	@$(CARGO) build --release --locked --package swarmcast
+	@exec scripts/demo-hls.sh
+
 # Installs first, since two package managers cannot run at once. Then it builds side by side.
 # The tests come last, with the machine to themselves: many of them play live video.
 test:
 	@scripts/setup.sh chromium ffmpeg firefox kotlin linters namespaces nginx players prometheus \
-		pebble recent-ffmpeg routers web
+		pebble recent-ffmpeg routers shaka-packager web
 	$(MAKE) --jobs --output-sync lint web-lint licences bindings test-programs
 	$(CARGO) test --workspace --locked --no-fail-fast
 	$(MAKE) --assume-old=bindings --assume-old=browser-rig kotlin-test browser-test
@@ -117,7 +124,7 @@ browser-rig: web
 # Each file of tests runs a few browsers, which take up to five cores.
 BROWSER_JOBS ?= $(shell cores=$$(getconf _NPROCESSORS_ONLN); echo $$((cores < 15 ? 3 : cores / 5)))
 browser-test: browser-rig
-	@scripts/setup.sh firefox pebble players prometheus routers
+	@scripts/setup.sh firefox pebble players prometheus routers shaka-packager
 	$(SEALED) node --test --test-concurrency=$(BROWSER_JOBS) web/test/*.test.js
 
 # Real OBS stops and starts while tabs watch.
@@ -141,6 +148,13 @@ match: browser-rig
 compare: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund
 	$(SEALED) node web/bench/compare.js
+
+# make compare-hls [ROUNDS=3] [DURATION=180] [VIEWERS=16]: hls.js alone, with p2p-media-loader and with our loader.
+.PHONY: compare-hls
+compare-hls: browser-rig
+	cd web/bench && npm ci --no-audit --no-fund
+	$(SEALED) node web/bench/hls/compare.js segments
+	$(SEALED) node web/bench/hls/compare.js parts
 
 # make tab-cost [VIEWERS=16] [DURATION=30]: where a tab's processor time and upload go.
 .PHONY: tab-cost
