@@ -137,6 +137,14 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [209. An origin that gets its own certificate](209-a-certificate-of-its-own.md)
 - [210. Viewers who have only TCP port 443](210-only-port-443.md)
 
+## Beside an HLS service
+
+- [203. HLS segments travel by name, inside the ordinary stream](203-names-inside-the-stream.md)
+- [204. How long the loader waits for the swarm](204-how-long-to-wait.md)
+- [205. What a hit tells the player about its line](205-what-a-hit-tells-the-player.md)
+- [206. Comparing loaders](206-comparing-loaders.md)
+- [207. Low-latency HLS in the tests](207-low-latency-in-the-tests.md)
+
 ## For viewers and embedders
 
 - [51. A viewer at home](51-at-home.md)
