@@ -38,6 +38,11 @@ DEBIAN_COMPLETIONS = {
 }
 
 
+# The lab needs Unix. These are the scenarios that a broadcaster might start from.
+LAB = "swarmcast-lab"
+SCENARIOS = sorted((ROOT / "scenarios").glob("*.toml"))
+
+
 def run(*command, cwd=ROOT, **variables):
     environment = os.environ | {name: str(value) for name, value in variables.items()}
     return subprocess.run(command, cwd=cwd, env=environment, check=True, stdout=subprocess.PIPE).stdout
@@ -51,10 +56,10 @@ def put(path, content, mode=0o644):
     path.chmod(mode)
 
 
-def crate_notices(package, targets):
-    """Each licence's text once, under the crates that it covers and that `package` links."""
-    flags = [f"--target={target}" for target in targets]
-    tree = run("cargo", "tree", "-q", "--locked", "-p", package, *flags, "-e", "normal,no-proc-macro", "--prefix=none")
+def crate_notices(packages, targets):
+    """Each licence's text once, under the crates that it covers and that `packages` link."""
+    flags = [f"--target={target}" for target in targets] + [f"--package={package}" for package in packages]
+    tree = run("cargo", "tree", "-q", "--locked", *flags, "-e", "normal,no-proc-macro", "--prefix=none")
     linked = {tuple(line.split()[:2]) for line in tree.decode().splitlines()}
     covered = {}
     for crate in json.loads(run("cargo", "metadata", "-q", "--locked", "--format-version=1"))["packages"]:
@@ -81,8 +86,17 @@ def pack(folder, as_zip=False):
         run("tar", "--sort=name", "--owner=0", "--group=0", "-czf", DIST / f"{folder.name}.tar.gz", folder.name, cwd=STAGE)
 
 
-def program_archive(name, program, texts, notices):
+def put_lab(lab, programs, documents):
+    put(programs / LAB, lab, 0o755)
+    put(documents / "scenarios/README.md", ROOT / "docs/contributor/scenarios.md")
+    for scenario in SCENARIOS:
+        put(documents / "scenarios" / scenario.name, scenario)
+
+
+def program_archive(name, program, lab, texts, notices):
     folder, is_windows = STAGE / f"swarmcast-{VERSION}-{name}", name.startswith("windows")
+    if lab:
+        put_lab(lab, folder, folder)
     put(folder / program.name, program, 0o755)
     put(folder / "README.md", ROOT / "README.md")
     put(folder / "swarmcast.1", texts["manual"])
@@ -92,8 +106,9 @@ def program_archive(name, program, texts, notices):
     pack(folder, as_zip=is_windows)
 
 
-def debian_package(architecture, program, texts, notices):
+def debian_package(architecture, program, lab, texts, notices):
     root = STAGE / f"deb-{architecture}"
+    put_lab(lab, root / "usr/bin", root / "usr/share/swarmcast")
     put(root / "usr/bin/swarmcast", program, 0o755)
     put(root / "etc/swarmcast/swarmcast.toml", ROOT / "deploy/swarmcast.toml", 0o600)
     put(root / "usr/share/man/man1/swarmcast.1.gz", gzip.compress(texts["manual"], mtime=0))
@@ -132,7 +147,7 @@ def kotlin_archive(targets):
     put(folder / "swarmcast.jar", ROOT / "target/bindings/jar/swarmcast.jar")
     if "ANDROID_NDK_HOME" in os.environ:
         android_libraries(folder / "jniLibs")
-    put_licences(folder, crate_notices("swarmcast-ffi", targets))
+    put_licences(folder, crate_notices(["swarmcast-ffi"], targets))
     pack(folder, as_zip=True)
 
 
@@ -164,11 +179,15 @@ def main(names):
         print(f"Building for {name}.", flush=True)
         packages = ("-p", "swarmcast", "-p", "swarmcast-ffi")
         run("scripts/cross.sh", target, "--quiet", "--profile=dist", *packages, SWARMCAST_PAGE=ROOT / "web/dist")
+        lab = None if name.startswith("windows") else built / LAB
+        if lab:
+            # On its own, or the simulator's features would be compiled into the program too.
+            run("scripts/cross.sh", target, "--quiet", "--profile=dist", "-p", LAB)
         texts = texts or {"manual": run(program, "manual")} | {it: run(program, "completions", it) for it in COMPLETIONS}
-        notices = crate_notices("swarmcast", [target]) + (ROOT / "web/dist/notices.txt").read_text()
-        program_archive(name, program, texts, notices)
+        notices = crate_notices(["swarmcast", LAB] if lab else ["swarmcast"], [target]) + (ROOT / "web/dist/notices.txt").read_text()
+        program_archive(name, program, lab, texts, notices)
         if architecture:
-            debian_package(architecture, program, texts, notices)
+            debian_package(architecture, program, lab, texts, notices)
         put(STAGE / "natives" / jna_folder / library.name, library)
     kotlin_archive([PLATFORMS[name][0] for name in names])
     rust_archive()

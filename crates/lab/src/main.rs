@@ -10,7 +10,8 @@ use swarmcast_lab::{attackers, emulation, rig, sim, soak};
 use swarmcast_proto::Params;
 
 /// It puts the heap on huge pages, without which a big simulation spends its time walking page
-/// tables.
+/// tables. Building it for macOS would take Apple's headers.
+#[cfg(target_os = "linux")]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -46,6 +46,16 @@ fn every_file_has_its_checksum_and_every_archive_its_licences() {
 
 #[test]
 #[ignore = "it needs `make dist`"]
+fn the_lab_in_the_archive_accepts_every_scenario_beside_it() {
+    sh(
+        &Rig::new(),
+        "tar xf $ROOT/dist/*-linux-x86_64.tar.gz --strip-components 1
+        for it in scenarios/*.toml; do ./swarmcast-lab check $it; done",
+    );
+}
+
+#[test]
+#[ignore = "it needs `make dist`"]
 fn the_windows_viewer_plays_and_forwards_under_wine() {
     let rig = Rig::new();
     fs::write(rig.path("prng.c"), PROCESS_PRNG).unwrap();
@@ -114,6 +124,7 @@ fn the_deb_installs_on_a_bare_debian_broadcasts_to_browsers_plays_and_leaves_not
     viewer.succeeds();
     origin.succeeds();
     assert!(tape.bytes.ends_with(&output()));
+    sh(&rig, "chroot root swarmcast-lab sim /usr/share/swarmcast/scenarios/club.toml");
     sh(&rig, "chroot root dpkg --purge swarmcast; find root/{etc,lib/,usr} | sort | diff before -");
 }
 
