@@ -144,6 +144,18 @@ match: browser-rig
 	@scripts/setup.sh routers
 	$(SEALED) node web/test/match.js
 
+# A browser forwards beside TCP transfers on the kernel's queues, and on a line that slows.
+.PHONY: browser-lines
+browser-lines: browser-rig
+	@scripts/setup.sh routers
+	$(SEALED) node --test web/test/lines.js
+
+# make first-picture [ROUND_TRIP_MS=100] [LOSS=0] [VISITS=9]: the steps of a first visit.
+.PHONY: first-picture
+first-picture: browser-rig
+	cd web/bench && npm ci --no-audit --no-fund
+	$(SEALED) node web/bench/first-picture.js
+
 # make compare [ROUNDS=3] [DURATION=75] [VIEWERS=16]: the same crowd, against p2p-media-loader.
 compare: browser-rig
 	cd web/bench && npm ci --no-audit --no-fund

@@ -53,7 +53,13 @@ copyFileSync("src/hls/index.d.ts", "lib/hls.d.ts");
 for (const name of ["LICENSE-MIT", "LICENSE-APACHE"]) copyFileSync(`../${name}`, `lib/${name}`);
 copyFileSync("core/core_bg.wasm", "dist/swarmcast.wasm");
 copyFileSync("core/portable/core_bg.wasm", "dist/swarmcast-portable.wasm");
-copyFileSync("index.html", "dist/index.html");
+const inline = { entryPoints: ["src/inline.js"], banner: {}, minify: true, write: false };
+const [{ text: headStart }] = (await build({ ...common, ...inline })).outputFiles;
+const page = readFileSync("index.html", "utf8");
+writeFileSync(
+  "dist/index.html",
+  page.replace(' id="head-start">', () => `>${headStart}`),
+);
 writeFileSync("dist/notices.txt", notices());
 
 const downloaded = ["index.html", "swarmcast.js", "swarmcast.wasm"];

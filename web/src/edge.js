@@ -2,15 +2,6 @@
 
 const FAILED = [0, new Uint8Array()];
 
-/** Opens a connection to the link's edge, if it has one, while the origin is being asked for a lease. */
-export function preconnectEdge(link, signal) {
-  const [, href] = /[?&]edge=(https?:[^&]+)/.exec(link) ?? [];
-  if (!href) return;
-  const hint = { rel: "preconnect", href, crossOrigin: "anonymous" };
-  const element = document.head.appendChild(Object.assign(document.createElement("link"), hint));
-  signal.addEventListener("abort", () => element.remove());
-}
-
 /** Resolves to the status and the body. The status is 0 if it failed, or took or brought too much. */
 export async function fetchObject(url, range, mostBytes, timeoutMs, signal) {
   const aborter = new AbortController();

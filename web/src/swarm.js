@@ -2,7 +2,7 @@
 
 import { Connection } from "./connection.js";
 import { compileCore, startWorker } from "./core.js";
-import { preconnectEdge } from "./edge.js";
+import { HeadStart } from "./head-start.js";
 import { IceObserver } from "./ice.js";
 import { Port } from "./port.js";
 import { rtpSupport } from "./rtp.js";
@@ -39,8 +39,7 @@ export class Swarm {
   #spares;
   /** By tracker, with the origin's first. */
   #sockets = [];
-  /** A socket to the link's origin, opened while the core is still loading. */
-  #early;
+  #headStart;
   #snapshot;
 
   /** It begins once the listener is `ready`, which is a promise. */
@@ -52,9 +51,7 @@ export class Swarm {
 
   constructor({ link, workerUrl, listener, signal }) {
     [this.#listener, this.#signal] = [listener, signal];
-    const [, authority] = /@([\w.:[\]-]+)/.exec(link) ?? [];
-    this.#early = authority && new TrackerSocket(authority);
-    preconnectEdge(link, signal);
+    this.#headStart = HeadStart.for(link);
     signal.addEventListener("abort", () => this.#leave());
     this.#worker = startWorker(workerUrl);
     this.#port = new Port(this.#worker, (method, ...details) => this.#take(method, details));
@@ -76,6 +73,8 @@ export class Swarm {
       openSocket: (tracker, authority) => this.#openSocket(tracker, authority),
       sendToTracker: (tracker, bytes) => this.#sockets[tracker].send(bytes),
       closeSocket: (tracker) => this.#sockets[tracker].close(),
+      takeObject: async (id, nth) =>
+        this.#port.call("onFetched", id, ...(await this.#headStart.objects[nth])),
       snapshot: (stats, renditions) => (this.#snapshot = { stats, renditions }),
       setState: (state, detail) => {
         // With no parent to dial, we would never find out that we have IPv6.
@@ -95,6 +94,7 @@ export class Swarm {
     this.#port.call("join", {
       link,
       asked,
+      leaseAsked: this.#headStart.takeOver(),
       maxUploadKbps: toKbps(maxUpload),
       diagnostics,
       hasWebRtc: hasWebRtc(),
@@ -180,9 +180,9 @@ export class Swarm {
   }
 
   #openSocket(tracker, authority) {
-    const isEarly = this.#early?.authority === authority;
-    const socket = isEarly ? this.#early : new TrackerSocket(authority);
-    if (isEarly) this.#early = undefined;
+    const { socket: early, secret } = this.#headStart;
+    const isEarly = early?.authority === authority && !this.#sockets[tracker];
+    const socket = isEarly ? early : new TrackerSocket(authority, secret);
     this.#sockets[tracker]?.close();
     this.#sockets[tracker] = socket;
     socket.listen({
@@ -200,7 +200,7 @@ export class Swarm {
     setTimeout(() => {
       if (this.#worker) Object.assign(this.#worker, { onmessage: null, onerror: null }).terminate();
       this.#connections.forEach((connection) => connection.close());
-      [this.#early, ...this.#sockets].forEach((socket) => socket?.close());
+      [this.#headStart, ...this.#sockets].forEach((socket) => socket?.close());
       this.#spares?.close();
     }, GOODBYE_MS);
   }

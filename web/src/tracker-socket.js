@@ -2,35 +2,49 @@
 
 export class TrackerSocket {
   #socket;
+  #listener;
+  /** What has happened before anyone listens. */
+  #missed = [];
 
-  constructor(authority) {
+  /** Its first message is the `secret`. `page` may have `open()` and `text(message)`, which the core does not hear. */
+  constructor(authority, secret, page) {
     this.authority = authority;
     const scheme = location.protocol === "https:" ? "wss" : "ws";
     try {
-      this.#socket = new WebSocket(`${scheme}://${authority}/signal`);
-      this.#socket.binaryType = "arraybuffer";
+      const socket = (this.#socket = new WebSocket(`${scheme}://${authority}/signal`));
+      socket.binaryType = "arraybuffer";
+      socket.onopen = () => {
+        socket.send(secret);
+        page?.open();
+        this.#tell("open");
+      };
+      socket.onclose = () => this.#tell("closed");
+      socket.onmessage = ({ data }) =>
+        typeof data === "string" ? page?.text(data) : this.#tell("datagram", new Uint8Array(data));
     } catch {
-      // The address is bad, or the site's policy forbids it. It is reported as closed.
+      // The address is bad, or the site's policy forbids it.
+      this.#tell("closed");
     }
   }
 
   /** `listener` has `open()`, `datagram(bytes)` and `closed()`, and hears what it has missed. */
   listen(listener) {
-    const socket = this.#socket ?? {};
-    socket.onopen = listener.open;
-    socket.onclose = listener.closed;
-    socket.onmessage = ({ data }) => listener.datagram(new Uint8Array(data));
-    if (socket.readyState === WebSocket.OPEN) queueMicrotask(listener.open);
-    else if (socket.readyState !== WebSocket.CONNECTING) queueMicrotask(listener.closed);
+    this.#listener = listener;
+    this.#missed.splice(0).forEach((event) => this.#tell(...event));
   }
 
-  send(bytes) {
-    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(bytes);
+  send(message) {
+    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(message);
   }
 
   /** The listener hears nothing more. */
   close() {
     if (!this.#socket) return;
     Object.assign(this.#socket, { onopen: null, onclose: null, onmessage: null }).close();
+  }
+
+  #tell(event, bytes) {
+    if (this.#listener) this.#listener[event](bytes);
+    else this.#missed.push([event, bytes]);
   }
 }

@@ -220,3 +220,34 @@ test("stock hls.js and ffmpeg play low-latency HLS through nginx", async (t) => 
   const refused = nginx.log().filter(({ status }) => status >= 400 && status < 499);
   assert.deepEqual(refused, []);
 });
+
+test("a page fetches its first video before the core has come, if a lease allows it", async (t) => {
+  const stage = new Stage(t);
+  const profile = await stage.profile();
+  /** Opens the origin's own page, and holds the core back until the page has had its answer. */
+  const visit = async (budget, ...flags) => {
+    const host = await stage.host();
+    const edge = ["--edge", `http://${host.ip}:8080`, "--edge-budget", budget];
+    const origin = await stage.origin("--page", DIST, ...edge, ...flags);
+    await Nginx.start(host, readFileSync(`${origin.data}/edge-nginx.conf`, "utf8"));
+    await sleep(3000);
+    const [page, objects] = [await profile.newPage(), []];
+    page.on("request", (it) => it.url().includes("/edge/") && objects.push(it.url()));
+    const core = new Promise((resolve) => page.route("**/swarmcast.wasm", resolve));
+    const socket = page.waitForEvent("websocket");
+    const ticket = flags.length > 0 ? /ticket=\S+/.exec(origin.run("ticket"))[0] : "";
+    await page.goto(`http://${origin.host.ip}:7350/#${ticket}`, { waitUntil: "commit" });
+    await socket;
+    for (let waited = 0; objects.length < 2 && waited < 2000; waited += 50) await sleep(50);
+    const early = [...objects];
+    await (await core).continue();
+    await expectMotion(page);
+    await page.close();
+    return { early, objects };
+  };
+  const { early, objects } = await visit("100Mbit");
+  assert(early.length >= 1 && early.length <= 2, `${early}`);
+  assert.equal(objects.filter((it) => it === early[0]).length, 1, "the core uses the page's copy");
+  assert.deepEqual((await visit("1Mbit")).early, [], "the budget has no room");
+  assert.deepEqual((await visit("100Mbit", "--require-tickets")).early, [], "it has no pass yet");
+});

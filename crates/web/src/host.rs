@@ -67,6 +67,10 @@ extern "C" {
         timeout_ms: u32,
     );
 
+    /// Ends fetch `id` with the object of this `index` among those that the page fetched by itself.
+    #[wasm_bindgen(method, js_name = takeObject)]
+    pub fn take_object(this: &Host, id: u32, index: usize);
+
     /// A verified generation is played, `delay` seconds behind the origin at most. Its video has
     /// just been appended, as far as it is complete.
     #[wasm_bindgen(method)]

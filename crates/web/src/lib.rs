@@ -7,6 +7,7 @@
 mod channels;
 mod diagnostics;
 mod fallback;
+mod head_start;
 mod host;
 mod path_event;
 mod picture;

@@ -2,11 +2,11 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use swarmcast_proto::connection::{Node, NodeConfig, Outbox, unconnected_payload};
+use swarmcast_proto::connection::{Node, NodeConfig, Outbox, Transmit, unconnected_payload};
 use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, HttpSources, Response, Server};
 use swarmcast_proto::webrtc::{
-    PLAYER_BUFFER, RtpPolicy, Signalling, SocketAction, Step, TabSecret, TrackerSocket, is_signal,
-    is_tab, may_go_by_http,
+    PLAYER_BUFFER, RtpPolicy, Signalling, SocketAction, Step, TrackerSocket, is_signal, is_tab,
+    may_go_by_http,
 };
 use swarmcast_proto::wire::{SignedExtensions, TrackerMessage};
 use swarmcast_proto::{
@@ -17,6 +17,7 @@ use wasm_bindgen::prelude::wasm_bindgen;
 
 use crate::channels::{Channels, carrier};
 use crate::diagnostics::DiagnosticLevel;
+use crate::head_start::{HeadStart, Outgoing};
 use crate::path_event::PathEvent;
 use crate::picture::Picture;
 use crate::rtp_support::RtpSupport;
@@ -51,7 +52,7 @@ pub struct Tab {
     outbox: Outbox,
     signalling: Signalling,
     channels: Channels,
-    secret: TabSecret,
+    head_start: Option<HeadStart>,
     /// The origin's comes first, and then any standby's.
     trackers: Vec<Tracker>,
     link: StreamUrl,
@@ -151,7 +152,6 @@ impl Tab {
             seed: blake3::derive_key("swarmcast tab seed", entropy),
             params: &Params::DEFAULT,
         };
-        let secret = blake3::derive_key("swarmcast tab secret", entropy);
         Ok(Self {
             host,
             node: new_node(&mut config, instant(asked), instant(now)),
@@ -159,7 +159,7 @@ impl Tab {
             outbox: Outbox::default(),
             signalling: Signalling::in_tab(MAX_CHANNELS, instant(now)),
             channels: Channels::default(),
-            secret: *secret.first_chunk().expect("a key has 32 bytes"),
+            head_start: None,
             trackers,
             link,
             screen: Screen::default(),
@@ -215,12 +215,11 @@ impl Tab {
         self.receive(now, peer, datagram);
     }
 
-    /// A tracker's WebSocket has opened.
+    /// A tracker's WebSocket has opened, and the page has shown its secret.
     #[wasm_bindgen(js_name = onSocketOpen)]
     pub fn on_socket_open(&mut self, now: f64, index: usize) {
         let tracker = &mut self.trackers[index];
         tracker.socket.on_open(instant(now));
-        self.host.send_to_tracker(index, &self.secret);
         self.node.role_mut().on_tracker_connected(instant(now), tracker.address);
         self.on_timer(now);
     }
@@ -229,6 +228,9 @@ impl Tab {
     #[wasm_bindgen(js_name = onSocketMessage)]
     pub fn on_socket_message(&mut self, now: f64, index: usize, mut datagram: Vec<u8>) {
         self.trackers[index].socket.on_message(instant(now), &datagram);
+        if self.head_start.as_mut().is_some_and(|it| index == 0 && it.on_datagram(&datagram)) {
+            return self.settle(instant(now), None);
+        }
         self.awaits_policy_until.get_or_insert(instant(now) + POLICY_PATIENCE);
         if let Some(TrackerMessage::TimeResponse(time)) =
             unconnected_payload(&datagram).and_then(TrackerMessage::parse)
@@ -295,6 +297,12 @@ impl Tab {
         self.node.role_mut().on_path_event(PathEvent::Failed.into());
     }
 
+    /// The page `asked` for a lease then. Call it before the first timer.
+    #[wasm_bindgen(js_name = takeOverLease)]
+    pub fn take_over_lease(&mut self, asked: f64) {
+        self.head_start = Some(HeadStart::new(instant(asked)));
+    }
+
     /// Says how far this browser's RTP can be trusted. Call it before the first timer.
     #[wasm_bindgen(js_name = setRtpSupport)]
     pub fn set_rtp_support(&mut self, support: RtpSupport) {
@@ -335,6 +343,7 @@ impl Tab {
         self.pin_rendition(self.pinned);
         self.node.role_mut().prefer_carrier(carrier(self.channels.may_use_rtp));
         self.channels.forget_reports();
+        self.head_start = None;
         if !self.has_channels {
             self.do_without_channels();
         }
@@ -415,7 +424,14 @@ impl Tab {
     /// Sends and shows whatever the last call left, which a datagram from `cause` may have led to.
     fn settle(&mut self, now: Instant, cause: Option<SocketAddr>) {
         let mut outbox = std::mem::take(&mut self.outbox);
-        outbox.iter().for_each(|it| self.route(now, it.to, it.datagram, cause));
+        for Transmit { to, datagram, .. } in outbox.iter() {
+            let head_start = self.head_start.as_mut().filter(|_| to == self.config.origin);
+            match head_start.map_or(Outgoing::Unchanged, |it| it.on_send(now, datagram)) {
+                Outgoing::Unchanged => self.route(now, to, datagram, cause),
+                Outgoing::Replaced(datagram) => self.route(now, to, &datagram, cause),
+                Outgoing::Withheld => {}
+            }
+        }
         outbox.drain_diagnostics().for_each(|event| self.diagnostics.report(&event, &self.host));
         outbox.clear();
         self.outbox = outbox;
@@ -432,9 +448,15 @@ impl Tab {
                 event => self.screen.show(now, event, &self.host),
             }
         }
+        if let Some(mut reply) = self.head_start.as_mut().and_then(|it| it.poll_reply(now)) {
+            self.receive(now, self.config.origin, &mut reply);
+        }
     }
 
-    fn fetch(&self, fetch: &Fetch) {
+    fn fetch(&mut self, fetch: &Fetch) {
+        if let Some(index) = self.head_start.as_mut().and_then(|it| it.take_object(fetch)) {
+            return self.host.take_object(fetch.id, index);
+        }
         let url = match self.link.edge.as_ref().filter(|_| fetch.server == Server::Edge) {
             Some(edge) => format!("{edge}{}", fetch.name),
             None => format!("//{}{}", self.link.origin_of(fetch.name.epoch), fetch.name),

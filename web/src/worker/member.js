@@ -26,7 +26,10 @@ export class Member {
   #began = performance.now();
 
   /** `pageMethods` names the methods of the core's `Host` that the page has. Throws if the link is bad. */
-  constructor({ link, asked, maxUploadKbps, diagnostics, base, pageMethods, ...browser }, port) {
+  constructor(
+    { link, asked, leaseAsked, maxUploadKbps, diagnostics, base, pageMethods, ...browser },
+    port,
+  ) {
     this.#port = port;
     const { signal } = this.#left;
     const host = {
@@ -51,6 +54,7 @@ export class Member {
     const entropy = crypto.getRandomValues(new Uint8Array(32));
     this.#tab = new Tab(this.#began, asked - port.clockOffset, link, entropy, maxUploadKbps, host);
     this.setDiagnostics(diagnostics);
+    if (leaseAsked !== undefined) this.#tab.takeOverLease(leaseAsked - port.clockOffset);
     this.#tab.setRtpSupport(browser.rtpSupport);
     if (!browser.hasWebRtc) this.#tab.doWithoutChannels();
     this.#sendSnapshot();

@@ -5,6 +5,7 @@
 //! each [`Fetch`]. What comes back is checked like anything else. See `docs/broadcaster/edge.md`.
 
 mod budget;
+pub mod head_start;
 mod leases;
 pub(crate) mod object;
 mod server;

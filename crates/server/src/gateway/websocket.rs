@@ -13,6 +13,7 @@ use hyper::body::Incoming;
 use hyper::{StatusCode, header};
 use parking_lot::Mutex;
 use swarmcast_node::{Class, Egress, TabSockets};
+use swarmcast_proto::edge::{FETCH_TIMEOUT, Fetch, head_start};
 use swarmcast_proto::webrtc::{SOCKET_IDLE_TIMEOUT, may_go_by_http, tab_address, with_distance};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
@@ -75,6 +76,16 @@ pub(super) fn accept(request: &hyper::Request<Incoming>) -> Result<Response, Sta
         .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }
 
+/// If `reply` grants a page its head start, the message that tells its first script what to fetch.
+fn first_objects(reply: &[u8]) -> Option<Message> {
+    let names = head_start::objects(&head_start::response(reply)?);
+    let paths: Vec<_> = names.iter().map(ToString::to_string).collect();
+    let (most_bytes, timeout_ms) = (Fetch::MAX_BODY_LEN, FETCH_TIMEOUT.as_millis());
+    let json =
+        serde_json::json!({"paths": paths, "mostBytes": most_bytes, "timeoutMs": timeout_ms});
+    (!paths.is_empty()).then(|| Message::text(json.to_string()))
+}
+
 impl TabSockets for WebSockets {
     fn take_incoming(&self) -> Vec<(SocketAddr, Vec<u8>)> {
         std::mem::take(&mut self.state.lock().incoming)
@@ -125,8 +136,16 @@ impl WebSockets {
                 Ok(Either::Left(_)) => None,
                 Ok(Either::Right((Some(message), _))) => Some(message.ok()?),
             };
-            if let Some(Message::Binary(datagram)) = received {
-                let datagram = may_go_by_http(&datagram).then(|| datagram.to_vec())?;
+            let datagram = match received {
+                Some(Message::Binary(datagram)) => {
+                    Some(may_go_by_http(&datagram).then(|| datagram.to_vec())?)
+                }
+                Some(Message::Text(word)) if word == head_start::WORD => {
+                    Some(head_start::request())
+                }
+                _ => None,
+            };
+            if let Some(datagram) = datagram {
                 deadline = Instant::now() + IDLE_TIMEOUT;
                 self.deliver(tab, rtt.into_iter().fold(datagram, with_distance));
             }
@@ -134,7 +153,9 @@ impl WebSockets {
             let is_holder = self.egress.holds_lease(tab);
             connection.set_class(if is_holder { Class::Leased } else { Class::Signalling });
             // Those that are ready share a TLS record and a segment.
-            let mut replies = futures_util::stream::iter(replies).map(|it| Ok(Message::binary(it)));
+            let messages = |reply: Vec<u8>| first_objects(&reply).into_iter().chain([reply.into()]);
+            let mut replies =
+                futures_util::stream::iter(replies.into_iter().flat_map(messages)).map(Ok);
             timeout_at(deadline, socket.send_all(&mut replies)).await.ok()?.ok()?;
         }
     }

@@ -1,0 +1,121 @@
+// `make first-picture`: the steps from opening a page with an empty cache to its first picture, in ms.
+// `node first-picture.js [SYSTEM...]`, with $ROUND_TRIP_MS to every server, $LOSS and $VISITS.
+
+import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { DIST, Origin, startSite } from "../test/rig/broadcast.js";
+import { launch } from "../test/rig/browser.js";
+import { loadClip } from "../test/rig/clip.js";
+import { Network } from "../test/rig/network.js";
+import { Nginx } from "../test/rig/nginx.js";
+
+const { ROUND_TRIP_MS = 100, LOSS = 0, VISITS = 9 } = process.env;
+const LINK = { delay_ms: ROUND_TRIP_MS / 4, loss: Number(LOSS) };
+const JOIN_STEPS = ["admitted", "connected", "subscribed", "receiving", "playing"];
+/** The picture is watched for this long, to see that it keeps moving. */
+const MOTION_MS = 3000;
+
+async function startWithEdge(host, frames) {
+  const edge = await host.network.addHost(LINK);
+  const flags = ["--edge", `http://${edge.ip}:8080`, "--edge-budget", "500Mbit"];
+  const origin = await Origin.start(host, frames, flags);
+  await Nginx.start(edge, readFileSync(`${origin.data}/edge-nginx.conf`, "utf8"));
+  return origin;
+}
+
+const swarmcast = (startOrigin) => ({ buildPage: () => process.env.DIST ?? DIST, startOrigin });
+const SYSTEMS = {
+  edge: () => ({ ...swarmcast(startWithEdge), hasEdge: true }),
+  // So small an origin leaves a newcomer to the viewer who is there already.
+  swarm: () => swarmcast((host, frames) => Origin.start(host, frames, ["--cap", "4Mbit"])),
+  "p2p-media-loader": () => import("./rival/index.js"),
+};
+
+/** In the page: notes when the socket opens, when the core is ready, and when each frame is shown. */
+function watchSteps() {
+  const [steps, frames] = [(window.steps = {}), (window.shownAt = [])];
+  const note = (name) => (steps[name] ??= performance.now());
+  window.WebSocket = class extends WebSocket {
+    constructor(...details) {
+      super(...details);
+      this.addEventListener("open", () => note("socket open"));
+    }
+  };
+  const { instantiateStreaming, compileStreaming } = WebAssembly;
+  for (const [name, usual] of Object.entries({ instantiateStreaming, compileStreaming })) {
+    WebAssembly[name] = (...details) => usual(...details).finally(() => note("core compiled"));
+  }
+  const { appendBuffer } = SourceBuffer.prototype;
+  SourceBuffer.prototype.appendBuffer = function (bytes) {
+    note("first append");
+    appendBuffer.call(this, bytes);
+  };
+  const finder = setInterval(() => {
+    const root = document.querySelector("swarmcast-player")?.shadowRoot ?? document;
+    const video = root.querySelector("video");
+    if (!video) return;
+    clearInterval(finder);
+    note("script runs");
+    const look = () => frames.push(performance.now()) && video.requestVideoFrameCallback(look);
+    video.requestVideoFrameCallback(look);
+  }, 5);
+}
+
+async function visit(browser, url) {
+  const profile = await browser.newContext();
+  await profile.addInitScript(watchSteps);
+  const page = await profile.newPage();
+  await sleep(200 + 1000 * Math.random());
+  await page.goto(url, { waitUntil: "commit" });
+  const patience = { polling: 200, timeout: 15_000 };
+  await page.waitForFunction("shownAt.length > 0", null, patience).catch(() => {});
+  await sleep(MOTION_MS);
+  const { join, ...steps } = await page.evaluate(() => {
+    const { join, delay } = document.querySelector("swarmcast-player")?.stats ?? {};
+    const gaps = [...shownAt.slice(1), performance.now()].map((at, nth) => at - shownAt[nth]);
+    const page = performance.getEntriesByType("navigation")[0].responseEnd;
+    const afterwards = { "longest still": Math.max(...gaps), behind: 1000 * delay };
+    return { page, ...steps, picture: shownAt[0], join, ...afterwards };
+  });
+  await profile.close();
+  return { ...Object.fromEntries(JOIN_STEPS.map((step, nth) => [step, join?.[nth]])), ...steps };
+}
+
+async function measure({ buildPage, startOrigin, hasEdge }, network) {
+  const site = await startSite(await network.addHost(LINK), await buildPage(network));
+  const seat = async (link) =>
+    launch(await network.addHost({ ...link, filters: true }), [
+      `--unsafely-treat-insecure-origin-as-secure=${site.url}`,
+    ]);
+  const [visitor, regular] = [
+    await seat(LINK),
+    await seat({ ...LINK, loss: 0, blocks_udp: hasEdge }),
+  ];
+  // A segment must begin with a keyframe, so every system gets one each second.
+  const { link } = await startOrigin(await network.addHost(LINK), loadClip(120, 1));
+  await sleep(7000);
+  // One viewer is there already, to be a parent, or to keep the edge's cache warm.
+  await (await regular.newPage()).goto(`${site.url}/#${link}`);
+  await sleep(8000);
+  const visits = [];
+  while (visits.length < VISITS) visits.push(await visit(visitor, `${site.url}/#${link}`));
+  const spread = (step) => {
+    const times = visits.map((it) => Math.round(it[step] ?? Infinity)).sort((a, b) => a - b);
+    return [step, [times[times.length >> 1], times[0], times.at(-1)]];
+  };
+  const steps = [...new Set(visits.flatMap(Object.keys))].map(spread);
+  return steps.filter(([, [median]]) => median < Infinity).sort((a, b) => a[1][0] - b[1][0]);
+}
+
+for (const name of process.argv.length > 2 ? process.argv.slice(2) : Object.keys(SYSTEMS)) {
+  const network = new Network();
+  try {
+    const steps = await measure(await SYSTEMS[name](), network);
+    const told = steps.map(
+      ([step, [median, least, most]]) => `${step} ${median} (${least}-${most})`,
+    );
+    console.log(`${name}, ${ROUND_TRIP_MS} ms, loss ${LOSS}: ${told.join(", ")}`);
+  } finally {
+    await network.close();
+  }
+}
