@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MANIFEST, RECORD_HEADER = 125, 20
+HAS_EXTENSIONS = 0x10
 SYSCALL = re.compile(r"([\d.]+) (\w+)\(\d+<([^>]*\.seg)>.* = (\d+)[^<]*<([\d.]+)>")
 
 
@@ -98,8 +99,11 @@ def records_in(segment):
     """Each whole record's number, manifest, bytes and end. The manifest is as docs/spec/messages.md says."""
     log, at = segment.read_bytes(), 0
     while at + RECORD_HEADER + MANIFEST <= len(log):
-        start = at + RECORD_HEADER + MANIFEST
-        manifest = log[start - MANIFEST : start]
+        flags = at + RECORD_HEADER
+        # Any extension fields follow the flags, after their length. They are left out here.
+        fields = flags + 1 + (1 + log[flags + 1] if log[flags] & HAS_EXTENSIONS else 0)
+        start = fields + MANIFEST - 1
+        manifest = log[flags : flags + 1] + log[fields:start]
         epoch, place, length = (int.from_bytes(manifest[a:b], "big") for a, b in [(1, 6), (14, 18), (24, 26)])
         at += RECORD_HEADER + int.from_bytes(log[at + 4 : at + 8], "little")
         if at <= len(log):

@@ -149,11 +149,13 @@ export class Swarm {
     this.#port.call("onPicture", picture, age);
   }
 
-  /** Each with its `id` and `bitrate`, highest first. */
+  /** Each with its `id`, `bitrate` and perhaps `height`, highest first. */
   get renditions() {
     const fields = this.#signal.aborted ? [] : this.#snapshot.renditions;
-    const read = (_, nth) => ({ id: fields[2 * nth], bitrate: 1000 * fields[2 * nth + 1] });
-    return Array.from({ length: fields.length / 2 }, read);
+    return Array.from({ length: fields.length / 3 }, (_, nth) => {
+      const [id, kbps, height] = fields.slice(3 * nth);
+      return { id, bitrate: 1000 * kbps, height: height || undefined };
+    });
   }
 
   /** As of a moment ago. */

@@ -56,6 +56,8 @@ test("the menu pins each rendition in turn, with no gap in the picture or the so
   await timeUntil(sightings, ({ height }) => height === TOP);
   await sleep(5000);
   const { page } = sightings;
+  const names = await page.getByLabel("Quality").locator("option").allTextContents();
+  assert.deepEqual(names, [`Auto (${TOP}p)`, ...LADDER_HEIGHTS.map((it) => `${it}p`)]);
   for (const rendition of [2, 1, 0]) {
     await page.getByLabel("Quality").selectOption(String(rendition));
     await timeUntil(sightings, ({ height }) => height === LADDER_HEIGHTS[rendition]);

@@ -30,7 +30,7 @@ pub mod ts;
 pub use assembler::{Assembler, Segment};
 pub use health::{InputHealth, InputWarning};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
-pub use mp4::is_fragmented_mp4;
+pub use mp4::{is_fragmented_mp4, picture_height};
 pub use remuxer::{Format, Output, Remuxer};
 pub use splitter::{MediaTime, Piece, Splitter};
 

@@ -119,7 +119,7 @@ pub mod wire {
 pub use auth::TicketPolicy;
 pub use origin::{Origin, OriginConfig, OriginStats, Partner};
 pub use params::Params;
-pub use stream::rendition::Rendition;
+pub use stream::rendition::{Heights, Rendition};
 pub use swarmcast_transport::prefix::IpPrefix;
 pub use swarmcast_transport::{
     Carrier, ConnectionId, JoinState, JoinStep, LinkProfile, Net, Profile, Refusal, Role,

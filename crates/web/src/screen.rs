@@ -2,7 +2,9 @@
 
 use swarmcast_media::{Assembler, Container, Segment};
 use swarmcast_proto::wire::{Denial, VersionMismatch};
-use swarmcast_proto::{Event, Generation, GenerationId, Instant, Refusal, State, TimeDelta};
+use swarmcast_proto::{
+    Event, Generation, GenerationId, Heights, Instant, Refusal, State, TimeDelta,
+};
 
 use crate::Host;
 
@@ -12,6 +14,8 @@ pub struct Screen {
     /// The last one played, and when the origin had it.
     last: Option<(GenerationId, TimeDelta)>,
     assembler: Assembler,
+    /// As of the last one played.
+    pub heights: Heights,
 }
 
 impl Screen {
@@ -31,6 +35,7 @@ impl Screen {
                     self.assembler.await_keyframe();
                     host.skip(generations);
                 }
+                self.heights = Heights::of(generation.manifest());
                 self.append(&generation, host);
                 host.play(delay.as_secs_f64());
             }

@@ -317,9 +317,13 @@ impl Tab {
         self.node.role_mut().set_max_upload(self.config.max_upload);
     }
 
-    /// The id and the kbit/s of each rendition, highest first. Empty for a stream that has only one.
+    /// The id, the kbit/s and the height (or 0) of each rendition, highest first. Empty for a stream
+    /// that has only one.
     pub fn renditions(&self) -> Vec<u32> {
-        let fields = |it: Rendition| [it.id.into(), (it.bitrate.as_bytes_per_sec() / 125) as u32];
+        let fields = |Rendition { id, bitrate }| {
+            let height = self.screen.heights.0.get(usize::from(id)).copied().unwrap_or(0);
+            [id.into(), (bitrate.as_bytes_per_sec() / 125) as u32, height.into()]
+        };
         self.node.role().renditions().into_iter().flat_map(fields).collect()
     }
 

@@ -1,9 +1,9 @@
 //! The running origin: input in, through the log, out to the swarm.
 
 use anyhow::Result;
-use swarmcast_media::Damage;
+use swarmcast_media::{Damage, picture_height};
 use swarmcast_node::{Driver, WebRtc, clock};
-use swarmcast_proto::{Instant, Origin, Rate, TimeDelta};
+use swarmcast_proto::{Heights, Instant, Origin, Rate, TimeDelta};
 use swarmcast_server::gateway::Objects;
 use swarmcast_server::monitor::ScreenTotals;
 use swarmcast_server::{Ingest, Input, Progress, Recorder};
@@ -34,6 +34,7 @@ pub struct Broadcast {
     partner: Option<PartnerWatch>,
     reloader: Reloader,
     damage: Damage,
+    heights: Heights,
     next_sharing: Instant,
     read_bytes: u64,
     read: Meter,
@@ -59,6 +60,7 @@ impl Broadcast {
             reloader,
             damage,
             next_sharing: Instant::LONG_AGO,
+            heights: Heights::default(),
             read_bytes: 0,
             read,
             sent,
@@ -165,6 +167,11 @@ impl Broadcast {
             self.damage = self.ingest.as_ref().map_or(self.damage, Ingest::damage);
             match input {
                 Input::Media(part) => {
+                    if part.keyframe {
+                        let height = picture_height(&part.bytes).unwrap_or(0);
+                        self.heights.0[usize::from(part.rendition)] = height;
+                        origin.set_manifest_extensions(self.heights.to_extensions());
+                    }
                     origin.ingest_frames(
                         clock::now(),
                         part.rendition,

@@ -20,6 +20,14 @@ pub fn is_fragmented_mp4(start: &[u8]) -> bool {
     boxes::find(start, &[b"moov", b"mvex"]).is_some()
 }
 
+/// The shorter side of the picture, if these bytes begin with an initialisation segment for H.264.
+pub fn picture_height(keyframe: &[u8]) -> Option<u16> {
+    match &Init::parse(keyframe.to_vec())?.track(Kind::Video)?.codec {
+        Codec::H264(config) => config.size().map(|(width, height)| width.min(height)),
+        _ => None,
+    }
+}
+
 /// So many ticks, or nothing if they are negative.
 pub fn duration(ticks: i64) -> Duration {
     Duration::from_micros((ticks.max(0) as u64).saturating_mul(1_000_000) / TICKS_PER_S as u64)
