@@ -2,6 +2,7 @@
 
 import { readCore } from "#core-source";
 import WORKER_SOURCE from "../core/worker.txt";
+import { trusted } from "./content-policy.js";
 
 /** A module with one function, which returns `i8x16.splat(0)`. */
 const USES_SIMD =
@@ -33,10 +34,10 @@ export function compileCore() {
 
 /** The worker's source is inside this script, so that it needs no file on the page's own site. */
 export function startWorker(workerUrl) {
-  if (workerUrl) return new Worker(workerUrl);
+  if (workerUrl) return new Worker(trusted("ScriptURL", workerUrl));
   const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
   try {
-    return new Worker(url);
+    return new Worker(trusted("ScriptURL", url));
   } finally {
     URL.revokeObjectURL(url);
   }

@@ -5,6 +5,8 @@ export class SwarmcastPlayer extends HTMLElement {
   /** The library's player, while the element is in a document. */
   readonly player: Swarmcast | undefined;
   readonly state: State | undefined;
+  /** Whether the `fallback` stream is on screen. `state` goes on saying how the swarm's stands. */
+  readonly showsFallback: boolean;
   readonly stats: Stats | undefined;
 }
 

@@ -1,5 +1,6 @@
 // <swarmcast-player link="swarmcast://…">: the library with controls. docs/embedder/README.md describes it.
 
+import { Fallback } from "./fallback.js";
 import { Swarmcast } from "./index.js";
 import { QualityMenu } from "./quality.js";
 import { Sharing } from "./sharing.js";
@@ -7,6 +8,7 @@ import { describeSharing } from "./strings.js";
 import { View } from "./view.js";
 
 const ATTRIBUTES = ["link", "ticket", "stun", "key-system", "license-url", "worker-url"];
+const FALLBACK_ATTRIBUTES = ["fallback", "hls-js"];
 
 /** Hands the player's diagnostics to the browser as a download. */
 function save(player) {
@@ -22,7 +24,7 @@ function save(player) {
 
 // A server has no elements.
 export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
-  static observedAttributes = [...ATTRIBUTES, "diagnostics"];
+  static observedAttributes = [...ATTRIBUTES, ...FALLBACK_ATTRIBUTES, "diagnostics"];
 
   #view = new View(this.attachShadow({ mode: "open" }));
   #player;
@@ -36,6 +38,11 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
   /** The name of what is shown, such as "queued" or "live". */
   get state() {
     return this.#player?.state;
+  }
+
+  /** Whether the site's own stream is on screen. `state` goes on saying how the swarm's stands. */
+  get showsFallback() {
+    return this.#view.showsFallback;
   }
 
   get stats() {
@@ -60,18 +67,19 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
     this.#connectMenus(player, signal);
     this.#applyDiagnostics();
     view.part(".diagnostics").addEventListener("click", () => save(player), { signal });
+    const [fallbackUrl, hlsJsUrl] = FALLBACK_ATTRIBUTES.map((it) => this.getAttribute(it)?.trim());
+    const fallback = fallbackUrl ? new Fallback(fallbackUrl, hlsJsUrl, view, signal) : undefined;
     player.on("reset", () => view.keepLastFrame());
     player.on("stalechange", ({ isStale }) => view.showStale(isStale));
     player.on("statechange", (change) => {
       view.showState(change);
+      fallback?.onState(change.state);
       this.dispatchEvent(new CustomEvent("statechange", { detail: change.state }));
     });
-    view.part(".start").addEventListener("click", () => player.play(), { signal });
+    view.onPlay = () => player.play();
     view.video.muted = this.hasAttribute("muted");
     player.attachMedia(view.video);
     player.loadSource(link ?? "");
-    // The browser may pause it, and there is no button to go on with.
-    view.video.addEventListener("pause", () => player.play(), { signal });
   }
 
   disconnectedCallback() {

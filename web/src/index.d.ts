@@ -3,6 +3,8 @@ export type PassingState =
   /** It has no link, or no video element. */
   | "idle"
   | "connecting"
+  /** The origin has no input, and this viewer has had no video yet. */
+  | "not-started"
   | "live"
   /** The viewer has paused the element, or has yet to start it. Forwarding goes on. */
   | "paused"
@@ -33,7 +35,9 @@ export type ErrorState =
   /** The stream is encrypted, and no licence was to be had. */
   | "no-key"
   /** The WebAssembly did not load. */
-  | "no-core";
+  | "no-core"
+  /** The page's Content Security Policy blocks the player. The explanation says what it must allow. */
+  | "site-policy";
 
 /** After "ended", the player joins again by itself if the same link goes live. */
 export type State = PassingState | ErrorState | "ended";
@@ -53,6 +57,8 @@ export interface Level {
   id: number;
   /** In bit/s. */
   bitrate: number;
+  /** The shorter side of its picture, such as 720, once that is known. */
+  height?: number;
 }
 
 export interface Stats {

@@ -10,7 +10,7 @@ import { describeState } from "./strings.js";
 
 const REFRESH_MS = 500;
 /** The states that only another `loadSource` leads out of. */
-const ERROR = /^(ticket-|version-|bad-link|no-video|no-key|no-core)/;
+const ERROR = /^(ticket-|version-|bad-link|no-video|no-key|no-core|site-policy)/;
 
 function checkedRate(rate) {
   if (typeof rate === "number" && rate >= 0) return rate;

@@ -1,4 +1,4 @@
-// After a broadcast has ended, finds out when its link is live again.
+// Before a broadcast has begun or after it has ended, finds out when its link is live.
 //
 // The answer is not signed, so it is only a reason to join again. The core verifies all that is played.
 
@@ -7,29 +7,40 @@ const PAUSE_MS = { least: 2000, most: 30_000 };
 const PAUSE_PER_MS_WAITED = 0.1;
 const TIMEOUT_MS = 5000;
 
-async function isLive(authority, key) {
+/** The state of the origin at `authority`, if it answers and is that of `key`. */
+async function askOrigin(authority, key) {
   const scheme = location.protocol === "https:" ? "https" : "http";
   const request = new AbortController();
   setTimeout(() => request.abort(), TIMEOUT_MS);
   try {
     const response = await fetch(`${scheme}://${authority}/status`, { signal: request.signal });
     const { state, stream } = await response.json();
-    return state === "live" && key.toLowerCase().startsWith(stream);
+    return key.toLowerCase().startsWith(stream) ? state : undefined;
   } catch {
-    return false;
+    return undefined;
   }
+}
+
+function askOrigins(link) {
+  const [, key, origin] = /(\w+)@([\w.:[\]-]+)/.exec(link);
+  const [, standby] = /[?&]standby=([\w.:[\]-]+)/.exec(link) ?? [];
+  return Promise.all([origin, standby].filter(Boolean).map((it) => askOrigin(it, key)));
+}
+
+/** Whether an origin of `link` answers, and none that does has any input. */
+export async function lacksInput(link) {
+  const states = (await askOrigins(link)).filter(Boolean);
+  return states.length > 0 && states.every((it) => it === "waiting for input");
 }
 
 /** Calls `onLive` once the link's origin or its standby broadcasts again, unless `signal` aborts first. */
 export function awaitNextBroadcast(link, signal, onLive) {
-  const [, key, origin] = /(\w+)@([\w.:[\]-]+)/.exec(link);
-  const [, standby] = /[?&]standby=([\w.:[\]-]+)/.exec(link) ?? [];
-  const [origins, began] = [[origin, standby].filter(Boolean), performance.now()];
+  const began = performance.now();
   let timer;
   const ask = async () => {
-    const answers = await Promise.all(origins.map((authority) => isLive(authority, key)));
+    const answers = await askOrigins(link);
     if (signal.aborted) return;
-    if (answers.includes(true)) onLive();
+    if (answers.includes("live")) onLive();
     else askLater();
   };
   const askLater = () => {

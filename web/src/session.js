@@ -1,10 +1,12 @@
 // One viewing of one link: the swarm, the picture, and which state to show.
 
 import { isStale } from "./catch-up.js";
+import { Violations } from "./content-policy.js";
 import { Keys } from "./eme.js";
 import { isHlsStream } from "./hls/pieces.js";
 import { canPlay } from "./media-source.js";
 import { MsePlayer } from "./mse-player.js";
+import { awaitNextBroadcast, lacksInput } from "./next-broadcast.js";
 import { Picture, PictureWatch } from "./picture.js";
 import { BadLink, Swarm, hasWebRtc } from "./swarm.js";
 import { loadTransmuxer } from "./ts-source.js";
@@ -22,8 +24,8 @@ const NO_STATS = {
 const LOOK_MS = 100;
 /** A player that cannot decode stays in the swarm for this long, so that the broadcaster hears of it. */
 const LAST_REPORT_MS = 3000;
-/** How long the picture may stand still, a tracker be silent, and no channel open, unremarked. */
-const PATIENCE_MS = { picture: 2500, tracker: 6000, peer: 15000 };
+/** How long the picture may stand still, a tracker be silent, no channel open and no video come, unremarked. */
+const PATIENCE_MS = { picture: 2500, tracker: 6000, peer: 15000, video: 3000 };
 
 export class Session {
   #video;
@@ -44,6 +46,11 @@ export class Session {
   /** The totals outlast the membership. */
   #lastStats = NO_STATS;
   #ending;
+  #link;
+  #violations;
+  /** While the origin has no input, this stops us asking it whether that has changed. */
+  #awaitingInput;
+  #hasAskedForInput = false;
 
   /**
    * Runs until `signal` aborts. `listener` has `state(state, detail)` and `stale(isStale)`, which may
@@ -51,6 +58,8 @@ export class Session {
    */
   constructor(video, options, listener, signal) {
     [this.#video, this.#listener] = [video, listener];
+    [this.#link, this.#violations] = [options.link, new Violations(signal)];
+    video.addEventListener("error", () => this.#onVideoError(), { signal });
     const playerListener = {
       ...listener,
       needsTap: () => (this.#needsTap = true),
@@ -68,6 +77,7 @@ export class Session {
       clearInterval(watcher);
       this.#isFinished = true;
       this.#membership.abort();
+      this.#awaitingInput?.abort();
     });
     // By then it has been configured, or a framework that was only rehearsing has dropped it.
     queueMicrotask(() => signal.aborted || this.#join(options));
@@ -105,6 +115,7 @@ export class Session {
     this.#lastStats = this.#swarm?.stats ?? this.#lastStats;
     const sample = { at: performance.now(), bytes: this.#lastStats.forwarded };
     this.#forwarded = [sample, ...this.#forwarded].slice(0, RATE_SAMPLES);
+    this.#checkInput();
     this.#showState();
   }
 
@@ -140,8 +151,38 @@ export class Session {
       this.configure(this.#settings);
     } catch (error) {
       if (error instanceof BadLink) this.#finish("bad-link", error.message);
-      else if (!signal.aborted) this.#finish("no-core");
+      else if (!signal.aborted) {
+        this.#blameSite(await this.#violations.ofCore());
+        this.#finish("no-core");
+      }
     }
+  }
+
+  async #onVideoError() {
+    this.#blameSite(await this.#violations.ofVideo());
+  }
+
+  /** Stops, if there is something that the page's Content Security Policy `lacks`. */
+  #blameSite(lacks) {
+    if (lacks) this.#finish("site-policy", `its Content Security Policy must allow ${lacks}`);
+  }
+
+  /** A viewer who has been let in and gets nothing asks why, once. A queue would be too many to answer. */
+  async #checkInput() {
+    if (this.#lastStats.received > 0 || this.#isFinished) return this.#stopAwaitingInput();
+    const { state, since } = this.#standing;
+    const isDue = state === "connecting" && performance.now() - since > PATIENCE_MS.video;
+    if (!isDue || !this.#swarm?.reached.tracker || this.#hasAskedForInput) return;
+    this.#hasAskedForInput = true;
+    if (!(await lacksInput(this.#link)) || this.#isFinished) return;
+    const { signal } = (this.#awaitingInput = new AbortController());
+    awaitNextBroadcast(this.#link, signal, () => this.#stopAwaitingInput());
+  }
+
+  #stopAwaitingInput() {
+    if (!this.#awaitingInput) return;
+    this.#awaitingInput.abort();
+    [this.#awaitingInput, this.#standing.since] = [undefined, performance.now()];
   }
 
   #onState(state, detail) {
@@ -183,6 +224,8 @@ export class Session {
     const { state, detail } = this.#standing;
     const isAdmitted = state === "connecting" || state === "live";
     const shown = isAdmitted ? this.#diagnose() : state;
+    if (shown === "unreachable") this.#blameSite(this.#violations.ofTrackers(this.#link));
+    if (this.#isFinished) return;
     const isCutOut = shown === "no-path" || shown === "blocked";
     this.#listener.state(isCutOut && !hasWebRtc() ? "no-webrtc" : shown, detail);
   }
@@ -195,6 +238,7 @@ export class Session {
     if (this.#moved && this.#player.isPaused) return "paused";
     if (isStale(this.#player.delay)) return "waiting";
     if (this.#moved) return now - this.#moved < PATIENCE_MS.picture ? "live" : "waiting";
+    if (this.#awaitingInput) return "not-started";
     if (!reached) return "connecting";
     if (!reached.tracker)
       return now - this.#began > PATIENCE_MS.tracker ? "unreachable" : "connecting";

@@ -6,6 +6,12 @@ const ticket = (heading) => ["stopped", "No entry", heading, ASK];
 const STATES = {
   idle: ["ended", "Off", "", ""],
   connecting: ["busy", "Connecting", "Connecting…", "Finding other viewers to watch with."],
+  "not-started": [
+    "busy",
+    "Soon",
+    "The broadcast hasn’t begun",
+    "Keep this page open, and it will start by itself.",
+  ],
   queued: ["busy", "In line", "You’re in line", "The picture will start as soon as there is room."],
   live: ["live", "Live", "", ""],
   paused: ["tap", "Paused", "Paused", "The broadcast goes on, and you’ll rejoin it live."],
@@ -88,6 +94,7 @@ const STATES = {
     "This video is protected",
     "This browser couldn’t get a licence for it. Sign in again, or try another browser.",
   ],
+  "site-policy": ["stopped", "Error", "This site’s settings block the player", ""],
   "no-core": [
     "stopped",
     "Error",
@@ -98,7 +105,7 @@ const STATES = {
 
 const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
-/** `detail` is the seconds to wait in a queue, or what is wrong with a link. */
+/** `detail` is the seconds to wait in a queue, or what is wrong with a link or a site. */
 export function describeState(state, detail) {
   const [mood, badge, heading, explanation] = STATES[state];
   const wait =

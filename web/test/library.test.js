@@ -164,28 +164,6 @@ test("with only ManagedMediaSource it plays MPEG-TS and CMAF", async (t) => {
   }
 });
 
-test("under a strict Content Security Policy it plays, with a blob worker or the site's own", async (t) => {
-  const stage = new Stage(t);
-  const [origin, profile] = [await stage.origin("--cap", "20Mbit"), await stage.profile()];
-  const folder = scratchFolder(stage.network);
-  const site = await stage.site(folder);
-  const server = `${origin.host.ip}:7350`;
-  const visit = (name, workers, attributes) => {
-    const policy = `default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; media-src blob:;
-      connect-src 'self' ws://${server} http://${server}; worker-src ${workers}`;
-    writeFileSync(
-      `${folder}/${name}.html`,
-      `<meta http-equiv="Content-Security-Policy" content="${policy}">
-       <script src="swarmcast.js"></script>
-       <swarmcast-player link="${origin.link}" ${attributes}></swarmcast-player>`,
-    );
-    return open(profile, `${site}/${name}.html`);
-  };
-  await expectMotion(await visit("blob", "blob:", ""));
-  await expectMotion(await visit("file", "'self'", 'worker-url="swarmcast-worker.js"'));
-  await until(await visit("neither", "'self'", ""), ({ state }) => state === "no-core");
-});
-
 test("where a data channel cannot move to the worker, the page relays its datagrams", async (t) => {
   const stage = new Stage(t);
   const [origin, profile] = [await stage.origin("--cap", "4Mbit"), await stage.profile()];

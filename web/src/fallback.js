@@ -1,0 +1,70 @@
+// The site's own HLS stream, for a viewer whom the swarm cannot serve for now.
+//
+// It plays in a video element of its own, over the swarm's. So the viewer keeps their place in the
+// queue, and changes over only when the swarm has a picture for them.
+
+import { trusted } from "./content-policy.js";
+
+/** The states that begin it. A viewer with a bad ticket or a bad link is not given a way round. */
+const UNSERVED =
+  /^(queued|full|shed|too-slow|unreachable|blocked|no-(path|webrtc|video|core)|version-.*|site-policy)$/;
+/** The states that end it. It goes on through the others, such as "connecting" after the queue. */
+const SETTLED = /^(live|paused|tap|ended|ticket-.*|bad-link)$/;
+const RETRY_MS = 5000;
+
+function loadScript(url) {
+  return new Promise((onload, onerror) => {
+    const src = trusted("ScriptURL", url);
+    document.head.append(Object.assign(document.createElement("script"), { src, onload, onerror }));
+  });
+}
+
+export class Fallback {
+  #url;
+  #hlsJsUrl;
+  #view;
+  #attempt;
+
+  /** `hlsJsUrl` is loaded only when it is needed, and only if the page has no hls.js already. */
+  constructor(url, hlsJsUrl, view, signal) {
+    [this.#url, this.#hlsJsUrl, this.#view] = [url, hlsJsUrl, view];
+    signal.addEventListener("abort", () => this.#stop());
+  }
+
+  onState(state) {
+    if (SETTLED.test(state)) this.#stop();
+    else if (UNSERVED.test(state) && !this.#attempt) this.#start();
+  }
+
+  async #start() {
+    const { signal } = (this.#attempt = new AbortController());
+    const onAbort = (cleanUp) => signal.addEventListener("abort", cleanUp);
+    const video = this.#view.addFallback(signal);
+    const fail = () => {
+      if (signal.aborted) return;
+      this.#stop();
+      const retry = setTimeout(() => this.#start(), RETRY_MS);
+      this.#attempt = { abort: () => clearTimeout(retry) };
+    };
+    if (this.#hlsJsUrl && !globalThis.Hls) await loadScript(this.#hlsJsUrl).catch(() => {});
+    if (signal.aborted) return;
+    const { Hls } = globalThis;
+    if (Hls?.isSupported()) {
+      const hls = new Hls();
+      onAbort(() => hls.destroy());
+      hls.on(Hls.Events.ERROR, (_, { fatal }) => fatal && fail());
+      hls.attachMedia(video);
+      hls.loadSource(this.#url);
+    } else if (video.canPlayType("application/vnd.apple.mpegurl")) {
+      video.addEventListener("error", fail, { signal });
+      video.src = this.#url;
+    } else {
+      console.warn("This browser needs hls.js for the fallback. Name it in the hls-js attribute.");
+    }
+  }
+
+  #stop() {
+    this.#attempt?.abort();
+    this.#attempt = undefined;
+  }
+}

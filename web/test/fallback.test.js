@@ -1,0 +1,87 @@
+// A site's own HLS stream, for viewers whom the swarm cannot serve.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { scratchFolder } from "./rig/broadcast.js";
+import { open, read, until } from "./rig/browser.js";
+import { clipPath } from "./rig/clip.js";
+import { here } from "./rig/network.js";
+import { Stage, expectMotion } from "./rig/stage.js";
+
+/** A site with a live HLS stream that ffmpeg makes, and a page for each set of `attributes`. */
+async function siteWithHls(stage, link, pages) {
+  const folder = scratchFolder(stage.network);
+  const output = `-c copy -f hls -hls_time 2 -hls_flags temp_file+delete_segments ${folder}/live.m3u8`;
+  stage.network.spawn(
+    "ffmpeg",
+    `-v error -re -stream_loop -1 -i ${clipPath(120)} ${output}`.split(" "),
+  );
+  for (const [name, attributes] of Object.entries(pages)) {
+    writeFileSync(
+      `${folder}/${name}.html`,
+      `<meta charset="utf-8"><script src="swarmcast.js"></script>
+       <swarmcast-player link="${link}" fallback="live.m3u8" ${attributes}></swarmcast-player>`,
+    );
+  }
+  return stage.site(folder, here("../../node_modules/hls.js/dist"));
+}
+
+const showsFallback = (page) => page.locator("swarmcast-player").evaluate((it) => it.showsFallback);
+
+/** Waits until the fallback is uncovered, and has put two seconds of pictures on the screen. */
+async function expectFallback(page) {
+  await page.locator("video.fallback[data-shown]").evaluate(async (video) => {
+    for (let frames = 0; frames < 50; frames++) {
+      await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
+    }
+  });
+  await page.getByRole("status").getByText("Playing").waitFor();
+  assert(await showsFallback(page));
+}
+
+test("a queued viewer watches the site's HLS, and moves to the swarm when it has room", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin("--cap", "4Mbit");
+  const site = await siteWithHls(stage, origin.link, { index: 'hls-js="hls.min.js"' });
+  const profile = await stage.profile();
+  await profile.addInitScript(() => localStorage.setItem("swarmcast-upload", "0"));
+  const first = await open(profile, `${site}/`);
+  await expectMotion(first);
+  assert(!(await showsFallback(first)));
+
+  const second = await open(profile, `${site}/`);
+  await expectFallback(second);
+  assert(await second.evaluate(() => "Hls" in window));
+  assert.match((await read(second)).state, /queued|full/);
+  await second.getByLabel("Pause").click();
+  await second.getByRole("status").getByText("Paused").waitFor();
+  assert(await second.locator("video.fallback").evaluate((it) => it.paused));
+  await second.getByRole("status").getByLabel("Play").click();
+
+  await first.close();
+  await expectMotion(second);
+  await until(second, ({ state }) => state === "live");
+  assert.equal(await second.locator("video").count(), 1);
+});
+
+test("a browser that cannot run the swarm plays it natively, but a bad ticket does not", async (t) => {
+  const stage = new Stage(t);
+  const origin = await stage.origin("--require-tickets");
+  const site = await siteWithHls(stage, origin.link, { index: "" });
+  const profile = await stage.profile();
+  const refused = await open(profile, `${site}/`);
+  await until(refused, ({ state }) => state === "ticket-missing");
+
+  await profile.addInitScript("delete window.WebAssembly");
+  const old = await open(profile, `${site}/`);
+  await until(old, ({ state }) => state === "no-core");
+  if (
+    await old.locator("video.fallback").evaluate((it) => it.canPlayType("application/x-mpegurl"))
+  ) {
+    await expectFallback(old);
+  } else {
+    t.diagnostic("this Chromium has no HLS of its own");
+  }
+  assert.equal(await refused.locator("video").count(), 1);
+});
