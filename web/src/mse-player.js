@@ -116,9 +116,13 @@ export class MsePlayer {
 
   #onPlay() {
     this.isPaused = false;
-    // What is left from before a long pause is too old to play.
-    if (this.#broken && isStale(this.delay)) this.#video.currentTime += this.bufferLevel;
-    else this.#step();
+    this.#dropIfStale();
+    this.#step();
+  }
+
+  /** What is left from before a long pause is too old to show. A seek past it would keep its last frame up. */
+  #dropIfStale() {
+    if (this.#broken && isStale(this.delay)) this.#stop();
   }
 
   #onError(isUnsupported) {
@@ -158,6 +162,7 @@ export class MsePlayer {
   /** Plays with sound if the browser allows, or else without. */
   async resume() {
     this.isPaused = false;
+    this.#dropIfStale();
     try {
       await this.#video.play();
     } catch ({ name }) {
