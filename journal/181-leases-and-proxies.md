@@ -51,6 +51,15 @@ The harder half is a proxy that nobody named:
 
 With either kind of proxy the hoarder now holds 17%, and all four newcomers get a lease at once.
 
+## Checks for hoarding and for waits
+
+`hoarded_leases` has one prefix take sixty small leases and raise them in steps. Fifteen newcomers must then each get the stream within 10 s, and keep it.
+It says nothing of how much the hoarder holds, so an allocator may lend. At `2105f67` twelve got in. `lengthened_waits` has one address collect a
+hundred refusals a second while the encoder is away for 10 s. At `2105f67` none of four newcomers had a lease 7 s after its return.
+
+Both were also run with no attacker, and both first failed even then, by faults of the checks. One compared a ladder's output with one rendition's input, and
+the other counted the outage itself as skipped. With no attacker, thirteen newcomers all had leases at once, and four had them 1 s after the outage.
+
 ## What is left
 
 The socket filter cannot shut out one caller behind a proxy, so a flood of connections has to be stopped at the proxy. A proxy that only

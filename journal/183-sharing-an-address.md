@@ -26,7 +26,10 @@ The newest has least to lose, and lease holders' connections are old. If nobody 
 Under a cap of 12 Mbit/s the origin allows 5,000. Of 4,500 WebSockets from one address 1,875 used to stay open, and now all do.
 
 **The cost is that one attacker can now fill the table, as a few prefixes always could.** Under `unread_downloads` the origin used 61 MB and
-0.29 cores before, and now 125 MB and 0.42. Other browsers were served in 0.4 s before, and now in 0.9 s.
+0.3 cores before, and now 125 MB and 0.35. Other browsers were served in 0.4 s before, and now in 0.9 s.
+
+At first it used 0.41 to 0.51 cores, and **two runs of four broke the audit's limit of 0.5**. A profile showed 5,000 waiting connections each asking the budget
+eight times a second. The longest wait between tries now grows with the number of connections, so that all of them together ask about 8,000 times a second.
 
 **One fixed limit stays.** We first removed the 4,096 for each prefix altogether. But under a cap of 160 Mbit/s the table has 65,536 places, and stalled downloads
 in all of them would take about 1.3 GB. Memory is not something that can be given back once the process has been killed for want of it. One address that

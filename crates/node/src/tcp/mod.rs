@@ -66,6 +66,7 @@ const RECEIVE_BUFFER_BYTES: usize = 16 << 10;
 /// What a listener and its connections have in common.
 struct Shared {
     egress: Egress,
+    max_connections: usize,
     /// One for each connection that may yet be opened.
     permits: Arc<Semaphore>,
     held: Mutex<Held>,
@@ -82,7 +83,12 @@ struct Held {
 
 impl Shared {
     fn new(egress: Egress, max_connections: usize) -> Self {
-        Self { egress, permits: Semaphore::new(max_connections).into(), held: Mutex::default() }
+        let permits = Semaphore::new(max_connections).into();
+        Self { egress, max_connections, permits, held: Mutex::default() }
+    }
+
+    fn open_connections(&self) -> usize {
+        self.max_connections - self.permits.available_permits()
     }
 
     /// How many bytes strangers may leave unacknowledged, if there is a cap.

@@ -26,9 +26,12 @@ const SEGMENT_BYTES: usize = 1_200;
 /// The kernel may send this much unasked, plus as much again as we have written. A lossy path
 /// needs far less, so beyond that the peer is provoking it.
 const UNASKED_ALLOWANCE_BYTES: usize = 3_000;
-/// The budget is asked again after this long, doubling up to the maximum, so thousands can wait.
+/// The budget is asked again after this long, and then after twice as long each time.
 const FIRST_RETRY: Duration = Duration::from_millis(2);
-const MAX_RETRY: Duration = Duration::from_millis(128);
+/// The longest wait grows by this much for each open connection, within the bounds below. So
+/// however many are waiting, asking costs about the same processor time.
+const RETRY_PER_CONNECTION: Duration = Duration::from_micros(125);
+const LONGEST_RETRY: (Duration, Duration) = (Duration::from_millis(128), Duration::from_secs(1));
 /// Once all is acknowledged, the peer has this long to read it and close, before it is reset.
 const LINGER: Duration = Duration::from_millis(250);
 /// Borrowed room in the window that others want is taken back, by a reset, once it has been held this long.
@@ -297,8 +300,10 @@ struct Backoff {
 }
 
 impl Backoff {
-    fn start(&mut self) {
-        self.delay = (self.delay * 2).clamp(FIRST_RETRY, MAX_RETRY);
+    fn start(&mut self, shared: &Shared) {
+        let longest = RETRY_PER_CONNECTION * shared.open_connections() as u32;
+        let longest = longest.clamp(LONGEST_RETRY.0, LONGEST_RETRY.1);
+        self.delay = (self.delay * 2).clamp(FIRST_RETRY, longest);
         self.timer = Some(Box::pin(sleep(self.delay)));
     }
 
@@ -328,7 +333,7 @@ impl AsyncRead for MeteredStream {
             ready!(connection.stream.poll_read_ready(context))?;
             let (now, egress) = (clock::now(), &connection.shared.egress);
             if egress.is_over_share(now, account) {
-                retry.start();
+                retry.start(&connection.shared);
                 continue;
             }
             match connection.stream.try_read(buffer.initialize_unfilled()) {
@@ -359,7 +364,7 @@ impl AsyncWrite for MeteredStream {
                 continue;
             }
             match connection.try_write(bytes) {
-                None => retry.start(),
+                None => retry.start(&connection.shared),
                 Some(Err(error)) if error.kind() == ErrorKind::WouldBlock => {}
                 Some(written) => {
                     *retry = Backoff::default();
