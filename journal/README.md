@@ -170,6 +170,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [155. Auditing match day by its pictures](155-auditing-match-day.md)
 - [193. What lay idle, and why a viewer waited](193-what-lay-idle.md)
 - [194. Rates, not certainties](194-rates-not-certainties.md)
+- [195. Everyday broadcasts](195-everyday-broadcasts.md)
 - [196. Buildings and insiders in the lab](196-buildings-and-insiders.md)
 - [197. Two things that the lab did not notice](197-two-things-the-lab-missed.md)
 

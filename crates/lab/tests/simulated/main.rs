@@ -2,6 +2,7 @@
 
 mod admission;
 mod edge;
+mod everyday;
 mod few_parents;
 mod instruments;
 mod match_day;

@@ -1,0 +1,58 @@
+//! The smaller broadcasts of `scripts/everyday.py`, as rates. `make everyday` runs those of every size.
+
+use std::process::{Command, Output};
+
+const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/everyday.py");
+/// The scenarios and reports stay here, for looking into a failure.
+const FOLDER: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/everyday");
+
+fn everyday(folder: &str, arguments: &str) -> (Output, String) {
+    let output = Command::new(SCRIPT)
+        .args(["--lab", env!("CARGO_BIN_EXE_swarmcast-lab"), "--jobs", "4"])
+        .args(["--out", &format!("{FOLDER}/{folder}")])
+        .args(arguments.split(' '))
+        .output()
+        .expect("python3 is installed");
+    let printed = [&output.stdout[..], &output.stderr].concat();
+    (output, String::from_utf8_lossy(&printed).into_owned())
+}
+
+/// Of the first `count` broadcasts with at most `viewers`, one may miss. None may break a promise.
+#[track_caller]
+fn assert_holds(family: &str, count: u32, viewers: u32) {
+    let arguments = format!("{family} --count {count} --most-viewers {viewers} --misses 1");
+    let (output, printed) = everyday(family, &arguments);
+    assert!(output.status.success(), "{printed}");
+}
+
+#[test]
+fn homes_with_ample_upload_serve_each_other() {
+    assert_holds("swarm", 12, 20);
+}
+
+#[test]
+fn so_they_do_among_black_holes() {
+    assert_holds("holes", 12, 20);
+}
+
+#[test]
+fn an_ample_edge_serves_those_with_no_path() {
+    assert_holds("edge", 12, 20);
+}
+
+#[test]
+fn relays_make_up_for_thin_uplinks() {
+    assert_holds("relays", 12, 20);
+}
+
+#[test]
+fn a_ladder_serves_everyone_when_upload_is_short() {
+    assert_holds("ladder", 6, 48);
+}
+
+#[test]
+fn a_family_whose_runs_fail_does_not_hold() {
+    let (output, printed) =
+        everyday("failing", "swarm --count 2 --most-viewers 20 --misses 2 --set no.such=1");
+    assert!(!output.status.success() && printed.contains("swarm 0/2 SHORT"), "{printed}");
+}
