@@ -17,7 +17,7 @@ const NATS = {
 };
 
 function sh({ pid }, script) {
-  execFileSync("nsenter", ["--net", "--target", pid, "sh", "-ec", script]);
+  return execFileSync("nsenter", ["--net", "--target", pid, "sh", "-ec", script]);
 }
 
 const plugIn = (host, v4, v6) =>
@@ -97,6 +97,10 @@ export class KernelInternet {
     sh(this.#backbone, `ip route add 2a00:${n}::/48 via 2a00:${n}::2`);
     const shapeDownlink = (rate) =>
       sh(router, `tc qdisc replace dev lan root tbf rate ${rate} burst 5k latency 200ms`);
-    return Object.assign(computer, { shapeDownlink });
+    const shapeUplink = (rate, queue) =>
+      sh(router, `tc qdisc replace dev wan root tbf rate ${rate} burst 4k latency ${queue}`);
+    /** The `bytes` and `packets` that its shaped uplink has sent, its `drops` and its `backlog`. */
+    const uplinkCounts = () => JSON.parse(sh(router, "tc -json -stats qdisc show dev wan"))[0];
+    return Object.assign(computer, { shapeDownlink, shapeUplink, uplinkCounts });
   }
 }

@@ -1,0 +1,104 @@
+// `make browser-lines`: a browser that forwards by RTP on a household's line, which the kernel shapes.
+// The browser adds no congestion control to RTP, so only ours protects the household.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { text } from "node:stream/consumers";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { DIST, Origin, startSite } from "./rig/broadcast.js";
+import { launch, newProfile, open, read } from "./rig/browser.js";
+import { loadClip } from "./rig/clip.js";
+import { KernelInternet } from "./rig/kernel-nat.js";
+import { Processes } from "./rig/network.js";
+import { expectMotion } from "./rig/stage.js";
+
+const UPLINK_BPS = 5e6;
+const SLOWED_BPS = 1.5e6;
+const TAKERS = 3;
+const offered = readFileSync("/proc/sys/net/ipv4/tcp_available_congestion_control", "utf8");
+const CONTROLS = ["cubic", "bbr"].filter((it) => offered.includes(it));
+
+/** The bit/s that an upload delivers. */
+async function transfer(home, server, control, seconds) {
+  server.spawn("iperf3", ["--server", "--one-off"], { stdio: "ignore" });
+  await sleep(500);
+  const client = home.spawn("iperf3", ["-J", "-c", server.ip, "-C", control, "-t", `${seconds}`]);
+  return JSON.parse(await text(client.stdout)).end.sum_received.bits_per_second;
+}
+
+/** What the uplink sends in the next `seconds`, the share that it drops, and its mean queue in bytes. */
+async function measure(home, seconds) {
+  const [samples, began] = [[home.uplinkCounts()], Date.now()];
+  while (Date.now() - began < 1000 * seconds)
+    samples.push(await sleep(200).then(home.uplinkCounts));
+  const gain = (name) => samples.at(-1)[name] - samples[0][name];
+  return {
+    bps: (8000 * gain("bytes")) / (Date.now() - began),
+    dropped: gain("drops") / (gain("packets") + gain("drops")),
+    queued: samples.reduce((sum, { backlog }) => sum + backlog, 0) / samples.length,
+  };
+}
+
+/** With over half of the line in use already, an upload cannot have half unless the browser yields. */
+async function untilLineIsBusy(home) {
+  for (let tries = 0; ; tries++) {
+    const { bps } = await measure(home, 2);
+    if (bps > 0.56 * UPLINK_BPS) return bps;
+    assert(tries < 40, `it forwards only ${bps} bit/s`);
+  }
+}
+
+const mbit = (bps) => `${(bps / 1e6).toFixed(2)} Mbit/s`;
+
+for (const queue of ["400ms", "20ms"]) {
+  test(`behind a queue of ${queue}, TCP keeps half its rate, and a slower line is not overfilled`, async (t) => {
+    const processes = new Processes();
+    t.after(() => processes.close());
+    const internet = await KernelInternet.start(processes, 0);
+    const [home, server] = [await internet.home("cone"), await internet.server()];
+    home.shapeUplink(UPLINK_BPS, queue);
+    const alone = {};
+    for (const control of CONTROLS) alone[control] = await transfer(home, server, control, 4);
+
+    const origin = await Origin.start(await internet.server(), loadClip(300), ["--cap", "8Mbit"]);
+    const url = `${(await startSite(server, DIST)).url}/#${origin.link}`;
+    const giver = await open(await newProfile(await launch(home)), url);
+    await expectMotion(giver);
+    const takers = [];
+    while (takers.length < TAKERS) {
+      const profile = await newProfile(await launch(await internet.home("cone")));
+      await profile.addInitScript(() => localStorage.setItem("swarmcast-upload", "0"));
+      takers.push(await open(profile, url));
+    }
+
+    for (const control of CONTROLS) {
+      const before = await untilLineIsBusy(home);
+      const share = (await transfer(home, server, control, 15)) / alone[control];
+      t.diagnostic(`beside ${mbit(before)}, ${control} kept ${share.toFixed(2)} of its rate`);
+      assert(share >= 0.5, `${control} kept ${share}`);
+    }
+
+    const before = await untilLineIsBusy(home);
+    home.shapeUplink(SLOWED_BPS, queue);
+    const [first, later] = [await measure(home, 4), await measure(home, 10)];
+    const told = ({ bps, dropped, queued }) =>
+      `${mbit(bps)} (${(100 * dropped).toFixed(1)}% dropped, ${Math.round((8000 * queued) / SLOWED_BPS)} ms queued)`;
+    t.diagnostic(`from ${mbit(before)} it slowed to ${told(first)}, and then ${told(later)}`);
+    assert(later.dropped < 0.05, told(later));
+    // For a while it takes the queue for another flow's, and keeps a share that halves each 30 s.
+    const slowed = Date.now() - 14_000;
+    while ((await measure(home, 3)).bps > 0.95 * SLOWED_BPS) {
+      assert(Date.now() - slowed < 60_000, "it still fills the line");
+    }
+    t.diagnostic(`it left room on the line after ${Math.round((Date.now() - slowed) / 1000)} s`);
+
+    const [{ forwarded, played, skipped }, ...others] = await Promise.all(
+      [giver, ...takers].map(read),
+    );
+    const byRtp = others.reduce((sum, it) => sum + it.receivedByRtp, 0);
+    assert(byRtp > 0.9 * forwarded, `${byRtp} of ${forwarded} bytes went by RTP`);
+    t.diagnostic(`it played ${played} generations and skipped ${skipped}`);
+    assert(played >= 99 * skipped);
+  });
+}
