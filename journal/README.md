@@ -100,6 +100,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [142. Where a tab's bytes go](142-a-tabs-bytes.md)
 - [185. Datagrams in RTP audio](185-rtp.md)
 - [186. A link that tests itself](186-falling-back.md)
+- [187. Native nodes speak SRTP too](187-native-srtp.md)
 - [188. Fetching the first video while the player loads](188-head-start.md)
 - [177. The player's controls, its fallback, and a site's policy](177-the-players-controls.md)
 

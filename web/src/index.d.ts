@@ -66,7 +66,7 @@ export interface Stats {
   received: number;
   /** Those of them that came over HTTP, from an edge or the origin. */
   fetched: number;
-  /** Bytes of any kind that other browsers have sent by RTP, rather than by data channel. */
+  /** Bytes of any kind that have come by RTP, rather than by data channel. */
   receivedByRtp: number;
   /** Bytes of video sent to other viewers. */
   forwarded: number;

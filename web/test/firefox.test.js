@@ -56,7 +56,10 @@ describe("one browser feeds another, and both outlast their encoder", { concurre
       const [began, before] = [Date.now(), giver.at(-1).forwarded];
       await timeUntil(giver, ({ forwarded }) => forwarded > before + FORWARDED_BYTES);
       assert(longestFreeze(taker, began) <= 3000, "the picture moves while it is fed");
-      assert(taker.at(-1).receivedByRtp > FORWARDED_BYTES / 2, "it is fed by RTP");
+      assert(
+        [giver, taker].every((it) => it.at(-1).percentByRtp > 80),
+        "both are fed by RTP",
+      );
 
       for (const next of RETURNS) {
         encoder.kill("SIGKILL");
@@ -79,6 +82,7 @@ describe("one browser feeds another, and both outlast their encoder", { concurre
     const giver = await watch("Firefox", "/?hide");
     await timeUntil(giver, ({ height }) => height === 0);
     const taker = await watch("Firefox");
-    await timeUntil(taker, ({ receivedByRtp }) => receivedByRtp > FORWARDED_BYTES);
+    await timeUntil(giver, ({ forwarded }) => forwarded > FORWARDED_BYTES);
+    assert(giver.at(-1).height === 0 && taker.at(-1).percentByRtp > 80);
   });
 });

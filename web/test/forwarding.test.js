@@ -38,13 +38,14 @@ test("a tab feeds another until its viewer turns upload off", async (t) => {
 test("a tab that may not play sound plays without, and goes on forwarding by RTP when hidden", async (t) => {
   const stage = new Stage(t);
   const { url } = await narrowBroadcast(stage);
-  const giver = await BareTab.open(await stage.host({ filters: true }), url);
+  const host = await stage.host({ filters: true });
+  const giver = await BareTab.open(host, url);
   await until(giver, ({ state, muted }) => state === "live" && muted);
   await giver.hide();
   const taker = await stage.visit(url);
   await expectForwarding(giver);
   await expectMotion(taker);
-  await until(taker, ({ receivedByRtp }) => receivedByRtp > MEGABYTE);
+  assert((await host.traffic()).kinds["video rtp"][1] > 0.8 * MEGABYTE);
 });
 
 test("on a metered connection a tab uploads nothing until its viewer says so", async (t) => {
@@ -80,7 +81,8 @@ test("a tab and a native viewer, both behind routers, feed each other", async (t
   await expectForwarding(page);
   await until(page, () => existsSync(events) && readFileSync(events, "utf8").includes("played"));
   await until(page, ({ parents }) => parents === 2);
-  await expectMotion(page);
+  const { received, receivedByRtp } = await expectMotion(page);
+  assert(receivedByRtp > 0.8 * received, "native nodes send it RTP");
 });
 
 test("tabs meet through a separate tracker", async (t) => {

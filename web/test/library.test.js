@@ -166,7 +166,7 @@ test("with only ManagedMediaSource it plays MPEG-TS and CMAF", async (t) => {
 
 test("where a data channel cannot move to the worker, the page relays its datagrams", async (t) => {
   const stage = new Stage(t);
-  const [origin, profile] = [await stage.origin("--cap", "4Mbit"), await stage.profile()];
+  const [origin, profile] = [await stage.origin("--rtp", "off"), await stage.profile()];
   await profile.addInitScript(() => {
     const { postMessage } = Worker.prototype;
     Worker.prototype.postMessage = function (message, transfers) {

@@ -34,8 +34,12 @@ test("two pages that Vite built from the package feed each other by RTP", async 
   project.write("index.html", project.readme("html", link)[0]);
   project.write("main.js", `${project.readme("js", link)[0]} window.player = player;`);
   const url = await stage.site(project.build());
+  const giver = await stage.profile();
+  await expectMotion(await open(giver, url));
   await expectMotion(await stage.visit(url));
-  await until(await stage.visit(url), ({ receivedByRtp }) => receivedByRtp > 500_000);
+  const [page] = giver.pages();
+  await until(page, ({ forwarded }) => forwarded > 500_000);
+  assert((await giver.host.traffic()).kinds["video rtp"][1] > 400_000);
 });
 
 test("the examples play, and Plyr's button pauses", async (t) => {

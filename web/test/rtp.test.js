@@ -14,6 +14,8 @@ const SAFARI =
   "Mozilla/5.0 (Macintosh; Intel Mac OS X 10_15_7) AppleWebKit/605.1.15 (KHTML, like Gecko) Version/18.0 Safari/605.1.15";
 /** About two seconds of the stream. */
 const PACKETS = 400;
+/** About 25 seconds of it. */
+const GENERATIONS = 200;
 
 /** Waits until `host` has sent video in packets of one `kind`. Returns how many of each it sent meanwhile. */
 async function sendsVideoAs(kind, host) {
@@ -48,7 +50,7 @@ async function expectNoGap(t, page, during) {
   assert(freeze < 2000, `${freeze} ms`);
 }
 
-async function broadcast(t, ...flags) {
+async function broadcast(t, link = {}, ...flags) {
   const stage = new Stage(t);
   const origin = await stage.origin("--cap", "4Mbit", ...flags);
   const url = `${await stage.site()}/#${origin.link}`;
@@ -63,12 +65,12 @@ async function broadcast(t, ...flags) {
     await profile.addInitScript(() => localStorage.setItem("swarmcast-upload", "0"));
     return profile;
   };
-  return { origin, watch, giver: await watch(await stage.profile()), newTaker };
+  return { stage, origin, watch, giver: await watch(await stage.profile(link)), newTaker };
 }
 
 describe("RTP and its fallback", { concurrency: true }, () => {
   test("a link whose RTP fails goes on by its channel with no gap, and comes back", async (t) => {
-    const { watch, giver, newTaker } = await broadcast(t);
+    const { origin, watch, giver, newTaker } = await broadcast(t);
     const taker = await watch(await newTaker());
     await settlesOn("rtp", giver.host);
     await expectNoGap(t, taker, async () => {
@@ -79,6 +81,10 @@ describe("RTP and its fallback", { concurrency: true }, () => {
       await Promise.all([giver, taker].map(({ host }) => host.block("video rtp", "small rtp")));
       await settlesOn("channel", giver.host);
     });
+    await expectNoGap(t, giver, async () => {
+      await origin.host.block("video rtp", "small rtp");
+      await settlesOn("channel", origin.host);
+    });
 
     await taker.close();
     const newcomer = await watch(await newTaker());
@@ -86,11 +92,20 @@ describe("RTP and its fallback", { concurrency: true }, () => {
     assert.equal((await expectMotion(newcomer)).receivedByRtp, 0);
   });
 
+  test("a viewer with 150 kbit/s of uplink plays 99% of the stream, at 5% loss", async (t) => {
+    const { stage, watch } = await broadcast(t, { loss: 0.05 });
+    const thin = await watch(await stage.profile({ kbps: 150, delay_ms: 25, loss: 0.05 }));
+    const before = await read(thin);
+    const due = ({ played, skipped }) => played + skipped - before.played - before.skipped;
+    const { skipped } = await until(thin, (seen) => due(seen) >= GENERATIONS);
+    assert(skipped - before.skipped <= GENERATIONS / 100, `it skipped ${skipped - before.skipped}`);
+  });
+
   test("an untested browser keeps to channels, and the broadcaster changes that on air", async (t) => {
     const config = `${scratchFolder(new Stage(t).network)}/origin.toml`;
     const configure = (rtp) => writeFileSync(config, `[origin]\nrtp = "${rtp}"\n`);
     configure("tested");
-    const { origin, watch, giver, newTaker } = await broadcast(t, "--config", config);
+    const { origin, watch, giver, newTaker } = await broadcast(t, {}, "--config", config);
     const safari = await newTaker({ userAgent: SAFARI });
     // Like Safari, it cannot make frames on demand.
     await safari.addInitScript("delete window.MediaStreamTrackGenerator");
@@ -106,7 +121,7 @@ describe("RTP and its fallback", { concurrency: true }, () => {
 
     await expectNoGap(t, second, async () => {
       configure("off");
-      await settlesOn("channel", giver.host);
+      await Promise.all([giver, origin].map(({ host }) => settlesOn("channel", host)));
     });
     await second.close();
     const tested = await newTaker();

@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use swarmcast_proto::webrtc::{Description, is_tab};
+use swarmcast_proto::webrtc::{Description, Fallback, Route, is_tab};
 use swarmcast_proto::{Carrier, Instant, LinkProfile};
 
 use crate::Host;
-use crate::fallback::{Fallback, Route};
 use crate::sdp::{self, Kind};
 use crate::tab::UNRESOLVED_PORT;
 
@@ -69,8 +68,7 @@ impl Channels {
         host: &Host,
     ) {
         let streams = offer.as_ref().map(Description::rtp_streams);
-        let has_rtp =
-            self.may_use_rtp && is_tab(peer) && !streams.as_ref().is_some_and(Vec::is_empty);
+        let has_rtp = self.may_use_rtp && !streams.as_ref().is_some_and(Vec::is_empty);
         self.last += 1;
         self.links.insert(
             peer,
@@ -130,7 +128,8 @@ impl Channels {
         is_by_rtp: bool,
     ) -> Option<&'a mut [u8]> {
         match &mut self.links.get_mut(&peer)?.rtp {
-            Some(fallback) => fallback.on_receive(now, arrived, is_by_rtp),
+            // A native node knows no policy. It leaves RTP when that goes unacknowledged.
+            Some(fallback) => fallback.on_receive(now, arrived, is_by_rtp && self.may_use_rtp),
             None => Some(arrived),
         }
     }

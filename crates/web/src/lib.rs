@@ -6,7 +6,6 @@
 
 mod channels;
 mod diagnostics;
-mod fallback;
 mod head_start;
 mod host;
 mod path_event;

@@ -1,4 +1,4 @@
-// The worker's end of one peer connection: a data channel, and between browsers RTP as well.
+// The worker's end of one peer connection: a data channel, and usually RTP as well.
 
 import { DataChannel } from "../data-channel.js";
 import { RtpSender } from "./rtp-sender.js";

@@ -14,6 +14,11 @@ function reportFrames(bits) {
   const player = document.querySelector("swarmcast-player");
   const video = player.shadowRoot.querySelector("video");
   const context = new OffscreenCanvas(bits, 1).getContext("2d", { willReadFrequently: true });
+  const report = (frame, height) => {
+    const { forwarded, received, receivedByRtp } = player.stats;
+    const percent = Math.round((100 * receivedByRtp) / received);
+    console.log(`frame ${frame} height ${height} sent ${forwarded} rtp ${percent}`);
+  };
   let last = 0;
   const look = () => {
     video.requestVideoFrameCallback(look);
@@ -23,16 +28,13 @@ function reportFrames(bits) {
     const { data } = context.getImageData(0, 0, bits, 1);
     let frame = 0;
     for (let bit = 0; bit < bits; bit++) frame |= (data[4 * bit] > 128) << bit;
-    const { forwarded, receivedByRtp } = player.stats;
-    console.log(
-      `frame ${frame} height ${video.videoHeight} sent ${forwarded} rtp ${receivedByRtp}`,
-    );
+    report(frame, video.videoHeight);
   };
   video.requestVideoFrameCallback(look);
   if (location.search !== "?hide") return;
   // Once it plays, another tab goes in front. While it is hidden it reports a height of 0.
   video.requestVideoFrameCallback(() => open("about:blank", "_blank", "noopener"));
-  setInterval(() => document.hidden && console.log("frame 0 height 0"), 200);
+  setInterval(() => document.hidden && report(0, 0), 200);
 }
 
 export const reportingPage = (link) => `<!doctype html><script src="swarmcast.js"></script>
@@ -40,10 +42,10 @@ export const reportingPage = (link) => `<!doctype html><script src="swarmcast.js
   <script>(${reportFrames})(${BARCODE_BITS})</script>`;
 
 function note(sightings, line) {
-  const [, frame, height, forwarded, receivedByRtp] =
+  const [, frame, height, forwarded, percentByRtp] =
     /frame (\d+) height (\d+)(?: sent (\d+) rtp (\d+))?/.exec(line)?.map(Number) ?? [];
   if (height !== undefined)
-    sightings.push({ at: Date.now(), frame, height, forwarded, receivedByRtp });
+    sightings.push({ at: Date.now(), frame, height, forwarded, percentByRtp });
 }
 
 const FIREFOX_PREFERENCES = {

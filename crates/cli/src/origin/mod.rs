@@ -79,7 +79,7 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value_t = 8)]
     #[arg(value_parser = clap::value_parser!(u8).range(4..=8))]
     max_delay: u8,
-    /// Which browsers send each other RTP, which is faster than a data channel. "tested" is Chromium and Firefox on computers
+    /// Which browsers use RTP, which is faster than a data channel. "tested" is Chromium and Firefox on computers
     #[arg(long, value_name = "BROWSERS", default_value = "tested")]
     rtp: rtp::Rtp,
     #[command(flatten)]

@@ -1,4 +1,4 @@
-//! One connection to a tab: ICE-lite, then DTLS as its server, then [SCTP](super::sctp).
+//! One connection to a tab: ICE-lite, then DTLS as its server, then [SCTP](super::sctp) and [SRTP](super::srtp).
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,10 +9,12 @@ use dimpl::{Config, Dtls, DtlsCertificate, Output};
 use rcgen::{CertificateParams, KeyPair};
 use ring::digest::{SHA256, digest};
 use swarmcast_proto::Instant;
-use swarmcast_proto::webrtc::{Candidate, Description};
+use swarmcast_proto::webrtc::{Candidate, Description, Fallback, Route};
 
+use super::RTP;
 use super::sctp::{Association, Phase};
 use super::send_queue::SendQueue;
+use super::srtp::Srtp;
 use crate::fresh_seed;
 
 /// Room for the longest datagram inside DTLS and SCTP, so that none is ever split.
@@ -73,6 +75,25 @@ pub(super) struct Channel {
     /// Made only then, so that an offer alone costs little.
     dtls: Option<Box<Dtls>>,
     sctp: Association,
+    /// Once DTLS has given the keys.
+    srtp: Option<Box<Srtp>>,
+    /// Once the tab has shown that it uses RTP. Its answer to our offer may come later, or never.
+    fallback: Option<Fallback>,
+}
+
+/// Delivers the datagram in what has arrived, by RTP or not.
+fn unframe(
+    fallback: &mut Option<Fallback>,
+    now: Instant,
+    (mut arrived, is_by_rtp): (Vec<u8>, bool),
+    deliver: &mut impl FnMut(&[u8]),
+) {
+    if Fallback::has_header(&arrived) {
+        let datagram = fallback.get_or_insert_default().on_receive(now, &mut arrived, is_by_rtp);
+        datagram.into_iter().for_each(|datagram| deliver(datagram));
+    } else if !is_by_rtp {
+        deliver(&arrived);
+    }
 }
 
 impl Channel {
@@ -84,15 +105,28 @@ impl Channel {
             fingerprint: identity.fingerprint,
             candidates: identity.candidates.clone(),
         };
-        let tag = u32::from_be_bytes([seed[16], seed[17], seed[18], seed[19]]);
-        Ok(Self { ours, checked: Vec::new(), path: None, dtls: None, sctp: Association::new(tag) })
+        let [tag, ssrc] =
+            [16, 20].map(|at| u32::from_be_bytes(std::array::from_fn(|index| seed[at + index])));
+        Ok(Self {
+            ours: ours.with_rtp_streams(&[ssrc]),
+            checked: Vec::new(),
+            path: None,
+            dtls: None,
+            sctp: Association::new(tag),
+            srtp: None,
+            fallback: None,
+        })
     }
 
+    /// RTP can open it a round trip before SCTP does.
     pub fn phase(&self) -> Phase {
-        self.sctp.phase
+        match self.sctp.phase {
+            Phase::Listening | Phase::InitReceived if self.fallback.is_some() => Phase::Open,
+            phase => phase,
+        }
     }
 
-    /// Takes in a DTLS datagram.
+    /// Takes in a DTLS or an RTP datagram.
     pub fn receive(
         &mut self,
         now: Instant,
@@ -101,6 +135,13 @@ impl Channel {
         queue: &mut SendQueue,
         deliver: &mut impl FnMut(&[u8]),
     ) {
+        if datagram.first().is_some_and(|first| RTP.contains(first)) {
+            let srtp = self.srtp.as_mut().filter(|_| self.path == Some(from));
+            if let Some(payload) = srtp.and_then(|srtp| srtp.open(datagram)) {
+                unframe(&mut self.fallback, now, (payload, true), deliver);
+            }
+            return;
+        }
         // A handshake's signatures are the dearest work that a stranger can ask for.
         if self.sctp.phase == Phase::Listening && !queue.would_send_control(now, from) {
             return;
@@ -116,8 +157,25 @@ impl Channel {
     }
 
     pub fn send(&mut self, now: Instant, datagram: &[u8], queue: &mut SendQueue) {
+        let Some(fallback) = &mut self.fallback else {
+            return self.send_by_channel(now, datagram, queue);
+        };
+        let (header, route) = fallback.on_send(now, datagram.len(), self.srtp.is_some());
+        let framed = [&[header], datagram].concat();
+        if route != Route::Channel
+            && let Some((srtp, path)) = self.srtp.as_mut().zip(self.path)
+            && let Some(packet) = srtp.seal(&framed)
+        {
+            queue.send(now, path, packet.as_ref());
+        }
+        if route != Route::Rtp {
+            self.send_by_channel(now, &framed, queue);
+        }
+    }
+
+    fn send_by_channel(&mut self, now: Instant, message: &[u8], queue: &mut SendQueue) {
         if self.sctp.phase == Phase::Open {
-            let packet = self.sctp.packet(Some(datagram));
+            let packet = self.sctp.packet(Some(message));
             self.seal(now, &packet, queue, SendQueue::send);
         }
     }
@@ -160,7 +218,13 @@ impl Channel {
             match dtls.poll_output(&mut buffer) {
                 Output::Timeout(_) => return,
                 Output::Packet(record) => send(queue, now, path, record),
-                Output::ApplicationData(packet) => self.sctp.receive(now, packet, deliver),
+                Output::ApplicationData(packet) => self.sctp.receive(now, packet, &mut |message| {
+                    unframe(&mut self.fallback, now, (message.to_vec(), false), deliver);
+                }),
+                Output::KeyingMaterial(material, profile) => {
+                    let ssrc = self.ours.rtp_streams()[0];
+                    self.srtp = Srtp::new(&material, profile, ssrc).map(Box::new);
+                }
                 Output::Connected => self.sctp.expect_init(now),
                 Output::CloseNotify | Output::BufferTooSmall { .. } => break,
                 _ => {}

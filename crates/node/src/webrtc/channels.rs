@@ -95,7 +95,7 @@ impl Channels {
             .inspect(|it| queue.send_control(now, from, it));
     }
 
-    /// Takes in a DTLS datagram, and adds what it carried to `arrivals`.
+    /// Takes in a DTLS or an RTP datagram, and adds what it carried to `arrivals`.
     pub fn on_record(
         &mut self,
         now: Instant,

@@ -1,6 +1,6 @@
 //! A socket that reaches browser tabs as well as UDP ports.
 //!
-//! STUN, DTLS and the protocol's own datagrams share one port, and their first bytes tell them
+//! STUN, DTLS, RTP and the protocol's own datagrams share one port, and their first bytes tell them
 //! apart. What arrives from a tab, by channel or by HTTP, seems to come from its stand-in address.
 
 mod channel;
@@ -8,6 +8,7 @@ mod channels;
 mod recent_peers;
 mod sctp;
 mod send_queue;
+mod srtp;
 mod stun;
 mod stun_server;
 #[cfg(test)]
@@ -34,6 +35,7 @@ use crate::{Egress, Socket, Udp, clock};
 const STUN: RangeInclusive<u8> = 0..=3;
 const OURS: RangeInclusive<u8> = 4..=14;
 const DTLS: RangeInclusive<u8> = 20..=63;
+const RTP: RangeInclusive<u8> = 128..=191;
 /// Nobody honest sends more than fits an Ethernet frame. Longer datagrams reach no parser.
 const MAX_DATAGRAM_BYTES: usize = 1_500;
 /// How often channels' timers are looked at.
@@ -195,7 +197,7 @@ impl<S: Socket> Socket for WebRtc<S> {
         for (from, datagram) in foreign {
             match datagram.first() {
                 Some(first) if STUN.contains(first) => self.on_stun(now, from, &datagram),
-                Some(first) if DTLS.contains(first) => {
+                Some(first) if DTLS.contains(first) || RTP.contains(first) => {
                     let parts = (&mut self.signalling, &mut self.queue);
                     self.channels.on_record(now, from, &datagram, parts, &mut arrivals);
                 }

@@ -4,6 +4,7 @@
 //! in a tab unchanged. The [`Signalling`] opens a channel whenever its node connects through one.
 
 mod address;
+mod fallback;
 mod rtp_policy;
 mod signal;
 mod signalling;
@@ -14,6 +15,7 @@ mod tests;
 mod websocket;
 
 pub use address::{TabSecret, tab_address};
+pub use fallback::{Fallback, Route};
 pub use rtp_policy::RtpPolicy;
 pub use signal::{Candidate, Description, is_signal};
 pub use signalling::Signalling;

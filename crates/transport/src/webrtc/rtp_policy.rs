@@ -5,7 +5,7 @@ use crate::wire::SignedExtensions;
 /// Its tag among the signed fields of a manifest, and of the origin's time.
 const TAG: u8 = 16;
 
-/// Which browsers may use RTP between themselves. The others use data channels.
+/// Which browsers may use RTP. The others use data channels.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum RtpPolicy {
     /// None.

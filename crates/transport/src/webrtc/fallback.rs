@@ -4,7 +4,7 @@
 //! has one byte in front that acknowledges what has come by RTP, so the test needs no packets of its
 //! own. `docs/spec/browsers.md` specifies it, and journal 186 has the reasons.
 
-use swarmcast_proto::{Instant, TimeDelta};
+use crate::{Instant, TimeDelta};
 
 /// Datagrams longer than this are judged apart, since Chromium once limited audio frames to this size.
 const SHORT_LEN: usize = 1_000;
@@ -20,8 +20,8 @@ const DOUBT_TIME: TimeDelta = TimeDelta::millis(700);
 /// After a failure, a copy of one datagram tries RTP this often.
 const RETRY_PERIOD: TimeDelta = TimeDelta::secs(2);
 
-/// The header's top bit is clear, which tells it from the silence in an unfilled audio frame.
-const NOT_OURS: u8 = 0x80;
+/// This bit is set in a header, and in no datagram's first byte.
+const IS_HEADER: u8 = 0x80;
 /// The sender has fallen back to the channel.
 const FALLEN_BACK: u8 = 0x40;
 const COUNTER_BITS: usize = 3;
@@ -30,8 +30,11 @@ const COUNTER_MASK: u8 = (1 << COUNTER_BITS) - 1;
 /// How one datagram is to be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
+    /// In an RTP packet.
     Rtp,
+    /// On the data channel.
     Channel,
+    /// A copy goes each way.
     Both,
 }
 
@@ -78,13 +81,18 @@ impl Fallback {
         !self.has_peer_fallen_back && !self.has_failed()
     }
 
+    /// Whether what has arrived is a header and a datagram. The silence in an unfilled frame is not.
+    pub fn has_header(arrived: &[u8]) -> bool {
+        matches!(arrived, [first, second, ..] if first & IS_HEADER != 0 && second & IS_HEADER == 0)
+    }
+
     fn has_failed(&self) -> bool {
         self.classes.iter().any(|class| class.has_failed)
     }
 
     /// The header and the route for a datagram of `len` bytes. RTP is used only if it `is_allowed`.
     pub fn on_send(&mut self, now: Instant, len: usize, is_allowed: bool) -> (u8, Route) {
-        let mut header = if self.has_failed() || !is_allowed { FALLEN_BACK } else { 0 };
+        let mut header = IS_HEADER | if self.has_failed() || !is_allowed { FALLEN_BACK } else { 0 };
         for (index, class) in self.classes.iter_mut().enumerate() {
             let step = u8::from(std::mem::take(&mut class.has_arrival));
             class.our_counter = (class.our_counter + step) & COUNTER_MASK;
@@ -113,17 +121,17 @@ impl Fallback {
         if is_doubted && len <= SHORT_LEN { Route::Both } else { Route::Rtp }
     }
 
-    /// Takes in what has arrived, and returns the datagram behind its header.
+    /// Takes in what has arrived, and returns the datagram in it.
     pub fn on_receive<'a>(
         &mut self,
         now: Instant,
         framed: &'a mut [u8],
         is_by_rtp: bool,
     ) -> Option<&'a mut [u8]> {
-        let (&mut header, datagram) = framed.split_first_mut()?;
-        if header & NOT_OURS != 0 {
-            return None;
+        if !Self::has_header(framed) {
+            return Some(framed).filter(|_| !is_by_rtp);
         }
+        let (&mut header, datagram) = framed.split_first_mut()?;
         self.classes[class_of(datagram.len())].has_arrival |= is_by_rtp;
         self.has_peer_fallen_back = header & FALLEN_BACK != 0;
         let ack_delay = self.rtt.unwrap_or(LONGEST_RTT).min(LONGEST_RTT) + ACK_MARGIN;

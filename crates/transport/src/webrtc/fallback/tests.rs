@@ -45,7 +45,7 @@ fn run(breaks: impl Fn(i64, usize, usize) -> bool) -> (Vec<Sent>, [Fallback; 2])
                     flights.push_back((
                         ms + ONE_WAY_MS,
                         1 - from,
-                        vec![header; 1 + len],
+                        [vec![header], vec![9; len]].concat(),
                         is_by_rtp,
                     ));
                 }
