@@ -2,7 +2,7 @@
 
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { writeFileSync } from "node:fs";
+import { appendFileSync, writeFileSync } from "node:fs";
 import { scratchFolder } from "./broadcast.js";
 import { Host } from "./network.js";
 
@@ -60,8 +60,8 @@ export class KernelInternet {
     return host;
   }
 
-  /** A machine with public addresses. */
-  async server() {
+  /** A machine with public addresses, and perhaps a `name` for the first of them. */
+  async server(name) {
     const n = ++this.#sites;
     const host = await this.#addHost(`11.${n}.0.2`);
     sh(
@@ -70,14 +70,19 @@ export class KernelInternet {
       ip addr add 11.${n}.0.1/24 dev site${n}; ip addr add 2a00:${n}::1/64 dev site${n}`,
     );
     plugIn(host, `11.${n}.0.`, `2a00:${n}::`);
+    if (name) appendFileSync(this.#hostsFile, `${host.ip} ${name} ${name}.\n`);
     return Object.assign(host, { site: n });
   }
 
-  /** A computer behind a router, whose `nat` is a cone, a full cone or symmetric. */
-  async home(nat, { ipv6 = false } = {}) {
+  /**
+   * A computer behind a router, whose `nat` is a cone, a full cone or symmetric.
+   * With `httpsOnly`, the router lets out nothing but TCP to port 443.
+   */
+  async home(nat, { ipv6 = false, httpsOnly = false } = {}) {
     const router = await this.server();
     const [n, computer] = [router.site, await this.#addHost("192.168.1.2")];
     const drop = "iif wan ct state new ct status & dnat == 0 drop;";
+    const wall = httpsOnly ? "iif lan tcp dport 443 accept; iif lan drop;" : "";
     sh(
       router,
       `ip link add lan up type veth peer wan gso_max_segs 1 netns ${computer.pid}
@@ -85,7 +90,7 @@ export class KernelInternet {
       nft -f - <<END
         table inet home {
           chain input { type filter hook input priority 0; ${drop} }
-          chain forward { type filter hook forward priority 0; ${drop} }
+          chain forward { type filter hook forward priority 0; ${drop} ${wall} }
           chain pre { type nat hook prerouting priority -100; ${NATS[nat]}; }
           chain post {
             type nat hook postrouting priority 100

@@ -67,8 +67,7 @@ export const OPENERS = {
     return page;
   },
 
-  Firefox(host, url, onLine) {
-    const profile = scratchFolder(host.network);
+  Firefox(host, url, onLine, profile = scratchFolder(host.network)) {
     const line = ([name, value]) => `user_pref("${name}", ${value});\n`;
     writeFileSync(`${profile}/user.js`, Object.entries(FIREFOX_PREFERENCES).map(line).join(""));
     const options = { env: { ...process.env, HOME: profile }, stdio: ["ignore", "pipe", "ignore"] };
@@ -85,9 +84,9 @@ export const VIEWERS = {
     return Object.assign(sightings, { page });
   },
 
-  Firefox(host, { url }) {
+  Firefox(host, { url, profile }) {
     const sightings = [];
-    OPENERS.Firefox(host, url, (line) => note(sightings, line));
+    OPENERS.Firefox(host, url, (line) => note(sightings, line), profile);
     return sightings;
   },
 
