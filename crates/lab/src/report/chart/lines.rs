@@ -36,7 +36,11 @@ pub fn draw(title: &str, lines: &[Line], scenario: &Scenario, series: &Series) -
             let point = |second: &Second| Some((second.time_s as f64, value(second)?));
             let points: Vec<_> = series.0.iter().map(point).collect();
             chart.draw_series(points.split(Option::is_none).map(|unbroken| {
-                let path: Vec<_> = unbroken.iter().flatten().copied().collect();
+                let mut path: Vec<_> = unbroken.iter().flatten().copied().collect();
+                if let [(time, value)] = path[..] {
+                    // A line needs two points, and a second on its own would not show.
+                    path.push((time + 1.0, value));
+                }
                 PathElement::new(path, colour.stroke_width(2))
             }))?;
         }
