@@ -89,6 +89,8 @@ pub enum ParentDrop {
     TimedOut,
     /// It delivered too little, or was not needed.
     Replaced,
+    /// It said that it had the stream and granted us lanes, but sent nothing.
+    Defaulted,
     /// It was proved to have lied.
     Banned,
     /// It responded from another IP prefix than the one that we were given.

@@ -27,6 +27,23 @@ impl Principal {
     }
 }
 
+/// The prefixes that servers have seen a node in: one for each version of IP.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HomePrefixes([Option<IpPrefix>; 2]);
+
+impl HomePrefixes {
+    /// A server has seen us at `address`.
+    pub fn note(&mut self, address: SocketAddr) {
+        self.0[usize::from(address.is_ipv6())] = IpPrefix::of(address);
+    }
+
+    /// The prefix that `address` is rationed by, which is `None` if it is one of ours. A prefix may
+    /// feed itself freely, since a liar there can then hurt only those who share it.
+    pub fn foreign(&self, address: SocketAddr) -> Option<IpPrefix> {
+        IpPrefix::of(address).filter(|&prefix| !self.0.contains(&Some(prefix)))
+    }
+}
+
 /// From where an address can be reached.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Scope {

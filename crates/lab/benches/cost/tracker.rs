@@ -150,7 +150,10 @@ impl Crowd {
         };
         let payload = match viewer.stage {
             Stage::Asking => TrackerMessage::PeerRequest(header, 14),
-            _ => TrackerMessage::Announce(header, Announcement { key: PeerKey([7; 32]), room: 60 }),
+            _ => TrackerMessage::Announce(
+                header,
+                Announcement { key: PeerKey([7; 32]), room: 60, defaulter: None },
+            ),
         };
         let transmit = Transmit {
             destination: self.tracker,

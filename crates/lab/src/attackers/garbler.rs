@@ -102,7 +102,7 @@ garble_fields! {
     }
     ScreenReport { nat, is_browser, session, first_picture, frozen, picture_age; except viewing, path, rendition }
     QoeReport { played, missed, delay, waited_cs }
-    Announcement { room; except key }
+    Announcement { room; except key, defaulter }
 }
 
 impl Garble for DownstreamBody<'_> {

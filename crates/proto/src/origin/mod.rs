@@ -2,6 +2,7 @@
 
 mod cap;
 mod config;
+mod contract;
 mod failover;
 mod progress;
 mod publish_queue;
@@ -227,6 +228,17 @@ impl Origin {
         self.edge.budget = budget;
     }
 
+    /// Declares the rate that a rendition keeps to, but for brief peaks. Uplinks are counted by it.
+    /// With `None`, the origin learns a rate from the input.
+    pub fn declare_rate(&mut self, rendition: u8, rate: Option<Rate>) {
+        self.signer.contract(rendition).declared = rate;
+    }
+
+    /// Whether a rendition's mean rate is above the one declared for it, which is then ignored.
+    pub fn outruns_declared_rate(&mut self, rendition: u8) -> bool {
+        self.signer.contract(rendition).is_outrun()
+    }
+
     /// What to serve over HTTP. It changes only in [`Self::recorded`].
     pub fn objects(&self) -> &ObjectStore {
         &self.edge.store
@@ -260,7 +272,7 @@ impl Origin {
     /// The renditions being broadcast, each with how its swarm is doing.
     pub fn renditions(&self) -> Vec<(Rendition, SwarmStats)> {
         let describe = |(seeder, id): (&Seeder, u8)| {
-            let stats = self.tracker.audience(id, Lanes::price(seeder.cache.bitrate()));
+            let stats = self.tracker.audience(id, Lanes::price(seeder.cache.contract()));
             (Rendition { id, bitrate: seeder.mean_rate.get() }, stats)
         };
         self.seeders.iter().zip(0..).map(describe).collect()
@@ -315,9 +327,6 @@ impl Origin {
             let newest = seeder.cache.newest().map(|it| self.signer.clock_began + it.time);
             let offer = OriginOffer {
                 afford,
-                swings: seeder.mean_rate.peak(1.0).ratio(seeder.mean_rate.get())
-                    > 1.0 + self.config.params.admission.least_swing,
-                peak_ratio: seeder.peak_ratio(&self.config.params.admission),
                 key: net.key(),
                 capacity: seeder.sender.capacity() as u32,
                 room: seeder.sender.room(),

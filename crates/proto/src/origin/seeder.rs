@@ -9,7 +9,7 @@ use super::publish_queue::{PublishQueue, Released};
 use super::signer::Signer;
 use crate::auth::{CredentialVerifier, PeerAuthorizer};
 use crate::mesh_timers::MeshTimers;
-use crate::params::{AdmissionParams, SeedingParams};
+use crate::params::SeedingParams;
 use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
@@ -87,7 +87,7 @@ impl Seeder {
         signer: &Signer,
         net: &mut impl Net,
     ) {
-        self.sender.set_uplink(capacity, pace, self.cache.bitrate());
+        self.sender.set_uplink(capacity, pace, self.cache.contract());
         // A large audience waits for the origin's pushes, and only one viewer for a repair. See journal 107.
         self.sender.scheduler.pushes_first =
             self.audience as f64 * self.params.child_share >= self.slots() as f64;
@@ -148,7 +148,7 @@ impl Seeder {
 
     /// Children who are still heard from a while after a push have had time to pass it on.
     fn confirm(&mut self, now: Instant) {
-        let settled = now - MeshTimers::of(self.cache.bitrate()).quiet() - TICK * 2;
+        let settled = now - MeshTimers::of(self.cache.contract()).quiet() - TICK * 2;
         while let Some(&(id, _)) = self.pushed.front().filter(|&&(_, began)| began <= settled) {
             if id.epoch == self.cache.epoch() && self.sender.is_in_flight(id.seq) {
                 self.confirmed = id;
@@ -206,16 +206,10 @@ impl Seeder {
         self.sender.on_verified(now, seq, &self.cache, net);
     }
 
-    /// How many times its present rate the stream may be expected to reach.
-    pub fn peak_ratio(&self, params: &AdmissionParams) -> f64 {
-        let peak = self.mean_rate.peak(params.rate_deviations);
-        peak.ratio(self.cache.bitrate()).clamp(1.0, params.most_peak_ratio)
-    }
-
     /// How many children it should have.
     pub fn slots(&self) -> usize {
         let SeedingParams { least_lease, most_lease, child_share, .. } = *self.params;
-        let lanes = f64::from(self.sender.lanes()) / MeshTimers::of(self.cache.bitrate()).slowness;
+        let lanes = f64::from(self.sender.lanes()) / MeshTimers::of(self.cache.contract()).slowness;
         let wanted = self.audience as f64 * child_share;
         (wanted.clamp(lanes / most_lease, lanes / least_lease) as usize).max(1)
     }

@@ -5,8 +5,10 @@ use std::collections::VecDeque;
 use rand_chacha::ChaCha8Rng;
 
 use super::OriginConfig;
+use super::contract::Contract;
 use super::failover::FrameCounts;
 use super::segmenter::{Segment, Segmenter};
+use crate::params::SeedingParams;
 use crate::webrtc::RtpPolicy;
 use crate::wire::SignedExtensions;
 use crate::{Epoch, Generation, GenerationId, Instant, Manifest, Rate, SigningKey, TimeDelta};
@@ -22,6 +24,7 @@ const KEPT_INPUT: TimeDelta = TimeDelta::secs(3);
 #[derive(Default)]
 struct Input {
     segmenter: Segmenter,
+    contract: Contract,
     next_seq: u32,
 }
 
@@ -29,6 +32,7 @@ pub(super) struct Signer {
     pub extensions: SignedExtensions,
     pub rtp_policy: RtpPolicy,
     key: SigningKey,
+    params: &'static SeedingParams,
     catch_ups: u8,
     /// That of rendition 0.
     pub epoch: Epoch,
@@ -57,6 +61,7 @@ impl Signer {
             extensions: SignedExtensions::default(),
             rtp_policy: RtpPolicy::default(),
             key: config.key.clone(),
+            params: &config.params.seeding,
             catch_ups: 0,
             epoch: Epoch::draw(
                 count,
@@ -74,6 +79,16 @@ impl Signer {
             ended: None,
             rng,
         }
+    }
+
+    fn input(&mut self, rendition: u8) -> &mut Input {
+        let index = usize::from(rendition);
+        self.inputs.resize_with(self.inputs.len().max(index + 1), Input::default);
+        &mut self.inputs[index]
+    }
+
+    pub fn contract(&mut self, rendition: u8) -> &mut Contract {
+        &mut self.input(rendition).contract
     }
 
     /// The number of a rendition's next generation.
@@ -95,7 +110,7 @@ impl Signer {
         if self.ended.is_some() {
             return;
         }
-        self.inputs.resize_with(self.inputs.len().max(index + 1), Input::default);
+        self.input(rendition);
         let segmenter = &mut self.inputs[index].segmenter;
         if came < self.clock_began || self.unrecorded.len() + self.recording.len() >= MAX_BACKLOG {
             segmenter.await_keyframe();
@@ -170,16 +185,20 @@ impl Signer {
 
     fn sign(&mut self, now: Instant, rendition: u8, cut: Segment) {
         let (id, input) = (self.next(rendition), &mut self.inputs[usize::from(rendition)]);
+        let bitrate = input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE);
+        input.contract.note(bitrate);
+        let contract = cut.keyframe.then(|| input.contract.rate(self.params));
+        let extensions = contract.and_then(|rate| Manifest::with_contract(&self.extensions, rate));
         let manifest = Manifest {
             id,
             time: cut.began - self.clock_began,
-            bitrate: input.segmenter.bitrate(now).min(Manifest::MAX_BITRATE),
+            bitrate,
             keyframe: cut.keyframe,
             small_mtu: cut.small_mtu,
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
-            extensions: self.rtp_policy.add_to(self.extensions.clone()),
+            extensions: self.rtp_policy.add_to(extensions.unwrap_or_else(|| self.extensions.clone())),
             signature: [0; 64],
         };
         input.next_seq += 1;
@@ -198,7 +217,7 @@ impl Signer {
         if self.catch_ups < MAX_CATCH_UPS && self.ended.is_none() {
             self.catch_ups += 1;
             self.begin_epoch_after(later);
-            self.inputs.fill_with(Input::default);
+            self.inputs.iter_mut().for_each(|input| input.segmenter = Segmenter::default());
         }
     }
 

@@ -7,36 +7,28 @@ params! {
     pub struct AdmissionParams {
         /// The share of viewers' declared upload that newcomers may fill.
         usable_share: f64 = 0.91,
-        /// A browser's uplink counts for this share, since browsers keep a wider reserve.
-        browser_discount: f64 = 1.0,
         /// One prefix can meet this share of the audience's demand, since a viewer takes few parents from it.
         prefix_share: f64 = 0.1,
         /// Browsers take about this long to connect to a new parent, so its upload counts only then
         /// (journal 117).
         browser_warm_up: TimeDelta = TimeDelta::secs(1),
-        /// Newcomers must fit at the stream's mean rate plus this many standard deviations (journal 109)...
-        rate_deviations: f64 = 1.0,
-        /// ...but at no more than this many times its present rate, which may have dropped for good.
-        most_peak_ratio: f64 = 1.5,
         /// Up to this much more is open to viewers who bring some upload, or have waited long.
         priority_share: f64 = 0.05,
         /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).
         rendition_reserve: f64 = 0.04,
-        /// Whatever is declared, newcomers from crowded prefixes may take only this share beyond the measured room.
-        probe_share: f64 = 0.04,
-        /// The safety margin is this share over the square root of the number of uplinks, since
-        /// their variations cancel out.
-        safety_margin: f64 = 0.8,
-        /// Browsers add this to it, since they take seconds to replace a parent (journal 109)...
-        browser_margin: f64 = 0.9,
-        /// ...if the standard deviation of the stream's rate is above this share of its mean.
-        least_swing: f64 = 0.03,
+        /// The safety margin is this many times the root of the sum of the squares of the uplinks.
+        safety_margin: f64 = 0.6,
         /// The share that is held back if every viewer is lagging, and in proportion if fewer are.
         lag_penalty: f64 = 0.4,
         /// A prefix is believed to bring at most this many times the upload of the 90th percentile...
         outlier_factor: f64 = 1.5,
         /// ...and this many times the median, unless one viewer could bring more.
         median_factor: f64 = 4.0,
+        /// A viewer's claims stop counting once this many other prefixes have reported that it sent
+        /// nothing. A prefix may report as many viewers at a time, so L liars can discredit only L.
+        witnesses: usize = 3,
+        /// A report counts for this long, and so does the verdict.
+        report_life: TimeDelta = TimeDelta::secs(60),
         /// Viewers are shed only while the swarm is short by more than this share.
         shed_shortfall: f64 = 0.24,
         /// Viewers are shed only while more than this share of prefixes is lagging.

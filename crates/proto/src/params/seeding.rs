@@ -12,6 +12,12 @@ params! {
         most_lease: f64 = 8.0,
         /// ...so that they are no more than this share of the audience, and can be its strongest.
         child_share: f64 = 0.125,
+        /// With no declared rate, lanes are priced this many standard deviations above the input's mean.
+        rate_deviations: f64 = 1.0,
+        /// This share of the mean is taken off again, since a constant rate shows as much variation.
+        keyframe_ripple: f64 = 0.02,
+        /// Lanes are never priced below this share of the rate of the last few seconds.
+        least_price: f64 = 0.7,
         /// A backlog or a retransmission goes at this many times the stream's rate. Any faster,
         /// and pushes would expire in viewers' queues.
         pace: f64 = 2.0,

@@ -78,9 +78,7 @@ params! {
         spacing: f64 = 0.5,
         /// The first round goes at once at this rank...
         first_rank: u8 = 10,
-        /// ...and each further one with this much more...
+        /// ...and each further one with this much more.
         rank_step: u8 = 2,
-        /// ...and up to this much on top of that, as the hold nears its most.
-        extra_step: u8 = 0,
     }
 }

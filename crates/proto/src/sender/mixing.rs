@@ -48,15 +48,13 @@ impl Mixing {
     /// usual. The origin leases us `seeded` lanes.
     pub(super) fn release(&self, now: Instant, slowness: f64, seeded: u8) -> Release {
         let (params, hold) = (self.params, self.hold.scaled(slowness));
-        let caution = (self.hold - params.least_hold).as_secs_f64()
-            / (params.most_hold - params.least_hold).as_secs_f64().max(1e-3);
         Release {
             began: now,
             hold,
             spacing: hold.scaled(params.spacing),
             seeded,
             first_rank: params.first_rank,
-            rank_step: params.rank_step + (caution * f64::from(params.extra_step)).round() as u8,
+            rank_step: params.rank_step,
         }
     }
 }

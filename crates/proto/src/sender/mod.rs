@@ -28,7 +28,7 @@ use crate::congestion::probe_receiver::Trains;
 use crate::congestion::vote::Voter;
 use crate::mesh_timers::MeshTimers;
 use crate::params::SenderParams;
-use crate::prefix::{IpPrefix, Principal};
+use crate::prefix::{HomePrefixes, Principal};
 use crate::slot_holder::SlotHolder;
 use crate::stream::generation::MAX_BLOCK_LEN;
 use crate::tuning::MAX_LANES;
@@ -45,6 +45,8 @@ pub(crate) struct Sender {
     pub mixing: mixing::Mixing,
     trains: Trains,
     rendition: u8,
+    /// Children in these prefixes are not rationed.
+    pub home: HomePrefixes,
     /// The last message came from a child of this other rendition, which has been let go.
     misdirected: Option<u8>,
     /// The uplink, in lanes.
@@ -68,6 +70,7 @@ impl Sender {
             mixing: mixing::Mixing::new(&params.mixing),
             trains: Trains::default(),
             rendition: 0,
+            home: HomePrefixes::default(),
             misdirected: None,
             capacity: 0.0,
             stream_pps: 0.0,
@@ -189,7 +192,7 @@ impl Sender {
 
     fn admit(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         let peer = net.address(conn);
-        self.children.add(now, conn, IpPrefix::of(peer));
+        self.children.add(now, conn, self.home.foreign(peer));
         net.log(Diagnostic::ChildAdded { peer });
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::tuning::{ASSUMED_BITRATE, UNSIGNED_LEAD};
 use crate::wire::{Have, TruncatedSeq};
-use crate::{Epoch, Generation, Manifest, Rate, TimeDelta};
+use crate::{Epoch, Generation, GenerationId, Manifest, Rate, TimeDelta};
 
 /// Bounds the cache whatever the bitrate.
 const MAX_SLOTS: u32 = 4_096;
@@ -34,6 +34,8 @@ pub(crate) struct GenerationCache {
     slots: VecDeque<Slot>,
     keep: TimeDelta,
     bitrate: Rate,
+    /// The latest that a manifest has stated, and which one did.
+    contract: Option<(GenerationId, Rate)>,
 }
 
 impl GenerationCache {
@@ -45,6 +47,7 @@ impl GenerationCache {
             slots: VecDeque::new(),
             keep,
             bitrate: ASSUMED_BITRATE,
+            contract: None,
         }
     }
 
@@ -65,6 +68,11 @@ impl GenerationCache {
     /// The stream's rate, by the newest manifest.
     pub fn bitrate(&self) -> Rate {
         self.bitrate
+    }
+
+    /// The rate at which lanes are priced, which a busy scene does not move.
+    pub fn contract(&self) -> Rate {
+        self.contract.map_or(self.bitrate, |(_, rate)| rate)
     }
 
     /// The sequence numbers that it covers.
@@ -120,6 +128,7 @@ impl GenerationCache {
 
     /// Adds a manifest whose signature has been checked. One of a later epoch empties the cache first.
     pub fn add_manifest(&mut self, manifest: Manifest) {
+        self.contract = self.contract.max(manifest.contract().map(|rate| (manifest.id, rate)));
         if !self.lacks(&manifest) {
             return;
         }

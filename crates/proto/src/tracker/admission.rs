@@ -31,9 +31,6 @@ pub(super) struct Admission {
     params: &'static AdmissionParams,
     /// Those who are turned away can watch that instead.
     pub has_lower_rendition: bool,
-    /// Lanes are priced at the stream's present rate, which may rise by this factor.
-    pub peak_ratio: f64,
-    pub swings: bool,
     own: OwnUpload,
     recent: RecentDemand,
     /// Viewers' upload, averaged over the time that browsers take to connect to a new parent.
@@ -49,8 +46,6 @@ impl Admission {
         Self {
             params,
             has_lower_rendition: false,
-            peak_ratio: 1.0,
-            swings: false,
             own: OwnUpload::default(),
             recent: RecentDemand::default(),
             warm: 0.0,
@@ -80,22 +75,16 @@ impl Admission {
         spare - self.margin(totals) - self.lag_penalty(totals)
     }
 
+    /// Uplinks vary independently, so the margin grows as the root of the sum of their squares. That
+    /// is about one uplink in a small swarm, and a vanishing share of a large one.
     fn margin(&self, totals: &PrefixTotals) -> f64 {
-        let uplinks = (totals.prefixes() + 1) as f64;
-        let browsers = if self.swings { self.browser_share } else { 0.0 };
-        let share = self.params.safety_margin + self.params.browser_margin * browsers;
-        share * totals.balance().capacity as f64 / uplinks.sqrt()
+        self.params.safety_margin * (totals.balance().squares as f64).sqrt()
     }
 
     /// The upload that browsers have yet to connect to. It can stand as the margin meanwhile.
     fn cold(&self, totals: &PrefixTotals) -> f64 {
         let new = self.params.usable_share * (totals.balance().capacity as f64 - self.warm);
         (new * (2.0 * self.browser_share).min(1.0) - self.margin(totals)).max(0.0)
-    }
-
-    /// The lanes that will be gone when the stream is next at its peak.
-    fn surge(&self, totals: &PrefixTotals) -> f64 {
-        (1.0 - self.peak_ratio.recip()) * self.params.usable_share * self.capacity(totals)
     }
 
     /// In lanes, after recent admissions. Every crowded prefix is taken to have had as many as
@@ -115,8 +104,7 @@ impl Admission {
         totals: &PrefixTotals,
     ) -> bool {
         // What its own prefix brings beyond what is believed has been promised to nobody else.
-        let deficit = totals.deficit(prefix, header.upload_lanes.unwrap_or(0))
-            - totals.balance_of(prefix).doubted_surplus as f64;
+        let deficit = self.deficit(header) - totals.balance_of(prefix).doubted_surplus as f64;
         let is_first = self.own.capacity > 0 && totals.prefixes() == 0;
         if deficit <= 0.0 || is_first {
             return true;
@@ -127,8 +115,8 @@ impl Admission {
             true => -self.params.rendition_reserve,
             false => priority * self.params.priority_share,
         };
-        let declared = self.declared_spare(totals) - self.cold(totals) - self.surge(totals)
-            + extra_share * self.capacity(totals);
+        let declared =
+            self.declared_spare(totals) - self.cold(totals) + extra_share * self.capacity(totals);
         let balance = totals.balance();
         let least = declared - balance.doubted_deficit as f64;
         let most = declared + balance.doubted_surplus as f64;
@@ -136,19 +124,14 @@ impl Admission {
         // Parents limit what they give to one prefix, so what is spare may not be there for a crowd.
         let ceiling = match totals.balance_of(prefix).crowds {
             0 => f64::MAX,
-            _ => measured + self.params.probe_share * self.capacity(totals),
+            _ => measured,
         };
         measured.clamp(least, most).min(ceiling) >= deficit
     }
 
     /// A newcomer has been let in.
-    pub fn on_admitted(
-        &mut self,
-        prefix: Principal,
-        header: &RequestHeader,
-        totals: &PrefixTotals,
-    ) {
-        self.recent.add(prefix, totals.deficit(prefix, header.upload_lanes.unwrap_or(0)));
+    pub fn on_admitted(&mut self, prefix: Principal, header: &RequestHeader) {
+        self.recent.add(prefix, self.deficit(header));
     }
 
     /// Whether a current viewer must go, so that the others can watch.

@@ -13,6 +13,7 @@ use super::qoe::{QoeAggregator, SwarmStats};
 use super::queue::QueueEstimator;
 use super::reachability::{Reachability, Route};
 use super::relays::Relays;
+use super::reputation::Reputation;
 use super::request::Request;
 use crate::tuning::{LANES, PARENTS};
 use crate::webrtc::{SOCKET_IDLE_TIMEOUT, is_tab};
@@ -41,6 +42,7 @@ pub(super) struct RequestHandler {
     panel: Panel,
     newcomer_time: TimeDelta,
     relays: Relays,
+    pub reputation: Reputation,
     qoe: QoeAggregator,
     pub admission: Admission,
     queue: QueueEstimator,
@@ -59,6 +61,7 @@ impl RequestHandler {
             panel: Panel::new(&params.discovery, hash_key),
             newcomer_time: params.discovery.newcomer_time,
             relays: Relays::new(&params.admission),
+            reputation: Reputation::new(&params.admission),
             qoe: QoeAggregator::new(),
             admission: Admission::new(&params.admission),
             queue: QueueEstimator::default(),
@@ -125,6 +128,7 @@ impl RequestHandler {
         self.table.sweep(now);
         self.relays.table.sweep(now);
         self.panel.tick(now);
+        self.reputation.tick(now);
         self.qoe.tick();
         self.queue.tick();
         self.reachability.tick(&self.table, self.relays.table.supply());
@@ -136,6 +140,15 @@ impl RequestHandler {
 
     fn announce_interval(&self, load: Load) -> TimeDelta {
         load.routine_interval(self.table.totals().viewers as f64, LEAST_ANNOUNCE_INTERVAL)
+    }
+
+    /// `request`, without any claim to upload if its sender is known not to keep such claims.
+    pub fn believe(&self, request: &Request) -> Request {
+        let addresses = [Some(request.from), request.header.ipv6_address.map(|it| it.address)];
+        let is_discredited =
+            addresses.into_iter().flatten().any(|it| self.reputation.is_discredited(it));
+        let upload_lanes = if is_discredited { Some(0) } else { request.header.upload_lanes };
+        Request { header: RequestHeader { upload_lanes, ..request.header }, ..*request }
     }
 
     fn note(&mut self, request: &Request) {
@@ -195,7 +208,7 @@ impl RequestHandler {
         {
             return self.queue.refusal(header);
         }
-        self.admission.on_admitted(prefix, header, self.table.prefix_totals());
+        self.admission.on_admitted(prefix, header);
         self.queue.on_admitted(header);
         AdmissionDecision::Admitted
     }
@@ -213,6 +226,9 @@ impl RequestHandler {
             let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
             self.invite_relay(request, &mut answer);
             return answer;
+        }
+        if let Some(parent) = announcement.defaulter {
+            self.reputation.on_report(now, from, parent);
         }
         let is_new = self.table.first_seen(from).is_none_or(|it| now - it < self.newcomer_time);
         let retry_after = match is_tab(from) {

@@ -8,6 +8,7 @@ mod index;
 mod load;
 mod load_shedder;
 mod origin_slots;
+mod overflow;
 mod panel;
 mod peer_table;
 mod prefix_limit;
@@ -17,6 +18,7 @@ mod queue;
 mod reachability;
 mod recent_demand;
 mod relays;
+mod reputation;
 mod request;
 mod role;
 mod survey;
@@ -220,7 +222,7 @@ impl Tracker {
         let width = (offer.slots * usize::from(LANES)).div_ceil(offer.capacity.max(1) as usize);
         let offer = OriginOffer { slots: offer.slots.saturating_sub(dedicated * width), ..offer };
         handler.admission.has_lower_rendition = has_lower;
-        (handler.admission.peak_ratio, handler.admission.swings) = (offer.peak_ratio, offer.swings);
+
         let audience = handler.table.prefix_totals().summary();
         handler.slots.tick(now, offer, children, audience)
     }

@@ -34,10 +34,6 @@ pub(crate) struct OriginOffer {
     pub capacity: u32,
     /// The lanes that it has yet to lease.
     pub room: u32,
-    /// How many times its present rate the stream may be expected to reach.
-    pub peak_ratio: f64,
-    /// Its rate varies, and so may yet exceed anything that it has shown.
-    pub swings: bool,
     /// How many viewers it can send to, relays aside.
     pub slots: usize,
     /// It has been sending the stream since the last tick.

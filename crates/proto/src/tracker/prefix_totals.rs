@@ -28,6 +28,8 @@ const SAMPLE: usize = 4_096;
 pub(super) struct Claims {
     pub viewers: u32,
     pub capacity: u32,
+    /// The sum of the squares of the uplinks, which says how much they may vary together.
+    pub squares: u32,
     /// What newcomers could still lease.
     pub room: u32,
     pub lagging: u32,
@@ -40,6 +42,7 @@ impl Claims {
         Self {
             viewers: operation(self.viewers, other.viewers),
             capacity: operation(self.capacity, other.capacity),
+            squares: operation(self.squares, other.squares),
             room: operation(self.room, other.room),
             lagging: operation(self.lagging, other.lagging),
             starved: operation(self.starved, other.starved),
@@ -59,6 +62,8 @@ pub(super) struct Balance {
     pub crowds: i64,
     /// The upload that is believed.
     pub capacity: i64,
+    /// The part of [`Claims::squares`] that goes with it.
+    pub squares: i64,
 }
 
 impl Balance {
@@ -68,6 +73,7 @@ impl Balance {
         self.doubted_deficit += sign * other.doubted_deficit;
         self.crowds += sign * other.crowds;
         self.capacity += sign * other.capacity;
+        self.squares += sign * other.squares;
     }
 }
 
@@ -90,7 +96,7 @@ pub(super) struct PrefixTotals {
     balance: Balance,
     /// The most upload that one prefix is believed to bring.
     outlier_fence: i64,
-    /// The most upload that one prefix can deliver, since viewers take few parents from each.
+    /// The most upload that one prefix can deliver to others, since viewers take few parents from each.
     deliverable: f64,
     summary: Summary,
     next_summary: Instant,
@@ -164,29 +170,20 @@ impl PrefixTotals {
         self.balance.add(balance, 1);
     }
 
-    fn usable(&self, capacity: u32) -> f64 {
-        (f64::from(capacity) * self.params.usable_share).min(self.deliverable)
-    }
-
-    /// The lanes that one more viewer in `prefix` would take, beyond those that it brings.
-    pub fn deficit(&self, prefix: Principal, upload_lanes: u16) -> f64 {
-        let capacity = self.prefixes.get(&prefix).map_or(0, |it| it.0.capacity);
-        f64::from(LANES) + self.usable(capacity) - self.usable(capacity + u32::from(upload_lanes))
-    }
-
     /// A prefix's upload pays for its own viewers in full, since a lie there changes nothing for others.
     fn weigh(&self, claims: Claims) -> Balance {
-        let usable = self.usable(claims.capacity).round() as i64;
+        let usable = (f64::from(claims.capacity) * self.params.usable_share).round() as i64;
         let net = usable - i64::from(claims.viewers) * i64::from(LANES);
-        let believed = net.clamp(-i64::from(LANES), self.outlier_fence);
+        let most = self.outlier_fence.min(self.deliverable as i64);
+        let (believed, capacity) =
+            (net.clamp(-i64::from(LANES), most), i64::from(claims.capacity).min(most));
         Balance {
             believed,
             doubted_surplus: (net - believed).max(0),
             doubted_deficit: (believed - net).max(0),
             crowds: (net < believed || claims.viewers >= MAX_PREFIX_VIEWERS).into(),
-            capacity: i64::from(claims.capacity)
-                .min(self.outlier_fence)
-                .min(self.deliverable as i64),
+            capacity,
+            squares: i64::from(claims.squares) * capacity / i64::from(claims.capacity.max(1)),
         }
     }
 

@@ -71,6 +71,15 @@ impl Tracker {
         let Some(priority) = self.shedder.admit(now, from, is_proven) else {
             return net.log(overloaded);
         };
+        // The cookie goes first, since it tells the caller which of the parents share its prefix.
+        if let Err(cookie) = proof {
+            self.shedder.attribute(from, priority, 0, HANDSHAKE_BYTES * usize::from(is_tab(from)));
+            self.send_unconnected(
+                from,
+                &TrackerMessage::Cookie { token: header.token, cookie, reflexive_address: from },
+                net,
+            );
+        }
         if is_proven {
             let load = self.shedder.load();
             let surveyed = header.screen.and_then(|it| self.survey.note(now, from, it));
@@ -78,14 +87,6 @@ impl Tracker {
                 Request { now, from, header, priority, load, surveyed },
                 payload,
                 shown.as_deref(),
-                net,
-            );
-        }
-        if let Err(cookie) = proof {
-            self.shedder.attribute(from, priority, 0, HANDSHAKE_BYTES * usize::from(is_tab(from)));
-            self.send_unconnected(
-                from,
-                &TrackerMessage::Cookie { token: header.token, cookie, reflexive_address: from },
                 net,
             );
         }
@@ -173,6 +174,7 @@ impl Tracker {
         if usize::from(rendition) >= known {
             return None;
         }
+        let request = &self.handler(now, rendition).believe(request);
         let count = match *payload {
             TrackerMessage::Announce(_, announcement) => {
                 return Some(self.handler(now, rendition).on_announce(request, announcement));

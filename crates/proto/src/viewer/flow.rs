@@ -346,10 +346,11 @@ impl Flow {
             counters.dependent,
             bitrate.as_bytes_per_sec(),
         );
+        self.upload.sender.home = host.home;
         self.upload.set_links(mesh.parents.overheads(), mesh.parents.are_signalled());
         self.upload.tick(
             now,
-            self.receiver.cache.bitrate(),
+            self.receiver.cache.contract(),
             mesh.parents.loss(),
             &mut host.uplink,
             net,

@@ -18,7 +18,7 @@ fn ask(header: RequestHeader) -> TrackerMessage {
 
 fn advertise(header: RequestHeader) -> TrackerMessage {
     let key = PeerKey(blake3::hash(&header.token.to_be_bytes()).into());
-    TrackerMessage::Announce(header, Announcement { key, room: u16::MAX })
+    TrackerMessage::Announce(header, Announcement { key, room: u16::MAX, defaulter: None })
 }
 
 fn ask_time(nonce: u64) -> TrackerMessage {

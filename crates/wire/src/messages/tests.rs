@@ -182,8 +182,11 @@ fn up() -> impl Strategy<Value = Upstream> {
 }
 
 fn call() -> impl Strategy<Value = TrackerMessage> {
-    let announcement =
-        any::<([u8; 32], u16)>().prop_map(|(key, room)| Announcement { key: PeerKey(key), room });
+    let announcement = any::<([u8; 32], u16)>().prop_map(|(key, room)| Announcement {
+        key: PeerKey(key),
+        room,
+        defaulter: None,
+    });
     prop_oneof![
         (header(), any::<u8>())
             .prop_map(|(header, count)| TrackerMessage::PeerRequest(header, count)),

@@ -24,6 +24,8 @@ wire_struct! {
         pub key: PeerKey,
         /// Lanes that it can still lease.
         pub room: u16,
+        /// A parent that granted it lanes and sent nothing on them, while others did.
+        pub defaulter: Option<SocketAddr> = 10,
     }
 }
 

@@ -103,6 +103,23 @@ wire_struct! {
 impl Manifest {
     /// The highest rate that its field can hold.
     pub const MAX_BITRATE: Rate = Rate::bytes_per_sec((1 << 24) - 1);
+    /// The tag of the signed field that [`Self::contract`] reads: kbit/s, in three bytes.
+    const CONTRACT_TAG: u8 = 17;
+
+    /// The rate at which lanes are priced from here on. Only a keyframe's manifest states it.
+    pub fn contract(&self) -> Option<Rate> {
+        let &[high, middle, low] = self.extensions.get(Self::CONTRACT_TAG)? else { return None };
+        Some(Rate::kbps(u32::from_be_bytes([0, high, middle, low]).into()))
+    }
+
+    /// `extensions`, and a field that states `contract`, if there is room for it.
+    pub fn with_contract(
+        extensions: &SignedExtensions,
+        contract: Rate,
+    ) -> Option<SignedExtensions> {
+        let kbps = contract.min(Self::MAX_BITRATE).as_kbps() as u32;
+        extensions.with(Self::CONTRACT_TAG, &kbps.to_be_bytes()[1..])
+    }
 
     /// Whether the owner of `stream` signed it.
     pub fn is_signed_by(&self, stream: &StreamKey) -> bool {

@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 
 use super::buckets::{Buckets, Candidate, bucket_of};
 use super::index::{AddressHash, Index};
+use super::overflow::Overflow;
 use super::prefix_limit::PrefixLimit;
 use super::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
 use super::reachability::Supply;
 use super::reachability::{Caller, Paths, Route};
 use super::totals::SwarmTotals;
 use crate::params::AdmissionParams;
-use crate::prefix::Principal;
+use crate::prefix::{IpPrefix, Principal};
 use crate::webrtc::is_tab;
 use crate::wire::{Announcement, Reach, RequestHeader};
 use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
@@ -47,6 +48,8 @@ pub(super) struct Entry {
     pub room: u16,
     /// Its index in its bucket, while it has room.
     bucket_index: Option<u32>,
+    /// The prefix in whose overflow it is instead.
+    overflows: Option<IpPrefix>,
     /// After this it is likelier to be dead than the others, and is not handed out.
     stale: Instant,
     expires: Instant,
@@ -60,16 +63,21 @@ impl Entry {
         (self.contact.address != caller.address).then(route)?
     }
 
+    /// Whether `caller` can connect to it, and is meant to.
+    fn suits(&self, caller: &Caller) -> bool {
+        caller.weights[self.paths.reach.index()] > 0.0 && self.route_from(caller).is_some()
+    }
+
     /// The lanes that others can be sent to it for.
     fn upload(&self) -> u64 {
         if self.listed { self.capacity.into() } else { 0 }
     }
 
-    fn claims(&self, params: &AdmissionParams) -> Claims {
-        let share = if is_tab(self.contact.address) { params.browser_discount } else { 1.0 };
+    fn claims(&self) -> Claims {
         Claims {
             viewers: 1,
-            capacity: (f64::from(self.usable) * share).round() as u32,
+            capacity: self.usable.into(),
+            squares: u32::from(self.usable).pow(2),
             room: self.announced_room.into(),
             lagging: self.lagging.into(),
             starved: self.starved.into(),
@@ -88,13 +96,13 @@ pub(super) struct PeerTable {
     entries: Vec<Entry>,
     index: Index,
     buckets: Buckets,
+    overflow: Overflow,
     totals: SwarmTotals,
     prefix_totals: PrefixTotals,
     supply: Supply,
     /// Limits on those in the totals, and on those in the buckets. Relays need neither.
     limit: Option<PrefixLimit>,
     offer_limit: Option<PrefixLimit>,
-    params: &'static AdmissionParams,
     swept: usize,
 }
 
@@ -105,12 +113,12 @@ impl PeerTable {
             entries: Vec::new(),
             index: Index::new(hash_key),
             buckets: Buckets::default(),
+            overflow: Overflow::default(),
             totals: SwarmTotals::default(),
             prefix_totals: PrefixTotals::new(params),
             supply: Supply::default(),
             limit: Some(PrefixLimit::default()),
             offer_limit: Some(PrefixLimit::on_offers()),
-            params,
             swept: 0,
         }
     }
@@ -180,6 +188,7 @@ impl PeerTable {
                 announced_room: 0,
                 room: 0,
                 bucket_index: None,
+                overflows: None,
                 stale: now,
                 first_seen: now,
                 expires: now + if is_tab(address) { TAB_RESERVATION } else { RESERVATION },
@@ -216,6 +225,7 @@ impl PeerTable {
             announced_room: room,
             room,
             bucket_index: None,
+            overflows: None,
             stale: now + interval + TimeDelta::millis(500),
             first_seen,
             expires: now + interval + TimeDelta::secs(3),
@@ -231,9 +241,15 @@ impl PeerTable {
         room: u16,
         interval: TimeDelta,
     ) {
-        self.announce(now, address, header, Announcement { key: PeerKey([0; 32]), room }, interval);
+        self.announce(
+            now,
+            address,
+            header,
+            Announcement { key: PeerKey([0; 32]), room, defaulter: None },
+            interval,
+        );
         if let Some(id) = self.find(address) {
-            self.remove_from_bucket(id);
+            self.withdraw_offer(id);
         }
     }
 
@@ -241,7 +257,7 @@ impl PeerTable {
         let address = entry.contact.address;
         entry.usable = self.supply.usable(entry.paths.reach, entry.capacity);
         if self.entries.len() == MAX_VIEWERS
-            || !self.prefix_totals.add(Principal::of(address), entry.claims(self.params))
+            || !self.prefix_totals.add(Principal::of(address), entry.claims())
         {
             return;
         }
@@ -253,6 +269,9 @@ impl PeerTable {
             let bucket = self.buckets.get_mut(entry.bucket);
             entry.bucket_index = Some(bucket.len() as u32);
             bucket.push(entry.candidate(id));
+        } else if let Some(prefix) = IpPrefix::of(address).filter(|_| entry.room >= 2) {
+            entry.overflows = Some(prefix);
+            self.overflow.insert(prefix, id);
         }
         if entry.listed {
             self.totals.viewers += usize::from(entry.announced);
@@ -267,10 +286,10 @@ impl PeerTable {
 
     pub fn remove(&mut self, address: SocketAddr) {
         let Some(id) = self.find(address) else { return };
-        self.remove_from_bucket(id);
+        self.withdraw_offer(id);
         let entry = self.entries.swap_remove(id as usize);
         self.index.remove(entry.address_hash, id);
-        self.prefix_totals.remove(Principal::of(address), entry.claims(self.params));
+        self.prefix_totals.remove(Principal::of(address), entry.claims());
         if entry.listed {
             self.limit.iter_mut().for_each(|limit| limit.give_back(address, entry.capacity));
             self.totals.viewers -= usize::from(entry.announced);
@@ -281,6 +300,10 @@ impl PeerTable {
         self.supply.remove(entry.paths.reach, 1, entry.upload());
         if let Some(moved) = self.entries.get(id as usize) {
             self.index.relocate(moved.address_hash, self.entries.len() as u32, id);
+            if let Some(prefix) = moved.overflows {
+                self.overflow.remove(prefix, self.entries.len() as u32);
+                self.overflow.insert(prefix, id);
+            }
             self.refresh_candidate(id);
         }
     }
@@ -293,8 +316,11 @@ impl PeerTable {
         }
     }
 
-    fn remove_from_bucket(&mut self, id: u32) {
+    fn withdraw_offer(&mut self, id: u32) {
         let entry = &mut self.entries[id as usize];
+        if let Some(prefix) = entry.overflows.take() {
+            self.overflow.remove(prefix, id);
+        }
         let Some(index) = entry.bucket_index.take() else { return };
         self.offer_limit
             .iter_mut()

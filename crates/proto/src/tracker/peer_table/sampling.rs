@@ -26,6 +26,38 @@ impl PeerTable {
         lease: bool,
         rng: &mut impl Rng,
     ) -> Vec<(Entry, Route)> {
+        // To its own members a prefix counts in full, though a third of their parents come from
+        // elsewhere if they can: its viewers may be invented.
+        let home = IpPrefix::of(caller.address);
+        let at_home = home.map_or(0, |prefix| self.overflow.len(prefix));
+        let quota = (count * at_home / (at_home + self.buckets.len()).max(1)).min(2 * count / 3);
+        let mut drawn = self.draw_from_buckets(now, caller, count - quota, lease, rng);
+        for _ in 0..at_home.min(2 * count) {
+            let Some(id) =
+                home.filter(|_| drawn.len() < count).and_then(|it| self.overflow.pick(it, rng))
+            else {
+                break;
+            };
+            let entry = &self.entries[id as usize];
+            if entry.stale <= now {
+                self.withdraw_offer(id);
+            } else if entry.suits(caller)
+                && drawn.iter().all(|(other, _)| other.token != entry.token)
+            {
+                drawn.extend(self.hand_out(id, caller, lease));
+            }
+        }
+        drawn
+    }
+
+    fn draw_from_buckets(
+        &mut self,
+        now: Instant,
+        caller: &Caller,
+        count: usize,
+        lease: bool,
+        rng: &mut impl Rng,
+    ) -> Vec<(Entry, Route)> {
         if count == 0 {
             return Vec::new();
         } else if is_tab(caller.address) && self.entries.len() <= SMALL_TABLE {
@@ -48,7 +80,9 @@ impl PeerTable {
                 let alike =
                     drawn.iter().filter(|(it, _)| IpPrefix::of(it.contact.address) == prefix);
                 entry.route_from(caller).is_some()
-                    && (prefix.is_none() || alike.count() < LEAST_SHARE)
+                    && (prefix.is_none()
+                        || prefix == IpPrefix::of(caller.address)
+                        || alike.count() < LEAST_SHARE)
                     && drawn.iter().all(|(it, _)| it.token != entry.token)
             };
             let Some(id) = samples.pop_front().and_then(|it| self.choose(now, it, fresh)) else {
@@ -73,10 +107,7 @@ impl PeerTable {
         lease: bool,
         rng: &mut impl Rng,
     ) -> Vec<(Entry, Route)> {
-        let fits = |it: &Entry| {
-            let is_wanted = caller.weights[it.paths.reach.index()] > 0.0;
-            now < it.stale && is_wanted && it.route_from(caller).is_some()
-        };
+        let fits = |it: &Entry| now < it.stale && it.suits(caller);
         let mut candidates = self.buckets.all();
         candidates.retain(|candidate| fits(&self.entries[candidate.id as usize]));
         candidates.sort_by(|a, b| b.score.total_cmp(&a.score));
@@ -96,7 +127,7 @@ impl PeerTable {
         let room = entry.room.saturating_sub(if lease { DEBIT } else { 0 });
         self.entries[id as usize].room = room;
         if room < 2 {
-            self.remove_from_bucket(id);
+            self.withdraw_offer(id);
         }
         self.refresh_candidate(id);
         Some((entry, entry.route_from(caller)?))
@@ -112,7 +143,7 @@ impl PeerTable {
         choices
             .as_sampled()
             .filter(|candidate| candidate.stale <= now)
-            .for_each(|candidate| self.remove_from_bucket(candidate.id));
+            .for_each(|candidate| self.withdraw_offer(candidate.id));
         let is_good = |candidate: &Candidate| {
             now < candidate.stale && fits(&self.entries[candidate.id as usize])
         };

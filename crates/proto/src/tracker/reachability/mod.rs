@@ -78,7 +78,10 @@ impl Reachability {
         // Its own upload relieves its parents only if it has some.
         let upload = header.upload_lanes.filter(|_| others.audience_share(reach) > 0.0);
         supply.add(reach, 1, upload.unwrap_or(0).into());
-        let has_room = supply.has_room(reach, self.params);
+        // Few of a crowded prefix are in that supply, but it may feed itself.
+        let surplus_at_home = table.prefix_totals().balance_of(request.prefix()).doubted_surplus;
+        let has_room = supply.has_room(reach, self.params)
+            || (!reach.is_restricted() && surplus_at_home >= LANES.into());
         if has_room && !is_untested_at_origin(request) {
             self.dedicated.release(from);
         }

@@ -50,9 +50,17 @@ impl Swarm {
         // Ten viewers share each prefix, so that loads can be set finely.
         for host in 0..VIEWERS {
             let lagging = if lagging { 5 } else { 0 };
-            swarm
-                .totals
-                .add(prefix(host), Claims { viewers: 10, capacity, room, lagging, starved: 0 });
+            swarm.totals.add(
+                prefix(host),
+                Claims {
+                    viewers: 10,
+                    capacity,
+                    squares: capacity * capacity / 10,
+                    room,
+                    lagging,
+                    starved: 0,
+                },
+            );
         }
         swarm.wait(TICK);
         swarm
@@ -91,10 +99,18 @@ impl Swarm {
     }
 }
 
-const STARVING: Claims = Claims { viewers: 1, capacity: 0, room: 0, lagging: 1, starved: 1 };
+const STARVING: Claims =
+    Claims { viewers: 1, capacity: 0, squares: 0, room: 0, lagging: 1, starved: 1 };
 const BOASTING: Claims = {
     let lanes = MAX_CLAIM as u32;
-    Claims { viewers: 1, capacity: lanes, room: lanes, lagging: 0, starved: 0 }
+    Claims {
+        viewers: 1,
+        capacity: lanes,
+        squares: lanes * lanes,
+        room: lanes,
+        lagging: 0,
+        starved: 0,
+    }
 };
 
 #[test]
@@ -159,13 +175,13 @@ fn a_crowd_in_one_prefix_gets_the_room_that_there_is_and_no_more() {
     let mut admitted = 0;
     while swarm.admission.has_room(prefix(CROWD), &header(0, 0), &swarm.totals) && admitted < 9_999
     {
-        swarm.admission.on_admitted(prefix(CROWD), &header(0, 0), &swarm.totals);
+        swarm.admission.on_admitted(prefix(CROWD), &header(0, 0));
         swarm.totals.add(prefix(CROWD), Claims { viewers: 1, ..Claims::default() });
         admitted += 1;
     }
     let fitting = |share: f64| 10.0 * f64::from(VIEWERS) * (share / 0.85 - 1.0);
-    let (least, most) = (PARAMS.usable_share - 0.02, PARAMS.usable_share + PARAMS.probe_share);
-    assert!((fitting(least)..fitting(most) + 1.0).contains(&f64::from(admitted)), "{admitted}");
+    let fitting = fitting(PARAMS.usable_share);
+    assert!((0.7 * fitting..fitting + 1.0).contains(&f64::from(admitted)), "{admitted}");
 }
 
 #[test]

@@ -49,7 +49,7 @@ impl Harness {
                 upload_lanes: Some(lanes),
                 ..RequestHeader::default()
             };
-            let announcement = Announcement { key: PeerKey([0; 32]), room };
+            let announcement = Announcement { key: PeerKey([0; 32]), room, defaulter: None };
             tracker.handlers[0].table.announce(
                 at(0),
                 address(host),

@@ -58,8 +58,6 @@ impl Lottery {
     fn tick(&mut self) {
         self.now += TICK;
         let offer = OriginOffer {
-            peak_ratio: 1.0,
-            swings: false,
             key: PeerKey([1; 32]),
             capacity: 128,
             room: 0,

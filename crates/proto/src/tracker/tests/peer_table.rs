@@ -20,7 +20,13 @@ fn member() -> RequestHeader {
 
 fn announce(table: &mut PeerTable, now: Instant, host: u16, header: RequestHeader, room: u16) {
     let (header, key) = (RequestHeader { token: host.into(), ..header }, PeerKey([host as u8; 32]));
-    table.announce(now, address(host), &header, Announcement { key, room }, INTERVAL);
+    table.announce(
+        now,
+        address(host),
+        &header,
+        Announcement { key, room, defaulter: None },
+        INTERVAL,
+    );
 }
 
 /// A hundred viewers, each described by its number.

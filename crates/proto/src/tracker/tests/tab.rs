@@ -38,8 +38,10 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
             surveyed: None,
             load: tracker.shedder.load(),
         };
-        tracker.handlers[0]
-            .on_announce(&request, Announcement { key: PeerKey([host as u8; 32]), room: 9 });
+        tracker.handlers[0].on_announce(
+            &request,
+            Announcement { key: PeerKey([host as u8; 32]), room: 9, defaulter: None },
+        );
     }
     let tab = tab_address(&[0; 16], address(999).ip());
     tracker.handle(
@@ -77,8 +79,10 @@ fn announce_all(tracker: &mut Tracker, tabs: &[u16], second: i64, lagging: bool)
         let header = RequestHeader { upload_lanes: Some(50), lagging, ..RequestHeader::default() };
         let request =
             Request { now, from, header, priority: Priority::Proven, load, surveyed: None };
-        let answer = tracker.handlers[0]
-            .on_announce(&request, Announcement { key: PeerKey([1; 32]), room: 9 });
+        let answer = tracker.handlers[0].on_announce(
+            &request,
+            Announcement { key: PeerKey([1; 32]), room: 9, defaulter: None },
+        );
         answer.decision == AdmissionDecision::AnnounceAck
     };
     let going_on = tabs.iter().copied().filter(|it| goes_on(it)).collect();

@@ -37,6 +37,8 @@ use crate::{ConnectionId, Instant, JoinStep, Net, PeerAddress, Rate, TimeDelta};
 
 /// How long a parent that was let go is left alone.
 const COOLING_OFF: TimeDelta = TimeDelta::secs(4);
+/// The same for one that sent nothing on its lanes.
+const DEFAULTER_PAUSE: TimeDelta = TimeDelta::secs(20);
 /// A parent with less than this percentage of its uplink leased is not short of it.
 const IDLE_LOAD: u8 = 70;
 /// By now an admitted viewer has found parents, if there are any.
@@ -174,8 +176,20 @@ impl Mesh {
         for &contact in contacts {
             let count = self.parents.iter().count();
             if count < enough && host.may_contact(contact.address) {
-                self.parents.connect(now, contact, false, host.links.to(contact.address), net);
+                self.connect_to_peer(now, contact, host, net);
             }
+        }
+    }
+
+    fn connect_to_peer(
+        &mut self,
+        now: Instant,
+        peer: PeerAddress,
+        host: &Host,
+        net: &mut impl Net,
+    ) {
+        if !self.parents.is_prefix_full(peer.address, &host.home) {
+            self.parents.connect(now, peer, false, host.links.to(peer.address), net);
         }
     }
 
@@ -254,7 +268,8 @@ impl Mesh {
         }
         let detector = &mut host.nat;
         let has_ipv6 = detector.reach().ipv6;
-        detector.on_connected(self.parents.get(slot).is_some_and(Parent::is_origin));
+        let peer = self.parents.get(slot).filter(|it| !it.is_origin());
+        detector.on_connected(peer.map(|it| it.contact().address));
         // A tab repeats the address that it was given, whichever version of IP its channel uses.
         let is_witness = |it: &Parent| !(it.is_origin() || (it.link().is_signalled && has_ipv6));
         if !self.parents.own_link.is_signalled && self.parents.get(slot).is_some_and(is_witness) {
@@ -362,8 +377,11 @@ impl Mesh {
         }) {
             self.former.add(silent.contact(), silent.quiet_at() - self.parents.timers.quiet());
         }
-        let until =
-            if blameless || reason == ParentDrop::Leaving { now } else { now + COOLING_OFF };
+        let until = match reason {
+            ParentDrop::Defaulted => now + DEFAULTER_PAUSE,
+            _ if blameless || reason == ParentDrop::Leaving => now,
+            _ => now + COOLING_OFF,
+        };
         self.parents.dismiss(slot, reason, until, net);
     }
 
@@ -423,6 +441,11 @@ impl Mesh {
             ParentDrop::TimedOut,
             net,
         );
+        if let Some(slot) = selection::defaulter(&self.parents, now) {
+            let address = self.parents.get(slot).map(|it| it.contact().address);
+            address.into_iter().for_each(|address| self.registration.report_defaulter(address));
+            self.release(now, slot, ParentDrop::Defaulted, net);
+        }
         if let Some(slot) =
             selection::dispensable(&self.parents, now).filter(|_| self.join.is_admitted())
         {

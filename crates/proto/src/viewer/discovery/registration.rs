@@ -33,6 +33,9 @@ const RELIABLE_REPLY_TIME: TimeDelta = TimeDelta::secs(1);
 /// How long a viewer whose ticket was turned down waits to try again.
 const DENIED_PAUSE: TimeDelta = TimeDelta::secs(5);
 
+/// A tracker would heed no more reports than this.
+const MAX_DEFAULTERS: usize = 3;
+
 /// Our entry in one tracker's table.
 struct Entry {
     /// Our secret with this tracker alone, so that one cannot speak for another.
@@ -43,6 +46,8 @@ struct Entry {
     interval: TimeDelta,
     /// The room last announced there.
     room: u16,
+    /// The parents that have yet to be reported there, one in each announcement.
+    defaulters: Vec<SocketAddr>,
 }
 
 impl Entry {
@@ -50,7 +55,8 @@ impl Entry {
     fn is_announce_due(&self, now: Instant, room: u16, upload_lanes: u16) -> bool {
         let is_outdated = room.saturating_sub(self.room) > (upload_lanes / 3).max(3);
         let pause = if self.room == 0 { ANNOUNCE_PAUSE / 5 } else { ANNOUNCE_PAUSE };
-        now >= self.next_announce || (is_outdated && now - self.announced >= pause)
+        let has_report = !self.defaulters.is_empty() && self.next_announce != Instant::NEVER;
+        now >= self.next_announce || has_report || (is_outdated && now - self.announced >= pause)
     }
 }
 
@@ -85,6 +91,7 @@ impl Registration {
             announced: Instant::LONG_AGO,
             interval: TimeDelta::secs(2),
             room: 0,
+            defaulters: Vec::new(),
         };
         Self {
             entries: trackers.servers.iter().map(entry).collect(),
@@ -171,8 +178,9 @@ impl Registration {
         from: SocketAddr,
         proof: ProvenAddress,
     ) {
-        let Host { trackers, nat, .. } = host;
+        let Host { trackers, nat, home, .. } = host;
         let Some(index) = trackers.index_of(from) else { return };
+        home.note(proof.address);
         if trackers.servers[index].take_ipv6_cookie(now, proof) {
             return nat.on_seen_by_tracker(proof.address);
         }
@@ -187,6 +195,14 @@ impl Registration {
         }
         if !is_tab(proof.address) {
             nat.on_seen_by_tracker(proof.address);
+        }
+    }
+
+    /// Tells trackers that `parent` granted us lanes, and sent nothing on them.
+    pub fn report_defaulter(&mut self, parent: SocketAddr) {
+        for entry in self.entries.iter_mut().filter(|entry| entry.defaulters.len() < MAX_DEFAULTERS)
+        {
+            entry.defaulters.push(parent);
         }
     }
 
@@ -399,10 +415,11 @@ impl Registration {
             // The answer puts the next announcement off. Without one, this is tried again soon.
             let retry = (entry.interval / 4).max(ANNOUNCE_PAUSE);
             (entry.announced, entry.next_announce, entry.room) = (now, now + retry, room);
+            let defaulter = entry.defaulters.pop();
             let sample =
                 if index == origin { self.qoe.take_playback() } else { QoeReport::default() };
             let header = self.header_for(trackers, index, RequestHeader { sample, ..header });
-            let announcement = Announcement { key: net.key(), room };
+            let announcement = Announcement { key: net.key(), room, defaulter };
             trackers.send(index, TrackerMessage::Announce(header, announcement), net);
         }
     }

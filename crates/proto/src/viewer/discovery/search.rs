@@ -30,9 +30,8 @@ impl Mesh {
         self.registration.probe_ipv6(now, &mut host.trackers, header, net);
         let mut need = selection::need(&self.parents, now);
         if self.join.awaits_first_parent() {
-            self.former.reachable(now).for_each(|it| {
-                self.parents.connect(now, it, false, host.links.to(it.address), net)
-            });
+            let former: Vec<_> = self.former.reachable(now).collect();
+            former.into_iter().for_each(|peer| self.connect_to_peer(now, peer, host, net));
         }
         if self.join.is_lost() {
             // It may be they who have gone.

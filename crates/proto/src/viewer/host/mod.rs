@@ -19,7 +19,7 @@ use self::nat_filtering::FilterTest;
 use self::tracker_client::TrackerClient;
 use self::uplink::Uplink;
 use super::config::ViewerConfig;
-use crate::prefix::{is_on_link, may_contact};
+use crate::prefix::{HomePrefixes, is_on_link, may_contact};
 use crate::wire::{Credential, Reach};
 use crate::{Carrier, Instant, IpPrefix, Links, Net, PeerAddress, Profile, Rate};
 
@@ -27,6 +27,7 @@ pub(super) struct Host {
     pub profile: Profile,
     pub links: Links,
     pub uplink: Uplink,
+    pub home: HomePrefixes,
     pub nat: NatDetector,
     pub filter_test: FilterTest,
     pub clock: ClockSync,
@@ -42,6 +43,7 @@ impl Host {
             profile: config.profile,
             uplink: Uplink::new(&config.params.congestion, links.own(), config.max_upload, now),
             links,
+            home: HomePrefixes::default(),
             nat: NatDetector::new(config.local),
             filter_test: FilterTest::default(),
             clock: ClockSync::default(),

@@ -4,6 +4,7 @@
 
 use std::net::SocketAddr;
 
+use crate::prefix::Principal;
 use crate::wire::{Nat, Reach};
 
 /// Agreeing peers count up to this many, so that a liar or a stale address cannot outvote them.
@@ -11,7 +12,9 @@ const MAX_VOTES: i8 = 3;
 
 /// Connections to this many peers by IPv4 show a path, though a browser may not say how they were
 /// made. One could be a housemate.
-const ENOUGH_PEERS: u8 = 2;
+const ENOUGH_PEERS: usize = 2;
+/// Bounds the memory for peers, which are only counted against failures.
+const MAX_PEERS: usize = 32;
 
 /// Something that a connection attempt has shown. A browser's driver reports these, since only it
 /// can see ICE; a native viewer sees them for itself.
@@ -45,8 +48,8 @@ pub(crate) struct NatDetector {
     /// How many attempts to connect have failed.
     failures: u8,
     has_connected: bool,
-    /// How many connections to other viewers have been made.
-    peers: u8,
+    /// The first few other viewers that we have connected to, one for each prefix.
+    peers: Vec<Principal>,
 }
 
 impl NatDetector {
@@ -60,14 +63,14 @@ impl NatDetector {
             votes: 0,
             failures: 0,
             has_connected: false,
-            peers: 0,
+            peers: Vec::new(),
         }
     }
 
     pub fn reach(&self) -> Reach {
         let has_udp = self.has_ipv4 || (self.has_connected && !self.has_ipv6);
-        // A peer that has crashed fails us too.
-        let mostly_fails = self.failures > self.ipv4_peers();
+        // A peer that has crashed fails us too. Some successes may have been by IPv6, but then we have a path anyway.
+        let mostly_fails = usize::from(self.failures) > self.peers.len();
         let nat = match self.votes {
             _ if self.is_open() => Nat::Open,
             _ if self.local.is_ipv6() => Nat::Blocked,
@@ -79,18 +82,13 @@ impl NatDetector {
         Reach { nat, ipv6: self.has_ipv6 }
     }
 
-    /// Those that are known to have been reached by IPv4.
-    fn ipv4_peers(&self) -> u8 {
-        if self.has_ipv6 { 0 } else { self.peers }
-    }
-
     fn is_open(&self) -> bool {
         self.admits_strangers || self.public == Some(self.local)
     }
 
     /// Whether the NAT's kind is more than a guess.
     pub fn is_tested(&self) -> bool {
-        let has_ipv4_path = self.ipv4_peers() >= ENOUGH_PEERS;
+        let has_ipv4_path = !self.has_ipv6 && self.peers.len() >= ENOUGH_PEERS;
         self.votes != 0 || has_ipv4_path || self.is_open() || self.local.is_ipv6()
     }
 
@@ -130,9 +128,13 @@ impl NatDetector {
         }
     }
 
-    pub fn on_connected(&mut self, to_origin: bool) {
+    /// A handshake has completed, with the origin or with another viewer at `peer`.
+    pub fn on_connected(&mut self, peer: Option<SocketAddr>) {
         self.has_connected = true;
-        self.peers = self.peers.saturating_add((!to_origin).into());
+        let is_new = |peer: &Principal| self.peers.len() < MAX_PEERS && !self.peers.contains(peer);
+        if let Some(peer) = peer.map(Principal::of).filter(is_new) {
+            self.peers.push(peer);
+        }
     }
 
     pub fn set_local(&mut self, local: SocketAddr) {
@@ -144,6 +146,7 @@ impl NatDetector {
 mod tests {
     use super::PathEvent::*;
     use super::*;
+    use crate::fixtures::address;
 
     const IPV4: PathEvent = PublicAddress { ipv6: false };
     const IPV6: PathEvent = PublicAddress { ipv6: true };
@@ -162,21 +165,27 @@ mod tests {
     }
 
     #[test]
-    fn a_tab_that_reaches_peers_needs_no_other_test() {
+    fn a_tab_that_reaches_two_different_peers_needs_no_other_test() {
         let mut detector = NatDetector::new(([192, 168, 1, 2], 7).into());
-        let mut is_tested_after = |to_origin| {
-            detector.on_connected(to_origin);
+        let mut is_tested_after = |peer: Option<u16>| {
+            detector.on_connected(peer.map(address));
             detector.is_tested()
         };
-        assert_eq!(
-            [true, true, false, false].map(&mut is_tested_after),
-            [false, false, false, true]
-        );
+        let peers = [None, None, Some(1), Some(1), Some(2)];
+        assert_eq!(peers.map(&mut is_tested_after), [false, false, false, false, true]);
         let mut nat_after_a_failure = |()| {
             detector.on_event(Failed);
             detector.reach().nat
         };
         assert_eq!([(); 3].map(&mut nat_after_a_failure), [Nat::Cone, Nat::Cone, Nat::Symmetric]);
+    }
+
+    #[test]
+    fn one_failure_does_not_outweigh_many_connections_of_a_viewer_with_ipv6() {
+        let mut detector = NatDetector::new(([192, 168, 1, 2], 7).into());
+        (1..=5).for_each(|host| detector.on_connected(Some(address(host))));
+        [IPV4, IPV6, Failed].into_iter().for_each(|event| detector.on_event(event));
+        assert_eq!(detector.reach().nat, Nat::Cone);
     }
 
     #[test]

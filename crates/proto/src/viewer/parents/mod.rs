@@ -20,7 +20,7 @@ use crate::congestion::receive_stats::Jitter;
 use crate::diagnostics::{Diagnostic, ParentDrop};
 use crate::mesh_timers::MeshTimers;
 use crate::params::ParentParams;
-use crate::prefix::{IpPrefix, LEAST_SHARE};
+use crate::prefix::{HomePrefixes, IpPrefix, LEAST_SHARE};
 use crate::tuning::{MAX_LANES, REPAIR, TICK, URGENT_QUEUE};
 use crate::wire::{CloseReason, Feedback, Pull, Status, Upstream};
 use crate::{
@@ -379,12 +379,11 @@ impl Parents {
         self.iter().filter(|(_, parent)| test(parent)).map(|(slot, _)| slot).collect()
     }
 
-    /// How many are in the prefix of `address`. Whoever owns one must not be able to surround a viewer.
-    fn count_in_prefix(&self, address: SocketAddr) -> usize {
-        let prefix = IpPrefix::of(address);
-        self.iter()
-            .filter(|(_, it)| prefix.is_some() && IpPrefix::of(it.contact().address) == prefix)
-            .count()
+    /// Whether the prefix of `address` has its share of our parents. Whoever owns a prefix must not
+    /// be able to surround a viewer outside it.
+    pub fn is_prefix_full(&self, address: SocketAddr, home: &HomePrefixes) -> bool {
+        let Some(prefix) = home.foreign(address) else { return false };
+        self.select(|it| IpPrefix::of(it.contact().address) == Some(prefix)).len() >= LEAST_SHARE
     }
 
     /// How many more handshakes a slim uplink could take now.
@@ -409,7 +408,6 @@ impl Parents {
         if contact.key == net.key()
             || self.iter().any(|(_, it)| it.contact().key == contact.key)
             || self.denylist.iter().any(|&(key, until)| key == contact.key && now < until)
-            || (!is_origin && self.count_in_prefix(contact.address) >= LEAST_SHARE)
             || (!is_origin && self.is_at_connect_limit())
         {
             return;

@@ -48,6 +48,8 @@ pub(crate) struct Parent {
     busy_until: Instant,
     /// It has sent stream data. Until it has, its promises count for little.
     has_sent_data: bool,
+    /// Since when it has been granting lanes and completing generations, without ever having sent data.
+    promised: Instant,
     /// Its packets have been part of a verified generation, so they may be passed on unverified.
     has_verified_data: bool,
     /// Packets pulled too recently for its status to allow for them, and until when that lasts.
@@ -91,6 +93,7 @@ impl Parent {
             unsettled: (0, now),
             busy_until: now,
             has_sent_data: is_origin,
+            promised: Instant::NEVER,
             has_verified_data: is_origin,
             pulls: Vec::new(),
             request_id: 0,
@@ -159,6 +162,10 @@ impl Parent {
 
     pub fn has_sent_data(&self) -> bool {
         self.has_sent_data
+    }
+
+    pub(super) fn promised(&self) -> Instant {
+        self.promised
     }
 
     pub fn has_verified_data(&self) -> bool {
@@ -264,6 +271,12 @@ impl Parent {
         if self.status.is_none() && self.link.is_signalled {
             // Connecting took many round trips, but this answers our first report.
             self.rtt = RttEstimator::new(self.rtt().min(now - self.since));
+        }
+        let is_pushing = status.granted > 0 && status.verify_first == 0 && self.push_from.is_some();
+        if self.has_sent_data || !is_pushing {
+            self.promised = Instant::NEVER;
+        } else if self.status.is_some_and(|last| last.have.newest != status.have.newest) {
+            self.promised = self.promised.min(now);
         }
         Some(self.status.replace(*status))
     }

@@ -75,6 +75,14 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     }
 }
 
+/// A parent that has promised data for a whole trial and sent none, while another has sent some.
+pub(crate) fn defaulter(parents: &Parents, now: Instant) -> Option<ParentId> {
+    let patience = parents.params.trial.scaled(parents.timers.slowness);
+    let has_defaulted = |it: &Parent| it.is_live(now) && now - it.promised() > patience;
+    let is_fed = || parents.iter().any(|(_, it)| it.has_verified_data());
+    parents.select(has_defaulted).iter().next().filter(|_| is_fed())
+}
+
 /// A parent that is better let go: one that fails where the rest do not, or is idle and either has
 /// nothing to give or is not needed. One that has ever been of use is kept while we look for more.
 pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {

@@ -247,7 +247,7 @@ impl Subscription {
         if !host.uplink.on_measured(now, conn, timing, net) {
             return;
         }
-        self.flow.upload.set_bitrate(self.flow.receiver.cache.bitrate(), &host.uplink);
+        self.flow.upload.set_bitrate(self.flow.receiver.cache.contract(), &host.uplink);
         if host.uplink.probed().is_some() {
             // That may move us up the queue.
             if !self.mesh.join.is_admitted() {
@@ -375,7 +375,7 @@ impl Subscription {
         self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth(&host.uplink);
         let bitrate = self.flow.receiver.cache.bitrate();
         self.mesh.parents.set_uplink(now, host.uplink.measured(), bitrate);
-        self.mesh.tick(now, bitrate, host, net);
+        self.mesh.tick(now, self.flow.receiver.cache.contract(), host, net);
         self.leave_if_underfed(now, net);
         self.mesh.request_manifests_if_stale(now, &self.flow.receiver.cache, net);
         if (self.flow.playout.wants_manifests(&self.flow.receiver)
