@@ -44,6 +44,18 @@ impl Credentials {
         ours
     }
 
+    /// Follows the origin's signed wall clock, which may have been corrected since it issued the
+    /// pass. The `authorizer` that checks our children's passes follows it too.
+    pub fn set_wall_clock(
+        &mut self,
+        now: Instant,
+        unix_s: u64,
+        authorizer: Option<&mut PeerAuthorizer>,
+    ) {
+        self.verifier.wall_clock = (unix_s, now);
+        authorizer.into_iter().for_each(|authorizer| authorizer.verifier = self.verifier);
+    }
+
     pub fn is_relay(&self) -> bool {
         self.pass.as_ref().is_some_and(|pass| pass.relay)
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::CredentialVerifier;
-use crate::wire::{Challenge, CredentialProof};
+use crate::wire::{Challenge, CredentialProof, Denial};
 use crate::{ConnectionId, Instant, Net, TimeDelta};
 
 /// How long a new connection has to show a pass. Every report carries it until then, so this allows
@@ -24,11 +24,19 @@ pub(crate) struct PeerAuthorizer {
     /// Connections that have shown no pass yet, oldest first, each with when it was accepted.
     waiting: VecDeque<(ConnectionId, Instant)>,
     authorized: BTreeMap<ConnectionId, Authorized>,
+    /// A pass has been refused as expired. Honest viewers show none that is, so our date may be wrong.
+    pub doubts_date: bool,
 }
 
 impl PeerAuthorizer {
     pub fn new(verifier: CredentialVerifier, paid: bool) -> Self {
-        Self { verifier, paid, waiting: VecDeque::new(), authorized: BTreeMap::new() }
+        Self {
+            verifier,
+            paid,
+            waiting: VecDeque::new(),
+            authorized: BTreeMap::new(),
+            doubts_date: false,
+        }
     }
 
     /// Notes a new connection. Returns whether it must show a pass before it becomes a child.
@@ -46,7 +54,8 @@ impl PeerAuthorizer {
         net: &impl Net,
     ) -> bool {
         if !self.authorized.contains_key(&conn) {
-            if self.verifier.inspect(now, shown, Challenge::Parent(net.key())).is_err() {
+            if let Err(why) = self.verifier.inspect(now, shown, Challenge::Parent(net.key())) {
+                self.doubts_date |= why == Denial::Expired;
                 return false;
             }
             self.forget(conn);

@@ -153,6 +153,39 @@ fn a_viewer_that_ignores_the_end_of_its_ticket_is_cut_off_by_its_parents() {
     assert_eq!(swarm.stats(cheat).counters.received, before);
 }
 
+/// Sets the origin's wall clock this many seconds fast.
+fn set_clock_error(swarm: &mut Swarm, error_s: u64) {
+    let now = swarm.now;
+    let unix_s = WALL_CLOCK + (now - Instant::ZERO).as_millis() as u64 / 1_000;
+    swarm.origin().0.role.set_wall_clock(now, unix_s + error_s);
+}
+
+#[test]
+fn viewers_who_joined_while_the_origins_clock_was_fast_feed_a_short_ticket_once_it_is_put_right() {
+    let mut swarm = Swarm::default();
+    swarm.paid = true;
+    swarm.start_origin(ORIGIN, None, WALL_CLOCK + 1_800);
+    for name in 0..14 {
+        swarm.ticket = ticket(name, 3_600, false);
+        swarm.join();
+        swarm.run(TimeDelta::millis(200));
+    }
+    swarm.gather(0);
+    swarm.run(TimeDelta::secs(10));
+    set_clock_error(&mut swarm, 0);
+    swarm.ticket = ticket(99, 600, false);
+    let newcomer = swarm.join();
+    swarm.run(TimeDelta::secs(10));
+    assert!(swarm.is_playing(newcomer));
+    assert!(swarm.stats(newcomer).parents > 2, "{:?}", swarm.stats(newcomer));
+
+    swarm.audience.pop();
+    set_clock_error(&mut swarm, 1_800);
+    swarm.run(TimeDelta::secs(10));
+    assert!(!swarm.is_playing(newcomer), "a step forward ends its ticket");
+    swarm.assert_undisturbed();
+}
+
 #[test]
 fn those_who_have_paid_play_again_after_the_origin_restarts() {
     let mut swarm = paid_swarm();

@@ -13,6 +13,8 @@ use crate::{Epoch, Instant, StreamKey, TimeDelta};
 
 /// How often the time is asked for again, against drift.
 const REFRESH: TimeDelta = TimeDelta::secs(600);
+/// Strangers can have it asked for no more often than this.
+const LEAST_REFRESH: TimeDelta = TimeDelta::secs(10);
 /// Two clocks are taken to drift apart by no more than one part in this many.
 const DRIFT: i64 = 5_000;
 /// An answer that took longer than this may err by as much, so a better one is soon asked for.
@@ -92,6 +94,11 @@ impl ClockSync {
     /// Asks again as soon as the pause between requests allows.
     pub fn refresh(&mut self, now: Instant) {
         self.reading.iter_mut().for_each(|reading| reading.stale = now);
+    }
+
+    /// The same once the reading is a few seconds old, for a cause that a stranger can repeat.
+    pub fn refresh_soon(&mut self) {
+        self.reading.iter_mut().for_each(|it| it.stale = it.stale.min(it.taken + LEAST_REFRESH));
     }
 
     /// Returns whether the origin signed it in response to a request of ours.

@@ -103,6 +103,12 @@ impl Subscription {
         let sender = message.token().and_then(|token| self.sender_of(token, host));
         match (message, sender) {
             (TrackerMessage::TimeResponse(time), _) => {
+                if let Some((unix_s, credentials)) =
+                    time.wall_clock().zip(host.trackers.credentials.as_mut())
+                {
+                    let authorizer = self.flow.upload.sender.authorizer.as_deref_mut();
+                    credentials.set_wall_clock(now, unix_s, authorizer);
+                }
                 self.flow.on_time(now, time, &mut self.mesh, &host.clock)
             }
             (TrackerMessage::Credential(..), _) => {

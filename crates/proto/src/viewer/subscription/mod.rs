@@ -371,6 +371,10 @@ impl Subscription {
         if host.trackers.credentials.as_ref().is_some_and(|it| it.has_expired(now)) {
             self.on_denied(now, Denial::Expired, net);
         }
+        let authorizer = self.flow.upload.sender.authorizer.as_mut();
+        if authorizer.is_some_and(|it| std::mem::take(&mut it.doubts_date)) {
+            host.clock.refresh_soon();
+        }
         self.check_downlink(now, host, net);
         self.mesh.parents.is_low_bandwidth = self.flow.upload.needs_low_bandwidth(&host.uplink);
         let bitrate = self.flow.receiver.cache.bitrate();
