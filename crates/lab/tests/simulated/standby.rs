@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use swarmcast_lab::{sim, soak};
 
-use crate::seeds::{assert_at_most_two_miss, simulate_seed};
+use crate::seeds::{assert_at_most_two_miss, at_least, simulate_seed};
 
 #[test]
 fn viewers_who_have_only_the_edge_follow_a_takeover_within_a_few_seconds() {
@@ -40,4 +40,20 @@ fn a_keyframe_that_was_missed_or_played_in_another_rendition_is_not_taken_from_t
         let report = sim::run(&soak::scenario(seed).parse().unwrap(), &options).unwrap();
         assert_eq!(report.violations.total(), 0, "seed {seed}");
     }
+}
+
+/// A browser first reads the origin's time while its WebSocket opens, which makes the reading early.
+#[test]
+fn a_keyframe_played_just_before_a_takeover_is_not_played_again_by_distant_browsers() {
+    let text = "
+        duration_s = 34
+        stream = { bitrate_kbps = 3500, keyframe_every_s = 1 }
+        origin = { cap_kbps = 30_000, region = 'near', standby = true }
+        edge.budget_kbps = 300_000
+        network = { loss = 0.01, loss_burst = 2, jitter_ms = 8, regions = ['near', 'far'], rtt_ms = [[25, 200], [200, 40]] }
+        viewers = [{ name = 'tabs', count = 40, join_s = [2, 12], upload_kbps = [7000, 50_000], download_kbps = [17_500, 175_000], transport = 'webrtc', nat = 'cone' }]
+        faults = [{ kind = 'origin_lost', during_s = [24.2, 24.2] }]
+    ";
+    // A repeat is a violation, which no seed is allowed.
+    assert_at_most_two_miss(24, |seed| at_least(&simulate_seed(seed, text), "on_time", 0.98));
 }

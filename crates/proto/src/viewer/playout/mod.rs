@@ -68,6 +68,8 @@ pub(super) struct Playout {
     /// Another epoch's keyframe must be dated after this, or it would repeat what has been played.
     /// Two origins are fed the same video, and their epochs overlap when one takes over.
     frontier: Instant,
+    /// The most by which the dates of what is being played may be too early.
+    uncertainty: TimeDelta,
     /// The last epoch's verified generations that are still to be played, with their times.
     previous_epoch: VecDeque<(Generation, Instant)>,
     pub delay: JitterBuffer,
@@ -96,10 +98,16 @@ fn handover_limit(max_delay: TimeDelta) -> TimeDelta {
 }
 
 /// The earliest that a later keyframe can seem to be dated by the other origin. After a gap, the
-/// latest keyframe may have been missed, and may be as recent as `generation`.
-fn frontier_after(generation: &Generation, ingested: Instant, follows_gap: bool) -> Instant {
+/// latest keyframe may have been missed, and may be as recent as `generation`. Our date for it may be
+/// too early by `uncertainty`, while the other origin's clock is read afresh and may be exact.
+fn frontier_after(
+    generation: &Generation,
+    ingested: Instant,
+    uncertainty: TimeDelta,
+    follows_gap: bool,
+) -> Instant {
     let may_be_keyframe = follows_gap || generation.manifest().keyframe;
-    if may_be_keyframe { ingested + ORIGIN_SKEW } else { ingested - ORIGIN_SKEW }
+    if may_be_keyframe { ingested + ORIGIN_SKEW.max(uncertainty) } else { ingested - ORIGIN_SKEW }
 }
 
 impl Playout {
@@ -116,6 +124,7 @@ impl Playout {
             expected: None,
             last_ingested: Instant::NEVER,
             frontier: Instant::LONG_AGO,
+            uncertainty: TimeDelta::ZERO,
             previous_epoch: VecDeque::new(),
             delay: JitterBuffer::new(params, limit - SKIP_LEAD * 2, now),
             is_buffered: profile.is_browser(),
@@ -189,7 +198,12 @@ impl Playout {
         let (mut expected, mut follows_gap) = (self.expected, self.broken);
         for (generation, ingested) in &self.previous_epoch {
             follows_gap |= expected.replace(generation.id().next()) != Some(generation.id());
-            self.frontier = self.frontier.max(frontier_after(generation, *ingested, follows_gap));
+            self.frontier = self.frontier.max(frontier_after(
+                generation,
+                *ingested,
+                self.uncertainty,
+                follows_gap,
+            ));
         }
         self.seek(self.seeking_since().unwrap_or(now - self.limit));
     }
@@ -202,6 +216,9 @@ impl Playout {
         is_corrupt: impl Fn(u32) -> bool,
         events: &mut VecDeque<Event>,
     ) {
+        if let Some(timeline) = timeline.filter(|_| self.previous_epoch.is_empty()) {
+            self.uncertainty = timeline.uncertainty;
+        }
         self.wake = Instant::NEVER;
         while let Some((generation, ingested)) = self.previous_epoch.front().cloned() {
             if !self.offer(now, generation, ingested, SkipReason::OriginRestart, events) {
@@ -291,7 +308,12 @@ impl Playout {
         } else {
             self.delay.on_play(now, now - ingested);
             (self.expected, self.last_ingested) = (Some(next), ingested);
-            self.frontier = self.frontier.max(frontier_after(&generation, ingested, self.broken));
+            self.frontier = self.frontier.max(frontier_after(
+                &generation,
+                ingested,
+                self.uncertainty,
+                self.broken,
+            ));
             self.skips_past = false;
             self.broken &= !generation.manifest().keyframe;
             events.push_back(Event::Play {
