@@ -33,11 +33,11 @@ Stopping the origin froze the picture for at most 0.3 s. With no edge, 2.5 s of 
 ## What it found
 
 - **Step 2 froze the picture for good.** With no edge, a viewer asked the origin for a lease only while it had never played, or while it held one. A restart voids every lease, so a viewer with no UDP never asked again.
-  The tests of restarts had all used UDP, and the tests without UDP had no restart. The run above had a fix, by which a viewer that was last fed over HTTP counts as having no other path. **That fix is not in yet.**
+  The tests of restarts had all used UDP, and the tests without UDP had no restart. Now a viewer that was last fed over HTTP counts as having no other path.
 - **Step 5 failed when pasted as one block.** `systemctl restart` returns before the origin has rewritten its link, so `swarmcast ticket` still took the stream for a free one. The two commands are now apart.
 - **The lab did not build for macOS** from Linux, since its allocator wants Apple's headers. It now uses that allocator only on Linux, where the huge pages that it is there for exist.
 
-`web/test/https-only.test.js` keeps two of the set-ups in the test suite: one origin, in Chromium and Firefox, and an edge with tickets and a standby. The ladder is not in it.
+`web/test/https-only.test.js` keeps two of the set-ups in the test suite: one origin with a restart, in Chromium and Firefox, and an edge with tickets and a standby. The ladder is not in it.
 Two more were run once by hand. With a standby and no edge, the picture froze for 0.3 s when the origin was killed. And a Firefox and a Chromium on ordinary home networks exchanged video with the origin's UDP on port 443.
 
 ## The demo's counts

@@ -65,7 +65,7 @@ class World {
   }
 }
 
-test("one origin with --domain plays in Chromium and Firefox", async (t) => {
+test("one origin with --domain plays in Chromium and Firefox, through a restart too", async (t) => {
   const world = await World.start(t);
   const page = scratchFolder(world.network);
   cpSync(DIST, page, { recursive: true });
@@ -82,6 +82,11 @@ test("one origin with --domain plays in Chromium and Firefox", async (t) => {
   await expectMotion(home);
   await timeUntil(firefox, ({ frame }) => frame > firefox[0].frame + 50);
   await world.expectCheckToPass(origin.link);
+
+  // Each later step of the guide restarts it.
+  await origin.crash();
+  await origin.resume();
+  await expectVideoFromNow(office, origin);
 });
 
 test("with an edge, tickets and a standby, it plays through the loss of the origin", async (t) => {

@@ -96,6 +96,7 @@
 mod auth;
 mod congestion;
 pub mod edge;
+mod fair_share;
 #[cfg(test)]
 mod fixtures;
 mod mesh_timers;
@@ -117,7 +118,7 @@ pub mod wire {
 }
 
 pub use auth::TicketPolicy;
-pub use origin::{Origin, OriginConfig, OriginStats, Partner};
+pub use origin::{Origin, OriginConfig, OriginStats, Partner, WhenFull};
 pub use params::Params;
 pub use stream::rendition::{Heights, Rendition};
 pub use swarmcast_transport::prefix::IpPrefix;

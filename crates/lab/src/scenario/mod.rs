@@ -18,6 +18,7 @@ pub use machine_faults::{MachineFault, MachineFaultKind, MachineFaults};
 pub use parse::ScenarioError;
 pub use rates::Rates;
 use serde::Deserialize;
+pub use swarmcast_proto::WhenFull;
 use swarmcast_proto::{Instant, Rate, TimeDelta};
 pub use traces::{FrameTrace, LinkTrace, TraceError};
 
@@ -94,17 +95,6 @@ pub struct OriginHost {
     pub standby: bool,
     /// What it does for newcomers when the swarm has nothing to spare.
     pub when_full: WhenFull,
-}
-
-/// The broadcaster's choice between the quality of those watching and the wait of newcomers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WhenFull {
-    /// Those watching keep their rendition, and newcomers get what is spare.
-    #[default]
-    Queue,
-    /// Those watching may be moved to a lower rendition to let newcomers in.
-    Soften,
 }
 
 /// An HTTP cache near every viewer, filled from the origin.

@@ -148,3 +148,14 @@ fn filling_the_edge_does_not_make_a_small_origin_keep_tabs_out_of_the_swarm() {
     assert_within(&report, "groups.tabs.quality", 0.99..=1.0);
     assert_within(&report, "offload", 0.78..=1.0);
 }
+
+#[test]
+fn with_no_edge_viewers_with_no_path_play_on_after_the_origin_restarts() {
+    let groups = [group("offices", 1, [3, 4], OFFICE), group("desks", 1, [3, 4], "nat = 'no_udp'")];
+    let restart = "faults = [{ kind = 'origin_crash', during_s = [20, 20], disk = 'kept', back_after_s = [1, 1] }]";
+    assert_at_most_two_miss(12, |seed| {
+        let report = simulate_seed(seed, &scenario(SWING, 60, 30_000, &groups, restart));
+        within(&report, "groups.offices.served", 0.85..=1.0)?;
+        within(&report, "groups.desks.served", 0.85..=1.0)
+    });
+}

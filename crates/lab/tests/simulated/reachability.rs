@@ -50,9 +50,8 @@ fn tabs_behind_symmetric_nats_reach_each_other_by_ipv6() {
 }
 
 #[test]
-fn a_tab_whose_network_blocks_udp_plays_nothing() {
-    let report = simulate(&[("offices", 3, &[TAB, "nat = 'no_udp'"])]);
-    assert_eq!(figure(&report, "offices", "served"), Some(0.0));
+fn a_tab_whose_network_blocks_udp_is_fed_by_an_origin_with_room_for_it() {
+    assert_served(&simulate(&[("offices", 1, &[TAB, "nat = 'no_udp'"])]), "offices");
 }
 
 #[test]

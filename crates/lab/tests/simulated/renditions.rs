@@ -69,7 +69,8 @@ fn a_line_that_barely_carries_a_rendition_takes_the_next_below() {
         "{ name = 'homes', count = 30, join_s = [0, 10], upload_kbps = [4000, 16_000] },
          { name = 'tight', count = 12, join_s = [12, 18], upload_kbps = [2000, 4000], download_kbps = [2450, 2800] }",
     );
-    assert_within(&report, "groups.tight.on_time", 0.945..=1.0);
+    assert_within(&report, "groups.tight.on_time", 0.97..=1.0);
+    assert_within(&report, "groups.tight.served", 0.92..=1.0);
     assert_within(&report, "groups.tight.stalled", 0.0..=0.11);
 }
 

@@ -24,6 +24,7 @@ pub fn request() -> Vec<u8> {
     let header =
         RequestHeader { versions: Params::DEFAULT.versions, token: TOKEN, ..Default::default() };
     let request = EdgeRequest {
+        waited: 0,
         holder: HOLDER,
         server: Server::Edge,
         drawn: 0,

@@ -1,6 +1,6 @@
 //! Who holds which part of one server's budget. See journal 101.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use super::FETCH_TIMEOUT;
@@ -9,8 +9,12 @@ use crate::params::EdgeParams;
 use crate::wire::{LeaseTerms, Purpose};
 use crate::{Instant, IpPrefix, Rate, TimeDelta};
 
-/// A prefix may take more only while this many times what it holds is free: a third at most.
+/// A prefix may take more only while this many times what it holds stays free, which is the dynamic
+/// threshold of Choudhury and Hahne. For repairs and quick starts that comes to a third of the budget.
 const PREFIX_WEIGHT: f64 = 2.0;
+/// For viewers with no other path it comes to five sixths, since one office may be the whole audience.
+/// It grows by half as much for each other prefix that has such viewers, up to [`PREFIX_WEIGHT`].
+const NO_PATH_WEIGHT: f64 = 0.2;
 
 /// A viewer's address, and the number that it has drawn.
 pub(super) type Holder = (SocketAddr, u32);
@@ -39,10 +43,21 @@ pub(super) struct Application {
     pub drawn: u64,
     pub rate: Rate,
     pub burst: u64,
+    pub rendition: u8,
+    /// For a viewer with no other path, the peak rate that it is to keep. Any more is only lent.
+    pub kept: Rate,
+    /// It has been told to step down.
+    pub is_recalled: bool,
+    pub max_duration: TimeDelta,
 }
 
 struct Lease {
     purpose: Purpose,
+    rendition: u8,
+    /// See [`Application::kept`].
+    kept: Rate,
+    /// When it was first told to step down, if it has been.
+    recalled: Instant,
     /// In bytes of bodies, as the viewer counts.
     allowance: Allowance,
     /// The viewer's count when it began to hold a lease, and when it last asked.
@@ -51,12 +66,20 @@ struct Lease {
 
 pub(super) struct Leases {
     params: &'static EdgeParams,
+    /// See [`WhenFull::Soften`](crate::WhenFull::Soften).
+    pub softens: bool,
     leases: BTreeMap<Holder, Lease>,
     /// A running lease is entered as if renewed, so that nobody can take the room for that.
     commitments: Commitments,
     /// The running leases' peak rates, in all and by prefix. A prefix's includes what it has `spent`.
     held: Rate,
+    /// The sum of their [`Lease::kept`] rates.
+    kept: Rate,
     held_by: BTreeMap<[u8; 6], Rate>,
+    /// How many with no other path have been let in lately, and when that count last faded.
+    arrivals: (f64, Instant),
+    /// How many prefixes had viewers with no other path, at the last sweep.
+    no_path_prefixes: usize,
     /// What has been given back but may have been drawn, and when its last window ends. Were it
     /// free at once, one holder could fill every window by taking leases and returning them.
     spent: Vec<(Instant, Holder, Rate)>,
@@ -70,10 +93,14 @@ impl Leases {
         let (leases, held, held_by, spent, stats) = Default::default();
         Self {
             params,
+            softens: false,
             leases,
             commitments: Commitments::new(now),
             held,
+            kept: Rate::ZERO,
             held_by,
+            arrivals: (0.0, now),
+            no_path_prefixes: 0,
             spent,
             short_until: now,
             stats,
@@ -82,10 +109,6 @@ impl Leases {
 
     pub fn is_empty(&self) -> bool {
         self.leases.is_empty()
-    }
-
-    pub fn is_held_by(&self, holder: &Holder) -> bool {
-        self.leases.contains_key(holder)
     }
 
     pub fn stats(&self, budget: Rate) -> EdgeStats {
@@ -102,6 +125,41 @@ impl Leases {
         })
     }
 
+    /// What the running leases may draw in the long run, with what HTTP adds.
+    pub fn sustained(&self) -> Rate {
+        self.leases
+            .values()
+            .map(|lease| lease.allowance.rate)
+            .sum::<Rate>()
+            .scaled(self.params.overhead)
+    }
+
+    /// The peak rate that `budget` leaves for `holder`, once others with no path have what they keep.
+    /// Those who will arrive before a rendition could be recalled need the `lowest` rate each.
+    pub fn room_for(&self, holder: &Holder, budget: Rate, lowest: Rate) -> Rate {
+        let own = self.leases.get(holder).map_or(Rate::ZERO, |lease| lease.kept);
+        let coming = lowest.scaled(self.arrivals.0 * self.params.arrival_margin);
+        budget.scaled(self.params.overhead.recip()).less(self.kept.less(own) + coming)
+    }
+
+    /// The rendition that `holder` draws, and since when it has been told to step down from that.
+    pub fn standing(&self, holder: &Holder) -> Option<(u8, Instant)> {
+        self.leases.get(holder).map(|lease| (lease.rendition, lease.recalled))
+    }
+
+    /// Whether the prefix of `holder` has over a third of `budget`, while others have some too.
+    pub fn is_over_share(&self, holder: &Holder, budget: Rate) -> bool {
+        let own = self.held_by_prefix_of(holder);
+        own.scaled((PREFIX_WEIGHT + 1.0) * self.params.overhead) > budget && self.held > own
+    }
+
+    fn held_by_prefix_of(&self, (address, _): &Holder) -> Rate {
+        IpPrefix::of(*address)
+            .and_then(|prefix| self.held_by.get(&prefix.0))
+            .copied()
+            .unwrap_or_default()
+    }
+
     /// See [`EdgeStats::granted`].
     pub fn granted(&self) -> Rate {
         self.commitments.current().scaled(self.params.overhead)
@@ -110,10 +168,16 @@ impl Leases {
     /// Forgets the leases that have run out. What they allowed still counts until its windows end.
     pub fn expire(&mut self, now: Instant) {
         self.commitments.advance(now);
+        let passed =
+            (now - self.arrivals.1).as_secs_f64() / self.params.step_down_time.as_secs_f64();
+        self.arrivals = (self.arrivals.0 * (-passed).exp(), now);
+        let no_path = self.leases.iter().filter(|(_, lease)| lease.purpose == Purpose::NoPath);
+        self.no_path_prefixes =
+            no_path.map(|((address, _), _)| IpPrefix::of(*address)).collect::<BTreeSet<_>>().len();
         let expired = self.leases.iter().filter(|(_, lease)| lease.allowance.active.1 < now);
         let expired = expired.map(|(&holder, lease)| (holder, lease.allowance));
         for (holder, allowance) in expired.collect::<Vec<_>>() {
-            self.leases.remove(&holder);
+            self.forget(&holder);
             self.commitments.replace(Some(allowance.renewed()), Some(allowance));
             self.hold(holder, allowance.peak_rate(), Rate::ZERO);
         }
@@ -134,16 +198,17 @@ impl Leases {
             _ if old.is_some() => 1.0,
             _ if now < self.short_until => 0.0,
             Purpose::NoPath => self.params.no_path_share,
-            Purpose::Start => self.params.start_share,
+            Purpose::Start if self.softens => self.params.softened_start_share,
+            Purpose::Start => self.params.comfort_share,
         };
         // Windows are a step longer than peak rates allow for, and every renewal must fit in them.
         let limit = budget.scaled(share.min(WINDOW.as_secs_f64() / (WINDOW + STEP).as_secs_f64()));
-        let terms = self
-            .within_prefix_share(asked, old, limit)
-            .and_then(|asked| self.try_grant(now, asked, old, limit));
+        let is_fair = self.is_within_prefix_share(&asked, limit);
+        let terms = is_fair.then(|| self.try_grant(now, asked, old, limit)).flatten();
         let terms = terms.or_else(|| {
-            let old = old?;
-            if asked.purpose == Purpose::NoPath {
+            // A swarm feeds those who ask for repairs, so their prefix must give back what is beyond its share.
+            let old = old.filter(|_| is_fair || asked.purpose == Purpose::NoPath)?;
+            if is_fair && asked.purpose == Purpose::NoPath {
                 self.short_until = now + WINDOW;
             }
             let (rate, burst) = (asked.rate.min(old.rate), asked.burst.min(old.burst));
@@ -153,33 +218,47 @@ impl Leases {
         terms
     }
 
-    /// As much of what is `asked` as the holder's prefix may have. A lease that it holds already may
-    /// always follow the stream's rate.
-    fn within_prefix_share(
-        &self,
-        asked: Application,
-        old: Option<Allowance>,
-        limit: Rate,
-    ) -> Option<Application> {
-        let own = IpPrefix::of(asked.holder.0).and_then(|prefix| self.held_by.get(&prefix.0));
-        let held = old.map_or(Rate::ZERO, |old| old.peak_rate());
-        let more = (asked.rate + Rate::of(asked.burst, WINDOW)).less(held);
-        if own.is_none_or(|own| self.held + own.scaled(PREFIX_WEIGHT) + more <= limit) {
-            return Some(asked);
-        }
-        let (old, rate) = (old?, if asked.rate > held { old?.rate } else { asked.rate });
-        Some(Application { rate, burst: asked.burst.min(old.burst), ..asked })
+    /// Whether the rest of the holder's prefix leaves enough of `limit` free for others.
+    fn is_within_prefix_share(&self, asked: &Application, limit: Rate) -> bool {
+        let lease = self.leases.get(&asked.holder);
+        let held = lease.map_or(Rate::ZERO, |lease| lease.allowance.peak_rate());
+        let weight = match asked.purpose {
+            // A stream that has been promised may follow its rendition's rate a little further.
+            Purpose::NoPath
+                if lease
+                    .is_some_and(|it| it.rendition == asked.rendition && it.kept > Rate::ZERO) =>
+            {
+                NO_PATH_WEIGHT / 2.0
+            }
+            Purpose::NoPath => (NO_PATH_WEIGHT * (1 + self.no_path_prefixes).max(2) as f64 / 2.0)
+                .min(PREFIX_WEIGHT),
+            Purpose::Repair | Purpose::Start => PREFIX_WEIGHT,
+        };
+        let neighbours = self.held_by_prefix_of(&asked.holder).less(held);
+        let wanted = asked.rate + Rate::of(asked.burst, WINDOW);
+        neighbours == Rate::ZERO
+            || self.held.less(held) + wanted + neighbours.scaled(weight) <= limit
     }
 
     fn try_grant(
         &mut self,
         now: Instant,
-        Application { holder, purpose, drawn, rate, burst }: Application,
+        Application {
+            holder,
+            purpose,
+            drawn,
+            rate,
+            burst,
+            rendition,
+            kept,
+            is_recalled,
+            max_duration,
+        }: Application,
         old: Option<Allowance>,
         limit: Rate,
     ) -> Option<LeaseTerms> {
         let since = old.map_or(now, |old| old.active.0);
-        let duration = (now - since).clamp(self.params.min_lease, self.params.max_lease);
+        let duration = (now - since).clamp(self.params.min_lease, max_duration);
         let ends = (now + duration).max(old.map_or(now, |old| old.refills.1));
         let (active, refills) = ((since, ends + FETCH_TIMEOUT), (now, ends));
         let new = Allowance { active, refills, rate, burst, total: None };
@@ -204,8 +283,14 @@ impl Leases {
         self.commitments.add(new.renewed());
         self.hold(holder, held, new.peak_rate());
         past.inspect(|past| self.spend(past.active.1, holder, Rate::of(past.burst, WINDOW)));
-        let drawn = self.leases.get(&holder).map_or((drawn, drawn), |lease| lease.drawn);
-        self.leases.insert(holder, Lease { purpose, allowance: new, drawn });
+        let before = self.forget(&holder);
+        self.arrivals.0 += f64::from(before.is_none() && kept > Rate::ZERO);
+        let drawn = before.as_ref().map_or((drawn, drawn), |lease| lease.drawn);
+        let recalled = before.map_or(Instant::NEVER, |lease| lease.recalled);
+        let recalled = if is_recalled { recalled.min(now) } else { Instant::NEVER };
+        self.kept = self.kept + kept;
+        self.leases
+            .insert(holder, Lease { purpose, rendition, kept, recalled, allowance: new, drawn });
         Some(LeaseTerms { rate, burst: burst as u32, duration: ends - now })
     }
 
@@ -213,7 +298,7 @@ impl Leases {
     pub fn release(&mut self, now: Instant, holder: Holder, drawn: u64) {
         self.commitments.advance(now);
         self.count_drawn(now, holder, drawn);
-        let Some(Lease { allowance: old, drawn, .. }) = self.leases.remove(&holder) else { return };
+        let Some(Lease { allowance: old, drawn, .. }) = self.forget(&holder) else { return };
         self.hold(holder, old.peak_rate(), Rate::ZERO);
         self.spend(now, holder, Rate::of(drawn.1 - drawn.0, WINDOW).min(old.peak_rate()));
         self.commitments.remove(old.renewed());
@@ -223,6 +308,10 @@ impl Leases {
             total: Some(drawn.1 - drawn.0),
             ..old
         });
+    }
+
+    fn forget(&mut self, holder: &Holder) -> Option<Lease> {
+        self.leases.remove(holder).inspect(|lease| self.kept = self.kept.less(lease.kept))
     }
 
     fn count_drawn(&mut self, now: Instant, holder: Holder, drawn: u64) {

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 pub use self::leases::EdgeStats;
 pub use self::object::ObjectName;
-pub(crate) use self::server::{EdgeServer, OriginRoom};
+pub(crate) use self::server::EdgeServer;
 pub use self::store::{Lookup, ObjectStore, object_key_prefix};
 use crate::TimeDelta;
 pub use crate::wire::{Purpose, Server};

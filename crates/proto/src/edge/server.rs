@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
+use super::budget::WINDOW;
 use super::leases::{Application, EdgeStats, Holder, Leases};
 use super::object::{GENERATIONS, MAX_OBJECT_LEN, object_of};
 use super::store::{ObjectStore, Objects, secret_of};
@@ -13,25 +14,15 @@ use crate::{Generation, Instant, Manifest, Rate, SigningKey, TimeDelta};
 
 /// With no new object for this long, the stream has stopped, and a lease would be of no use.
 const STALE: TimeDelta = TimeDelta::secs(3);
-/// Refused viewers are spaced so that about this many ask in a second...
-const REFUSALS_PER_SEC: u32 = 50;
-/// ...but each waits between these times.
-const RETRY_AFTER: (TimeDelta, TimeDelta) = (TimeDelta::secs(1), TimeDelta::secs(60));
+/// The least that a viewer waits after a refusal. It backs off by itself, so that no caller's requests
+/// can lengthen another's wait.
+const RETRY_AFTER: TimeDelta = TimeDelta::secs(1);
 
-/// Of what the stream can spare, objects may take this share, and the rest is for joins.
-const SPARE_SHARE: f64 = 0.8;
-/// A new lease on the origin's own port must leave it below this share of its pace.
-const BUSY_SHARE: f64 = 0.75;
-
-/// How the origin's cap is being used.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct OriginRoom {
-    pub pace: Rate,
-    /// What the stream can spare if it must.
-    pub spare: Rate,
-    /// What goes to the tracker and to HTTP.
-    pub other: Rate,
-}
+/// On the origin's own port a lease is renewed within this multiple of the budget, since the ledger
+/// has already put it ahead of everything else.
+const RENEWAL_SLACK: f64 = 2.0;
+/// A viewer climbs only while this much of [`EdgeParams::rendition_share`] would be in use.
+const CLIMB_SHARE: f64 = 0.85;
 
 /// What is known of one rendition's latest generations.
 struct Feed {
@@ -44,6 +35,12 @@ struct Feed {
     leased_until: Instant,
 }
 
+impl Feed {
+    fn is_live(&self, now: Instant) -> bool {
+        self.published.1 || now - self.published.0 < STALE
+    }
+}
+
 pub(crate) struct EdgeServer {
     params: &'static EdgeParams,
     pub store: ObjectStore,
@@ -53,15 +50,12 @@ pub(crate) struct EdgeServer {
     max_delay: TimeDelta,
     /// `None` while no edge is named.
     pub budget: Option<Rate>,
-    room: OriginRoom,
-    /// The bytes sent by the last sweep, and the smoothed rate.
-    sent: (u64, Rate),
+    /// What the origin's cap has room for: the leases on its own port, and new ones.
+    own_budget: Rate,
     /// On the edge, and on the origin's own port.
     leases: [Leases; 2],
-    refusals: u32,
     /// The share of recent requests for a quick start that were granted.
     granted_starts: f32,
-    retry_after: TimeDelta,
     next_sweep: Instant,
 }
 
@@ -79,12 +73,10 @@ impl EdgeServer {
             secret: secret_of(key),
             max_delay,
             budget: None,
-            room: OriginRoom::default(),
-            sent: (0, Rate::ZERO),
+            own_budget: Rate::ZERO,
+
             leases: [Leases::new(params, now), Leases::new(params, now)],
-            refusals: 0,
             granted_starts: 0.0,
-            retry_after: RETRY_AFTER.0,
             next_sweep: now,
         }
     }
@@ -108,24 +100,23 @@ impl EdgeServer {
         feed.published.1 |= self.store.renditions[rendition].push(generation.clone());
     }
 
+    /// See [`WhenFull::Soften`](crate::WhenFull::Soften).
+    pub fn set_softens(&mut self, softens: bool) {
+        self.leases.iter_mut().for_each(|leases| leases.softens = softens);
+    }
+
     pub fn has_viewers(&self) -> bool {
         self.leases.iter().any(|leases| !leases.is_empty())
     }
 
     pub fn stats(&self, server: Server) -> EdgeStats {
-        let budget = [self.budget.unwrap_or_default(), self.own_budget()][server as usize];
+        let budget = [self.budget.unwrap_or_default(), self.own_budget][server as usize];
         self.leases[server as usize].stats(budget)
-    }
-
-    /// What new leases on the origin's own port may come to. Those who hold one keep it, whatever
-    /// the swarm comes to want.
-    fn own_budget(&self) -> Rate {
-        self.room.spare.scaled(SPARE_SHARE)
     }
 
     /// What leases on the origin's own port come to.
     pub fn own_leased(&self) -> Rate {
-        self.leases[Server::Origin as usize].granted()
+        self.leases[Server::Origin as usize].sustained()
     }
 
     pub fn own_leases(&self) -> impl Iterator<Item = (SocketAddr, Rate)> {
@@ -139,30 +130,27 @@ impl EdgeServer {
         rates.sum::<Rate>().scaled(self.params.overhead)
     }
 
+    /// Whether viewers are drawing on the edge, and it could give them more.
+    pub fn has_room_at_edge(&self, now: Instant) -> bool {
+        let granted = self.leases[Server::Edge as usize].granted();
+        self.fill_rate(now) > Rate::ZERO
+            && self.budget.is_some_and(|budget| granted < budget.scaled(self.params.comfort_share))
+    }
+
     /// Whether nearly all who ask for a quick start are given one.
     pub fn grants_starts(&self) -> bool {
         self.granted_starts > 0.75
     }
 
-    /// What the swarm and its joins leave of the origin's cap.
-    fn unused(&self) -> Rate {
-        let objects = self.room.other.min(self.own_leased());
-        self.room.pace.scaled(BUSY_SHARE).less(self.sent.1.less(objects))
-    }
-
-    pub fn tick(&mut self, now: Instant, room: OriginRoom, sent: u64) {
-        self.room = room;
+    /// The origin's cap has room for new leases of this `spare` rate.
+    pub fn tick(&mut self, now: Instant, spare: Rate) {
+        self.own_budget = self.own_leased() + spare;
         for feed in self.feeds.iter_mut().filter(|it| it.published.1) {
             feed.published = (now, false);
         }
         if now >= self.next_sweep {
-            let latest = Rate::of(sent - self.sent.0, now - self.next_sweep + TimeDelta::secs(1));
-            self.sent = (sent, (self.sent.1 + latest).scaled(0.5));
             self.next_sweep = now + TimeDelta::secs(1);
             self.leases.iter_mut().for_each(|leases| leases.expire(now));
-            let is_busy = std::mem::take(&mut self.refusals) > REFUSALS_PER_SEC;
-            let next = self.retry_after.scaled(if is_busy { 1.3 } else { 0.9 });
-            self.retry_after = next.clamp(RETRY_AFTER.0, RETRY_AFTER.1);
         }
     }
 
@@ -175,80 +163,155 @@ impl EdgeServer {
         request: EdgeRequest,
     ) -> EdgeResponse {
         let holder = (from, request.holder);
-        let Some(purpose) = request.purpose else {
-            self.leases.iter_mut().for_each(|leases| leases.release(now, holder, request.drawn));
-            return EdgeResponse {
-                token,
-                retry_after: TimeDelta::ZERO,
-                decision: EdgeDecision::Released,
-            };
-        };
-        let decision = match self
-            .feeds
-            .get(usize::from(rendition))
-            .is_some_and(|it| it.published.1 || now - it.published.0 < STALE)
-        {
-            true => self.grant(now, holder, (purpose, rendition.into()), request),
-            false => EdgeDecision::NoStream,
-        };
-        if let EdgeDecision::Granted(Grant { server: Server::Edge, terms, .. }) = decision {
-            let until = &mut self.feeds[usize::from(rendition)].leased_until;
-            *until = (now + terms.duration).max(*until);
-        }
-        let is_granted = matches!(decision, EdgeDecision::Granted(_));
-        match purpose {
-            // A quick start is not asked for twice.
-            Purpose::Start => {
-                self.granted_starts += (f32::from(is_granted) - self.granted_starts) / 32.0
+        let (decision, best) = match request.purpose {
+            None => {
+                self.leases
+                    .iter_mut()
+                    .for_each(|leases| leases.release(now, holder, request.drawn));
+                (EdgeDecision::Released, None)
             }
-            _ => self.refusals += u32::from(!is_granted),
+            Some(purpose)
+                if self.feeds.get(usize::from(rendition)).is_some_and(|it| it.is_live(now)) =>
+            {
+                self.decide(now, holder, (purpose, rendition), request)
+            }
+            Some(_) => (EdgeDecision::NoStream, None),
+        };
+        if request.purpose == Some(Purpose::Start) {
+            let is_granted = matches!(decision, EdgeDecision::Granted(_));
+            self.granted_starts += (f32::from(is_granted) - self.granted_starts) / 32.0;
         }
-        EdgeResponse { token, retry_after: self.retry_after, decision }
+        EdgeResponse { token, retry_after: RETRY_AFTER, decision, best }
     }
 
-    fn grant(
-        &mut self,
-        now: Instant,
-        holder: Holder,
-        (purpose, rendition): (Purpose, usize),
-        EdgeRequest { whole_stream, server, drawn, is_behind, .. }: EdgeRequest,
-    ) -> EdgeDecision {
-        let (feed, objects) = (&self.feeds[rendition], &self.store.renditions[rendition]);
-        let (Some(oldest), Some(newest)) = (feed.manifests.front(), feed.manifests.back()) else {
-            return EdgeDecision::NoStream;
-        };
-        let (server, budget) = match self.budget.filter(|_| server == Server::Edge) {
-            Some(budget) if self.leases[0].is_held_by(&holder) => (Server::Edge, budget),
+    /// The peak rate of a lease on the whole of a stream, over the stream's rate.
+    fn peak_factor(&self) -> f64 {
+        self.params.stream_gain + self.params.stream_burst.as_secs_f64() / WINDOW.as_secs_f64()
+    }
+
+    /// Which server a viewer that would rather use `wish` gets, and the budget that its lease must fit in.
+    fn budget_for(&self, holder: &Holder, wish: Server, feed: &Feed) -> (Server, Rate) {
+        let is_held = |server: Server| self.leases[server as usize].standing(holder).is_some();
+        match self.budget.filter(|_| wish == Server::Edge) {
+            Some(budget) if is_held(Server::Edge) => (Server::Edge, budget),
             Some(budget) => {
                 let unsure = self.params.young_reserve * (1.0 - feed.mean_rate.maturity());
                 (Server::Edge, budget.scaled(1.0 - unsure))
             }
-            None if purpose == Purpose::Start => return EdgeDecision::Full,
-            None if self.leases[1].is_held_by(&holder) => {
-                (Server::Origin, self.room.pace.scaled(BUSY_SHARE))
+            // The cap is enforced as bytes leave, so on the origin's own port a burst only takes longer.
+            None => {
+                let budget = self.own_budget.scaled(self.peak_factor() / self.params.stream_gain);
+                (
+                    Server::Origin,
+                    budget.scaled(if is_held(Server::Origin) { RENEWAL_SLACK } else { 1.0 }),
+                )
             }
-            None => (Server::Origin, self.own_budget().min(self.unused())),
+        }
+    }
+
+    /// The best rendition that a viewer with no other path may have, or `None` if there is no choice.
+    ///
+    /// The last part of a budget is kept for the lowest, which lets most viewers in. One who is
+    /// watching keeps its own, unless the broadcaster softens or its prefix has more than its share.
+    fn best_rendition(
+        &self,
+        now: Instant,
+        holder: &Holder,
+        server: Server,
+        budget: Rate,
+    ) -> Option<u8> {
+        let live = (0..).zip(&self.feeds).filter(|(_, feed)| feed.is_live(now));
+        let mut ladder: Vec<(Rate, u8)> =
+            live.map(|(id, feed)| (feed.mean_rate.get(), id)).collect();
+        ladder.sort_unstable();
+        let leases = &self.leases[server as usize];
+        let own = leases.standing(holder).map(|(rendition, _)| rendition);
+        let is_lent = leases.softens || leases.is_over_share(holder, budget);
+        let lowest = ladder.first()?.0.scaled(self.peak_factor());
+        let is_allowed = |&&(rate, id): &&(Rate, u8)| {
+            // Climbing takes a little more room than staying, or viewers would go to and fro.
+            let share = self.params.rendition_share
+                * if own.is_none_or(|own| own == id) { 1.0 } else { CLIMB_SHARE };
+            (own == Some(id) && !is_lent)
+                || rate.scaled(self.peak_factor())
+                    <= leases.room_for(holder, budget.scaled(share), lowest)
         };
-        let start = self.start(feed, objects);
+        ladder
+            .iter()
+            .rfind(is_allowed)
+            .or(ladder.first())
+            .filter(|_| ladder.len() > 1)
+            .map(|&(_, id)| id)
+    }
+
+    fn decide(
+        &mut self,
+        now: Instant,
+        holder: Holder,
+        (purpose, rendition): (Purpose, u8),
+        request: EdgeRequest,
+    ) -> (EdgeDecision, Option<u8>) {
+        let (feed, objects) =
+            (&self.feeds[usize::from(rendition)], &self.store.renditions[usize::from(rendition)]);
+        let (Some(oldest), Some(newest)) = (feed.manifests.front(), feed.manifests.back()) else {
+            return (EdgeDecision::NoStream, None);
+        };
+        let (server, budget) = self.budget_for(&holder, request.server, feed);
+        let standing = self.leases[server as usize].standing(&holder);
+        let has_no_path = purpose == Purpose::NoPath;
+        let best = has_no_path.then(|| self.best_rendition(now, &holder, server, budget)).flatten();
+        let mean = feed.mean_rate.get();
+        let allowed = best.map_or(mean, |id| self.feeds[usize::from(id)].mean_rate.get().min(mean));
+        // One who is told to step down has a while to do it in.
+        let has_time = standing.is_some_and(|(own, recalled)| {
+            own == rendition && now - recalled < self.params.step_down_time
+        });
+        if (allowed < mean && !has_time) || (server == Server::Origin && purpose == Purpose::Start)
+        {
+            return (EdgeDecision::Full, best);
+        }
+
+        let start = self.start(feed, objects, TimeDelta::millis(100) * i64::from(request.waited));
         // A busy scene is ridden out on the burst and the viewer's delay, unless it goes on and on.
-        let bitrate = feed.mean_rate.get().max(if is_behind { newest.bitrate } else { Rate::ZERO });
+        let bitrate = mean.max(if request.is_behind { newest.bitrate } else { Rate::ZERO });
         let backlog = feed.manifests.iter().filter(|it| it.id.seq >= object_of(start).start);
         let backlog = backlog.map(|it| u64::from(it.len)).sum::<u64>() + MAX_OBJECT_LEN as u64;
-        let is_new = !self.leases[server as usize].is_held_by(&holder);
         let usual = bitrate.bytes_in(self.params.stream_burst);
-        let (gain, burst) = match (whole_stream, purpose) {
+        let (gain, burst) = match (request.whole_stream, purpose) {
             (false, _) => (self.params.repair_gain, 0),
-            (true, Purpose::Start) if is_new => (self.params.stream_gain, backlog),
-            (true, Purpose::NoPath) if is_new => (self.params.stream_gain, backlog.max(usual)),
+            (true, Purpose::Start) if standing.is_none() => (self.params.stream_gain, backlog),
+            (true, Purpose::NoPath) if standing.is_none() => {
+                (self.params.stream_gain, backlog.max(usual))
+            }
             (true, _) => (self.params.stream_gain, usual),
         };
-        let (rate, burst) = (bitrate.scaled(gain), burst.max(2 * MAX_OBJECT_LEN as u64));
-        let asked = Application { holder, purpose, drawn, rate, burst };
+        // What may be recalled is leased for no longer than that takes.
+        let may_be_recalled =
+            best.is_some() && (self.leases[server as usize].softens || allowed < mean);
+        let asked = Application {
+            holder,
+            purpose,
+            drawn: request.drawn,
+            rate: bitrate.scaled(gain),
+            burst: burst.max(2 * MAX_OBJECT_LEN as u64),
+            rendition,
+            kept: if has_no_path && request.whole_stream {
+                allowed.scaled(self.peak_factor())
+            } else {
+                Rate::ZERO
+            },
+            is_recalled: allowed < mean,
+            max_duration: if may_be_recalled {
+                self.params.min_lease
+            } else {
+                self.params.max_lease
+            },
+        };
         let Some(terms) = self.leases[server as usize].grant(now, asked, budget) else {
-            return EdgeDecision::Full;
+            return (EdgeDecision::Full, best);
         };
         let generations = i64::from(newest.id.seq - oldest.id.seq).max(1);
-        EdgeDecision::Granted(Grant {
+        let grant = Grant {
             server,
             terms,
             keys: objects.keys(),
@@ -260,17 +323,26 @@ impl EdgeServer {
                 .find(|it| it.keyframe)
                 .map_or(start, |it| it.id.seq.min(start)),
             interval: (newest.time - oldest.time) / generations,
-        })
+        };
+        if server == Server::Edge {
+            let until = &mut self.feeds[usize::from(rendition)].leased_until;
+            *until = (now + terms.duration).max(*until);
+        }
+        (EdgeDecision::Granted(grant), best)
     }
 
-    /// The latest keyframe that can be fetched with a buffer's worth after it. Failing that, the
-    /// earliest that can be fetched, or else the latest object.
-    fn start(&self, feed: &Feed, objects: &Objects) -> u32 {
+    /// Where a viewer that has `waited` so long is to start: at the first keyframe since it asked, or
+    /// at the latest with a buffer's worth after it, whichever is earlier. Failing both, it is the
+    /// earliest keyframe that can be fetched, or else the latest object.
+    fn start(&self, feed: &Feed, objects: &Objects, waited: TimeDelta) -> u32 {
         let end = objects.end() * GENERATIONS;
         let ready = feed.manifests.iter().filter(|it| it.id.seq < end);
         let latest = ready.clone().next_back().map_or(TimeDelta::ZERO, |it| it.time);
         let mut keyframes = ready.filter(|it| it.keyframe);
         let buffered = keyframes.clone().rfind(|it| latest - it.time >= self.params.start_buffer);
-        buffered.or(keyframes.next()).map_or(end.saturating_sub(GENERATIONS), |it| it.id.seq)
+        let wanted = keyframes.clone().find(|it| latest - it.time <= waited);
+        let start =
+            buffered.into_iter().chain(wanted).min_by_key(|it| it.id.seq).or(keyframes.next());
+        start.map_or(end.saturating_sub(GENERATIONS), |it| it.id.seq)
     }
 }

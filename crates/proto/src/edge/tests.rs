@@ -74,7 +74,17 @@ proptest! {
 
 fn application(viewer: u16, purpose: Purpose) -> Application {
     let (holder, burst) = ((address(viewer), viewer.into()), BITRATE.bytes_in(TimeDelta::secs(2)));
-    Application { holder, purpose, drawn: 0, rate: BITRATE, burst }
+    Application {
+        holder,
+        purpose,
+        drawn: 0,
+        rate: BITRATE,
+        burst,
+        rendition: 0,
+        kept: Rate::ZERO,
+        is_recalled: false,
+        max_duration: EdgeParams::DEFAULT.max_lease,
+    }
 }
 
 fn leases() -> Leases {
@@ -112,7 +122,7 @@ fn viewers_that_keep_to_their_leases_keep_the_budget_however_they_time_their_fet
                     *ends = now;
                 }
             }
-            let is_new = !leases.is_held_by(&asked.holder);
+            let is_new = leases.standing(&asked.holder).is_none();
             if rng.random_ratio(1, 30)
                 && let Some(terms) =
                     leases.grant(now, Application { drawn: *drawn, ..asked }, BUDGET)

@@ -25,3 +25,14 @@ pub struct OriginConfig {
     /// [`Params::DEFAULT`], outside the lab.
     pub params: &'static Params,
 }
+
+/// A broadcaster's choice between the quality of those watching and the wait of newcomers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WhenFull {
+    /// Those watching keep their rendition, and newcomers get what is spare.
+    #[default]
+    Queue,
+    /// Those watching are moved to a lower rendition before anyone is queued.
+    Soften,
+}

@@ -8,9 +8,12 @@ use crate::Rate;
 use crate::params::SeedingParams;
 use crate::stream::mean_rate::MeanRate;
 
+/// A declared rate is disbelieved once the mean is this many times as much.
+const OUTRUN: f64 = 1.25;
+
 #[derive(Default)]
 pub(super) struct Contract {
-    /// What the broadcaster says that the rendition will keep to.
+    /// The mean rate that the encoder is set to, if the broadcaster or the encoder has said.
     pub declared: Option<Rate>,
     input: MeanRate,
     /// The input's rate over the last few seconds.
@@ -24,19 +27,32 @@ impl Contract {
         self.recent = recent;
     }
 
-    /// The declared rate, or failing that, one that the input's history seldom exceeds. Either is
-    /// raised if the input lastingly outruns it.
+    /// A rate that the input seldom exceeds for long.
+    ///
+    /// A declared rate gets headroom only as far as the input strays from it, so a constant rate costs
+    /// nothing, and a still picture before the match fools nobody. Otherwise the input's history must do,
+    /// and a short history gets a wider margin.
     pub fn rate(&self, params: &SeedingParams) -> Rate {
-        let mean = self.input.get();
+        let (mean, deviation) = (self.input.get(), self.input.deviation());
         // Keyframes make even a constant rate seem to vary a little.
-        let learnt =
-            self.input.peak(params.rate_deviations).less(mean.scaled(params.keyframe_ripple));
-        self.declared.unwrap_or(learnt).max(mean).max(self.recent.scaled(params.least_price))
+        let ripple = mean.scaled(params.keyframe_ripple);
+        let deviations =
+            params.rate_deviations + params.young_deviations * (1.0 - self.input.maturity());
+        let price = match self.declared.filter(|_| !self.is_outrun()) {
+            Some(declared) if params.fixed_price => declared.scaled(1.0 + params.most_headroom),
+            Some(declared) => {
+                let strayed = (deviation + declared.less(mean) + mean.less(declared)).less(ripple);
+                let most = declared.scaled(params.most_headroom);
+                declared + strayed.scaled(deviations).min(most)
+            }
+            None => mean + deviation.less(ripple).scaled(deviations),
+        };
+        price.max(mean).max(self.recent.scaled(params.least_price))
     }
 
-    /// Whether the input's mean rate is above the declared one.
+    /// Whether the input's mean rate has long been well above the declared one.
     pub fn is_outrun(&self) -> bool {
-        self.input.maturity() > 0.25
-            && self.declared.is_some_and(|declared| self.input.get() > declared)
+        let is_above = |declared: Rate| self.input.get() > declared.scaled(OUTRUN);
+        self.input.maturity() > 0.25 && self.declared.is_some_and(is_above)
     }
 }

@@ -1,9 +1,9 @@
 //! The origin: cuts the input into generations, signs them, and seeds the swarm once they are durable.
 
-mod cap;
 mod config;
 mod contract;
 mod failover;
+mod ledger;
 mod progress;
 mod publish_queue;
 mod role;
@@ -16,19 +16,19 @@ mod time_server;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-pub use self::config::OriginConfig;
+pub use self::config::{OriginConfig, WhenFull};
 use self::failover::Failover;
 pub use self::failover::Partner;
+use self::ledger::{Demands, Ledger, SwarmNeeds};
 use self::seeder::Seeder;
 use self::signer::Signer;
 use self::time_server::TimeServer;
 use crate::auth::{CredentialIssuer, CredentialVerifier};
 use crate::congestion::uplink::UplinkEstimator;
-use crate::diagnostics::ChildDrop;
-use crate::edge::{EdgeServer, EdgeStats, ObjectStore, OriginRoom, Server};
+use crate::edge::{EdgeServer, EdgeStats, ObjectStore, Server};
 use crate::tracker::OriginOffer;
 use crate::tuning::TICK;
-use crate::webrtc::{RtpPolicy, is_tab};
+use crate::webrtc::RtpPolicy;
 use crate::wire::SignedExtensions;
 use crate::{
     Generation, GenerationId, Instant, IssuerKey, Lanes, MAX_RENDITIONS, Net, Rate, Rendition,
@@ -37,10 +37,12 @@ use crate::{
 
 /// The share of the cap that the origin paces itself to, just inside the connection layer's hard limit.
 const PACED_SHARE: f64 = 0.94;
-/// Browsers are let in only while the stream keeps this many times its own rate.
-const KEPT_STREAMS: f64 = 3.0;
 /// The most of the cap that the tracker and the time may take from the stream.
 const TRACKER_SHARE: f64 = 0.35;
+/// Whatever its children say of its line, the origin goes on sending this many copies of the stream.
+const LEAST_COPIES: f64 = 3.0;
+/// An edge's one copy of the stream, with TCP's overhead and room to catch up.
+const EDGE_COPIES: f64 = 1.25;
 /// The origin receives no stream to measure the paths' random loss by, so it allows for this much.
 const USUAL_LOSS: f64 = 0.1;
 /// A rendition this far behind another has stopped.
@@ -67,6 +69,7 @@ pub struct Origin {
     seeders: Vec<Seeder>,
     /// Finds out if the line is slower than the cap.
     uplink: UplinkEstimator,
+    ledger: Ledger,
     verifier: CredentialVerifier,
     rng: ChaCha8Rng,
     tracker: Tracker,
@@ -102,6 +105,7 @@ impl Origin {
             signer: Signer::new(&config, rng, now),
             seeders: vec![seeder],
             uplink: UplinkEstimator::new(&config.params.congestion.server_uplink, config.cap, now),
+            ledger: Ledger::default(),
             verifier,
             rng: ChaCha8Rng::from_seed(blake3::derive_key("swarmcast renditions", &config.seed)),
             tracker: Tracker::new(tracker, now).with_issuer(issuer),
@@ -228,7 +232,7 @@ impl Origin {
         self.edge.budget = budget;
     }
 
-    /// Declares the rate that a rendition keeps to, but for brief peaks. Uplinks are counted by it.
+    /// Declares the mean rate that a rendition's encoder is set to. Uplinks are counted by it.
     /// With `None`, the origin learns a rate from the input.
     pub fn declare_rate(&mut self, rendition: u8, rate: Option<Rate>) {
         self.signer.contract(rendition).declared = rate;
@@ -295,61 +299,114 @@ impl Origin {
             let rate = self.signer.input_rate(now, seeder.sender.rendition());
             rate.into_iter().for_each(|rate| seeder.cache.expect_bitrate(rate));
         }
-        let rates = self.live_rates();
-        self.share_cap(&rates);
-        for (index, (_, swarm)) in self.renditions().into_iter().enumerate() {
-            self.seeders[index].audience = swarm.watching;
-        }
         self.uplink.update(now, USUAL_LOSS);
-        // Whatever its children say, the origin goes on sending the stream.
-        let least = rates.iter().copied().sum::<Rate>().scaled(KEPT_STREAMS);
-        let bounded = |rate: Rate| rate.max(least).min(self.config.cap.scaled(PACED_SHARE));
-        let (pace, afford) = (bounded(self.uplink.pace()), self.spare_egress());
-        let capacity = bounded(self.uplink.estimate()).less(self.tracker.egress());
-        for (seeder, rate) in self.seeders.iter_mut().zip(rates) {
-            seeder.sender.scheduler.set_share(now, seeder.cap.ratio(self.config.cap));
-            seeder.tick(
-                now,
-                capacity.scaled(seeder.cap.ratio(self.config.cap)),
-                pace,
-                &self.signer,
-                net,
-            );
-            let children = seeder.sender.slot_holders(now, net);
-            for child in &children {
-                let is_dedicated =
-                    self.tracker.is_dedicated(seeder.sender.rendition(), child.address);
-                seeder.sender.set_dedicated(child.conn, is_dedicated);
-            }
-            let is_small = self.tracker.is_audience_small(seeder.sender.rendition());
-            seeder.sender.guarantee(now, is_small);
-            let relays = seeder.sender.heard_children(now) - children.len();
-            let newest = seeder.cache.newest().map(|it| self.signer.clock_began + it.time);
-            let offer = OriginOffer {
-                afford,
-                key: net.key(),
-                capacity: seeder.sender.capacity() as u32,
-                room: seeder.sender.room(),
-                slots: seeder.slots().saturating_sub(relays),
-                is_sending: newest.is_some_and(|ingested| now - ingested < IDLE_AFTER),
-            };
-            let bitrate = match seeder.mean_rate.get() {
-                _ if rate == Rate::ZERO => Rate::ZERO,
-                // A standby that has just taken over has published nothing to take the mean of.
-                Rate::ZERO if self.failover.is_some() => rate,
-                mean => mean,
-            };
-            let rendition = Rendition { id: seeder.sender.rendition(), bitrate };
-            for conn in self.tracker.offer(now, rendition, offer, children) {
-                // A tab that has few others to turn to would soon have to be invited back.
-                if !(is_small && is_tab(net.address(conn))) {
-                    seeder.sender.dismiss(now, conn, ChildDrop::NoSlot, net);
-                }
-            }
+        let rates = self.live_rates();
+        let least = rates.iter().copied().sum::<Rate>().scaled(LEAST_COPIES);
+        let most = self.config.cap.scaled(PACED_SHARE);
+        let [capacity, pace] =
+            [self.uplink.estimate(), self.uplink.pace()].map(|it| it.max(least).min(most));
+        self.divide_cap(now, capacity, &rates);
+        for (index, rate) in rates.into_iter().enumerate() {
+            self.seed(now, index, rate, pace, net);
         }
-        self.tracker.set_edge(self.edge.fill_rate(now), self.edge.grants_starts());
-        let room = OriginRoom { spare: afford, pace, other: self.tracker.egress() };
-        self.edge.tick(now, room, net.sent());
+    }
+
+    /// Brings the ledger up to date, and tells the tracker and the edge's server their parts.
+    fn divide_cap(&mut self, now: Instant, capacity: Rate, rates: &[Rate]) {
+        let params = &self.config.params.ledger;
+        let audiences: Vec<_> =
+            (0..rates.len()).map(|id| self.tracker.reliance(id, params)).collect();
+        let prefixes = audiences.iter().map(|it| it.prefixes).sum::<f64>().max(1.0);
+        let mut swarms = Vec::new();
+        let short = audiences.iter().zip(rates).filter(|(it, _)| it.owed > 0.0);
+        let highest_short = short.map(|(_, &rate)| rate).max().unwrap_or_default();
+        let has_edge = self.edge.has_room_at_edge(now);
+        for ((seeder, mut audience), &rate) in self.seeders.iter_mut().zip(audiences).zip(rates) {
+            // Those who arrive in a swarm while a higher one is short are mostly leaving that one.
+            if rate < highest_short {
+                audience.owed = audience.owed.max(audience.arriving);
+            }
+            let needs = seeder.needs(now, audience, has_edge, params);
+            // A prefix has one vote, or invented viewers of one rendition could starve another.
+            let weight = (params.rendition_floor + audience.prefixes / prefixes)
+                * (rate.as_kbps() as f64).powf(params.rate_exponent);
+            swarms.push(if rate == Rate::ZERO {
+                SwarmNeeds::default()
+            } else {
+                SwarmNeeds { weight, ..needs }
+            });
+        }
+        let promised = self.edge.own_leased() + self.edge.fill_rate(now);
+        let joins = self.tracker.egress().less(promised);
+        self.ledger = Demands { params, capacity, promised, joins, swarms: &swarms }.ledger();
+        self.tracker.set_share(self.ledger.joins, promised, self.edge.grants_starts());
+        self.edge.tick(now, self.ledger.leases);
+    }
+
+    /// Has one rendition's seeder lease out its part of the cap, and offers that to the tracker.
+    fn seed(&mut self, now: Instant, index: usize, rate: Rate, pace: Rate, net: &mut impl Net) {
+        let (Ledger { swarms, idle, .. }, seeder) = (&self.ledger, &mut self.seeders[index]);
+        let (capacity, all) = (swarms[index] + *idle, swarms.iter().copied().sum::<Rate>() + *idle);
+        seeder.sender.scheduler.set_share(now, capacity.ratio(all));
+        seeder.tick(now, capacity, pace, &self.signer, net);
+
+        let mut children = seeder.sender.slot_holders(now, net);
+        let relays = seeder.sender.heard_children(now) - children.len();
+        let newest = seeder.cache.newest().map(|it| self.signer.clock_began + it.time);
+        let offer = OriginOffer {
+            key: net.key(),
+            capacity: seeder.sender.capacity() as u32,
+            room: seeder.sender.unleased(),
+            top_up: seeder.sender.top_up_on_offer(),
+            slots: seeder.slots().saturating_sub(relays),
+            is_sending: newest.is_some_and(|ingested| now - ingested < IDLE_AFTER),
+        };
+        let bitrate = match seeder.mean_rate.get() {
+            _ if rate == Rate::ZERO => Rate::ZERO,
+            // A standby that has just taken over has published nothing to take the mean of.
+            Rate::ZERO if self.failover.is_some() => rate,
+            mean => mean,
+        };
+        let rendition = Rendition { id: seeder.sender.rendition(), bitrate };
+        self.tracker.offer(now, rendition, offer, &mut children);
+        seeder.sender.set_seeds(&children);
+    }
+
+    /// The rate of each rendition, or zero for one that has stopped while others go on.
+    fn live_rates(&self) -> Vec<Rate> {
+        let latest = self.seeders.iter().filter_map(|it| it.recorded).max();
+        let stopped = latest.map(|(epoch, time)| (epoch, time - STOPPED_AFTER));
+        let rate =
+            |it: &Seeder| if it.recorded >= stopped { it.cache.bitrate() } else { Rate::ZERO };
+        self.seeders.iter().map(rate).collect()
+    }
+
+    /// Replaces [`OriginConfig::cap`]. The node that it runs in must be told too.
+    pub fn set_cap(&mut self, cap: Rate) {
+        self.config.cap = cap;
+        self.uplink.reset(cap);
+        self.tracker.set_budget(cap.scaled(TRACKER_SHARE));
+    }
+
+    /// Says who gives way when there is no room for everyone at their best. It can change on air.
+    pub fn set_when_full(&mut self, when_full: WhenFull) {
+        self.edge.set_softens(when_full == WhenFull::Soften);
+        self.tracker.softens = when_full == WhenFull::Soften;
+    }
+
+    /// The most of the cap that joins and [`Self::own_leases`] may take between them.
+    pub fn spare_egress(&self) -> Rate {
+        self.ledger.joins + self.edge.own_leased()
+    }
+
+    /// What the driver may send to let viewers in, if it does not count the tracker's UDP itself.
+    pub fn stranger_budget(&self) -> Rate {
+        self.ledger.joins.less(self.tracker.udp_egress())
+    }
+
+    /// What an edge may take ahead of strangers: one copy of each rendition.
+    pub fn edge_allowance(&self) -> Rate {
+        self.live_rates().into_iter().sum::<Rate>().scaled(EDGE_COPIES)
     }
 
     /// The delay bound that it signs.

@@ -32,7 +32,7 @@ impl Origin {
     fn expects(&self, rendition: u8, from: SocketAddr) -> bool {
         self.seeders.get(usize::from(rendition)).is_some_and(|it| {
             self.tracker.expects_at_origin(rendition, from)
-                && it.sender.children() < 3 * it.slots() + 16
+                && it.sender.children() < it.sender.capacity() as usize / 2 + 16
         })
     }
 

@@ -5,33 +5,33 @@ use std::collections::VecDeque;
 use rand::Rng;
 
 use super::OriginConfig;
+use super::ledger::SwarmNeeds;
 use super::publish_queue::{PublishQueue, Released};
 use super::signer::Signer;
 use crate::auth::{CredentialVerifier, PeerAuthorizer};
 use crate::mesh_timers::MeshTimers;
-use crate::params::SeedingParams;
+use crate::params::{LedgerParams, SeedingParams};
 use crate::sender::Sender;
 use crate::stream::cache::GenerationCache;
 use crate::stream::generation::blocks_for;
 use crate::stream::mean_rate::MeanRate;
-use crate::tuning::TICK;
+use crate::tracker::Reliance;
+use crate::tuning::{LANES, MAX_LANES, TICK};
 use crate::wire::DownstreamBody;
 use crate::{Epoch, GenerationId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
-
-/// One IP prefix may have a slot for every this many lanes: about one slot in seven.
-const LANES_PER_PREFIX_CHILD: usize = 64;
 
 pub(super) struct Seeder {
     pub queue: PublishQueue,
     pub cache: GenerationCache,
     pub sender: Sender,
-    /// Its part of the origin's cap.
-    pub cap: Rate,
     pub mean_rate: MeanRate,
     pub published: u64,
     params: &'static SeedingParams,
-    /// How many are in its swarm.
-    pub audience: usize,
+    audience: Reliance,
+    /// The lanes that it would like to seed. It rises at once, and falls slowly.
+    wanted: f64,
+    /// How much less its essential lanes cost just now than their price.
+    discount: Rate,
     /// The run and the date of its latest durable generation, or if it has none there, of the run's first.
     pub recorded: Option<(Epoch, TimeDelta)>,
     /// The oldest generation that did not get out, while there is no child to send it to.
@@ -53,8 +53,7 @@ impl Seeder {
         now: Instant,
     ) -> Self {
         let params = config.params;
-        let mut sender =
-            Sender::new(&params.sender, LANES_PER_PREFIX_CHILD, rng.random(), now).of_origin();
+        let mut sender = Sender::new(&params.sender, rng.random(), now).of_origin();
         sender.set_rendition(rendition);
         sender.authorizer = Some(Box::new(PeerAuthorizer::new(verifier, config.tickets.required)));
         Self {
@@ -65,16 +64,59 @@ impl Seeder {
             ),
             cache: GenerationCache::new(config.max_delay),
             sender,
-            cap: config.cap,
             mean_rate: MeanRate::default(),
             published: 0,
             params: &params.seeding,
-            audience: 0,
+            audience: Reliance::default(),
+            wanted: 0.0,
+            discount: Rate::ZERO,
             recorded: None,
             unseeded: None,
             pushed: VecDeque::new(),
             confirmed: GenerationId::default(),
             superseded: None,
+        }
+    }
+
+    /// What its swarm asks of the cap, given its `audience`. Call it once in each tick.
+    pub fn needs(
+        &mut self,
+        now: Instant,
+        audience: Reliance,
+        has_edge: bool,
+        params: &LedgerParams,
+    ) -> SwarmNeeds {
+        let Reliance { viewers, prefixes, relays, owed, short, claimed_short, .. } = audience;
+        // An empty swarm is kept ready for its first viewer.
+        let everyone = (viewers + relays).max(1.0) * f64::from(MAX_LANES);
+        let seeding = |audience: f64, short: f64| {
+            let copies = params.seed_copies + relays + audience / params.viewers_per_copy;
+            (copies * f64::from(LANES) + short).min(everyone)
+        };
+        let decay = (-TICK.as_secs_f64() / params.handover_half_life.as_secs_f64()).exp2();
+        self.wanted = seeding(viewers, claimed_short).max(self.wanted * decay);
+        self.audience = audience;
+        self.sender.set_seeding(self.wanted as f32, params.seed_weight * prefixes.max(1.0));
+
+        // Leases leave part of what they are given for repairs.
+        let (price, gross) =
+            (Lanes::price(self.cache.contract()), self.sender.leasable_share().recip());
+        let (first_claims, all_claims) = self.sender.shortfalls(now);
+        // An edge is a source too: its copy gets into the swarm, and it makes up what viewers lack.
+        let (copies, owed) = if has_edge {
+            (params.essential_copies - params.edge_copies, 0.0)
+        } else {
+            (params.essential_copies, owed)
+        };
+        let essential = (copies * f64::from(LANES)).min(gross * everyone);
+        // These lanes come first whatever they cost, so they need no headroom for a busy scene.
+        self.discount = price.less(Lanes::price(self.cache.bitrate())).scaled(essential);
+        let cost = |lanes: f64| price.scaled(lanes).less(self.discount);
+        SwarmNeeds {
+            essential: cost(essential + gross * owed),
+            growth: cost(gross * seeding(prefixes, short) + first_claims),
+            comfort: cost(gross * self.wanted + all_claims),
+            weight: 1.0,
         }
     }
 
@@ -87,10 +129,10 @@ impl Seeder {
         signer: &Signer,
         net: &mut impl Net,
     ) {
-        self.sender.set_uplink(capacity, pace, self.cache.contract());
+        self.sender.set_uplink(capacity + self.discount, pace, self.cache.contract());
         // A large audience waits for the origin's pushes, and only one viewer for a repair. See journal 107.
         self.sender.scheduler.pushes_first =
-            self.audience as f64 * self.params.child_share >= self.slots() as f64;
+            self.audience.viewers * self.params.child_share >= self.slots() as f64;
         self.sender.tick(now, net);
         self.confirm(now);
         self.retransmit(now, signer);
@@ -209,8 +251,9 @@ impl Seeder {
     /// How many children it should have.
     pub fn slots(&self) -> usize {
         let SeedingParams { least_lease, most_lease, child_share, .. } = *self.params;
-        let lanes = f64::from(self.sender.lanes()) / MeshTimers::of(self.cache.contract()).slowness;
-        let wanted = self.audience as f64 * child_share;
+        let lanes =
+            f64::from(self.sender.seed_lanes()) / MeshTimers::of(self.cache.contract()).slowness;
+        let wanted = self.audience.viewers * child_share;
         (wanted.clamp(lanes / most_lease, lanes / least_lease) as usize).max(1)
     }
 }

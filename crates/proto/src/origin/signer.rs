@@ -198,7 +198,9 @@ impl Signer {
             last: cut.bytes.is_empty(),
             len: 0,
             hash: [0; 32],
-            extensions: self.rtp_policy.add_to(extensions.unwrap_or_else(|| self.extensions.clone())),
+            extensions: self
+                .rtp_policy
+                .add_to(extensions.unwrap_or_else(|| self.extensions.clone())),
             signature: [0; 64],
         };
         input.next_seq += 1;

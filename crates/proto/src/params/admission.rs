@@ -11,7 +11,7 @@ params! {
         prefix_share: f64 = 0.1,
         /// Browsers take about this long to connect to a new parent, so its upload counts only then
         /// (journal 117).
-        browser_warm_up: TimeDelta = TimeDelta::secs(1),
+        browser_warm_up: TimeDelta = TimeDelta::millis(200),
         /// Up to this much more is open to viewers who bring some upload, or have waited long.
         priority_share: f64 = 0.05,
         /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).
@@ -24,6 +24,10 @@ params! {
         outlier_factor: f64 = 1.5,
         /// ...and this many times the median, unless one viewer could bring more.
         median_factor: f64 = 4.0,
+        /// Doubted upload is tried on newcomers who would add up to this share of the demand...
+        trial_share: f64 = 0.25,
+        /// ...and on fewer as viewers lag, until this share of prefixes does.
+        trial_lagging_share: f64 = 0.1,
         /// A viewer's claims stop counting once this many other prefixes have reported that it sent
         /// nothing. A prefix may report as many viewers at a time, so L liars can discredit only L.
         witnesses: usize = 3,

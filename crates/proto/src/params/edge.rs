@@ -57,9 +57,17 @@ params! {
         /// A new stream's mean rate is a guess, so this share of the budget is kept back at first,
         /// for raising the leases that have been granted. It is released over a minute.
         young_reserve: f64 = 0.25,
-        /// Quick starts are granted up to this share of the budget...
-        start_share: f64 = 0.85,
-        /// ...and viewers with no other path are let in up to this. The rest is for those watching.
-        no_path_share: f64 = 0.9,
+        /// Renditions above the lowest are granted up to this share of the budget...
+        rendition_share: f64 = 0.65,
+        /// ...less the lowest for this many times as many viewers as have lately arrived.
+        arrival_margin: f64 = 4.0,
+        /// Quick starts are granted up to this share of the budget.
+        comfort_share: f64 = 0.8,
+        /// The same if the broadcaster would rather soften than queue. A quick start cannot be recalled.
+        softened_start_share: f64 = 0.35,
+        /// Viewers with no other path are let in up to this share. The rest is for repairs.
+        no_path_share: f64 = 0.92,
+        /// A viewer that is told to step down may go on drawing its rendition for this long.
+        step_down_time: TimeDelta = TimeDelta::secs(12),
     }
 }

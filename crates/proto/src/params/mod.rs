@@ -29,6 +29,7 @@ mod congestion;
 mod discovery;
 mod edge;
 mod failover;
+mod ledger;
 mod parents;
 mod playout;
 mod reach;
@@ -44,6 +45,7 @@ pub use self::congestion::{CongestionParams, DownlinkParams, ProcessorParams, Up
 pub use self::discovery::DiscoveryParams;
 pub use self::edge::EdgeParams;
 pub use self::failover::FailoverParams;
+pub use self::ledger::LedgerParams;
 pub use self::parents::ParentParams;
 pub use self::playout::PlayoutParams;
 pub use self::reach::ReachParams;
@@ -79,6 +81,8 @@ params! {
         sender: SenderParams = SenderParams::DEFAULT,
         /// How the origin gets each generation into the swarm.
         seeding: SeedingParams = SeedingParams::DEFAULT,
+        /// How the origin's cap is divided.
+        ledger: LedgerParams = LedgerParams::DEFAULT,
         /// When a standby takes over.
         failover: FailoverParams = FailoverParams::DEFAULT,
         /// How viewers choose among renditions, and share their upload between them.

@@ -22,6 +22,8 @@ params! {
         underfed_patience: TimeDelta = TimeDelta::secs(12),
         /// ...and asks for another after this long.
         underfed_pause: TimeDelta = TimeDelta::secs(5),
+        /// With no more parents than this, a newcomer starts only once they deliver a whole stream.
+        few: usize = 6,
         /// The fewest parents, however much the origin gives.
         fewest: usize = 3,
         /// The most parents, however little each gives.

@@ -20,10 +20,7 @@ params! {
         untested_weight: f32 = 0.3,
         /// A viewer with an untested NAT is named this many open parents, to find out.
         open_probes: usize = 1,
-        /// The origin keeps this many streams for seeding the swarm, before it feeds anyone alone.
-        seed_streams: f64 = 2.0,
-        /// A large origin gives no more than about this share of itself to such viewers, since anyone
-        /// may claim to be one.
-        dedicated_share: f64 = 0.25,
+        /// A trial: viewers with no path take lanes from an idle origin, and not objects.
+        direct_lanes: bool = true,
     }
 }

@@ -39,6 +39,8 @@ params! {
         stall_patience: TimeDelta = TimeDelta::millis(2_000),
         /// Or once it is this far behind the origin, since the odd generation still gets through (journal 116).
         slim_delay: TimeDelta = TimeDelta::millis(4_500),
+        /// A viewer whose downlink is full steps down if it has not begun to play by now.
+        start_patience: TimeDelta = TimeDelta::secs(3),
         /// It steps down once its downlink carries less than this share of the rendition's rate...
         downlink_shortfall: f64 = 0.85,
         /// ...or stays full at less than this multiple, and so cannot make up for a loss. See journal 157.
@@ -51,7 +53,21 @@ params! {
         look_back: TimeDelta = TimeDelta::millis(750),
         /// It then takes one that the downlink carries this many times over.
         downlink_headroom: f64 = 1.25,
-        /// The origin shares its cap by each rendition's rate, times its share of the audience plus this.
-        origin_floor: f64 = 0.25,
+        /// It also steps down once its oldest missing generation is this much older than usual...
+        backlog_margin: TimeDelta = TimeDelta::millis(600),
+        /// ...or this old, which is all that counts while parents or an edge can make it up...
+        most_backlog: TimeDelta = TimeDelta::millis(3_500),
+        /// ...and up to this much older, the more that it uploads.
+        giver_patience: TimeDelta = TimeDelta::millis(1_000),
+        /// It goes down as far as it must for its uplink to carry this many streams besides its own.
+        rescue_surplus: f64 = 1.5,
+        /// Trial.
+        winds_down: bool = true,
+/// Trial.
+commits: u8 = 2,
+        /// What a swarm keeps of the uplink of a viewer that is about to leave it.
+        leaving_share: f64 = 0.05,
+        /// What is usual is averaged over this time.
+        backlog_memory: TimeDelta = TimeDelta::secs(15),
     }
 }

@@ -24,17 +24,22 @@ params! {
         /// The origin keeps this share out of leases. It alone can repair a generation that nobody
         /// has completed, and a keyframe must not queue there for long.
         origin_reserve: f32 = 0.25,
-        /// In a small swarm the origin guarantees shortfalls up to this share of its uplink (journal 108)...
-        guarantee_load: f32 = 0.9,
-        /// ...less this for newcomers...
-        newcomer_reserve: f32 = 0.1,
-        /// ...and keeps up to this share from weak newcomers, who bring no link for anyone else. It is
-        /// what the others fall back on when they lose a parent.
-        guarantee_reserve: f32 = 0.3,
-        /// Once it has over this many forwarding children for each stream that it can lease (journal 158)...
-        crowd_factor: f32 = 1.5,
-        /// ...claims of half a stream or more get only this share of its leases between them.
-        large_claim_share: f32 = 0.33,
+        /// Lanes that no peer can carry may fill the origin's uplink up to this share, reserve included.
+        shortfall_load: f32 = 0.9,
+        /// Newcomers at the origin leave room for watchers' shortfalls to grow by this share.
+        top_up_slack: f64 = 0.5,
+        /// No top-up is promised out of the last this many lanes, which a swarm may come to need.
+        seed_floor: f32 = 72.0,
+        /// Promises that have been made leave this many for seeding.
+        least_seeding: f32 = 48.0,
+        /// A child that lacks this many lanes has hardly any neighbours...
+        isolated_shortfall: u8 = 30,
+        /// ...and once it has said so for this long, it is not counted on to pass anything on.
+        isolated_after: TimeDelta = TimeDelta::secs(2),
+        /// Its shortfall then weighs this much against that of another.
+        isolated_weight: f64 = 1.0,
+        /// Trial.
+        need_first: f64 = 0.0,
         /// Repairs may overtake pushes in bursts of this much of the uplink's time.
         repair_burst: TimeDelta = TimeDelta::millis(75),
         /// The share of the uplink that late repairs may take from pushes. With much more, pushes

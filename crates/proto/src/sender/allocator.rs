@@ -29,14 +29,14 @@ pub(super) struct LaneAllocator {
     pub params: &'static SenderParams,
     /// The uplink, in lanes.
     pub capacity: f32,
+    /// At the origin, the lanes of its cap that could be added to that.
+    pub borrowable: f32,
     pub leased: u32,
     pub children: u32,
     /// The sum of their [`Child::weight`]s at the last tick.
     pub weight: u32,
     /// The share of children who say that they can reach few other parents.
     pub restricted_share: f32,
-    /// The sum of their [`Child::guaranteed`] lanes, which are set aside before the rest is shared.
-    pub guaranteed: u32,
     pub timers: MeshTimers,
     /// The uplink is the origin's.
     pub of_origin: bool,
@@ -52,11 +52,11 @@ impl LaneAllocator {
         Self {
             params,
             capacity: 0.0,
+            borrowable: 0.0,
             leased: 0,
             children: 0,
             weight: 0,
             restricted_share: 0.0,
-            guaranteed: 0,
             timers: MeshTimers::default(),
             of_origin: false,
             is_passive: false,
@@ -70,15 +70,16 @@ impl LaneAllocator {
         match child.standing {
             Standing::Relay => PriorityClass::Viewer,
             _ if self.restricted_share > 0.0 && !child.restricted => PriorityClass::Flexible,
-            Standing::Extra | Standing::Excess => PriorityClass::Extra,
-            Standing::Fair if child.newcomer => PriorityClass::Newcomer,
-            Standing::Fair => PriorityClass::Viewer,
+            // The origin has allowed for prefixes in its shares.
+            Standing::Extra | Standing::Excess if !self.of_origin => PriorityClass::Extra,
+            _ if child.newcomer => PriorityClass::Newcomer,
+            _ => PriorityClass::Viewer,
         }
     }
 
     /// The load up to which `class` may lease.
     #[inline]
-    fn load_limit(&self, class: PriorityClass) -> f32 {
+    pub fn load_limit(&self, class: PriorityClass) -> f32 {
         let params = self.params;
         match class {
             // Anyone can say so, so a few who do get only a little room kept for their kind.
@@ -118,30 +119,47 @@ impl LaneAllocator {
     #[inline]
     pub fn fair_share(&self, child: &Child) -> u8 {
         if self.is_passive {
-            return 0;
+            0
+        } else if child.is_over_quota() {
+            1
+        } else if self.of_origin {
+            (child.seed_share + child.top_up).min(MAX_LANES)
+        } else {
+            let weight = child.weight() as f32 / self.weight.max(1) as f32;
+            ((self.capacity * self.params.viewer_load * weight) as u8)
+                .clamp(self.timers.thin, MAX_LANES)
         }
-        if child.is_dedicated {
-            return MAX_LANES;
-        }
-        let weight = child.weight(self.of_origin) as f32 / self.weight.max(1) as f32;
-        let shared = (self.capacity * self.params.viewer_load - self.guaranteed as f32).max(0.0);
-        // A thin lease lets one who is denied start to give, which may make room for it.
-        let share =
-            f32::from(child.guaranteed) + if child.is_denied { 0.0 } else { shared * weight };
-        if child.is_over_quota() { 1 } else { (share as u8).clamp(self.timers.thin, MAX_LANES) }
     }
 
     /// The most lanes that `child` may hold.
     #[inline]
     pub fn limit(&self, child: &Child) -> u8 {
-        let room =
-            if child.is_dedicated { MAX_LANES.into() } else { self.room(self.class_of(child)) };
-        let most = (u32::from(child.lanes.count()) + room).max(child.guaranteed.into());
+        let room = self.room(self.class_of(child));
+        let most = (u32::from(child.lanes.count()) + room).max(child.top_up.into());
         most.min(self.fair_share(child).into()) as u8
     }
 
     pub fn lease(&mut self, child: &mut Child, lanes: Lanes) {
         self.leased = self.leased - u32::from(child.lanes.count()) + u32::from(lanes.count());
         child.lanes = lanes;
+    }
+}
+
+/// How much the origin seeds.
+#[derive(Clone, Copy)]
+pub(super) struct Seeding {
+    /// The lanes that the swarm could use.
+    pub wanted: f32,
+    /// Against one prefix's shortfall.
+    pub weight: f64,
+    /// The lanes that it got at the last tick.
+    pub granted: f32,
+    /// The lanes that a further claim would have got.
+    pub on_offer: f32,
+}
+
+impl Default for Seeding {
+    fn default() -> Self {
+        Self { wanted: f32::MAX, weight: 1.0, granted: 0.0, on_offer: 0.0 }
     }
 }

@@ -5,11 +5,10 @@ use std::ops::Range;
 use super::pulls::WHOLE;
 use crate::prefix::IpPrefix;
 use crate::token_bucket::TokenBucket;
-use crate::tuning::STRONG;
 use crate::wire::Wants;
 use crate::{ConnectionId, Instant, Lanes};
 
-/// A relay's share of an uplink is that of this many strong viewers.
+/// A relay's share of an uplink is that of this many viewers.
 const RELAY_WEIGHT: u32 = 6;
 
 /// How a child stands, given how many of its IP prefix came before it.
@@ -41,16 +40,23 @@ pub(super) struct Child {
     pub newcomer: bool,
     /// It can reach few other parents.
     pub restricted: bool,
-    /// It can reach no other parent, and gets a whole stream.
-    pub is_dedicated: bool,
     pub upload_lanes: u16,
-    /// When it connected.
-    pub since: Instant,
-    /// The lanes that it says it can get nowhere else, and those of them that the origin keeps for it.
+    /// When the origin last had a reason to send it anything.
+    pub last_needed: Instant,
+    /// The lanes that it says it can get nowhere else.
     pub shortfall: u8,
-    pub guaranteed: u8,
-    /// It is a newcomer whose shortfall cannot be met.
-    pub is_denied: bool,
+    /// At the origin, the lanes of that which it is given beyond its `seed_share`.
+    pub top_up: u8,
+    /// The lanes of its shortfall that it keeps, however many others come.
+    pub promised: u8,
+    /// When it last lacked less than nearly the whole stream, or else when it came.
+    pub had_neighbours: Instant,
+    /// At the origin, its share of the seeding.
+    pub seed_share: u8,
+    /// What that share is in proportion to. It is zero for a child with no slot.
+    pub seed_weight: u16,
+    /// Its own children have reported that it sends nothing.
+    pub is_discredited: bool,
     /// When it will have been silent for too long to be pushed to.
     pub quiet_at: Instant,
     /// When it was last sent anything.
@@ -68,10 +74,9 @@ pub(super) struct Child {
 }
 
 impl Child {
-    /// What its share of the uplink is in proportion to.
-    pub fn weight(&self, of_origin: bool) -> u32 {
-        (if of_origin { u32::from(self.upload_lanes) + 8 } else { u32::from(STRONG) })
-            * if self.standing == Standing::Relay { RELAY_WEIGHT } else { 1 }
+    /// What its share of a viewer's uplink is in proportion to.
+    pub fn weight(&self) -> u32 {
+        if self.standing == Standing::Relay { RELAY_WEIGHT } else { 1 }
     }
 
     /// It goes on asking when it has been told that it can have no more.

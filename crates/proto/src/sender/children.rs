@@ -11,18 +11,18 @@ use crate::{ConnectionId, Instant, Lanes};
 
 /// An IP prefix's fair share is a child for every this many lanes of the uplink.
 const LANES_A_FAIR_CHILD: usize = 64;
+/// It may have one for every this many, which is under half of all the children that a node takes.
+const LANES_A_CHILD: usize = 4;
 
 /// Children by connection. A child keeps its slot, so that a push can go round them a few at a time.
 pub(super) struct Children {
     pub slots: Vec<Option<Child>>,
     pub allocator: LaneAllocator,
-    /// One IP prefix may have a child for every this many lanes of the uplink.
-    lanes_per_prefix_child: usize,
 }
 
 impl Children {
-    pub fn new(params: &'static SenderParams, lanes_per_prefix_child: usize) -> Self {
-        Self { slots: Vec::new(), allocator: LaneAllocator::new(params), lanes_per_prefix_child }
+    pub fn new(params: &'static SenderParams) -> Self {
+        Self { slots: Vec::new(), allocator: LaneAllocator::new(params) }
     }
 
     #[inline]
@@ -30,7 +30,7 @@ impl Children {
         self.slots.get_mut(usize::from(conn.0))?.as_mut()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Child> {
+    pub fn iter(&self) -> impl Iterator<Item = &Child> + Clone {
         self.slots.iter().flatten()
     }
 
@@ -39,7 +39,7 @@ impl Children {
         self.iter().filter(|child| test(child)).map(|child| child.conn).collect()
     }
 
-    pub fn add(&mut self, now: Instant, conn: ConnectionId, prefix: Option<IpPrefix>) {
+    pub fn add(&mut self, now: Instant, conn: ConnectionId, prefix: Option<IpPrefix>, uplink: f32) {
         let index = usize::from(conn.0);
         if index >= self.slots.len() {
             self.slots.resize_with(index + 1, || None);
@@ -48,10 +48,10 @@ impl Children {
         let grace = self.allocator.timers.grace(false);
         let counts = |it: &Child| it.standing != Standing::Excess && now <= it.quiet_at + grace;
         let same_prefix = |it: &&Child| prefix.is_some() && it.prefix == prefix && counts(it);
-        let share = |lanes| LEAST_SHARE.max(self.allocator.capacity as usize / lanes);
+        let share = |lanes| LEAST_SHARE.max(uplink as usize / lanes);
         let standing = match self.iter().filter(same_prefix).count() {
             same_prefix if same_prefix < share(LANES_A_FAIR_CHILD) => Standing::Fair,
-            same_prefix if same_prefix < share(self.lanes_per_prefix_child) => Standing::Extra,
+            same_prefix if same_prefix < share(LANES_A_CHILD) => Standing::Extra,
             _ => Standing::Excess,
         };
         self.allocator.children += 1;
@@ -67,12 +67,16 @@ impl Children {
             verify_first: false,
             newcomer: true,
             restricted: false,
-            is_dedicated: false,
             upload_lanes: STRONG,
-            since: now,
+            last_needed: now,
             shortfall: 0,
-            guaranteed: 0,
-            is_denied: false,
+            top_up: 0,
+            promised: 0,
+            had_neighbours: now,
+            // Until the next tick, only the room limits it.
+            seed_share: MAX_LANES,
+            seed_weight: STRONG,
+            is_discredited: false,
             quiet_at: now + self.allocator.timers.quiet(),
             spoke: now,
             late_until: now,
@@ -143,10 +147,8 @@ impl Children {
         let of_origin = self.allocator.of_origin;
         let restricted = self.iter().filter(|it| it.restricted && !of_origin).count();
         self.allocator.restricted_share = restricted as f32 / self.allocator.children.max(1) as f32;
-        let heard = || self.slots.iter().flatten().filter(|child| now < child.quiet_at);
-        let sharing = heard().filter(|child| !child.is_dedicated);
-        self.allocator.weight = sharing.map(|child| child.weight(of_origin)).sum();
-        self.allocator.guaranteed = heard().map(|child| u32::from(child.guaranteed)).sum();
+        self.allocator.weight =
+            self.iter().filter(|child| now < child.quiet_at).map(Child::weight).sum();
 
         let (allocator, mut trimmed) = (&mut self.allocator, Vec::new());
         let mut cut = |allocator: &mut LaneAllocator, child: &mut Child, kept: u8| {
@@ -167,13 +169,13 @@ impl Children {
                 .slots
                 .iter_mut()
                 .flatten()
-                .filter(|it| !it.is_dedicated && allocator.class_of(it) == class)
+                .filter(|it| allocator.class_of(it) == class)
                 .collect();
             let largest = members.iter().map(|it| it.lanes.count()).max().unwrap_or(0);
             for level in (0..largest).rev() {
                 for child in &mut members {
                     if allocator.leased > allocator.lane_limit(class) {
-                        cut(allocator, child, level.max(child.guaranteed));
+                        cut(allocator, child, level.max(child.top_up));
                     }
                 }
             }

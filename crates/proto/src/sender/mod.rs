@@ -6,8 +6,8 @@
 mod allocator;
 mod child;
 mod children;
-mod guarantees;
 mod mixing;
+mod origin_lanes;
 mod pulls;
 mod push;
 mod recode;
@@ -39,10 +39,16 @@ use crate::wire::{
 };
 use crate::{ConnectionId, Instant, Lanes, Manifest, Net, Rate, TimeDelta};
 
+/// The origin keeps a child that it sends nothing for this long. It may be measuring its uplink, or
+/// about to say what it lacks.
+const UNNEEDED: TimeDelta = TimeDelta::secs(2);
+
 pub(crate) struct Sender {
     children: Children,
     pub scheduler: SendScheduler,
     pub mixing: mixing::Mixing,
+    /// Only the origin's is used.
+    seeding: allocator::Seeding,
     trains: Trains,
     rendition: u8,
     /// Children in these prefixes are not rationed.
@@ -58,16 +64,12 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    pub fn new(
-        params: &'static SenderParams,
-        lanes_per_prefix_child: usize,
-        seed: [u8; 32],
-        now: Instant,
-    ) -> Self {
+    pub fn new(params: &'static SenderParams, seed: [u8; 32], now: Instant) -> Self {
         Self {
-            children: Children::new(params, lanes_per_prefix_child),
+            children: Children::new(params),
             scheduler: SendScheduler::new(params, seed, now),
             mixing: mixing::Mixing::new(&params.mixing),
+            seeding: Default::default(),
             trains: Trains::default(),
             rendition: 0,
             home: HomePrefixes::default(),
@@ -127,11 +129,6 @@ impl Sender {
         (self.capacity - reserve).max(self.capacity.min(one_stream))
     }
 
-    /// The most lanes that it will lease.
-    pub fn lanes(&self) -> u32 {
-        self.children.allocator.lane_limit(PriorityClass::Viewer)
-    }
-
     pub fn leased(&self) -> u32 {
         self.children.allocator.leased
     }
@@ -150,11 +147,6 @@ impl Sender {
         self.children.allocator.is_signalled = is_signalled;
     }
 
-    /// Says whether a child gets a whole stream, ahead of the others' shares.
-    pub fn set_dedicated(&mut self, conn: ConnectionId, is_dedicated: bool) {
-        self.children.get_mut(conn).into_iter().for_each(|child| child.is_dedicated = is_dedicated);
-    }
-
     /// The children that are neither relays nor quiet.
     pub fn slot_holders(&self, now: Instant, net: &impl Net) -> Vec<SlotHolder> {
         self.children
@@ -166,7 +158,12 @@ impl Sender {
                 prefix: child
                     .prefix
                     .map_or_else(|| Principal::of(net.address(child.conn)), Principal::Prefix),
-                upload_lanes: child.upload_lanes,
+                upload_lanes: match child.is_isolated(now, self.children.allocator.params) {
+                    true => 0,
+                    false => child.upload_lanes,
+                },
+                has_slot: true,
+                is_discredited: false,
             })
             .collect()
     }
@@ -192,7 +189,7 @@ impl Sender {
 
     fn admit(&mut self, now: Instant, conn: ConnectionId, net: &mut impl Net) {
         let peer = net.address(conn);
-        self.children.add(now, conn, self.home.foreign(peer));
+        self.children.add(now, conn, self.home.foreign(peer), self.capacity);
         net.log(Diagnostic::ChildAdded { peer });
     }
 
@@ -400,6 +397,15 @@ impl Sender {
             self.authorizer.as_ref().map(|authorizer| authorizer.to_close(now)).unwrap_or_default()
         {
             self.dismiss(now, conn, ChildDrop::Unauthorized, net);
+        }
+        if self.children.allocator.of_origin {
+            self.divide_lanes(now);
+            for conn in self
+                .children
+                .select(|child| now < child.quiet_at && now - child.last_needed > UNNEEDED)
+            {
+                self.dismiss(now, conn, ChildDrop::NoSlot, net);
+            }
         }
         for conn in self.children.trim(now) {
             self.say(now, conn, DownstreamBody::Keepalive, net);

@@ -217,7 +217,11 @@ impl SendScheduler {
             counter: child.counter,
             granted: child.lanes.count(),
             limit: allocator.limit(child),
-            load: (allocator.load() * 100.0) as u8,
+            load: (allocator.load()
+                * 100.0
+                * (1.0
+                    - allocator.borrowable / (allocator.capacity + allocator.borrowable).max(1.0)))
+                as u8,
             pull_credit: if tokens < 1.0 {
                 0
             } else {

@@ -26,9 +26,9 @@ impl MeanRate {
         }
     }
 
-    /// The rate that is this many standard `deviations` above the mean.
-    pub fn peak(self, deviations: f64) -> Rate {
-        Rate::bytes_per_sec((self.bytes_per_sec + deviations * self.variance.sqrt()) as u64)
+    /// The standard deviation.
+    pub fn deviation(self) -> Rate {
+        Rate::bytes_per_sec(self.variance.sqrt() as u64)
     }
 
     /// From 0 when nothing is known, to 1 once the mean is of its full span.

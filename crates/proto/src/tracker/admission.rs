@@ -27,6 +27,23 @@ pub(super) struct OwnUpload {
     pub room: u32,
 }
 
+/// How much one swarm needs the origin. Shortages are in lanes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Reliance {
+    /// Those who have been admitted, some of whom may be invented.
+    pub viewers: f64,
+    pub prefixes: f64,
+    pub relays: f64,
+    /// What viewers' uplinks could not carry even if they were full.
+    pub owed: f64,
+    /// What those who have just been let in will take before they can give.
+    pub arriving: f64,
+    /// What viewers' uplinks cannot carry in comfort, with those arrivals.
+    pub short: f64,
+    /// The same if every claim were true, and those who are queued came in.
+    pub claimed_short: f64,
+}
+
 pub(super) struct Admission {
     params: &'static AdmissionParams,
     /// Those who are turned away can watch that instead.
@@ -93,7 +110,20 @@ impl Admission {
         let balance = totals.balance();
         let room = totals.summary().room_share * balance.capacity as f64 + f64::from(self.own.room);
         let recent = self.recent.believed() + self.recent.of(prefix) * balance.crowds.max(1) as f64;
-        room - recent - self.lag_penalty(totals)
+        room + self.on_trust(prefix, totals) - recent - self.lag_penalty(totals)
+    }
+
+    /// The doubted upload that is put to the test. The median uplink says nothing of it, so a crowd is
+    /// let in on it a few at a time, for as long as nearly everyone is fed. It pays only for demand that
+    /// is doubted too, so a boast opens no swarm that is full.
+    fn on_trust(&self, prefix: Principal, totals: &PrefixTotals) -> f64 {
+        if totals.balance_of(prefix).crowds == 0 || self.declared_spare(totals) <= 0.0 {
+            return 0.0;
+        }
+        let demand = f64::from(totals.all().viewers) * f64::from(LANES);
+        let health = 1.0 - totals.summary().lagging_share / self.params.trial_lagging_share;
+        (totals.balance().doubted_surplus as f64).min(self.params.trial_share * demand)
+            * health.max(0.0)
     }
 
     /// Whether the swarm can carry a newcomer.

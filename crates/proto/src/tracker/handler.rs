@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::admission::{Admission, OwnUpload};
+use super::admission::{Admission, OwnUpload, Reliance};
 use super::load::Load;
 use super::load_shedder::Priority;
 use super::origin_slots::OriginSlots;
@@ -15,6 +15,7 @@ use super::reachability::{Reachability, Route};
 use super::relays::Relays;
 use super::reputation::Reputation;
 use super::request::Request;
+use crate::params::LedgerParams;
 use crate::tuning::{LANES, PARENTS};
 use crate::webrtc::{SOCKET_IDLE_TIMEOUT, is_tab};
 use crate::wire::{AdmissionDecision, Announcement, Nat, PeerResponse, Reach, RequestHeader};
@@ -78,18 +79,53 @@ impl RequestHandler {
     }
 
     /// The lanes that viewers take, and the lanes that they may. Only the lowest rendition has a queue.
-    pub fn load(&self) -> (u32, u32) {
+    /// Room is wanted in the others for the `displaced` viewers.
+    pub fn load(&self, displaced: f64) -> (u32, u32) {
         let totals = self.table.prefix_totals();
         // Viewers choose by the ratio of the two, which doubted demand would bring near to one.
         let claimed = f64::from(totals.all().viewers) * f64::from(LANES);
         let taken = claimed - totals.balance().doubted_deficit as f64;
-        let waiting = if self.admission.has_lower_rendition {
-            0.0
-        } else {
-            self.queue.len() * f64::from(LANES)
+        let spare = self.admission.declared_spare(totals);
+        let waiting = match self.admission.has_lower_rendition {
+            false => self.queue.len() * f64::from(LANES),
+            true if displaced < 1.0 => 0.0,
+            true => {
+                spare.max(0.0)
+                    + (self.params.renditions.overload - 1.0) * taken
+                    + displaced * f64::from(LANES)
+            }
         };
         let most = f64::from((1 << 29) - 1);
-        ((taken + waiting).min(most) as u32, (taken + self.admission.declared_spare(totals)) as u32)
+        ((taken + waiting).min(most) as u32, (taken + spare) as u32)
+    }
+
+    pub fn queued(&self) -> f64 {
+        self.queue.len()
+    }
+
+    pub fn reliance(&self, params: &LedgerParams) -> Reliance {
+        let totals = self.table.prefix_totals();
+        let (balance, relayed) = (totals.balance(), f64::from(self.relays.capacity()));
+        // The lanes that would have to come from the origin for other uplinks to be at this load.
+        let short = |load: f64| {
+            let unused = (self.params.admission.usable_share - load) * balance.capacity as f64;
+            unused - balance.believed as f64 - load * relayed
+        };
+        let lagging = totals.summary().lagging_share * f64::from(LANES) * totals.prefixes() as f64;
+        let arriving = params.arrival_share
+            * f64::from(LANES)
+            * self.table.totals().expected.min(totals.prefixes()) as f64;
+        let believed = short(params.comfortable_load).max(0.0) + lagging + arriving;
+        let doubted = balance.doubted_deficit as f64 + self.queue.len() * f64::from(LANES);
+        Reliance {
+            viewers: totals.all().viewers.into(),
+            prefixes: totals.prefixes() as f64,
+            relays: self.relays.count() as f64,
+            owed: short(1.0).max(0.0),
+            arriving,
+            short: believed,
+            claimed_short: believed.max(short(params.comfortable_load) + doubted + lagging),
+        }
     }
 
     pub fn stats(&self) -> TrackerStats {
@@ -111,7 +147,7 @@ impl RequestHandler {
         }
     }
 
-    pub fn is_audience_small(&self) -> bool {
+    fn is_audience_small(&self) -> bool {
         let totals = self.table.totals();
         totals.viewers + totals.expected < SMALL_AUDIENCE
     }
@@ -169,17 +205,20 @@ impl RequestHandler {
         let Request { now, header, .. } = *request;
         if header.fed_by_origin || request.is_relay() {
             return None;
-        } else if self.reachability.is_dedicated(request.from) {
-            return self.slots.expect(now, request.prefix());
+        } else if let Some(key) = self.invite_to_top_up(request) {
+            return Some(key);
         } else if !self.reachability.can_seed(request.reach()) {
             return None;
         }
         let age = now - self.table.first_seen(request.from)?;
-        if header.lagging && is_tab(request.from) && self.is_audience_small() {
-            // There may be no other parent left for it to try.
-            return self.slots.expect(now, request.prefix());
-        }
         self.slots.invite(now, request.prefix(), header.upload_lanes.unwrap_or(0), age)
+    }
+
+    /// The origin's key, for a viewer whose peers do not feed it, if the origin has lanes to spare.
+    fn invite_to_top_up(&mut self, request: &Request) -> Option<PeerKey> {
+        let is_direct = self.params.reach.direct_lanes && request.reach().is_restricted();
+        ((request.header.lagging || is_direct) && self.slots.take_top_up())
+            .then(|| self.slots.expect(request.now, request.prefix()))?
     }
 
     /// Turns away a caller that has no path. It asks again less often as it waits.
@@ -202,10 +241,7 @@ impl RequestHandler {
         if header.admitted {
             return AdmissionDecision::Admitted;
         }
-        // The origin's upload is set aside for one who is fed by it alone.
-        if !self.reachability.is_dedicated(request.from)
-            && !self.admission.has_room(prefix, header, self.table.prefix_totals())
-        {
+        if !self.admission.has_room(prefix, header, self.table.prefix_totals()) {
             return self.queue.refusal(header);
         }
         self.admission.on_admitted(prefix, header);
@@ -242,7 +278,6 @@ impl RequestHandler {
             return request.answer(AdmissionDecision::Shed, retry_after);
         }
         self.table.announce(now, from, header, announcement, retry_after);
-        self.reachability.on_announce(request, &self.table, &self.slots);
         let mut answer = request.answer(AdmissionDecision::AnnounceAck, retry_after);
         answer.origin = self.invite(request);
         // The origin's children announce over their channels.

@@ -66,8 +66,8 @@ pub(super) struct LoadShedder {
     pub budget: Rate,
     /// At the origin, what the stream can spare for those and for what the driver adds to them.
     pub spare: Option<Rate>,
-    /// The part of what the driver sends that fills an edge's cache, and so is not out of that.
-    pub edge_fills: Rate,
+    /// The part of what the driver sends that goes to leases and cache fills, and so is not out of that.
+    pub promised: Rate,
     pub has_quick_starts: bool,
     tokens: TokenBucket,
     own: Meter,
@@ -89,7 +89,7 @@ impl LoadShedder {
             params,
             budget,
             spare: None,
-            edge_fills: Rate::ZERO,
+            promised: Rate::ZERO,
             has_quick_starts: false,
             tokens: TokenBucket::new(0.0, now),
             own: Meter::default(),
@@ -104,7 +104,7 @@ impl LoadShedder {
 
     pub fn load(&self) -> Load {
         let spare = self.spare.unwrap_or(self.budget);
-        let used = self.total.rate.less(self.edge_fills).ratio(spare);
+        let used = self.total.rate.less(self.promised).ratio(spare);
         let proven = self.proven.rate.ratio(self.budget.min(spare));
         let level =
             used.max(self.own.rate.ratio(self.budget)).min(self.params.flood_factor * proven);

@@ -29,6 +29,7 @@ use std::net::SocketAddr;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub(crate) use self::admission::Reliance;
 use self::cookies::Cookies;
 use self::handler::RequestHandler;
 pub use self::handler::TrackerStats;
@@ -38,15 +39,12 @@ pub use self::qoe::SwarmStats;
 use self::survey::Survey;
 pub use self::survey::{Respondent, Sample, Start};
 use crate::auth::{CredentialIssuer, CredentialVerifier, TrackerAuthorizer};
+use crate::params::LedgerParams;
 use crate::prefix::Principal;
 use crate::slot_holder::SlotHolder;
-use crate::tuning::LANES;
 use crate::webrtc::is_tab;
 use crate::wire::{Message, SwarmLoad, TrackerMessage, Versions};
-use crate::{
-    ConnectionId, Instant, IssuerKey, Manifest, Net, Params, Rate, Rendition, StreamKey,
-    UDP_OVERHEAD,
-};
+use crate::{Instant, IssuerKey, Manifest, Net, Params, Rate, Rendition, StreamKey, UDP_OVERHEAD};
 
 /// What a tracker is told. Its seed is a secret, so it cannot be printed.
 #[derive(Clone)]
@@ -79,6 +77,8 @@ pub struct Tracker {
     bitrates: Vec<Rate>,
     /// It is that of an origin whose partner is broadcasting.
     pub(crate) is_passive: bool,
+    /// The broadcaster would rather lower pictures than queue viewers.
+    pub(crate) softens: bool,
     next_tick: Instant,
 }
 
@@ -113,6 +113,7 @@ impl Tracker {
             )],
             bitrates: Vec::new(),
             is_passive: false,
+            softens: false,
             next_tick: now,
         }
     }
@@ -137,8 +138,11 @@ impl Tracker {
 
     /// What the origin tells viewers of a stream that has several renditions.
     pub(crate) fn swarm_loads(&self) -> Vec<SwarmLoad> {
+        // To soften, the queue at the lowest rendition is shown as an overload of the higher ones.
+        let lowest = self.handlers.iter().find(|it| !it.admission.has_lower_rendition);
+        let displaced = lowest.filter(|_| self.softens).map_or(0.0, RequestHandler::queued);
         let load = |((handler, bitrate), rendition): ((&RequestHandler, &Rate), u8)| {
-            let (demand, supply) = handler.load();
+            let (demand, supply) = handler.load(displaced);
             SwarmLoad { rendition, bitrate: (*bitrate).min(Manifest::MAX_BITRATE), demand, supply }
         };
         let all = self.handlers.iter().zip(&self.bitrates).zip(0..);
@@ -167,10 +171,11 @@ impl Tracker {
         self.shedder.budget = budget;
     }
 
-    /// Says how much of the driver's overhead goes to an edge, and so is no load on the tracker,
-    /// and whether that edge has room to start newcomers.
-    pub(crate) fn set_edge(&mut self, fills: Rate, grants_starts: bool) {
-        (self.shedder.edge_fills, self.shedder.has_quick_starts) = (fills, grants_starts);
+    /// The origin can spare `joins` for letting viewers in. Of what its driver sends, `promised` is for
+    /// leases and cache fills, and so no load on the tracker. An edge may have room to start newcomers.
+    pub(crate) fn set_share(&mut self, joins: Rate, promised: Rate, has_quick_starts: bool) {
+        (self.shedder.spare, self.shedder.promised) = (Some(joins), promised);
+        self.shedder.has_quick_starts = has_quick_starts;
     }
 
     /// The swarm as this tracker sees it, given what a lane costs.
@@ -178,14 +183,9 @@ impl Tracker {
         self.handlers.get(usize::from(rendition)).map(|it| it.audience(lane)).unwrap_or_default()
     }
 
-    /// How many prefixes have viewers in a rendition's swarm.
-    pub(crate) fn prefixes(&self, rendition: usize) -> usize {
-        self.handlers.get(rendition).map_or(0, |it| it.table.prefix_totals().prefixes())
-    }
-
-    /// Whether a rendition has so few viewers that each may run out of parents.
-    pub(crate) fn is_audience_small(&self, rendition: u8) -> bool {
-        self.handlers.get(usize::from(rendition)).is_none_or(RequestHandler::is_audience_small)
+    /// How much a rendition's swarm needs the origin.
+    pub(crate) fn reliance(&self, rendition: usize, params: &LedgerParams) -> Reliance {
+        self.handlers.get(rendition).map(|it| it.reliance(params)).unwrap_or_default()
     }
 
     /// Whether the stream is free, or the caller has shown a pass.
@@ -203,28 +203,32 @@ impl Tracker {
         self.shedder.udp_egress()
     }
 
-    /// Called by the origin at each tick. Returns the children who have lost their slots.
+    /// Called by the origin at each tick. Marks the `children` who have lost their slots, or its trust.
     pub(crate) fn offer(
         &mut self,
         now: Instant,
         rendition: Rendition,
         offer: OriginOffer,
-        mut children: Vec<SlotHolder>,
-    ) -> Vec<ConnectionId> {
+        children: &mut [SlotHolder],
+    ) {
         let index = usize::from(rendition.id);
         self.bitrates.resize(self.bitrates.len().max(index + 1), Rate::ZERO);
         self.bitrates[index] = rendition.bitrate;
-        self.shedder.spare = Some(offer.afford);
         let has_lower = self.bitrates.iter().any(|&it| Rate::ZERO < it && it < rendition.bitrate);
         let handler = self.handler(now, rendition.id);
-        let dedicated = handler.reachability.review(now, &mut children, &handler.table);
-        // Each takes the upload of this many slots.
-        let width = (offer.slots * usize::from(LANES)).div_ceil(offer.capacity.max(1) as usize);
-        let offer = OriginOffer { slots: offer.slots.saturating_sub(dedicated * width), ..offer };
         handler.admission.has_lower_rendition = has_lower;
-
+        for child in children.iter_mut() {
+            child.is_discredited = handler.reputation.is_discredited(child.address);
+            let is_isolated = handler
+                .table
+                .reach_of(child.address)
+                .is_some_and(|it| !handler.reachability.can_seed(it));
+            if child.is_discredited || is_isolated {
+                child.upload_lanes = 0;
+            }
+        }
         let audience = handler.table.prefix_totals().summary();
-        handler.slots.tick(now, offer, children, audience)
+        handler.slots.tick(now, offer, children, audience);
     }
 
     /// Whether the origin should accept a connection from `address`.
@@ -232,13 +236,6 @@ impl Tracker {
         self.handlers
             .get(usize::from(rendition))
             .is_some_and(|it| it.slots.is_expected(Principal::of(address)))
-    }
-
-    /// Whether the viewer at `address` is to have a whole stream from the origin.
-    pub(crate) fn is_dedicated(&self, rendition: u8, address: SocketAddr) -> bool {
-        self.handlers
-            .get(usize::from(rendition))
-            .is_some_and(|it| it.reachability.is_dedicated(address))
     }
 
     /// The origin has accepted a connection from `address`.

@@ -13,11 +13,11 @@ use siphasher::sip::SipHasher13;
 use super::admission::OwnUpload;
 use super::prefix_totals::Summary;
 use crate::params::OriginSlotParams;
-use crate::prefix::Principal;
+use crate::prefix::{LEAST_SHARE, Principal};
 use crate::slot_holder::SlotHolder;
 use crate::token_bucket::TokenBucket;
-use crate::tuning::{STRONG, TICK};
-use crate::{ConnectionId, Instant, PeerKey, Rate, TimeDelta};
+use crate::tuning::{STRONG, THIN_LEASE, TICK};
+use crate::{Instant, PeerKey, TimeDelta};
 
 /// An invitation holds a slot for this long.
 const INVITATION_LIFE: TimeDelta = TimeDelta::secs(1);
@@ -34,21 +34,26 @@ pub(crate) struct OriginOffer {
     pub capacity: u32,
     /// The lanes that it has yet to lease.
     pub room: u32,
+    /// The lanes that it would give a viewer whose peers cannot carry them.
+    pub top_up: u32,
     /// How many viewers it can send to, relays aside.
     pub slots: usize,
     /// It has been sending the stream since the last tick.
     pub is_sending: bool,
-    /// What it can send beside the stream.
-    pub afford: Rate,
 }
 
-/// A result in the lottery. Lower is better. It is a float above zero, and those sort as their bits do.
+/// A result in the lottery. Lower is better.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Draw(u32);
+struct Draw {
+    /// How many times over its prefix has its share of the slots already.
+    surfeit: usize,
+    /// A float above zero, and those sort as their bits do.
+    lot: u32,
+}
 
 impl Draw {
     fn scaled(self, factor: f32) -> Self {
-        Self((f32::from_bits(self.0) * factor).to_bits())
+        Self { lot: (f32::from_bits(self.lot) * factor).to_bits(), ..self }
     }
 }
 
@@ -65,7 +70,7 @@ pub(super) struct OriginSlots {
     /// The best draws among children and invited viewers, at most one for each slot.
     winners: BinaryHeap<Draw>,
     /// How many of those each prefix has.
-    held: BTreeMap<Principal, i32>,
+    held: BTreeMap<Principal, usize>,
     /// Each holds a slot for a viewer until it expires.
     invitations: Vec<(Principal, u16, Instant)>,
     /// How many connections each prefix has been told to make, and by when.
@@ -110,6 +115,17 @@ impl OriginSlots {
         OwnUpload { capacity, room }
     }
 
+    /// See [`OriginOffer::top_up`].
+    pub fn top_up(&self) -> u32 {
+        self.origin.map_or(0, |offer| offer.top_up)
+    }
+
+    /// Whether a top-up would be worth a connection. If so, part of the offer is taken to have gone.
+    pub fn take_top_up(&mut self) -> bool {
+        let offer = self.origin.as_mut().filter(|offer| offer.top_up >= THIN_LEASE.into());
+        offer.map(|offer| offer.top_up -= u32::from(THIN_LEASE)).is_some()
+    }
+
     pub fn slots(&self) -> usize {
         self.origin.map_or(0, |offer| offer.slots)
     }
@@ -121,8 +137,11 @@ impl OriginSlots {
         let uniform = ((hasher.finish() >> 41) as f32 + 0.5) / (1 << 23) as f32;
         let strength =
             f32::from(upload_lanes.min(self.strong_uplink) + 1) / f32::from(self.strong_uplink + 1);
-        let penalty = SAME_PREFIX_PENALTY.powi(self.held.get(&prefix).copied().unwrap_or(0));
-        Draw((-uniform.ln() * penalty / strength.powi(self.params.strength_exponent)).to_bits())
+        let held = self.held.get(&prefix).copied().unwrap_or(0);
+        let penalty = SAME_PREFIX_PENALTY.powi((held % LEAST_SHARE) as i32);
+        let lot = -uniform.ln() * penalty / strength.powi(self.params.strength_exponent);
+        // One who can pass nothing on holds a slot only until anyone else wants it.
+        Draw { surfeit: held / LEAST_SHARE + usize::from(upload_lanes == 0), lot: lot.to_bits() }
     }
 
     /// Counts a viewer among the winners, in place of the worst if there are too many.
@@ -138,11 +157,19 @@ impl OriginSlots {
 
     /// Whether a viewer takes the place of the child with the worst draw. A child is of use only
     /// once it has children of its own, so a newcomer must wait, and few change places at once.
+    /// Slots beyond a prefix's share are only lent to it, and are taken back at once.
     fn displaces(&mut self, prefix: Principal, upload_lanes: u16, age: TimeDelta) -> bool {
+        let Some(&worst) = self.winners.peek() else { return false };
         let is_time =
             self.is_starving || (age >= self.least_age && self.displacements.level() >= 1.0);
-        let draw = || self.draw(prefix, upload_lanes).scaled(self.params.hysteresis);
-        let wins = is_time && self.winners.peek().is_some_and(|&worst| draw() < worst);
+        if !is_time && worst.surfeit == 0 {
+            return false;
+        }
+        let draw = self.draw(prefix, upload_lanes).scaled(self.params.hysteresis);
+        if draw.surfeit < worst.surfeit {
+            return true;
+        }
+        let wins = is_time && draw < worst;
         if wins && !self.is_starving {
             self.displacements.take(1.0);
         }
@@ -195,14 +222,14 @@ impl OriginSlots {
         }
     }
 
-    /// Takes in the origin's state. Returns the children who have lost their slots.
+    /// Takes in the origin's state. Marks the children who have lost their slots.
     pub fn tick(
         &mut self,
         now: Instant,
         offer: OriginOffer,
-        mut children: Vec<SlotHolder>,
+        children: &mut [SlotHolder],
         audience: Summary,
-    ) -> Vec<ConnectionId> {
+    ) {
         self.origin = Some(offer);
         self.strong_uplink = audience.strong_uplink.clamp(1, STRONG.into()) as u16;
         self.least_age = match children.is_empty() {
@@ -222,7 +249,7 @@ impl OriginSlots {
         // The strongest child of a prefix gets its best draw.
         children.sort_by_key(|child| std::cmp::Reverse(child.upload_lanes));
         let mut draws: Vec<_> =
-            children.iter().map(|it| (self.enter(it.prefix, it.upload_lanes), it.conn)).collect();
+            children.iter_mut().map(|it| (self.enter(it.prefix, it.upload_lanes), it)).collect();
         self.expected.retain(|_, &mut (_, until)| now < until);
         self.invitations.retain(|&(_, _, expires)| now < expires);
         for index in 0..self.invitations.len() {
@@ -231,7 +258,10 @@ impl OriginSlots {
         }
 
         // Slots come and go with the tracker's traffic, so a little slack saves evictions.
-        draws.sort_unstable();
-        draws.into_iter().skip(offer.slots + offer.slots / 8).map(|(_, conn)| conn).collect()
+        draws.sort_by_key(|(draw, child)| (*draw, child.conn));
+        draws
+            .into_iter()
+            .skip(offer.slots + offer.slots / 8)
+            .for_each(|(_, child)| child.has_slot = false);
     }
 }

@@ -59,6 +59,8 @@ pub(super) struct Flow {
     player_buffer: TimeDelta,
     /// The signed delay bound, less the player's buffer.
     pub max_delay: TimeDelta,
+    /// The keyframe at which another rendition is to take over.
+    last_wanted: Option<u32>,
 }
 
 impl Flow {
@@ -81,6 +83,7 @@ impl Flow {
             versions: config.params.versions,
             player_buffer,
             max_delay,
+            last_wanted: None,
         };
         flow.upload.sender.set_rendition(rendition.id);
         flow.receiver.cache.expect_bitrate(rendition.bitrate);
@@ -117,6 +120,16 @@ impl Flow {
         self.receiver.follow_from(now, seq, &mesh.parents);
         self.playout.start_following(now, seq);
         self.ask_time(now, host, net);
+    }
+
+    /// Asks for nothing beyond the first keyframe that `is_handover`, so that a swarm which is short
+    /// spends itself only on what will be played.
+    pub fn wind_down(&mut self, is_handover: impl Fn(&Manifest) -> bool, mesh: &mut Mesh) {
+        let (cache, head) = (&self.receiver.cache, self.playout.head().unwrap_or(u32::MAX));
+        let mut keyframes = cache.manifests().filter(|it| it.keyframe && it.id.seq >= head);
+        self.last_wanted = keyframes.find(|it| is_handover(it)).map(|it| it.id.seq);
+        mesh.parents.is_winding_down =
+            self.last_wanted.is_some_and(|last| last + 2 < cache.seqs().end);
     }
 
     /// Lets go of all that is half received.
@@ -362,7 +375,7 @@ impl Flow {
     /// Whether we give way to those who are watching. A tab can take seconds to get from its first
     /// generation to its first picture, but a strong one gives far more meanwhile than it takes.
     fn is_newcomer(&self, mesh: &Mesh) -> bool {
-        match mesh.parents.are_narrow() {
+        match mesh.parents.are_narrow() || mesh.parents.are_few() {
             true => {
                 !self.playout.has_played() && self.upload.upload_lanes() < Some(AMPLE_UPLOAD_LANES)
             }
@@ -416,6 +429,7 @@ impl Flow {
             let position = PlayoutPosition {
                 head: self.playout.head(),
                 is_playing: self.playout.is_playing(),
+                last: self.last_wanted,
                 time_base: self.playout.time_base(now, &self.receiver.cache),
                 live_from: self.playout.live_from(),
                 upload_lanes: self.upload.presumed_upload_lanes(),
@@ -441,7 +455,7 @@ impl Flow {
             let report = ReceiverReport {
                 lanes,
                 verify_first: self.receiver.pollution.verifies_first(now),
-                // The origin's guarantees go first to those who have a picture to lose.
+                // The origin's top-ups go first to those who have a picture to lose.
                 newcomer: newcomer || (parent.is_origin() && !self.playout.has_played()),
                 restricted: host.reach().is_restricted(),
                 epoch,

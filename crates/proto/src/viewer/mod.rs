@@ -55,9 +55,6 @@ use crate::{Carrier, Instant, Net, Profile, Rate, Refusal, Rendition, TimeDelta}
 /// With nothing played for this long, a switch does not wait for the old rendition's next keyframe.
 const SILENCE: TimeDelta = TimeDelta::millis(700);
 
-/// What a swarm keeps of the uplink of a viewer that is about to leave it.
-const LEAVING_SHARE: f64 = 0.05;
-
 /// One member of the audience.
 pub struct Viewer {
     config: ViewerConfig,
@@ -392,7 +389,10 @@ impl Viewer {
                     // switch, a crowd that moved together would have nobody to feed it.
                     if state == State::Live {
                         switch.subscription.is_on_trial = false;
-                        self.current.set_upload_share(LEAVING_SHARE, &self.host);
+                        self.current.set_upload_share(
+                            self.config.params.renditions.leaving_share,
+                            &self.host,
+                        );
                     }
                 }
                 Event::Play { delay, .. } => {
@@ -404,7 +404,13 @@ impl Viewer {
                 event => self.events.push_back(event),
             }
         }
-        let is_silent = self.splicer.last_play().is_none_or(|(at, _)| now - at >= SILENCE);
+        // What is missing is waited for while it can come in time, unless nothing is coming at all.
+        let is_coming = self
+            .current
+            .backlog(now)
+            .is_some_and(|it| it < self.current.flow.playout.age_limit() - SILENCE);
+        let is_silent =
+            !is_coming && self.splicer.last_play().is_none_or(|(at, _)| now - at >= SILENCE);
         if switch.has_keyframe(now, &self.splicer) && is_silent {
             self.finish_switch(now, None, net);
             self.tell_state();
@@ -428,6 +434,11 @@ impl Viewer {
             return self.carry_every_rendition(now);
         }
         self.check_others(now, net);
+        let handover = self.switch.as_ref().and_then(|it| {
+            it.first_held()
+                .or(self.splicer.position().filter(|_| it.is_urgent && it.state == State::Live))
+        });
+        self.current.wind_down(handover.filter(|_| self.config.params.renditions.winds_down));
         if self.switch.is_none() && self.policy.ladder.live().nth(1).is_some() {
             self.current.flow.playout.set_least_delay(self.config.params.renditions.least_delay);
         }
@@ -450,6 +461,9 @@ impl Viewer {
             delay: last_play.map_or(TimeDelta::ZERO, |(_, delay)| delay),
             has_fallen_back: self.current.has_fallen_back(),
             is_edge_down: self.current.is_edge_down(),
+            leased: self.current.leased_rendition(),
+            backlog: self.current.backlog(now),
+            has_help: self.current.has_help(now),
             is_switching: self.switch.is_some(),
             helping: self.helping.first().map(Subscription::rendition),
         };
@@ -457,9 +471,19 @@ impl Viewer {
             Some(Decision::Replace(rendition)) => self.replace(now, rendition, net),
             Some(Decision::Make(Move::Switch(rendition))) => {
                 self.end_others(now, net);
-                let mut subscription = self.fork(now, rendition, now, self.config.http);
+                // It takes over at the next keyframe, however far behind that is.
+                let is_behind = situation
+                    .backlog
+                    .is_some_and(|it| it > self.config.params.renditions.backlog_margin);
+                let since = last_play.filter(|_| is_behind).map_or(now, |(at, delay)| at - delay);
+                let mut subscription = self.fork(now, rendition, since, self.config.http);
                 subscription.is_on_trial = true;
-                self.switch = Some(Box::new(Switch::new(subscription, now)));
+                let mut switch = Switch::new(subscription, now);
+                let rate = |id| self.policy.ladder.get(id).map(|it| it.bitrate);
+                let commits = self.config.params.renditions.commits;
+                switch.is_urgent = rate(rendition) < rate(situation.rendition)
+                    && (commits > 1 && is_behind || commits > 0 && situation.downlink.0.is_some());
+                self.switch = Some(Box::new(switch));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {
                 let mut helper = self.fork(now, rendition, now, HttpSources::None);
@@ -472,9 +496,13 @@ impl Viewer {
         }
     }
 
-    /// A second stream is the first thing to go when the downlink is full, and a switch must not linger.
+    /// A second stream is the first to go when the downlink is full, unless it is to relieve that, and a switch must not linger.
     fn check_others(&mut self, now: Instant, net: &mut impl Net) {
-        let is_full = self.all().skip(1).any(|it| it.flow.download.capacity().is_some());
+        let rate = |it: &Subscription| self.policy.ladder.get(it.rendition()).map(|it| it.bitrate);
+        let is_relief =
+            self.switch.as_ref().is_some_and(|it| rate(&it.subscription) < rate(&self.current));
+        let is_full =
+            !is_relief && self.all().skip(1).any(|it| it.flow.download.capacity().is_some());
         let timeout = self.config.params.renditions.switch_timeout;
         let has_failed = self.switch.as_ref().is_some_and(|it| now - it.began > timeout);
         if is_full || has_failed {

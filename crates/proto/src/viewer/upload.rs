@@ -15,8 +15,6 @@ const WEAK_TAB_RESERVE: f64 = 0.14;
 /// However fast its uplink, a page runs out of peer connections at about this many lanes. To offer
 /// more would only draw calls that it cannot take.
 const MOST_SIGNALLED_LANES: f64 = 200.0;
-/// One IP prefix may have a child for every this many lanes: under half of all that we take.
-const LANES_PER_PREFIX_CHILD: usize = 4;
 /// Beyond one child for every two lanes, this many may stand by.
 const SPARE_CHILDREN: usize = 6;
 
@@ -35,7 +33,7 @@ pub(super) struct Upload {
 impl Upload {
     /// For a stream of about this `bitrate`. It leases nothing before the first [`Self::fit`].
     pub fn new(params: &'static SenderParams, bitrate: Rate, seed: [u8; 32], now: Instant) -> Self {
-        let sender = Sender::new(params, LANES_PER_PREFIX_CHILD, seed, now);
+        let sender = Sender::new(params, seed, now);
         Self {
             sender,
             share: 1.0,

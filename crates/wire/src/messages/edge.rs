@@ -45,6 +45,8 @@ wire_struct! {
         pub is_behind: bool,
         /// `None` gives the lease back.
         pub purpose: Option<Purpose>,
+        /// For how many tenths of a second it has been waiting for a keyframe to start at.
+        pub waited: u8 = 32,
     }
 }
 
@@ -155,5 +157,8 @@ wire_struct! {
         pub retry_after: TimeDelta as Millis,
         /// The decision.
         pub decision: EdgeDecision,
+        /// For a viewer with no other path, the best rendition that the budget has room for. If
+        /// that is below the one granted, the rest is only lent, and the viewer must step down.
+        pub best: Option<u8> = 1,
     }
 }

@@ -185,7 +185,7 @@ fn call() -> impl Strategy<Value = TrackerMessage> {
     let announcement = any::<([u8; 32], u16)>().prop_map(|(key, room)| Announcement {
         key: PeerKey(key),
         room,
-        defaulter: None,
+        defaulter: room.is_multiple_of(2).then_some(([192, 0, 2, 7], room).into()),
     });
     prop_oneof![
         (header(), any::<u8>())
@@ -200,7 +200,7 @@ prop_compose! {
         header in header(), purpose in maybe(select(&Purpose::ALL[..])), drawn in 0..1u64 << 48,
         server in select(&[Server::Edge, Server::Origin][..]), whole_stream in any::<bool>(),
     ) -> TrackerMessage {
-        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose })
+        TrackerMessage::EdgeRequest(header, EdgeRequest { holder: drawn as u32, server, drawn, whole_stream, is_behind: drawn % 2 == 0, purpose, waited: drawn as u8 })
     }
 }
 
@@ -214,7 +214,7 @@ prop_compose! {
         let (keys, newest) = (ObjectKeys { period, current, next }, GenerationId { epoch, seq });
         let grant = Grant { server: Server::Edge, terms, keys, newest, start, resume: start / 2, interval };
         let decision = [EdgeDecision::Granted(grant), EdgeDecision::Full, EdgeDecision::NoStream][kind];
-        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision })
+        TrackerMessage::EdgeResponse(EdgeResponse { token, retry_after: duration, decision, best: (kind > 0).then_some(millis as u8) })
     }
 }
 

@@ -25,7 +25,7 @@ use crate::network::{HostId, HostKind, World};
 const MARK: u8 = 0xf8;
 /// Objects leave the origin no faster than this share of its cap, so that their bursts do not
 /// displace the stream's packets.
-const ORIGIN_SHARE: f64 = 0.45;
+const ORIGIN_SHARE: f64 = 0.85;
 
 /// One host's part in all that.
 pub struct Objects {

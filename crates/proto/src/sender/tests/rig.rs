@@ -47,7 +47,7 @@ pub struct Rig {
 impl Rig {
     /// An uplink of `capacity` lanes, and children that ask for so many each, in turn.
     pub fn new(capacity: u16, leases: &[u8]) -> Self {
-        let (mut sender, mut net) = (Sender::new(PARAMS, 1, [1; 32], at(0)), Notepad::default());
+        let (mut sender, mut net) = (Sender::new(PARAMS, [1; 32], at(0)), Notepad::default());
         let (mut cache, first) = (GenerationCache::new(MAX_DELAY), full_generation(0));
         sender.begin_epoch(at(0), first.manifest(), &mut net);
         verify(&mut cache, first);

@@ -1,13 +1,11 @@
 //! Admits a viewer only if it can connect to enough upload, and keeps scarce parents for those who
 //! have no others. See journals 78 and 79.
 
-mod dedicated;
 mod route;
 mod supply;
 
 use std::net::SocketAddr;
 
-use self::dedicated::DedicatedSlots;
 pub(super) use self::route::{Caller, Paths, Route};
 use self::supply::ClassWeights;
 pub(super) use self::supply::Supply;
@@ -15,7 +13,6 @@ use super::origin_slots::OriginSlots;
 use super::peer_table::PeerTable;
 use super::request::Request;
 use crate::params::ReachParams;
-use crate::slot_holder::SlotHolder;
 use crate::tuning::LANES;
 use crate::wire::{Nat, Reach, RequestHeader};
 use crate::{Instant, TimeDelta};
@@ -30,24 +27,17 @@ pub(super) struct Reachability {
     /// For each class of caller.
     weights: [ClassWeights; Reach::COUNT],
     seeds: [bool; Reach::COUNT],
-    dedicated: DedicatedSlots,
-}
-
-fn is_untested_at_origin(request: &Request) -> bool {
-    let header = &request.header;
-    header.fed_by_origin && header.nat_untested && request.reach() == Reach::ipv4(Nat::Cone)
 }
 
 impl Reachability {
     pub fn new(params: &'static ReachParams, now: Instant) -> Self {
-        let (relays, dedicated) = (Supply::default(), DedicatedSlots::default());
+        let relays = Supply::default();
         Self {
             params,
             started: now,
             relays,
             weights: relays.weights(params),
             seeds: [true; Reach::COUNT],
-            dedicated,
         }
     }
 
@@ -62,14 +52,9 @@ impl Reachability {
         self.seeds[reach.index()]
     }
 
-    /// Whether the origin feeds `viewer` a whole stream.
-    pub fn is_dedicated(&self, viewer: SocketAddr) -> bool {
-        self.dedicated.contains(viewer)
-    }
-
     /// Whether the caller can be fed by those whom it can reach, or else by the origin alone. A
     /// current viewer is taken to have a path unless it is starving too.
-    pub fn has_path(&mut self, request: &Request, table: &PeerTable, origin: &OriginSlots) -> bool {
+    pub fn has_path(&self, request: &Request, table: &PeerTable, origin: &OriginSlots) -> bool {
         let Request { now, from, ref header, .. } = *request;
         let (reach, others) = (request.reach(), table.supply_without(from));
         let has_place = table.contains(from, header) && table.reach_of(from) == Some(reach);
@@ -82,57 +67,12 @@ impl Reachability {
         let surplus_at_home = table.prefix_totals().balance_of(request.prefix()).doubted_surplus;
         let has_room = supply.has_room(reach, self.params)
             || (!reach.is_restricted() && surplus_at_home >= LANES.into());
-        if has_room && !is_untested_at_origin(request) {
-            self.dedicated.release(from);
-        }
-        if has_room || (is_current && !supply.is_short(reach)) || self.is_dedicated(from) {
-            return true;
-        }
-
-        let is_incumbent = is_current && header.fed_by_origin;
         let can_judge = origin.upload().capacity > 0 && now - self.started > WARM_UP;
-        self.dedicate(request, others.viewers(), is_incumbent, origin)
-            || (is_current && !(header.lagging && can_judge))
-    }
-
-    /// A viewer that began to play before there was any peer to test its NAT with may have no other
-    /// path, so the origin keeps its stream for it until that is known.
-    pub fn on_announce(&mut self, request: &Request, table: &PeerTable, origin: &OriginSlots) {
-        let is_dedicated = self.is_dedicated(request.from);
-        if !is_untested_at_origin(request) {
-            if is_dedicated && table.supply().has_room(request.reach(), self.params) {
-                self.dedicated.release(request.from);
-            }
-        } else if !is_dedicated && request.header.sample.played > 0 {
-            self.dedicate(request, table.supply_without(request.from).viewers(), true, origin);
-        }
-    }
-
-    /// Gives the caller a whole stream from the origin, if an `audience` of so many others can spare
-    /// it. One who is watching from the origin already may cut a stream into what is kept for them.
-    fn dedicate(
-        &mut self,
-        request: &Request,
-        audience: usize,
-        is_incumbent: bool,
-        origin: &OriginSlots,
-    ) -> bool {
-        // A crowd needs all of the origin, unless the caller would bring the stream to its own class.
-        let is_crowd = audience > 2 * origin.slots();
-        let brings_stream = !request.reach().is_restricted() && !is_incumbent;
-        if !request.counts() || (is_crowd && !brings_stream) {
-            return false;
-        }
-        let streams = f64::from(origin.upload().capacity) / f64::from(LANES);
-        let (taken, params) = (self.dedicated.len(), self.params);
-        // A swarm may yet come, however many can reach only the origin.
-        let unseeded = audience.saturating_sub(taken).max(taken.min(1)) as f64;
-        let kept = (unseeded.min(params.seed_streams) - f64::from(is_incumbent))
-            .max((streams - 2.0 * params.seed_streams) * (1.0 - params.dedicated_share));
-        // An origin is there to be watched, so however small it serves a lone viewer.
-        let is_alone = streams > 0.0 && taken == 0 && kept <= 0.0;
-        (is_alone || (taken + 1) as f64 + kept <= streams)
-            && self.dedicated.take(request.now, request.from)
+        let is_starving =
+            supply.is_short(reach) && header.lagging && can_judge && !header.fed_by_origin;
+        let is_direct =
+            header.fed_by_origin || (self.params.direct_lanes && reach.nat != Nat::Blocked);
+        has_room || (is_current && !is_starving) || (is_direct && origin.top_up() >= LANES.into())
     }
 
     /// Says which classes of parent the viewer at `from` is to be named.
@@ -147,24 +87,5 @@ impl Reachability {
             }
         }
         caller
-    }
-
-    /// Takes the origin's dedicated children out of `children`, and returns how many they are.
-    /// Of the rest, those who now forward to few are to be the first to lose their slots.
-    pub fn review(
-        &mut self,
-        now: Instant,
-        children: &mut Vec<SlotHolder>,
-        table: &PeerTable,
-    ) -> usize {
-        self.dedicated.tick(now, |holder| children.iter().any(|child| child.address == holder));
-        let all = children.len();
-        children.retain(|child| !self.is_dedicated(child.address));
-        for child in children.iter_mut() {
-            if table.reach_of(child.address).is_some_and(|reach| !self.can_seed(reach)) {
-                child.upload_lanes = 0;
-            }
-        }
-        all - children.len()
     }
 }

@@ -160,7 +160,7 @@ fn a_busy_tracker_names_browsers_fewer_parents_while_an_edge_can_feed_them() {
     let tabs: Vec<_> = crowd(900).iter().map(|it| tab_address(&[0; 16], it.ip())).collect();
     let named = |grants_starts| {
         let mut harness = Harness::new(Rate::kbps(800));
-        harness.tracker.set_edge(Rate::kbps(100), grants_starts);
+        harness.tracker.set_share(Rate::kbps(800), Rate::kbps(100), grants_starts);
         harness.serve(&tabs, TimeDelta::micros(6_667)).pop().unwrap().parents.len()
     };
     assert_eq!([false, true].map(named), [7, 4]);

@@ -7,7 +7,7 @@ use crate::slot_holder::SlotHolder;
 use crate::tracker::origin_slots::{OriginOffer, OriginSlots};
 use crate::tracker::prefix_totals::Summary;
 use crate::tuning::{STRONG, TICK};
-use crate::{ConnectionId, Instant, PeerKey, Rate, TimeDelta};
+use crate::{ConnectionId, Instant, PeerKey, TimeDelta};
 
 const SLOTS: usize = 16;
 
@@ -63,7 +63,7 @@ impl Lottery {
             room: 0,
             slots: SLOTS,
             is_sending: self.is_sending,
-            afford: Rate::ZERO,
+            top_up: 0,
         };
         let holders =
             self.children.iter().zip(0..).map(|(&(host, upload_lanes), conn)| SlotHolder {
@@ -71,12 +71,16 @@ impl Lottery {
                 address: address(host),
                 prefix: prefix(host),
                 upload_lanes,
+                has_slot: true,
+                is_discredited: false,
             });
         let (starved_share, strong_uplink) = (self.starved_share, STRONG.into());
         let audience = Summary { starved_share, strong_uplink, ..Summary::default() };
-        let evicted = self.slots.tick(self.now, offer, holders.collect(), audience);
+        let mut holders: Vec<_> = holders.collect();
+        self.slots.tick(self.now, offer, &mut holders, audience);
+        let has_slot = |conn| holders.iter().any(|it| it.conn == conn && it.has_slot);
         let mut conns = (0..).map(ConnectionId);
-        self.children.retain(|_| !evicted.contains(&conns.next().unwrap()));
+        self.children.retain(|_| has_slot(conns.next().unwrap()));
     }
 }
 

@@ -54,16 +54,16 @@ fn first_replies(viewers: u16, upload_lanes: u16) -> Vec<TrackerMessage> {
 }
 
 #[test]
-fn a_tab_is_answered_before_it_has_a_cookie() {
+fn a_tab_is_answered_at_once_and_first_learns_its_own_address() {
     assert!(matches!(
         first_replies(80, 99)[..],
-        [TrackerMessage::PeerResponse(_), TrackerMessage::Cookie { .. }]
+        [TrackerMessage::Cookie { .. }, TrackerMessage::PeerResponse(_)]
     ));
 }
 
 #[test]
 fn in_a_small_audience_a_queued_tab_may_open_all_its_channels_while_it_is_measured() {
-    let TrackerMessage::PeerResponse(answer) = &first_replies(8, 10)[0] else {
+    let TrackerMessage::PeerResponse(answer) = &first_replies(8, 10)[1] else {
         panic!("no answer")
     };
     assert!(matches!(answer.decision, AdmissionDecision::Queued(_)));

@@ -296,7 +296,8 @@ impl Mesh {
     pub fn has_path(&self, now: Instant, host: &Host) -> bool {
         let reach = host.reach();
         let has_peer = || self.parents.iter().any(|(_, it)| it.is_connected() && !it.is_origin());
-        let is_in_mesh = !reach.is_restricted() && !self.parents.is_link_limited(now);
+        let is_in_mesh =
+            !self.parents.are_few() && !reach.is_restricted() && !self.parents.is_link_limited(now);
         let is_testing = || {
             reach.nat == Nat::Cone
                 && !has_peer()
@@ -307,25 +308,31 @@ impl Mesh {
             now - self.short < self.probation
                 && has_peer()
                 && self.parents.is_link_limited(now)
-                && self.parents.iter().any(|(_, it)| it.is_origin())
+                && self.parents.has_origin()
         };
-        let is_fed = || self.holds_whole_stream() && !is_testing() && !is_on_probation();
+        // An origin that is half idle can go on feeding us, whatever we find that we can reach.
+        let is_direct = self.parents.granted_by_origin() >= self.parents.params.whole_stream
+            && self
+                .parents
+                .iter()
+                .any(|(_, it)| it.is_origin() && it.status().is_some_and(|it| it.load < 50));
+        let is_fed =
+            || is_direct || self.holds_whole_stream() && !is_testing() && !is_on_probation();
         self.join.is_admitted()
             && !self.registration.is_provisional(reach.nat)
             && (is_in_mesh || is_fed())
     }
 
     fn holds_whole_stream(&self) -> bool {
-        self.parents.granted()
+        self.parents.delivered()
             >= self.parents.params.whole_stream.min(self.parents.demand().count())
     }
 
-    /// Whether the origin has heard our shortfall, and our other connections can carry no more.
+    /// Whether the origin, which is the last resort, has heard our shortfall.
     fn is_out_of_parents(&self, now: Instant, host: &Host) -> bool {
         let is_active = |it: &Parent| host.trackers.is_origin(it.contact().address);
         self.join.is_admitted()
             && self.parents.iter().any(|(_, it)| it.is_origin() && it.is_live(now) && is_active(it))
-            && self.parents.is_link_limited(now)
     }
 
     /// Whether we have long been granted too little, with nobody left to ask.
@@ -446,8 +453,8 @@ impl Mesh {
             address.into_iter().for_each(|address| self.registration.report_defaulter(address));
             self.release(now, slot, ParentDrop::Defaulted, net);
         }
-        if let Some(slot) =
-            selection::dispensable(&self.parents, now).filter(|_| self.join.is_admitted())
+        if let Some(slot) = selection::dispensable(&self.parents, now)
+            .filter(|_| self.join.is_admitted() && !self.parents.is_winding_down)
         {
             self.release(now, slot, ParentDrop::Replaced, net);
         }

@@ -7,6 +7,8 @@ use crate::{Instant, TimeDelta};
 
 /// An unanswered request is repeated after this long, and then twice and four times as long.
 const RETRY: TimeDelta = TimeDelta::secs(1);
+/// After refusals, the wait grows up to this many times [`RETRY`].
+const MOST_RETRIES: u32 = 30;
 /// A lease is renewed when this much of it is left: time for a TLS handshake from far away.
 const RENEWAL_LEAD: TimeDelta = TimeDelta::millis(1_500);
 
@@ -25,6 +27,14 @@ pub(super) struct Lease {
     next_request: Instant,
     /// It asked for want of another path, and the budget is spent.
     pub is_refused: bool,
+    /// Requests in a row for which the budget had no room.
+    pub refusals: u32,
+    /// The best rendition that the origin has said it has room for, if it has named one.
+    pub best: Option<u8>,
+    /// The value of `drawn` when the lease was last granted.
+    drawn_before: u64,
+    /// For how long the viewer has been waiting for a keyframe to start at.
+    pub waited: TimeDelta,
     /// How long the origin took to answer, the last time.
     pub round_trip: TimeDelta,
 }
@@ -42,6 +52,10 @@ impl Lease {
             unanswered: None,
             next_request: now,
             is_refused: false,
+            refusals: 0,
+            best: None,
+            drawn_before: 0,
+            waited: TimeDelta::ZERO,
             round_trip: TimeDelta::ZERO,
         }
     }
@@ -70,6 +84,12 @@ impl Lease {
     /// How long ago it was last granted.
     pub fn age(&self, now: Instant) -> TimeDelta {
         now - self.began
+    }
+
+    /// Whether it has drawn at least this `share` of its rate since it was last granted.
+    pub fn has_drawn(&self, now: Instant, share: f64) -> bool {
+        let allowed = self.grant.map_or(0, |grant| grant.terms.rate.bytes_in(self.age(now)));
+        (self.drawn - self.drawn_before) as f64 >= share * allowed as f64
     }
 
     pub fn needs_renewal(&self, now: Instant) -> bool {
@@ -114,7 +134,15 @@ impl Lease {
         is_behind: bool,
     ) -> EdgeRequest {
         let (holder, drawn) = (self.holder, self.drawn);
-        EdgeRequest { holder, server, drawn, whole_stream, is_behind, purpose: Some(purpose) }
+        EdgeRequest {
+            holder,
+            server,
+            drawn,
+            whole_stream,
+            is_behind,
+            purpose: Some(purpose),
+            waited: (self.waited.as_millis() / 100).min(255) as u8,
+        }
     }
 
     /// Lets an unanswered request go again at once.
@@ -138,6 +166,7 @@ impl Lease {
             whole_stream: false,
             is_behind: false,
             purpose: None,
+            waited: 0,
         })
     }
 
@@ -152,8 +181,14 @@ impl Lease {
             self.unanswered.take_if(|_| response.decision != EdgeDecision::Released)?;
         self.round_trip = now - asked;
         self.is_refused = response.decision == EdgeDecision::Full && purpose == Purpose::NoPath;
+        self.best = response.best;
+        self.refusals = if response.decision == EdgeDecision::Full { self.refusals + 1 } else { 0 };
         let EdgeDecision::Granted(grant) = response.decision else {
-            self.next_request = now + response.retry_after.max(RETRY).scaled(jitter);
+            self.next_request = now
+                + response
+                    .retry_after
+                    .max(RETRY * i64::from(self.refusals.div_ceil(2).min(MOST_RETRIES)))
+                    .scaled(jitter);
             return None;
         };
         self.tokens(now);
@@ -161,6 +196,7 @@ impl Lease {
         self.bucket.take(-(grant.terms.burst.saturating_sub(old_burst) as f32));
         (self.grant, self.ends) = (Some(grant), asked + grant.terms.duration);
         (self.is_whole_stream, self.began, self.next_request) = (whole_stream, now, now + RETRY);
+        self.drawn_before = self.drawn;
         Some(grant)
     }
 }

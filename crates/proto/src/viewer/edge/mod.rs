@@ -22,11 +22,10 @@ use super::discovery::Mesh;
 use super::discovery::join::{EdgeUse, Join};
 use super::flow::Flow;
 use super::host::Host;
-use super::low_bandwidth;
 use crate::edge::{FETCH_TIMEOUT, HttpSources, Purpose, Response, Server};
 use crate::params::EdgeParams;
 use crate::wire::{EdgeResponse, RequestHeader};
-use crate::{Instant, Net};
+use crate::{Instant, Net, TimeDelta};
 
 pub(super) struct EdgeClient {
     params: &'static EdgeParams,
@@ -35,6 +34,8 @@ pub(super) struct EdgeClient {
     has_edge: bool,
     /// It has yet to hear whether it may have one.
     pub wants_quick_start: bool,
+    /// The viewer has been living on leases in another rendition, so it does not wait for this swarm.
+    pub has_no_path: bool,
     /// It has drawn the lot to be a seed, if it is strong enough.
     may_seed: bool,
     lease: Lease,
@@ -58,6 +59,7 @@ impl EdgeClient {
             header: RequestHeader { versions, rendition, ..RequestHeader::default() },
             has_edge,
             wants_quick_start: has_edge && params.quick_start && config.profile.is_browser(),
+            has_no_path: false,
             may_seed: has_edge && f64::from(holder[31]) < 256.0 * params.seed_share,
             lease: Lease::new(
                 u32::from_le_bytes(*holder.first_chunk().expect("a key has 32 bytes")),
@@ -84,6 +86,11 @@ impl EdgeClient {
     /// Whether it is keeping out of the swarm, since the line is too full for that and the edge together.
     pub fn has_fallen_back(&self) -> bool {
         self.fallback.is_staying
+    }
+
+    /// Whether there is an edge that works, and has not turned us away.
+    pub fn can_repair(&self) -> bool {
+        self.has_edge && !self.is_down() && self.lease.refusals == 0
     }
 
     /// Whether fetches fail outright, and not for want of a faster line.
@@ -114,6 +121,11 @@ impl EdgeClient {
         self.fallback.enter(now).inspect(|_| self.fetches.forget_pace(now))
     }
 
+    /// The best rendition that the origin has room for, while no parent feeds us.
+    pub fn best_rendition(&self) -> Option<u8> {
+        self.lease.best.filter(|_| !self.schedule.is_fed())
+    }
+
     pub fn drawn(&self) -> u64 {
         self.lease.drawn
     }
@@ -132,11 +144,7 @@ impl EdgeClient {
         if let Some(grant) =
             self.lease.on_response(now, response, flow.rng.random_range(0.75..1.25))
         {
-            // A line that has had to step down to a light stream can fetch what it missed meanwhile.
-            let waited = flow.playout.seeking_since().map(|it| now - it);
-            let catches_up = waited > Some(self.params.start_patience)
-                && low_bandwidth::is_light(flow.receiver.cache.bitrate());
-            self.schedule.on_grant(now, &grant, flow.playout.has_played() || catches_up);
+            self.schedule.on_grant(now, &grant, flow.playout.has_played());
         }
     }
 
@@ -193,7 +201,8 @@ impl EdgeClient {
     ) {
         self.fetches.finish(now, (&mut self.lease, &mut self.schedule), flow, mesh, host, net);
         self.schedule.follow_parents(now, flow, &mesh.parents);
-        self.wants_quick_start &= !flow.playout.has_played();
+        self.has_no_path &= !self.schedule.is_fed();
+        self.wants_quick_start &= !self.has_no_path && !flow.playout.has_played();
         let (need, is_short) = match self.is_of_use(now, flow, mesh) {
             true => self.fetch_overdue(now, flow, mesh, net),
             false => (Need::Nothing, false),
@@ -231,8 +240,15 @@ impl EdgeClient {
     fn is_of_use(&self, now: Instant, flow: &Flow, mesh: &Mesh) -> bool {
         // The origin's own port is only for those who have no other path. If the swarm has merely
         // stumbled, the origin's upload is better spent on seeding it.
-        let is_cut_out =
-            || !self.schedule.is_fed() && (mesh.join.is_unreachable() || self.carries_stream(now));
+        let is_cut_out = || {
+            // One that was last fed over HTTP still has no other path, though its lease may have gone.
+            let was_last_fed_by_http = self.fetches.brought > self.schedule.fed;
+            !self.schedule.is_fed()
+                && (self.has_no_path
+                    || was_last_fed_by_http
+                    || mesh.join.is_unreachable()
+                    || self.carries_stream(now))
+        };
         (self.has_edge || is_cut_out())
             && !(flow.playout.has_ended() || mesh.join.is_barred() || flow.download.is_stopped(now))
     }
@@ -294,7 +310,7 @@ impl EdgeClient {
                 waited >= self.params.reconnect_patience
             }
             Need::Generation(_) => waited >= self.params.repair_patience,
-            Need::Position => waited >= self.params.start_patience,
+            Need::Position => self.has_no_path || waited >= self.params.start_patience,
         }
     }
 
@@ -318,7 +334,10 @@ impl EdgeClient {
             false if is_fed || self.wants_quick_start => Purpose::Start,
             false => Purpose::NoPath,
         };
-        let is_heavy = is_short || self.carries_stream(now);
+        let is_heavy = is_short
+            || (self.carries_stream(now) && self.lease.has_drawn(now, self.params.repair_gain));
+        self.lease.waited =
+            flow.playout.seeking_since().map_or(TimeDelta::ZERO, |since| now - since);
         let fails_over = self.wants_failover();
         let leaves_edge = fails_over && grant.is_some_and(|it| it.server == Server::Edge);
         let server = if self.has_edge && !leaves_edge { Server::Edge } else { Server::Origin };

@@ -60,6 +60,8 @@ pub(super) struct Parents {
     upstream: Option<UpstreamBudget>,
     /// An edge feeds us meanwhile, and our uplink has yet to show that it can take many handshakes.
     pub is_unhurried: bool,
+    /// Only what has already been sent is still wanted, so no lanes are.
+    pub is_winding_down: bool,
     /// Recent packets sent to us, those of them that were lost, and the runs in which they were.
     sent: f32,
     lost: f32,
@@ -83,6 +85,7 @@ impl Parents {
             is_low_bandwidth: false,
             upstream: None,
             is_unhurried: false,
+            is_winding_down: false,
             sent: 100.0,
             lost: 100.0 * ASSUMED_LOSS,
             loss_events: 100.0 * ASSUMED_LOSS,
@@ -153,12 +156,27 @@ impl Parents {
         if peers.is_empty() { self.own_link.has_window } else { 2 * narrow.len() > peers.len() }
     }
 
+    /// Whether the origin is among them, as it is for everyone in a small swarm.
+    pub fn has_origin(&self) -> bool {
+        self.iter().any(|(_, it)| it.is_origin())
+    }
+
+    /// Whether we depend on a few, so that a whole stream cannot be taken for granted.
+    pub fn are_few(&self) -> bool {
+        self.has_origin() || self.iter().count() <= self.params.few
+    }
+
     /// How many lanes they have agreed to, in all.
     pub fn granted(&self) -> u8 {
         self.iter().map(|(_, it)| it.granted().count()).sum()
     }
 
-    /// Those of them that are the origin's.
+    /// Those of them whose parents have been seen to send.
+    pub fn delivered(&self) -> u8 {
+        self.iter().filter(|(_, it)| it.has_sent_data()).map(|(_, it)| it.granted().count()).sum()
+    }
+
+    /// Those that are the origin's.
     pub fn granted_by_origin(&self) -> u8 {
         self.iter().filter(|(_, it)| it.is_origin()).map(|(_, it)| it.granted().count()).sum()
     }
@@ -296,10 +314,7 @@ impl Parents {
         if !parent.has_queued_pulls() {
             self.due.remove(id);
         }
-        // A native viewer's links have no limit, so it claims only once it has found no other parent.
-        let has_searched = now - parent.since() > self.params.trial * 2;
-        if parent.is_origin() && (self.are_narrow() || (has_searched && self.is_link_limited(now)))
-        {
+        if parent.is_origin() {
             report.shortfall = self.shortfall(now);
         }
         self.upstream.iter_mut().for_each(|budget| budget.on_report(now, link));
@@ -338,6 +353,9 @@ impl Parents {
 
     /// The lanes to lease: a generation's worth, after loss.
     pub fn demand(&self) -> Lanes {
+        if self.is_winding_down {
+            return Lanes::NONE;
+        }
         Lanes::ALL.lowest(self.budget.map_or(self.demand, |(_, lanes)| lanes.min(self.demand)))
     }
 

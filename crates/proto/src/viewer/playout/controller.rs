@@ -139,6 +139,15 @@ impl PlayoutController {
         self.playout.delay.usual_age()
     }
 
+    /// The age of the oldest generation that is still to come, while playing.
+    pub fn backlog(&self, now: Instant, cache: &GenerationCache) -> Option<TimeDelta> {
+        let head = self.head().filter(|_| self.is_playing())?;
+        let began = self.began(cache.epoch(), now)?;
+        let missing = (head..cache.seqs().end).filter(|&seq| cache.generation(seq).is_none());
+        let oldest = missing.filter_map(|seq| cache.manifest(seq)).next();
+        Some(oldest.map_or(TimeDelta::ZERO, |it| now - (began + it.time)))
+    }
+
     pub fn is_falling_behind(&self) -> bool {
         self.lag() > self.max_delay / 2
     }

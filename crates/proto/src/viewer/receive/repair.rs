@@ -24,6 +24,8 @@ pub(crate) struct PlayoutPosition {
     /// The next generation to play, once a start has been chosen.
     pub head: Option<u32>,
     pub is_playing: bool,
+    /// The last that is wanted, if another rendition is to take over there.
+    pub last: Option<u32>,
     /// A generation is to be played at this instant plus its manifest's time.
     pub time_base: Option<Instant>,
     /// Generations before this one are backlog, from before we joined.
@@ -78,6 +80,9 @@ pub(super) struct Repair<'a, R, N> {
 impl<R: Rng, N: Net> Repair<'_, R, N> {
     /// Asks for whatever a generation lacks that is not on its way.
     pub fn run(&mut self, pending: &mut PendingGeneration, manifest: Option<&Manifest>) -> Wait {
+        if self.position.last.is_some_and(|last| pending.seq > last) {
+            return Wait::Room(self.retry());
+        }
         let reorder_window = pending.in_flight.last_gap + self.parents.jitter.reorder_window();
         if self.now < reorder_window {
             return Wait::InFlight(reorder_window);

@@ -6,6 +6,7 @@ use rand::Rng;
 use super::balance::{Balancer, Move};
 use super::ladder::{Ladder, Rung};
 use crate::params::RenditionParams;
+use crate::tuning::TICK;
 use crate::viewer::event::State;
 use crate::wire::SwarmLoad;
 use crate::{Instant, Params, Rate, Refusal, TimeDelta};
@@ -41,6 +42,12 @@ pub(crate) struct Situation {
     /// Its line has proved too full for this rendition's swarm, and it has left that for the edge.
     pub has_fallen_back: bool,
     pub is_edge_down: bool,
+    /// It lives on leases alone, and this is the best rendition that the origin has room for.
+    pub leased: Option<u8>,
+    /// The age of the oldest generation that it lacks, while it plays and hears its parents.
+    pub backlog: Option<TimeDelta>,
+    /// Its parents have upload to spare, or an edge makes up what they lack.
+    pub has_help: bool,
     pub is_switching: bool,
     pub helping: Option<u8>,
 }
@@ -71,6 +78,8 @@ pub(crate) struct Policy {
     /// When the last switch or failed attempt was, and how long after it to wait for a move up.
     hold: (Instant, TimeDelta),
     next_review: Instant,
+    /// The usual [`Situation::backlog`] and when that was last brought up to date.
+    usual_backlog: Option<(TimeDelta, Instant)>,
 }
 
 impl Policy {
@@ -87,6 +96,7 @@ impl Policy {
             settled: now,
             hold: (Instant::LONG_AGO, params.renditions.hold_time),
             next_review: now,
+            usual_backlog: None,
         }
     }
 
@@ -134,6 +144,27 @@ impl Policy {
         self.hold = (now, self.params.hold_time);
     }
 
+    /// The next rendition down, if the swarm is losing ground. Those who take more than they give go
+    /// first, which may be all that it needs.
+    fn rescue(&mut self, now: Instant, own: &Rung, seen: &Situation) -> Option<u8> {
+        let (params, backlog) = (self.params, seen.backlog?);
+        let (usual, since) = self.usual_backlog.get_or_insert((params.least_delay, now));
+        let passed = (now - std::mem::replace(since, now)).min(TICK);
+        *usual +=
+            (backlog - *usual).scaled(passed.as_secs_f64() / params.backlog_memory.as_secs_f64());
+        let gives = (own.surplus(seen.uplink) + 1.0).min(2.0) / 2.0;
+        let margin = if seen.has_help { params.most_backlog } else { params.backlog_margin };
+        let bearable =
+            (*usual + margin).min(params.most_backlog) + params.giver_patience.scaled(gives);
+        // A crowd may be coming down at once, and the swarm that it comes to must grow as fast.
+        let lower = self.ladder.live().filter(|it| it.bitrate < own.bitrate);
+        let lower = lower
+            .clone()
+            .find(|it| it.surplus(seen.uplink) >= params.rescue_surplus)
+            .or(lower.clone().next_back())?;
+        (backlog > bearable && !seen.is_switching && self.pinned.is_none()).then_some(lower.id)
+    }
+
     /// A second stream has been given up. If it filled the downlink, that carried `downlink`.
     pub fn on_failed(&mut self, now: Instant, downlink: Option<Rate>) {
         self.hold = (now, (self.hold.1 * 2).min(self.params.max_hold_time));
@@ -153,8 +184,29 @@ impl Policy {
             let best = self.ladder.best(self.ceiling(), seen.uplink, self.params.target_load)?;
             return Some(Decision::Replace(best.id));
         }
+        let leased = seen.leased.and_then(|id| self.ladder.get(id)).copied();
+        if let Some(lower) = leased.filter(|it| it.bitrate < own.bitrate && !seen.is_switching) {
+            match seen.state.0 {
+                State::Live => return Some(Decision::Make(Move::Switch(lower.id))),
+                _ if self.pinned.is_none() => return Some(Decision::Replace(lower.id)),
+                _ => {}
+            }
+        }
         if let Some(lower) = self.escape(now, &own, seen) {
-            return Some(Decision::Replace(lower));
+            // A line that nearly carries this rendition has time to change over without a gap.
+            let is_near = |it: Rate| it >= own.bitrate.scaled(self.params.downlink_shortfall);
+            let has_time = seen.state.0 == State::Live
+                && seen.downlink.0.is_some_and(is_near)
+                && seen
+                    .backlog
+                    .is_some_and(|it| it < self.params.most_backlog + self.params.giver_patience);
+            return match has_time {
+                true => (!seen.is_switching).then_some(Decision::Make(Move::Switch(lower))),
+                false => Some(Decision::Replace(lower)),
+            };
+        }
+        if let Some(lower) = self.rescue(now, &own, seen) {
+            return Some(Decision::Make(Move::Switch(lower)));
         }
         if seen.is_switching || now < self.next_review {
             return None;
@@ -163,6 +215,15 @@ impl Policy {
         let is_held = now < self.hold.0 + self.hold.1;
         if let Some(pinned) = self.pinned_rung().filter(|it| it.id != own.id) {
             return (!is_held).then_some(Decision::Make(Move::Switch(pinned.id)));
+        }
+        if let Some(best) = leased {
+            // The swarms' loads say nothing to a viewer that is in none.
+            let ceiling = self.ceiling().min(best.bitrate);
+            let higher =
+                self.ladder.live().find(|it| own.bitrate < it.bitrate && it.bitrate <= ceiling);
+            let may_climb = seen.has_played && !is_held && self.pinned.is_none();
+            self.downlink.take_if(|&mut (_, since)| now - since > params.max_hold_time);
+            return higher.filter(|_| may_climb).map(|it| Decision::Make(Move::Switch(it.id)));
         }
         if !seen.has_played || now - self.informed > FRESH {
             return None;
@@ -203,6 +264,9 @@ impl Policy {
         let has_settled = now >= self.settled || seen.stalled >= params.stall_patience;
         let is_too_slow = seen.state.0 == State::Refused(Refusal::DownlinkTooSlow)
             || seen.has_fallen_back
+            || (seen.downlink.0.is_some()
+                && !seen.has_played
+                && seen.stalled >= params.start_patience)
             || (has_settled && seen.downlink.0.is_some_and(is_short));
         if is_too_slow {
             self.downlink = Some((seen.downlink.0.unwrap_or(own.bitrate), now));
@@ -272,6 +336,9 @@ mod tests {
             delay: TimeDelta::secs(1),
             has_fallen_back: false,
             is_edge_down: false,
+            leased: None,
+            backlog: None,
+            has_help: false,
             is_switching: false,
             helping: None,
         }

@@ -58,6 +58,11 @@ impl Splicer {
         self.last.map(|last| (last.at, last.delay))
     }
 
+    /// How far it has played.
+    pub fn position(&self) -> Option<Position> {
+        self.last.map(|last| last.position)
+    }
+
     /// Whether another rendition could begin with this event, if dates were `skew` apart.
     pub fn can_begin_with(&self, now: Instant, event: &Event, skew: TimeDelta) -> bool {
         let Event::Play { generation, deadline, delay } = event else { return false };

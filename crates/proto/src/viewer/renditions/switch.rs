@@ -18,6 +18,8 @@ pub(in crate::viewer) struct Switch {
     pub subscription: Subscription,
     pub began: Instant,
     pub state: State,
+    /// The old rendition is failing, so it is left at its next keyframe, ready or not.
+    pub is_urgent: bool,
     /// Its plays and skips from the first keyframe that could follow, each with when it was made.
     held: VecDeque<(Instant, Event)>,
     /// When it first played, and how far it has got.
@@ -30,6 +32,7 @@ impl Switch {
             subscription,
             began: now,
             state: State::Connecting,
+            is_urgent: false,
             held: VecDeque::new(),
             played: None,
         }
@@ -54,13 +57,21 @@ impl Switch {
         first.is_some()
     }
 
+    /// The earliest that it could take over.
+    pub fn first_held(&self) -> Option<Position> {
+        self.held.iter().find_map(|(_, event)| match event {
+            Event::Play { generation, .. } => Some(Position::of(generation.manifest())),
+            _ => None,
+        })
+    }
+
     /// Whether it can take over at the old rendition's `keyframe` without a gap.
     pub fn is_ready(&self, now: Instant, keyframe: Position) -> bool {
         // It may have begun ahead of an old rendition that has the longer delay.
-        let first = self.held.iter().find_map(|(_, event)| match event {
-            Event::Play { generation, .. } => Some(Position::of(generation.manifest())),
-            _ => None,
-        });
+        let first = self.first_held();
+        if self.is_urgent && self.state == State::Live && first.is_none() {
+            return true;
+        }
         self.played.is_some_and(|(since, reached)| {
             first.is_none_or(|first| first <= keyframe.plus(SKEW))
                 && now - since >= TRIAL

@@ -16,6 +16,7 @@ use super::flow::Flow;
 use super::host::Host;
 use super::parents::ParentId;
 use super::parents::parent::Parent;
+use super::renditions::{Position, SKEW};
 use super::{Event, ViewerConfig, ViewerStats, overheads};
 use crate::congestion::circuit_breaker::BreakerState;
 use crate::edge::Response;
@@ -59,6 +60,9 @@ impl Subscription {
         self.mesh.probation = TimeDelta::ZERO;
         self.flow.set_max_delay(first.flow.max_delay);
         self.flow.playout.seek(since);
+        if let Some(edge) = &mut self.edge {
+            edge.has_no_path = first.leased_rendition().is_some();
+        }
         self.flow.upload.fit(&host.uplink);
         self
     }
@@ -81,6 +85,12 @@ impl Subscription {
     /// Gives it this share of the viewer's uplink.
     pub fn set_upload_share(&mut self, share: f64, host: &Host) {
         self.flow.upload.set_share(share, &host.uplink);
+    }
+
+    /// Another rendition is to take over at the first keyframe from `handover` on, if that is set.
+    pub fn wind_down(&mut self, handover: Option<Position>) {
+        let is_handover = |it: &_| handover.is_some_and(|from| Position::of(it).plus(SKEW) >= from);
+        self.flow.wind_down(is_handover, &mut self.mesh);
     }
 
     pub fn forgo_quick_start(&mut self) {
@@ -131,6 +141,22 @@ impl Subscription {
         } else {
             DeliveryPath::Peers
         }
+    }
+
+    /// For a viewer that lives on leases alone, the best rendition that the origin has room for.
+    pub fn leased_rendition(&self) -> Option<u8> {
+        self.edge.as_ref()?.best_rendition()
+    }
+
+    /// The age of the oldest generation that it lacks, if it is playing and not cut off.
+    pub fn backlog(&self, now: Instant) -> Option<TimeDelta> {
+        let is_heard = self.mesh.parents.iter().any(|(_, it)| it.is_live(now));
+        self.flow.playout.backlog(now, &self.flow.receiver.cache).filter(|_| is_heard)
+    }
+
+    /// Whether its parents have upload to spare, or an edge is making up what they lack.
+    pub fn has_help(&self, now: Instant) -> bool {
+        self.mesh.sees_plenty(now) || self.edge.as_ref().is_some_and(|it| it.can_repair())
     }
 
     pub fn has_fallen_back(&self) -> bool {

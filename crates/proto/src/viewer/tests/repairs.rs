@@ -50,6 +50,7 @@ impl Bench {
         receiver.cache.add_manifest(full_generation(SEQ).manifest().clone());
         receiver.follow_from(now, SEQ, &parents);
         let position = PlayoutPosition {
+            last: None,
             head: Some(SEQ),
             is_playing: true,
             time_base: None,

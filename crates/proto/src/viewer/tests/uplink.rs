@@ -96,7 +96,7 @@ impl Home {
             liars: 0,
             hiccup_ends: Instant::LONG_AGO,
             standing_queue: TimeDelta::ZERO,
-            parent: Sender::new(&crate::Params::DEFAULT.sender, 1, [2; 32], at(0)),
+            parent: Sender::new(&crate::Params::DEFAULT.sender, [2; 32], at(0)),
             children: Vec::new(),
             flying: BTreeMap::new(),
             rng: rng(),

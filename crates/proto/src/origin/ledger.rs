@@ -1,0 +1,143 @@
+//! The one place where the origin's cap is divided. See `journal/216-one-ledger.md`.
+//!
+//! Every use of the cap is a demand with a [`Priority`], and what one does not need is lent to the
+//! next. Seeders, the tracker, leases on the origin's own port and the drivers all read the result.
+
+use crate::Rate;
+use crate::fair_share::{Demand, divide};
+use crate::params::LedgerParams;
+
+const UNLIMITED: Rate = Rate::bytes_per_sec(u64::MAX / 2);
+
+/// What the cap is for, in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    /// Leases that are running, and the edge's cache fills.
+    Promised,
+    /// What those who are watching cannot do without, and enough for joins to begin.
+    Essential,
+    /// Letting more in: the joins themselves, and the seeding that a larger swarm needs.
+    Growth,
+    /// New leases. Each serves only one viewer.
+    Leases,
+    /// Seeding that makes a swarm quicker, or that rests on claims which may be false.
+    Comfort,
+}
+
+/// What one rendition's swarm asks for. Each rate includes the one before.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct SwarmNeeds {
+    pub essential: Rate,
+    pub growth: Rate,
+    pub comfort: Rate,
+    /// Against the other renditions.
+    pub weight: f64,
+}
+
+/// All that is asked of the cap at one moment.
+pub(super) struct Demands<'a> {
+    pub params: &'static LedgerParams,
+    /// What the origin can send in all.
+    pub capacity: Rate,
+    pub promised: Rate,
+    /// What has lately gone to the tracker's replies, to pages and to browsers' handshakes.
+    pub joins: Rate,
+    pub swarms: &'a [SwarmNeeds],
+}
+
+/// How the cap is divided until the next tick.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Ledger {
+    /// What each swarm is given.
+    pub swarms: Vec<Rate>,
+    /// What nothing has asked for. Any swarm may use it, for repairs or for a newcomer.
+    pub idle: Rate,
+    /// What joins would be given if they asked for all.
+    pub joins: Rate,
+    /// What new leases would be given if they asked for all.
+    pub leases: Rate,
+}
+
+impl Demands<'_> {
+    pub fn ledger(&self) -> Ledger {
+        let least_joins = self.capacity.scaled(self.params.least_join_share);
+        Ledger {
+            joins: self.serve(UNLIMITED, Rate::ZERO).joins,
+            // A lease cannot be taken back, so it may not borrow what joins could need.
+            leases: self.serve(self.joins.max(least_joins), UNLIMITED).leases,
+            ..self.serve(self.joins, Rate::ZERO)
+        }
+    }
+
+    /// What each would get, if joins and new leases asked for this much.
+    fn serve(&self, joins: Rate, leases: Rate) -> Ledger {
+        use Priority::*;
+        let least_joins = joins.min(self.capacity.scaled(self.params.least_join_share));
+        let mut demands = vec![
+            Demand::new(Promised, self.promised),
+            Demand::new(Essential, least_joins),
+            Demand::new(Growth, joins.less(least_joins)).weighing(self.params.join_weight),
+            Demand::new(Leases, leases),
+        ];
+        let weights = self.swarms.iter().map(|swarm| swarm.weight).sum::<f64>().max(f64::EPSILON);
+        for swarm in self.swarms {
+            let steps = [
+                (Essential, swarm.essential),
+                (Growth, swarm.growth.less(swarm.essential)),
+                (Comfort, swarm.comfort.less(swarm.growth.max(swarm.essential))),
+            ];
+            let weight = (swarm.weight / weights).max(f64::EPSILON);
+            demands.extend(steps.map(|(priority, wanted)| Demand { priority, wanted, weight }));
+        }
+        let granted = divide(self.capacity, &demands);
+        let idle = self.capacity.less(granted.iter().copied().sum());
+        let [_, least_joins, more_joins, leases, ref swarms @ ..] = granted[..] else {
+            unreachable!("there are four demands besides the swarms'");
+        };
+        let swarms = swarms.chunks(3).map(|steps| steps.iter().copied().sum()).collect();
+        Ledger { swarms, idle, joins: least_joins + more_joins, leases }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For a cap of 100 Mbit/s and one swarm. Rates are in Mbit/s.
+    fn ledger(promised: u64, joins: u64, [essential, growth, comfort]: [u64; 3]) -> [u64; 4] {
+        let mbps = |rate: u64| Rate::kbps(1_000 * rate);
+        let swarm = SwarmNeeds {
+            essential: mbps(essential),
+            growth: mbps(growth),
+            comfort: mbps(comfort),
+            weight: 1.0,
+        };
+        let (params, capacity) = (&LedgerParams::DEFAULT, mbps(100));
+        let demands = Demands {
+            params,
+            capacity,
+            promised: mbps(promised),
+            joins: mbps(joins),
+            swarms: &[swarm],
+        };
+        let Ledger { swarms, idle, joins, leases } = demands.ledger();
+        [swarms[0], idle, joins, leases].map(|rate| (rate.as_kbps() + 500) / 1_000)
+    }
+
+    #[test]
+    fn a_swarm_that_feeds_itself_leaves_the_cap_idle_and_free_for_leases() {
+        assert_eq!(ledger(0, 1, [5, 10, 15]), [15, 84, 90, 80]);
+    }
+
+    #[test]
+    fn a_swarm_that_runs_short_is_lent_all_that_joins_do_not_use() {
+        let [swarm, idle, _, leases] = ledger(20, 1, [5, 500, 500]);
+        assert_eq!([swarm, idle, leases], [79, 0, 0]);
+    }
+
+    #[test]
+    fn a_flood_of_joins_takes_nothing_that_was_promised_or_that_those_watching_need() {
+        let [swarm, _, joins, _] = ledger(30, 900, [60, 60, 60]);
+        assert_eq!([swarm, joins], [60, 10]);
+    }
+}

@@ -1,0 +1,34 @@
+//! Chosen in journal 216.
+
+use crate::TimeDelta;
+
+params! {
+    /// How the origin's cap is divided. A copy is one viewer's worth of a rendition.
+    pub struct LedgerParams {
+        /// This many copies of each rendition go ahead of all but what has been promised.
+        essential_copies: f64 = 2.0,
+        /// An edge that has room stands for this many of them.
+        edge_copies: f64 = 1.0,
+/// Trial.
+rate_exponent: f64 = 1.0,
+        /// A swarm with upload to spare is seeded with this many copies, and more for a large audience.
+        seed_copies: f64 = 3.5,
+        /// One more copy is seeded for every so many viewers, which keeps a large swarm shallow.
+        viewers_per_copy: f64 = 100.0,
+        /// The origin takes on whatever would load viewers' uplinks beyond this share.
+        comfortable_load: f64 = 0.7,
+        /// It also takes on this share of a stream for each viewer who is still connecting.
+        arrival_share: f64 = 1.0,
+        /// When less seeding is needed, the excess halves in this time. Viewers need a while to take it over.
+        handover_half_life: TimeDelta = TimeDelta::secs(4),
+        /// This share of the cap is never promised to anything but joins, so that a rush can always begin.
+        least_join_share: f64 = 0.1,
+        /// Beyond that, joins weigh this much against all seeding. Each brings an uplink with it.
+        join_weight: f64 = 9.0,
+        /// Against one child's claim to lanes that no peer can carry, seeding weighs this much for each
+        /// prefix in the audience. So false claims can take little of what a large audience lives on.
+        seed_weight: f64 = 0.2,
+        /// A rendition weighs its share of the audience plus this.
+        rendition_floor: f64 = 0.25,
+    }
+}

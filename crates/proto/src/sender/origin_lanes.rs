@@ -1,0 +1,213 @@
+//! How the origin divides one rendition's lanes among its children. See `journal/216-one-ledger.md`.
+//!
+//! The origin is the supplier of last resort. It *seeds* the swarm through the children who hold its
+//! slots, and *tops up* any child by the lanes that its peers cannot carry. Anyone can claim such a
+//! shortfall, so a prefix has one share of the top-ups, and seeding weighs as much as the audience.
+
+use std::collections::BTreeMap;
+
+use super::Sender;
+use super::allocator::PriorityClass;
+use super::child::{Child, Standing};
+use crate::fair_share::{Demand, divide};
+use crate::params::SenderParams;
+use crate::prefix::{IpPrefix, LEAST_SHARE};
+use crate::slot_holder::SlotHolder;
+use crate::tuning::{LANES, MAX_LANES};
+use crate::{Instant, Rate};
+
+/// Added to the uplink of a child that holds a slot, so that one with none still gets a thin share.
+const LEAST_WEIGHT: u16 = 8;
+/// A relay's share of the seeding is that of this many strong viewers.
+const RELAY_WEIGHT: f64 = 6.0 * 108.0;
+
+/// Who gets lanes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    /// A swarm needs one whole stream before anything else.
+    OneStream,
+    /// Top-ups that viewers have come to live on.
+    Promised,
+    /// The rest of the seeding, and of the top-ups of those who are watching.
+    Wanted,
+    /// Room for both of those to grow.
+    Slack,
+    Newcomers,
+}
+
+/// Lanes as a [`Rate`], to a thousandth of a lane, since that is what [`divide`] takes.
+fn rate(lanes: impl Into<f32>) -> Rate {
+    Rate::bytes_per_sec((lanes.into() * 1_000.0) as u64)
+}
+
+fn lanes(rate: Rate) -> f32 {
+    rate.as_bytes_per_sec() as f32 / 1_000.0
+}
+
+/// How many of `children` share each one's prefix, itself included.
+fn crowding<'a>(children: impl Iterator<Item = &'a Child> + Clone) -> Vec<f64> {
+    let mut counts: BTreeMap<IpPrefix, f64> = BTreeMap::new();
+    children
+        .clone()
+        .filter_map(|child| child.prefix)
+        .for_each(|it| *counts.entry(it).or_default() += 1.0);
+    children.map(|child| child.prefix.map_or(1.0, |prefix| counts[&prefix])).collect()
+}
+
+impl Child {
+    /// Whether it has long said that its peers bring it next to nothing.
+    pub(super) fn is_isolated(&self, now: Instant, params: &SenderParams) -> bool {
+        now - self.had_neighbours > params.isolated_after
+    }
+
+    /// The lanes that it says no peer can carry, beyond its share of the seeding.
+    fn claim(&self, now: Instant) -> u8 {
+        let is_believed = now < self.quiet_at && !self.is_over_quota() && !self.is_discredited;
+        if is_believed { self.shortfall.saturating_sub(self.seed_share) } else { 0 }
+    }
+}
+
+impl Sender {
+    /// The swarm could use `lanes` of seeding, which has this `weight` against one prefix's shortfall.
+    pub fn set_seeding(&mut self, lanes: f32, weight: f64) {
+        (self.seeding.wanted, self.seeding.weight) = (lanes, weight);
+    }
+
+    /// Takes in which children hold slots, and what the tracker believes of them.
+    pub fn set_seeds(&mut self, holders: &[SlotHolder]) {
+        for holder in holders {
+            if let Some(child) = self.children.get_mut(holder.conn) {
+                child.seed_weight =
+                    if holder.has_slot { holder.upload_lanes + LEAST_WEIGHT } else { 0 };
+                child.is_discredited = holder.is_discredited;
+            }
+        }
+    }
+
+    /// The lanes that go to seeding.
+    pub fn seed_lanes(&self) -> f32 {
+        self.seeding.granted
+    }
+
+    /// The lanes that one more child could be topped up by.
+    pub fn top_up_on_offer(&self) -> u32 {
+        self.seeding.on_offer as u32
+    }
+
+    /// The share of the origin's uplink that seeding may take.
+    pub fn leasable_share(&self) -> f64 {
+        let params = self.children.allocator.params;
+        f64::from((1.0 - params.origin_reserve) * params.viewer_load)
+    }
+
+    /// The lanes that newcomers could take if seeding were raised for them.
+    pub fn unleased(&self) -> u32 {
+        let share = self.children.allocator.load_limit(PriorityClass::Newcomer);
+        ((self.leasable() * share) as u32).saturating_sub(self.leased())
+    }
+
+    /// The lanes that children claim: counting at most a stream for each prefix, and in all.
+    pub fn shortfalls(&self, now: Instant) -> (f64, f64) {
+        let claimants = self.children.iter().filter(|child| child.claim(now) > 0);
+        let claims = claimants.clone().map(|child| f64::from(child.claim(now)));
+        let averaged = claims.clone().zip(crowding(claimants)).map(|(claim, alike)| claim / alike);
+        (averaged.sum(), claims.sum())
+    }
+
+    /// Sets each child's share of the seeding, and its top-up.
+    pub(super) fn divide_lanes(&mut self, now: Instant) {
+        use Priority::*;
+        let params = self.children.allocator.params;
+        let most_seeded = self.leasable() * params.viewer_load;
+        let capacity = rate((self.capacity * params.shortfall_load).max(most_seeded));
+        let wanted = rate(self.seeding.wanted.min(most_seeded));
+        let (least, floor) = (wanted.min(rate(LANES)), rate(params.seed_floor));
+
+        let mut demands = vec![
+            Demand::new(OneStream, least),
+            Demand::new(Wanted, wanted.less(least)).weighing(self.seeding.weight),
+        ];
+        let claimants = self.children.iter().filter(|child| child.claim(now) > 0);
+        let kept = |child: &Child| {
+            rate(child.promised.saturating_sub(child.seed_share).min(child.claim(now)))
+        };
+        let keepable = capacity
+            .less(rate(params.least_seeding))
+            .ratio(claimants.clone().map(kept).sum::<Rate>().max(rate(1u8)))
+            .min(1.0);
+        let mut watching = Rate::ZERO;
+        for (child, alike) in claimants.clone().zip(crowding(claimants)) {
+            let (claim, kept) = (rate(child.claim(now)), kept(child).scaled(keepable));
+            let priority = if child.newcomer { Newcomers } else { Wanted };
+            // Lanes to a child with neighbours are passed on, and so are worth more.
+            let worth = if child.is_isolated(now, params) { params.isolated_weight } else { 1.0 };
+            demands.push(Demand::new(Promised, kept));
+            demands.push(Demand::new(priority, claim.less(kept)).weighing(worth / alike));
+            watching = watching + if child.newcomer { Rate::ZERO } else { claim };
+        }
+        let slack = watching.scaled(params.top_up_slack) + floor.less(wanted);
+        demands.push(Demand::new(Slack, slack));
+        let granted = divide(capacity, &demands);
+        self.seeding.granted = lanes(granted[0] + granted[1]);
+        let has_slack = granted.last().is_some_and(|&it| it + rate(1u8) > slack)
+            && self.seeding.granted + 1.0 > lanes(wanted);
+        demands.push(Demand::new(Newcomers, rate(LANES)));
+        self.seeding.on_offer = divide(capacity, &demands).pop().map_or(0.0, lanes);
+
+        let promised = self.children.iter().map(|child| rate(child.promised)).sum();
+        let mut promisable =
+            if has_slack { lanes(capacity.less(floor).less(promised)) as u16 } else { 0 };
+        let mut top_ups = granted[2..].chunks_exact(2).map(|it| lanes(it[0] + it[1]).round() as u8);
+        for child in self.children.slots.iter_mut().flatten() {
+            child.top_up = if child.claim(now) > 0 { top_ups.next().unwrap_or(0) } else { 0 };
+            if child.shortfall < params.isolated_shortfall {
+                child.had_neighbours = now;
+            }
+            // What a child has come to live on while there was enough for everyone, it keeps.
+            let given = if child.newcomer { 0 } else { child.seed_share + child.top_up };
+            let more = given.min(child.shortfall).saturating_sub(child.promised);
+            if let Some(left) = promisable.checked_sub(more.into()) {
+                (promisable, child.promised) = (left, child.promised + more);
+            }
+            child.promised = child.promised.min(child.shortfall);
+        }
+        self.share_seeding(now);
+        let given =
+            self.seeding.granted + self.children.iter().map(|it| f32::from(it.top_up)).sum::<f32>();
+        self.children.allocator.capacity = given / params.viewer_load;
+        self.children.allocator.borrowable =
+            (self.capacity - self.children.allocator.capacity).max(0.0);
+    }
+
+    /// First as far as those who are watching need it, with slack, and then by uplink. No prefix weighs
+    /// more than a few children.
+    fn share_seeding(&mut self, now: Instant) {
+        let params = self.children.allocator.params;
+        let weight = |child: &Child| match child.standing {
+            _ if now >= child.quiet_at => 0.0,
+            Standing::Relay => RELAY_WEIGHT,
+            _ => f64::from(child.seed_weight),
+        };
+        let seeds = self.children.iter().filter(|child| weight(child) > 0.0);
+        let mut demands = Vec::new();
+        for (child, alike) in seeds.clone().zip(crowding(seeds)) {
+            let weight = weight(child) * (LEAST_SHARE as f64 / alike).min(1.0);
+            let is_owed =
+                !(child.newcomer || child.is_discredited || child.is_isolated(now, params));
+            let needed = rate(if is_owed { child.shortfall } else { 0 });
+            let needed = needed.scaled(params.need_first).min(rate(MAX_LANES));
+            demands.push(Demand::new(0, needed).weighing(weight));
+            demands.push(Demand::new(1, rate(MAX_LANES).less(needed)).weighing(weight));
+        }
+        let granted = divide(rate(self.seeding.granted), &demands);
+        let mut shares = granted.chunks_exact(2).map(|it| it[0] + it[1]);
+        let thin = self.children.allocator.timers.thin;
+        for child in self.children.slots.iter_mut().flatten() {
+            let share = (weight(child) > 0.0).then(|| shares.next()).flatten();
+            child.seed_share = share.map_or(0, |share| (lanes(share) as u8).max(thin));
+            if child.seed_share + child.top_up > 0 {
+                child.last_needed = now;
+            }
+        }
+    }
+}
