@@ -1,4 +1,5 @@
 // `make compare`: Swarmcast and p2p-media-loader in turn, on the same video, browsers and links.
+// `node compare.js [SYSTEM...]` runs only some.
 
 import { readFileSync } from "node:fs";
 import { loadavg } from "node:os";
@@ -61,10 +62,10 @@ async function run({ buildPage, startOrigin }, network) {
 
 const rounded = (_, value) => (typeof value === "number" ? Number(value.toPrecision(4)) : value);
 for (let round = 1; round <= ROUNDS; round++) {
-  for (const [name, system] of Object.entries(SYSTEMS)) {
+  for (const name of process.argv.length > 2 ? process.argv.slice(2) : Object.keys(SYSTEMS)) {
     const network = new Network();
     try {
-      console.log(JSON.stringify({ name, round, ...(await run(system, network)) }, rounded));
+      console.log(JSON.stringify({ name, round, ...(await run(SYSTEMS[name], network)) }, rounded));
     } finally {
       await network.close();
     }
