@@ -33,12 +33,9 @@ export function compileCore() {
 }
 
 /** The worker's source is inside this script, so that it needs no file on the page's own site. */
-export function startWorker(workerUrl) {
-  if (workerUrl) return new Worker(trusted("ScriptURL", workerUrl));
+export function startWorker(workerUrl, signal) {
+  if (workerUrl) return new Worker(workerUrl);
   const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
-  try {
-    return new Worker(trusted("ScriptURL", url));
-  } finally {
-    URL.revokeObjectURL(url);
-  }
+  signal.addEventListener("abort", () => URL.revokeObjectURL(url));
+  return new Worker(url);
 }

@@ -53,7 +53,7 @@ export class Swarm {
     [this.#listener, this.#signal] = [listener, signal];
     this.#headStart = HeadStart.for(link);
     signal.addEventListener("abort", () => this.#leave());
-    this.#worker = startWorker(workerUrl);
+    this.#worker = startWorker(workerUrl, signal);
     this.#port = new Port(this.#worker, (method, ...details) => this.#take(method, details));
     this.#methods = {
       connect: (...details) => this.#connect(...details),

@@ -3,8 +3,7 @@
 import { DataChannel } from "../data-channel.js";
 import { RtpSender } from "./rtp-sender.js";
 
-async function readEach(readable, take) {
-  const reader = readable.getReader();
+async function readEach(reader, take) {
   const ended = () => ({ done: true });
   for (let next; !(next = await reader.read().catch(ended)).done;) take(next.value);
 }
@@ -17,6 +16,7 @@ export class Link {
   #channel;
   #isChannelOpen = false;
   #rtp;
+  #readers = [];
   #isOpen = false;
 
   /** `listener` has `open()`, `datagram(bytes, isByRtp)` and `closed()`. */
@@ -42,7 +42,9 @@ export class Link {
   /** No frame that arrives is passed on, so nothing is decoded or played. */
   takeTransformer({ readable, writable, options: { sender } }) {
     const receive = ({ data }) => this.#receive(new Uint8Array(data), true);
-    readEach(readable, sender === undefined ? receive : this.#rtp.addTrack(sender, writable));
+    const reader = readable.getReader();
+    this.#readers.push(reader);
+    readEach(reader, sender === undefined ? receive : this.#rtp.addTrack(sender, writable));
   }
 
   onRtpOpen() {
@@ -76,7 +78,9 @@ export class Link {
     else this.send(datagram);
   }
 
+  /** A transform's streams outlast its connection, and would keep all of this alive. */
   close() {
+    this.#readers.forEach((reader) => reader.cancel().catch(() => {}));
     this.#rtp.close();
   }
 

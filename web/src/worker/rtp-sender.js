@@ -74,6 +74,7 @@ export class RtpSender {
   close() {
     clearTimeout(this.#reminder);
     this.#generator?.close().catch(ignore);
+    this.#tracks.splice(0).forEach(({ writer }) => writer.close().catch(ignore));
   }
 
   /** It keeps to one track while it can, since packets on different ones may pass each other. */
