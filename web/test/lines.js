@@ -82,16 +82,11 @@ for (const queue of ["400ms", "20ms"]) {
     const before = await untilLineIsBusy(home);
     home.shapeUplink(SLOWED_BPS, queue);
     const [first, later] = [await measure(home, 4), await measure(home, 10)];
-    const told = ({ bps, dropped, queued }) =>
-      `${mbit(bps)} (${(100 * dropped).toFixed(1)}% dropped, ${Math.round((8000 * queued) / SLOWED_BPS)} ms queued)`;
+    const queuedMs = ({ queued }) => Math.round((8000 * queued) / SLOWED_BPS);
+    const told = (line) =>
+      `${mbit(line.bps)} (${(100 * line.dropped).toFixed(1)}% dropped, ${queuedMs(line)} ms queued)`;
     t.diagnostic(`from ${mbit(before)} it slowed to ${told(first)}, and then ${told(later)}`);
-    assert(later.dropped < 0.05, told(later));
-    // For a while it takes the queue for another flow's, and keeps a share that halves each 30 s.
-    const slowed = Date.now() - 14_000;
-    while ((await measure(home, 3)).bps > 0.95 * SLOWED_BPS) {
-      assert(Date.now() - slowed < 60_000, "it still fills the line");
-    }
-    t.diagnostic(`it left room on the line after ${Math.round((Date.now() - slowed) / 1000)} s`);
+    assert(later.dropped < 0.05 && queuedMs(later) < 100, told(later));
 
     const [{ forwarded, played, skipped }, ...others] = await Promise.all(
       [giver, ...takers].map(read),
