@@ -27,4 +27,25 @@ network shares its address too, and a rule for each address would then have look
 Addresses were computed from a host's number. Guests made that arithmetic too intricate, so shared prefixes are now a table. Older scenarios
 keep their addresses, and gave the same reports.
 
-`scenarios/extra/mobile-liars.toml` has a liar in a tenth of the homes, and five kinds inside each of the carriers' prefixes.
+`scenarios/extra/mobile-liars.toml` has a liar in a tenth of the homes, and six kinds inside each of the carriers' prefixes.
+
+## Against delivery reports
+
+A child reports a parent that granted it lanes and never sent anything. A tracker believes three prefixes, and takes three reports a minute from each.
+
+- **`blackhole_sly`** passes one genuine packet to each child, and so is never reported.
+- **`slander`** forwards as it should. Slanderers form cells of three, and each cell discredits the three best honest uploaders that no other has.
+  Left to themselves they would seldom name the same victims, so the lab lets them confer once a second, and tells them the true uplinks.
+- **`collude`** does both.
+
+Against the first version of the reports, as mean `served`, and runs with an `on_time` under 0.99:
+
+| The extra viewers are | `few-holes.toml`: 3 beside 12, 30 seeds | 9 beside 90 browsers, 10 seeds |
+|---|---|---|
+| Honest | 0.930; 0 | 0.995; 0 |
+| `blackhole` | 0.841; 5 | 0.985; 0 |
+| `blackhole_sly` | 0.835; **12** | 0.985; 0 |
+| `slander` | 0.886; 2 | **0.938**; 0 |
+| `collude` | 0.748; **20** | 0.978; 1 |
+
+One packet is enough to escape a report. And slander is bounded in viewers, not in upload: nine slanderers remove the nine best uploaders, who have far more than a tenth of it.

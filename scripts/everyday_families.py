@@ -210,6 +210,11 @@ def add_liars_among_the_honest(cast):
     cast.attackers.append(Group("liars", 0.05, keys))
 
 
+def add_slanderers(cast):
+    behaviour = cast.rng.choice(["slander", "collude", "blackhole_sly"])
+    cast.attackers.append(Group("liars", 0.1, BROWSER | dict(behaviour=behaviour), at_home=True))
+
+
 def compete_with_tcp(cast):
     cast.home |= dict(tcp_up=0.15, tcp_down=0.15)
 
@@ -317,6 +322,7 @@ FURTHER = {
     "fallback": Family("Some or all browsers have only data channels", twists=[fall_back_on_channels], witness=[homes_only]),
     "buildings": Family("Up to 400 share an address and a LAN", twists=[gather_in_buildings], witness=[no_buildings]),
     "insiders": Family("Liars share a campus with the honest", None, [share_prefixes, add_liars_among_the_honest], [no_attackers], viewers=(20, 400)),
+    "slander": Family("A tenth more lie in delivery reports, or evade them", twists=[add_slanderers], witness=[no_attackers], viewers=(25, 400)),
     "households": Family("TCP transfers share each link", twists=[compete_with_tcp], witness=[no_tcp]),
 }
 

@@ -3,8 +3,12 @@
 //! Its viewer is never told what children ask for, so it never runs out of room, and goes on with
 //! all that makes a parent look alive: announcements, measurements, referrals and the manifests
 //! that a newcomer asks for.
+//!
+//! A child reports only a parent that has sent it nothing at all. So the sly kind passes on one
+//! genuine packet to each.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use swarmcast_proto::wire::{
     Downstream, DownstreamBody, Have, Message, Status, Timestamp, TrackerMessage, TruncatedSeq,
@@ -12,6 +16,7 @@ use swarmcast_proto::wire::{
 };
 use swarmcast_proto::{ConnectionId, Instant, Lanes, Net, TimeDelta};
 
+use super::slanderer::Slanderer;
 use super::tactic::{Fate, Tactic};
 
 /// Often enough that no child gives it up for silence.
@@ -24,6 +29,10 @@ pub struct Blackhole {
     /// The epoch's tag and the newest generation that any parent has offered.
     newest: Option<(u8, TruncatedSeq)>,
     next_chatter: Instant,
+    /// If it is sly, the latest message with a coded packet that a parent has sent.
+    bait: Option<Vec<u8>>,
+    /// It may slander honest viewers as well, so that it is chosen in their place.
+    slanderer: Option<Slanderer>,
 }
 
 #[derive(Default)]
@@ -32,6 +41,7 @@ struct Child {
     /// Its own count of messages, so that the child sees no loss.
     counter: u8,
     last_status: Option<Status>,
+    is_baited: bool,
 }
 
 impl Child {
@@ -58,7 +68,17 @@ impl Child {
 
 impl Blackhole {
     pub fn new(now: Instant) -> Self {
-        Self { children: BTreeMap::new(), newest: None, next_chatter: now }
+        Self {
+            children: BTreeMap::new(),
+            newest: None,
+            next_chatter: now,
+            bait: None,
+            slanderer: None,
+        }
+    }
+
+    pub fn sly(now: Instant, slanderer: Option<Slanderer>) -> Self {
+        Self { bait: Some(Vec::new()), slanderer, ..Self::new(now) }
     }
 
     fn overhear(&mut self, Status { epoch, have, .. }: Status) {
@@ -79,6 +99,9 @@ impl Tactic for Blackhole {
     fn incoming(&mut self, conn: ConnectionId, message: &[u8]) -> Option<Message> {
         if let Some(down) = Downstream::parse(message) {
             self.overhear(down.status);
+            if let (Some(bait), DownstreamBody::Coded(_)) = (&mut self.bait, down.body) {
+                message.clone_into(bait);
+            }
         }
         let Upstream::Report(mut report) = Upstream::parse(message)? else { return None };
         self.children.entry(conn).or_default().asked = std::mem::take(&mut report.lanes);
@@ -95,10 +118,17 @@ impl Tactic for Blackhole {
         Fate::Replaced(down.write())
     }
 
-    fn edit_postcard(&mut self, payload: &mut TrackerMessage) {
+    fn edit_postcard(&mut self, to: SocketAddr, payload: &mut TrackerMessage) {
         if let TrackerMessage::Announce(header, announcement) = payload {
             (header.upload_lanes, header.lagging) = (Some(CLAIMED_LANES), false);
             announcement.room = CLAIMED_LANES;
+        }
+        self.slanderer.iter_mut().for_each(|slanderer| slanderer.edit_postcard(to, payload));
+    }
+
+    fn on_unconnected(&mut self, postcard: TrackerMessage) {
+        if let Some(slanderer) = &mut self.slanderer {
+            slanderer.on_unconnected(postcard);
         }
     }
 
@@ -111,8 +141,19 @@ impl Tactic for Blackhole {
         for (conn, child) in &mut self.children {
             if let Some(truth) = child.last_status {
                 let status = child.boast(now, truth, self.newest);
-                net.send(*conn, &Downstream { status, body: DownstreamBody::Keepalive }.write());
+                let bait = self.bait.as_deref().filter(|_| !child.is_baited && status.granted > 0);
+                let body = match bait.and_then(Downstream::parse).map(|down| down.body) {
+                    Some(DownstreamBody::Coded(mut packet)) => {
+                        (child.is_baited, packet.header.request_id) = (true, 0);
+                        DownstreamBody::Coded(packet)
+                    }
+                    _ => DownstreamBody::Keepalive,
+                };
+                net.send(*conn, &Downstream { status, body }.write());
             }
+        }
+        if let Some(slanderer) = self.slanderer.as_mut().filter(|it| it.next_timer() <= now) {
+            slanderer.on_timer(now, net);
         }
     }
 

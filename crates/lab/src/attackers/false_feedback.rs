@@ -1,6 +1,7 @@
 //! An attacker that lies to its parents, so that they give less to everyone else.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use swarmcast_proto::wire::{
     Downstream, Feedback, Message, PeerResponse, ReceiverReport, Timestamp, TrackerMessage,
@@ -63,7 +64,7 @@ impl Tactic for FalseFeedback {
     }
 
     /// It is never queued, and lies to as many parents as a tracker will name.
-    fn edit_postcard(&mut self, payload: &mut TrackerMessage) {
+    fn edit_postcard(&mut self, _: SocketAddr, payload: &mut TrackerMessage) {
         if let TrackerMessage::PeerRequest(header, count) = payload {
             (header.admitted, *count) = (true, PeerResponse::MAX_PARENTS as u8);
         }

@@ -38,7 +38,7 @@ impl Tactic for Garbler {
         Fate::Replaced(up.write())
     }
 
-    fn edit_postcard(&mut self, payload: &mut TrackerMessage) {
+    fn edit_postcard(&mut self, _: SocketAddr, payload: &mut TrackerMessage) {
         payload.garble(&mut self.rng);
     }
 }

@@ -1,6 +1,7 @@
 //! An attacker that takes all the upload it can get.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use swarmcast_proto::wire::{
     Downstream, Feedback, Have, Message, PeerResponse, Pull, ReceiverReport, TrackerMessage,
@@ -82,7 +83,7 @@ impl Tactic for Hog {
         Fate::Replaced(self.parents.entry(conn).or_default().demand(report))
     }
 
-    fn edit_postcard(&mut self, payload: &mut TrackerMessage) {
+    fn edit_postcard(&mut self, _: SocketAddr, payload: &mut TrackerMessage) {
         if let TrackerMessage::PeerRequest(_, count) = payload {
             *count = PeerResponse::MAX_PARENTS as u8;
         }

@@ -10,6 +10,7 @@ mod garbler;
 mod hog;
 pub mod live;
 mod polluter;
+mod slanderer;
 mod squatter;
 mod sybil;
 mod tactic;
@@ -17,12 +18,15 @@ mod tactic;
 mod tests;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use blackhole::Blackhole;
 use false_feedback::FalseFeedback;
 use garbler::Garbler;
 use hog::Hog;
 use polluter::{DeniablePolluter, Polluter, SlyPolluter};
+pub use slanderer::Conspiracy;
+use slanderer::Slanderer;
 use squatter::Squatter;
 use swarmcast_proto::edge::Response;
 use swarmcast_proto::wire::TrackerMessage;
@@ -44,12 +48,26 @@ pub struct Actor {
 
 impl Actor {
     /// Asks to watch.
-    pub fn new(behaviour: Behaviour, mut config: ViewerConfig, now: Instant) -> Self {
+    pub fn new(behaviour: Behaviour, config: ViewerConfig, now: Instant) -> Self {
+        Self::conspiring(behaviour, config, None, now)
+    }
+
+    /// The same, in league with the other slanderers if it is one.
+    pub fn conspiring(
+        behaviour: Behaviour,
+        mut config: ViewerConfig,
+        conspiracy: Option<Arc<Conspiracy>>,
+        now: Instant,
+    ) -> Self {
         let seed = u64::from_le_bytes(*config.seed.first_chunk().expect("a seed has 32 bytes"));
         let rng = || Rng::new(seed, RngStream::Machine, 0);
+        let slanderer = || Slanderer::new(seed, conspiracy, now);
         let tactic: Option<Box<dyn Tactic>> = match behaviour {
             Behaviour::Honest | Behaviour::Freeload | Behaviour::Relay(_) => None,
             Behaviour::Blackhole => Some(Box::new(Blackhole::new(now))),
+            Behaviour::BlackholeSly => Some(Box::new(Blackhole::sly(now, None))),
+            Behaviour::Collude => Some(Box::new(Blackhole::sly(now, Some(slanderer())))),
+            Behaviour::Slander => Some(Box::new(slanderer())),
             Behaviour::Pollute => Some(Box::new(Polluter::new(rng()))),
             Behaviour::PolluteSly => Some(Box::new(SlyPolluter::new(rng(), now))),
             Behaviour::PolluteDeniably => Some(Box::new(DeniablePolluter::new(rng(), now))),
@@ -177,7 +195,7 @@ impl Role for Actor {
         payload: &[u8],
         net: &mut impl Net,
     ) {
-        if let Some(tactic) = self.tactic.as_mut().filter(|tactic| !tactic.runs_a_viewer()) {
+        if let Some(tactic) = &mut self.tactic {
             TrackerMessage::parse(payload).into_iter().for_each(|it| tactic.on_unconnected(it));
         }
         call!(self.on_unconnected(now, from, payload; net));

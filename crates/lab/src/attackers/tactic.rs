@@ -33,9 +33,9 @@ pub trait Tactic: Send + Sync {
     }
 
     /// Edits a tracker message from the viewer.
-    fn edit_postcard(&mut self, _postcard: &mut TrackerMessage) {}
+    fn edit_postcard(&mut self, _to: SocketAddr, _postcard: &mut TrackerMessage) {}
 
-    /// A tracker message has arrived for an attacker that runs no viewer.
+    /// A tracker message has arrived.
     fn on_unconnected(&mut self, _postcard: TrackerMessage) {}
 
     /// A dial went through.
@@ -109,7 +109,7 @@ impl Net for Tampered<'_> {
     fn send_unconnected(&mut self, to: SocketAddr, payload: &[u8]) {
         let mut payload =
             TrackerMessage::parse(payload).expect("the viewer writes valid tracker messages");
-        self.tactic.edit_postcard(&mut payload);
+        self.tactic.edit_postcard(to, &mut payload);
         self.net.send_unconnected(to, &payload.write());
     }
 }

@@ -216,6 +216,12 @@ pub enum Behaviour {
     Freeload,
     /// Promises everything and sends nothing.
     Blackhole,
+    /// The same, but for one packet to each child, so that none reports it.
+    BlackholeSly,
+    /// Forwards as it should, and joins with others to report the best uploaders as black holes.
+    Slander,
+    /// A sly black hole that slanders.
+    Collude,
     /// Corrupts every payload.
     Pollute,
     /// Earns trust, then corrupts a few payloads, and returns under a new key when banned.

@@ -68,6 +68,7 @@ pub fn run(
                 overrun.end_step(engine.windows.time(last).end);
             }
             if engine.windows.starts_second(last) {
+                factory.each_second(engine.windows.time(last).end);
                 let mut snapshot = engine.snapshot.lock();
                 snapshot.now = engine.windows.time(last).start;
                 snapshot.readings.sort_unstable_by_key(|reading| reading.host);

@@ -136,6 +136,9 @@ pub trait NodeFactory: Sync {
     /// Called between windows, to enter what the origin did in the last.
     fn update(&self, ledger: &mut Ledger);
 
+    /// Called between windows, once in each simulated second.
+    fn each_second(&self, _now: Instant) {}
+
     /// What the origin made of its swarm, second by second.
     fn dashboard(&self) -> Vec<(Instant, SwarmStats, Sample)> {
         Vec::new()

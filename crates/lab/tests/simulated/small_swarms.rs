@@ -102,6 +102,21 @@ fn blackholes_cost_no_playback() {
 }
 
 #[test]
+fn nor_do_those_that_send_each_child_one_packet() {
+    assert_harmless("blackhole_sly");
+}
+
+#[test]
+fn slanderers_cost_no_playback() {
+    assert_harmless("slander");
+}
+
+#[test]
+fn nor_do_black_holes_that_slander_together() {
+    assert_harmless("collude");
+}
+
+#[test]
 fn hogs_cost_no_playback() {
     assert_harmless("hog");
 }

@@ -27,13 +27,15 @@ use viewer::ViewerProgram;
 use why::Why;
 
 use super::program::{Launch, NoProgram, NodeFactory, Program};
-use crate::attackers::Actor;
+use crate::attackers::{Actor, Conspiracy};
 use crate::configs::Configs;
 use crate::metrics::{Ledger, ViewerSession};
 use crate::network::{HostId, HostKind, World};
 use crate::observation::OriginObservation;
 use crate::overrides::params_with;
+use crate::scenario::Behaviour;
 use crate::sim::Options;
+use crate::sim::tunnel::stand_in;
 use crate::source::Source;
 use crate::wiretap::Wiretap;
 
@@ -48,6 +50,7 @@ pub struct Shipped<'w, C> {
     states: [Mutex<OriginState>; 2],
     bans: BanStats<'w>,
     joins: JoinStats,
+    conspiracy: Arc<Conspiracy>,
     drops: Arc<Mutex<DropCounters>>,
     /// The hosts whose diagnostics are printed.
     story: Vec<usize>,
@@ -64,6 +67,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
                 .map(|host| Mutex::new(OriginState::new(world, host))),
             bans: BanStats::new(world),
             joins: JoinStats::default(),
+            conspiracy: Arc::default(),
             drops: Arc::default(),
             story: options.story.clone(),
             why: Why::new(world, options),
@@ -129,9 +133,10 @@ impl<'w, C: Cipher> Shipped<'w, C> {
             (None, None) => HttpSources::Origin,
         };
         let mut viewer = self.node(&mut launch, |seed, now| {
-            Actor::new(
+            Actor::conspiring(
                 behaviour,
                 ViewerConfig { http, ..self.configs.viewer(host, local, seed) },
+                Some(self.conspiracy.clone()),
                 now,
             )
         });
@@ -189,6 +194,15 @@ where
             .seen
             .drain(..)
             .for_each(|(at, seen)| ledger.observe_standby(at, seen));
+    }
+
+    /// Slanderers are told who is honest and what each can upload, which no real one would know.
+    fn each_second(&self, now: Instant) {
+        self.conspiracy.confer(now, |victim| {
+            let host = self.world.host_at(stand_in::real(victim))?;
+            let is_honest = self.world.group_of(host)?.behaviour == Behaviour::Honest;
+            is_honest.then(|| self.world.host(host).upload.as_bytes_per_sec())
+        });
     }
 
     fn dashboard(&self) -> Vec<(Instant, SwarmStats, Sample)> {
