@@ -27,7 +27,7 @@ so viewers skipped it and lost another second. A keyframe now has its own date.
 ffmpeg is behind when input has waited 3 s, not counting the 1.5 s of video that it may hold while it waits for more. Without that allowance, a pause in the input would be blamed on ffmpeg.
 We built two answers, and stopped every ffmpeg of the origin's for 250 ms at a time, for 40 s. The figure is how many of 1,000 frames were shown within 8 s, in two runs each on a busy machine.
 
-| ffmpeg runs in between for | Kill it, and start another at the next keyframe | Keep it, and drop its input up to a fresh keyframe |
+| ffmpeg runs in between for | Kill it, and start another at the next keyframe (`d1d94ba`) | Keep it, and drop its input up to a fresh keyframe |
 |---|---|---|
 | 1 ms | 61 and 55 | 60 and 54 |
 | 3 ms | 97 and 70 | 176 and 89 |
