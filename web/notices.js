@@ -20,7 +20,7 @@ function crateFolders() {
 }
 
 /** The packages that are bundled. Whoever installs ours needs no other. */
-const BUNDLED = '[name="mpegts.js"], [name="mpegts.js"] *';
+const BUNDLED = '[name="mpegts.js"], [name="mpegts.js"] *, [name="@svta/cml-608"]';
 const npmFolders = () => JSON.parse(lines("npm", ["query", BUNDLED]).join("")).map((it) => it.path);
 
 /** Each licence's text once, under the packages that it covers. */

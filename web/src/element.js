@@ -5,6 +5,7 @@ import { Swarmcast } from "./index.js";
 import { QualityMenu } from "./quality.js";
 import { Sharing } from "./sharing.js";
 import { describeSharing } from "./strings.js";
+import { TrackMenu } from "./track-menu.js";
 import { View } from "./view.js";
 
 const ATTRIBUTES = ["link", "ticket", "stun", "key-system", "license-url", "worker-url"];
@@ -65,10 +66,12 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
       uploadOnMetered: true,
     }));
     this.#connectMenus(player, signal);
+    this.#connectTracks(player, signal);
     this.#applyDiagnostics();
     view.part(".diagnostics").addEventListener("click", () => save(player), { signal });
     const [fallbackUrl, hlsJsUrl] = FALLBACK_ATTRIBUTES.map((it) => this.getAttribute(it)?.trim());
     const fallback = fallbackUrl ? new Fallback(fallbackUrl, hlsJsUrl, view, signal) : undefined;
+    player.on("cue", (detail) => this.dispatchEvent(new CustomEvent("cue", { detail })));
     player.on("reset", () => view.keepLastFrame());
     player.on("stalechange", ({ isStale }) => view.showStale(isStale));
     player.on("statechange", (change) => {
@@ -98,6 +101,16 @@ export class SwarmcastPlayer extends (globalThis.HTMLElement ?? Object) {
     const value = this.getAttribute("diagnostics") ?? "off";
     this.#player.diagnostics = value === "off" || value === "trace" ? value : "debug";
     this.#view.part(".diagnostics").hidden = value === "off";
+  }
+
+  #connectTracks(player, signal) {
+    const menu = (selector, chosen) => new TrackMenu(this.#view.part(selector), chosen, signal);
+    const audio = menu(".language", (id) => (player.audioTrack = id));
+    const text = menu(".captions", (id) => (player.textTrack = id));
+    player.on("stats", () => {
+      audio.show(player.audioTracks, player.audioTrack);
+      text.show([{ label: "Captions off" }, ...player.textTracks], player.textTrack);
+    });
   }
 
   #connectMenus(player, signal) {

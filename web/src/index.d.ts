@@ -61,6 +61,40 @@ export interface Level {
   height?: number;
 }
 
+/** One sound track of the stream. */
+export interface AudioTrack {
+  /** Its place in the stream, from 0. */
+  id: number;
+  /** As in BCP 47, such as "fr". Empty if the stream does not say. */
+  language: string;
+  label: string;
+}
+
+/** Captions or subtitles. Each is also one of the video element's `textTracks`. */
+export interface CaptionTrack {
+  /** "CC1" to "CC4" for CEA-608, and the language for WebVTT. */
+  id: string;
+  kind: "captions" | "subtitles";
+  /** Empty for CEA-608, which does not say. */
+  language: string;
+  label: string;
+}
+
+/** A SCTE-35 cue, or an `emsg` event. */
+export interface Cue {
+  /** For SCTE-35, "urn:scte:scte35:2013:bin". */
+  scheme: string;
+  value: string;
+  /** One with the same scheme, value and id as an earlier one is a repeat, and is not told again. */
+  id: number;
+  /** When it begins, to compare with the video element's `currentTime`. */
+  time: number;
+  /** In seconds. For SCTE-35, the length of a `splice_insert`'s break. */
+  duration: number | undefined;
+  /** For SCTE-35, the whole `splice_info_section`, as the encoder sent it. */
+  data: Uint8Array;
+}
+
 export interface Stats {
   /** Bytes of video received from anywhere. */
   received: number;
@@ -124,6 +158,12 @@ export interface Events {
   levelschange: { levels: Level[] };
   /** Another level is being played. It is on screen once the buffer has run through. */
   levelswitch: { level: Level };
+  /** A sound track, or a track of captions or subtitles, has appeared or gone. */
+  trackschange: { audioTracks: AudioTrack[]; textTracks: CaptionTrack[] };
+  /** A cue has arrived, ahead of its time. This is the moment to fetch an advertisement. */
+  cueloaded: Cue;
+  /** The picture has reached a cue. */
+  cue: Cue;
   /** The frame on screen has become 7.5 s old, or has been replaced. Hide it in the meantime. */
   stalechange: { isStale: boolean };
   /** The element is about to get a new source. This is the moment to copy its last frame. */
@@ -141,6 +181,10 @@ export interface Config {
   uploadOnMetered?: boolean;
   /** The first value of {@link Swarmcast.pinnedLevel}. */
   pinnedLevel?: number;
+  /** The first value of {@link Swarmcast.audioTrack}. */
+  audioTrack?: number;
+  /** The first value of {@link Swarmcast.textTrack}. */
+  textTrack?: string;
   /** The first value of {@link Swarmcast.diagnostics}. */
   diagnostics?: DiagnosticLevel;
   /** STUN addresses. By default the broadcaster's own servers answer, and nobody else is contacted. */
@@ -187,6 +231,14 @@ export class Swarmcast {
   readonly currentLevel: Level | undefined;
   /** The id of a level to keep to, or `undefined` to choose by the line and the swarm. */
   pinnedLevel: number | undefined;
+  /** Empty until the stream plays, and for MPEG-TS that the origin carries byte for byte. */
+  readonly audioTracks: AudioTrack[];
+  /** The id of the one to play. A change is heard after the next keyframe, once the buffer has run through. */
+  audioTrack: number;
+  /** A track of CEA-608 appears with its first caption. */
+  readonly textTracks: CaptionTrack[];
+  /** The id of the one to show, or `undefined` for none. It may be set before that track has appeared. */
+  textTrack: string | undefined;
   /** In bit/s. With 0 it forwards nothing; by default `Infinity`, whatever the line can spare. */
   maxUpload: number;
   /** What to record from now on. By default "off". Changing it does not disturb the stream. */

@@ -25,6 +25,9 @@ export class Swarmcast {
   #config;
   #maxUpload;
   #pinnedLevel;
+  #audioTrack;
+  /** While there is a session, that has the truth. */
+  #textTrack;
   #diagnostics;
   #media;
   #link;
@@ -36,9 +39,16 @@ export class Swarmcast {
   #state = "idle";
   #isDestroyed = false;
 
-  constructor({ maxUpload = Infinity, pinnedLevel, diagnostics, ...config } = {}) {
+  constructor({
+    maxUpload = Infinity,
+    pinnedLevel,
+    audioTrack,
+    textTrack,
+    diagnostics,
+    ...config
+  } = {}) {
     [this.#config, this.#maxUpload] = [config, checkedRate(maxUpload)];
-    this.#pinnedLevel = pinnedLevel;
+    [this.#pinnedLevel, this.#audioTrack, this.#textTrack] = [pinnedLevel, audioTrack, textTrack];
     this.#diagnostics = new Diagnostics(diagnostics);
   }
 
@@ -107,6 +117,32 @@ export class Swarmcast {
     this.#configure();
   }
 
+  get audioTracks() {
+    return this.#session?.audioTracks ?? [];
+  }
+
+  get audioTrack() {
+    return this.#audioTrack ?? 0;
+  }
+
+  set audioTrack(id) {
+    this.#audioTrack = id;
+    this.#configure();
+  }
+
+  get textTracks() {
+    return this.#session?.textTracks.list ?? [];
+  }
+
+  get textTrack() {
+    return this.#session ? this.#session.textTracks.chosen : this.#textTrack;
+  }
+
+  set textTrack(id) {
+    this.#textTrack = id ?? undefined;
+    if (this.#session) this.#session.textTracks.chosen = this.#textTrack;
+  }
+
   get maxUpload() {
     return this.#maxUpload;
   }
@@ -133,10 +169,12 @@ export class Swarmcast {
 
   #restart() {
     if (this.#isDestroyed) throw new Error("this player has been destroyed");
+    this.#textTrack = this.textTrack;
     this.#viewing?.abort();
     this.#session = undefined;
     if (!this.#media || this.#link === undefined) {
       this.#setState("idle");
+      this.#tellTracks();
       return this.#tellLevels();
     }
     const { signal } = (this.#viewing = new AbortController());
@@ -150,12 +188,15 @@ export class Swarmcast {
       }),
       stale: later((isStale) => this.#emitChange("stalechange", { isStale })),
       diagnostic: (...details) => this.#record(...details),
+      eventLoaded: later((event) => this.#emit("cueloaded", event)),
+      eventReached: later((event) => this.#emit("cue", event)),
       reset: () => this.#emit("reset", {}),
     };
     const { ticket } = this.#config;
     const suffix = ticket ? `${this.#link.includes("?") ? "&" : "?"}ticket=${ticket}` : "";
     const options = { ...this.#config, link: this.#link + suffix };
     this.#session = new Session(this.#media, options, listener, signal);
+    this.textTrack = this.#textTrack;
     this.#configure();
     navigator.connection?.addEventListener("change", () => this.#configure(), { signal });
     const refresher = setInterval(() => this.#refresh(), REFRESH_MS);
@@ -177,14 +218,22 @@ export class Swarmcast {
     this.#session?.configure({
       maxUpload: savesData ? 0 : this.#maxUpload,
       pinned: this.#pinnedLevel,
+      audioTrack: this.audioTrack,
       diagnostics: this.#diagnostics.level,
     });
   }
 
   #refresh() {
     this.#session.refresh();
+    this.#tellTracks();
     this.#tellLevels();
     if (this.#session) this.#emit("stats", this.stats);
+  }
+
+  #tellTracks() {
+    const tracks = { audioTracks: this.audioTracks, textTracks: this.textTracks };
+    const none = { audioTracks: [], textTracks: [] };
+    if (this.#isNews("trackschange", tracks, none)) this.#emit("trackschange", tracks);
   }
 
   #tellLevels() {

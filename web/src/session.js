@@ -9,6 +9,9 @@ import { MsePlayer } from "./mse-player.js";
 import { awaitNextBroadcast, lacksInput } from "./next-broadcast.js";
 import { Picture, PictureWatch } from "./picture.js";
 import { BadLink, Swarm, hasWebRtc } from "./swarm.js";
+import { describeAudioTracks } from "./strings.js";
+import { TextTracks } from "./text-tracks.js";
+import { TimedEvents } from "./timed-events.js";
 import { loadTransmuxer } from "./ts-source.js";
 
 /** The upload rate is taken over this many refreshes. */
@@ -21,6 +24,7 @@ const NO_STATS = {
   parents: 0,
   children: 0,
 };
+const WEBVTT = "urn:swarmcast:webvtt";
 const LOOK_MS = 100;
 /** A player that cannot decode stays in the swarm for this long, so that the broadcaster hears of it. */
 const LAST_REPORT_MS = 3000;
@@ -28,6 +32,9 @@ const LAST_REPORT_MS = 3000;
 const PATIENCE_MS = { picture: 2500, tracker: 6000, peer: 15000, video: 3000 };
 
 export class Session {
+  textTracks;
+  audioTracks = [];
+  #events;
   #video;
   #listener;
   #membership = new AbortController();
@@ -54,7 +61,8 @@ export class Session {
 
   /**
    * Runs until `signal` aborts. `listener` has `state(state, detail)` and `stale(isStale)`, which may
-   * be called with no change. It also has `reset()` and `diagnostic(event, detail, time)`.
+   * be called with no change. It also has `reset()`, `diagnostic(event, detail, time)`, and what
+   * `TimedEvents` needs.
    */
   constructor(video, options, listener, signal) {
     [this.#video, this.#listener] = [video, listener];
@@ -66,6 +74,8 @@ export class Session {
       undecodable: () => this.#finish("no-video"),
     };
     this.#player = new MsePlayer(video, playerListener, signal);
+    this.textTracks = new TextTracks(video, signal);
+    this.#events = new TimedEvents(video, listener, signal);
     this.#keys = new Keys(video, options, () => this.#finish("no-key"), signal);
     for (const event of ["loadeddata", "timeupdate"]) {
       video.addEventListener(event, () => this.#notePicture(), { signal });
@@ -100,7 +110,7 @@ export class Session {
     return this.#swarm?.renditions ?? [];
   }
 
-  /** `settings` has `maxUpload`, `pinned` and `diagnostics`. */
+  /** `settings` has `maxUpload`, `pinned`, `audioTrack` and `diagnostics`. */
   configure(settings) {
     this.#settings = settings;
     if (this.#swarm) Object.assign(this.#swarm, settings);
@@ -131,6 +141,13 @@ export class Session {
         this.#player.appendInit(bytes, type);
       },
       appendChunk: (...media) => this.#player.appendChunk(...media),
+      setLanguages: (codes) => (this.audioTracks = describeAudioTracks(codes.match(/\w+/g) ?? [])),
+      addCaptionPair: (...pair) => this.textTracks.addCaptionPair(...pair),
+      flushCaptions: (time) => this.textTracks.flushCaptions(time),
+      addEvent: (scheme, value, id, time, duration, data) => {
+        if (scheme !== WEBVTT) return this.#events.add({ scheme, value, id, time, duration, data });
+        this.textTracks.addSubtitle(value, id, time, duration ?? 0, new TextDecoder().decode(data));
+      },
       play: (ingestTime) => {
         this.#generations.played += 1;
         this.#player.play(ingestTime);

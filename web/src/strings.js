@@ -122,3 +122,23 @@ export function describeSharing({ limit, spared }, viewers, bitsPerSecond) {
   const rate = (bitsPerSecond / 1e6).toFixed(1);
   return `Uploading ${rate} Mbit/s to ${viewers} ${viewers === 1 ? "viewer" : "viewers"}`;
 }
+
+/** A language's name in that language, so that those who want it can find it. */
+export function nameLanguage(code) {
+  try {
+    const name = new Intl.DisplayNames([code], { type: "language" }).of(code);
+    return name[0].toLocaleUpperCase(code) + name.slice(1);
+  } catch {
+    return code;
+  }
+}
+
+/** `languages` has a code of ISO 639-2 for each sound track. Tracks that it does not tell apart are numbered. */
+export function describeAudioTracks(languages) {
+  return languages.map((code, id) => {
+    const language = code === "und" ? "" : Intl.getCanonicalLocales(code)[0];
+    const name = language ? nameLanguage(language) : "Sound";
+    const isShared = languages.indexOf(code) !== languages.lastIndexOf(code);
+    return { id, language, label: isShared ? `${name} ${id + 1}` : name };
+  });
+}

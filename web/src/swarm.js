@@ -139,6 +139,11 @@ export class Swarm {
     this.#port.call("pinRendition", rendition);
   }
 
+  /** The index of the sound track to play. */
+  set audioTrack(index) {
+    this.#port.call("chooseAudio", index);
+  }
+
   /** Which of the core's decisions the listener is told of: "off", "debug" or "trace". */
   set diagnostics(level) {
     this.#port.call("setDiagnostics", level);

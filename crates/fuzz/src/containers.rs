@@ -36,7 +36,7 @@ pub fn input(input: &[u8]) {
 /// more than a bounded multiple. The first byte chooses the generations' size, the second those skipped.
 pub fn remux(input: &[u8]) {
     let Some((&[step, skip_every], stream)) = input.split_first_chunk() else { return };
-    let (mut remuxer, mut browser) = (Remuxer::new(Format::Ts), Assembler::default());
+    let (mut remuxer, mut browser) = (Remuxer::new(Format::Ts), Assembler::for_browser());
     let (mut follows, mut is_mp4, mut made) = (false, false, 0);
     for (nth, bytes) in (1..).zip(stream.chunks(8 + usize::from(step).pow(2) / 16)) {
         let is_skipped = skip_every > 0 && nth % usize::from(skip_every) == 0;

@@ -5,9 +5,10 @@
 
 use swarmcast_proto::{Generation, GenerationId};
 
-use crate::Container;
+use crate::captions::CaptionQueue;
 use crate::frame::{TICKS_PER_S, millis};
-use crate::mp4::{Chunk, Framer, Init, Kind, Unit};
+use crate::mp4::{Chunk, Codec, Framer, Init, Kind, Unit};
+use crate::{CaptionPair, Container, MediaTime, TimedEvent};
 
 /// Renditions that reorder frames differently have decoding times this far apart, and no jump.
 const MAX_STEP_TICKS: i64 = millis(250);
@@ -26,6 +27,8 @@ pub enum Segment {
         media_type: String,
         /// The keys that it is encrypted with, unless it announces them in a `pssh` box.
         key_ids: Vec<[u8; 16]>,
+        /// The language of each sound track that could be [chosen](Assembler::choose_audio), as in ISO 639-2.
+        languages: Vec<String>,
     },
     /// A whole chunk.
     Chunk {
@@ -38,6 +41,15 @@ pub enum Segment {
         /// Each of its tracks begins where that track ended, with no gap or overlap.
         is_seamless: bool,
     },
+    /// Captions that follow on from the last, with their times on the player's timeline.
+    Captions {
+        /// In the order in which they are shown. There may be none.
+        pairs: Vec<CaptionPair>,
+        /// All up to these seconds have now been given.
+        until_s: f64,
+    },
+    /// An event, with its time on the player's timeline.
+    Event(TimedEvent),
 }
 
 /// One player's view of the stream.
@@ -56,6 +68,8 @@ pub struct Assembler {
     is_unplaced: bool,
     /// Of the last chunk.
     is_seamless: bool,
+    captions: CaptionQueue,
+    has_captions: bool,
 }
 
 /// A chunk, and what a player needs with it.
@@ -68,6 +82,18 @@ pub(crate) struct Placed<'a> {
 }
 
 impl Assembler {
+    /// One that gives a single sound track, as a browser needs.
+    pub fn for_browser() -> Self {
+        let mut assembler = Self::default();
+        assembler.choose_audio(0);
+        assembler
+    }
+
+    /// Gives only the sound track with this index, or else the first, from the next keyframe on.
+    pub fn choose_audio(&mut self, index: usize) {
+        self.framer.only_audio = Some(index);
+    }
+
     /// Takes the next generation that is played, and says what it is in. After a gap, chunks begin
     /// again with the first that is whole.
     pub fn push(&mut self, generation: &Generation) -> Option<Container> {
@@ -101,19 +127,41 @@ impl Assembler {
     pub fn segments(&mut self) -> Vec<Segment> {
         let mut segments = Vec::new();
         while let Some(Placed { chunk, init, is_new_init, offset }) = self.next_chunk() {
-            if is_new_init {
-                let (bytes, media_type) = (init.bytes.clone(), init.media_type());
-                segments.push(Segment::Init {
-                    bytes,
-                    media_type,
-                    key_ids: init.unannounced_key_ids(),
-                });
-            }
-            let offset_s = offset as f64 / TICKS_PER_S as f64;
+            segments.extend(is_new_init.then(|| Segment::Init {
+                bytes: init.bytes.clone(),
+                media_type: init.media_type(),
+                key_ids: init.unannounced_key_ids(),
+                languages: init.audio.iter().map(|it| it.language.code()).collect(),
+            }));
+            let captions = self.captions_in(&chunk, offset);
+            let events = Vec::from_iter(chunk.events().map(|event| {
+                let time = MediaTime::from_ticks(event.time.ticks().saturating_add(offset));
+                Segment::Event(TimedEvent { time, ..event })
+            }));
             let (Chunk { bytes, keyframe, .. }, is_seamless) = (chunk, self.is_seamless);
-            segments.push(Segment::Chunk { bytes, keyframe, offset_s, is_seamless });
+            segments.push(Segment::Chunk {
+                bytes,
+                keyframe,
+                offset_s: seconds(offset),
+                is_seamless,
+            });
+            segments.extend(captions.into_iter().chain(events));
         }
         segments
+    }
+
+    /// `None` until the stream has shown that it has any.
+    fn captions_in(&mut self, chunk: &Chunk, offset: i64) -> Option<Segment> {
+        let Codec::H264(config) = &self.framer.init.as_ref()?.track(Kind::Video)?.codec else {
+            return None;
+        };
+        for sample in chunk.samples.iter().filter(|it| it.kind == Kind::Video) {
+            self.captions.push(sample.pts + offset, config, &chunk.bytes[sample.data.clone()]);
+        }
+        let until = chunk.span(Kind::Video)?.end + offset;
+        let pairs = self.captions.take_before(until);
+        self.has_captions |= !pairs.is_empty();
+        self.has_captions.then(|| Segment::Captions { pairs, until_s: seconds(until) })
     }
 
     pub(crate) fn forget_init(&mut self) {
@@ -164,4 +212,8 @@ impl Assembler {
         self.is_unplaced = false;
         true
     }
+}
+
+fn seconds(ticks: i64) -> f64 {
+    ticks as f64 / TICKS_PER_S as f64
 }

@@ -193,9 +193,10 @@ impl Tag<'_> {
         match packet_type {
             _ if body.is_empty() => None,
             SEQUENCE_START => Some(
-                aac::Config::parse(body).map_or(Elementary::Unsupported, Elementary::AudioConfig),
+                aac::Config::parse(body)
+                    .map_or(Elementary::Unsupported, |it| Elementary::AudioConfig(0, it)),
             ),
-            CODED_FRAMES => Some(Elementary::Audio(self.frame(0, true, body))),
+            CODED_FRAMES => Some(Elementary::Audio(0, self.frame(0, true, body))),
             _ => None,
         }
     }

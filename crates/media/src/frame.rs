@@ -11,6 +11,33 @@ pub const fn millis(ms: i64) -> i64 {
     ms * TICKS_PER_S / 1_000
 }
 
+/// Every viewer receives all of them.
+pub const MAX_AUDIO_TRACKS: usize = 8;
+
+/// A code of ISO 639-2, such as `fra`, packed as MP4 has it: five bits for each letter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Language(pub u16);
+
+impl Default for Language {
+    /// `und`, for undetermined.
+    fn default() -> Self {
+        Self(0x55c4)
+    }
+}
+
+impl Language {
+    pub fn from_letters(letters: [u8; 3]) -> Option<Self> {
+        let packed = letters.iter().fold(0, |bits, letter| bits << 5 | u16::from(letter & 31));
+        letters.iter().all(u8::is_ascii_alphabetic).then_some(Self(packed))
+    }
+
+    pub fn code(self) -> String {
+        let letters = [10, 5, 0].map(|shift| 0x60 | (self.0 >> shift & 31) as u8);
+        Self::from_letters(letters)
+            .map_or("und".into(), |_| letters.map(char::from).iter().collect())
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Frame {
     /// The earliest that its first byte can have come.
@@ -28,8 +55,10 @@ pub struct Frame {
 pub enum Elementary {
     VideoConfig(u8, h264::Config),
     Video(u8, Frame),
-    AudioConfig(aac::Config),
-    Audio(Frame),
+    /// There will be a sound track of this number.
+    AudioDeclared(u8, Language),
+    AudioConfig(u8, aac::Config),
+    Audio(u8, Frame),
     /// The leading video or the sound is in a codec that we do not package.
     Unsupported,
     /// Part of a track that is left out, named for the broadcaster.

@@ -60,10 +60,16 @@ impl Config {
         Some((width.try_into().ok()?, height.try_into().ok()?))
     }
 
+    /// The NAL units of a sample.
+    pub fn units<'a>(&self, mut sample: &'a [u8]) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+        let length_bytes = self.length_bytes;
+        iter::from_fn(move || take_prefixed(&mut sample, length_bytes))
+    }
+
     /// A sample with start codes. A keyframe is given the parameter sets, so that it stands alone.
-    pub fn annex_b(&self, mut sample: &[u8], keyframe: bool) -> Vec<u8> {
+    pub fn annex_b(&self, sample: &[u8], keyframe: bool) -> Vec<u8> {
         let parameter_sets = self.parameter_sets.iter().filter(|_| keyframe).map(Vec::as_slice);
-        let units = iter::from_fn(|| take_prefixed(&mut sample, self.length_bytes));
+        let units = self.units(sample);
         let mut out = [&START_CODE[..], &[DELIMITER, 0xf0]].concat();
         for unit in parameter_sets.chain(units.filter(|unit| is_content(unit))) {
             out.extend(START_CODE);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use crate::mp4::{Codec, Framer, Kind};
-use crate::ts::{AAC_STREAM, H264_STREAM, Packet};
+use crate::ts::{H264_STREAM, Packet, may_be_sound};
 use crate::{Container, Part, h264};
 
 /// Keyframes and bytes are remembered for this long.
@@ -229,8 +229,7 @@ impl Tracks {
             0x81 | 0x87 => Some("AC-3".into()),
             _ => None,
         });
-        // Private data, type 6, may be Opus or AC-3.
-        let is_sound = |it: &(u8, _)| matches!(it.0, 3 | 4 | 6 | AAC_STREAM | 0x11 | 0x81 | 0x87);
+        let is_sound = |&(stream_type, _): &(u8, _)| may_be_sound(stream_type);
         let lacks_picture = !packets().any(Packet::lists_video);
         Some(Self { lacks_picture, lacks_sound: !streams.iter().any(is_sound), unplayable })
     }

@@ -1,17 +1,21 @@
 //! Reads one encoder's stream, in whichever container, as what the swarm is to carry.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, MAX_RENDITIONS};
 
 use crate::mp4::{self, Unit};
 use crate::packager::Packager;
 use crate::ts::{self, PcrTracker};
-use crate::{Container, flv};
+use crate::{Container, MediaTime, TimedEvent, flv};
 
 /// Enough to tell the containers apart.
 pub(crate) const SIGNATURE_BYTES: usize = 8;
+
+/// Events that may await a rendition's next chunk.
+const MAX_WAITING_EVENTS: usize = 64;
 
 /// Whole packets of MPEG-TS, or one CMAF chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +24,8 @@ pub struct Part {
     pub rendition: u8,
     /// The earliest that its first byte can have come.
     pub came: Instant,
+    /// When a chunk begins, on the clock of its own timestamps.
+    pub time: MediaTime,
     /// What the swarm is to carry.
     pub bytes: Vec<u8>,
     /// It begins with the program tables or the initialisation segment, and a keyframe follows.
@@ -30,6 +36,16 @@ pub struct Part {
     pub start: Duration,
     /// How long an encoder would have had to wait for the rest of it.
     pub duration: Duration,
+}
+
+impl Part {
+    /// Adds an event to a chunk. MPEG-TS has no place for one, and is left as it is.
+    pub fn add_event(&mut self, event: &TimedEvent) {
+        let moof = mp4::boxes::find(&self.bytes, &[b"moof"]);
+        if let Some(at) = moof.and_then(|moof| mp4::boxes::type_offset(&self.bytes, moof)) {
+            self.bytes.splice(at - 4..at - 4, event.to_box(self.time));
+        }
+    }
 }
 
 /// What had to be left out of the input.
@@ -83,8 +99,10 @@ pub enum InputError {
 pub enum TsHandling {
     /// Carry it byte for byte.
     Carry,
-    /// Begin at the first keyframe, and package it as CMAF if that loses nothing.
+    /// Begin at the first keyframe, and package it as CMAF if native players lose nothing by that.
     Package,
+    /// The same, whenever it is H.264 and AAC. Other tracks than those and SCTE-35 are dropped.
+    Repackage,
 }
 
 /// Turns bytes into [`Part`]s, in bounded memory whatever it is fed.
@@ -92,6 +110,8 @@ pub struct InputReader {
     handling: TsHandling,
     state: State,
     packager: Packager,
+    /// For each rendition.
+    events: [VecDeque<TimedEvent>; MAX_RENDITIONS],
 }
 
 enum State {
@@ -105,7 +125,8 @@ enum State {
 impl InputReader {
     /// For a stream of which nothing has been read.
     pub fn new(handling: TsHandling) -> Self {
-        Self { handling, state: State::Unknown(Vec::new(), None), packager: Packager::default() }
+        let (packager, events) = Default::default();
+        Self { handling, state: State::Unknown(Vec::new(), None), packager, events }
     }
 
     /// Takes any number of bytes that `came` no earlier than that, and returns what is ready.
@@ -126,7 +147,21 @@ impl InputReader {
         };
         frames.into_iter().try_for_each(|item| self.packager.push(item))?;
         parts.append(&mut self.packager.ready);
+        if let State::Ts(ts) = &mut self.state {
+            mem::take(&mut ts.cues).into_iter().for_each(|cue| self.add_event(cue));
+        }
+        for part in &mut parts {
+            self.events[usize::from(part.rendition)].drain(..).for_each(|it| part.add_event(&it));
+        }
         Ok(parts)
+    }
+
+    /// Sends an event with the next chunk of each rendition.
+    pub fn add_event(&mut self, event: TimedEvent) {
+        for waiting in &mut self.events {
+            waiting.drain(..waiting.len().saturating_sub(MAX_WAITING_EVENTS - 1));
+            waiting.push_back(event.clone());
+        }
     }
 
     /// The input has ended: returns what was still held.
@@ -169,14 +204,15 @@ impl InputReader {
 
     /// The kinds of track that viewers are not getting, named for the broadcaster.
     pub fn dropped_tracks(&self) -> Vec<&'static str> {
-        let mut dropped = Vec::from_iter(self.packager.dropped.iter().copied());
-        if let State::Mp4(mp4) = &self.state {
-            let has_further_tracks =
-                mp4.framer.init.as_ref().is_some_and(|it| it.has_further_tracks);
-            dropped.extend(
-                has_further_tracks.then_some("MP4 tracks after the first picture and sound"),
-            );
-            dropped.extend(mp4.framer.has_dropped_event.then_some("emsg events"));
+        let mut dropped = self.packager.dropped.clone();
+        match &self.state {
+            State::Mp4(mp4) if mp4.framer.init.as_ref().is_some_and(|it| it.has_unplayed_tracks) => {
+                dropped.push("MP4 tracks of text, data or further video");
+            }
+            State::Ts(ts) if ts.has_further_tracks => dropped.push(
+                "in browsers, the captions, cues and further tracks of MPEG-TS, unless you add --repackage",
+            ),
+            _ => {}
         }
         dropped
     }
@@ -188,8 +224,8 @@ impl InputReader {
             Container::Mp4 => State::Mp4(Box::default()),
             _ if start.starts_with(flv::SIGNATURE) => State::Flv(flv::Framer::default()),
             Container::Ts => {
-                let is_undecided = self.handling == TsHandling::Package;
-                State::Ts(Box::new(TsInput { is_undecided, ..TsInput::default() }))
+                let undecided = Some(self.handling).filter(|&it| it != TsHandling::Carry);
+                State::Ts(Box::new(TsInput { undecided, ..TsInput::default() }))
             }
         };
         self.push(came, &start)
@@ -200,8 +236,12 @@ impl InputReader {
 struct TsInput {
     reader: ts::TimestampedReader,
     /// The tables at the first keyframe will tell whether it can be packaged.
-    is_undecided: bool,
+    undecided: Option<TsHandling>,
     demuxer: Option<ts::Demuxer>,
+    cue_reader: ts::CueReader,
+    cues: Vec<TimedEvent>,
+    /// It is carried as it is, and has tracks that browsers find only in CMAF.
+    has_further_tracks: bool,
     pcr: PcrTracker,
     elapsed: Duration,
 }
@@ -215,18 +255,24 @@ impl TsInput {
     ) -> Vec<Part> {
         let mut parts = Vec::new();
         for (came, ts::Chunk { packets, keyframe }) in chunks {
-            if self.is_undecided && keyframe {
-                (self.is_undecided, self.demuxer) = (false, ts::Demuxer::new(&packets));
+            if let Some(handling) = self.undecided.take_if(|_| keyframe) {
+                let is_wanted =
+                    |it: &ts::Demuxer| handling == TsHandling::Repackage || it.is_best_packaged();
+                self.demuxer = ts::Demuxer::new(&packets).filter(is_wanted);
+                self.demuxer.iter().for_each(|it| it.declare_audio(frames));
             }
             if let Some(demuxer) = &mut self.demuxer {
                 demuxer.push(came, &packets, frames);
-            } else if !self.is_undecided {
+                self.cues.extend(self.cue_reader.read(&packets));
+            } else if self.undecided.is_none() {
+                self.has_further_tracks |= keyframe && ts::has_further_tracks(&packets);
                 self.elapsed += self.pcr.elapsed_in(&packets);
                 let (start, duration) = (self.elapsed, Duration::ZERO);
                 let frames = ts::count_video_frames(&packets).max(keyframe.into());
                 parts.push(Part {
                     rendition: 0,
                     came,
+                    time: MediaTime::from_ticks(0),
                     bytes: packets,
                     keyframe,
                     frames,
@@ -269,8 +315,10 @@ impl Mp4Input {
             (self.elapsed, self.has_started) = (start + duration, true);
             let video = chunk.samples.iter().filter(|it| it.kind == mp4::Kind::Video);
             let frames = (video.count() as u32).max(chunk.keyframe.into());
-            let bytes = [if chunk.keyframe { &init.bytes[..] } else { &[] }, &chunk.bytes].concat();
+            let header = if chunk.keyframe { &init.bytes[..] } else { &[] };
+            let bytes = [header, &chunk.event_boxes, &chunk.bytes].concat();
             parts.push(Part {
+                time: MediaTime::from_ticks(chunk.start()),
                 rendition: 0,
                 came,
                 bytes,

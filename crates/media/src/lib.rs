@@ -13,6 +13,8 @@
 mod aac;
 mod assembler;
 mod bytes;
+mod captions;
+mod event;
 mod flv;
 mod frame;
 mod h264;
@@ -28,6 +30,8 @@ mod tests;
 pub mod ts;
 
 pub use assembler::{Assembler, Segment};
+pub use captions::CaptionPair;
+pub use event::TimedEvent;
 pub use health::{InputHealth, InputWarning};
 pub use input::{Damage, InputError, InputReader, Part, TsHandling};
 pub use mp4::{is_fragmented_mp4, picture_height};

@@ -1,14 +1,14 @@
-//! Packages frames as CMAF chunks: one rendition for each video track, each with the same sound.
+//! Packages frames as CMAF chunks: one rendition for each video track, each with all of the sound.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
 use swarmcast_proto::MAX_RENDITIONS;
 
-use crate::frame::{Elementary, Frame, TICKS_PER_S, millis};
-use crate::mp4::{self, TrackRun};
-use crate::{InputError, Part, aac, h264};
+use crate::frame::{Elementary, Frame, Language, MAX_AUDIO_TRACKS, TICKS_PER_S, millis};
+use crate::mp4::{self, AudioTrack, TrackRun};
+use crate::{InputError, MediaTime, Part, aac, h264};
 
 /// A chunk waits for its last frame, and has about 200 bytes of headers. So it is closed once those
 /// are about 1% of it, or else at about the age at which a generation is. See journal 110.
@@ -29,15 +29,28 @@ const ALIGNED_TICKS: i64 = millis(250);
 #[derive(Default)]
 pub struct Packager {
     renditions: [Rendition; MAX_RENDITIONS],
-    audio_config: Option<aac::Config>,
-    /// Where the last audio frame ended, in samples.
-    audio_end: u64,
+    sounds: [Sound; MAX_AUDIO_TRACKS],
     /// What has come while it is not yet known which tracks there are.
     probed: Vec<Elementary>,
     has_probed: bool,
     pub ready: Vec<Part>,
     /// The kinds of track that have been left out.
-    pub dropped: BTreeSet<&'static str>,
+    pub dropped: Vec<&'static str>,
+}
+
+#[derive(Default)]
+struct Sound {
+    config: Option<aac::Config>,
+    language: Language,
+    /// Where the last frame ended, in samples.
+    end: u64,
+}
+
+struct AudioFrame {
+    track: u8,
+    /// In samples.
+    start: u64,
+    frame: Frame,
 }
 
 #[derive(Default)]
@@ -46,10 +59,10 @@ struct Rendition {
     /// The last initialisation segment, which is `None` until a keyframe.
     init: Option<Vec<u8>>,
     /// The sound that it declares.
-    audio_config: Option<aac::Config>,
-    /// The open chunk. Audio frames have their times in samples.
+    audio_tracks: Vec<AudioTrack>,
+    /// The open chunk.
     video: Vec<Frame>,
-    audio: VecDeque<(u64, Frame)>,
+    audio: VecDeque<AudioFrame>,
     /// Another rendition has come to a keyframe at this time, with this many of our audio frames before it.
     cut: Option<(i64, usize)>,
     chunks: u32,
@@ -69,9 +82,16 @@ impl Packager {
         self.probed.push(item);
         let count = |is: fn(&Elementary) -> bool| self.probed.iter().filter(|it| is(it)).count();
         let video = count(|it| matches!(it, Elementary::Video(0, _)));
-        let audio = count(|it| matches!(it, Elementary::Audio(_)));
-        let is_enough = video.min(audio) > 0 || video.max(audio) >= PROBE_FRAMES;
-        if is_enough || self.probed.len() > 2 * MAX_RENDITIONS * PROBE_FRAMES {
+        let declared = count(|it| matches!(it, Elementary::AudioDeclared(..)));
+        let frames_of = |track| {
+            self.probed
+                .iter()
+                .filter(|it| matches!(it, Elementary::Audio(n, _) if *n == track))
+                .count()
+        };
+        let counts = || (0..declared.max(1) as u8).map(frames_of).chain([video]);
+        let is_enough = counts().all(|it| it > 0) || counts().any(|it| it >= PROBE_FRAMES);
+        if is_enough || self.probed.len() > 2 * (MAX_RENDITIONS + MAX_AUDIO_TRACKS) * PROBE_FRAMES {
             self.end_probe()?;
         }
         Ok(())
@@ -96,10 +116,11 @@ impl Packager {
             return Err(InputError::UnsupportedCodec);
         }
         self.has_probed = true;
-        self.audio_config = self.probed.iter().find_map(|item| match item {
-            Elementary::AudioConfig(config) => Some(config.clone()),
-            _ => None,
-        });
+        for item in &self.probed {
+            if let Elementary::AudioConfig(track, config) = item {
+                self.sounds[usize::from(*track)].config.get_or_insert_with(|| config.clone());
+            }
+        }
         mem::take(&mut self.probed).into_iter().for_each(|item| self.accept(item));
         Ok(())
     }
@@ -110,21 +131,32 @@ impl Packager {
                 if let Some(rendition) = self.renditions.get_mut(usize::from(track)) {
                     rendition.config = Some(config);
                 } else {
-                    self.dropped.insert("video tracks beyond the eighth");
+                    self.note_dropped("video tracks beyond the eighth");
                 }
             }
             Elementary::Video(track, frame) => {
                 self.share_cut(usize::from(track), &frame);
                 if let Some(rendition) = self.renditions.get_mut(usize::from(track)) {
-                    self.ready.extend(rendition.push(track, frame, &self.audio_config));
+                    self.ready.extend(rendition.push(track, frame, &self.sounds));
                 }
             }
-            Elementary::AudioConfig(config) => self.audio_config = Some(config),
-            Elementary::Audio(frame) => self.accept_audio(frame),
-            Elementary::Unsupported => {
-                _ = self.dropped.insert("a track that changed its codec or began late")
+            Elementary::AudioDeclared(track, language) => {
+                self.sounds[usize::from(track)].language = language
             }
-            Elementary::Dropped(what) => _ = self.dropped.insert(what),
+            Elementary::AudioConfig(track, config) => {
+                self.sounds[usize::from(track)].config = Some(config)
+            }
+            Elementary::Audio(track, frame) => self.accept_audio(track, frame),
+            Elementary::Unsupported => {
+                self.note_dropped("a track that changed its codec or began late")
+            }
+            Elementary::Dropped(what) => self.note_dropped(what),
+        }
+    }
+
+    fn note_dropped(&mut self, what: &'static str) {
+        if !self.dropped.contains(&what) {
+            self.dropped.push(what);
         }
     }
 
@@ -140,27 +172,30 @@ impl Packager {
 
     /// Timestamps are rounded, and players hear any gap. So a frame follows the one before exactly,
     /// unless that is over half a frame from where it belongs.
-    fn accept_audio(&mut self, frame: Frame) {
-        let Some(config) = &self.audio_config else { return };
+    fn accept_audio(&mut self, track: u8, frame: Frame) {
+        let Sound { config: Some(config), end, .. } = &mut self.sounds[usize::from(track)] else {
+            return;
+        };
         let stamped =
             frame.dts.max(0) as u64 * u64::from(config.sample_rate()) / TICKS_PER_S as u64;
         let len = u64::from(aac::SAMPLES_PER_FRAME);
-        let start =
-            if stamped.abs_diff(self.audio_end) <= len / 2 { self.audio_end } else { stamped };
-        self.audio_end = start + len;
-        let hears = |it: &&mut Rendition| it.audio_config == self.audio_config;
+        let start = if stamped.abs_diff(*end) <= len / 2 { *end } else { stamped };
+        *end = start + len;
+        let hears = |it: &&mut Rendition| {
+            it.audio_tracks.iter().any(|it| it.number == track && it.config == *config)
+        };
         for rendition in self.renditions.iter_mut().filter(hears) {
-            if rendition.audio.len() == MAX_WAITING_AUDIO {
+            if rendition.audio.len() >= MAX_WAITING_AUDIO * rendition.audio_tracks.len() {
                 rendition.audio.pop_front();
             }
-            rendition.audio.push_back((start, frame.clone()));
+            rendition.audio.push_back(AudioFrame { track, start, frame: frame.clone() });
         }
     }
 }
 
 impl Rendition {
     /// A frame's duration is known when the next comes, so that is when a chunk can close.
-    fn push(&mut self, index: u8, frame: Frame, audio: &Option<aac::Config>) -> Option<Part> {
+    fn push(&mut self, index: u8, frame: Frame, sounds: &[Sound]) -> Option<Part> {
         let mut closed = None;
         if let Some((first, last)) = self.video.first().zip(self.video.last()) {
             let step = Some(frame.dts - last.dts).filter(|it| (0..=MAX_FRAME_TICKS).contains(it));
@@ -172,8 +207,11 @@ impl Rendition {
         }
         if frame.keyframe {
             self.cut = None;
-            self.init = self.config.as_ref().and_then(|it| mp4::write_init(it, audio.as_ref()));
-            self.audio_config.clone_from(audio);
+            let declare = |(number, Sound { config, language, .. }): (u8, &Sound)| {
+                Some(AudioTrack { number, config: config.clone()?, language: *language })
+            };
+            self.audio_tracks = (0..).zip(sounds).filter_map(declare).collect();
+            self.init = self.config.as_ref().and_then(|it| mp4::write_init(it, &self.audio_tracks));
         }
         self.video.extend(self.init.is_some().then_some(frame));
         closed
@@ -185,28 +223,46 @@ impl Rendition {
         let video = mem::take(&mut self.video);
         let (first, last) = video.first().zip(video.last())?;
         // Sound that waited for a track that had stopped is too old to play.
-        audio.retain(|(_, it)| (it.dts - last.dts).abs() <= MAX_FRAME_TICKS);
+        audio.retain(|it| (it.frame.dts - last.dts).abs() <= MAX_FRAME_TICKS);
 
         let ends = video[1..].iter().map(|it| it.dts).chain([last.dts + last_duration]);
         let frames = video.iter().zip(ends).map(|(it, end)| (it, (end - it.dts) as u32)).collect();
-        let mut runs = vec![TrackRun { is_video: true, start: first.dts.max(0) as u64, frames }];
-        // A gap in the sound lengthens the frame before it.
-        let starts = audio.iter().skip(1).map(|&(start, _)| Some(start)).chain([None]);
-        let frames = audio.iter().zip(starts).map(|((start, frame), next)| {
-            let step = next.and_then(|next| u32::try_from(next.checked_sub(*start)?).ok());
-            (frame, step.unwrap_or(aac::SAMPLES_PER_FRAME))
-        });
-        let frames = frames.collect();
-        runs.extend(audio.first().map(|&(start, _)| TrackRun { is_video: false, start, frames }));
+        let mut runs = vec![TrackRun { audio_track: None, start: first.dts.max(0) as u64, frames }];
+        runs.extend(self.audio_tracks.iter().filter_map(|it| audio_run(it.number, &audio)));
 
         self.chunks = self.chunks.wrapping_add(1);
         let mut bytes = self.init.clone().filter(|_| first.keyframe).unwrap_or_default();
         mp4::write_chunk(self.chunks, &runs, &mut bytes);
         let duration = mp4::duration(last.dts + last_duration - first.dts);
         self.elapsed += duration;
-        let came = audio.first().map_or(first.came, |(_, it)| it.came.min(first.came));
+        let came = audio.first().map_or(first.came, |it| it.frame.came.min(first.came));
         let start = self.elapsed - duration;
         let frames = video.len() as u32;
-        Some(Part { rendition, came, bytes, keyframe: first.keyframe, frames, start, duration })
+        let time = MediaTime::from_ticks(first.dts.max(0));
+        Some(Part {
+            rendition,
+            came,
+            time,
+            bytes,
+            keyframe: first.keyframe,
+            frames,
+            start,
+            duration,
+        })
     }
+}
+
+/// One track's frames, if there are any. A gap in the sound lengthens the frame before it.
+fn audio_run(track: u8, audio: &[AudioFrame]) -> Option<TrackRun<'_>> {
+    let own = || audio.iter().filter(|it| it.track == track);
+    let next_starts = own().skip(1).map(|it| Some(it.start)).chain([None]);
+    let frames = own().zip(next_starts).map(|(it, next)| {
+        let step = next.and_then(|next| u32::try_from(next.checked_sub(it.start)?).ok());
+        (&it.frame, step.unwrap_or(aac::SAMPLES_PER_FRAME))
+    });
+    Some(TrackRun {
+        audio_track: Some(track),
+        start: own().next()?.start,
+        frames: frames.collect(),
+    })
 }

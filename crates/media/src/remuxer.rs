@@ -10,7 +10,7 @@ use swarmcast_proto::Generation;
 
 use crate::assembler::Placed;
 use crate::mp4::{Codec, Init, Kind};
-use crate::{Assembler, Container, aac, h264, ts};
+use crate::{Assembler, Container, h264, ts};
 
 /// What to make of a stream that is carried as CMAF. One that is MPEG-TS is never changed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -87,11 +87,11 @@ impl Remuxer {
             output.is_spliced |= std::mem::replace(&mut self.offset, offset) != offset;
             let out = output.bytes.to_mut();
             match remuxable(init).filter(|_| self.format == Format::Ts) {
-                Some((video, audio)) => self.muxer.write(&chunk, video, audio, offset, out),
+                Some(video) => self.muxer.write(&chunk, video, &init.audio, offset, out),
                 None => {
                     output.container = Container::Mp4;
                     out.extend(if is_new_init { &init.bytes[..] } else { &[] });
-                    out.extend(chunk.bytes);
+                    out.extend([chunk.event_boxes, chunk.bytes].concat());
                 }
             }
         }
@@ -99,12 +99,11 @@ impl Remuxer {
     }
 }
 
-fn remuxable(init: &Init) -> Option<(&h264::Config, Option<&aac::Config>)> {
+fn remuxable(init: &Init) -> Option<&h264::Config> {
     let codec = |kind| init.track(kind).map(|track| &track.codec);
     match (codec(Kind::Video)?, codec(Kind::Audio)) {
         _ if init.tracks.iter().any(|track| track.is_encrypted) => None,
-        (Codec::H264(video), Some(Codec::Aac(audio))) => Some((video, Some(audio))),
-        (Codec::H264(video), None) => Some((video, None)),
+        (Codec::H264(video), Some(Codec::Aac(_)) | None) => Some(video),
         _ => None,
     }
 }

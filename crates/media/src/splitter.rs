@@ -10,7 +10,7 @@ use crate::frame::millis;
 use crate::input::SIGNATURE_BYTES;
 use crate::mp4::{self, Unit};
 use crate::ts::{self, Packet};
-use crate::{Container, InputError, flv};
+use crate::{Container, InputError, TimedEvent, flv};
 
 /// A longer step between frames is a jump in the timestamps.
 const MAX_STEP_TICKS: i64 = millis(10_000);
@@ -25,6 +25,11 @@ impl MediaTime {
     /// From ticks at 90 kHz.
     pub const fn from_ticks(ticks: i64) -> Self {
         Self(ticks)
+    }
+
+    /// In ticks at 90 kHz.
+    pub const fn ticks(self) -> i64 {
+        self.0
     }
 
     /// How many ticks this is after `earlier`, the short way round.
@@ -113,6 +118,15 @@ impl Splitter {
         self.has_started.then_some(pieces).ok_or(InputError::NoStart)
     }
 
+    /// The SCTE-35 cues and `emsg` events that have come since the last call.
+    pub fn take_events(&mut self) -> Vec<TimedEvent> {
+        match &mut self.state {
+            State::Ts(ts) => std::mem::take(&mut ts.events),
+            State::Mp4(mp4) => std::mem::take(&mut mp4.events),
+            State::Unknown(_) | State::Flv(_) => Vec::new(),
+        }
+    }
+
     /// Whether it is leaving out the further tracks of multitrack FLV, which few decoders know.
     pub fn drops_tracks(&self) -> bool {
         matches!(&self.state, State::Flv(flv) if flv.drops_tracks)
@@ -137,6 +151,8 @@ impl Splitter {
 struct TsSplitter {
     reader: ts::TimestampedReader,
     leading_pid: Option<u16>,
+    cue_reader: ts::CueReader,
+    events: Vec<TimedEvent>,
 }
 
 impl TsSplitter {
@@ -144,6 +160,7 @@ impl TsSplitter {
         let mut pieces = Vec::new();
         for (came, ts::Chunk { packets: bytes, keyframe }) in chunks {
             let (packets, before) = (bytes.as_chunks().0.iter().map(Packet), self.leading_pid);
+            self.events.extend(self.cue_reader.read(&bytes));
             if keyframe {
                 self.leading_pid = packets.clone().find_map(Packet::leading_pid);
             }
@@ -200,6 +217,7 @@ struct Mp4Splitter {
     since: Option<Instant>,
     /// The initialisation segment of the last chunk.
     init: Vec<u8>,
+    events: Vec<TimedEvent>,
 }
 
 impl Mp4Splitter {
@@ -211,6 +229,7 @@ impl Mp4Splitter {
             let (Unit::Chunk(chunk), Some(init)) = (unit, &self.framer.init) else { continue };
             let has_new_tracks = self.init != init.bytes;
             self.init.clone_from(&init.bytes);
+            self.events.extend(chunk.events());
             let leading = chunk.samples.iter().filter(|it| it.kind == init.leading_kind());
             let times = leading.map(|it| (it.dts, it.pts)).collect();
             let start = chunk.keyframe.then(|| init.bytes.clone());

@@ -89,6 +89,30 @@ extern "C" {
     #[wasm_bindgen(method, js_name = appendChunk)]
     pub fn append_chunk(this: &Host, bytes: &[u8], keyframe: bool, offset: f64, is_seamless: bool);
 
+    /// Gives the language of each sound track, with spaces between.
+    #[wasm_bindgen(method, js_name = setLanguages)]
+    pub fn set_languages(this: &Host, languages: &str);
+
+    /// Two bytes of CEA-608 captions, for the picture at `time` on the video's timeline.
+    #[wasm_bindgen(method, js_name = addCaptionPair)]
+    pub fn add_caption_pair(this: &Host, time: f64, field: u8, first: u8, second: u8);
+
+    /// All captions up to `time` have been given.
+    #[wasm_bindgen(method, js_name = flushCaptions)]
+    pub fn flush_captions(this: &Host, time: f64);
+
+    /// A subtitle, an advertising cue or a site's own event, for `time` on the video's timeline.
+    #[wasm_bindgen(method, js_name = addEvent)]
+    pub fn add_event(
+        this: &Host,
+        scheme: &str,
+        value: &str,
+        id: u32,
+        time: f64,
+        duration: Option<f64>,
+        data: &[u8],
+    );
+
     /// What is played next will not follow on from what was played last.
     #[wasm_bindgen(method)]
     pub fn skip(this: &Host, generations: u32);

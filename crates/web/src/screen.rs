@@ -1,6 +1,6 @@
 //! Telling the page what to play and show.
 
-use swarmcast_media::{Assembler, Container, Segment};
+use swarmcast_media::{Assembler, CaptionPair, Container, Segment, TimedEvent};
 use swarmcast_proto::wire::{Denial, VersionMismatch};
 use swarmcast_proto::{
     Event, Generation, GenerationId, Heights, Instant, Refusal, State, TimeDelta,
@@ -9,7 +9,6 @@ use swarmcast_proto::{
 use crate::Host;
 
 /// Outlives any one viewer, so that play stays in order when a tab starts afresh.
-#[derive(Default)]
 pub struct Screen {
     /// The last one played, and when the origin had it.
     last: Option<(GenerationId, TimeDelta)>,
@@ -18,7 +17,17 @@ pub struct Screen {
     pub heights: Heights,
 }
 
+impl Default for Screen {
+    fn default() -> Self {
+        Self { last: None, assembler: Assembler::for_browser(), heights: Default::default() }
+    }
+}
+
 impl Screen {
+    pub fn choose_audio(&mut self, index: usize) {
+        self.assembler.choose_audio(index);
+    }
+
     pub fn show(&mut self, now: Instant, event: Event, host: &Host) {
         match event {
             Event::Play { generation, delay, deadline } => {
@@ -66,15 +75,31 @@ impl Screen {
         }
         for segment in self.assembler.segments() {
             match segment {
-                Segment::Init { bytes, media_type, key_ids } => {
+                Segment::Init { bytes, media_type, key_ids, languages } => {
+                    host.set_languages(&languages.join(" "));
                     host.append_init(&bytes, &media_type, key_ids.as_flattened());
                 }
                 Segment::Chunk { bytes, keyframe, offset_s, is_seamless } => {
                     host.append_chunk(&bytes, keyframe, offset_s, is_seamless);
                 }
+                Segment::Captions { pairs, until_s } => {
+                    for CaptionPair { pts, field, bytes: [first, second] } in pairs {
+                        host.add_caption_pair(seconds(pts), field, first, second);
+                    }
+                    host.flush_captions(until_s);
+                }
+                Segment::Event(TimedEvent { scheme, value, id, time, duration, data }) => {
+                    let (time, duration) =
+                        (seconds(time.ticks()), duration.map(|it| seconds(it.into())));
+                    host.add_event(&scheme, &value, id, time, duration, &data);
+                }
             }
         }
     }
+}
+
+fn seconds(ticks: i64) -> f64 {
+    ticks as f64 / 90_000.0
 }
 
 /// The key under which the page has words for a state.

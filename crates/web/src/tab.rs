@@ -340,6 +340,12 @@ impl Tab {
         self.diagnostics = level;
     }
 
+    /// Plays the sound track with this index, from the next keyframe on.
+    #[wasm_bindgen(js_name = chooseAudio)]
+    pub fn choose_audio(&mut self, _now: f64, index: usize) {
+        self.screen.choose_audio(index);
+    }
+
     /// Joins again as a new viewer, because the page's clock has stood still and cannot be trusted.
     pub fn restart(&mut self, now: f64) {
         self.leave(now);

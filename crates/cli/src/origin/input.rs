@@ -37,6 +37,13 @@ pub struct Args {
     #[arg(long, value_name = "RATES", value_parser = parse_rung, value_delimiter = ',')]
     #[arg(num_args = 0..=1, default_missing_values = ["2Mbit", "1Mbit", "500kbit"])]
     ladder: Vec<Rung>,
+    /// Carry MPEG-TS as CMAF and not byte for byte, so that browsers get its captions, cues and languages
+    #[arg(long)]
+    repackage: bool,
+    /// Subtitles in WebVTT, such as fr=match.vtt. From a named pipe, each cue is shown as it comes.
+    /// Repeat it for more languages
+    #[arg(long, value_name = "LANGUAGE=FILE", value_parser = parse_subtitles)]
+    subtitles: Vec<(String, PathBuf)>,
     /// The SRT passphrase or RTMP stream key [default: a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,
@@ -85,6 +92,16 @@ fn parse_source(text: &str) -> Result<Source, &'static str> {
     })
 }
 
+fn parse_subtitles(text: &str) -> Result<(String, PathBuf), &'static str> {
+    let is_tag = |tag: &str| {
+        (2..=35).contains(&tag.len()) && tag.chars().all(|c| c.is_ascii_alphanumeric() || c == '-')
+    };
+    let parts = text.split_once('=').filter(|(language, _)| is_tag(language));
+    parts
+        .map(|(language, path)| (language.into(), path.into()))
+        .ok_or("write a language and a file, as in fr=match.vtt")
+}
+
 fn parse_rung(text: &str) -> Result<Rung, String> {
     let (height, rate) = text.split_once(':').map_or((None, text), |(it, rate)| (Some(it), rate));
     let mut rung = Rung::at(parse_rate(rate).map_err(|error| error.to_string())?);
@@ -111,6 +128,13 @@ pub fn start(
     status: &Status,
 ) -> Result<Ingest> {
     let mut ingest = Ingest::builder(renditions(args)?, socket.beneath().waker())?;
+    ingest.set_repackage(args.repackage);
+    for (language, path) in &args.subtitles {
+        let added = ingest.add_subtitles(language, path);
+        added.map_err(|error| {
+            anyhow!("cannot use {}: {error}; check --subtitles", path.display())
+        })?;
+    }
     let mut stdin = Some(stdin);
     let end_after = args.end_after.map(|seconds| Duration::from_secs(seconds.into()));
     // Opening a named pipe waits for its writer, which may open several in any order.

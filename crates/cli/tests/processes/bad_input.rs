@@ -36,6 +36,8 @@ fn a_mistake_in_the_command_gets_one_line_with_the_remedy() {
         ),
         (&format!("{origin} data --input srt://0.0.0.0:1?passphrase=x"), "--input-key"),
         (&format!("{origin} data --input srt://127.0.0.1:0 --input-key short"), "10 to 64"),
+        (&format!("{origin} data --subtitles match.vtt"), "as in fr=match.vtt"),
+        (&format!("{origin} data --subtitles fr=missing.vtt"), "check --subtitles"),
         (&format!("{origin} data --input udp://127.0.0.1:0 --input-key 0123456789"), "use srt://"),
         (&format!("{origin} data --input srt://{busy_udp}"), "another address with --input"),
         (&format!("{origin} data --input rtmp://{busy_tcp}"), "another address with --input"),

@@ -130,3 +130,25 @@ fn a_track_that_is_left_out_is_named_in_a_warning() {
     let origin = rig.spawn(&format!("{ORIGIN} --input match.mkv"));
     origin.wait_to_say("does not reach viewers: track 1 (video in h264).");
 }
+
+#[test]
+fn every_language_of_a_file_reaches_a_native_player_with_or_without_a_ladder() {
+    for ladder in ["", "--ladder 300kbit"] {
+        let rig = Rig::new();
+        let languages = "-metadata:s:a:0 language=eng -metadata:s:a:1 language=fra";
+        record(
+            &rig,
+            &format!("-t 2 -map 0 -map 1 -map 1 {H264} -c:a aac {languages}"),
+            "match.mkv",
+        );
+        rig.spawn(&format!("{ORIGIN} --input match.mkv {ladder}")).succeeds();
+        rig.output_of("export data --output aired.ts");
+        let decode = "-map 0:m:language:eng -map 0:m:language:fra -f framecrc -";
+        let output =
+            ffmpeg(&format!("-i {} {decode}", rig.path("aired.ts").display())).output().unwrap();
+        let frames = String::from_utf8(output.stdout).unwrap();
+        for track in ["0,", "1,"] {
+            assert!(frames.lines().filter(|it| it.starts_with(track)).count() > 70, "{frames}");
+        }
+    }
+}

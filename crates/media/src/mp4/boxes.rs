@@ -46,3 +46,14 @@ pub fn write(kind: &FourCc, body: &[&[u8]]) -> Vec<u8> {
 pub fn words(values: &[u32]) -> Vec<u8> {
     values.iter().flat_map(|value| value.to_be_bytes()).collect()
 }
+
+/// Where in `bytes` the box with this `body` has its type. Writing `free` there removes the box, and moves nothing.
+pub fn type_offset(bytes: &[u8], body: &[u8]) -> Option<usize> {
+    let at = (body.as_ptr().addr() - bytes.as_ptr().addr()).checked_sub(4)?;
+    // A box with a length of 64 bits has that where the type would be.
+    bytes[at..at + 4].iter().all(u8::is_ascii_alphabetic).then_some(at)
+}
+
+pub fn remove(bytes: &mut [u8], type_offsets: Vec<usize>) {
+    type_offsets.into_iter().for_each(|at| bytes[at..at + 4].copy_from_slice(b"free"));
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::boxes::{self, take_version_and_flags};
 use super::init::{Defaults, Init, Kind, Track};
+use crate::TimedEvent;
 use crate::bytes::{take_u32, take_uint};
 use crate::frame::TICKS_PER_S;
 
@@ -36,6 +37,8 @@ pub(super) const NON_SYNC: u32 = 0x01_0000;
 pub struct Chunk {
     /// `moof` and `mdat`.
     pub bytes: Vec<u8>,
+    /// The `emsg` boxes that came before them.
+    pub event_boxes: Vec<u8>,
     pub samples: Vec<Sample>,
     /// It begins with a keyframe of the leading track.
     pub keyframe: bool,
@@ -44,6 +47,7 @@ pub struct Chunk {
 /// Times are in ticks, whatever the track's own timescale.
 #[derive(Clone, Debug)]
 pub struct Sample {
+    pub track_id: u32,
     pub kind: Kind,
     pub dts: i64,
     pub pts: i64,
@@ -56,17 +60,24 @@ pub struct Sample {
 impl Chunk {
     pub fn parse(mut bytes: Vec<u8>, init: &Init) -> Option<Self> {
         make_offsets_relative(&mut bytes);
-        let mut reader = SampleReader { samples: Vec::new(), data_end: 0 };
-        for traf in boxes::all(boxes::find(&bytes, &[b"moof"])?, b"traf") {
-            reader.read_traf(traf, init)?;
-        }
-        let (samples, mdat) = (reader.samples, boxes::find(&bytes, &[b"mdat"])?);
-        // Samples that overlapped could make a small chunk into any amount of video.
-        let fits = samples.iter().all(|sample| sample.data.end <= bytes.len())
-            && samples.iter().map(|it| it.data.len() as u64).sum::<u64>() <= mdat.len() as u64;
+        let samples = read_samples(&bytes, &init.tracks)?;
         let first = samples.iter().find(|sample| sample.kind == init.leading_kind());
         let keyframe = first.is_some_and(|sample| sample.keyframe);
-        fits.then_some(Self { bytes, samples, keyframe })
+        Some(Self { bytes, event_boxes: Vec::new(), samples, keyframe })
+    }
+
+    /// The samples of other `tracks` than the ones that it was parsed for.
+    pub fn samples_of(&self, tracks: &[Track]) -> Vec<Sample> {
+        read_samples(&self.bytes, tracks).unwrap_or_default()
+    }
+
+    /// When its first frame is shown.
+    pub fn start(&self) -> i64 {
+        self.samples.iter().map(|sample| sample.pts).min().unwrap_or(0)
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = TimedEvent> {
+        boxes::all(&self.event_boxes, b"emsg").filter_map(|it| TimedEvent::parse(it, self.start()))
     }
 
     /// How long it takes to play.
@@ -80,6 +91,18 @@ impl Chunk {
         let of_kind = || self.samples.iter().filter(|sample| sample.kind == kind);
         Some(of_kind().next()?.dts..of_kind().next_back()?.end)
     }
+}
+
+fn read_samples(chunk: &[u8], tracks: &[Track]) -> Option<Vec<Sample>> {
+    let mut reader = SampleReader { samples: Vec::new(), data_end: 0 };
+    for traf in boxes::all(boxes::find(chunk, &[b"moof"])?, b"traf") {
+        reader.read_traf(traf, tracks)?;
+    }
+    let (samples, mdat) = (reader.samples, boxes::find(chunk, &[b"mdat"])?);
+    // Samples that overlapped could make a small chunk into any amount of video.
+    let fits = samples.iter().all(|sample| sample.data.end <= chunk.len())
+        && samples.iter().map(|it| it.data.len() as u64).sum::<u64>() <= mdat.len() as u64;
+    fits.then_some(samples)
 }
 
 /// By default ffmpeg gives the `moof`'s place in the whole file, which means nothing to a viewer who
@@ -107,10 +130,10 @@ struct SampleReader {
 }
 
 impl SampleReader {
-    fn read_traf(&mut self, traf: &[u8], init: &Init) -> Option<()> {
+    fn read_traf(&mut self, traf: &[u8], tracks: &[Track]) -> Option<()> {
         let mut tfhd = boxes::find(traf, &[b"tfhd"])?;
         let ((_, flags), id) = (take_version_and_flags(&mut tfhd)?, take_u32(&mut tfhd)?);
-        let Some(track) = init.tracks.iter().find(|track| track.id == id) else { return Some(()) };
+        let Some(track) = tracks.iter().find(|track| track.id == id) else { return Some(()) };
         let mut field = |flag, default| optional(&mut tfhd, flags & flag, default);
         field(SAMPLE_DESCRIPTION_INDEX, 0)?;
         let defaults = Defaults {
@@ -157,6 +180,7 @@ impl SampleReader {
             let data = self.data_end..self.data_end.checked_add(size)?;
             self.data_end = data.end;
             self.samples.push(Sample {
+                track_id: track.id,
                 kind: track.kind,
                 dts: ticks(*time)?,
                 pts: ticks(*time + offset)?,

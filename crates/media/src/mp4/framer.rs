@@ -8,8 +8,8 @@ use crate::Damage;
 const MAX_MDAT_BYTES: u64 = 32 << 20;
 const MAX_OTHER_BOX_BYTES: u64 = 256 << 10;
 /// They describe the file that the chunks were once in, or carry nothing that our players use.
-const IGNORED: [&FourCc; 9] =
-    [b"styp", b"sidx", b"ssix", b"prft", b"emsg", b"mfra", b"free", b"skip", b"uuid"];
+const IGNORED: [&FourCc; 8] =
+    [b"styp", b"sidx", b"ssix", b"prft", b"mfra", b"free", b"skip", b"uuid"];
 /// What follows a `moof`'s length. Random bytes match once in 2^96 tries.
 const MOOF_SIGNATURE: &[u8] = b"moof\0\0\0\x10mfhd";
 
@@ -31,8 +31,10 @@ pub struct Framer {
     pub init: Option<Init>,
     /// A `moov` has come that could not be used.
     has_bad_init: bool,
-    /// An `emsg` box has been left out.
-    pub has_dropped_event: bool,
+    /// The `emsg` boxes for the next chunk.
+    event_boxes: Vec<u8>,
+    /// With this, all but the video and the audio track of this index are removed, from the next keyframe on.
+    pub only_audio: Option<usize>,
     pub damage: Damage,
 }
 
@@ -65,7 +67,7 @@ impl Framer {
             let all = &self.pending[self.consumed..];
             let mut rest = all;
             let (kind, len) = boxes::take_header(&mut rest)?;
-            let is_known = matches!(&kind, b"ftyp" | b"moov" | b"moof" | b"mdat");
+            let is_known = matches!(&kind, b"ftyp" | b"moov" | b"moof" | b"mdat" | b"emsg");
             let limit = if &kind == b"mdat" { MAX_MDAT_BYTES } else { MAX_OTHER_BOX_BYTES };
             if len > limit || !(is_known || IGNORED.contains(&&kind)) {
                 self.discard(1);
@@ -73,7 +75,6 @@ impl Framer {
             }
             let whole = all.get(..all.len() - rest.len() + len as usize)?.to_vec();
             self.consumed += whole.len();
-            self.has_dropped_event |= &kind == b"emsg";
             if is_known && let Some(unit) = self.accept(kind, whole) {
                 return Some(unit);
             }
@@ -81,6 +82,13 @@ impl Framer {
     }
 
     fn accept(&mut self, kind: FourCc, whole: Vec<u8>) -> Option<Unit> {
+        if &kind == b"emsg" {
+            if (self.event_boxes.len() + whole.len()) as u64 > MAX_OTHER_BOX_BYTES {
+                return self.count_damage(whole.len());
+            }
+            self.event_boxes.extend(whole);
+            return None;
+        }
         let (opened, mut bytes) = self.opening.take().unwrap_or_default();
         if matches!(&kind, b"ftyp" | b"moof") {
             self.opening = Some((kind, whole));
@@ -90,16 +98,26 @@ impl Framer {
         let len = bytes.len();
         let unit = match (&opened, &kind) {
             (b"ftyp", b"moov") => {
-                self.init = Init::parse(bytes);
+                self.init = Init::parse(bytes, self.only_audio.unwrap_or(0));
+                if let (Some(init), Some(_)) = (&mut self.init, self.only_audio) {
+                    init.remove_other_tracks();
+                }
                 self.has_bad_init |= self.init.is_none();
                 self.init.as_ref().map(|_| Unit::Init)
             }
-            (b"moof", b"mdat") => {
-                self.init.as_ref().and_then(|init| Chunk::parse(bytes, init)).map(Unit::Chunk)
-            }
+            (b"moof", b"mdat") => self.chunk(bytes).map(Unit::Chunk),
             _ => None,
         };
         unit.or_else(|| self.count_damage(len))
+    }
+
+    fn chunk(&mut self, bytes: Vec<u8>) -> Option<Chunk> {
+        let (init, event_boxes) = (self.init.as_ref()?, std::mem::take(&mut self.event_boxes));
+        let mut chunk = Chunk { event_boxes, ..Chunk::parse(bytes, init)? };
+        if self.only_audio.is_some() {
+            init.remove_other_runs(&mut chunk.bytes);
+        }
+        Some(chunk)
     }
 
     fn count_damage(&mut self, bytes: usize) -> Option<Unit> {

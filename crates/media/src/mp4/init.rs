@@ -2,6 +2,7 @@
 
 use super::boxes::{self, FourCc, take_version_and_flags};
 use crate::bytes::{take_u32, take_uint};
+use crate::frame::Language;
 use crate::{aac, h264};
 
 const MAX_TRACKS: usize = 16;
@@ -17,10 +18,12 @@ pub(super) const MPEG4_AUDIO: u8 = 0x40;
 pub struct Init {
     /// `ftyp` and `moov`, as they came.
     pub bytes: Vec<u8>,
-    /// The first video track and the first audio track, in that order. There is at least one.
+    /// The first video track and one audio track, in that order. There is at least one.
     pub tracks: Vec<Track>,
-    /// There are others, which no player of ours offers.
-    pub has_further_tracks: bool,
+    /// Every audio track, whether or not it is among those.
+    pub audio: Vec<Track>,
+    /// There are tracks that no player of ours offers.
+    pub has_unplayed_tracks: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -30,6 +33,7 @@ pub struct Track {
     pub timescale: u32,
     pub codec: Codec,
     pub is_encrypted: bool,
+    pub language: Language,
     key_id: Option<[u8; 16]>,
     pub defaults: Defaults,
 }
@@ -56,16 +60,45 @@ pub struct Defaults {
 }
 
 impl Init {
-    /// `None` unless it is fragmented, and has video or audio.
-    pub fn parse(bytes: Vec<u8>) -> Option<Self> {
+    /// `None` unless it is fragmented, and has video or audio. Its audio track is the one with this
+    /// `audio_index`, or else the first.
+    pub fn parse(bytes: Vec<u8>, audio_index: usize) -> Option<Self> {
         let moov = boxes::find(&bytes, &[b"moov"])?;
         let mvex = boxes::find(moov, &[b"mvex"])?;
         let traks = boxes::all(moov, b"trak").take(MAX_TRACKS);
-        let mut tracks: Vec<_> = traks.filter_map(|trak| Track::parse(trak, mvex)).collect();
-        tracks.sort_by_key(|track| track.kind);
-        tracks.dedup_by_key(|track| track.kind);
-        let has_further_tracks = boxes::all(moov, b"trak").count() > tracks.len();
-        (!tracks.is_empty()).then_some(Self { bytes, tracks, has_further_tracks })
+        let (video, audio): (Vec<_>, Vec<_>) = traks
+            .filter_map(|trak| Track::parse(trak, mvex))
+            .partition(|it| it.kind == Kind::Video);
+        let chosen = [video.first(), audio.get(audio_index).or(audio.first())];
+        let tracks = Vec::from_iter(chosen.into_iter().flatten().cloned());
+        let has_unplayed_tracks =
+            boxes::all(moov, b"trak").count() > video.len().min(1) + audio.len();
+        (!tracks.is_empty()).then_some(Self { bytes, tracks, audio, has_unplayed_tracks })
+    }
+
+    /// Removes all but its [`Self::tracks`] from its bytes, since a browser takes only one of each kind.
+    pub fn remove_other_tracks(&mut self) {
+        let moov = boxes::find(&self.bytes, &[b"moov"]).unwrap_or_default();
+        let mvex = boxes::find(moov, &[b"mvex"]).unwrap_or_default();
+        let traks = boxes::all(moov, b"trak").filter(|trak| {
+            !self.has_track(boxes::find(trak, &[b"tkhd"]).and_then(word_after_dates))
+        });
+        let trexes = boxes::all(mvex, b"trex").filter(|trex| !self.has_track(id_after_flags(trex)));
+        let others =
+            traks.chain(trexes).filter_map(|it| boxes::type_offset(&self.bytes, it)).collect();
+        boxes::remove(&mut self.bytes, others);
+    }
+
+    /// The same for one of its chunks.
+    pub fn remove_other_runs(&self, chunk: &mut [u8]) {
+        let trafs = boxes::all(boxes::find(chunk, &[b"moof"]).unwrap_or_default(), b"traf")
+            .filter(|traf| !self.has_track(boxes::find(traf, &[b"tfhd"]).and_then(id_after_flags)));
+        let others = trafs.filter_map(|it| boxes::type_offset(chunk, it)).collect();
+        boxes::remove(chunk, others);
+    }
+
+    fn has_track(&self, id: Option<u32>) -> bool {
+        self.tracks.iter().any(|track| Some(track.id) == id)
     }
 
     /// The track whose keyframes decide where a player can start.
@@ -95,7 +128,9 @@ impl Track {
     fn parse(trak: &[u8], mvex: &[u8]) -> Option<Self> {
         let id = word_after_dates(boxes::find(trak, &[b"tkhd"])?)?;
         let mdia = boxes::find(trak, &[b"mdia"])?;
-        let timescale = word_after_dates(boxes::find(mdia, &[b"mdhd"])?).filter(|&it| it > 0)?;
+        let mdhd = boxes::find(mdia, &[b"mdhd"])?;
+        let timescale = word_after_dates(mdhd).filter(|&it| it > 0)?;
+        let &[high, low, _, _] = mdhd.last_chunk()?;
         let (kind, fixed_bytes) = match boxes::find(mdia, &[b"hdlr"])?.get(8..12)? {
             b"vide" => (Kind::Video, VISUAL_ENTRY_BYTES),
             b"soun" => (Kind::Audio, AUDIO_ENTRY_BYTES),
@@ -110,7 +145,7 @@ impl Track {
         let tenc = boxes::find(entry, &[b"sinf", b"schi", b"tenc"]);
         let key_id = tenc.and_then(|it| it.get(8..)?.first_chunk().copied());
 
-        let is_ours = |trex: &&[u8]| trex.get(4..8) == Some(&id.to_be_bytes());
+        let is_ours = |trex: &&[u8]| id_after_flags(trex) == Some(id);
         let mut trex = boxes::all(mvex, b"trex").find(is_ours)?.get(12..)?;
         let [duration, size, flags] = [(); 3].map(|()| take_u32(&mut trex));
         let defaults = Defaults { duration: duration?, size: size?, flags: flags? };
@@ -120,10 +155,16 @@ impl Track {
             timescale,
             codec,
             is_encrypted: original_format.is_some(),
+            language: Language(u16::from_be_bytes([high, low])),
             key_id,
             defaults,
         })
     }
+}
+
+/// In `trex` and `tfhd`.
+fn id_after_flags(body: &[u8]) -> Option<u32> {
+    take_u32(&mut body.get(4..)?)
 }
 
 /// In `tkhd` and `mdhd`, the field that follows two dates.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 pub use chunk::{Chunk, Sample};
 pub use framer::{Framer, Unit};
-pub use init::{Codec, Init, Kind};
-pub use write::{TrackRun, write_chunk, write_init};
+pub use init::{Codec, Init, Kind, Track};
+pub use write::{AudioTrack, TrackRun, write_chunk, write_init};
 
 use crate::frame::TICKS_PER_S;
 
@@ -22,7 +22,7 @@ pub fn is_fragmented_mp4(start: &[u8]) -> bool {
 
 /// The shorter side of the picture, if these bytes begin with an initialisation segment for H.264.
 pub fn picture_height(keyframe: &[u8]) -> Option<u16> {
-    match &Init::parse(keyframe.to_vec())?.track(Kind::Video)?.codec {
+    match &Init::parse(keyframe.to_vec(), 0)?.track(Kind::Video)?.codec {
         Codec::H264(config) => config.size().map(|(width, height)| width.min(height)),
         _ => None,
     }

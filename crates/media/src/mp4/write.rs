@@ -1,4 +1,4 @@
-//! Writes H.264 and AAC as an initialisation segment and chunks, with both tracks in each chunk.
+//! Writes H.264 and AAC as an initialisation segment and chunks, with all tracks in each chunk.
 
 use super::boxes::{words, write};
 use super::chunk::{
@@ -6,11 +6,11 @@ use super::chunk::{
     SAMPLE_DURATION, SAMPLE_SIZE,
 };
 use super::init::{DECODER_CONFIG_DESCRIPTOR, DECODER_SPECIFIC_INFO, ES_DESCRIPTOR, MPEG4_AUDIO};
-use crate::frame::{Frame, TICKS_PER_S};
+use crate::frame::{Frame, Language, TICKS_PER_S};
 use crate::{aac, h264};
 
 const VIDEO_TRACK: u32 = 1;
-const AUDIO_TRACK: u32 = 2;
+const FIRST_AUDIO_TRACK: u32 = 2;
 /// The flags of a sample that depends on no other, and of one that does.
 const INDEPENDENT: u32 = 0x0200_0000;
 const DEPENDENT: u32 = 0x0100_0000 | NON_SYNC;
@@ -19,27 +19,38 @@ const VERSION_1: u32 = 1 << 24;
 const ONE: u32 = 1 << 16;
 const IDENTITY_MATRIX: [u32; 9] = [ONE, 0, 0, 0, ONE, 0, 0, 0, 1 << 30];
 const FULL_VOLUME: u32 = 1 << 24;
-const UNDETERMINED_LANGUAGE: u32 = 0x55c4_0000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AudioTrack {
+    pub number: u8,
+    pub config: aac::Config,
+    pub language: Language,
+}
+
+fn audio_id(number: u8) -> u32 {
+    FIRST_AUDIO_TRACK + u32::from(number)
+}
 
 /// One track's part of a chunk. Times are in ticks for video, and in samples for audio.
 pub struct TrackRun<'a> {
-    pub is_video: bool,
+    /// `None` for the video.
+    pub audio_track: Option<u8>,
     pub start: u64,
     /// Each with its duration.
     pub frames: Vec<(&'a Frame, u32)>,
 }
 
 /// `None` if the video's parameters make no sense.
-pub fn write_init(video: &h264::Config, audio: Option<&aac::Config>) -> Option<Vec<u8>> {
+pub fn write_init(video: &h264::Config, audio: &[AudioTrack]) -> Option<Vec<u8>> {
     let mut traks = video_trak(video)?;
     let mut mvex = write(b"trex", &[&words(&[0, VIDEO_TRACK, 1, 0, 0, DEPENDENT])]);
-    if let Some(audio) = audio {
-        traks.extend(audio_trak(audio));
-        let defaults = [0, AUDIO_TRACK, 1, aac::SAMPLES_PER_FRAME, 0, INDEPENDENT];
+    for track in audio {
+        traks.extend(audio_trak(track));
+        let defaults = [0, audio_id(track.number), 1, aac::SAMPLES_PER_FRAME, 0, INDEPENDENT];
         mvex.extend(write(b"trex", &[&words(&defaults)]));
     }
     let timing = words(&[0, 0, 0, 1_000, 0, ONE, FULL_VOLUME, 0, 0]);
-    let next_track = words(&[AUDIO_TRACK + 1]);
+    let next_track = words(&[audio_id(audio.last().map_or(0, |it| it.number)) + 1]);
     let mvhd = write(b"mvhd", &[&timing, &words(&IDENTITY_MATRIX), &[0; 24], &next_track]);
     let moov = write(b"moov", &[&mvhd, &traks, &write(b"mvex", &[&mvex])]);
     Some([write(b"ftyp", &[b"iso6", &[0; 4], b"iso6mp41"]), moov].concat())
@@ -51,11 +62,12 @@ fn video_trak(config: &h264::Config) -> Option<Vec<u8>> {
     let fields = words(&[0, 1, 0, 0, 0, 0, width << 16 | height, 72 * ONE, 72 * ONE, 0]);
     let avcc = write(b"avcC", &[&config.record]);
     let entry = write(b"avc1", &[&fields, &[0, 1], &[0; 32], &[0, 24, 0xff, 0xff], &avcc]);
-    let media = mdia(b"vide", TICKS_PER_S as u32, &write(b"vmhd", &[&words(&[1, 0, 0])]), &entry);
+    let vmhd = write(b"vmhd", &[&words(&[1, 0, 0])]);
+    let media = mdia(b"vide", TICKS_PER_S as u32, Language::default(), &vmhd, &entry);
     Some(write(b"trak", &[&tkhd(VIDEO_TRACK, 0, [width * ONE, height * ONE]), &media]))
 }
 
-fn audio_trak(config: &aac::Config) -> Vec<u8> {
+fn audio_trak(AudioTrack { number, config, language }: &AudioTrack) -> Vec<u8> {
     let descriptor = |tag, body: &[&[u8]]| {
         let body = body.concat();
         [&[tag, body.len() as u8][..], &body].concat()
@@ -69,8 +81,8 @@ fn audio_trak(config: &aac::Config) -> Vec<u8> {
     let rate = config.sample_rate().checked_mul(ONE).unwrap_or(0);
     let fields = words(&[0, 1, 0, 0, u32::from(config.channels) << 16 | 16, 0, rate]);
     let entry = write(b"mp4a", &[&fields, &esds]);
-    let media = mdia(b"soun", config.sample_rate(), &write(b"smhd", &[&[0; 8]]), &entry);
-    write(b"trak", &[&tkhd(AUDIO_TRACK, FULL_VOLUME, [0, 0]), &media])
+    let media = mdia(b"soun", config.sample_rate(), *language, &write(b"smhd", &[&[0; 8]]), &entry);
+    write(b"trak", &[&tkhd(audio_id(*number), FULL_VOLUME, [0, 0]), &media])
 }
 
 fn tkhd(id: u32, volume: u32, size: [u32; 2]) -> Vec<u8> {
@@ -80,8 +92,14 @@ fn tkhd(id: u32, volume: u32, size: [u32; 2]) -> Vec<u8> {
 }
 
 /// Its sample tables are empty, since every sample is in a chunk.
-fn mdia(handler: &[u8; 4], timescale: u32, media_header: &[u8], entry: &[u8]) -> Vec<u8> {
-    let mdhd = write(b"mdhd", &[&words(&[0, 0, 0, timescale, 0, UNDETERMINED_LANGUAGE])]);
+fn mdia(
+    handler: &[u8; 4],
+    timescale: u32,
+    language: Language,
+    media_header: &[u8],
+    entry: &[u8],
+) -> Vec<u8> {
+    let mdhd = write(b"mdhd", &[&words(&[0, 0, 0, timescale, 0, u32::from(language.0) << 16])]);
     let hdlr = write(b"hdlr", &[&[0; 8], handler, &[0; 13]]);
     let dref = write(b"dref", &[&words(&[0, 1]), &write(b"url ", &[&words(&[1])])]);
     let stsd = write(b"stsd", &[&words(&[0, 1]), entry]);
@@ -110,8 +128,9 @@ impl TrackRun<'_> {
     /// Fields for which the initialisation segment's defaults are right are left out.
     fn traf(&self, data_offset: u32) -> Vec<u8> {
         let any = |is: fn(&(&Frame, u32)) -> bool| self.frames.iter().any(is);
-        let is_keyframe = self.is_video && self.frames.first().is_some_and(|it| it.0.keyframe);
-        let has_durations = self.is_video || any(|it| it.1 != aac::SAMPLES_PER_FRAME);
+        let is_video = self.audio_track.is_none();
+        let is_keyframe = is_video && self.frames.first().is_some_and(|it| it.0.keyframe);
+        let has_durations = is_video || any(|it| it.1 != aac::SAMPLES_PER_FRAME);
         let has_offsets = any(|it| it.0.composition_offset != 0);
         let flags = (VERSION_1 | DATA_OFFSET | SAMPLE_SIZE)
             | (u32::from(is_keyframe) * FIRST_SAMPLE_FLAGS)
@@ -125,7 +144,7 @@ impl TrackRun<'_> {
             trun.push(frame.data.len() as u32);
             trun.extend(has_offsets.then_some(frame.composition_offset as u32));
         }
-        let track = if self.is_video { VIDEO_TRACK } else { AUDIO_TRACK };
+        let track = self.audio_track.map_or(VIDEO_TRACK, audio_id);
         let tfhd = write(b"tfhd", &[&words(&[DEFAULT_BASE_IS_MOOF, track])]);
         let tfdt = write(b"tfdt", &[&VERSION_1.to_be_bytes(), &self.start.to_be_bytes()]);
         write(b"traf", &[&tfhd, &tfdt, &write(b"trun", &[&words(&trun)])])

@@ -6,7 +6,7 @@ use std::time::Duration;
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::{Object, ladder};
-use crate::Part;
+use crate::{MediaTime, Part};
 
 /// How often viewers are given a place to start reading.
 const KEYFRAME_INTERVAL: TimeDelta = TimeDelta::secs(1);
@@ -103,7 +103,17 @@ impl Pacer {
             }
             let (start, duration) = (since(self.began), Duration::ZERO);
             // We cannot see frames, and a standby needs only some steady count of progress.
-            parts.push(Part { rendition, came: now, bytes, keyframe, frames: 1, start, duration });
+            let time = MediaTime::from_ticks(0);
+            parts.push(Part {
+                rendition,
+                came: now,
+                time,
+                bytes,
+                keyframe,
+                frames: 1,
+                start,
+                duration,
+            });
         }
         parts
     }

@@ -3,6 +3,7 @@
 
 mod health;
 mod players;
+mod tracks;
 
 use swarmcast_proto::{Instant, TimeDelta};
 
@@ -206,12 +207,12 @@ fn sound_that_comes_between_two_renditions_keyframes_is_on_the_same_side_of_both
     };
     let mut packager = packager::Packager::default();
     let mut push = |item| packager.push(item).unwrap();
-    push(Elementary::AudioConfig(aac::Config::parse(AAC_RECORD).unwrap()));
+    push(Elementary::AudioConfig(0, aac::Config::parse(AAC_RECORD).unwrap()));
     (0..2)
         .for_each(|it| push(Elementary::VideoConfig(it, h264::Config::parse(AVC_RECORD).unwrap())));
     for n in 0..40 {
         push(Elementary::Video(0, frame(40 * n, n % 25 == 0)));
-        push(Elementary::Audio(frame(40 * n, true)));
+        push(Elementary::Audio(0, frame(40 * n, true)));
         push(Elementary::Video(1, frame(40 * n, n % 25 == 0)));
     }
     let sound_start = |rendition| {

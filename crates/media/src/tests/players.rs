@@ -85,6 +85,7 @@ fn a_browser_is_given_an_initialisation_segment_only_when_it_changes() {
             match segment {
                 Segment::Init { media_type, .. } => types.push(media_type),
                 Segment::Chunk { offset_s, .. } => offsets.push(offset_s.round()),
+                Segment::Captions { .. } | Segment::Event(_) => {}
             }
         }
     }

@@ -11,6 +11,7 @@ mod restamp;
 #[cfg(any(test, feature = "samples"))]
 #[doc(hidden)]
 pub mod samples;
+mod scte35;
 #[cfg(test)]
 mod tests;
 mod timestamped;
@@ -19,14 +20,27 @@ pub(crate) use demux::Demuxer;
 use framer::Framer;
 pub(crate) use mux::Muxer;
 pub(crate) use packet::count_video_frames;
-pub(crate) use packet::{AAC_STREAM, H264_STREAM};
+pub(crate) use packet::{H264_STREAM, may_be_sound};
 pub use packet::{PACKET_BYTES, PAT_PID, Packet};
 pub use pcr::{PcrStep, PcrTracker};
 use random_access::RandomAccessDetector;
 pub use restamp::Restamper;
+pub(crate) use scte35::CueReader;
 pub(crate) use timestamped::TimestampedReader;
 
-use crate::{Damage, InputError};
+use crate::{Damage, InputError, captions};
+
+/// Whether the stream that has these packets at a keyframe has more than one picture and one sound.
+pub(crate) fn has_further_tracks(keyframe: &[u8]) -> bool {
+    /// Captions come before the picture's own data.
+    const SEARCHED_PACKETS: usize = 32;
+    let packets = keyframe.as_chunks().0.iter().map(Packet);
+    let video = packets.clone().find_map(Packet::leading_pid);
+    let start = packets.clone().filter(|it| Some(it.pid()) == video).take(SEARCHED_PACKETS);
+    let start = start.map(Packet::payload).collect::<Vec<_>>().concat();
+    start.windows(captions::SIGNATURE.len()).any(|it| it == captions::SIGNATURE)
+        || packets.filter_map(Packet::streams).any(|it| it.count() > 2)
+}
 
 /// Whole packets, in the order in which they came.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,12 +1,13 @@
-//! Muxes the H.264 and AAC samples of CMAF chunks.
+//! Muxes the H.264 and AAC samples of CMAF chunks, and their SCTE-35 cues.
 
 use super::packet::{
     AAC_STREAM, H264_STREAM, HAS_ADAPTATION, HAS_PAYLOAD, HAS_PCR, PACKET_BYTES, PAT_PID,
-    RANDOM_ACCESS, SYNC, TICKS_MASK, write_timestamp,
+    RANDOM_ACCESS, SCTE35_STREAM, SYNC, TICKS_MASK, write_timestamp,
 };
-use crate::frame::millis;
-use crate::mp4::{Chunk, Kind, Sample};
-use crate::{aac, h264};
+use super::scte35;
+use crate::frame::{Language, MAX_AUDIO_TRACKS, millis};
+use crate::mp4::{Chunk, Codec, Kind, Sample, Track};
+use crate::{TimedEvent, h264};
 
 const PAYLOAD_BYTES: usize = PACKET_BYTES - 4;
 /// Sound may come this long after the picture that it goes with, and must not be late by the clock.
@@ -20,12 +21,26 @@ enum Stream {
     Association,
     Map,
     Video,
-    Audio,
+    Cues,
+    Audio(usize),
 }
 
 impl Stream {
+    const COUNT: usize = 4 + MAX_AUDIO_TRACKS;
+
+    /// Its place among the continuity counters, and its PID.
+    fn index_and_pid(self) -> (usize, u16) {
+        match self {
+            Self::Association => (0, PAT_PID),
+            Self::Map => (1, 0x1000),
+            Self::Video => (2, 0x100),
+            Self::Cues => (3, 0x1f4),
+            Self::Audio(nth) => (4 + nth, 0x101 + nth as u16),
+        }
+    }
+
     fn pid(self) -> [u8; 2] {
-        [PAT_PID, 0x1000, 0x100, 0x101][self as usize].to_be_bytes()
+        self.index_and_pid().1.to_be_bytes()
     }
 
     /// As tables give it, with the reserved bits set.
@@ -36,7 +51,9 @@ impl Stream {
 
 #[derive(Default)]
 pub struct Muxer {
-    continuity_counters: [u8; 4],
+    continuity_counters: [u8; Stream::COUNT],
+    /// There has been a cue, so the tables list a stream for them.
+    has_cues: bool,
     last_tables: i64,
     last_dts: i64,
 }
@@ -47,16 +64,24 @@ impl Muxer {
         &mut self,
         chunk: &Chunk,
         video: &h264::Config,
-        audio: Option<&aac::Config>,
+        audio: &[Track],
         offset: i64,
         out: &mut Vec<u8>,
     ) {
-        if chunk.keyframe || self.last_dts.abs_diff(self.last_tables) >= TABLE_INTERVAL_TICKS {
-            self.write_tables(audio.is_some(), out);
+        let is_aac = |track: &&Track| matches!(track.codec, Codec::Aac(_));
+        let audio = Vec::from_iter(audio.iter().filter(is_aac).take(MAX_AUDIO_TRACKS).cloned());
+        let cues = Vec::from_iter(chunk.events().filter(|it| it.scheme == TimedEvent::SCTE35));
+        self.has_cues |= !cues.is_empty();
+        let are_tables_due = self.last_dts.abs_diff(self.last_tables) >= TABLE_INTERVAL_TICKS;
+        if chunk.keyframe || are_tables_due || !cues.is_empty() {
+            self.write_tables(&audio, out);
         }
-        let mut samples: Vec<_> = chunk.samples.iter().collect();
+        let further_audio =
+            audio.get(1..).filter(|it| !it.is_empty()).map(|it| chunk.samples_of(it));
+        let mut samples: Vec<_> =
+            chunk.samples.iter().chain(further_audio.iter().flatten()).collect();
         samples.sort_by_key(|sample| sample.dts);
-        for Sample { kind, dts, pts, keyframe, data, .. } in samples {
+        for Sample { track_id, kind, dts, pts, keyframe, data, .. } in samples {
             let (data, pts) = (&chunk.bytes[data.clone()], pts + offset);
             if *kind == Kind::Video {
                 // Another rendition may reorder more frames, and so decode them earlier.
@@ -66,25 +91,47 @@ impl Muxer {
                 let flags = HAS_PCR | (u8::from(*keyframe) * RANDOM_ACCESS);
                 let adaptation = [&[flags], &(pcr << 15 | 0x7e00).to_be_bytes()[2..]].concat();
                 self.packetise(Stream::Video, adaptation, &pes, out);
-            } else if let Some(frame) = audio.and_then(|config| config.adts(data)) {
-                self.packetise(Stream::Audio, Vec::new(), &pes(0xc0, pts, pts, &frame), out);
+            } else if let Some(nth) = audio.iter().position(|track| track.id == *track_id)
+                && let Codec::Aac(config) = &audio[nth].codec
+                && let Some(frame) = config.adts(data)
+            {
+                self.packetise(Stream::Audio(nth), Vec::new(), &pes(0xc0, pts, pts, &frame), out);
             }
+        }
+        for cue in cues {
+            let time = cue.time.ticks().saturating_add(offset);
+            let Some(section) = scte35::retimed(cue.data, time) else { continue };
+            self.packetise(Stream::Cues, Vec::new(), &section_payload(&section), out);
         }
     }
 
-    fn write_tables(&mut self, has_audio: bool, out: &mut Vec<u8>) {
-        const NO_DESCRIPTORS: [u8; 2] = [0xf0, 0];
-        let entry =
-            |kind, stream: Stream| [&[kind][..], &stream.pid_field(), &NO_DESCRIPTORS].concat();
-        let mut map = [Stream::Video.pid_field(), NO_DESCRIPTORS].concat();
-        map.extend(entry(H264_STREAM, Stream::Video));
-        if has_audio {
-            map.extend(entry(AAC_STREAM, Stream::Audio));
+    fn write_tables(&mut self, audio: &[Track], out: &mut Vec<u8>) {
+        let described = |stream: Stream, descriptors: &[u8]| {
+            [&stream.pid_field(), &[0xf0, descriptors.len() as u8], descriptors].concat()
+        };
+        let entry = |kind, stream, descriptors: &[u8]| {
+            [vec![kind], described(stream, descriptors)].concat()
+        };
+        // The video has the clock. A registration descriptor says what type the cues' stream is.
+        let mut map = described(Stream::Video, if self.has_cues { b"\x05\x04CUEI" } else { b"" });
+        map.extend(entry(H264_STREAM, Stream::Video, &[]));
+        for (nth, Track { language, .. }) in audio.iter().enumerate() {
+            let descriptor = [b"\x0a\x04", language.code().as_bytes(), b"\0"].concat();
+            let is_known = *language != Language::default();
+            map.extend(entry(
+                AAC_STREAM,
+                Stream::Audio(nth),
+                if is_known { &descriptor } else { &[] },
+            ));
+        }
+        if self.has_cues {
+            map.extend(entry(SCTE35_STREAM, Stream::Cues, &[]));
         }
         let association = section(0x00, 0, &[[0, 1], Stream::Map.pid_field()].concat());
         self.packetise(Stream::Association, Vec::new(), &association, out);
-        // There are only two maps, so each can have a version of its own.
-        self.packetise(Stream::Map, Vec::new(), &section(0x02, u8::from(!has_audio), &map), out);
+        // Each set of streams has a version of its own, so that players notice a change.
+        let version = (audio.len() as u8 ^ 1) | u8::from(self.has_cues) << 4;
+        self.packetise(Stream::Map, Vec::new(), &section(0x02, version, &map), out);
         self.last_tables = self.last_dts;
     }
 
@@ -102,7 +149,7 @@ impl Muxer {
             let (payload, later) = rest.split_at(rest.len().min(PAYLOAD_BYTES - needed));
             let field_len = (PAYLOAD_BYTES - payload.len()).checked_sub(1);
 
-            let counter = &mut self.continuity_counters[stream as usize];
+            let counter = &mut self.continuity_counters[stream.index_and_pid().0];
             let control = HAS_PAYLOAD | field_len.map_or(0, |_| HAS_ADAPTATION) | *counter;
             *counter = (*counter + 1) % 16;
             out.extend([
@@ -144,12 +191,17 @@ fn pes(stream_id: u8, pts: i64, dts: i64, payload: &[u8]) -> Vec<u8> {
 fn section(table_id: u8, version: u8, body: &[u8]) -> Vec<u8> {
     let header = [table_id, 0xb0, body.len() as u8 + 9, 0, 1, 0xc1 | version << 1, 0, 0];
     let section = [&header, body].concat();
-    let mut payload = [&[0], &section[..], &crc32(&section).to_be_bytes()].concat();
-    payload.resize(PAYLOAD_BYTES, 0xff);
+    section_payload(&[&section[..], &crc32(&section).to_be_bytes()].concat())
+}
+
+/// A section that fills whole packets.
+fn section_payload(section: &[u8]) -> Vec<u8> {
+    let mut payload = [&[0], section].concat();
+    payload.resize(payload.len().next_multiple_of(PAYLOAD_BYTES), 0xff);
     payload
 }
 
-fn crc32(bytes: &[u8]) -> u32 {
+pub(super) fn crc32(bytes: &[u8]) -> u32 {
     let shift = |crc: u32, _| (crc << 1) ^ ((crc >> 31) * 0x04c1_1db7);
     bytes.iter().fold(u32::MAX, |crc, &byte| (0..8).fold(crc ^ u32::from(byte) << 24, shift))
 }

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use crate::bytes::take_prefixed;
+use crate::frame::Language;
+
 /// The length of every transport packet.
 pub const PACKET_BYTES: usize = 188;
 /// Where the program association table is, with which the program tables begin.
@@ -9,7 +12,8 @@ pub const PAT_PID: u16 = 0;
 /// The types of stream in a program map.
 pub const H264_STREAM: u8 = 0x1b;
 pub const AAC_STREAM: u8 = 0x0f;
-const SCTE35_TABLE: u8 = 0xfc;
+pub(super) const SCTE35_STREAM: u8 = 0x86;
+pub(super) const SCTE35_TABLE: u8 = 0xfc;
 pub(super) const SYNC: u8 = 0x47;
 
 pub(super) const HAS_ADAPTATION: u8 = 0x20;
@@ -79,9 +83,9 @@ impl<'a> Packet<'a> {
         Some((times.next().unwrap_or(pts), pts))
     }
 
-    /// Whether a frame or a cue begins in it, as opposed to a table about the stream.
-    pub(super) fn starts_content(self) -> bool {
-        self.starts_unit() && matches!(self.payload(), [0, 0, 1, ..] | [0, SCTE35_TABLE, ..])
+    /// Whether a frame of any kind begins in it, as opposed to a table.
+    pub(super) fn starts_pes(self) -> bool {
+        self.starts_unit() && self.payload().starts_with(&[0, 0, 1])
     }
 
     /// Whether it looks like a packet. The second test turns away text full of `G`s.
@@ -107,12 +111,17 @@ impl<'a> Packet<'a> {
 
     /// For a program map table: the type and PID of each stream.
     pub(crate) fn streams(self) -> Option<impl Iterator<Item = (u8, u16)>> {
+        Some(self.described_streams()?.map(|(stream_type, pid, _)| (stream_type, pid)))
+    }
+
+    /// The same, with each one's language.
+    pub(super) fn described_streams(self) -> Option<impl Iterator<Item = (u8, u16, Language)>> {
         let table = self.table(0x02)?;
         let mut rest = table.get(4 + length_at(table.get(2..4)?)..)?;
         Some(std::iter::from_fn(move || {
-            let entry = rest.get(..5)?;
-            rest = rest.get(5 + length_at(&entry[3..])..).unwrap_or_default();
-            Some((entry[0], pid_at(&entry[1..])))
+            let entry = rest.split_off(..5)?;
+            let descriptors = rest.split_off(..length_at(&entry[3..]).min(rest.len()))?;
+            Some((entry[0], pid_at(&entry[1..]), language_in(descriptors).unwrap_or_default()))
         }))
     }
 
@@ -195,11 +204,26 @@ pub(crate) fn count_video_frames(packets: &[u8]) -> u32 {
     packets.as_chunks().0.iter().filter(|it| Packet(it).starts_video_frame()).count() as u32
 }
 
+/// Private data, type 6, may be Opus or AC-3.
+pub(crate) fn may_be_sound(stream_type: u8) -> bool {
+    stream_type == 6 || Codec::of_stream_type(stream_type) == Codec::Audio
+}
+
+fn language_in(mut descriptors: &[u8]) -> Option<Language> {
+    const ISO_639_LANGUAGE: u8 = 0x0a;
+    loop {
+        let (&tag, body) = (descriptors.split_off_first()?, take_prefixed(&mut descriptors, 1)?);
+        if tag == ISO_639_LANGUAGE {
+            return Language::from_letters(*body.first_chunk()?);
+        }
+    }
+}
+
 fn pid_at(bytes: &[u8]) -> u16 {
     u16::from_be_bytes([bytes[0], bytes[1]]) & 0x1fff
 }
 
-fn length_at(bytes: &[u8]) -> usize {
+pub(super) fn length_at(bytes: &[u8]) -> usize {
     usize::from(pid_at(bytes) & 0x0fff)
 }
 

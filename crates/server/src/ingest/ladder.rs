@@ -2,13 +2,13 @@
 
 use swarmcast_proto::Rate;
 
-/// Every rendition has the same sound, so that a switch cannot be heard.
+/// Every rendition has the same sound, so that a switch cannot be heard. This is for each track of it.
 const AUDIO_KBPS: u64 = 64;
 /// What the chunks' headers and the initialisation segments take.
 const CONTAINER_KBPS: u64 = 24;
 /// A viewer can start or switch once a second, and a gap in the input is not made up for with more
 /// keyframes. No rendition may add a keyframe at a scene cut.
-const ENCODING: &str = "-map 0:a:0? -c:a aac -ac 2 -ar 48000 -c:v libx264 -preset veryfast \
+const ENCODING: &str = "-map 0:a:u? -c:a aac -ac 2 -ar 48000 -c:v libx264 -preset veryfast \
     -tune zerolatency -pix_fmt yuv420p -force_key_frames:v expr:not(lte(floor(t),floor(prev_forced_t))) -g 1000 -sc_threshold 0 \
     -pes_payload_size 0";
 
@@ -17,7 +17,7 @@ const ENCODING: &str = "-map 0:a:0? -c:a aac -ac 2 -ar 48000 -c:v libx264 -prese
 pub struct Rung {
     /// The picture's height, unless the input's is less.
     pub height: u16,
-    /// All that the swarm carries of it, sound included.
+    /// All that the swarm carries of it, with one track of sound.
     pub rate: Rate,
 }
 

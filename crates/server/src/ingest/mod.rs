@@ -9,6 +9,7 @@ mod rtmp;
 mod sender;
 mod source;
 mod srt;
+mod subtitles;
 mod timestamper;
 mod transcoder;
 mod udp;
@@ -32,6 +33,7 @@ pub use self::rtmp::{Error as RtmpError, Session as RtmpSession};
 use self::sender::{IngestSender, Pacing, Report};
 use self::source::{PipeReader, Source};
 pub use self::srt::{Event as SrtEvent, Listener as SrtListener};
+use self::subtitles::Subtitles;
 pub use self::timestamper::IngestTimestamper;
 use crate::{Egress, clock};
 
@@ -102,11 +104,24 @@ pub enum Renditions {
 pub struct IngestBuilder {
     ingest: Ingest,
     renditions: Renditions,
+    subtitles: Subtitles,
+    repackages: bool,
     reports: SyncSender<Report>,
     waker: Waker,
 }
 
 impl IngestBuilder {
+    /// Has MPEG-TS in H.264 and AAC packaged as CMAF, in which browsers find its captions, cues and
+    /// languages. Call it before opening any input.
+    pub fn set_repackage(&mut self, repackages: bool) {
+        self.repackages = repackages;
+    }
+
+    /// Adds a track of WebVTT, from a file or a named pipe. Call it before opening any input.
+    pub fn add_subtitles(&mut self, language: &str, path: &Path) -> io::Result<()> {
+        self.subtitles.add(language, path)
+    }
+
     /// Reads a pipe, which is paced by its writer, or a file, which is paced by its timestamps.
     pub fn read(&mut self, input: File, timestamper: IngestTimestamper) {
         let sender = self.sender();
@@ -188,6 +203,9 @@ impl IngestBuilder {
             damage: Damage::default(),
             restamper: Default::default(),
             failed_starts: 0,
+            subtitles: self.subtitles.clone(),
+            repackages: self.repackages,
+            bypassed: None,
         }
     }
 }
@@ -218,7 +236,14 @@ impl Ingest {
             damage: Vec::new(),
             health: InputHealth::default(),
         };
-        Ok(IngestBuilder { ingest, renditions, reports, waker })
+        Ok(IngestBuilder {
+            ingest,
+            renditions,
+            subtitles: Subtitles::default(),
+            repackages: false,
+            reports,
+            waker,
+        })
     }
 
     /// No input will be dated before this.

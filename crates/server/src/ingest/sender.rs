@@ -6,12 +6,13 @@ use std::time::Duration;
 use std::{iter, thread};
 
 use swarmcast_media::ts::Restamper;
-use swarmcast_media::{Container, Damage, InputError, InputReader, Part, TsHandling};
+use swarmcast_media::{Container, Damage, InputError, InputReader, Part, TimedEvent, TsHandling};
 use swarmcast_proto::TimeDelta;
 
 use super::file::Recording;
 use super::operator::Operator;
 use super::source::{Source, TimestampedBytes};
+use super::subtitles::Subtitles;
 use super::{IngestError, Rung, Session, transcoder};
 use crate::clock;
 
@@ -45,6 +46,11 @@ pub struct IngestSender {
     pub restamper: Restamper,
     /// How often ffmpeg has failed since the last part was sent.
     pub failed_starts: u8,
+    pub subtitles: Subtitles,
+    /// The operator has asked that MPEG-TS be packaged whenever it can be.
+    pub repackages: bool,
+    /// The input's events, while they are being taken round an ffmpeg.
+    pub bypassed: Option<Receiver<TimedEvent>>,
 }
 
 impl IngestSender {
@@ -66,7 +72,7 @@ impl IngestSender {
         while let Ok(Session { stream, route }) = admitted.recv_timeout(patience) {
             self.operator.notify(format!("An encoder connected {route}."));
             self.restamper.splice();
-            self.failed_starts = 0;
+            (self.failed_starts, self.bypassed) = (0, None);
             let notice = match self.read_live(stream, TsHandling::Package) {
                 Ok(()) => "The encoder has gone; viewers wait for it to come back.".into(),
                 Err(error) => format!("Dropped the encoder: {error}"),
@@ -100,8 +106,11 @@ impl IngestSender {
         let input = replay.into_iter().map(Ok).chain(input);
         // With no ladder, packaging has failed once already.
         let ts = if self.ladder.is_empty() { TsHandling::Carry } else { TsHandling::Package };
+        let (outputs, events) =
+            transcoder::start(input, self.ladder.clone(), self.operator.clone());
+        self.bypassed = Some(events);
         let (mut last_failure, mut has_output) = (None, false);
-        for output in transcoder::start(input, self.ladder.clone(), self.operator.clone()) {
+        for output in outputs {
             let output = output?.inspect(|read| has_output |= read.is_ok());
             if let Err(error) = self.read(output, ts, Pacing::Writer) {
                 last_failure = Some(self.survive(error)?);
@@ -168,9 +177,14 @@ impl IngestSender {
         ts: TsHandling,
         pacing: Pacing,
     ) -> Result<(), IngestError> {
+        // Only CMAF has renditions that viewers can switch between, and a place for subtitles.
+        let needs_cmaf = self.repackages || !(self.ladder.is_empty() && self.subtitles.is_empty());
+        let ts = if needs_cmaf { TsHandling::Repackage } else { ts };
         let (mut reader, began, earlier) = (InputReader::new(ts), clock::now(), self.damage);
         let after = |elapsed: Duration| began + TimeDelta::micros(elapsed.as_micros() as i64);
+        let mut first_came = None;
         for read in input.map(Some).chain(iter::once(None)) {
+            self.bypassed.iter().flat_map(Receiver::try_iter).for_each(|it| reader.add_event(it));
             let parts = match read.transpose().map_err(Into::into)? {
                 Some((came, bytes)) => reader.push(came, &bytes)?,
                 None => reader.finish()?,
@@ -195,6 +209,12 @@ impl IngestSender {
                 }
                 if reader.container() == Container::Ts {
                     self.restamper.apply(&mut part.bytes);
+                    if !self.subtitles.is_empty() {
+                        self.operator.warn_of_dropped("--subtitles, which need H.264 and AAC");
+                    }
+                } else {
+                    let run_began = *first_came.get_or_insert(part.came);
+                    self.subtitles.add_to(&mut part, run_began);
                 }
                 if !self.send(Ok(Some(part))) {
                     return Ok(());

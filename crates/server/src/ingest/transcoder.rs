@@ -12,7 +12,7 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
 use std::thread;
 
 use parking_lot::Mutex;
-use swarmcast_media::{MediaTime, Piece, Splitter};
+use swarmcast_media::{MediaTime, Piece, Splitter, TimedEvent};
 use swarmcast_proto::{Instant, TimeDelta};
 
 use super::ffmpeg::{Ffmpeg, Process};
@@ -41,22 +41,27 @@ const HANG_TIME: TimeDelta = TimeDelta::secs(6);
 /// Or if this many pieces await its pipe.
 const QUEUE: usize = 16_384;
 
-/// Starts to read `input`, and yields the output of each ffmpeg in turn.
+/// Events that may await ffmpeg's next output.
+const MAX_EVENTS: usize = 64;
+
+/// Starts to read `input`, and yields the output of each ffmpeg in turn. ffmpeg loses timed events, so
+/// those are yielded apart, on the clock of its output.
 pub fn start(
     input: impl Source,
     ladder: Vec<Rung>,
     operator: Operator,
-) -> Receiver<Result<Output, IngestError>> {
-    let (outputs, receiver) = mpsc::channel();
+) -> (Receiver<Result<Output, IngestError>>, Receiver<TimedEvent>) {
+    let ((outputs, receiver), (events, bypassed)) =
+        (mpsc::channel(), mpsc::sync_channel(MAX_EVENTS));
     thread::spawn(move || {
-        let mut feeder = Feeder { ladder, operator, outputs, run: None };
+        let mut feeder = Feeder { ladder, operator, outputs, events, run: None };
         let outcome = feeder.feed(input);
         feeder.finish_run();
         if let Err(error) = outcome {
             let _ = feeder.outputs.send(Err(error));
         }
     });
-    receiver
+    (receiver, bypassed)
 }
 
 /// When the frames came that one ffmpeg has been given.
@@ -152,6 +157,7 @@ struct Feeder {
     ladder: Vec<Rung>,
     operator: Operator,
     outputs: Sender<Result<Output, IngestError>>,
+    events: SyncSender<TimedEvent>,
     run: Option<Run>,
 }
 
@@ -169,6 +175,11 @@ impl Feeder {
         for read in input {
             let (came, bytes) = read?;
             splitter.push(came, &bytes)?.into_iter().try_for_each(|piece| self.pass(piece))?;
+            for event in splitter.take_events() {
+                let time =
+                    MediaTime::from_ticks(event.time.ticks().saturating_add(OUTPUT_OFFSET_TICKS));
+                let _ = self.events.try_send(TimedEvent { time, ..event });
+            }
             if splitter.drops_tracks() {
                 self.operator.warn_of_dropped("RTMP's further tracks");
             }
@@ -201,8 +212,9 @@ impl Feeder {
     }
 
     fn spawn(&self, earliest: Instant) -> Result<Run, IngestError> {
-        let (stdin, ffmpeg) =
+        let (stdin, mut ffmpeg) =
             Ffmpeg::spawn(READ_PIPE.split(' '), Stdio::piped(), &self.ladder, &self.operator)?;
+        ffmpeg.are_cues_bypassed = true;
         let (stdin, process) = (stdin.expect("it was piped"), ffmpeg.process.clone());
         let (pipe, queued) = mpsc::sync_channel(QUEUE);
         let arrivals = Arc::new(Mutex::new(Arrivals::since(earliest)));

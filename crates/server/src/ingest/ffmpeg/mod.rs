@@ -18,7 +18,7 @@ use super::{IngestError, IngestTimestamper, Rung, ladder};
 use crate::clock;
 
 const LOGGING: &str = "-nostdin -hide_banner -nostats -loglevel level+info";
-const COPY: &str = "-map 0:V:0? -map 0:a:0? -c copy";
+const COPY: &str = "-map 0:V:0? -map 0:a:u? -c copy";
 /// Each packet as soon as it is made, and each frame with its length, so that its end is known.
 const WRITE_TS: &str = "-flush_packets 1 -omit_video_pes_length 0 -f mpegts pipe:1";
 /// The codecs that MPEG-TS has a type for. ffmpeg writes any other as data that no player can find.
@@ -44,6 +44,8 @@ pub fn require(feature: &str) -> Result<(), IngestError> {
 /// killed when this is dropped. If we die, its pipes break, and it exits by itself.
 pub struct Ffmpeg {
     pub process: Process,
+    /// The input's SCTE-35 reaches viewers by another way.
+    pub are_cues_bypassed: bool,
     output: PipeReader<ChildStdout>,
     log: Log,
     is_copy: bool,
@@ -53,7 +55,7 @@ pub struct Ffmpeg {
 }
 
 impl Ffmpeg {
-    /// Encodes `rungs` from what `input` names, or with none copies the first picture and sound.
+    /// Encodes `rungs` from what `input` names, or with none copies the first picture and all sound.
     pub fn spawn<'a>(
         input: impl IntoIterator<Item = &'a str>,
         stdin: Stdio,
@@ -76,7 +78,18 @@ impl Ffmpeg {
         let log = Log::follow(child.stderr.take().expect("it was piped"));
         let (stdin, process) = (child.stdin.take(), Process::new(child));
         let (is_copy, operator) = (rungs.is_empty(), operator.clone());
-        Ok((stdin, Self { process, output, log, is_copy, dropped: None, operator }))
+        Ok((
+            stdin,
+            Self {
+                process,
+                are_cues_bypassed: false,
+                output,
+                log,
+                is_copy,
+                dropped: None,
+                operator,
+            },
+        ))
     }
 
     fn read(&mut self) -> Result<Option<TimestampedBytes>, IngestError> {
@@ -98,17 +111,22 @@ impl Ffmpeg {
         Ok(Some(bytes))
     }
 
-    /// Returns the tracks that are left out. Fails if one that is taken would be lost on the way.
+    /// Returns the tracks that are left out. Fails if the first picture or sound would be lost on the way.
     fn check_tracks(&self) -> Result<Vec<String>, IngestError> {
         let tracks = self.log.tracks();
         let first = |kind| tracks.iter().find(|it| it.kind == kind);
-        let taken: Vec<_> = [Kind::Video, Kind::Audio].into_iter().filter_map(first).collect();
+        let needed: Vec<_> = [Kind::Video, Kind::Audio].into_iter().filter_map(first).collect();
         let is_lost =
-            |track: &&&Track| self.is_copy && CARRIED.split(' ').all(|it| it != track.codec);
-        if let Some(track) = taken.iter().find(is_lost) {
+            |track: &Track| self.is_copy && CARRIED.split(' ').all(|it| it != track.codec);
+        if let Some(track) = needed.iter().find(|it| is_lost(it)) {
             return Err(IngestError::Uncarriable(track.to_string()));
         }
-        Ok(tracks.iter().filter(|it| !taken.contains(it)).map(Track::to_string).collect())
+        let is_kept = |track: &&Track| match track.kind {
+            Kind::Audio => !is_lost(track),
+            Kind::Data => self.are_cues_bypassed && !self.is_copy && track.codec == "scte_35",
+            Kind::Video | Kind::Subtitles => needed.contains(track),
+        };
+        Ok(tracks.iter().filter(|it| !is_kept(it)).map(Track::to_string).collect())
     }
 }
 

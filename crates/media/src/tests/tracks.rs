@@ -1,0 +1,138 @@
+//! Events, captions and languages, from the origin's side to each kind of player.
+
+use super::*;
+use crate::frame::{Elementary, Frame, Language};
+use crate::packager::Packager;
+
+/// A `splice_insert` for 10 s on the encoder's clock, of which 1 s is its adjustment, with a break of 30 s.
+const CUE: &[u8] = b"\xfc\x30\x25\0\0\0\x01\x5f\x90\0\xff\xf0\x14\x05\0\0\0\x07\x7f\xef\
+    \xfe\0\x0c\x5c\x10\xfe\0\x29\x32\xe0\0\x01\0\0\0\0crc!";
+
+/// Four seconds from 8 s on, with two languages whose frames hold their numbers, and pictures that
+/// come in pairs in reverse. Each picture has a pair of caption bytes, which hold its place.
+fn two_languages() -> Vec<Part> {
+    let mut packager = Packager::default();
+    let mut push = |item| packager.push(item).unwrap();
+    push(Elementary::VideoConfig(0, h264::Config::parse(AVC_RECORD).unwrap()));
+    for (track, code) in (0..).zip([b"eng", b"fra"]) {
+        push(Elementary::AudioDeclared(track, Language::from_letters(*code).unwrap()));
+        push(Elementary::AudioConfig(track, aac::Config::parse(AAC_RECORD).unwrap()));
+    }
+    let frame = |dts, composition_offset, keyframe, data| Frame {
+        came: at_ms(0),
+        dts,
+        composition_offset,
+        keyframe,
+        data,
+    };
+    for n in 0..100_u8 {
+        let (shown, dts, keyframe) = (n ^ 1, 720_000 + 3_600 * i64::from(n), n % 50 == 0);
+        let sei = [
+            b"\0\0\0\x12\x06\x04\x0e",
+            captions::SIGNATURE,
+            &[0x41, 0xff, 0xfc, 1, shown, 0xff, 0x80],
+        ];
+        let data = [sei.concat(), picture(0, n.into(), keyframe)].concat();
+        push(Elementary::Video(
+            0,
+            frame(dts, 3_600 * (1 + i32::from(shown) - i32::from(n)), keyframe, data),
+        ));
+        (0..2)
+            .for_each(|track| push(Elementary::Audio(track, frame(dts, 0, true, vec![track; 9]))));
+    }
+    packager.finish().unwrap();
+    packager.ready
+}
+
+fn in_a_browser(
+    parts: &[Part],
+    mut before_each: impl FnMut(&mut Assembler, usize),
+) -> Vec<Segment> {
+    let mut assembler = Assembler::for_browser();
+    let play = |(nth, part): (usize, &Part)| {
+        before_each(&mut assembler, nth);
+        assembler.push_bytes(&part.bytes, part.keyframe, true);
+        assembler.segments()
+    };
+    parts.iter().enumerate().flat_map(play).collect()
+}
+
+/// Each event, with its time in milliseconds after the first frame is decoded.
+fn events(parts: &[Part]) -> Vec<(i64, TimedEvent)> {
+    let event = |segment| match segment {
+        Segment::Event(event) => Some((event.time.ticks() / 90 - 1_000, event)),
+        _ => None,
+    };
+    in_a_browser(parts, |_, _| {}).into_iter().filter_map(event).collect()
+}
+
+#[test]
+fn a_browser_is_given_one_language_and_changes_it_at_a_keyframe() {
+    let segments = in_a_browser(&two_languages(), |it, nth| it.choose_audio(usize::from(nth > 2)));
+    let bytes = segments.iter().flat_map(|segment| match segment {
+        Segment::Init { bytes, languages, .. } => {
+            assert_eq!(languages, &["eng", "fra"]);
+            assert_eq!(bytes.windows(4).filter(|it| it == b"trak").count(), 2);
+            bytes.clone()
+        }
+        Segment::Chunk { bytes, .. } => {
+            assert_eq!(bytes.windows(4).filter(|it| it == b"traf").count(), 2);
+            bytes.clone()
+        }
+        Segment::Captions { .. } | Segment::Event(_) => Vec::new(),
+    });
+    let heard = samples(&Vec::from_iter(bytes), Kind::Audio);
+    assert_eq!(Vec::from_iter(heard.iter().map(|it| it.2[0])), [[0; 50], [1; 50]].concat());
+}
+
+#[test]
+fn captions_come_in_the_order_in_which_they_are_shown() {
+    let pairs = in_a_browser(&two_languages(), |_, _| {}).into_iter().flat_map(|it| match it {
+        Segment::Captions { pairs, .. } => pairs,
+        _ => Vec::new(),
+    });
+    assert_eq!(Vec::from_iter(pairs.map(|it| it.bytes[1])), Vec::from_iter(0..99));
+}
+
+#[test]
+fn languages_and_cues_outlast_mpeg_ts_for_a_native_player_and_are_warned_of_if_it_is_carried() {
+    let (mut parts, time) = (two_languages(), MediaTime::from_ticks(900_000));
+    let (scheme, value, data) = (TimedEvent::SCTE35.into(), String::new(), CUE.into());
+    parts[3].add_event(&TimedEvent { scheme, value, id: 1, time, duration: None, data });
+    let mut remuxer = Remuxer::default();
+    let remux =
+        |part: &Part| remuxer.push_bytes(&part.bytes, part.keyframe, true).bytes.into_owned();
+    let ts = Vec::from_iter(parts.iter().map(remux));
+
+    let again = read(TsHandling::Package, ts.clone()).unwrap();
+    let [(ms, cue)] = &events(&again)[..] else { panic!("there should be one cue") };
+    assert_eq!((*ms, cue.duration, &cue.data[9..36]), (2_000, Some(30 * 90_000), &CUE[9..36]));
+    let segments = in_a_browser(&again, |it, _| it.choose_audio(1));
+    assert!(
+        matches!(&segments[0], Segment::Init { languages, .. } if languages == &["eng", "fra"])
+    );
+
+    let mut carrier = InputReader::new(TsHandling::Carry);
+    carrier.push(at_ms(0), &ts.concat()).unwrap();
+    assert!(carrier.dropped_tracks()[0].contains("--repackage"));
+}
+
+#[test]
+fn an_encoders_emsg_of_either_version_reaches_a_browser_and_goes_round_a_transcoder() {
+    let emsg = |fields: &[&[u8]]| mp4::boxes::write(b"emsg", fields);
+    let (names, words) = (b"urn:x\0goal\0", mp4::boxes::words);
+    let relative = emsg(&[&[0; 4], names, &words(&[1_000, 500, 2_000, 7]), b"1-0"]);
+    let absolute = emsg(&[&words(&[1 << 24, 10, 0, 35, u32::MAX, 8]), names, b"2-0"]);
+    let mut reads = Vec::from_iter(ENCODER.parts().into_iter().map(|part| part.bytes));
+    reads.insert(1, [relative, absolute].concat());
+
+    let found = events(&read(TsHandling::Carry, reads.clone()).unwrap());
+    let summary = found.iter().map(|(ms, it)| (*ms, it.duration, it.id, &*it.value, &it.data[..]));
+    assert_eq!(
+        Vec::from_iter(summary),
+        [(660, Some(180_000), 7, "goal", &b"1-0"[..]), (3_500, None, 8, "goal", b"2-0")]
+    );
+    let mut splitter = Splitter::default();
+    splitter.push(at_ms(0), &reads.concat()).unwrap();
+    assert_eq!(splitter.take_events().len(), 2);
+}

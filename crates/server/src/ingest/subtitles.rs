@@ -1,0 +1,170 @@
+//! WebVTT subtitles from a file or a named pipe, which travel as events among the video's chunks.
+//!
+//! A pipe's cue goes with the video that arrived at the same moment. A file's go by the video's own clock.
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use parking_lot::Mutex;
+use swarmcast_media::{MediaTime, Part, TimedEvent};
+use swarmcast_proto::{Instant, TimeDelta};
+
+use crate::clock;
+
+/// Every viewer receives every cue.
+const MAX_TEXT_BYTES: usize = 2_048;
+/// Live cues that may await video.
+const MAX_LIVE_CUES: usize = 256;
+/// A cue is kept this long after its end, for a rendition that lags the others.
+const KEPT: TimeDelta = TimeDelta::secs(8);
+
+/// Clones share the tracks.
+#[derive(Clone, Default)]
+pub struct Subtitles(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    tracks: Vec<Track>,
+    /// When the first video came, from which the times in a file count.
+    began: Option<Instant>,
+}
+
+struct Track {
+    language: String,
+    /// Its times count from [`Instant::ZERO`], and not from the first video.
+    is_live: bool,
+    /// In the order of their starts.
+    cues: VecDeque<Cue>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+struct Cue {
+    id: u32,
+    start: TimeDelta,
+    end: TimeDelta,
+    text: String,
+    /// The renditions that have been sent it, one in each bit.
+    sent: u8,
+}
+
+impl Subtitles {
+    /// A file's cues have their own times. A pipe's begin when they are read, and keep their lengths.
+    pub fn add(&self, language: &str, path: &Path) -> io::Result<()> {
+        let is_live = !fs::metadata(path)?.is_file();
+        let mut cues = Vec::new();
+        if !is_live {
+            let text = fs::read_to_string(path)?;
+            if !text.trim_start_matches('\u{feff}').starts_with("WEBVTT") {
+                return Err(io::Error::other("it is not WebVTT"));
+            }
+            cues.extend(parse(text.lines().map(Into::into)));
+            cues.sort_by_key(|cue| cue.start);
+        }
+        let tracks = &mut self.0.lock().tracks;
+        if is_live {
+            let (subtitles, index, path) = (self.clone(), tracks.len(), path.to_owned());
+            thread::spawn(move || subtitles.follow(index, &path));
+        }
+        tracks.push(Track { language: language.into(), is_live, cues: cues.into() });
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().tracks.is_empty()
+    }
+
+    /// Reads one writer after another.
+    fn follow(&self, index: usize, path: &Path) {
+        let mut count = 0_u32;
+        while let Ok(pipe) = File::open(path) {
+            let lines = BufReader::new(pipe).split(b'\n').map_while(Result::ok);
+            for cue in parse(lines.map(|line| String::from_utf8_lossy(&line).into())) {
+                let (start, cues) =
+                    (clock::now() - Instant::ZERO, &mut self.0.lock().tracks[index].cues);
+                count = count.wrapping_add(1);
+                cues.drain(..cues.len().saturating_sub(MAX_LIVE_CUES - 1));
+                cues.push_back(Cue { id: count, start, end: start + (cue.end - cue.start), ..cue });
+            }
+            // A device may be at its end at once, every time.
+            thread::sleep(std::time::Duration::from_millis(100));
+        }
+    }
+
+    /// Adds the cues that begin in `part`. At a keyframe it repeats those that are showing, for newcomers.
+    /// `run_began` is when the first video came from the same encoder or ffmpeg.
+    pub fn add_to(&self, part: &mut Part, run_began: Instant) {
+        let State { tracks, began } = &mut *self.0.lock();
+        let began = *began.get_or_insert(run_began);
+        let position = run_began - began + TimeDelta::micros(part.start.as_micros() as i64);
+        let (length, bit) =
+            (TimeDelta::micros(part.duration.as_micros() as i64), 1 << part.rendition);
+        let ticks = |span: TimeDelta| span.as_micros() * 9 / 100;
+        for Track { language, is_live, cues } in tracks {
+            let now = if *is_live { part.came - Instant::ZERO } else { position };
+            cues.retain(|cue| cue.end + KEPT > now);
+            let part_start = part.time.ticks();
+            let event = |id, start, end, text: &str| TimedEvent {
+                scheme: TimedEvent::WEBVTT.into(),
+                value: language.clone(),
+                id,
+                time: MediaTime::from_ticks(part_start + ticks(start - now)),
+                duration: ticks(end - start).try_into().ok(),
+                data: text.into(),
+            };
+            if part.keyframe {
+                part.add_event(&event(0, now, now, ""));
+            }
+            for cue in cues.iter_mut().take_while(|cue| cue.start < now + length) {
+                if cue.end > now && (part.keyframe || cue.sent & bit == 0) {
+                    cue.sent |= bit;
+                    part.add_event(&event(cue.id, cue.start, cue.end, &cue.text));
+                }
+            }
+        }
+    }
+}
+
+/// Each cue, as soon as the empty line after it has been read. Its settings, and all other blocks, are left out.
+fn parse(mut lines: impl Iterator<Item = String>) -> impl Iterator<Item = Cue> {
+    (1..).map_while(move |id| {
+        let (start, end) = lines.find_map(|line| {
+            let (start, rest) = line.split_once("-->")?;
+            Some((timestamp(start.trim())?, timestamp(rest.split_whitespace().next()?)?))
+        })?;
+        let text =
+            lines.by_ref().map(|line| line.trim().to_owned()).take_while(|line| !line.is_empty());
+        let mut text = Vec::from_iter(text).join("\n");
+        while text.len() > MAX_TEXT_BYTES {
+            text.pop();
+        }
+        Some(Cue { id, start, end, text, sent: 0 })
+    })
+}
+
+/// `01:02:03.456`, in which the hours may be left out.
+fn timestamp(text: &str) -> Option<TimeDelta> {
+    let (clock, millis) = text.split_once('.')?;
+    let add = |sum: i64, field: &str| Some(sum * 60 + i64::from(field.parse::<u16>().ok()?));
+    let seconds = clock.splitn(3, ':').try_fold(0, add)?;
+    Some(TimeDelta::secs(seconds) + TimeDelta::millis(millis.parse::<u16>().ok()?.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cues_are_read_whatever_lies_between_them() {
+        let text = "WEBVTT\n\nNOTE a --> b\n\nfirst\n00:01.500 --> 01:00:02.000 line:0\r\n<i>One</i>\r\ntwo\r\n\r\n\
+            00:03.000 --> 00:04.000\nLast";
+        let cues = parse(text.split('\n').map(Into::into));
+        assert_eq!(
+            Vec::from_iter(cues.map(|it| (it.start.as_millis(), it.end.as_millis(), it.text))),
+            [(1_500, 3_602_000, "<i>One</i>\ntwo".into()), (3_000, 4_000, "Last".into())]
+        );
+    }
+}

@@ -1,0 +1,32 @@
+// Tells a site of each SCTE-35 cue and `emsg` event: when it arrives, and when the picture reaches it.
+
+/** Events are told to within this long. */
+const LOOK_MS = 50;
+/** This many are remembered, to hold them until their time and to recognise repeats. */
+const MOST = 256;
+
+export class TimedEvents {
+  #listener;
+  #seen = new Set();
+  #waiting = [];
+
+  /** `listener` has `eventLoaded(event)` and `eventReached(event)`. */
+  constructor(video, listener, signal) {
+    this.#listener = listener;
+    const looker = setInterval(() => this.#reach(video.currentTime), LOOK_MS);
+    signal.addEventListener("abort", () => clearInterval(looker));
+  }
+
+  /** `event` has a `scheme`, a `value`, an `id` and a `time` on the video's timeline. */
+  add(event) {
+    const key = JSON.stringify([event.scheme, event.value, event.id]);
+    if (this.#seen.has(key)) return;
+    if (this.#seen.add(key).size > MOST) this.#seen.delete(this.#seen.values().next().value);
+    this.#waiting = [...this.#waiting.slice(1 - MOST), event].sort((a, b) => a.time - b.time);
+    this.#listener.eventLoaded(event);
+  }
+
+  #reach(time) {
+    while (this.#waiting[0]?.time <= time) this.#listener.eventReached(this.#waiting.shift());
+  }
+}
