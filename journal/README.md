@@ -117,6 +117,7 @@ their figures are of their day, and a later entry may replace an earlier one's d
 - [73. An encoder returns](73-an-encoder-returns.md)
 - [170. An input needs proof of its key](170-srt.md)
 - [171. Dates, crashes and lost tracks, through ffmpeg](171-through-ffmpeg.md)
+- [172. Captions, languages and cues](172-captions-languages-and-cues.md)
 - [74. The encoder's port and the player's](74-the-media-ports.md)
 - [75. Players that catch up](75-players-that-catch-up.md)
 - [110. Carrying CMAF](110-cmaf.md)
