@@ -9,6 +9,7 @@ use swarmcast_server::monitor::ScreenTotals;
 use swarmcast_server::{Ingest, Input, Progress, Recorder};
 
 use super::dashboard::{Flow, Snapshot};
+use super::declared_rates::DeclaredRates;
 use super::edge::EdgeMeter;
 use super::reload::Reloader;
 use super::screens;
@@ -35,6 +36,7 @@ pub struct Broadcast {
     reloader: Reloader,
     damage: Damage,
     heights: Heights,
+    declared_rates: DeclaredRates,
     next_sharing: Instant,
     read_bytes: u64,
     read: Meter,
@@ -61,6 +63,7 @@ impl Broadcast {
             damage,
             next_sharing: Instant::LONG_AGO,
             heights: Heights::default(),
+            declared_rates: DeclaredRates::default(),
             read_bytes: 0,
             read,
             sent,
@@ -113,6 +116,7 @@ impl Broadcast {
             }
             if reporter.is_due() {
                 let sample = self.driver.role_mut().poll_screens(clock::now());
+                let outrun = self.declared_rates.warning(self.driver.role_mut());
                 let (origin, sent) = (self.driver.role(), self.driver.sent());
                 reporter.update(
                     status,
@@ -125,7 +129,8 @@ impl Broadcast {
                         edge.read(elapsed, origin, sent, &mut reading);
                         self.partner.iter().for_each(|it| it.read(origin, &mut reading));
                         self.reloader.read(&mut reading);
-                        reading.warnings.extend(self.renewals.warning());
+                        self.declared_rates.read(&mut reading);
+                        reading.warnings.extend(outrun.into_iter().chain(self.renewals.warning()));
                         self.objects.status.set(&reading, origin.hears_partner(clock::now()));
                         reading
                     },
@@ -171,6 +176,9 @@ impl Broadcast {
                         let height = picture_height(&part.bytes).unwrap_or(0);
                         self.heights.0[usize::from(part.rendition)] = height;
                         origin.set_manifest_extensions(self.heights.to_extensions());
+                        let of_input = || self.ingest.as_ref()?.declared_rate(part.rendition);
+                        let rate = self.reloader.bitrate(part.rendition).or_else(of_input);
+                        self.declared_rates.set(origin, part.rendition, rate);
                     }
                     origin.ingest_frames(
                         clock::now(),

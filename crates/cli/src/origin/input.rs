@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use swarmcast_node::{Egress, WebRtc, fresh_seed};
-use swarmcast_proto::MAX_RENDITIONS;
+use swarmcast_proto::{MAX_RENDITIONS, Rate};
 use swarmcast_server::{Ingest, IngestTimestamper, Protocol, Renditions, Rung};
 use url::Url;
 
@@ -44,6 +44,10 @@ pub struct Args {
     /// Repeat it for more languages
     #[arg(long, value_name = "LANGUAGE=FILE", value_parser = parse_subtitles)]
     subtitles: Vec<(String, PathBuf)>,
+    /// The mean rate that the encoder is set to, sound included, by which upload is counted. Give
+    /// one for each rendition, in order [default: what the encoder says, or else what is measured]
+    #[arg(long, value_name = "RATES", value_parser = parse_rate, value_delimiter = ',')]
+    pub bitrate: Vec<Rate>,
     /// The SRT passphrase or RTMP stream key [default: a random one, kept in DIR/input-key]
     #[arg(long, value_name = "SECRET")]
     input_key: Option<String>,

@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod dashboard;
+mod declared_rates;
 mod domain;
 mod edge;
 mod input;
@@ -9,6 +10,7 @@ mod reload;
 mod rtp;
 mod screens;
 mod standby;
+mod when_full;
 
 use std::ffi::OsString;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
@@ -42,7 +44,7 @@ Examples:
 
 The broadcast ends when a file or pipe does; an encoder may leave and come back.
 After a signal or a crash, viewers wait for a restart.
-Edits to cap, edge-budget, ticket-issuer and rtp in the --config file take effect on air.";
+Edits to cap, when-full, bitrate, edge-budget, ticket-issuer and rtp in the --config file take effect on air.";
 
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7350);
 const MOST_UNFIT_PORTS: usize = 16;
@@ -61,6 +63,10 @@ pub struct Args {
     /// The most to send in any second, headers and control included, in kbit, Mbit or Gbit
     #[arg(long, value_name = "RATE", value_parser = parse_rate)]
     cap: Rate,
+    /// When there is no room for everyone: queue newcomers, or first soften the picture of those
+    /// watching, by moving them to a lower rendition
+    #[arg(long, value_name = "CHOICE", default_value = "queue")]
+    when_full: when_full::WhenFull,
     #[command(flatten)]
     input: input::Args,
     /// The secret key, which is made if missing [default: DIR/key]
@@ -163,6 +169,7 @@ pub fn run(args: &Args, arguments: Vec<OsString>) -> Result<()> {
     let renewals = args.browsers.open(&mut socket, &name, served, acme, &status)?;
     let mut origin = Origin::new(config, started).with_input_since(ingest.earliest());
     origin.set_rtp_policy(args.rtp.into());
+    origin.set_when_full(args.when_full.into());
     origin.set_edge_budget(args.edge.edge_budget);
     let driver = Driver::new(origin, node, socket);
     Broadcast::new(driver, ingest, recorder, (renewals, objects), Reloader::start(settings, nginx))

@@ -1,4 +1,4 @@
-//! Settings that change on air: the cap, the edge's budget, the keys of ticket sellers and RTP.
+//! Settings that change on air, which are those in [`LIVE_OPTIONS`].
 //!
 //! The config file and the key files are read as they were at the start, so they are checked alike.
 
@@ -11,24 +11,28 @@ use anyhow::{Result, anyhow, bail};
 use clap::FromArgMatches;
 use swarmcast_node::{Driver, WebRtc};
 use swarmcast_proto::{IssuerKey, Origin, Rate};
-use swarmcast_server::monitor::{Reading, Warning};
+use swarmcast_server::monitor::{Figure, Reading, Warning};
 
 use super::Args;
 use super::edge::NginxFile;
 use super::rtp::Rtp;
+use super::when_full::WhenFull;
 use crate::quantity::megabits;
 use crate::status::Status;
 use crate::{Command, config, program, usage_error};
 
 /// A change counts once two readings this far apart agree, since a file may be caught half written.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const LIVE_OPTIONS: [&str; 4] = ["--cap=", "--edge-budget=", "--ticket-issuer=", "--rtp="];
+const LIVE_OPTIONS: [&str; 6] =
+    ["--cap=", "--when-full=", "--bitrate=", "--edge-budget=", "--ticket-issuer=", "--rtp="];
 /// Under this many times the stream's rate, an origin cannot get even one copy out.
 const LEAST_CAP_STREAMS: f64 = 1.5;
 
 #[derive(Clone, PartialEq)]
 pub struct Settings {
     cap: Rate,
+    when_full: WhenFull,
+    bitrates: Vec<Rate>,
     edge_budget: Option<Rate>,
     issuers: Vec<IssuerKey>,
     rtp: Rtp,
@@ -39,7 +43,15 @@ pub struct Settings {
 impl Settings {
     pub fn new(args: &Args, issuers: Vec<IssuerKey>, mut others: Vec<OsString>) -> Self {
         others.retain(|it| !LIVE_OPTIONS.iter().any(|live| it.to_string_lossy().starts_with(live)));
-        Self { cap: args.cap, edge_budget: args.edge.edge_budget, issuers, rtp: args.rtp, others }
+        Self {
+            cap: args.cap,
+            when_full: args.when_full,
+            bitrates: args.input.bitrate.clone(),
+            edge_budget: args.edge.edge_budget,
+            issuers,
+            rtp: args.rtp,
+            others,
+        }
     }
 
     fn read() -> Result<Self> {
@@ -93,6 +105,11 @@ impl Reloader {
         self.current.cap
     }
 
+    /// What `--bitrate` says of a rendition.
+    pub fn bitrate(&self, rendition: u8) -> Option<Rate> {
+        self.current.bitrates.get(usize::from(rendition)).copied()
+    }
+
     /// Applies all of a change, or none of it.
     pub fn update(&mut self, driver: &mut Driver<Origin, WebRtc>, status: &Status) {
         let Ok(change) = self.changes.try_recv() else { return };
@@ -125,6 +142,10 @@ impl Reloader {
             driver.role_mut().set_cap(new.cap);
             status.note(format!("The cap is now {}.", megabits(new.cap)));
         }
+        if new.when_full != self.current.when_full {
+            driver.role_mut().set_when_full(new.when_full.into());
+            status.note(format!("When the broadcast is full, {}.", new.when_full.effect()));
+        }
         if let Some((budget, nginx)) = new.edge_budget.zip(self.nginx.clone())
             && new.edge_budget != self.current.edge_budget
         {
@@ -144,6 +165,9 @@ impl Reloader {
     }
 
     pub fn read(&self, reading: &mut Reading) {
+        let help = "1 if pictures are softened before anyone is queued, and 0 if not";
+        let softens = self.current.when_full == WhenFull::Soften;
+        reading.figures.push(Figure::new("softens_when_full", help, f64::from(softens)));
         reading.warnings.extend(self.warning.clone());
     }
 }

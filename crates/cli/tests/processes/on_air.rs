@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use swarmcast_proto::{Claims, SigningKey, StreamUrl, Ticket};
 
 use crate::homes::{assert_all_ends_well, origin_on};
+use crate::ingest::{go_live, listening};
 use crate::rig::internet::Internet;
 use crate::rig::*;
 
@@ -89,6 +90,58 @@ fn a_bad_change_is_refused_whole_and_a_good_one_clears_the_warning() {
     origin.wait_to_say("\"edge_budget_bytes_per_second\":10000000");
     assert!(!origin.said().contains("The cap is now"));
     assert_ne!(nginx(), old_limits);
+}
+
+#[test]
+fn who_gives_way_when_full_changes_on_air() {
+    let rig = Rig::new();
+    let fixed = "listen = '127.0.0.1:0'\ncap = '5Mbit'";
+    configure(&rig, fixed);
+    let origin = rig.origin("--config origin.toml --log-format json");
+    origin.wait_to_say("\"softens_when_full\":0");
+    configure(&rig, &format!("{fixed}\nwhen-full = 'soften'"));
+    origin.wait_to_say("now get a lower quality before anyone queues");
+    origin.wait_to_say("\"softens_when_full\":1");
+    configure(&rig, fixed);
+    origin.wait_to_say("newcomers now queue");
+    assert!(!origin.said().contains("settings_refused"));
+}
+
+#[test]
+fn an_rtmp_encoders_own_rate_is_declared_until_bitrate_overrules_it_and_too_low_a_one_warns() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    configure(&rig, "");
+    let flags = "--config origin.toml --log-format json --input rtmp://127.0.0.1:0";
+    let (origin, url) = listening(&rig, &format!("{flags} --input-key ten-characters"));
+    let url = url.replace("KEY", "ten-characters");
+    // In its metadata ffmpeg counts 1,024 bits to the kilobit: 1,000 and 64, to which we add 24.
+    let _encoder = go_live(&origin, || {
+        ffmpeg(&format!(
+            "-re -f lavfi -i testsrc2=size=320x180:rate=25,noise=alls=40:allf=t -f lavfi -i sine \
+             -t 300 -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 25 -b:v 1024k \
+             -maxrate 1024k -bufsize 512k -c:a aac -b:a 65536 -f flv {url}"
+        ))
+    });
+    let declared = |kbps: u32| format!("\"declared_bytes_per_second\":{}", kbps * 125);
+    origin.wait_to_say(&declared(1_088));
+
+    configure(&rig, "bitrate = '300kbit'");
+    origin.wait_to_say(&declared(300));
+    origin.wait_to_say("comes in well above the 0.3");
+    configure(&rig, "bitrate = '3Mbit'");
+    origin.wait_to_say("The warning over_declared_rate has passed");
+}
+
+#[test]
+fn a_ladders_rates_are_declared() {
+    let (_turn, rig) = (take_turn(), Rig::new());
+    let mut origin = rig.origin(
+        "--listen 127.0.0.1:0 --cap 5Mbit --ladder 90p:400kbit,90p:200kbit --log-format json",
+    );
+    let _encoder = Encoder::start(&mut origin);
+    for bytes_per_second in [75_000, 50_000, 25_000] {
+        origin.wait_to_say(&format!("\"declared_bytes_per_second\":{bytes_per_second}"));
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use swarmcast_proto::Rate;
 /// Every rendition has the same sound, so that a switch cannot be heard. This is for each track of it.
 const AUDIO_KBPS: u64 = 64;
 /// What the chunks' headers and the initialisation segments take.
-const CONTAINER_KBPS: u64 = 24;
+pub(super) const CONTAINER_KBPS: u64 = 24;
 /// A viewer can start or switch once a second, and a gap in the input is not made up for with more
 /// keyframes. No rendition may add a keyframe at a scene cut.
 const ENCODING: &str = "-map 0:a:u? -c:a aac -ac 2 -ar 48000 -c:v libx264 -preset veryfast \

@@ -24,7 +24,7 @@ use std::task::Waker;
 use std::time::Duration;
 
 use swarmcast_media::{Damage, InputError, InputHealth, InputWarning, Part};
-use swarmcast_proto::Instant;
+use swarmcast_proto::{Instant, Rate};
 
 use self::file::Recording;
 pub use self::ladder::Rung;
@@ -103,7 +103,6 @@ pub enum Renditions {
 /// Opens the inputs of an [`Ingest`].
 pub struct IngestBuilder {
     ingest: Ingest,
-    renditions: Renditions,
     subtitles: Subtitles,
     repackages: bool,
     reports: SyncSender<Report>,
@@ -163,7 +162,11 @@ impl IngestBuilder {
         end_after: Option<Duration>,
     ) -> Result<SocketAddr, IngestError> {
         let (sender, admitted) = mpsc::sync_channel(0);
-        let sessions = SessionQueue { sender, operator: self.ingest.operator.clone() };
+        let sessions = SessionQueue {
+            sender,
+            operator: self.ingest.operator.clone(),
+            rendition: self.ingest.open,
+        };
         let bound = match protocol {
             Protocol::Srt(passphrase, egress) => srt::listen(address, passphrase, egress, sessions),
             Protocol::Rtmp(key, egress) => rtmp::listen(address, key, egress, sessions),
@@ -195,8 +198,12 @@ impl IngestBuilder {
         self.ingest.open += 1;
         IngestSender {
             index: self.ingest.open - 1,
-            is_one_of_several: self.renditions == Renditions::Inputs,
-            ladder: if let Renditions::Ladder(it) = &self.renditions { it.clone() } else { vec![] },
+            is_one_of_several: self.ingest.renditions == Renditions::Inputs,
+            ladder: if let Renditions::Ladder(it) = &self.ingest.renditions {
+                it.clone()
+            } else {
+                vec![]
+            },
             reports: self.reports.clone(),
             operator: self.ingest.operator.clone(),
             waker: self.waker.clone(),
@@ -212,6 +219,7 @@ impl IngestBuilder {
 
 /// The receiving end of the inputs' threads.
 pub struct Ingest {
+    renditions: Renditions,
     reports: Receiver<Report>,
     operator: Operator,
     earliest: Instant,
@@ -229,6 +237,7 @@ impl Ingest {
         }
         let (reports, receiver) = mpsc::sync_channel(QUEUE);
         let ingest = Self {
+            renditions,
             reports: receiver,
             operator: Operator::default(),
             earliest: clock::now(),
@@ -238,7 +247,6 @@ impl Ingest {
         };
         Ok(IngestBuilder {
             ingest,
-            renditions,
             subtitles: Subtitles::default(),
             repackages: false,
             reports,
@@ -278,6 +286,14 @@ impl Ingest {
         }
     }
 
+    /// The mean rate that a rendition's encoder is set to, sound included, if it has said.
+    pub fn declared_rate(&self, rendition: u8) -> Option<Rate> {
+        match &self.renditions {
+            Renditions::Ladder(rungs) => rungs.get(usize::from(rendition)).map(|rung| rung.rate),
+            _ => self.operator.declared_rate(rendition.into()),
+        }
+    }
+
     /// What has had to be left out.
     pub fn damage(&self) -> Damage {
         self.damage.iter().fold(Damage::default(), |total, &it| total + it)
@@ -306,6 +322,8 @@ struct Session {
 struct SessionQueue {
     sender: SyncSender<Session>,
     operator: Operator,
+    /// The one that these encoders' first video track becomes.
+    rendition: usize,
 }
 
 impl SessionQueue {

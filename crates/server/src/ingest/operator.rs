@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use swarmcast_media::InputWarning;
-use swarmcast_proto::{Instant, TimeDelta};
+use swarmcast_proto::{Instant, Rate, TimeDelta};
 
 use crate::clock;
 
@@ -27,6 +27,8 @@ struct Messages {
     /// By code: its text, and when its cause was last seen.
     warnings: BTreeMap<&'static str, (String, Instant)>,
     dropped_tracks: BTreeMap<String, Instant>,
+    /// By rendition.
+    declared_rates: BTreeMap<usize, Option<Rate>>,
 }
 
 impl Operator {
@@ -59,6 +61,15 @@ impl Operator {
 
     pub fn warn_of_dropped(&self, track: &str) {
         self.0.lock().dropped_tracks.insert(track.into(), clock::now());
+    }
+
+    /// Passes on what the source of a rendition says its mean rate is.
+    pub fn declare_rate(&self, rendition: usize, rate: Option<Rate>) {
+        self.0.lock().declared_rates.insert(rendition, rate);
+    }
+
+    pub fn declared_rate(&self, rendition: usize) -> Option<Rate> {
+        *self.0.lock().declared_rates.get(&rendition)?
     }
 
     pub fn take_notices(&self) -> Vec<String> {

@@ -50,6 +50,9 @@ pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSend
         match planner.poll(is_troubled) {
             Some(Ok(plan)) if following.as_ref().is_none_or(|it| !it.plan.is_like(&plan)) => {
                 sender.operator.notify(format!("Following {}: {}.", shown(url), describe(&plan)));
+                for (rendition, &rate) in plan.mean_rates.iter().enumerate() {
+                    sender.operator.declare_rate(rendition, rate);
+                }
                 following = Some(Following::start(plan));
             }
             Some(Err(error)) if following.is_none() && plan_error.as_ref() != Some(&error) => {

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use swarmcast_media::objects::Variant;
-use swarmcast_proto::MAX_RENDITIONS;
+use swarmcast_proto::{MAX_RENDITIONS, Rate};
 use url::Url;
 
 use super::playlist::{Playlist, Variables};
@@ -15,6 +15,8 @@ pub struct Plan {
     pub source: Url,
     /// Highest first.
     pub variants: Vec<Variant>,
+    /// Each variant's mean rate, sound included, if the playlist gives it.
+    pub mean_rates: Vec<Option<Rate>>,
     /// Each track's media playlist.
     pub tracks: Vec<Url>,
     /// What those may import.
@@ -26,10 +28,17 @@ impl Plan {
     /// subtitles are left to the CDN, since every viewer of a rendition receives all of it.
     pub fn new(playlist: Playlist, source: Url) -> Self {
         let Playlist { variants: mut streams, audio, variables, .. } = playlist;
-        let mut plan = Self { source, variants: Vec::new(), tracks: Vec::new(), variables };
+        let mut plan = Self {
+            source,
+            variants: Vec::new(),
+            mean_rates: Vec::new(),
+            tracks: Vec::new(),
+            variables,
+        };
         if streams.is_empty() {
             let tracks = vec![plan.track(plan.source.clone())];
             plan.variants.push(Variant { bandwidth: 0, tracks });
+            plan.mean_rates.push(None);
         }
         streams.sort_by_key(|stream| Reverse(stream.bandwidth));
         // The same rate again is a backup of the same stream.
@@ -45,6 +54,8 @@ impl Plan {
             tracks.dedup();
             let bandwidth = stream.bandwidth.try_into().unwrap_or(u32::MAX);
             plan.variants.push(Variant { bandwidth, tracks });
+            let average = stream.average.filter(|it| (1_000..=bandwidth.into()).contains(it));
+            plan.mean_rates.push(average.map(|bits| Rate::bytes_per_sec(bits / 8)));
         }
         plan
     }

@@ -55,6 +55,8 @@ pub struct VariantStream {
     pub url: Url,
     /// In bit/s.
     pub bandwidth: u64,
+    /// Its `AVERAGE-BANDWIDTH` in bit/s, where `bandwidth` is the peak.
+    pub average: Option<u64>,
     /// The group of audio that goes with it.
     pub audio: Option<String>,
 }
@@ -97,7 +99,7 @@ impl Playlist {
 /// What the tags since the last URI have said of the next.
 #[derive(Default)]
 struct Upcoming {
-    variant: Option<(u64, Option<String>)>,
+    variant: Option<(u64, Option<u64>, Option<String>)>,
     duration: Option<Duration>,
     range: Option<Range<u64>>,
     is_gap: bool,
@@ -133,7 +135,8 @@ impl<'a> Parser<'a> {
                 upcoming.range = Some(range(&mut self.segment_end, tag.length(), tag.offset()));
             }
             Tag::StreamInf(tag) => {
-                upcoming.variant = Some((tag.bandwidth(), tag.audio().map(String::from)));
+                upcoming.variant =
+                    Some((tag.bandwidth(), tag.average_bandwidth(), tag.audio().map(String::from)));
             }
             Tag::Part(tag) => {
                 playlist.next.1 = playlist.next.1.saturating_add(1);
@@ -160,8 +163,9 @@ impl<'a> Parser<'a> {
 
     fn on_uri(&mut self, uri: &str) {
         let Upcoming { variant, duration, range, is_gap } = std::mem::take(&mut self.upcoming);
-        if let Some((bandwidth, audio)) = variant {
-            let variant = self.resolve(uri).map(|url| VariantStream { url, bandwidth, audio });
+        if let Some((bandwidth, average, audio)) = variant {
+            let variant =
+                self.resolve(uri).map(|url| VariantStream { url, bandwidth, average, audio });
             self.playlist.variants.extend(variant);
         } else if let Some(duration) = duration {
             let (sequence, parts) = self.playlist.next;

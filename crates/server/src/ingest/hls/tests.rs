@@ -101,7 +101,7 @@ fn renditions_are_the_variants_from_the_highest_with_their_default_audio() {
     let text = r#"#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="fr",URI="fr.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",DEFAULT=YES,URI="en.m3u8"
 #EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="a",NAME="en",DEFAULT=YES,URI="text.m3u8"
-#EXT-X-STREAM-INF:BANDWIDTH=500000,AUDIO="a"
+#EXT-X-STREAM-INF:BANDWIDTH=500000,AVERAGE-BANDWIDTH=400000,AUDIO="a"
 low.m3u8
 #EXT-X-STREAM-INF:BANDWIDTH=2000000,AUDIO="a"
 high.m3u8
@@ -112,6 +112,7 @@ https://backup.example/high.m3u8"#;
     let files: Vec<Vec<_>> =
         plan.variants.iter().map(|it| it.tracks.iter().map(file).collect()).collect();
     assert_eq!(files, [["high.m3u8", "en.m3u8"], ["low.m3u8", "en.m3u8"]]);
+    assert_eq!(plan.mean_rates, [None, Some(swarmcast_proto::Rate::kbps(400))]);
 }
 
 /// What a server has at each path: a status line with any headers, and a body.

@@ -1,5 +1,5 @@
-//! The AMF0 values that a publisher's commands and our replies need. Objects are written but never
-//! read, so nothing that a client sends makes the parser recurse.
+//! The AMF0 values that a publisher's commands and our replies need. Objects are searched but never
+//! parsed, so nothing that a client sends makes the parser recurse.
 
 use super::chunk::take_uint;
 
@@ -19,6 +19,13 @@ pub fn take_number(input: &mut &[u8]) -> Option<f64> {
     let (bytes, rest) = input.strip_prefix(&[NUMBER])?.split_first_chunk()?;
     *input = rest;
     Some(f64::from_be_bytes(*bytes))
+}
+
+/// The number that an object in `input` has under `key`.
+pub fn find_number(input: &[u8], key: &str) -> Option<f64> {
+    let key = with_length(key);
+    let at = input.windows(key.len()).position(|bytes| bytes == key)?;
+    take_number(&mut &input[at + key.len()..])
 }
 
 pub fn number(value: f64) -> Vec<u8> {

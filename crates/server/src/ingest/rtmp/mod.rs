@@ -58,7 +58,8 @@ pub fn listen(
             let (sessions, route) =
                 (sessions.clone(), format!("over RTMP from {}", connection.peer));
             let timestamper = IngestTimestamper::since(clock::now());
-            let publisher = Publisher { connection, timestamper, is_open: true };
+            let publisher =
+                Publisher { connection, timestamper, is_open: true, queue: sessions.clone() };
             thread::spawn(move || sessions.admit(publisher, route));
         }
     });
@@ -70,6 +71,7 @@ struct Publisher {
     connection: Connection,
     timestamper: IngestTimestamper,
     is_open: bool,
+    queue: SessionQueue,
 }
 
 impl Iterator for Publisher {
@@ -81,6 +83,8 @@ impl Iterator for Publisher {
             self.connection.meter.settle_for_encoder(&self.connection.stream);
             let flv = self.connection.session.take_flv();
             if !flv.is_empty() {
+                let SessionQueue { operator, rendition, .. } = &self.queue;
+                operator.declare_rate(*rendition, self.connection.session.declared_rate());
                 return Some(Ok((self.timestamper.earliest(), flv)));
             } else if !self.is_open {
                 return None;

@@ -2,8 +2,11 @@
 
 use std::mem;
 
+use swarmcast_proto::Rate;
+
 use super::chunk::{self, ChunkReader, Message, take_uint};
 use super::{Error, amf, flv};
+use crate::ingest::ladder::CONTAINER_KBPS;
 
 const VERSION: u8 = 3;
 const HANDSHAKE_BYTES: usize = 1_536;
@@ -13,6 +16,9 @@ pub const HELLO_BYTES: usize = 1 + HANDSHAKE_BYTES;
 pub const MAX_UNAUTHENTICATED_BYTES: usize = 8 << 10;
 /// Commands that it may send by then, which bounds our replies. Encoders send five or six.
 const MAX_UNAUTHENTICATED_COMMANDS: usize = 10;
+
+/// Metadata that names a higher rate than this is not believed.
+const MAX_DECLARED_KBPS: f64 = 200_000.0;
 
 const ACKNOWLEDGEMENT: u8 = 3;
 const WINDOW_SIZE: u8 = 5;
@@ -36,6 +42,7 @@ pub struct Session {
     window: u64,
     replies: Vec<u8>,
     flv: Vec<u8>,
+    declared_rate: Option<Rate>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -60,12 +67,18 @@ impl Session {
             window: u64::MAX,
             replies: Vec::new(),
             flv: Vec::new(),
+            declared_rate: None,
         }
     }
 
     /// Whether the client has shown the key.
     pub fn is_publishing(&self) -> bool {
         self.stage == Stage::Publishing
+    }
+
+    /// The rate that the client's metadata names, with the container that we add.
+    pub fn declared_rate(&self) -> Option<Rate> {
+        self.declared_rate
     }
 
     /// After an error, send the replies and close the connection.
@@ -135,6 +148,9 @@ impl Session {
         let mut body = &message.body[..];
         match message.type_id {
             flv::AUDIO | flv::VIDEO | flv::SCRIPT if self.is_publishing() => {
+                if message.type_id == flv::SCRIPT {
+                    self.declared_rate = rate_in_metadata(body).or(self.declared_rate);
+                }
                 flv::write_tag(&mut self.flv, message)
             }
             WINDOW_SIZE => self.window = take_uint(&mut body, 4).ok_or(Error::Malformed)?.into(),
@@ -194,6 +210,14 @@ impl Session {
     }
 }
 
+/// An encoder that aims at a quality and not at a rate names none for its video, or zero.
+fn rate_in_metadata(script: &[u8]) -> Option<Rate> {
+    let kbps =
+        |key| amf::find_number(script, key).filter(|it| (1.0..MAX_DECLARED_KBPS).contains(it));
+    let media = kbps("videodatarate")? + kbps("audiodatarate").unwrap_or(0.0);
+    Some(Rate::kbps(media.round() as u64 + CONTAINER_KBPS))
+}
+
 fn info(level: &str, code: &str, description: &str) -> Vec<u8> {
     amf::object(&[("level", level), ("code", code), ("description", description)])
 }
@@ -225,6 +249,18 @@ mod tests {
         {
             assert_eq!(after_handshake().handle_input(&command(&values)), Err(Error::Malformed));
         }
+    }
+
+    #[test]
+    fn metadata_declares_a_rate_only_if_it_names_a_plausible_one_for_the_video() {
+        let declared = |video| {
+            let (video, audio) = (amf::number(video), amf::number(160.0));
+            rate_in_metadata(
+                &[&b"\0\x0dvideodatarate"[..], &video, b"\0\x0daudiodatarate", &audio].concat(),
+            )
+        };
+        assert_eq!(declared(2_500.0), Some(Rate::kbps(2_660 + CONTAINER_KBPS)));
+        assert_eq!([0.0, -1.0, f64::NAN, 1e30].map(declared), [None; 4]);
     }
 
     #[test]

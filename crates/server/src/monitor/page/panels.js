@@ -25,6 +25,7 @@ const several = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" :
 export const renditionColumns = {
   Number: (_, id) => id,
   Rate: (it) => rate(bits(it.input_bytes_per_second)),
+  Declared: (it) => (it.declared_bytes_per_second ? rate(bits(it.declared_bytes_per_second)) : "–"),
   Watching: (it) => count(it.viewers),
   Waiting: (it) => count(it.queued_viewers),
   "Upload needed": (it) => rate(bits(it.demand_bytes_per_second)),
@@ -120,7 +121,9 @@ export const panels = [
     title: "Audience",
     format: count,
     least: 4,
-    aside: (it) => `watching, ${count(it.queued_viewers)} waiting`,
+    aside: (it) =>
+      `watching, ${count(it.queued_viewers)} waiting; ` +
+      `${it.softens_when_full ? "softens" : "queues"} when full`,
     lines: [
       { name: "Watching", colour: "blue", read: (it) => it.viewers },
       { name: "In the queue", colour: "amber", read: (it) => it.queued_viewers },
@@ -216,6 +219,12 @@ export const panels = [
       it.input_faults_total ? `damaged in ${several(it.input_faults_total, "place")}` : "no damage",
     lines: [
       { name: "From the encoder", colour: "violet", read: (it) => bits(it.input_bytes_per_second) },
+      {
+        name: "Declared",
+        colour: "grey",
+        limit: true,
+        read: (it) => (it.declared_bytes_per_second ? bits(it.declared_bytes_per_second) : null),
+      },
     ],
   },
 ];
