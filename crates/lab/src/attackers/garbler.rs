@@ -6,9 +6,9 @@
 use std::net::SocketAddr;
 
 use swarmcast_proto::wire::{
-    Announcement, CodedPacket, Downstream, DownstreamBody, Feedback, Have, Nat, PacketHeader,
-    PexAnnounce, Probe, ProbeResult, Pull, QoeReport, Ranks, Reach, ReceiverReport, RequestHeader,
-    ScreenReport, Status, Timestamp, TrackerMessage, TruncatedSeq, Upstream, Wants,
+    Announcement, CodedPacket, Downstream, DownstreamBody, EdgeRequest, Feedback, Have, Nat,
+    PacketHeader, PexAnnounce, Probe, ProbeResult, Pull, QoeReport, Ranks, Reach, ReceiverReport,
+    RequestHeader, ScreenReport, Status, Timestamp, TrackerMessage, TruncatedSeq, Upstream, Wants,
 };
 use swarmcast_proto::{ConnectionId, Instant, Lanes, PeerAddress};
 
@@ -101,6 +101,7 @@ garble_fields! {
         except versions, ipv6_address
     }
     ScreenReport { nat, is_browser, session, first_picture, frozen, picture_age; except viewing, path, rendition }
+    EdgeRequest { holder, drawn, whole_stream, is_behind, waited; except server, purpose }
     QoeReport { played, missed, delay, waited_cs }
     Announcement { room; except key, defaulter }
 }
@@ -158,8 +159,7 @@ impl Garble for TrackerMessage {
             }
             Self::EdgeRequest(header, request) => {
                 header.garble(rng);
-                request.drawn.garble(rng);
-                request.whole_stream.garble(rng);
+                request.garble(rng);
             }
             Self::CredentialRequest(header, _request) => header.garble(rng),
             Self::WithCredential(_proof, inner) => inner.garble(rng),

@@ -22,6 +22,8 @@ pub struct Sybil {
     /// Half of the attackers say that they are lagging, and the others boast of upload. Within one
     /// prefix the two claims would cancel out.
     lagging: bool,
+    /// As many as a tracker has told of. Its identities are dealt round them.
+    renditions: u8,
     /// The identity whose turn it is.
     identity: u8,
     next_turn: Instant,
@@ -30,7 +32,15 @@ pub struct Sybil {
 impl Sybil {
     pub fn new(trackers: Vec<SocketAddr>, lagging: bool, mut rng: Rng, now: Instant) -> Self {
         let salt = u32::from_le_bytes(rng.bytes());
-        Self { trackers, cookies: BTreeMap::new(), salt, lagging, identity: 0, next_turn: now }
+        Self {
+            trackers,
+            cookies: BTreeMap::new(),
+            salt,
+            lagging,
+            renditions: 1,
+            identity: 0,
+            next_turn: now,
+        }
     }
 }
 
@@ -44,8 +54,12 @@ impl Tactic for Sybil {
     }
 
     fn on_unconnected(&mut self, payload: TrackerMessage) {
-        if let TrackerMessage::Cookie { token, cookie, .. } = payload {
-            self.cookies.insert(token, cookie);
+        match payload {
+            TrackerMessage::Cookie { token, cookie, .. } => _ = self.cookies.insert(token, cookie),
+            TrackerMessage::PeerResponse(PeerResponse { swarms, .. }) => {
+                self.renditions = self.renditions.max(swarms.len() as u8);
+            }
+            _ => {}
         }
     }
 
@@ -58,6 +72,7 @@ impl Tactic for Sybil {
             let header = RequestHeader {
                 cookie: self.cookies.get(&token).copied().unwrap_or(0),
                 token,
+                rendition: self.identity % self.renditions,
                 // Trackers match viewers by distance, so it claims to be near everyone in turn.
                 distance: self.identity % 80,
                 upload_lanes: Some(lanes),
