@@ -59,4 +59,4 @@ We considered a floor under the two excused runs, and a bound on the mean. Eithe
 
 `transport = "webrtc"` now means RTP, which made the tests of narrow links easier. They run on both carriers, and `thin-tabs.toml` on the data channel.
 On the channel, with its acknowledgements now charged, the handful of browsers **miss on 4 of 36 seeds**: two break promise 3, and in two only
-two viewers ever play. That test is ignored, with its bounds and seeds unchanged, until the swarm is fixed.
+two viewers ever play. With the ledger 3 miss, all by promise 3. That test is ignored, with its bounds and seeds unchanged, until the swarm is fixed.

@@ -46,3 +46,7 @@ in `origin-5`, **adding a small edge lowered `served` by 0.12**.
 A broadcast of 400 viewers takes about a minute of processor, so the tests take the first seeds whose audience is small: 12 of at most 20 viewers, or for a ladder 6 of at most 48.
 One may miss, and none may have a violation or an `on_time` under 0.97. That catches a family that has broken, not one that misses 5% of the time; `make everyday` is for that.
 Only the families that hold are in the tests.
+
+With the ledger and trust by delivery, at `085cd22f`, all nine basic families hold on those small broadcasts, and are in the tests beside `relays`. So do `buildings`,
+`takers` and `slander`. `standby` held 11 of 12, and `holes-ladder`, `campus-ladder` and `insiders` 5 of 6. **`outage` held 2 of 12:** when the edge fails, those
+with no path wait beside an idle cap.

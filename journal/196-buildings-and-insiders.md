@@ -49,3 +49,6 @@ Against the first version of the reports, as mean `served`, and runs with an `on
 | `collude` | 0.748; **20** | 0.978; 1 |
 
 One packet is enough to escape a report. And slander is bounded in viewers, not in upload: nine slanderers remove the nine best uploaders, who have far more than a tenth of it.
+
+At `085cd22f`, seed 1, `building.toml` is served 1.0 with 6.4 copies coming in. `mobile-liars.toml` is served 0.992 with an `on_time` of 1.0, but its slowest 1% wait
+21 s. Nearly half of all its waiting is for a tracker's first answer.

@@ -51,6 +51,31 @@ fn a_ladder_serves_everyone_when_upload_is_short() {
 }
 
 #[test]
+fn a_campus_is_served_like_as_many_homes() {
+    assert_holds("campus", 12, 20);
+}
+
+#[test]
+fn an_ample_cap_serves_those_with_no_path() {
+    assert_holds("origin", 12, 20);
+}
+
+#[test]
+fn viewers_step_down_when_uplinks_slump() {
+    assert_holds("slump", 6, 48);
+}
+
+#[test]
+fn offices_share_a_small_budget_at_a_low_rendition() {
+    assert_holds("budget", 6, 48);
+}
+
+#[test]
+fn the_origin_leaves_the_work_to_peers_who_can_do_it() {
+    assert_holds("idle", 6, 48);
+}
+
+#[test]
 fn a_family_whose_runs_fail_does_not_hold() {
     let (output, printed) =
         everyday("failing", "swarm --count 2 --most-viewers 20 --misses 2 --set no.such=1");
