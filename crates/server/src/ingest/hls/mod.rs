@@ -63,6 +63,9 @@ pub(super) fn follow(url: &Url, end_after: Option<Duration>, sender: &IngestSend
         }
         if let Some(following) = &mut following {
             following.take_events().into_iter().for_each(|notice| sender.operator.notify(notice));
+            if let Some(text) = following.trouble() {
+                sender.operator.warn("hls_upstream", text);
+            }
             for part in following.pacer.poll(clock::now()) {
                 last_sent = Some(clock::now());
                 if !sender.send(Ok(Some(part))) {
@@ -121,6 +124,12 @@ impl Following {
         self.problems.iter().any(Option::is_some)
     }
 
+    /// The first track's problem, for the dashboard.
+    fn trouble(&self) -> Option<String> {
+        let mut tracks = self.plan.tracks.iter().zip(&self.problems);
+        tracks.find_map(|(url, problem)| Some(describe_trouble(url, problem.as_ref()?)))
+    }
+
     /// Returns what the operator should be told.
     fn take_events(&mut self) -> Vec<String> {
         let mut notices = Vec::new();
@@ -134,7 +143,7 @@ impl Following {
                 Event::Health(problem) if problem == self.problems[number] => {}
                 Event::Health(problem) => {
                     notices.push(match &problem {
-                        Some(problem) => format!("Trouble with {track}: {problem}."),
+                        Some(problem) => describe_trouble(&self.plan.tracks[number], problem),
                         None => format!("{track} is well again."),
                     });
                     self.problems[number] = problem;
@@ -152,6 +161,10 @@ fn seconds_since(then: Instant) -> f64 {
 /// An address with no password or query, which may be secrets.
 fn shown(url: &Url) -> String {
     format!("{}{}", url.origin().ascii_serialization(), url.path())
+}
+
+fn describe_trouble(track: &Url, problem: &Problem) -> String {
+    format!("Trouble with {}: {problem}.", shown(track))
 }
 
 fn describe(plan: &Plan) -> String {

@@ -224,6 +224,7 @@ fn an_upstream_that_is_stale_or_slow_is_reported_and_then_followed() {
     rig.put_master("a");
     rig.carry("a", 1);
     rig.expect_notice("has stopped growing");
+    rig.until(|rig| rig.ingest.warnings().iter().any(|warning| warning.code == "hls_upstream"));
     rig.put("/live/a-2.ts", "hang", "");
     rig.list("a", 2);
     rig.expect_notice("its media cannot be had: its server is too slow");
