@@ -13,7 +13,8 @@ The first design fetched whole segments when it gave up. Arithmetic ruled it out
 A viewer with 5 Mbit/s needs 2 + 3.2 s of margin for a whole one, so it would give up on every segment when it was half there, and download all of them one and a half times.
 With a range request the margin shrinks as the pieces come. It also makes use of the first segment after joining, of which a viewer gets only the end.
 
-A range overlaps what the swarm brought by 256 bytes. If they differ, or the CDN refuses ranges, the loader fetches the whole and asks for no more ranges.
+A range overlaps what the swarm brought by 256 bytes. If they differ, the loader fetches the whole and leaves the swarm for good, since the link is for another stream or
+this viewer has a copy of its own. That is a safety net and not a guarantee: a whole hit may come before any range. If the CDN refuses a range, it is asked for no more.
 
 ## What not to wait for
 

@@ -44,7 +44,8 @@ export interface HlsSwarm {
   /**
    * `"live"` while the swarm is delivering. In any other state the picture comes from the CDN:
    * `"idle"`, `"connecting"`, `"queued"`, `"full"`, `"unsupported"`, `"no-core"`, `"bad-link"`,
-   * `"ticket-missing"`, `"destroyed"` and others.
+   * `"ticket-missing"`, `"destroyed"` and others. `"mismatch"` means that the swarm's bytes were found
+   * to differ from the CDN's.
    */
   readonly state: string;
   /** Totals since `attachSwarm`. */

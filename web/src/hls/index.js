@@ -67,6 +67,11 @@ class HlsSwarm {
       totals: this.#totals,
       downloads: this.#downloads,
       hasRanges: true,
+      // The link is for another stream, or this viewer's copy has a watermark or a key of its own.
+      onMismatch: () => {
+        this.#finalState ??= "mismatch";
+        this.#leave();
+      },
       // The player of an interstitial has a copy of the configuration.
       describe: (asker, context) => (asker === config ? this.#onRequest(context) : undefined),
     });

@@ -117,8 +117,7 @@ export function loaderClass(SiteLoader, shared) {
         this.#stopWaiting();
         this.#loadWhole();
       };
-      // The CDN, or the site's rules for other origins, may not allow ranges. Or this viewer's
-      // copy is not everyone's, because it has a watermark or a key of its own.
+      // The CDN, or the site's rules for other origins, may not allow ranges.
       const giveUpRanges = () => {
         shared.hasRanges = false;
         loadWhole();
@@ -128,7 +127,11 @@ export function loaderClass(SiteLoader, shared) {
         measure(stats, object.total);
         const ours = bytes.subarray(overlap, overlap + OVERLAP_BYTES);
         const agrees = ours.every((byte, nth) => byte === rest[overlap - start + nth]);
-        if (rest.length !== end - start || !agrees) return giveUpRanges();
+        if (rest.length !== end - start) return giveUpRanges();
+        if (!agrees) {
+          shared.onMismatch();
+          return loadWhole();
+        }
         bytes.set(rest, start);
         this.#deliver(bytes, held - OVERLAP_BYTES);
       };

@@ -1,0 +1,77 @@
+// The loader's dealings with the CDN, against a stand-in for hls.js and with no browser.
+
+import assert from "node:assert/strict";
+import { randomBytes } from "node:crypto";
+import { test } from "node:test";
+import { loaderClass } from "../src/hls/loader.js";
+import { Scheduler } from "../src/hls/scheduler.js";
+import { Store } from "../src/hls/store.js";
+
+const SEGMENT = randomBytes(100_000);
+
+/** The swarm has brought `start` to `end` of a segment that is needed in `ahead` seconds. */
+function request({ start, end, ahead = 0, cdn = SEGMENT, hasRanges = true }) {
+  const [store, asked] = [new Store(), []];
+  const bring = (offset, until) => {
+    const piece = { name: "1.ts", digest: "", total: SEGMENT.length, offset };
+    store.add({ ...piece, bytes: SEGMENT.subarray(offset, until) }, performance.now());
+  };
+  class Cdn {
+    stats = { loading: {} };
+    load({ rangeStart, rangeEnd }, _, { onSuccess }) {
+      asked.push(rangeEnd ? [rangeStart, rangeEnd] : "whole");
+      const body = new Uint8Array(rangeEnd && hasRanges ? cdn.subarray(rangeStart, rangeEnd) : cdn);
+      Object.assign(this.stats, { loaded: body.length, loading: { start: 0, first: 1, end: 9 } });
+      queueMicrotask(() => onSuccess({ data: body.buffer }, this.stats));
+    }
+    destroy() {}
+  }
+  const media = { currentTime: 0, playbackRate: 1 };
+  const scheduler = new Scheduler({ media, levels: [], bandwidthEstimate: 8e6 }, store);
+  const shared = {
+    ...{ scheduler, store, totals: { swarm: 0, cdn: 0 }, downloads: new Map(), hasRanges: true },
+    describe: (_, context) => scheduler.describe(context, performance.now()),
+    onMismatch: () => asked.push("mismatch"),
+  };
+  bring(start, end);
+  const loader = new (loaderClass(Cdn, shared))({});
+  const frag = { type: "main", level: 0, start: ahead, duration: 4 };
+  const outcome = new Promise((resolve) => {
+    const onSuccess = ({ data }) => resolve(Buffer.from(data));
+    const context = { url: "https://cdn.example/1.ts", frag, rangeStart: 0, rangeEnd: 0 };
+    loader.load(context, {}, { onSuccess, onAbort: () => resolve("aborted") });
+  });
+  return { outcome, asked, bring, loader, totals: shared.totals };
+}
+
+test("with time in hand it waits for the swarm, and reports the CDN's speed", async () => {
+  const { outcome, asked, bring, loader } = request({ start: 0, end: 10_000, ahead: 8 });
+  bring(10_000, 100_000);
+  assert.deepEqual([await outcome, asked], [SEGMENT, []]);
+  assert.equal(Math.round(loader.stats.loading.end - loader.stats.loading.first), 100);
+});
+
+test("with no time left, only the missing end or beginning is fetched", async () => {
+  for (const [start, end, range] of [
+    [0, 60_000, [59_744, 100_000]],
+    [40_000, 100_000, [0, 40_256]],
+  ]) {
+    const { outcome, asked, totals } = request({ start, end });
+    assert.deepEqual([await outcome, asked], [SEGMENT, [range]]);
+    assert.deepEqual(totals, { swarm: 59_744, cdn: 40_256 });
+  }
+});
+
+test("a CDN that ignores ranges, or has other bytes, is never spliced with the swarm", async () => {
+  const ignoring = request({ start: 0, end: 60_000, hasRanges: false });
+  assert.deepEqual(await ignoring.outcome, SEGMENT);
+  const cdn = randomBytes(SEGMENT.length);
+  const other = request({ start: 0, end: 60_000, cdn });
+  assert.deepEqual([await other.outcome, other.asked.slice(1)], [cdn, ["mismatch", "whole"]]);
+});
+
+test("a request that is waiting can be aborted", async () => {
+  const { outcome, asked, loader } = request({ start: 0, end: 10_000, ahead: 8 });
+  loader.abort();
+  assert.deepEqual([await outcome, asked, loader.stats.aborted], ["aborted", [], true]);
+});
