@@ -64,11 +64,11 @@ describe("a swarm that fails", { concurrency: true }, () => {
 describe("a swarm that cannot be joined", { concurrency: true }, () => {
   test("the origin is full", async (t) => {
     const { stage, origin, watch } = await broadcast(t, "--cap", "4Mbit");
-    // One viewer that uploads nothing takes all that there is.
+    // One viewer takes all that there is, and nobody brings any upload.
     const flags = ["--no-upload", "--no-port-mapping", "--output", "-"];
     const taker = (await stage.host()).spawn(SWARMCAST, ["watch", origin.link, ...flags]);
     await once(taker.stdout.resume(), "data");
-    await inBothBrowsers(watch, {}, async (viewer) => {
+    await inBothBrowsers(watch, { options: { maxUpload: 0 } }, async (viewer) => {
       await viewer.until(({ state }) => state === "full" || state === "queued");
       await expectUnharmed(viewer);
     });
