@@ -22,3 +22,12 @@ The first trials had six viewers, on a busy machine, when links between browsers
 
 The guess was that the loader gave up too soon. A trace of its decisions showed instead that most viewers went round between the queue and parents who could not feed them, and were never given a generation.
 None of them stalled, which was the first real evidence for the fallback.
+
+## The runs
+
+With 16 browsers, servers sent 36%, 27% and 26% of what they did for hls.js alone on 4 s segments, and 42%, 26% and 25% on parts, with no stall in any.
+The goal was a third, so the first run of each missed it. Running both workloads at once saved half an hour, and probably caused that: 32 browsers in swarms overloaded the machine while its host was busy too.
+
+Before the runs we expected about 31%: 14 for newcomers, 11 for the origin and 6 for its own copy. The origin turned out to use three quarters of its cap.
+
+p2p-media-loader's settings were tried on neither workload beforehand. That was a mistake, since it stalled on the low-latency stream, and that column says nothing of what it could do there.
