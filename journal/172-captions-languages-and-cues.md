@@ -46,3 +46,6 @@ the median caption, subtitle and cue begins within 1.5 frames of its picture, an
 No stream from a broadcast encoder has been tried, nor Safari.
 
 A mistake on the way: a file's subtitles were first placed by when the video arrived, as a pipe's are. The first video is dated early on purpose, which would have shifted every cue. They now go by the video's own clock.
+
+The room was tighter than we thought. Together with the next change to the core, the page came to 403 kB and did not build. The standard library's sort is compiled once for each comparison,
+and sharing one copy among four of them brought the page to 397 kB. The next large saving is mpegts.js, which is three quarters of the script.

@@ -17,6 +17,7 @@ LAYERS = {
     "wire": ["units fidelity", "format", "stream peer", "messages fixtures"],
     "transport": ["join_state prefix profile token_bucket", "diagnostics", "role", "connection inbound", "webrtc", "link"],
     "proto": [
+        "sorting",
         "params tuning slot_holder fair_share",
         "stream mesh_timers",
         "auth congestion fixtures",

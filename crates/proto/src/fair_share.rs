@@ -31,8 +31,7 @@ impl<P> Demand<P> {
 pub(crate) fn divide<P: Copy + Ord>(capacity: Rate, demands: &[Demand<P>]) -> Vec<Rate> {
     // Progressive filling: within a priority, those who want least for their weight are met first.
     let thirst = |demand: &Demand<P>| demand.wanted.as_bytes_per_sec() as f64 / demand.weight;
-    let mut order: Vec<usize> = (0..demands.len()).collect();
-    order.sort_by(|&a, &b| {
+    let order = crate::sorting::order(demands.len(), &|a, b| {
         let (a, b) = (&demands[a], &demands[b]);
         a.priority.cmp(&b.priority).then(thirst(a).total_cmp(&thirst(b)))
     });

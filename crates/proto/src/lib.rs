@@ -106,6 +106,7 @@ mod sender;
 #[cfg(feature = "simulation")]
 pub mod simulation;
 mod slot_holder;
+mod sorting;
 mod stream;
 mod tracker;
 mod tuning;

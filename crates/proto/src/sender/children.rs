@@ -180,7 +180,7 @@ impl Children {
                 }
             }
         }
-        trimmed.sort_unstable();
+        let mut trimmed = crate::sorting::sorted_by(&trimmed, Ord::cmp);
         trimmed.dedup();
         trimmed
     }

@@ -124,11 +124,11 @@ impl PexCache {
             .announced
             .iter()
             .filter(|(lapses, it)| now < *lapses && it.room > 0.0 && !needs_punch(it));
-        let mut candidates: Vec<(f32, PexEntry)> = (ours.chain(announced.map(|&(_, it)| it)))
+        let candidates: Vec<(f32, PexEntry)> = (ours.chain(announced.map(|&(_, it)| it)))
             .filter(|it| it.contact.address != address && connects(it))
             .map(|it| (-(1.0 - rng.random::<f32>()).ln() / it.score(), it))
             .collect();
-        candidates.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut candidates = crate::sorting::sorted_by(&candidates, |a, b| a.0.total_cmp(&b.0));
         candidates.truncate(count.min(MAX_PEX_ENTRIES).into());
         for (_, drawn) in &candidates {
             if drawn.is_child {

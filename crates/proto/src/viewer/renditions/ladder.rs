@@ -51,8 +51,10 @@ impl Ladder {
                 [swarm.demand, swarm.supply].map(|it| f64::from(it) / f64::from(LANES));
             Rung { id: swarm.rendition, bitrate: swarm.bitrate, demand, supply, usable_share }
         };
-        self.0 = swarms.iter().map(rung).collect();
-        self.0.sort_by_key(|it| (std::cmp::Reverse(it.bitrate), it.id));
+        let rungs = Vec::from_iter(swarms.iter().map(rung));
+        self.0 = crate::sorting::sorted_by(&rungs, |a, b| {
+            b.bitrate.cmp(&a.bitrate).then(a.id.cmp(&b.id))
+        });
     }
 
     pub fn get(&self, id: u8) -> Option<&Rung> {
