@@ -1,8 +1,11 @@
 // The loader for hls.js, as somebody gets it who has only the npm package.
 
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { cpSync } from "node:fs";
 import { test } from "node:test";
-import { Origin } from "./rig/broadcast.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Origin, scratchFolder } from "./rig/broadcast.js";
 import { open } from "./rig/browser.js";
 import { loadClip } from "./rig/clip.js";
 import { ffmpeg } from "./rig/hls/packagers.js";
@@ -25,4 +28,25 @@ test("the example saves under Vite, and our own player refuses its link", async 
 
   const own = await open(profile, `${await stage.site()}/#${link}`);
   await own.getByText("This link doesn’t work").first().waitFor();
+});
+
+test("an origin follows HTTPS only if it trusts the certificate", async (t) => {
+  const stage = new Stage(t);
+  const [host, pem] = [await stage.host(), `${scratchFolder(stage.network)}/tls.pem`];
+  const request = `req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test
+    -keyout ${pem} -out ${pem} -addext subjectAltName=IP:${host.ip}
+    -addext basicConstraints=critical,CA:FALSE`;
+  execFileSync("openssl", request.split(/\s+/), { stdio: "ignore" });
+  const nginx = `listen 443 ssl; ssl_certificate ${pem}; ssl_certificate_key ${pem};`;
+  const service = await HlsService.start(host, loadClip(120), ffmpeg, { seconds: 2, nginx });
+  const expectToSay = async (words) => {
+    const input = ["--input", service.url().replace("http:", "https:")];
+    const { log } = (await Origin.start(await stage.host(), undefined, input)).process;
+    for (const began = Date.now(); !log.some((line) => words.test(line)); await sleep(100)) {
+      assert(Date.now() - began < 60_000, log.join("\n"));
+    }
+  };
+  await expectToSay(/Waiting for https:.*certificate/);
+  process.env.SSL_CERT_FILE = pem;
+  await expectToSay(/^live: .* [1-9]\d* generations/);
 });
