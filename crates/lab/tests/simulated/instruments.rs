@@ -129,6 +129,16 @@ fn browsers_and_apps_on_one_lan_feed_each_other_in_every_pairing() {
 }
 
 #[test]
+fn the_origin_sends_rtp_to_a_browser_that_speaks_it() {
+    let [rtp, channel] = ["webrtc", "webrtc_channel"].map(|transport| {
+        let alone = building(&format!("count = 1, transport = '{transport}'"));
+        simulate(&alone, sim::Options::default()).wire_cost.unwrap()
+    });
+    // A channel adds 42 bytes more to each datagram of about 1,100, and 67 more come back.
+    assert!(channel - rtp > 0.07, "{rtp} by RTP, and {channel} by a channel");
+}
+
+#[test]
 fn a_coded_packet_fits_in_one_packet_of_a_data_channel() {
     let browsers = SCENARIO.replace("count = 4", "count = 12, transport = 'webrtc_channel'");
     let details = simulate(&browsers.replace("1000 }", "2000 }"), Default::default()).run.details;
