@@ -81,7 +81,7 @@ garble_integers!(u8, u16, u32, u64);
 // is what the polluters do. A probe's filler is the length of its message.
 garble_fields! {
     Downstream<'_> { status, body }
-    Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat }
+    Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat; except seniority }
     Have { newest, recent, run }
     CodedPacket<'_> { header; except coefficients, payload }
     PacketHeader { seq, len, small_mtu, verified, request_id, half_rank, left }

@@ -76,6 +76,8 @@ pub struct Stream {
     pub swing: f64,
     /// Frames to replay, in place of the three fields above.
     pub frames: Option<Arc<FrameTrace>>,
+    /// The origin knows the rates that the encoder is set to.
+    pub is_declared: bool,
     /// How far behind the origin a generation may be played.
     pub max_delay: TimeDelta,
 }

@@ -50,7 +50,6 @@ fn a_handful_of_tabs_are_either_fed_or_kept_waiting() {
 }
 
 #[test]
-#[ignore = "fails: 4 of 36 seeds miss now that acknowledgements are charged (journal 194)"]
 fn so_are_a_handful_on_data_channels() {
     assert_a_handful_are_fed_or_kept_waiting("webrtc_channel");
 }

@@ -39,7 +39,6 @@ impl Contract {
         let deviations =
             params.rate_deviations + params.young_deviations * (1.0 - self.input.maturity());
         let price = match self.declared.filter(|_| !self.is_outrun()) {
-            Some(declared) if params.fixed_price => declared.scaled(1.0 + params.most_headroom),
             Some(declared) => {
                 let strayed = (deviation + declared.less(mean) + mean.less(declared)).less(ripple);
                 let most = declared.scaled(params.most_headroom);

@@ -328,8 +328,8 @@ impl Origin {
             }
             let needs = seeder.needs(now, audience, has_edge, params);
             // A prefix has one vote, or invented viewers of one rendition could starve another.
-            let weight = (params.rendition_floor + audience.prefixes / prefixes)
-                * (rate.as_kbps() as f64).powf(params.rate_exponent);
+            let weight =
+                (params.rendition_floor + audience.prefixes / prefixes) * rate.as_kbps() as f64;
             swarms.push(if rate == Rate::ZERO {
                 SwarmNeeds::default()
             } else {

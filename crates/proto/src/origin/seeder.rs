@@ -96,7 +96,7 @@ impl Seeder {
         let decay = (-TICK.as_secs_f64() / params.handover_half_life.as_secs_f64()).exp2();
         self.wanted = seeding(viewers, claimed_short).max(self.wanted * decay);
         self.audience = audience;
-        self.sender.set_seeding(self.wanted as f32, params.seed_weight * prefixes.max(1.0));
+        self.sender.set_seeding(self.wanted as f32, prefixes as f32);
 
         // Leases leave part of what they are given for repairs.
         let (price, gross) =

@@ -5,8 +5,6 @@ use crate::{Rate, TimeDelta};
 params! {
     /// Measuring a line in both directions, and staying within it.
     pub struct CongestionParams {
-        /// Trial.
-        long_trains: bool = false,
         /// A viewer's uplink.
         uplink: UplinkParams = UplinkParams::DEFAULT,
         /// A relay's or the origin's.

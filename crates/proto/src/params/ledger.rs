@@ -9,8 +9,6 @@ params! {
         essential_copies: f64 = 2.0,
         /// An edge that has room stands for this many of them.
         edge_copies: f64 = 1.0,
-/// Trial.
-rate_exponent: f64 = 1.0,
         /// A swarm with upload to spare is seeded with this many copies, and more for a large audience.
         seed_copies: f64 = 3.5,
         /// One more copy is seeded for every so many viewers, which keeps a large swarm shallow.
@@ -25,10 +23,7 @@ rate_exponent: f64 = 1.0,
         least_join_share: f64 = 0.1,
         /// Beyond that, joins weigh this much against all seeding. Each brings an uplink with it.
         join_weight: f64 = 9.0,
-        /// Against one child's claim to lanes that no peer can carry, seeding weighs this much for each
-        /// prefix in the audience. So false claims can take little of what a large audience lives on.
-        seed_weight: f64 = 0.2,
-        /// A rendition weighs its share of the audience plus this.
+        /// A rendition weighs its rate, times its share of the audience plus this.
         rendition_floor: f64 = 0.25,
     }
 }

@@ -24,6 +24,8 @@ params! {
         underfed_pause: TimeDelta = TimeDelta::secs(5),
         /// With no more parents than this, a newcomer starts only once they deliver a whole stream.
         few: usize = 6,
+        /// A parent that has yet to send anything is counted on for this many lanes.
+        untried_offer: u8 = 4,
         /// The fewest parents, however much the origin gives.
         fewest: usize = 3,
         /// The most parents, however little each gives.
@@ -45,6 +47,10 @@ params! {
         load_cost: f32 = 3.0,
         /// Delivering nothing counts as much as this many.
         loss_cost: f32 = 6.0,
+        /// A parent in our own prefix with a round trip this short is on our LAN.
+        lan_rtt: TimeDelta = TimeDelta::millis(6),
+        /// If it came before us, it counts as this many fewer, and if after us, as this many more.
+        lan_cost: f32 = 8.0,
         /// A lane moves only for a gain of more than this many.
         hysteresis: f32 = 0.9,
         /// A lease that is no longer thin counts as this many more, since its last packets must wait

@@ -20,7 +20,5 @@ params! {
         untested_weight: f32 = 0.3,
         /// A viewer with an untested NAT is named this many open parents, to find out.
         open_probes: usize = 1,
-        /// A trial: viewers with no path take lanes from an idle origin, and not objects.
-        direct_lanes: bool = true,
     }
 }

@@ -61,10 +61,6 @@ params! {
         giver_patience: TimeDelta = TimeDelta::millis(1_000),
         /// It goes down as far as it must for its uplink to carry this many streams besides its own.
         rescue_surplus: f64 = 1.5,
-        /// Trial.
-        winds_down: bool = true,
-/// Trial.
-commits: u8 = 2,
         /// What a swarm keeps of the uplink of a viewer that is about to leave it.
         leaving_share: f64 = 0.05,
         /// What is usual is averaged over this time.

@@ -18,10 +18,6 @@ params! {
         young_deviations: f64 = 2.0,
         /// A declared rate is raised by no more than this share.
         most_headroom: f64 = 0.4,
-        /// A trial: a declared rate always gets all that headroom.
-        fixed_price: bool = false,
-        /// A trial: the lab's encoder states its rate.
-        lab_declares: bool = true,
         /// This share of the mean is taken off again, since a constant rate shows as much variation.
         keyframe_ripple: f64 = 0.02,
         /// Lanes are never priced below this share of the rate of the last few seconds.

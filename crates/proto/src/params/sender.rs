@@ -27,19 +27,22 @@ params! {
         /// Lanes that no peer can carry may fill the origin's uplink up to this share, reserve included.
         shortfall_load: f32 = 0.9,
         /// Newcomers at the origin leave room for watchers' shortfalls to grow by this share.
-        top_up_slack: f64 = 0.5,
-        /// No top-up is promised out of the last this many lanes, which a swarm may come to need.
+        top_up_slack: f64 = 1.0,
+        /// They also leave this many lanes for seeding, which a swarm may come to need.
         seed_floor: f32 = 72.0,
-        /// Promises that have been made leave this many for seeding.
-        least_seeding: f32 = 48.0,
+        /// This many lanes of seeding come before any top-up...
+        least_seeding: f32 = 32.0,
+        /// ...or this many for each prefix in the audience. So false claims can take little of what a
+        /// large audience lives on.
+        owed_seeding: f32 = 3.0,
+        /// Beyond that, seeding weighs this much for each prefix, against one prefix's top-ups.
+        seed_weight: f32 = 0.2,
+        /// Those who have watched longest have first call on this share of the rest.
+        senior_share: f64 = 0.6,
         /// A child that lacks this many lanes has hardly any neighbours...
         isolated_shortfall: u8 = 30,
         /// ...and once it has said so for this long, it is not counted on to pass anything on.
         isolated_after: TimeDelta = TimeDelta::secs(2),
-        /// Its shortfall then weighs this much against that of another.
-        isolated_weight: f64 = 1.0,
-        /// Trial.
-        need_first: f64 = 0.0,
         /// Repairs may overtake pushes in bursts of this much of the uplink's time.
         repair_burst: TimeDelta = TimeDelta::millis(75),
         /// The share of the uplink that late repairs may take from pushes. With much more, pushes

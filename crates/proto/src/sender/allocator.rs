@@ -106,6 +106,15 @@ impl LaneAllocator {
         self.lane_limit(class).saturating_sub(self.leased)
     }
 
+    /// [`Self::load`], or for an origin that could borrow more, the share of its cap that it has given out.
+    pub fn stated_load(&self) -> f32 {
+        if self.borrowable > 0.0 {
+            self.capacity / (self.capacity + self.borrowable)
+        } else {
+            self.load()
+        }
+    }
+
     pub fn load(&self) -> f32 {
         self.leased as f32 / self.capacity.max(1.0)
     }
@@ -150,8 +159,8 @@ impl LaneAllocator {
 pub(super) struct Seeding {
     /// The lanes that the swarm could use.
     pub wanted: f32,
-    /// Against one prefix's shortfall.
-    pub weight: f64,
+    /// How many prefixes the audience is in.
+    pub prefixes: f32,
     /// The lanes that it got at the last tick.
     pub granted: f32,
     /// The lanes that a further claim would have got.
@@ -160,6 +169,6 @@ pub(super) struct Seeding {
 
 impl Default for Seeding {
     fn default() -> Self {
-        Self { wanted: f32::MAX, weight: 1.0, granted: 0.0, on_offer: 0.0 }
+        Self { wanted: f32::MAX, prefixes: 1.0, granted: 0.0, on_offer: 0.0 }
     }
 }

@@ -47,8 +47,7 @@ pub(super) struct Child {
     pub shortfall: u8,
     /// At the origin, the lanes of that which it is given beyond its `seed_share`.
     pub top_up: u8,
-    /// The lanes of its shortfall that it keeps, however many others come.
-    pub promised: u8,
+    pub joined: Instant,
     /// When it last lacked less than nearly the whole stream, or else when it came.
     pub had_neighbours: Instant,
     /// At the origin, its share of the seeding.

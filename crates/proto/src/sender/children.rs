@@ -71,7 +71,7 @@ impl Children {
             last_needed: now,
             shortfall: 0,
             top_up: 0,
-            promised: 0,
+            joined: now,
             had_neighbours: now,
             // Until the next tick, only the room limits it.
             seed_share: MAX_LANES,

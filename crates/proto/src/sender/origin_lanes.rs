@@ -24,10 +24,9 @@ const RELAY_WEIGHT: f64 = 6.0 * 108.0;
 /// Who gets lanes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
-    /// A swarm needs one whole stream before anything else.
-    OneStream,
-    /// Top-ups that viewers have come to live on.
-    Promised,
+    /// Seeding in proportion to the audience, and with what that leaves, the top-ups of those who have
+    /// watched longest. If all cannot be fed, it is the latest who go without.
+    Owed,
     /// The rest of the seeding, and of the top-ups of those who are watching.
     Wanted,
     /// Room for both of those to grow.
@@ -68,9 +67,9 @@ impl Child {
 }
 
 impl Sender {
-    /// The swarm could use `lanes` of seeding, which has this `weight` against one prefix's shortfall.
-    pub fn set_seeding(&mut self, lanes: f32, weight: f64) {
-        (self.seeding.wanted, self.seeding.weight) = (lanes, weight);
+    /// The swarm could use `lanes` of seeding, for an audience in so many `prefixes`.
+    pub fn set_seeding(&mut self, lanes: f32, prefixes: f32) {
+        (self.seeding.wanted, self.seeding.prefixes) = (lanes, prefixes.max(1.0));
     }
 
     /// Takes in which children hold slots, and what the tracker believes of them.
@@ -121,86 +120,65 @@ impl Sender {
         let most_seeded = self.leasable() * params.viewer_load;
         let capacity = rate((self.capacity * params.shortfall_load).max(most_seeded));
         let wanted = rate(self.seeding.wanted.min(most_seeded));
-        let (least, floor) = (wanted.min(rate(LANES)), rate(params.seed_floor));
-
+        let owed = wanted
+            .min(rate(self.seeding.prefixes * params.owed_seeding))
+            .max(wanted.min(rate(params.least_seeding)));
         let mut demands = vec![
-            Demand::new(OneStream, least),
-            Demand::new(Wanted, wanted.less(least)).weighing(self.seeding.weight),
+            Demand::new(Owed, owed),
+            Demand::new(Wanted, wanted.less(owed))
+                .weighing((self.seeding.prefixes * params.seed_weight).into()),
         ];
-        let claimants = self.children.iter().filter(|child| child.claim(now) > 0);
-        let kept = |child: &Child| {
-            rate(child.promised.saturating_sub(child.seed_share).min(child.claim(now)))
-        };
-        let keepable = capacity
-            .less(rate(params.least_seeding))
-            .ratio(claimants.clone().map(kept).sum::<Rate>().max(rate(1u8)))
-            .min(1.0);
-        let mut watching = Rate::ZERO;
-        for (child, alike) in claimants.clone().zip(crowding(claimants)) {
-            let (claim, kept) = (rate(child.claim(now)), kept(child).scaled(keepable));
-            let priority = if child.newcomer { Newcomers } else { Wanted };
-            // Lanes to a child with neighbours are passed on, and so are worth more.
-            let worth = if child.is_isolated(now, params) { params.isolated_weight } else { 1.0 };
-            demands.push(Demand::new(Promised, kept));
-            demands.push(Demand::new(priority, claim.less(kept)).weighing(worth / alike));
+
+        let mut claimants: Vec<_> = self.children.iter().filter(|it| it.claim(now) > 0).collect();
+        claimants.sort_by_key(|child| child.joined);
+        let (mut left, mut watching) =
+            (capacity.less(owed).scaled(params.senior_share), Rate::ZERO);
+        for (child, alike) in claimants.iter().zip(crowding(claimants.iter().copied())) {
+            let claim = rate(child.claim(now));
+            let (priority, kept) =
+                if child.newcomer { (Newcomers, Rate::ZERO) } else { (Wanted, claim.min(left)) };
+            demands.push(Demand::new(Owed, kept));
+            demands.push(Demand::new(priority, claim.less(kept)).weighing(alike.recip()));
+            left = left.less(kept);
             watching = watching + if child.newcomer { Rate::ZERO } else { claim };
         }
-        let slack = watching.scaled(params.top_up_slack) + floor.less(wanted);
+        let slack = watching.scaled(params.top_up_slack) + rate(params.seed_floor).less(wanted);
         demands.push(Demand::new(Slack, slack));
         let granted = divide(capacity, &demands);
         self.seeding.granted = lanes(granted[0] + granted[1]);
-        let has_slack = granted.last().is_some_and(|&it| it + rate(1u8) > slack)
-            && self.seeding.granted + 1.0 > lanes(wanted);
         demands.push(Demand::new(Newcomers, rate(LANES)));
         self.seeding.on_offer = divide(capacity, &demands).pop().map_or(0.0, lanes);
 
-        let promised = self.children.iter().map(|child| rate(child.promised)).sum();
-        let mut promisable =
-            if has_slack { lanes(capacity.less(floor).less(promised)) as u16 } else { 0 };
-        let mut top_ups = granted[2..].chunks_exact(2).map(|it| lanes(it[0] + it[1]).round() as u8);
+        let top_ups = granted[2..].chunks_exact(2).map(|it| lanes(it[0] + it[1]).round() as u8);
+        let top_ups: BTreeMap<_, _> = claimants.iter().map(|it| it.conn).zip(top_ups).collect();
         for child in self.children.slots.iter_mut().flatten() {
-            child.top_up = if child.claim(now) > 0 { top_ups.next().unwrap_or(0) } else { 0 };
+            child.top_up = top_ups.get(&child.conn).copied().unwrap_or(0);
             if child.shortfall < params.isolated_shortfall {
                 child.had_neighbours = now;
             }
-            // What a child has come to live on while there was enough for everyone, it keeps.
-            let given = if child.newcomer { 0 } else { child.seed_share + child.top_up };
-            let more = given.min(child.shortfall).saturating_sub(child.promised);
-            if let Some(left) = promisable.checked_sub(more.into()) {
-                (promisable, child.promised) = (left, child.promised + more);
-            }
-            child.promised = child.promised.min(child.shortfall);
         }
         self.share_seeding(now);
         let given =
             self.seeding.granted + self.children.iter().map(|it| f32::from(it.top_up)).sum::<f32>();
-        self.children.allocator.capacity = given / params.viewer_load;
-        self.children.allocator.borrowable =
-            (self.capacity - self.children.allocator.capacity).max(0.0);
+        let allocator = &mut self.children.allocator;
+        allocator.capacity = given / params.viewer_load;
+        allocator.borrowable = (self.capacity - allocator.capacity).max(0.0);
     }
 
-    /// First as far as those who are watching need it, with slack, and then by uplink. No prefix weighs
-    /// more than a few children.
+    /// By uplink, though no prefix weighs more than a few children.
     fn share_seeding(&mut self, now: Instant) {
-        let params = self.children.allocator.params;
         let weight = |child: &Child| match child.standing {
             _ if now >= child.quiet_at => 0.0,
             Standing::Relay => RELAY_WEIGHT,
             _ => f64::from(child.seed_weight),
         };
         let seeds = self.children.iter().filter(|child| weight(child) > 0.0);
-        let mut demands = Vec::new();
-        for (child, alike) in seeds.clone().zip(crowding(seeds)) {
-            let weight = weight(child) * (LEAST_SHARE as f64 / alike).min(1.0);
-            let is_owed =
-                !(child.newcomer || child.is_discredited || child.is_isolated(now, params));
-            let needed = rate(if is_owed { child.shortfall } else { 0 });
-            let needed = needed.scaled(params.need_first).min(rate(MAX_LANES));
-            demands.push(Demand::new(0, needed).weighing(weight));
-            demands.push(Demand::new(1, rate(MAX_LANES).less(needed)).weighing(weight));
-        }
-        let granted = divide(rate(self.seeding.granted), &demands);
-        let mut shares = granted.chunks_exact(2).map(|it| it[0] + it[1]);
+        let demand = |(child, alike): (&Child, f64)| {
+            Demand::new((), rate(MAX_LANES))
+                .weighing(weight(child) * (LEAST_SHARE as f64 / alike).min(1.0))
+        };
+        let demands: Vec<_> = seeds.clone().zip(crowding(seeds)).map(demand).collect();
+        let mut shares = divide(rate(self.seeding.granted), &demands).into_iter();
         let thin = self.children.allocator.timers.thin;
         for child in self.children.slots.iter_mut().flatten() {
             let share = (weight(child) > 0.0).then(|| shares.next()).flatten();

@@ -14,6 +14,9 @@ use crate::stream::cache::GenerationCache;
 use crate::wire::{Message, Nat, Status, Timestamp};
 use crate::{ConnectionId, Epoch, Instant, Net, Rate, TimeDelta};
 
+/// Of every 256 messages to a child in our own prefix, this many say our seniority.
+const SENIORITY_REPEATS: u8 = 6;
+
 /// One rendition's part of an uplink that carries several.
 struct Share {
     share: f64,
@@ -34,6 +37,7 @@ pub(crate) struct SendScheduler {
     status: Status,
     /// Generations from this one on are left out of it.
     withheld: u32,
+    began: Instant,
     /// Payload bytes sent so far, and those of them that came from unfinished generations.
     pub forwarded: u64,
     pub recoded: u64,
@@ -51,6 +55,7 @@ impl SendScheduler {
             wake: Instant::NEVER,
             status: Status::default(),
             withheld: u32::MAX,
+            began: now,
             forwarded: 0,
             recoded: 0,
             rng: ChaCha8Rng::from_seed(seed),
@@ -217,16 +222,14 @@ impl SendScheduler {
             counter: child.counter,
             granted: child.lanes.count(),
             limit: allocator.limit(child),
-            load: (allocator.load()
-                * 100.0
-                * (1.0
-                    - allocator.borrowable / (allocator.capacity + allocator.borrowable).max(1.0)))
-                as u8,
+            load: (allocator.stated_load() * 100.0) as u8,
             pull_credit: if tokens < 1.0 {
                 0
             } else {
                 self.pulls.room(now < child.late_until).min(tokens + WHOLE) as u8
             },
+            seniority: (child.prefix.is_none() && child.counter < SENIORITY_REPEATS)
+                .then(|| (now - self.began).as_millis() as u32),
             ..self.status
         })
     }

@@ -85,10 +85,6 @@ fn affinity(caller: &Caller, bucket: usize) -> f32 {
 }
 
 impl Buckets {
-    pub fn len(&self) -> usize {
-        self.0.iter().map(Vec::len).sum()
-    }
-
     pub fn all(&self) -> Vec<Candidate> {
         self.0.concat()
     }

@@ -136,6 +136,10 @@ impl PrefixTotals {
         self.prefixes.get(&prefix).map_or_else(Balance::default, |it| it.1)
     }
 
+    pub fn viewers_in(&self, prefix: Principal) -> u32 {
+        self.prefixes.get(&prefix).map_or(0, |it| it.0.viewers)
+    }
+
     pub fn summary(&self) -> Summary {
         self.summary
     }

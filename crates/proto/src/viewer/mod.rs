@@ -438,7 +438,7 @@ impl Viewer {
             it.first_held()
                 .or(self.splicer.position().filter(|_| it.is_urgent && it.state == State::Live))
         });
-        self.current.wind_down(handover.filter(|_| self.config.params.renditions.winds_down));
+        self.current.wind_down(handover);
         if self.switch.is_none() && self.policy.ladder.live().nth(1).is_some() {
             self.current.flow.playout.set_least_delay(self.config.params.renditions.least_delay);
         }
@@ -480,9 +480,8 @@ impl Viewer {
                 subscription.is_on_trial = true;
                 let mut switch = Switch::new(subscription, now);
                 let rate = |id| self.policy.ladder.get(id).map(|it| it.bitrate);
-                let commits = self.config.params.renditions.commits;
                 switch.is_urgent = rate(rendition) < rate(situation.rendition)
-                    && (commits > 1 && is_behind || commits > 0 && situation.downlink.0.is_some());
+                    && (is_behind || situation.downlink.0.is_some());
                 self.switch = Some(Box::new(switch));
             }
             Some(Decision::Make(Move::Help(rendition, share))) => {

@@ -40,6 +40,9 @@ wire_struct! {
         pub pull_credit: u8,
         /// How far behind the origin the parent verifies generations, in units of 32 ms.
         pub lag: u8,
+        /// How long the parent has been in the swarm, in milliseconds. It is said now and then, and only
+        /// to a child in the same prefix or on the same private network.
+        pub seniority: Option<u32> = 128,
     }
 }
 

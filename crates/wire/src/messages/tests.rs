@@ -67,7 +67,7 @@ prop_compose! {
         (stamp, newest, recent) in any::<(u16, u16, u32)>(),
     ) -> Status {
         let (stamp, have) = (Timestamp(stamp), Have { newest: TruncatedSeq(newest), recent, run });
-        Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat }
+        Status { epoch, stamp, counter, have, granted, limit, load, pull_credit, lag, verify_first, nat, seniority: None }
     }
 }
 

@@ -96,6 +96,7 @@ struct StreamTable {
     keyframe_share: Option<Share>,
     swing: Option<Number<0, 3>>,
     frames: Option<Name>,
+    declared: Option<bool>,
     max_delay_s: Option<Interval>,
 }
 
@@ -119,6 +120,7 @@ impl StreamTable {
             keyframe_share: self.keyframe_share.map_or(0.15, |share| share.0),
             swing: self.swing.unwrap_or_default().0,
             frames: self.frames.map(|name| read_trace(&name, folder)).transpose()?,
+            is_declared: self.declared.unwrap_or(true),
             max_delay: self.max_delay_s.map_or(TimeDelta::secs(8), Number::secs),
         })
     }

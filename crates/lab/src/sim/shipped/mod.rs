@@ -107,7 +107,7 @@ impl<'w, C: Cipher> Shipped<'w, C> {
         let origin = self.node(&mut launch, |seed, own_now| {
             let wall_clock = WALL_CLOCK_AT_START + now.as_micros() as u64 / 1_000_000;
             let config = self.configs.origin(host, state.log.last_epoch(), wall_clock, seed);
-            let declares = config.params.seeding.lab_declares;
+            let declares = self.world.scenario.stream.is_declared;
             let mut origin = Origin::new(config, own_now);
             origin.set_edge_budget(self.world.scenario.edge.map(|edge| edge.budget));
             origin.set_when_full(self.world.scenario.origin.when_full);

@@ -6,14 +6,14 @@ use std::net::SocketAddr;
 
 use super::buckets::{Buckets, Candidate, bucket_of};
 use super::index::{AddressHash, Index};
-use super::overflow::Overflow;
+use super::neighbours::Neighbours;
 use super::prefix_limit::PrefixLimit;
 use super::prefix_totals::{Claims, MAX_CLAIM, PrefixTotals};
 use super::reachability::Supply;
 use super::reachability::{Caller, Paths, Route};
 use super::totals::SwarmTotals;
 use crate::params::AdmissionParams;
-use crate::prefix::{IpPrefix, Principal};
+use crate::prefix::{IpPrefix, LEAST_SHARE, Principal};
 use crate::webrtc::is_tab;
 use crate::wire::{Announcement, Reach, RequestHeader};
 use crate::{Instant, PeerAddress, PeerKey, TimeDelta};
@@ -48,8 +48,8 @@ pub(super) struct Entry {
     pub room: u16,
     /// Its index in its bucket, while it has room.
     bucket_index: Option<u32>,
-    /// The prefix in whose overflow it is instead.
-    overflows: Option<IpPrefix>,
+    /// The prefix among whose neighbours it is listed.
+    home: Option<IpPrefix>,
     /// After this it is likelier to be dead than the others, and is not handed out.
     stale: Instant,
     expires: Instant,
@@ -96,7 +96,7 @@ pub(super) struct PeerTable {
     entries: Vec<Entry>,
     index: Index,
     buckets: Buckets,
-    overflow: Overflow,
+    neighbours: Neighbours,
     totals: SwarmTotals,
     prefix_totals: PrefixTotals,
     supply: Supply,
@@ -113,7 +113,7 @@ impl PeerTable {
             entries: Vec::new(),
             index: Index::new(hash_key),
             buckets: Buckets::default(),
-            overflow: Overflow::default(),
+            neighbours: Neighbours::default(),
             totals: SwarmTotals::default(),
             prefix_totals: PrefixTotals::new(params),
             supply: Supply::default(),
@@ -188,7 +188,7 @@ impl PeerTable {
                 announced_room: 0,
                 room: 0,
                 bucket_index: None,
-                overflows: None,
+                home: None,
                 stale: now,
                 first_seen: now,
                 expires: now + if is_tab(address) { TAB_RESERVATION } else { RESERVATION },
@@ -225,7 +225,7 @@ impl PeerTable {
             announced_room: room,
             room,
             bucket_index: None,
-            overflows: None,
+            home: None,
             stale: now + interval + TimeDelta::millis(500),
             first_seen,
             expires: now + interval + TimeDelta::secs(3),
@@ -269,9 +269,11 @@ impl PeerTable {
             let bucket = self.buckets.get_mut(entry.bucket);
             entry.bucket_index = Some(bucket.len() as u32);
             bucket.push(entry.candidate(id));
-        } else if let Some(prefix) = IpPrefix::of(address).filter(|_| entry.room >= 2) {
-            entry.overflows = Some(prefix);
-            self.overflow.insert(prefix, id);
+        }
+        let is_crowded = self.prefix_totals.viewers_in(Principal::of(address)) > LEAST_SHARE as u32;
+        if let Some(prefix) = IpPrefix::of(address).filter(|_| entry.room >= 2 && is_crowded) {
+            entry.home = Some(prefix);
+            self.neighbours.insert(prefix, id);
         }
         if entry.listed {
             self.totals.viewers += usize::from(entry.announced);
@@ -300,9 +302,9 @@ impl PeerTable {
         self.supply.remove(entry.paths.reach, 1, entry.upload());
         if let Some(moved) = self.entries.get(id as usize) {
             self.index.relocate(moved.address_hash, self.entries.len() as u32, id);
-            if let Some(prefix) = moved.overflows {
-                self.overflow.remove(prefix, self.entries.len() as u32);
-                self.overflow.insert(prefix, id);
+            if let Some(prefix) = moved.home {
+                self.neighbours.remove(prefix, self.entries.len() as u32);
+                self.neighbours.insert(prefix, id);
             }
             self.refresh_candidate(id);
         }
@@ -318,8 +320,8 @@ impl PeerTable {
 
     fn withdraw_offer(&mut self, id: u32) {
         let entry = &mut self.entries[id as usize];
-        if let Some(prefix) = entry.overflows.take() {
-            self.overflow.remove(prefix, id);
+        if let Some(prefix) = entry.home.take() {
+            self.neighbours.remove(prefix, id);
         }
         let Some(index) = entry.bucket_index.take() else { return };
         self.offer_limit

@@ -29,12 +29,15 @@ impl PeerTable {
         // To its own members a prefix counts in full, though a third of their parents come from
         // elsewhere if they can: its viewers may be invented.
         let home = IpPrefix::of(caller.address);
-        let at_home = home.map_or(0, |prefix| self.overflow.len(prefix));
-        let quota = (count * at_home / (at_home + self.buckets.len()).max(1)).min(2 * count / 3);
+        let at_home = home.map_or(0, |prefix| self.neighbours.len(prefix));
+        let quota = (at_home / 2).min(2 * count / 3);
         let mut drawn = self.draw_from_buckets(now, caller, count - quota, lease, rng);
-        for _ in 0..at_home.min(2 * count) {
+        let since = self.first_seen(caller.address).unwrap_or(now);
+        let tries = at_home.min(2 * count);
+        // On a LAN only those who came earlier are of use, so they are looked for first.
+        for attempt in 0..3 * tries {
             let Some(id) =
-                home.filter(|_| drawn.len() < count).and_then(|it| self.overflow.pick(it, rng))
+                home.filter(|_| drawn.len() < count).and_then(|it| self.neighbours.pick(it, rng))
             else {
                 break;
             };
@@ -42,6 +45,7 @@ impl PeerTable {
             if entry.stale <= now {
                 self.withdraw_offer(id);
             } else if entry.suits(caller)
+                && (entry.first_seen < since || attempt >= 2 * tries)
                 && drawn.iter().all(|(other, _)| other.token != entry.token)
             {
                 drawn.extend(self.hand_out(id, caller, lease));

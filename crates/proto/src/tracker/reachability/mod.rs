@@ -70,8 +70,7 @@ impl Reachability {
         let can_judge = origin.upload().capacity > 0 && now - self.started > WARM_UP;
         let is_starving =
             supply.is_short(reach) && header.lagging && can_judge && !header.fed_by_origin;
-        let is_direct =
-            header.fed_by_origin || (self.params.direct_lanes && reach.nat != Nat::Blocked);
+        let is_direct = header.fed_by_origin || reach.nat != Nat::Blocked;
         has_room || (is_current && !is_starving) || (is_direct && origin.top_up() >= LANES.into())
     }
 

@@ -68,6 +68,7 @@ pub(super) struct Mesh {
     /// Our reach, when we last acted on it.
     reach: Reach,
     former: FormerParents,
+    began: Instant,
 }
 
 impl Mesh {
@@ -87,6 +88,7 @@ impl Mesh {
             pex: PexClient::new(now),
             watchdog: Watchdog::new(now),
             former: FormerParents::default(),
+            began: now,
         }
     }
 
@@ -134,6 +136,9 @@ impl Mesh {
     pub fn on_status(&mut self, now: Instant, id: ParentId, status: &Status) -> bool {
         self.heard = Some(now);
         let Some(previous) = self.parents.on_status(now, id, status) else { return false };
+        if let Some(seniority) = status.seniority {
+            self.parents.on_seniority(id, TimeDelta::millis(seniority.into()) > now - self.began);
+        }
         if previous.is_none() {
             self.assign_lanes(now);
         }

@@ -45,10 +45,7 @@ impl Uplink {
             params,
             estimator: UplinkEstimator::new(&params.uplink, UNMEASURED, now),
             processor: ProcessorLimit::new(&params.processor, now),
-            prober: Prober::new(
-                limit != Some(Rate::ZERO),
-                link.is_signalled && !params.long_trains,
-            ),
+            prober: Prober::new(limit != Some(Rate::ZERO), link.is_signalled),
             probed: UNMEASURED,
             is_relay: false,
             limit: planned(limit),

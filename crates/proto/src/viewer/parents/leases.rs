@@ -1,6 +1,6 @@
 //! Which parent carries each of a viewer's lanes: each goes where it costs least, with hysteresis.
 
-use super::parent::Parent;
+use super::parent::{Parent, Place};
 use super::selection::is_expected;
 use super::{ParentSet, Parents, PerParent};
 use crate::params::ParentParams;
@@ -12,12 +12,16 @@ fn cost(params: &ParentParams, parent: &Parent, nth: u8, thin: u8) -> f32 {
     let load = params.load_cost * f32::from(status.load) / 100.0;
     let loss = params.loss_cost * (1.0 - parent.delivery());
     if parent.is_origin() {
-        -1.0
+        -1.0 - 2.0 * params.lan_cost
     } else if parent.is_relay() {
         // It can give thick leases, and is to be about as busy as viewers are. See journal 61.
         f32::from(nth) / 8.0 + load * 5.0 / 3.0 + loss
+    } else if parent.place == Place::Senior {
+        // A LAN's hop is so short that a thick lease holds nothing up.
+        f32::from(nth) / 2.0 + load + 2.0 * loss - params.lan_cost
     } else {
-        f32::from(nth) + if nth > thin { params.thick_cost } else { 0.0 } + load + loss
+        let place = if parent.place == Place::Junior { params.lan_cost } else { 0.0 };
+        f32::from(nth) + if nth > thin { params.thick_cost } else { 0.0 } + load + loss + place
     }
 }
 

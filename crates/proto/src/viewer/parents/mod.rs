@@ -10,8 +10,8 @@ mod upstream_budget;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
-use self::parent::Parent;
 pub(super) use self::parent::PathReport;
+use self::parent::{Parent, Place};
 pub(super) use self::set::{MAX_PARENTS, ParentId, ParentSet, PerParent};
 use self::upstream_budget::UpstreamBudget;
 use super::low_bandwidth;
@@ -156,6 +156,19 @@ impl Parents {
         if peers.is_empty() { self.own_link.has_window } else { 2 * narrow.len() > peers.len() }
     }
 
+    /// A parent in our own prefix has said whether it came before us. Only a round trip shows a LAN.
+    pub fn on_seniority(&mut self, id: ParentId, is_senior: bool) {
+        let lan_rtt = self.params.lan_rtt;
+        if let Some(parent) = self.get_mut(id).filter(|it| !it.is_origin() && !it.is_relay()) {
+            parent.place =
+                match (parent.min_rtt() <= lan_rtt && parent.rtt() <= lan_rtt * 10, is_senior) {
+                    (false, _) => Place::Outside,
+                    (true, true) => Place::Senior,
+                    (true, false) => Place::Junior,
+                };
+        }
+    }
+
     /// Whether the origin is among them, as it is for everyone in a small swarm.
     pub fn has_origin(&self) -> bool {
         self.iter().any(|(_, it)| it.is_origin())
@@ -184,7 +197,10 @@ impl Parents {
     /// The lanes that we need beyond what other viewers offer and their connections can carry.
     pub fn shortfall(&self, now: Instant) -> u8 {
         let peers = self.iter().filter(|(_, it)| !it.is_origin());
-        let carried = peers.map(|(_, it)| it.offered(now).min(it.max_lanes()));
+        // An offer is believed only as far as it can be tried, until something has come of it.
+        let believed =
+            |it: &Parent| if it.has_sent_data() { u8::MAX } else { self.params.untried_offer };
+        let carried = peers.map(|(_, it)| it.offered(now).min(it.max_lanes()).min(believed(it)));
         carried.fold(self.demand().count(), u8::saturating_sub)
     }
 

@@ -15,6 +15,17 @@ pub(crate) struct PathReport {
     pub pulls: Vec<Pull>,
 }
 
+/// Where a parent is. Viewers on one LAN take the stream from those who came before them, so it flows
+/// one way and only the first few bring it in. See `journal/219-a-few-copies.md`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Place {
+    Outside,
+    /// On our LAN, and here since before we came.
+    Senior,
+    /// On our LAN, and perhaps fed by us.
+    Junior,
+}
+
 pub(crate) struct Parent {
     conn: ConnectionId,
     contact: PeerAddress,
@@ -52,6 +63,7 @@ pub(crate) struct Parent {
     promised: Instant,
     /// Its packets have been part of a verified generation, so they may be passed on unverified.
     has_verified_data: bool,
+    pub place: Place,
     /// Packets pulled too recently for its status to allow for them, and until when that lasts.
     unsettled: (u8, Instant),
     /// Pulls for the next report.
@@ -95,6 +107,7 @@ impl Parent {
             has_sent_data: is_origin,
             promised: Instant::NEVER,
             has_verified_data: is_origin,
+            place: Place::Outside,
             pulls: Vec::new(),
             request_id: 0,
             stats: ReceiveStats::default(),

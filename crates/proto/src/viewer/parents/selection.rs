@@ -3,7 +3,7 @@
 //! One rule serves every kind of viewer: its parents could carry its lanes and a reserve, in thin
 //! leases. A dozen do for that, unless they are nearly full or their connections are narrow.
 
-use super::parent::Parent;
+use super::parent::{Parent, Place};
 use super::{MAX_PARENTS, ParentId, Parents};
 use crate::viewer::low_bandwidth;
 use crate::{Instant, Lanes};
@@ -26,7 +26,10 @@ pub(crate) fn is_expected(parents: &Parents, parent: &Parent, now: Instant) -> b
 
 /// The lanes that can be counted on from a parent.
 fn capacity(parents: &Parents, parent: &Parent, now: Instant) -> u8 {
-    let thin = parents.timers.thin;
+    let thin = match parent.place {
+        Place::Outside | Place::Junior => parents.timers.thin,
+        Place::Senior => 3 * parents.timers.thin,
+    };
     let offered =
         if is_expected(parents, parent, now) { thin } else { parent.offered(now).min(thin) };
     offered.min(parent.max_lanes())
@@ -105,5 +108,6 @@ pub(crate) fn dispensable(parents: &Parents, now: Instant) -> Option<ParentId> {
     };
     let candidates =
         parents.iter().filter(|(_, it)| has_had_trial(it) && (is_poor(it) || is_spare(it)));
-    candidates.min_by(|a, b| a.1.delivery().total_cmp(&b.1.delivery())).map(|(id, _)| id)
+    let worth = |it: &Parent| it.delivery() + f32::from(it.place == Place::Senior);
+    candidates.min_by(|a, b| worth(a.1).total_cmp(&worth(b.1))).map(|(id, _)| id)
 }

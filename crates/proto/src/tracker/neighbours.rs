@@ -1,6 +1,6 @@
-//! The viewers with room whose prefix has no place left among those that are named to everyone.
+//! The viewers with room in each prefix that has more than a few.
 //!
-//! They are named only to callers in the same prefix. So a carrier's thousand phones can feed each
+//! Only some are named to everyone, but all of them to callers in the same prefix. So a carrier's thousand phones can feed each
 //! other, and a liar's thousand invented viewers are never offered to anyone else.
 
 use std::collections::HashMap;
@@ -12,9 +12,9 @@ use crate::prefix::IpPrefix;
 
 /// Indices into the peer table, by prefix.
 #[derive(Default)]
-pub(super) struct Overflow(HashMap<IpPrefix, IndexSet<u32>>);
+pub(super) struct Neighbours(HashMap<IpPrefix, IndexSet<u32>>);
 
-impl Overflow {
+impl Neighbours {
     pub fn insert(&mut self, prefix: IpPrefix, id: u32) {
         self.0.entry(prefix).or_default().insert(id);
     }
