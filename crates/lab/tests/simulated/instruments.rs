@@ -33,7 +33,7 @@ fn each_second_in_which_someone_goes_without_lists_what_was_left_unused() {
     let second = report.idle.by_second.iter().find(|second| second.time_s == 20).unwrap();
     assert_eq!(second.unserved, 2.0);
     let unused = second.unused;
-    assert_eq!(unused.cap_kbps, Some(50_000.0 - report.series.0[20].origin_kbps));
+    assert!((unused.cap_kbps.unwrap() + report.series.0[20].origin_kbps - 50_000.0).abs() < 1e-6);
     // The others play 5 Mbit/s between them, and the freeloader's uplink is not to be had.
     for (kbps, limit) in [
         (unused.budget_kbps, 30_000.0),

@@ -51,7 +51,8 @@ fn tabs_behind_symmetric_nats_reach_each_other_by_ipv6() {
 
 #[test]
 fn a_tab_whose_network_blocks_udp_is_fed_by_an_origin_with_room_for_it() {
-    assert_served(&simulate(&[("offices", 1, &[TAB, "nat = 'no_udp'"])]), "offices");
+    let report = simulate(&[("offices", 1, &[TAB, "nat = 'no_udp'"])]);
+    at_least(&report, "served", 0.9).and(at_least(&report, "on_time", 1.0)).unwrap();
 }
 
 #[test]

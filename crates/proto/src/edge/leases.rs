@@ -78,7 +78,7 @@ pub(super) struct Leases {
     held_by: BTreeMap<[u8; 6], Rate>,
     /// How many with no other path have been let in lately, and when that count last faded.
     arrivals: (f64, Instant),
-    /// How many prefixes had viewers with no other path, at the last sweep.
+    /// How many prefixes have viewers with no other path. Those that leave count until the next sweep.
     no_path_prefixes: usize,
     /// What has been given back but may have been drawn, and when its last window ends. Were it
     /// free at once, one holder could fill every window by taking leases and returning them.
@@ -281,6 +281,8 @@ impl Leases {
             return None;
         }
         self.commitments.add(new.renewed());
+        let is_new_prefix = self.held_by_prefix_of(&holder) == Rate::ZERO;
+        self.no_path_prefixes += usize::from(is_new_prefix && purpose == Purpose::NoPath);
         self.hold(holder, held, new.peak_rate());
         past.inspect(|past| self.spend(past.active.1, holder, Rate::of(past.burst, WINDOW)));
         let before = self.forget(&holder);

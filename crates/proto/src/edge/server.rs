@@ -173,7 +173,21 @@ impl EdgeServer {
             Some(purpose)
                 if self.feeds.get(usize::from(rendition)).is_some_and(|it| it.is_live(now)) =>
             {
-                self.decide(now, holder, (purpose, rendition), request)
+                match self.decide(now, holder, (purpose, rendition), request) {
+                    // One who has no other path may have what the cap leaves idle, if the edge is full.
+                    (EdgeDecision::Full, best)
+                        if purpose == Purpose::NoPath
+                            && request.server == Server::Edge
+                            && self.budget.is_some() =>
+                    {
+                        let request = EdgeRequest { server: Server::Origin, ..request };
+                        match self.decide(now, holder, (purpose, rendition), request) {
+                            (EdgeDecision::Full, _) => (EdgeDecision::Full, best),
+                            granted => granted,
+                        }
+                    }
+                    answer => answer,
+                }
             }
             Some(_) => (EdgeDecision::NoStream, None),
         };

@@ -30,6 +30,8 @@ pub(super) struct SwarmNeeds {
     pub essential: Rate,
     pub growth: Rate,
     pub comfort: Rate,
+    /// The part beyond the essential that watchers say they cannot do without. They may be lying.
+    pub vital: Rate,
     /// Against the other renditions.
     pub weight: f64,
 }
@@ -81,10 +83,12 @@ impl Demands<'_> {
         ];
         let weights = self.swarms.iter().map(|swarm| swarm.weight).sum::<f64>().max(f64::EPSILON);
         for swarm in self.swarms {
+            let essential = swarm.essential
+                + swarm.vital.min(self.capacity.scaled(self.params.most_vital_share));
             let steps = [
-                (Essential, swarm.essential),
-                (Growth, swarm.growth.less(swarm.essential)),
-                (Comfort, swarm.comfort.less(swarm.growth.max(swarm.essential))),
+                (Essential, essential),
+                (Growth, swarm.growth.less(essential)),
+                (Comfort, swarm.comfort.less(swarm.growth.max(essential))),
             ];
             let weight = (swarm.weight / weights).max(f64::EPSILON);
             demands.extend(steps.map(|(priority, wanted)| Demand { priority, wanted, weight }));
@@ -110,6 +114,7 @@ mod tests {
             essential: mbps(essential),
             growth: mbps(growth),
             comfort: mbps(comfort),
+            vital: Rate::ZERO,
             weight: 1.0,
         };
         let (params, capacity) = (&LedgerParams::DEFAULT, mbps(100));

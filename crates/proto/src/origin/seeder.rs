@@ -101,7 +101,7 @@ impl Seeder {
         // Leases leave part of what they are given for repairs.
         let (price, gross) =
             (Lanes::price(self.cache.contract()), self.sender.leasable_share().recip());
-        let (first_claims, all_claims) = self.sender.shortfalls(now);
+        let claims = self.sender.shortfalls(now);
         // An edge is a source too: its copy gets into the swarm, and it makes up what viewers lack.
         let (copies, owed) = if has_edge {
             (params.essential_copies - params.edge_copies, 0.0)
@@ -114,8 +114,9 @@ impl Seeder {
         let cost = |lanes: f64| price.scaled(lanes).less(self.discount);
         SwarmNeeds {
             essential: cost(essential + gross * owed),
-            growth: cost(gross * seeding(prefixes, short) + first_claims),
-            comfort: cost(gross * self.wanted + all_claims),
+            growth: cost(gross * seeding(prefixes, short) + claims.by_prefix),
+            comfort: cost(gross * self.wanted + claims.all),
+            vital: price.scaled(gross * claims.vital),
             weight: 1.0,
         }
     }

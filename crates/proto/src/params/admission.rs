@@ -9,9 +9,6 @@ params! {
         usable_share: f64 = 0.91,
         /// One prefix can meet this share of the audience's demand, since a viewer takes few parents from it.
         prefix_share: f64 = 0.1,
-        /// Browsers take about this long to connect to a new parent, so its upload counts only then
-        /// (journal 117).
-        browser_warm_up: TimeDelta = TimeDelta::millis(200),
         /// Up to this much more is open to viewers who bring some upload, or have waited long.
         priority_share: f64 = 0.05,
         /// Where there is a lower rendition, this much is kept back instead, to help carry it (journal 114).

@@ -19,6 +19,8 @@ params! {
         arrival_share: f64 = 1.0,
         /// When less seeding is needed, the excess halves in this time. Viewers need a while to take it over.
         handover_half_life: TimeDelta = TimeDelta::secs(4),
+        /// Those who live on the origin's lanes alone come before joins, up to this share of the cap.
+        most_vital_share: f64 = 0.5,
         /// This share of the cap is never promised to anything but joins, so that a rush can always begin.
         least_join_share: f64 = 0.1,
         /// Beyond that, joins weigh this much against all seeding. Each brings an uplink with it.

@@ -58,7 +58,7 @@ params! {
         /// ...or this old, which is all that counts while parents or an edge can make it up...
         most_backlog: TimeDelta = TimeDelta::millis(3_500),
         /// ...and up to this much older, the more that it uploads.
-        giver_patience: TimeDelta = TimeDelta::millis(1_000),
+        giver_patience: TimeDelta = TimeDelta::millis(1_500),
         /// It goes down as far as it must for its uplink to carry this many streams besides its own.
         rescue_surplus: f64 = 1.5,
         /// What a swarm keeps of the uplink of a viewer that is about to leave it.

@@ -17,7 +17,7 @@ params! {
         /// This many more are added while the stream is new, and fade over its first minute.
         young_deviations: f64 = 2.0,
         /// A declared rate is raised by no more than this share.
-        most_headroom: f64 = 0.4,
+        most_headroom: f64 = 0.25,
         /// This share of the mean is taken off again, since a constant rate shows as much variation.
         keyframe_ripple: f64 = 0.02,
         /// Lanes are never priced below this share of the rate of the last few seconds.

@@ -32,8 +32,8 @@ params! {
         seed_floor: f32 = 72.0,
         /// This many lanes of seeding come before any top-up...
         least_seeding: f32 = 32.0,
-        /// ...or this many for each prefix in the audience. So false claims can take little of what a
-        /// large audience lives on.
+        /// ...or this many for each prefix in the audience, up to half of all. So false claims can take
+        /// little of what a large audience lives on.
         owed_seeding: f32 = 3.0,
         /// Beyond that, seeding weighs this much for each prefix, against one prefix's top-ups.
         seed_weight: f32 = 0.2,

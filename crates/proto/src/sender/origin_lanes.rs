@@ -21,6 +21,16 @@ const LEAST_WEIGHT: u16 = 8;
 /// A relay's share of the seeding is that of this many strong viewers.
 const RELAY_WEIGHT: f64 = 6.0 * 108.0;
 
+/// The lanes that children say their peers cannot carry.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Shortfalls {
+    /// Of those who are watching, and have hardly any other source.
+    pub vital: f64,
+    /// Counting at most a stream for each prefix.
+    pub by_prefix: f64,
+    pub all: f64,
+}
+
 /// Who gets lanes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
@@ -105,12 +115,20 @@ impl Sender {
         ((self.leasable() * share) as u32).saturating_sub(self.leased())
     }
 
-    /// The lanes that children claim: counting at most a stream for each prefix, and in all.
-    pub fn shortfalls(&self, now: Instant) -> (f64, f64) {
+    /// The lanes that children claim.
+    pub fn shortfalls(&self, now: Instant) -> Shortfalls {
+        let params = self.children.allocator.params;
         let claimants = self.children.iter().filter(|child| child.claim(now) > 0);
-        let claims = claimants.clone().map(|child| f64::from(child.claim(now)));
-        let averaged = claims.clone().zip(crowding(claimants)).map(|(claim, alike)| claim / alike);
-        (averaged.sum(), claims.sum())
+        let mut sums = Shortfalls::default();
+        for (child, alike) in claimants.clone().zip(crowding(claimants)) {
+            let claim = f64::from(child.claim(now));
+            sums.all += claim;
+            sums.by_prefix += claim / alike;
+            if !child.newcomer && child.is_isolated(now, params) {
+                sums.vital += claim;
+            }
+        }
+        sums
     }
 
     /// Sets each child's share of the seeding, and its top-up.
@@ -120,9 +138,8 @@ impl Sender {
         let most_seeded = self.leasable() * params.viewer_load;
         let capacity = rate((self.capacity * params.shortfall_load).max(most_seeded));
         let wanted = rate(self.seeding.wanted.min(most_seeded));
-        let owed = wanted
-            .min(rate(self.seeding.prefixes * params.owed_seeding))
-            .max(wanted.min(rate(params.least_seeding)));
+        let owed = rate(self.seeding.prefixes * params.owed_seeding).min(capacity.scaled(0.5));
+        let owed = owed.max(rate(params.least_seeding)).min(wanted);
         let mut demands = vec![
             Demand::new(Owed, owed),
             Demand::new(Wanted, wanted.less(owed))

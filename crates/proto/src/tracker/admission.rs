@@ -11,7 +11,7 @@ use super::prefix_totals::PrefixTotals;
 use super::recent_demand::RecentDemand;
 use crate::params::AdmissionParams;
 use crate::prefix::Principal;
-use crate::tuning::{LANES, TICK};
+use crate::tuning::LANES;
 use crate::wire::RequestHeader;
 use crate::{Instant, TimeDelta};
 
@@ -50,9 +50,6 @@ pub(super) struct Admission {
     pub has_lower_rendition: bool,
     own: OwnUpload,
     recent: RecentDemand,
-    /// Viewers' upload, averaged over the time that browsers take to connect to a new parent.
-    warm: f64,
-    browser_share: f64,
     short_since: Option<Instant>,
     /// Weak viewers who have watched for fewer seconds than this are being shed.
     shed_age_s: f64,
@@ -65,8 +62,7 @@ impl Admission {
             has_lower_rendition: false,
             own: OwnUpload::default(),
             recent: RecentDemand::default(),
-            warm: 0.0,
-            browser_share: 0.0,
+
             short_since: None,
             shed_age_s: 0.0,
         }
@@ -96,12 +92,6 @@ impl Admission {
     /// is about one uplink in a small swarm, and a vanishing share of a large one.
     fn margin(&self, totals: &PrefixTotals) -> f64 {
         self.params.safety_margin * (totals.balance().squares as f64).sqrt()
-    }
-
-    /// The upload that browsers have yet to connect to. It can stand as the margin meanwhile.
-    fn cold(&self, totals: &PrefixTotals) -> f64 {
-        let new = self.params.usable_share * (totals.balance().capacity as f64 - self.warm);
-        (new * (2.0 * self.browser_share).min(1.0) - self.margin(totals)).max(0.0)
     }
 
     /// In lanes, after recent admissions. Every crowded prefix is taken to have had as many as
@@ -145,8 +135,7 @@ impl Admission {
             true => -self.params.rendition_reserve,
             false => priority * self.params.priority_share,
         };
-        let declared =
-            self.declared_spare(totals) - self.cold(totals) + extra_share * self.capacity(totals);
+        let declared = self.declared_spare(totals) + extra_share * self.capacity(totals);
         let balance = totals.balance();
         let least = declared - balance.doubted_deficit as f64;
         let most = declared + balance.doubted_surplus as f64;
@@ -190,12 +179,7 @@ impl Admission {
         totals: &PrefixTotals,
         own: OwnUpload,
         announce_interval: TimeDelta,
-        browser_share: f64,
     ) {
-        let capacity = totals.balance().capacity as f64;
-        let warming = TICK.as_secs_f64() / self.params.browser_warm_up.as_secs_f64();
-        self.warm = capacity.min(self.warm + (capacity - self.warm) * warming);
-        self.browser_share = browser_share;
         self.own = own;
         // A newcomer shows in the measured room once it has found parents and they have announced.
         self.recent.tick(now, announce_interval * 3);

@@ -169,9 +169,7 @@ impl RequestHandler {
         self.queue.tick();
         self.reachability.tick(&self.table, self.relays.table.supply());
         let (own, interval) = (self.own_upload(), self.announce_interval(load));
-        let totals = self.table.totals();
-        let browsers = totals.tabs as f64 / (totals.viewers + totals.expected).max(1) as f64;
-        self.admission.tick(now, self.table.prefix_totals(), own, interval, browsers);
+        self.admission.tick(now, self.table.prefix_totals(), own, interval);
     }
 
     fn announce_interval(&self, load: Load) -> TimeDelta {

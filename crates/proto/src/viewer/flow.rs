@@ -375,7 +375,7 @@ impl Flow {
     /// Whether we give way to those who are watching. A tab can take seconds to get from its first
     /// generation to its first picture, but a strong one gives far more meanwhile than it takes.
     fn is_newcomer(&self, mesh: &Mesh) -> bool {
-        match mesh.parents.are_narrow() || mesh.parents.are_few() {
+        match mesh.parents.are_narrow() || mesh.must_prove_feed() {
             true => {
                 !self.playout.has_played() && self.upload.upload_lanes() < Some(AMPLE_UPLOAD_LANES)
             }

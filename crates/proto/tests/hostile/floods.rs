@@ -212,13 +212,17 @@ fn boasting_adverts_from_one_range_do_not_open_a_full_swarm() {
     let honest = proven(&mut swarm, tracker, (0..300).map(|range| address(1_000 + range, 1, 1)));
     let liars = proven(&mut swarm, tracker, one_range(300));
     let (newcomer, header) = proven(&mut swarm, tracker, [address(77, 1, 1)].into_iter())[0];
-    // The honest bring only just what they take.
+    // The honest bring only just what they take, and so have no room.
     let lanes = u16::from(Lanes::ALL.count());
-    for (callers, upload_lanes) in [(honest, lanes), (liars, u16::MAX)] {
+    for (callers, upload_lanes, room) in [(honest, lanes, 0), (liars, u16::MAX, u16::MAX)] {
         for (from, header) in callers {
             let header =
                 RequestHeader { upload_lanes: Some(upload_lanes), admitted: true, ..header };
-            swarm.inject(Datagram::send_unconnected(from, tracker, &advertise(header)));
+            let mut advert = advertise(header);
+            if let TrackerMessage::Announce(_, announcement) = &mut advert {
+                announcement.room = room;
+            }
+            swarm.inject(Datagram::send_unconnected(from, tracker, &advert));
             swarm.run(TimeDelta::millis(1));
         }
     }

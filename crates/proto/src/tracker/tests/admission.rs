@@ -18,7 +18,6 @@ struct Swarm {
     admission: Admission,
     totals: PrefixTotals,
     own: OwnUpload,
-    browsers: f64,
     now: Instant,
 }
 
@@ -37,7 +36,7 @@ impl Swarm {
             admission: Admission::new(PARAMS),
             totals: PrefixTotals::new(PARAMS),
             own,
-            browsers: 0.0,
+
             now: at(0),
         }
     }
@@ -70,13 +69,7 @@ impl Swarm {
         let end = self.now + span;
         while self.now < end {
             self.totals.tick(self.now);
-            self.admission.tick(
-                self.now,
-                &self.totals,
-                self.own,
-                TimeDelta::secs(2),
-                self.browsers,
-            );
+            self.admission.tick(self.now, &self.totals, self.own, TimeDelta::secs(2));
             self.now += TICK;
         }
     }
@@ -137,15 +130,6 @@ fn a_viewer_that_brings_more_than_it_takes_is_let_into_any_swarm() {
 #[test]
 fn a_lagging_swarm_takes_no_weak_viewer_whatever_upload_it_declares() {
     assert!(!Swarm::loaded(0.8, true).admits(header(0, 0)));
-}
-
-#[test]
-fn among_browsers_new_upload_counts_only_once_it_has_had_time_to_be_found() {
-    let mut swarm = Swarm { browsers: 1.0, ..Swarm::loaded(0.7, false) };
-    swarm.wait(TICK * 2);
-    assert!(!swarm.admits(header(0, 0)));
-    swarm.wait(TimeDelta::secs(6));
-    assert!(swarm.admits(header(0, 0)));
 }
 
 #[test]

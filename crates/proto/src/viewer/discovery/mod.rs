@@ -69,6 +69,8 @@ pub(super) struct Mesh {
     reach: Reach,
     former: FormerParents,
     began: Instant,
+    /// The viewer has been watching in another rendition.
+    pub is_successor: bool,
 }
 
 impl Mesh {
@@ -89,6 +91,7 @@ impl Mesh {
             watchdog: Watchdog::new(now),
             former: FormerParents::default(),
             began: now,
+            is_successor: false,
         }
     }
 
@@ -302,7 +305,7 @@ impl Mesh {
         let reach = host.reach();
         let has_peer = || self.parents.iter().any(|(_, it)| it.is_connected() && !it.is_origin());
         let is_in_mesh =
-            !self.parents.are_few() && !reach.is_restricted() && !self.parents.is_link_limited(now);
+            !self.must_prove_feed() && !reach.is_restricted() && !self.parents.is_link_limited(now);
         let is_testing = || {
             reach.nat == Nat::Cone
                 && !has_peer()
@@ -326,6 +329,14 @@ impl Mesh {
         self.join.is_admitted()
             && !self.registration.is_provisional(reach.nat)
             && (is_in_mesh || is_fed())
+    }
+
+    /// Whether we are new to the broadcast and depend on a few parents, so that a whole stream cannot
+    /// be taken for granted.
+    pub fn must_prove_feed(&self) -> bool {
+        let are_few =
+            self.parents.has_origin() || self.parents.iter().count() <= self.parents.params.few;
+        are_few && !self.is_successor
     }
 
     fn holds_whole_stream(&self) -> bool {

@@ -174,11 +174,6 @@ impl Parents {
         self.iter().any(|(_, it)| it.is_origin())
     }
 
-    /// Whether we depend on a few, so that a whole stream cannot be taken for granted.
-    pub fn are_few(&self) -> bool {
-        self.has_origin() || self.iter().count() <= self.params.few
-    }
-
     /// How many lanes they have agreed to, in all.
     pub fn granted(&self) -> u8 {
         self.iter().map(|(_, it)| it.granted().count()).sum()
@@ -186,7 +181,7 @@ impl Parents {
 
     /// Those of them whose parents have been seen to send.
     pub fn delivered(&self) -> u8 {
-        self.iter().filter(|(_, it)| it.has_sent_data()).map(|(_, it)| it.granted().count()).sum()
+        self.iter().filter(|(_, it)| it.is_proven()).map(|(_, it)| it.granted().count()).sum()
     }
 
     /// Those that are the origin's.
@@ -199,7 +194,7 @@ impl Parents {
         let peers = self.iter().filter(|(_, it)| !it.is_origin());
         // An offer is believed only as far as it can be tried, until something has come of it.
         let believed =
-            |it: &Parent| if it.has_sent_data() { u8::MAX } else { self.params.untried_offer };
+            |it: &Parent| if it.is_proven() { u8::MAX } else { self.params.untried_offer };
         let carried = peers.map(|(_, it)| it.offered(now).min(it.max_lanes()).min(believed(it)));
         carried.fold(self.demand().count(), u8::saturating_sub)
     }

@@ -15,6 +15,10 @@ pub(crate) struct PathReport {
     pub pulls: Vec<Pull>,
 }
 
+/// A parent has only pretended if it delivered under this share of at least so many pushes and pulls.
+const PRETENCE: f32 = 0.2;
+const LEAST_TRIALS: f32 = 6.0;
+
 /// Where a parent is. Viewers on one LAN take the stream from those who came before them, so it flows
 /// one way and only the first few bring it in. See `journal/219-a-few-copies.md`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +57,8 @@ pub(crate) struct Parent {
     timed: [Option<(u8, Instant)>; 2],
     /// The share of what it should have sent lately that came, in time and of use.
     delivery: f32,
+    /// The sum of those outcomes since it connected, and their number.
+    record: (f32, f32),
     /// Pulls in a row that it has ignored.
     consecutive_timeouts: u8,
     /// It has declined a pull, and is not asked for another before this.
@@ -101,6 +107,7 @@ impl Parent {
             rtt: RttEstimator::default(),
             timed: [None; 2],
             delivery: 0.9,
+            record: (0.0, 0.0),
             consecutive_timeouts: 0,
             unsettled: (0, now),
             busy_until: now,
@@ -179,6 +186,16 @@ impl Parent {
 
     pub(super) fn promised(&self) -> Instant {
         self.promised
+    }
+
+    /// Whether it has sent next to nothing of what it should, however often it was tried.
+    pub(super) fn has_only_pretended(&self) -> bool {
+        self.record.1 >= LEAST_TRIALS && self.record.0 < PRETENCE * self.record.1
+    }
+
+    /// Whether it has sent something, and more than a pretence.
+    pub(super) fn is_proven(&self) -> bool {
+        self.has_sent_data && !self.has_only_pretended()
     }
 
     pub fn has_verified_data(&self) -> bool {
@@ -391,6 +408,7 @@ impl Parent {
 
     /// Moves [`Self::delivery`] towards the outcome of one push or pull.
     pub fn judge(&mut self, delivered: f32) {
+        self.record = (self.record.0 + delivered.min(1.0), self.record.1 + 1.0);
         self.delivery +=
             if self.has_sent_data { 0.1 } else { 0.2 } * (delivered.min(1.0) - self.delivery);
     }

@@ -8,6 +8,9 @@ use super::{MAX_PARENTS, ParentId, Parents};
 use crate::viewer::low_bandwidth;
 use crate::{Instant, Lanes};
 
+/// One parent that delivers this share shows that the fault with another is not ours.
+const GOOD_DELIVERY: f32 = 0.8;
+
 /// What a viewer lacks.
 #[derive(Clone, Copy)]
 pub(crate) struct Need {
@@ -78,10 +81,21 @@ pub(crate) fn need(parents: &Parents, now: Instant) -> Need {
     }
 }
 
-/// A parent that has promised data for a whole trial and sent none, while another has sent some.
+/// A parent that has promised data for a whole trial and sent none, or next to none, while another
+/// has sent some.
 pub(crate) fn defaulter(parents: &Parents, now: Instant) -> Option<ParentId> {
     let patience = parents.params.trial.scaled(parents.timers.slowness);
-    let has_defaulted = |it: &Parent| it.is_live(now) && now - it.promised() > patience;
+    let has_good_parent =
+        || parents.iter().any(|(_, it)| it.is_proven() && it.delivery() > GOOD_DELIVERY);
+    let has_pretended = |it: &Parent| {
+        it.has_sent_data()
+            && it.has_only_pretended()
+            && !it.is_origin()
+            && now - it.since() > patience
+            && has_good_parent()
+    };
+    let has_defaulted =
+        |it: &Parent| it.is_live(now) && (now - it.promised() > patience || has_pretended(it));
     let is_fed = || parents.iter().any(|(_, it)| it.has_verified_data());
     parents.select(has_defaulted).iter().next().filter(|_| is_fed())
 }

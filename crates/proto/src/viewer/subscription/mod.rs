@@ -58,6 +58,7 @@ impl Subscription {
     pub fn after(mut self, first: &Self, since: Instant, host: &Host) -> Self {
         // A picture may be waiting for it.
         self.mesh.probation = TimeDelta::ZERO;
+        self.mesh.is_successor = first.mesh.is_successor || first.flow.playout.has_played();
         self.flow.set_max_delay(first.flow.max_delay);
         self.flow.playout.seek(since);
         if let Some(edge) = &mut self.edge {
